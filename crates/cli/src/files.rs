@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use parmix_crypto::{Digest, sign::SigningKey};
 use parmix_protocol::{
     Round,
     register::{Register, Series},
@@ -139,4 +140,15 @@ pub fn random_seed() -> Result<Zeroizing<[u8; 32]>> {
     let mut seed = Zeroizing::new([0; 32]);
     getrandom::fill(seed.as_mut()).context("the operating system gave no randomness")?;
     Ok(seed)
+}
+
+pub fn random_digest() -> Result<Digest> {
+    Ok(Digest(*random_seed()?))
+}
+
+pub fn read_key(path: &Path) -> Result<SigningKey> {
+    let bytes = Zeroizing::new(read(path)?);
+    let seed =
+        bytes.as_slice().try_into().with_context(|| format!("{} is damaged", path.display()));
+    Ok(SigningKey::from_seed(seed?))
 }

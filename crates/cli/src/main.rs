@@ -11,6 +11,7 @@ macro_rules! eprintln {
     ($($words:tt)*) => { eprint!("{}\n", format_args!($($words)*)) };
 }
 
+mod chair;
 mod csv_file;
 mod exit;
 mod files;
@@ -43,6 +44,9 @@ enum Command {
     Organiser(organiser::Command),
     #[command(flatten)]
     Issuer(issuer::Command),
+    /// Chair: call a meeting's votes, close them, and show their results
+    #[command(subcommand)]
+    Chair(chair::Command),
     #[command(flatten)]
     Operator(operator::Command),
     /// Print a script that teaches a shell to complete these commands
@@ -58,6 +62,7 @@ fn main() -> ExitCode {
         Command::Observer(command) => command.run(),
         Command::Organiser(command) => command.run(),
         Command::Issuer(command) => command.run(),
+        Command::Chair(command) => command.run(),
         Command::Operator(command) => command.run(),
         Command::Completions { shell } => {
             clap_complete::generate(shell, &mut Command::command(), "parmix", &mut io::stdout());

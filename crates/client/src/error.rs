@@ -83,7 +83,8 @@ impl Failures {
         self.0.insert(url.to_owned(), fault);
     }
 
-    pub(crate) fn of(self, what: &'static str) -> Error {
+    /// The error that no node gave `what`.
+    pub fn of(self, what: &'static str) -> Error {
         Error::Unavailable { what, failures: self }
     }
 }

@@ -22,6 +22,8 @@ use crate::{
     http::{Endpoint, SMALL},
 };
 
+/// The HTTP status with which a node refuses to store a proposal.
+const REFUSED: u16 = 422;
 /// How long to wait for a node that may be down.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The time allowed for each byte of an upload, which shares the organiser's link with a few others.
@@ -59,48 +61,64 @@ impl<'a> FederationClient<'a> {
 
     /// Sends a proposal without its files. That is enough for a node to spend the one-time key that it takes.
     pub async fn mention(&self, proposal: &SignedTerms, organiser: &SigningKey) {
-        let (round, head) = (proposal.terms.id, proposal.framed());
-        let path = format!("/v1/proposals/{round}");
-        let uploads =
-            self.federation.nodes.iter().zip(&self.nodes).map(async |(node, endpoint)| {
-                let pass = organiser.sign(&upload_digest(round, node.key).0).to_string();
-                let body = (Body::from(head.clone()), head.len() as u64);
-                // A node stores the proposal, and then complains that the rest is missing.
-                let _ = endpoint.upload(&path, &pass, body, PROBE_TIMEOUT).await;
-            });
-        join_all(uploads).await;
+        let nodes = self.federation.numbered();
+        join_all(nodes.map(|(id, _)| self.upload(id, proposal, &[], None, organiser))).await;
     }
 
-    /// Sends a proposal to every node, and yields each one's answer as it comes.
+    /// Sends every node a round or a series with its file, after its register and the roll if the node lacks those.
+    /// Yields each node's answer as it comes.
     pub fn propose(
         &self,
-        proposal: &SignedTerms,
-        file: &[u8],
-        roll: Option<&Roll>,
+        (founding, register): &(SignedTerms, Vec<u8>),
+        roll: &Roll,
+        (proposal, file): &(SignedTerms, Vec<u8>),
         organiser: &SigningKey,
     ) -> impl Stream<Item = (NodeId, Result<RoundState, NodeError>)> {
-        let (round, head) = (proposal.terms.id, [&proposal.framed(), file].concat());
-        let len = head.len() as u64 + proposal.terms.roll_bytes;
-        let patience = 12 * PROBE_TIMEOUT + UPLOAD_TIME_PER_BYTE.mul_f64(len as f64);
         // A node drops an upload that is too slow, so they must not all share a thin link. Liars who stall cannot
         // hold all of T+1 turns.
         let turns = Arc::new(Semaphore::new(usize::from(self.federation.tolerate) + 1));
-        let uploads = self.federation.numbered().zip(&self.nodes).map(|((id, node), endpoint)| {
-            let pass = organiser.sign(&upload_digest(round, node.key).0);
-            let pieces = std::iter::once(Ok(head.clone()))
-                .chain(roll.map(Roll::pieces).into_iter().flatten());
-            let body = Body::wrap_stream(stream::iter(pieces));
+        let uploads = self.federation.numbered().map(|(id, _)| {
             let turns = turns.clone();
             let upload = async move {
                 self.probe(id).await?;
+                // A node stores the terms, and complains only if it lacks the rest. A new round's terms come first,
+                // since they bring back a register that the node has removed.
+                let known = self.upload(id, proposal, &[], None, organiser).await;
+                if matches!(known, Err(NodeError::Declined { status: REFUSED, .. })) {
+                    return known;
+                }
+                let has_register = self.upload(id, founding, &[], None, organiser).await.is_ok();
                 let _turn = turns.acquire().await;
-                let path = format!("/v1/proposals/{round}");
-                let answer =
-                    endpoint.upload(&path, &pass.to_string(), (body, len), patience).await?;
-                serde_json::from_slice(&answer).map_err(NodeError::lie)
+                if !has_register {
+                    self.upload(id, founding, register, Some(roll), organiser).await?;
+                }
+                match known {
+                    Ok(state) => Ok(state),
+                    Err(_) => self.upload(id, proposal, file, None, organiser).await,
+                }
             };
             async move { (id, upload.await) }
         });
         FuturesUnordered::from_iter(uploads)
+    }
+
+    async fn upload(
+        &self,
+        to: NodeId,
+        proposal: &SignedTerms,
+        file: &[u8],
+        roll: Option<&Roll>,
+        organiser: &SigningKey,
+    ) -> Result<RoundState, NodeError> {
+        let both = self.federation.nodes.get(to.index()).zip(self.nodes.get(to.index()));
+        let (node, endpoint) = both.expect("the callers number the federation's own nodes");
+        let (id, head) = (proposal.terms.id, [&proposal.framed(), file].concat());
+        let len = head.len() as u64 + roll.map_or(0, |_| proposal.terms.roll_bytes);
+        let patience = 12 * PROBE_TIMEOUT + UPLOAD_TIME_PER_BYTE.mul_f64(len as f64);
+        let pieces = std::iter::once(Ok(head)).chain(roll.map(Roll::pieces).into_iter().flatten());
+        let pass = organiser.sign(&upload_digest(id, node.key).0).to_string();
+        let body = (Body::wrap_stream(stream::iter(pieces)), len);
+        let answer = endpoint.upload(&format!("/v1/proposals/{id}"), &pass, body, patience).await?;
+        serde_json::from_slice(&answer).map_err(NodeError::lie)
     }
 }

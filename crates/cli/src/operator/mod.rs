@@ -1,5 +1,6 @@
 //! The commands of whoever runs a node.
 
+mod approve;
 mod backup;
 mod comments;
 mod extend;
@@ -21,8 +22,8 @@ pub enum Command {
     Init(keys::Init),
     /// Operator: check the federation's file, and take proposals from its organiser
     Join(keys::Join),
-    /// Operator: read a proposed round in words, and have the node take part
-    Approve(rounds::Approve),
+    /// Operator: read a proposed round or series in words, and have the node take part
+    Approve(approve::Args),
     /// Operator: list the node's rounds
     Rounds(rounds::List),
     /// Operator: test a backup and its key, or make them again
@@ -37,6 +38,8 @@ pub enum Command {
     Extend(extend::Args),
     /// Operator: ask to end the round undecrypted; a majority of the servers decides
     Abort(statements::Args),
+    /// Operator: ask that a chair may call no more votes; a majority of the servers decides
+    EndSeries(statements::EndSeries),
     /// Operator: tell the public that this server expects no result
     GiveUp(statements::Args),
     /// Operator: choose which comments this node's page and search show
@@ -50,7 +53,7 @@ impl Command {
         match self {
             Self::Init(args) => keys::init(args),
             Self::Join(args) => keys::join(&args),
-            Self::Approve(args) => rounds::approve(&args),
+            Self::Approve(args) => approve::run(&args),
             Self::Rounds(args) => block_on(rounds::list(&args)),
             Self::Backup(args) => backup::backup(&args),
             Self::Restore(args) => backup::restore(&args),
@@ -58,6 +61,7 @@ impl Command {
             Self::Serve(args) => serve::run(args),
             Self::Extend(args) => block_on(extend::run(args)),
             Self::Abort(args) => block_on(statements::abort(args)),
+            Self::EndSeries(args) => block_on(statements::end_series(args)),
             Self::GiveUp(args) => block_on(statements::give_up(args)),
             Self::Comments(args) => comments::run(&args),
             Self::Retire(args) => rounds::retire(&args),

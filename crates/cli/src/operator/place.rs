@@ -5,7 +5,11 @@ use std::path::PathBuf;
 use anyhow::{Result, bail};
 use clap::builder::NonEmptyStringValueParser;
 use parmix_client::printable;
-use parmix_server::folder::{Folder, RoundFolder, RoundState};
+use parmix_crypto::RoundId;
+use parmix_protocol::federation::{Document, Kind};
+use parmix_server::folder::{Folder, ItemFolder, RoundFolder, RoundState};
+
+pub const ALL_KINDS: [Kind; 3] = [Kind::Register, Kind::Round, Kind::Series];
 
 #[derive(clap::Args)]
 pub struct NodeDir {
@@ -45,10 +49,24 @@ impl NodeRound {
         states: &[RoundState],
         preferred: impl Fn(&RoundFolder) -> bool,
     ) -> Result<RoundFolder> {
+        let as_round = |item: &ItemFolder| self.node.folder().round(RoundId(item.digest()));
+        Ok(as_round(&self.find_item(&[Kind::Round], states, |item| preferred(&as_round(item)))?))
+    }
+
+    /// As [`NodeRound::find_rather`], among these `kinds`. A register is found only by its id.
+    pub fn find_item(
+        &self,
+        kinds: &[Kind],
+        states: &[RoundState],
+        preferred: impl Fn(&ItemFolder) -> bool,
+    ) -> Result<ItemFolder> {
         let folder = self.node.folder();
         let begins = self.round.as_deref().unwrap_or_default().to_lowercase();
-        let mut named = folder.rounds()?;
-        named.retain(|round| round.id().to_string().starts_with(&begins));
+        let mut named = folder.items()?;
+        named.retain(|item| {
+            kinds.contains(&item.kind()) && (self.is_named() || item.kind() != Kind::Register)
+        });
+        named.retain(|item| item.digest().to_string().starts_with(&begins));
         // A round of an older version must be retired before the node can join again, so its id alone is enough.
         if !self.is_named() || named.is_empty() {
             folder.membership()?;
@@ -57,7 +75,7 @@ impl NodeRound {
         if fitting.iter().any(|it| preferred(it)) {
             fitting.retain(|it| preferred(it));
         }
-        let list = |rounds: &[&RoundFolder]| {
+        let list = |rounds: &[&ItemFolder]| {
             String::from_iter(rounds.iter().map(|it| format!("\n  {}", in_one_line(it))))
         };
         match fitting[..] {
@@ -73,12 +91,21 @@ impl NodeRound {
 }
 
 /// A round's id, state and title.
-pub fn in_one_line(round: &RoundFolder) -> String {
+pub fn in_one_line(round: &ItemFolder) -> String {
     line_with(round, &format!("{:?}", round.state()).to_lowercase())
 }
 
 /// As [`in_one_line`], with other words for the state.
-pub fn line_with(round: &RoundFolder, state: &str) -> String {
-    let title = round.manifest().map(|it| printable(&it.manifest().title)).unwrap_or_default();
-    format!("{:.12}  {state:<8}  {title}", round.id())
+pub fn line_with(round: &ItemFolder, state: &str) -> String {
+    let title = match round.document() {
+        Ok(Document::Round(round)) => printable(&round.manifest().title),
+        Ok(Document::Series(series)) => {
+            format!("a series: {}", printable(&series.file().template.title))
+        }
+        Ok(Document::Register(register)) => {
+            format!("a register of {} members", register.file().members)
+        }
+        Err(_) => String::new(),
+    };
+    format!("{:.12}  {state:<8}  {title}", round.digest())
 }

@@ -1,4 +1,4 @@
-//! The commands that take a node through a round: `rounds`, `approve` and `retire`.
+//! `parmix rounds` and `parmix retire`.
 
 use std::{
     path::{Path, PathBuf},
@@ -11,41 +11,25 @@ use futures::future::join_all;
 use parmix_api::standing;
 use parmix_client::{Client, Options};
 use parmix_crypto::RoundId;
-use parmix_protocol::{Round, Stage, chain::Extent, federation::Terms, manifest::VERSION};
+use parmix_protocol::{Stage, chain::Extent, federation::Kind, register::Standing};
 use parmix_server::{
-    check_time,
-    folder::{FolderError, RoundFolder, RoundState},
-    is_real, unix_ms,
+    folder::{Folder, ItemFolder, RoundFolder, RoundState},
+    unix_ms,
 };
-use serde_json::{Value, json};
+use serde_json::json;
 
-use super::{
-    backup,
-    place::{NodeDir, NodeRound, in_one_line, line_with},
-};
+use super::place::{ALL_KINDS, NodeDir, NodeRound, in_one_line, line_with};
 use crate::{
-    exit::Exit,
     observer::verify,
-    organiser::explain,
-    output::{Output, confirm, node_names},
+    organiser::board::Board,
+    output::{Output, utc},
     source,
 };
-
-const NO_BACKUP: &str = "No backup was made, since this node lacks the round's secret. If you have an earlier one, \
-                         keep it and its key, and restore it.";
 
 #[derive(clap::Args)]
 pub struct List {
     #[command(flatten)]
     node: NodeDir,
-    #[command(flatten)]
-    output: Output,
-}
-
-#[derive(clap::Args)]
-pub struct Approve {
-    #[command(flatten)]
-    round: NodeRound,
     #[command(flatten)]
     output: Output,
 }
@@ -91,10 +75,12 @@ pub async fn list(args: &List) -> Result<ExitCode> {
             "state": state,
             "stage": stage,
             "folder": round.path(),
+        "register": round.register().map(|register| register.id()),
             "secret_gone": round.is_secret_gone(),
             "secret_overdue": is_overdue,
         });
-        let is_corrected = state == RoundState::Proposed && folder.is_corrected(round.digest())?;
+        let is_corrected =
+            !round.has_begun() && !round.is_retired() && folder.is_corrected(round.digest())?;
         let name =
             if is_corrected { "corrected".to_owned() } else { format!("{state:?}").to_lowercase() };
         let words = match (is_over(round, stage), stage) {
@@ -108,14 +94,41 @@ pub async fn list(args: &List) -> Result<ExitCode> {
         let words = if is_overdue { format!("{words}; SECRET OVERDUE: retire it") } else { words };
         args.output.print(line, line_with(round, &format!("{words:<22}")))?;
     }
-    if rounds.is_empty() {
+    let mut others = folder.items()?;
+    others.retain(|item| item.kind() != Kind::Round && item.state() != RoundState::Removed);
+    for item in others.iter().rev() {
+        let (state, standing) = (item.state(), on_the_board(&folder, item).await);
+        let name = if standing.is_some_and(Standing::is_final) {
+            "ended".into()
+        } else {
+            format!("{state:?}").to_lowercase()
+        };
+        let words = line_with(item, &format!("{name:<22}"));
+        if item.kind() == Kind::Series {
+            args.output.print(
+                json!({"series": item.digest(), "state": state, "standing": standing}),
+                words,
+            )?;
+        } else if !args.output.json {
+            // Programs read one line for each round.
+            eprintln!("{words}");
+        }
+    }
+    if rounds.is_empty() && others.is_empty() {
         eprintln!("No round has been proposed to this node.");
     }
     Ok(ExitCode::SUCCESS)
 }
 
+/// How T+1 servers say that a round or a series stands on its register's board.
+pub async fn on_the_board(folder: &Folder, item: &ItemFolder) -> Option<Standing> {
+    let register = folder.register(item.proposal()?.terms.on?.register).read().ok()?;
+    let board = Board::of(&register.into()).ok()?;
+    board.ask(|status| Some(status.item(item.digest())?.standing)).await.agreed()?
+}
+
 /// The stage that T+1 servers say the round has reached, so that liars alone cannot call it ended.
-async fn stage(folder: &RoundFolder) -> Option<Stage> {
+pub async fn stage(folder: &RoundFolder) -> Option<Stage> {
     let round = folder.manifest().ok().filter(|_| !folder.is_retired())?;
     let client = Client::new(Arc::new(round), vec![], Options::default()).ok()?;
     let statuses = client.statuses().await.into_iter();
@@ -132,100 +145,18 @@ async fn awaits_remix(folder: &RoundFolder) -> bool {
 }
 
 /// Why a proposal is no longer worth approving. A restored node hears again of last week's rounds.
-fn is_over(folder: &RoundFolder, stage: Option<Stage>) -> Option<&'static str> {
+pub fn is_over(folder: &RoundFolder, stage: Option<Stage>) -> Option<&'static str> {
     stage.filter(|&it| it >= Stage::Published && !folder.is_approved()).map(standing)
-}
-
-pub fn approve(args: &Approve) -> Result<ExitCode> {
-    let folder = args.round.node.folder();
-    if args.round.is_named()
-        && let Ok(approved) = args.round.find(&[RoundState::Approved])
-        && args.round.find(&[RoundState::Proposed]).is_err()
-    {
-        approved.sync()?;
-        let id = approved.id();
-        let words = format!(
-            "Round {id:.12} is approved already. If you lack its backup's key, run `parmix backup --round {id:.12}`."
-        );
-        return args.output.done(json!({"approved": id}), words);
-    }
-    let stands = |it: &RoundFolder| !folder.is_corrected(it.digest()).unwrap_or(false);
-    let proposed = args.round.find_rather(&[RoundState::Proposed], stands)?;
-    let (id, round) = (proposed.id(), proposed.manifest()?);
-    if folder.is_corrected(id.0)? {
-        // The other bodies may have turned the correction down.
-        ensure!(
-            has_a_key(&proposed)?,
-            "the organiser has corrected round {id:.12}, and no node shows that it has started; approve the correction \
-             instead. If the other bodies start this round all the same, you can approve it then"
-        );
-    }
-    round.check_witnesses().context("do not approve it, and tell the organiser")?;
-    ensure!(round.manifest().version == VERSION, FolderError::OldVersion(id));
-    if is_real(&round) {
-        check_time(&folder.settings()?).context("nothing was approved")?;
-    }
-    let terms = proposed.proposal().context("its proposal is missing; let the node run")?.terms;
-    let lacks_secret = !folder.identity()?.witness && !proposed.has_secret();
-    explain::show(&round, args.output, &notes(&round, &terms, lacks_secret)?)?;
-    if is_over(&proposed, source::block_on(async { Ok(stage(&proposed).await) })?).is_some() {
-        eprintln!(
-            "\nTHIS ROUND IS OVER, the other nodes say. It needs no approval: drop it with \
-             `parmix retire --round {id:.12} --remove`."
-        );
-    }
-
-    if !confirm(&format!(
-        "Is {id:.12} the id that was announced, and does your body approve this round?"
-    ))? {
-        eprintln!("\nNot approved. Run this again when you have decided.");
-        return Ok(Exit::Unavailable.into());
-    }
-    // The backup comes first, so that no round runs on a secret that has none.
-    let (backup, keep) = match folder.back_up(Some(id)) {
-        Err(FolderError::NoSecret) => (Value::Null, NO_BACKUP.to_owned()),
-        written => backup::describe(&written?),
-    };
-    folder.approve(id.0, unix_ms())?;
-    let mut words = format!("\nApproved round {id:.12}. ");
-    words += match folder.lock() {
-        Ok(_) => "The node is NOT running: start it.",
-        Err(_) => "The node starts it now.",
-    };
-    args.output.done(json!({"approved": id, "backup": backup}), format!("{words}\n\n{keep}"))
-}
-
-/// Whether some node proves that enough bodies have approved the round for it to get its key.
-fn has_a_key(folder: &RoundFolder) -> Result<bool> {
-    let round = Arc::new(folder.manifest()?);
-    source::block_on(async {
-        Ok(Client::new(round, vec![], Options::default())?.key().await.is_ok())
-    })
-}
-
-/// What the manifest does not show.
-fn notes(round: &Round, terms: &Terms, lacks_secret: bool) -> Result<String> {
-    let mut notes =
-        "\nThe proposal\n  Your federation's organiser signed it. Its nodes are the federation's, \
-                     each with a one-time key that it signed itself.\n"
-            .to_owned();
-    let keyless = round.nodes().zip(&terms.keys.of_nodes).filter(|(_, key)| key.is_none());
-    let keyless = node_names(round, keyless.map(|(node, _)| node));
-    if !keyless.is_empty() {
-        notes += &format!(
-            "  It takes no key of {keyless}, who cannot mix, decrypt or help to start the board. Count them as down.\n"
-        );
-    }
-    if lacks_secret {
-        notes += "  This node lacks its secret for the round, so it could neither mix nor decrypt.\n  If you have a backup of this round, restore that instead. If the round has not \
-                  opened, ask for a new proposal.\n";
-    }
-    Ok(notes)
 }
 
 pub fn retire(args: &Retire) -> Result<ExitCode> {
     use RoundState::{Approved, Fetching, Proposed, Retired};
-    let round = args.round.find(&[Approved, Retired, Proposed, Fetching])?;
+    let item =
+        args.round.find_item(&ALL_KINDS, &[Approved, Retired, Proposed, Fetching], |_| true)?;
+    if item.kind() != Kind::Round {
+        return remove_other(args, &item);
+    }
+    let round = args.round.node.folder().round(RoundId(item.digest()));
     let is_approved = round.was_approved()?;
     // A proposal that was to be declined may not have arrived, which would leave an old round as the only one.
     ensure!(
@@ -264,6 +195,43 @@ pub fn retire(args: &Retire) -> Result<ExitCode> {
         (true, false) => format!("{retired}\nThe node goes on serving its result and its record."),
     };
     args.output.done(json!({"round": round.id(), "destroyed": destroyed}), words)
+}
+
+/// Declines a series, or deletes a register with its board.
+fn remove_other(args: &Retire, item: &ItemFolder) -> Result<ExitCode> {
+    let (folder, id, what) = (args.round.node.folder(), item.digest(), item.kind().noun());
+    ensure!(
+        args.remove && (args.round.is_named() || !item.was_approved()?),
+        "a {what} has no secret to retire; to delete it, give --round {id:.12} --remove"
+    );
+    if let Ok(parmix_protocol::federation::Document::Register(register)) = item.document() {
+        for round in folder.rounds()? {
+            ensure!(
+                round.state() == RoundState::Removed
+                    || round.register().is_none_or(|of| of.digest() != id),
+                "this register's board holds the record of a round; remove that first:\n  {}",
+                in_one_line(&round)
+            );
+        }
+        let ends_ms = register.file().ends_ms;
+        ensure!(
+            args.unfinished || unix_ms() > ends_ms || !item.was_approved()?,
+            "this register's codes can serve further votes until {}, and only the nodes hold the changes to its roll. \
+             If the organiser wants no more, give --unfinished",
+            utc(ends_ms)
+        );
+    } else if item.was_approved()? {
+        let standing = source::block_on(async { Ok(on_the_board(&folder, item).await) })?;
+        let is_past = item.proposal().is_some_and(|it| unix_ms() > it.terms.until_ms);
+        ensure!(
+            args.unfinished
+                || (is_past && item.kind() == Kind::Series)
+                || standing.is_some_and(Standing::is_final),
+            "this {what} may still be in use; `parmix end-series` ends a series. To leave it to the others, give --unfinished"
+        );
+    }
+    item.remove()?;
+    args.output.done(json!({what: id}), format!("Removed {what} {id:.12}."))
 }
 
 /// Fails unless `dir` holds a right record, after which nothing of this round is left to decrypt.

@@ -1,16 +1,18 @@
-//! The statements that an operator can sign with the server's key: `abort` and `give-up`.
+//! The statements that an operator can sign with the server's key: `abort`, `give-up` and `end-series`.
 
 use std::{pin::pin, process::ExitCode, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use parmix_client::{Client, Options};
-use parmix_protocol::{GiveUp, MAX_REASON_BYTES, Signable, Signed, Stage, Statement};
+use parmix_protocol::{
+    GiveUp, MAX_REASON_BYTES, Signable, Signed, Stage, Statement, federation::Kind,
+};
 use parmix_server::{folder::RoundState, unix_ms};
 use serde_json::json;
 
 use super::place::NodeRound;
-use crate::{exit::Exit, output::Output};
+use crate::{exit::Exit, organiser::board::Board, output::Output};
 
 const PAUSE: Duration = Duration::from_millis(250);
 const LOOKS: usize = 40;
@@ -72,11 +74,59 @@ pub async fn give_up(args: Args) -> Result<ExitCode> {
     args.output.done(json!({"nodes": nodes, "notice": notice}), words)
 }
 
+#[derive(clap::Args)]
+#[command(mut_arg("round", |arg| arg.help("The series' id, or its beginning. It can be left out if there is only one")))]
+pub struct EndSeries {
+    #[command(flatten)]
+    series: NodeRound,
+    #[command(flatten)]
+    output: Output,
+}
+
+pub async fn end_series(args: EndSeries) -> Result<ExitCode> {
+    use RoundState::{Approved, Proposed, Retired};
+    let series = args
+        .series
+        .find_item(&[Kind::Series], &[Proposed, Approved, Retired], |it| !it.is_retired())?;
+    let on = series
+        .proposal()
+        .and_then(|it| it.terms.on)
+        .context("its proposal is missing; let the node run")?;
+    let (id, folder) = (series.digest(), args.series.node.folder().register(on.register));
+    let server = folder.end_series(id)?.context("only a server can say this, not a witness")?;
+    let register = folder.read()?.into();
+    let (board, needed) = (Board::of(&register)?, register.majority());
+    for _ in 0..LOOKS {
+        let said = board
+            .ask(|status| status.item(id).map(|it| (it.standing.is_final(), it.enders.clone())));
+        if let Some((has_ended, enders)) = said.await.agreed().flatten() {
+            let json = json!({"requests": enders.len(), "needed": needed, "ended": has_ended});
+            if has_ended {
+                return args.output.done(json, "The series has ended. A vote that is open goes on, unless the bodies abort it.");
+            }
+            if enders.contains(&server) {
+                let words = format!(
+                    "The request is on the board: {} of the {needed} needed.",
+                    enders.len()
+                );
+                return args.output.done(json, words);
+            }
+        }
+        tokio::time::sleep(PAUSE).await;
+    }
+    eprintln!(
+        "The request is not on the board yet. The node posts it whenever it runs this series' register."
+    );
+    Ok(Exit::Unavailable.into())
+}
+
 fn sign<T: Signable>(args: &Args, say: impl FnOnce(String) -> T) -> Result<(Client, Signed<T>)> {
     let reason = args.reason.clone();
     ensure!(reason.len() <= MAX_REASON_BYTES, "shorten the reason to {MAX_REASON_BYTES} bytes");
-    let (round, me, key) =
-        args.round.find(&[RoundState::Approved, RoundState::Retired])?.signer()?;
+    let (round, me, key) = args
+        .round
+        .find_rather(&[RoundState::Approved, RoundState::Retired], |round| !round.is_retired())?
+        .signer()?;
     let server = round.as_server(me).context("only a server can say this, not a witness")?;
     let signed = Signed::new(round.id(), server, &key, say(reason));
     Ok((Client::new(round, vec![], Options::default())?, signed))

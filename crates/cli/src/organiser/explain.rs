@@ -1,15 +1,17 @@
 //! `parmix explain`: a manifest in words.
 
-use std::{fmt, path::PathBuf, process::ExitCode};
+use std::{fmt, path::PathBuf, process::ExitCode, sync::Arc};
 
 use anyhow::{Context, Result};
 use parmix_client::printable;
-use parmix_crypto::RoundId;
+use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{
     Round,
     ballot::Comments,
     chain::overlap_for,
+    federation::{Document, Kind},
     manifest::{DEFAULT_MIN_CELL, IssuerInfo, Issuing, witnesses_fit},
+    register::{Register, Series},
 };
 use parmix_server::memory::Budget;
 use serde::Serialize;
@@ -32,7 +34,7 @@ const SMALL_SERVER_MIB: u64 = 1024;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The round's manifest
+    /// The round's manifest, or a series.json
     #[arg(default_value = files::MANIFEST)]
     manifest: PathBuf,
     #[command(flatten)]
@@ -43,7 +45,12 @@ pub struct Args {
 struct Explanation<'a> {
     #[serde(skip)]
     of: &'a Round,
-    round: RoundId,
+    #[serde(skip)]
+    rules: Option<&'a Series>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    round: Option<RoundId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    series: Option<Digest>,
     quorum: usize,
     /// Colluding servers that cannot link a ballot to its member without the help of witnesses.
     secret_against: usize,
@@ -57,25 +64,50 @@ struct Explanation<'a> {
 }
 
 pub fn run(args: &Args) -> Result<ExitCode> {
-    let round = files::read_round(&args.manifest)?;
-    round.check_witnesses().context("no node will serve this round")?;
-    show(&round, args.output, "")
+    let document = match Document::parse(Kind::Series, &files::read(&args.manifest)?) {
+        Ok(series) => series,
+        Err(_) => Document::Round(files::read_round(&args.manifest)?.into()),
+    };
+    typical_round(&document)?.check_witnesses().context("no node will serve this round")?;
+    show(&document, args.output, "")
 }
 
-pub fn show(round: &Round, output: Output, postscript: &str) -> Result<ExitCode> {
-    let explanation = Explanation::new(round);
+pub fn show(document: &Document, output: Output, postscript: &str) -> Result<ExitCode> {
+    let round = typical_round(document)?;
+    let rules = if let Document::Series(series) = document { Some(&**series) } else { None };
+    let explanation = Explanation::new(&round, rules);
     output.done(&explanation, format!("{explanation}{postscript}"))
 }
 
+/// The round itself, or one that has all that a series' rounds have in common.
+pub fn typical_round(document: &Document) -> Result<Arc<Round>> {
+    match document {
+        Document::Round(round) => Ok(round.clone()),
+        Document::Series(series) => Ok(Round::new(series.file().smallest_round())?.into()),
+        Document::Register(_) => anyhow::bail!("a register has no round of its own"),
+    }
+}
+
+pub fn about_register(register: &Register) -> String {
+    format!(
+        "\nThe register\n  Its id is {}.\n  The nodes keep its roll until {}. The same codes can serve further votes \
+         until then, each of which the bodies must approve.\n",
+        register.id(),
+        utc(register.file().ends_ms)
+    )
+}
+
 impl<'a> Explanation<'a> {
-    fn new(of: &'a Round) -> Self {
+    fn new(of: &'a Round, rules: Option<&'a Series>) -> Self {
         let (nodes, quorum) = (of.manifest().node_count(), of.committee().quorum());
         let tolerate = usize::from(of.manifest().tolerate);
         let (overlap, witnesses) = (overlap_for(nodes), of.manifest().witnesses.len());
         let servers_needed = of.threshold().max(of.confirmations_needed());
         let mut explanation = Self {
             of,
-            round: of.id(),
+            rules,
+            round: rules.is_none().then(|| of.id()),
+            series: rules.map(Series::id),
             quorum,
             secret_against: tolerate,
             unless_witnesses: Some(overlap - tolerate)
@@ -193,6 +225,96 @@ impl<'a> Explanation<'a> {
         checks.into_iter().filter_map(|(applies, warning)| applies.then_some(warning)).collect()
     }
 
+    fn write_times_and_wording(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (manifest, times) = (self.of.manifest(), self.of.manifest().times);
+        writeln!(f, "  Opens           {}", utc(times.open_ms))?;
+        if times.closing_ms() > 0 {
+            writeln!(
+                f,
+                "  Close           {}, the time that members are told",
+                utc(times.close_ms)
+            )?;
+        }
+        writeln!(f, "  Cutoff          {}", utc(times.cutoff_ms))?;
+        let tolerance_s = times.tolerance_ms as f64 / 1000.0;
+        writeln!(
+            f,
+            "  Tolerance       what reaches a server up to {tolerance_s} s after the cutoff may still count"
+        )?;
+        let (latest, majority) = (utc(times.latest_cutoff_ms), self.of.majority());
+        if times.latest_cutoff_ms > times.cutoff_ms {
+            writeln!(f, "  At the latest   {latest}, if {majority} servers agree to extend it")?;
+        }
+        if times.auto_extend_ms > 0 {
+            let top = utc(times.cutoff_ms + times.auto_extend_ms);
+            writeln!(f, "  By themselves   servers extend it, as far as {top}, after an outage")?;
+            writeln!(
+                f,
+                "                  or overload around the close. A short flood can bring that about."
+            )?;
+        }
+        if times.reveal_ms > 0 {
+            writeln!(f, "  Embargo         nothing is decrypted before {}", utc(times.reveal_ms))?;
+        }
+        write!(f, "\nWhat members read\n{}", Wording(manifest))
+    }
+
+    fn write_rules(&self, f: &mut fmt::Formatter<'_>, series: &Series) -> fmt::Result {
+        let (rules, manifest) = (series.file(), self.of.manifest());
+        let (times, seconds) = (manifest.times, |ms: u64| ms as f64 / 1000.0);
+        writeln!(
+            f,
+            "\nWhat the chair may do\n  The chair, whose key begins {:.16}, may call up to {}, WITH ANY WORDING AND WITH \
+             NO FURTHER APPROVAL. The chair chooses only the questions and the times.",
+            rules.chair,
+            count(rules.most_rounds, "vote")
+        )?;
+        for &[from_ms, to_ms] in &rules.hours {
+            writeln!(f, "  Hours           {} to {}", utc(from_ms), utc(to_ms))?;
+        }
+        writeln!(
+            f,
+            "  Each vote       is open for {} s at least, and an early close takes {} s of notice\n  \
+             Cutoff          {} s after its close; servers extend it by up to {} s after an outage\n  \
+             Least crowd     a vote with fewer than {} ballots is never opened",
+            seconds(rules.least_window_ms),
+            seconds(rules.notice_ms),
+            seconds(times.closing_ms()),
+            seconds(times.auto_extend_ms),
+            manifest.min_inputs,
+        )?;
+        if rules.announce_ms > 0 {
+            writeln!(
+                f,
+                "  Announcement    EACH VOTE OPENS ONLY {} s AFTER ITS CALL.",
+                seconds(rules.announce_ms)
+            )?;
+        }
+        if !rules.needs_a_crowd() {
+            writeln!(
+                f,
+                "                  The least crowd forces that: it does not exceed two fifths of the roll by enough to hide \
+                 a member, so a chair could hold a vote among friends and one victim. A lowest_turnout of 55% or more, \
+                 with one count for all, needs none."
+            )?;
+        }
+        if manifest.form.comment_bytes > 0 {
+            writeln!(
+                f,
+                "  Comments        up to {} bytes beside each ballot, and public for good",
+                manifest.form.comment_bytes
+            )?;
+        }
+        if let Some(help) = &manifest.help {
+            writeln!(f, "  Help            {}", printable(help))?;
+        }
+        writeln!(
+            f,
+            "  The end         {} servers together can end the series, with `parmix end-series`",
+            self.of.majority()
+        )
+    }
+
     fn write_secrecy(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (servers, threshold) = (self.of.server_count(), self.of.threshold());
         let (tolerate, witnesses) = (self.secret_against, self.of.manifest().witnesses.len());
@@ -249,8 +371,9 @@ impl<'a> Explanation<'a> {
 
 impl fmt::Display for Explanation<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (manifest, times) = (self.of.manifest(), self.of.manifest().times);
-        writeln!(f, "{}\nRound {}\n", printable(&manifest.title), self.round)?;
+        let manifest = self.of.manifest();
+        let (what, id) = self.series.map_or(("Round", self.of.id().0), |id| ("Series", id));
+        writeln!(f, "{}\n{what} {id}\n", printable(&manifest.title))?;
         let Issuing { issuers, late_members, reissues, paper } = &manifest.issuing;
         writeln!(f, "  Members         {}, and up to {late_members} added late", manifest.members)?;
         let revocations = manifest.most_revocations();
@@ -272,37 +395,11 @@ impl fmt::Display for Explanation<'_> {
                 "                  Their totals and voter numbers are public, so a few of them are not secret."
             )?;
         }
-        writeln!(f, "  Approve by      {}", utc(times.deal_by_ms))?;
-        writeln!(f, "  Opens           {}", utc(times.open_ms))?;
-        if times.closing_ms() > 0 {
-            writeln!(
-                f,
-                "  Close           {}, the time that members are told",
-                utc(times.close_ms)
-            )?;
+        writeln!(f, "  Approve by      {}", utc(manifest.times.deal_by_ms))?;
+        match self.rules {
+            Some(series) => self.write_rules(f, series)?,
+            None => self.write_times_and_wording(f)?,
         }
-        writeln!(f, "  Cutoff          {}", utc(times.cutoff_ms))?;
-        let tolerance_s = times.tolerance_ms as f64 / 1000.0;
-        writeln!(
-            f,
-            "  Tolerance       what reaches a server up to {tolerance_s} s after the cutoff may still count"
-        )?;
-        let (latest, majority) = (utc(times.latest_cutoff_ms), self.of.majority());
-        if times.latest_cutoff_ms > times.cutoff_ms {
-            writeln!(f, "  At the latest   {latest}, if {majority} servers agree to extend it")?;
-        }
-        if times.auto_extend_ms > 0 {
-            let top = utc(times.cutoff_ms + times.auto_extend_ms);
-            writeln!(f, "  By themselves   servers extend it, as far as {top}, after an outage")?;
-            writeln!(
-                f,
-                "                  or overload around the close. A short flood can bring that about."
-            )?;
-        }
-        if times.reveal_ms > 0 {
-            writeln!(f, "  Embargo         nothing is decrypted before {}", utc(times.reveal_ms))?;
-        }
-        write!(f, "\nWhat members read\n{}", Wording(manifest))?;
         crowds::write_constituencies(f, manifest)?;
         writeln!(f, "\nThe nodes")?;
         for (id, node) in self.of.nodes().zip(manifest.nodes()) {

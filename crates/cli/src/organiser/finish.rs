@@ -27,13 +27,17 @@ const REPORT: &str = "report.html";
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    output: Output,
+    pub output: Output,
 }
 
 pub fn run(&Args { output }: &Args) -> Result<ExitCode> {
     let round = files::own_round()?;
     let cutoff_ms = round.manifest().times.cutoff_ms;
-    if unix_ms() < cutoff_ms {
+    let is_chaired = round.manifest().series.is_some();
+    if !is_chaired && let Ok(register) = files::own_register() {
+        super::board::Board::of(&register.into())?.refuse_if_withdrawn(round.id().0)?;
+    }
+    if !is_chaired && unix_ms() < cutoff_ms {
         eprintln!(
             "The cutoff is at {}. This waits for the result. If you stop it, it goes on from there next time.",
             utc(cutoff_ms)
@@ -79,12 +83,13 @@ pub fn run(&Args { output }: &Args) -> Result<ExitCode> {
              `parmix report --help` shows, and run this again before you announce anything."
         );
     }
-    if is_aborted {
+    if is_aborted && !is_chaired {
         eprintln!(
-            "To hold the vote again, `parmix issuer export FILE` writes the list of members as it stands."
+            "To hold the vote again with the same letters, move {RECORD} and {RESULT} away, change the times in \
+             round.toml, and run `parmix propose`."
         );
     }
-    if !awaits_paper {
+    if !awaits_paper && !is_chaired {
         eprintln!(
             "Next: announce the result, publish the folder {RECORD}, and ask every body to destroy the paper with \
              the key of this round's backup, once `parmix rounds` shows the round as retired.\n\

@@ -8,18 +8,30 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use parmix_api::Status;
 use parmix_client::{Client, Options, printable};
-use parmix_protocol::{IssuerId, Round, Stage};
+use parmix_crypto::Digest;
+use parmix_protocol::{IssuerId, Round, Stage, federation::Document, register::Standing};
 use parmix_server::unix_ms;
 use serde_json::json;
 
-use super::{federation::Office, pages, propose};
+use super::{
+    board::Board,
+    draft::{self, Draft},
+    explain,
+    office::Office,
+    pages, propose,
+};
 use crate::{
     exit::Exit,
     files,
-    issuer::{credentials::Credentials, letters, map::Map, roll},
+    issuer::{
+        credentials::Credentials,
+        letters::{self, Occasion},
+        map::Map,
+        roll,
+    },
     output::{Output, count, some_of, utc},
     plan::{self, Plan},
     source::block_on,
@@ -48,77 +60,140 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     let &Args { unapproved, output, .. } = args;
     let plan = Plan::read()?;
     let _lock = files::lock_folder()?;
-    let round = Arc::new(files::own_round()?);
+    if let Some(home) = &plan.register {
+        let words = format!(
+            "This needs no pages or letters: those of {} serve it too. Tell the members when it opens.",
+            home.display()
+        );
+        return output.done(json!({"pages": null}), words);
+    }
+    let Some(draft) = Draft::own()? else {
+        files::own_round()?;
+        bail!(
+            "manifest.json is not of the register in this folder; run `parmix propose`, or get both files from the \
+             organiser. If parmix 0.3.0 made its letters, go on with that version"
+        );
+    };
+    let (register, id) = (&draft.register, draft.document.id());
     let has_given_letters = roll::has_given_letters()?;
-    let register = Arc::new(files::own_register()?);
-    let (map, hosts) = (Map::open(&register)?, plan.hosts(round.manifest())?);
+    let (map, hosts) = (Map::open(register)?, plan.hosts(draft.manifest())?);
     let is_organiser = map.id() == IssuerId(0);
-    let is_first_time = is_organiser && !has_given_letters;
-    if is_first_time {
-        Office::open(&plan.federation)?.refuse_if_replaced(round.id())?;
+    if is_organiser && !has_given_letters {
+        let office = Office::open(&plan)?;
+        if let Some(last) = office.vote(draft::own_issuer(&plan), None)?.last() {
+            ensure!(
+                last.id == id,
+                "round {:.12} replaces this one, so this one gets no letters. Work in the folder that proposed it. If that \
+                 correction was a mistake, run `parmix propose` here, which replaces it in turn",
+                last.id
+            );
+        }
         ensure!(
-            propose::is_unchanged(&plan, &Office::open(&plan.federation)?, &round)?,
+            draft.is_unchanged(&plan, &office)?,
             "{} or the members have changed since you proposed the round; run `parmix propose`",
             plan::FILE
         );
     }
-
-    // The receipt for the key differs from node to node. Keeping the first keeps the pages' hashes.
-    let mut key_receipt = pages::key_receipt_in_use(&round);
-    if key_receipt.is_empty() && !unapproved {
-        eprintln!("Asking the nodes whether the round has started...");
-        let Some(receipt) = block_on(fetch_key_receipt(&round))? else {
-            match block_on(fetch_status(&round, Duration::ZERO)) {
-                Ok(status) if status.stage == Stage::Aborted => return Ok(aborted()),
-                Ok(Status { stalled: Some(stalled), .. }) if stalled.for_good => eprintln!(
-                    "Nothing was written. A node says that {}.\nCheck that with `parmix status --nodes`. For a new \
-                     round, change a time in {}, and run `parmix propose`.",
-                    printable(&stalled.message),
-                    plan::FILE
-                ),
-                _ => eprintln!("{}", waiting(&round)),
+    let board = Board::of(register)?;
+    board.refuse_if_withdrawn(id)?;
+    let found = match &draft.document {
+        Document::Series(series) => {
+            if !unapproved && !block_on(async { Ok(is_approved(&board, id).await) })? {
+                eprintln!(
+                    "The series is not in force, so nothing was written.\n\
+                     `parmix propose` shows who has approved. Run `parmix invite` again later."
+                );
+                return Ok(Exit::Unavailable.into());
             }
-            return Ok(Exit::Unavailable.into());
-        };
-        key_receipt = receipt;
-    }
-    // Letters that exist can be written again while the nodes are out of reach.
-    let patience = if has_given_letters { Duration::ZERO } else { KEY_PATIENCE };
-    let status = if unapproved { None } else { Some(block_on(fetch_status(&round, patience))) };
-    let status =
-        if has_given_letters { status.and_then(Result::ok) } else { status.transpose()? };
-    let stage = status.as_ref().map(|status| status.stage);
-    if stage == Some(Stage::Aborted) {
-        return Ok(aborted());
-    }
-    let is_closed = stage >= Some(Stage::Sealed);
-    let cutoff_ms = status.map_or(round.manifest().times.cutoff_ms, |status| status.cutoff_ms);
+            Found {
+                key_receipt: Vec::new(),
+                occasion: Occasion::of_series(series),
+                is_closed: false,
+            }
+        }
+        round => {
+            match find_round(&explain::typical_round(round)?, unapproved, has_given_letters)? {
+                Ok(found) => found,
+                Err(exit) => return Ok(exit),
+            }
+        }
+    };
 
     let (mut words, mut listing) = (String::new(), None);
     if is_organiser {
-        let built =
-            pages::write(&plan, parmix_pages::Basis::of_round(None, &round), &hosts, key_receipt)?;
+        let built = pages::write(&plan, propose::basis(&draft), &hosts, found.key_receipt)?;
         words += &format!("{built}\n");
         listing = Some(built);
     }
 
     if roll::letters_are_forgotten()? {
         words += "The letters were made, and their secret is destroyed. To replace one, run `parmix issuer reissue`.";
-    } else if is_closed {
+    } else if found.is_closed {
         words += "The round has closed, so no letters were written.\nNext: `parmix finish`.";
     } else {
-        let credentials = Credentials::checked(&plan, &register, &map)?;
-        if is_first_time {
-            Office::open(&plan.federation)?.note_letters(round.id())?;
-        }
-        let left_out = credentials.write_letters(
-            &plan,
-            &letters::Occasion::of_round(&round, cutoff_ms),
-            &hosts,
-        )?;
-        words += &about_letters(&plan, &round, is_organiser, &left_out);
+        let credentials = Credentials::checked(&plan, register, &map)?;
+        let left_out = credentials.write_letters(&plan, &found.occasion, &hosts)?;
+        words += &about_letters(&plan, &draft, is_organiser, &left_out)?;
     }
-    output.done(json!({"round": round.id(), "pages": listing}), words)
+    output.done(json!({draft.document.kind().noun(): id, "pages": listing}), words)
+}
+
+/// What the pages and the letters need to know from the nodes.
+struct Found {
+    key_receipt: Vec<u8>,
+    occasion: Occasion,
+    is_closed: bool,
+}
+
+/// The inner error is how to exit, once this has said why.
+fn find_round(
+    round: &Arc<Round>,
+    unapproved: bool,
+    has_given_letters: bool,
+) -> Result<Result<Found, ExitCode>> {
+    // The receipt for the key differs from node to node. Keeping the first keeps the pages' hashes.
+    let mut key_receipt = pages::key_receipt_in_use(round);
+    if key_receipt.is_empty() && !unapproved {
+        eprintln!("Asking the nodes whether the round has started...");
+        let Some(receipt) = block_on(fetch_key_receipt(round))? else {
+            match block_on(fetch_status(round, Duration::ZERO)) {
+                Ok(status) if status.stage == Stage::Aborted => return Ok(Err(aborted())),
+                Ok(Status { stalled: Some(stalled), .. }) if stalled.for_good => eprintln!(
+                    "Nothing was written. A node says that {}.\nCheck that with `parmix status --nodes`. For a new \
+                     round, change a time in {}, and run `parmix propose`.",
+                    printable(&stalled.message),
+                    plan::FILE
+                ),
+                _ => eprintln!("{}", waiting(round)),
+            }
+            return Ok(Err(Exit::Unavailable.into()));
+        };
+        key_receipt = receipt;
+    }
+    // Letters that exist can be written again while the nodes are out of reach.
+    let patience = if has_given_letters { Duration::ZERO } else { KEY_PATIENCE };
+    let status = if unapproved { None } else { Some(block_on(fetch_status(round, patience))) };
+    let status =
+        if has_given_letters { status.and_then(Result::ok) } else { status.transpose()? };
+    let stage = status.as_ref().map(|status| status.stage);
+    if stage == Some(Stage::Aborted) {
+        return Ok(Err(aborted()));
+    }
+    let is_closed = stage >= Some(Stage::Sealed);
+    let cutoff_ms = status.map_or(round.manifest().times.cutoff_ms, |status| status.cutoff_ms);
+    Ok(Ok(Found { key_receipt, occasion: Occasion::of_round(round, cutoff_ms), is_closed }))
+}
+
+async fn is_approved(board: &Board, series: Digest) -> bool {
+    let end = Instant::now() + KEY_PATIENCE;
+    loop {
+        match board.ask(|status| Some(status.item(series)?.standing)).await.agreed().flatten() {
+            None | Some(Standing::Proposed) if Instant::now() < end => {
+                tokio::time::sleep(KEY_PAUSE).await
+            }
+            standing => return standing == Some(Standing::Approved),
+        }
+    }
 }
 
 async fn fetch_key_receipt(round: &Arc<Round>) -> Result<Option<Vec<u8>>> {
@@ -146,7 +221,9 @@ async fn fetch_status(round: &Arc<Round>, patience: Duration) -> Result<Status> 
 }
 
 fn aborted() -> ExitCode {
-    eprintln!("The round was aborted, so nothing was written. Send no letters.");
+    eprintln!(
+        "The round was aborted, so nothing was written. To hold the vote again, run `parmix propose`."
+    );
     Exit::Aborted.into()
 }
 
@@ -163,7 +240,13 @@ fn waiting(round: &Round) -> String {
     )
 }
 
-fn about_letters(plan: &Plan, round: &Round, is_organiser: bool, left_out: &[String]) -> String {
+fn about_letters(
+    plan: &Plan,
+    draft: &Draft,
+    is_organiser: bool,
+    left_out: &[String],
+) -> Result<String> {
+    let round = explain::typical_round(&draft.document)?;
     let (dir, merge_file) = (letters::FOLDER, letters::MERGE_FILE);
     let (members, vote) = (round.manifest().members, Terms::of(round.manifest()).vote);
     let mut words = format!(
@@ -175,25 +258,30 @@ fn about_letters(plan: &Plan, round: &Round, is_organiser: bool, left_out: &[Str
     }
     if !left_out.is_empty() {
         words += &format!(
-            "These get no letter, since you have revoked, moved or reissued them: {}. Send a member who was \
+            "These get no letter, since you have revoked, moved, reissued or marked them: {}. Send a member who was \
              moved or reissued the code that `parmix issuer` gave.\n",
             some_of(left_out)
         );
     }
-    words += "The round can no longer be corrected.";
-    let from_ms = round.manifest().times.deal_by_ms;
+    words += "The list of members is now fixed.";
+    let from_ms = draft.register.file().begin_by_ms;
     if unix_ms() < from_ms {
         words += &format!(" `parmix issuer` can change its roll from {}.", utc(from_ms));
     }
     words += "\n";
     if round.issuer_count() == 2 {
         if is_organiser {
-            words += "Give manifest.json to the second issuer, who runs `parmix invite` too.\n";
+            words += &format!(
+                "Give {} and register.json to the second issuer, who runs `parmix invite` too.\n",
+                draft.document.kind().file_name()
+            );
         }
         words +=
             "Send no letter until both issuers have run this, and share no printer or mailer.\n";
     }
-    words
-        + "Next: try one link on a phone, send the letters, and destroy them here with `parmix forget`.\n\
-           After the cutoff: `parmix finish`."
+    words += "Next: try one link on a phone, send the letters, and destroy them here with `parmix forget`.";
+    if plan.series.is_none() {
+        words += "\nAfter the cutoff: `parmix finish`.";
+    }
+    Ok(words)
 }

@@ -4,19 +4,25 @@
 //! |---|---|---|
 //! | `round.toml`, `letter.html` | `new`, and then the organiser | |
 //! | `roll.bin`, `roll.json`, `issuer.secret`, `letters.secret` | `propose` | see [`crate::issuer::roll`] |
-//! | `manifest.json` | `propose`, once the organiser has said yes | the round that was proposed last |
+//! | `register.json`, and `manifest.json` or `series.json` | `propose`, once the organiser has said yes | what was proposed last |
+//! | `chair/` | `propose`, for a series | see [`crate::chair`] |
 //! | `proposed/` | `propose` | copies of what the federation's folder notes of it |
 //! | `pages/`, `letters/` | `invite` | |
 //! | `record/`, `result/` | `finish` | |
+//!
+//! A later vote on the same register has a folder of its own, with no roll, secrets, pages or letters.
 
+pub mod board;
 mod crowds;
+mod draft;
 pub mod explain;
 pub mod federation;
-mod finish;
+pub mod finish;
 mod invite;
 mod new;
+mod office;
 mod pages;
-pub mod propose;
+mod propose;
 mod wording;
 
 use std::process::ExitCode;

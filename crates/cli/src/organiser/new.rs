@@ -1,26 +1,72 @@
 //! `parmix new`: a round's folder, with the two files that an organiser may edit.
 
-use std::{path::PathBuf, process::ExitCode};
+use std::{
+    path::{Path, PathBuf},
+    process::ExitCode,
+};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use parmix_server::durable::create_dir_durably;
 use serde_json::json;
 
 use crate::{files, issuer::letters, output::Output, plan};
 
+/// The settings that a register and its pages fix for all their votes.
+const INHERITED: [&str; 7] = [
+    "help",
+    "languages",
+    "ballot_page",
+    "checker_page",
+    "constituency_column",
+    "late_members",
+    "reissues",
+];
+/// The settings that only the folder with the roll needs.
+const OF_THE_ROLL: [&str; 9] = [
+    "issuer",
+    "second_issuer",
+    "members",
+    "id_column",
+    "member_count",
+    "term_ends",
+    "printed_letters",
+    "address_columns",
+    "words",
+];
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The round's folder, best beside the folder `federation`. Files that are there already are kept
     folder: PathBuf,
+    /// A meeting: a series of votes that the bodies approve once, and that a chair calls
+    #[arg(long)]
+    meeting: bool,
+    /// The folder of an earlier vote, whose members, letters and pages serve this one too
+    #[arg(long, value_name = "FOLDER")]
+    after: Option<PathBuf>,
     #[command(flatten)]
     output: Output,
 }
 
-pub fn run(Args { folder, output }: &Args) -> Result<ExitCode> {
+pub fn run(Args { folder, meeting, after, output }: &Args) -> Result<ExitCode> {
+    if let Some(earlier) = after {
+        ensure!(
+            files::exists(&earlier.join(files::REGISTER))?,
+            "{} has no {}; name the folder of a vote that this version has proposed",
+            earlier.display(),
+            files::REGISTER
+        );
+    }
     create_dir_durably(folder).with_context(|| files::cannot_write(folder))?;
     let mut words = String::new();
-    for (name, text) in [(plan::FILE, plan::TEMPLATE), (letters::TEMPLATE_FILE, letters::TEMPLATE)]
-    {
+    let template = if *meeting { plan::MEETING_TEMPLATE } else { plan::TEMPLATE };
+    let texts = match after {
+        Some(earlier) => vec![(plan::FILE, plan_after(earlier, folder, template)?)],
+        None => {
+            vec![(plan::FILE, template.into()), (letters::TEMPLATE_FILE, letters::TEMPLATE.into())]
+        }
+    };
+    for (name, text) in texts {
         let path = folder.join(name);
         if path.exists() {
             words += &format!("Kept {}.\n", path.display());
@@ -30,9 +76,53 @@ pub fn run(Args { folder, output }: &Args) -> Result<ExitCode> {
         }
     }
     words += &format!(
-        "Next: go to {}, save your members there as members.csv, edit {}, and run `parmix propose`.",
+        "Next: go to {}, {}edit {}, and run `parmix propose`.",
         folder.display(),
+        if after.is_some() { "" } else { "save your members there as members.csv, " },
         plan::FILE
     );
     output.done(json!({"folder": folder}), words)
+}
+
+/// The `template`, with the settings that it must share with the vote in the folder `earlier`.
+fn plan_after(earlier: &Path, folder: &Path, template: &str) -> Result<String> {
+    let path = earlier.join(plan::FILE);
+    let old: toml::Table =
+        files::read_toml(&path)?.with_context(|| format!("cannot use {}", path.display()))?;
+    let (mut shared, folder) = (toml::Table::new(), folder.canonicalize()?);
+    for (setting, usual) in [("register", "."), ("federation", "../federation")] {
+        let named = earlier.join(old.get(setting).and_then(toml::Value::as_str).unwrap_or(usual));
+        let whole =
+            named.canonicalize().with_context(|| format!("cannot find {}", named.display()))?;
+        // Folders that stand side by side can then be moved together.
+        let beside = folder.parent().and_then(|parent| whole.strip_prefix(parent).ok());
+        let path = beside.map_or(whole.clone(), |name| Path::new("..").join(name));
+        shared
+            .insert(setting.into(), path.to_str().context("a folder's name is not UTF-8")?.into());
+    }
+    for setting in INHERITED.into_iter().chain(["constituency"]) {
+        shared.extend(old.get(setting).map(|value| (setting.to_owned(), value.clone())));
+    }
+    let mut text =
+        "# From the earlier vote, whose members, letters and pages serve this one too.\n"
+            .to_owned();
+    for (setting, value) in &shared {
+        text += &format!("{setting} = {value}\n");
+    }
+    // A setting goes with the comment above it.
+    let mut comment = "\n".to_owned();
+    for line in template.split_inclusive('\n') {
+        comment += line;
+        if !line.starts_with("# ") {
+            let setting = line.trim_start_matches('#').split(" = ").next().unwrap_or_default();
+            if !shared.contains_key(setting)
+                && !INHERITED.contains(&setting)
+                && !OF_THE_ROLL.contains(&setting)
+            {
+                text += &comment;
+            }
+            comment.clear();
+        }
+    }
+    Ok(text)
 }

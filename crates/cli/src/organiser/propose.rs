@@ -1,253 +1,156 @@
-//! `parmix propose`: makes the roll and the manifest, shows them, and sends them to every node.
+//! `parmix propose`: makes the roll, the register and the round or series, shows them, and sends them to every node.
 //!
 //! A second run builds the manifest again, from the same keys and the same moment. If that gives the same bytes,
-//! nothing has changed, and the same proposal is sent again. If not, the new one replaces the old, unless that has
-//! letters.
+//! nothing has changed, and the same proposal is sent again. If not, the new round is a correction, which follows the old.
 
-use std::{path::Path, pin::pin, process::ExitCode, sync::Arc};
+use std::{path::Path, pin::pin, process::ExitCode};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, ensure};
 use futures::StreamExt;
-use parmix_api::{RoundState, Status};
-use parmix_client::{Client, FederationClient, NodeError, Options, printable};
-use parmix_crypto::{RoundId, sign::VerifyingKey};
+use parmix_api::RoundState;
+use parmix_client::{FederationClient, printable};
+use parmix_crypto::{Digest, RoundId};
+use parmix_pages::Basis;
 use parmix_protocol::{
-    IssuerId, Roll, Round,
-    federation::{SignedTerms, Terms},
-    store::RollStore,
+    IssuerId,
+    federation::{Document, Kind, SignedTerms},
+    register::Standing,
 };
-use parmix_server::unix_ms;
 use serde_json::json;
 
 use super::{
+    board::{Board, Said, refuse_if_held},
+    draft::{self, Draft, Unsent},
     explain,
-    federation::{Office, Proposed, Reception, too_late_to_correct},
+    office::{OfVote, Office},
     pages,
 };
 use crate::{
+    chair,
     exit::Exit,
-    files::{self, MANIFEST, RECORD, RESULT, TOTALS},
+    files::{self, RECORD, RESULT, TOTALS},
     issuer::{
         letters,
         list::List,
         roll::{self, HANDOVER_FILE, ROLL_FILE, SUMMARY_FILE},
     },
     output::{Output, confirm, count, node_name, node_names, utc},
-    plan::{self, Ingredients, Plan},
+    plan::{self, Plan},
     source::block_on,
 };
 
-/// The HTTP status with which a node refuses to store a proposal.
-const REFUSED: u16 = 422;
-
 #[derive(clap::Args)]
 pub struct Args {
-    /// A round from another folder that this one corrects. It must have no letters
+    /// A round from another folder that this one corrects. Its letters, if it has any, stop working
     #[arg(long, value_name = "ID")]
-    replaces: Option<RoundId>,
+    replaces: Option<Digest>,
     #[command(flatten)]
     output: Output,
 }
 
-pub fn run(args: &Args) -> Result<ExitCode> {
-    let &Args { replaces, output, .. } = args;
+pub fn run(&Args { replaces, output }: &Args) -> Result<ExitCode> {
     let plan = Plan::read()?;
     let _lock = files::lock_folder()?;
-    let office = Office::open(&plan.federation)?;
+    let office = Office::open(&plan)?;
     ensure!(
-        replaces.is_none_or(|old| office.proposed(old).is_ok()),
-        "--replaces names no round that was proposed from here. If the federation's folder is from a backup, first \
-         run `parmix propose` in that round's folder"
+        plan.register.is_none() || draft::home_register(&plan)?.is_some(),
+        "register in {} must name the folder of an earlier vote, from which this version has proposed",
+        plan::FILE
     );
-    let letters_are_made = roll::has_given_letters()?;
-    let earlier = files::exists(Path::new(MANIFEST))?.then(files::own_round).transpose()?;
-    if let (Some(round), Some(old)) = (&earlier, replaces) {
-        refuse_unless_replaced(&office, round.id(), old)?;
-    }
-    let list = (!letters_are_made).then(|| List::of_issuer(&plan, IssuerId(0))).transpose()?;
-    if let (Some(list), None) = (&list, &plan.second_issuer) {
-        roll::make_as_first(&plan, list)?;
-    }
-
-    let round = match earlier {
-        // The nodes drop a replaced round, so only a new proposal can bring its vote back.
-        Some(round)
-            if is_unchanged(&plan, &office, &round)?
-                && (letters_are_made || is_in_force(&plan, &office, round.id())?) =>
-        {
-            if letters_are_made && roll::list_has_changed(&plan)? {
-                eprintln!(
-                    "Nothing was sent. The members' list has changed, but this round's letters are made, so its \
-                     roll has not. Undo the change, and use `parmix issuer revoke` or `parmix issuer add`."
-                );
-                return Ok(Exit::Unavailable.into());
-            }
-            let (title, id) = (printable(&round.manifest().title), round.id());
-            let words = format!("{title}\nRound {id}\n\nIt is unchanged since you proposed it.");
-            output.print(json!({"unchanged": id}), words)?;
-            round
-        }
-        Some(round) if letters_are_made => {
-            ensure!(
-                round.manifest().version >= 4,
-                "parmix 0.3.0 proposed this round, so only that version can send it again; nothing was sent"
-            );
-            bail!(
-                "{} has changed; undo that, since {}",
-                plan::FILE,
-                too_late_to_correct(round.id())
-            )
-        }
-        earlier => {
-            let list = list.context(
-                "this folder has had its round; begin the next with `parmix new FOLDER`",
-            )?;
-            let replaces = to_replace(&office, earlier.as_ref().map(Round::id), replaces)?;
-            if let Some(old) = replaces {
-                office.refuse_to_correct_letters(old)?;
-            }
-            // This folder and the federation's may both be from before the letters.
-            if let Some(round) = earlier {
-                let id = round.id();
-                ensure!(!is_used(round)?, "{}", too_late_to_correct(id));
-            }
-            if let Some(exit) = make_roll_with_second(&plan, &list, &office, replaces, output)? {
-                return Ok(exit);
-            }
-            let Some(round) = ask_about_new_round(&plan, &list, &office, replaces, args)? else {
-                eprintln!("\nNothing was sent. Run `parmix propose` again when all is right.");
-                return Ok(Exit::Unavailable.into());
-            };
-            round
-        }
-    };
-    block_on(send(&office, &round, output))
-}
-
-/// Whether T+1 servers show a ballot or a change to the roll, either of which takes letters. Silence shows nothing.
-pub fn is_used(round: Round) -> Result<bool> {
-    block_on(async {
-        let client = Client::new(Arc::new(round), vec![], Options::default())?;
-        let is_used =
-            |status: Status| status.inputs > 0 || status.roll_changes.iter().any(|&it| it > 0);
-        let answers = client.statuses().await.into_iter().map(|status| status.ok().map(is_used));
-        Ok(client.attested(answers) == Some(true))
-    })
-}
-
-/// A proposal names only one round to replace, and a folder that has proposed must name its own.
-fn refuse_unless_replaced(office: &Office, own: RoundId, old: RoundId) -> Result<()> {
-    ensure!(
-        office.replaced_by(own)?.contains(&old),
-        "this folder has proposed round {own:.12}, which does not replace round {old:.12}. To correct this \
-         folder's own round, leave --replaces out. To be rid of the other, ask every body to remove it with \
-         `parmix retire --round {old:.12} --remove`, or to abort it if it has letters"
-    );
-    Ok(())
-}
-
-/// Whether a round without letters has neither a correction, nor other members on its list by now.
-fn is_in_force(plan: &Plan, office: &Office, round: RoundId) -> Result<bool> {
-    Ok(office.latest_of(round)? == round && !roll::list_has_changed(plan)?)
-}
-
-/// The round that a new proposal replaces: the last correction of this folder's `own`, or else of the one `named`.
-fn to_replace(
-    office: &Office,
-    own: Option<RoundId>,
-    named: Option<RoundId>,
-) -> Result<Option<RoundId>> {
-    // Deleting manifest.json must not leave its round running beside this one.
-    let issuer = first_issuer().ok();
-    let own = own.or(issuer.map(|issuer| office.last_with(issuer)).transpose()?.flatten());
-    if let (Some(own), Some(old)) = (own, named)
-        && own != old
+    let has_letters = plan.register.is_some() || roll::has_given_letters()?;
+    let list = (!has_letters).then(|| List::of_issuer(&plan, IssuerId(0))).transpose()?;
+    if let Some(list) = &list
+        && !roll::make_as_first(&plan, list)?
     {
-        refuse_unless_replaced(office, own, old)?;
-    }
-    let old = own.or(named);
-    old.map(|old| office.latest_of(old)).transpose()
-}
-
-/// Returns how to exit, if the proposal must wait for the second issuer.
-///
-/// Only the second knows whether it has made letters for the round that this one `replaces`. So a correction goes
-/// through its folder, which refuses if it has, and otherwise never will.
-fn make_roll_with_second(
-    plan: &Plan,
-    list: &List,
-    office: &Office,
-    replaces: Option<RoundId>,
-    output: Output,
-) -> Result<Option<ExitCode>> {
-    let mut old_second = None;
-    if let Some(old) = replaces {
-        old_second = office.proposed(old)?.second_issuer.map(|key| (old, key));
-    }
-    if plan.second_issuer.is_some() && !roll::make_as_first(plan, list)? {
         let words = format!(
             "Next: give {HANDOVER_FILE} and {} to the second issuer, privately. It runs `parmix issuer second`.\n\
-             Save its {ROLL_FILE} and {SUMMARY_FILE} here, and run `parmix propose` again.",
+             Save its {ROLL_FILE} and {SUMMARY_FILE} here, and run `parmix propose` again, with the same options.",
             plan::FILE
         );
-        output.print(json!({"handover": HANDOVER_FILE}), words)?;
-        return Ok(Some(ExitCode::SUCCESS));
+        return output.done(json!({"handover": HANDOVER_FILE}), words);
     }
-    if let Some((old, key)) = old_second {
-        ensure!(
-            roll::summary()?.issuers.get(1).is_some_and(|second| second.key == key),
-            "the second issuer of round {old:.12} may have made its letters, so a correction needs its roll, from the \
-             folder that it used then. Without that, have the bodies abort or decline that round, and begin a new vote \
-             with `parmix new FOLDER`"
+    if has_letters && plan.register.is_none() && roll::list_has_changed(&plan)? {
+        eprintln!(
+            "Nothing was sent. The members' list has changed, but this round's letters are made, so its \
+             roll has not. Undo the change, and use `parmix issuer revoke` or `parmix issuer add`."
         );
+        return Ok(Exit::Unavailable.into());
     }
-    Ok(None)
+
+    let vote = office.vote(draft::own_issuer(&plan), replaces)?;
+    let draft = match Draft::own()? {
+        Some(own) if stands(&own, &plan, &office, &vote)? => {
+            let (title, id) = (printable(&own.manifest().title), own.document.id());
+            let what = if plan.series.is_some() { "Series" } else { "Round" };
+            let words = format!("{title}\n{what} {id}\n\nIt is unchanged since you proposed it.");
+            output.print(json!({"unchanged": id}), words)?;
+            own
+        }
+        _ => {
+            let unsent = Unsent::new(&plan, &office, vote.last(), has_letters)?;
+            let to_withdraw = check_earlier(&office, &vote, &unsent.draft)?;
+            let has_papers = may_have_papers(&office, &vote)?;
+            if !ask(&plan, list.as_ref(), &unsent, vote.last(), has_papers, output)? {
+                eprintln!("\nNothing was sent. Run `parmix propose` again when all is right.");
+                return Ok(Exit::Unavailable.into());
+            }
+            for (board, id) in to_withdraw {
+                board.withdraw(id, &office.key()?)?;
+            }
+            // The office comes first, so that whatever is in this folder can be sent.
+            unsent.notes.iter().try_for_each(|note| office.note(note))?;
+            unsent.draft.write()?;
+            unsent.draft
+        }
+    };
+    if let Document::Series(series) = &draft.document {
+        chair::equip(&draft.register, series)?;
+    }
+    block_on(send(&plan, &office, &draft, output))
 }
 
-fn first_issuer() -> Result<VerifyingKey> {
-    Ok(roll::summary()?.issuers.first().context("the roll has no issuer")?.key)
+/// Whether the folder's own proposal is still the one to send.
+fn stands(own: &Draft, plan: &Plan, office: &Office, vote: &[OfVote]) -> Result<bool> {
+    use Standing::{Aborted, Ended, Void, Withdrawn};
+    let id = own.document.id();
+    if vote.last().is_none_or(|last| last.id != id) || !own.is_unchanged(plan, office)? {
+        return Ok(false);
+    }
+    let standing = Board::of(&own.register)?.standing(id)?;
+    Ok(!matches!(standing, Said::Agreed(Some(Aborted | Ended | Void | Withdrawn))))
 }
 
-fn this_folder() -> Result<String> {
-    Ok(Path::new(".").canonicalize()?.to_string_lossy().into_owned())
-}
-
-/// Whether the plan and the roll in this folder still give `round`.
-pub fn is_unchanged(plan: &Plan, office: &Office, round: &Round) -> Result<bool> {
-    let proposed = office.proposed(round.id())?;
-    // The manifest takes its issuers from the roll's summary, which may be older than the plan.
-    let named = [&plan.issuer].into_iter().chain(&plan.second_issuer);
-    let has_issuers = named.eq(round.manifest().issuing.issuers.iter().map(|issuer| &issuer.name));
-    // A plan whose cutoff lies before the proposal cannot be the one that was proposed.
-    Ok(has_issuers
-        && plan.times(proposed.at_ms).is_ok()
-        && build(plan, office, &proposed)?.id() == round.id())
-}
-
-fn build(plan: &Plan, office: &Office, proposed: &Proposed) -> Result<Round> {
-    let manifest = plan.manifest(&Ingredients {
-        federation: &office.federation,
-        keys: &proposed.keys,
-        roll: &roll::summary()?,
-        roll_digest: files::open_roll(Path::new(ROLL_FILE))?.name().0,
-        now_ms: proposed.at_ms,
-    });
-    let round =
-        Round::new(manifest.with_context(plan::cannot_use)?).with_context(plan::cannot_use)?;
-    round.check_witnesses().with_context(plan::cannot_use)?;
-    Ok(round)
-}
-
-/// Shows a new manifest, and keeps it if the organiser says yes.
-fn ask_about_new_round(
-    plan: &Plan,
-    list: &List,
-    office: &Office,
-    replaces: Option<RoundId>,
-    args: &Args,
-) -> Result<Option<Round>> {
-    let issuer = first_issuer()?;
-    office.refuse_other_letters(issuer, None)?;
+/// Fails if the vote cannot be proposed again. Returns the proposals that must be withdrawn first: a board withdraws a
+/// round that its correction follows, but knows nothing of a correction on another register, or of a series'.
+fn check_earlier(office: &Office, vote: &[OfVote], new: &Draft) -> Result<Vec<(Board, Digest)>> {
+    let mut to_withdraw = Vec::new();
+    for &OfVote { id, ref on } in vote {
+        let board = Board::of(&office.register(on.register)?)?;
+        let is_round = office.proposed(id)?.terms.kind == Kind::Round;
+        let is_same_register = on.register == new.register.id();
+        if is_same_register && is_round && new.manifest().follows.is_some() {
+            refuse_if_held(id, board.standing(id)?.agreed().flatten())?;
+            continue;
+        }
+        let standing = board.certain_standing(id)?;
+        refuse_if_held(id, standing)?;
+        ensure!(
+            is_round || standing != Some(Standing::Approved),
+            "the bodies have approved series {id:.12}; ask them to end it with `parmix end-series`, and run this again"
+        );
+        // This folder may be a copy from before the letters.
+        let has_changes = block_on(async { Ok(board.ask(|status| status.changes > 0).await) })?;
+        ensure!(
+            is_same_register || has_changes != Said::Agreed(true),
+            "register {:.12} has its letters, and its roll has been changed since. A new one would undo that, so undo \
+             your change to the list or to {}, and use `parmix issuer add` or `parmix issuer revoke`",
+            on.register,
+            plan::FILE
+        );
+        if matches!(standing, Some(Standing::Proposed | Standing::Approved)) {
+            to_withdraw.push((board, id));
+        }
+    }
     for name in [RECORD, RESULT, TOTALS] {
         ensure!(
             !files::exists(Path::new(name))?,
@@ -255,34 +158,50 @@ fn ask_about_new_round(
              of this folder, or begin with `parmix new FOLDER`"
         );
     }
-    let at_ms = unix_ms();
-    let until_ms = plan.times(at_ms).with_context(plan::cannot_use)?.latest_cutoff_ms;
-    let mut proposed = Proposed {
-        keys: office.choose_keys(until_ms)?,
-        at_ms,
-        replaces,
-        issuer,
-        second_issuer: roll::summary()?.issuers.get(1).map(|second| second.key),
-        has_letters: false,
-        folder: this_folder()?,
-        terms: None,
-        reception: Reception::Unknown,
-    };
-    let round = build(plan, office, &proposed)?;
-    // Mistakes in these would otherwise show only after every body has approved.
-    Roll::new(&round, files::open_roll(Path::new(ROLL_FILE))?)?;
-    let document =
-        parmix_protocol::federation::Document::Round(build(plan, office, &proposed)?.into());
-    let terms = Terms::of(&office.federation, proposed.keys.clone(), &document, None);
-    proposed.terms = Some(terms);
-    plan.hosts(round.manifest())?;
-    let mut notes = pages::warnings(
-        &pages::read_translations(plan, &parmix_pages::Basis::of_round(None, &round))?,
-        round.manifest(),
-    );
-    notes += &letters::preview(plan, list)?;
+    Ok(to_withdraw)
+}
 
-    let keyless = round.nodes().zip(&proposed.keys.of_nodes).filter(|(_, key)| key.is_none());
+/// A mark voids a code in its own round only. Whoever holds a paper ballot of an earlier round could vote twice.
+fn may_have_papers(office: &Office, vote: &[OfVote]) -> Result<bool> {
+    for OfVote { id, on } in vote {
+        let board = Board::of(&office.register(on.register)?)?;
+        let has_marks = async {
+            let client = board.0.round(RoundId(*id)).await?;
+            Ok(client.round().manifest().issuing.paper > 0
+                && client
+                    .overview()
+                    .await
+                    .ok()
+                    .is_none_or(|it| it.roll_changes.iter().any(|&made| made > 0)))
+        };
+        let has_begun =
+            !matches!(board.standing(*id)?.agreed().flatten(), None | Some(Standing::Proposed));
+        if has_begun && block_on(has_marks).unwrap_or(false) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Shows a new proposal, and returns whether the organiser says yes.
+fn ask(
+    plan: &Plan,
+    list: Option<&List>,
+    Unsent { draft, notes: terms }: &Unsent,
+    last: Option<&OfVote>,
+    has_papers: bool,
+    output: Output,
+) -> Result<bool> {
+    let translations = pages::read_translations(plan, &basis(draft))?;
+    let mut notes = pages::warnings(&translations, draft.manifest());
+    if let Some(list) = list {
+        notes += &letters::preview(plan, list)?;
+    }
+    notes += &explain::about_register(&draft.register);
+
+    let round = explain::typical_round(&draft.document)?;
+    let keys = terms.last().into_iter().flat_map(|own| &own.terms.keys.of_nodes);
+    let keyless = round.nodes().zip(keys).filter(|(_, key)| key.is_none());
     let keyless = node_names(&round, keyless.map(|(node, _)| node));
     if !keyless.is_empty() {
         notes += &format!(
@@ -290,48 +209,51 @@ fn ask_about_new_round(
              say no, have their nodes started, and run this again.\n"
         );
     }
-    if let Some(old) = replaces {
-        notes += &format!(
-            "\nThis replaces round {old:.12}. Every body must approve again. If any copy of\nthis folder has made its letters, say no.\n"
-        );
+    if let Some(OfVote { id, on }) = last {
+        let what = draft.document.kind().noun();
+        notes += &format!("\nThis replaces {what} {id:.12}. Every body must approve again.\n");
+        notes += if on.register == draft.register.id() {
+            "Any letters stay valid, and so does every change to the roll. Any paper ballots that were handed out become void.\n"
+        } else {
+            "It takes a new register. If any copy of this folder has made letters, they stop working: say no.\n"
+        };
     }
-    explain::show(&round, args.output, &notes)?;
+    explain::show(&draft.document, output, &notes)?;
     // A list that has lost or gained rows may show it only by their number.
-    let members = count(round.manifest().members, "member");
-    if !confirm(&format!(
-        "Does your register have exactly {members}, is all this right, and shall it go to the bodies?"
-    ))? {
-        return Ok(None);
-    }
-    // The office comes first, so that a manifest in this folder can always be sent.
-    office.note_proposed(round.id(), &proposed)?;
-    office.leave_copies(round.id())?;
-    files::replace(Path::new(MANIFEST), &round.manifest().to_bytes())?;
-    Ok(Some(round))
+    let members = count(draft.manifest().members, "member");
+    confirm(&match list {
+        _ if has_papers => "THE DESKS MAY HAVE HANDED OUT PAPER BALLOTS. Those members' codes work again in the new round, so they \
+             must be marked again and get new papers.\nWill no earlier paper be counted, is all this right, and shall it go to the bodies?".into(),
+        Some(_) => format!(
+            "Does your register have exactly {members}, is all this right, and shall it go to the bodies?"
+        ),
+        None => "Is all this right, and shall it go to the bodies?".into(),
+    })
 }
 
-async fn send(office: &Office, round: &Round, output: Output) -> Result<ExitCode> {
-    let (id, federation, key) = (round.id(), &office.federation, office.key()?);
-    let terms = office.proposed(id)?.terms.context("an older version proposed this round")?;
-    let roll = Roll::new(round, files::open_roll(Path::new(ROLL_FILE))?)?;
-    let proposal = SignedTerms::new(terms, &key);
-    proposal.check(federation)?;
-
-    let (client, manifest) = (FederationClient::new(federation)?, round.manifest().to_bytes());
-    // Nodes find the rounds to drop by following the corrections back, so they must have heard of each one.
-    for old in office.replaced_by(id)? {
-        if let Proposed { reception: Reception::Unknown, terms: Some(terms), .. } =
-            office.proposed(old)?
-        {
-            client.mention(&SignedTerms::new(terms, &key), &key).await;
-        }
+/// What the pages are built from.
+pub fn basis(Draft { register, document }: &Draft) -> Basis {
+    match document {
+        Document::Round(round) => Basis::of_round(Some(register), round),
+        Document::Series(series) => Basis::of_series(Some(register), series),
+        Document::Register(_) => unreachable!("a draft is a round or a series"),
     }
-    let mut answers = pin!(client.propose(&proposal, &manifest, Some(&roll), &key));
-    let (mut holders, mut approvals, mut refusals) = (0, 0, 0);
+}
+
+async fn send(plan: &Plan, office: &Office, draft: &Draft, output: Output) -> Result<ExitCode> {
+    let Draft { register, document } = draft;
+    let (id, key, round) = (document.id(), office.key()?, explain::typical_round(document)?);
+    let (client, roll) =
+        (FederationClient::new(&office.federation)?, draft::open_roll(plan, register)?);
+    let sign = |id| anyhow::Ok(SignedTerms::new(office.proposed(id)?.terms, &key));
+    let founding = (sign(register.id().0)?, register.file().to_bytes());
+    let proposal = (sign(id)?, document.to_bytes());
+
+    let mut answers = pin!(client.propose(&founding, &roll, &proposal, &key));
+    let (mut holders, mut approvals) = (0, 0);
     while let Some((node, answer)) = answers.next().await {
         holders += usize::from(matches!(answer, Ok(RoundState::Proposed | RoundState::Approved)));
         approvals += usize::from(matches!(answer, Ok(RoundState::Approved)));
-        refusals += usize::from(matches!(answer, Err(NodeError::Declined { status: REFUSED, .. })));
         let said = match &answer {
             Ok(RoundState::Fetching) => "has yet to get the roll".into(),
             Ok(RoundState::Proposed) => "has it, and waits for its operator".into(),
@@ -340,36 +262,35 @@ async fn send(office: &Office, round: &Round, output: Output) -> Result<ExitCode
             Err(error) => error.to_string(),
         };
         let line = json!({"node": node, "state": answer.as_ref().ok(), "said": said});
-        output.print(line, format!("  {} {said}", node_name(round, node)))?;
+        output.print(line, format!("  {} {said}", node_name(&round, node)))?;
     }
-    // Without so many, less the liars among them, there is no quorum.
-    let can_never_start =
-        refusals + round.committee().quorum() >= round.manifest().node_count() + round.threshold();
-    let reception = if can_never_start || (holders == 0 && refusals >= round.threshold()) {
-        Reception::Refused
-    } else if holders >= round.threshold() {
-        // An honest node passes it on to the rest.
-        Reception::Spread
+    // An honest node passes it on to the rest.
+    let is_spread = holders >= register.threshold();
+    let mut next = if plan.register.is_some() {
+        "Next: tell the members, whose letters work for this too.".to_owned()
     } else {
-        Reception::Unknown
+        "Next: `parmix invite`.".to_owned()
     };
-    let is_spread = reception == Reception::Spread;
-    office.note_reception(id, reception)?;
+    if plan.series.is_some() {
+        next += &format!(" Give the folder {} to the chair, privately.", chair::FOLDER);
+    }
+    let what = document.kind().noun();
     let words = if approvals == round.manifest().node_count() {
-        "Every body has approved.\nNext: `parmix invite`.".to_owned()
+        format!("Every body has approved.\n{next}")
     } else if is_spread {
         format!(
-            "Proposed round {id}. Nodes that were not reached get it from the others.\n\
+            "Proposed {what} {id}. Nodes that were not reached get it from the others.\n\
              Announce that id, and ask every body to run `parmix approve` by {}.\n\
              It starts once {} servers and {} nodes in all have approved. To see who has, run this again.\n\
-             Next: `parmix invite`, once they have.",
+             {}",
             utc(round.manifest().times.deal_by_ms),
-            round.fewest_dealers(),
-            round.committee().quorum(),
+            register.approvals_needed(),
+            register.committee().quorum(),
+            next.replacen('.', ", once they have.", 1),
         )
     } else {
         format!("Only {holders} nodes hold the proposal. Mend what they say, and run this again.")
     };
-    output.print(json!({"round": id, "holders": holders}), words)?;
+    output.print(json!({what: id, "register": register.id(), "holders": holders}), words)?;
     Ok(if is_spread { ExitCode::SUCCESS } else { Exit::Unavailable.into() })
 }

@@ -36,6 +36,8 @@ pub struct Division {
     /// Empty if the round has none.
     pub constituencies: Vec<Constituency>,
     pub limits: Limits,
+    /// The lowest turnout, in members.
+    pub expected: u32,
     pub late_members: u32,
 }
 
@@ -120,7 +122,12 @@ impl Plan {
                  constituencies fall so far short of their fewest_ballots; lower that, or merge small ones"
             );
         }
-        Ok(Division { constituencies, limits, late_members: late_in_all })
+        Ok(Division {
+            constituencies,
+            limits,
+            expected: expected_in_all,
+            late_members: late_in_all,
+        })
     }
 
     /// Totals and commands name a constituency by its title, which must therefore mean no other.

@@ -3,6 +3,7 @@
 mod constituencies;
 mod questions;
 mod roles;
+mod series;
 mod times;
 mod turnout;
 
@@ -31,13 +32,15 @@ use self::{
     questions::Asked,
     turnout::{Limits, Turnout},
 };
-pub use self::{roles::Role, times::LEAST_PERIODS};
+pub use self::{roles::Role, series::Vote, times::LEAST_PERIODS};
 use crate::files;
 
 pub const FILE: &str = "round.toml";
 pub const MEMBERS_FILE: &str = "members.csv";
 /// What `parmix new` writes.
 pub const TEMPLATE: &str = include_str!("round.toml");
+/// What `parmix new --meeting` writes.
+pub const MEETING_TEMPLATE: &str = include_str!("meeting.toml");
 
 /// The least default for `late_members` and for `reissues`, so that a small roll has some of each.
 const LEAST_CHANGES: u32 = 10;
@@ -56,6 +59,10 @@ pub struct Plan {
 
     #[serde(default = "usual_federation")]
     pub federation: PathBuf,
+    /// The folder of an earlier vote, whose register, letters and pages serve this one too.
+    pub register: Option<PathBuf>,
+    term_ends: Option<toml::Value>,
+    pub series: Option<series::Rules>,
     pub members: Option<Members>,
     pub member_count: Option<usize>,
     pub address_columns: Option<Vec<String>>,
@@ -204,11 +211,20 @@ impl Plan {
         })
     }
 
+    /// The folder that holds the register and its roll.
+    pub fn home(&self) -> &Path {
+        self.register.as_deref().unwrap_or(Path::new("."))
+    }
+
     pub fn manifest(&self, ingredients: &Ingredients<'_>) -> Result<Manifest> {
         let &Ingredients { federation, keys, roll, roll_digest, now_ms } = ingredients;
         let (members, (questions, local)) = (roll.members(), self.questions(roll)?);
-        let Division { constituencies, limits, late_members } = self.divide(roll, local)?;
-        let Limits { min_inputs, assumed_known } = limits;
+        let Division { constituencies, limits, expected, late_members } =
+            self.divide(roll, local)?;
+        let Limits { min_inputs, assumed_known } = match &self.series {
+            Some(rules) if !self.results_by_constituency => rules.limits(limits, expected, members),
+            _ => limits,
+        };
         let issuing = Issuing {
             issuers: roll.issuers.clone(),
             late_members,
@@ -222,7 +238,7 @@ impl Plan {
             constituencies,
             by_constituency: self.results_by_constituency,
         };
-        let has_both = form.has_questions() && self.comment_bytes > 0;
+        let has_both = (form.has_questions() || self.series.is_some()) && self.comment_bytes > 0;
         form.comments =
             self.comments.unwrap_or(if has_both { Comments::Apart } else { Comments::Together });
         let (servers, witnesses) = keys.nodes(federation);

@@ -136,6 +136,15 @@ impl Plan {
 }
 
 impl Asked {
+    /// The question, which must be one that every member is asked.
+    pub(super) fn for_all(&self, languages: &[String]) -> Result<Question> {
+        ensure!(
+            self.options_from.is_none() && self.only_in.is_none(),
+            "a chair asks every member the same; leave out options_from and only_in"
+        );
+        self.question(&self.options, languages)
+    }
+
     fn question(&self, choices: &[Choice], languages: &[String]) -> Result<Question> {
         // One setting serves for constituencies with few candidates and with many.
         let most =

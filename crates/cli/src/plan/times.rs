@@ -18,6 +18,8 @@ const AUTO_EXTEND_MS: u64 = HOUR_MS / 2;
 const LONGEST_DEALING_MS: u64 = 72 * HOUR_MS;
 /// Half of the closing period must be enough for a receipt while three nodes are faulty.
 const SHORTEST_CLOSING_MS: u64 = 4000;
+const MEETING_CLOSING_MS: u64 = 5000;
+const USUAL_TERM_MS: u64 = 366 * 24 * HOUR_MS;
 /// With a longer closing period, the longest `auto_extend` would have no room for [`LEAST_PERIODS`].
 const LONGEST_CLOSING_MS: u64 = HOUR_MS / LEAST_PERIODS;
 /// The closing periods that `auto_extend` should last. An outage must end two periods before it runs out.
@@ -60,6 +62,7 @@ impl Plan {
     /// The early seal of a round with these `times` and `slots`.
     pub(super) fn early_seal_ms(&self, form: &Form, slots: u32, times: Times) -> Result<u64> {
         let lead_ms = match self.early_seal.as_deref() {
+            None if self.series.is_some() => return Ok(0),
             None => return Ok(default_early_seal_ms(form, slots, times)),
             Some("off") => return Ok(0),
             Some(text) => duration(text).context("early_seal is a length of time, or \"off\"")?,
@@ -71,9 +74,15 @@ impl Plan {
         Ok(times.close_ms - lead_ms)
     }
 
+    /// The end of a new register's term.
+    pub fn term_end(&self, begin_by_ms: u64, now_ms: u64) -> Result<u64> {
+        self.term_ends.as_ref().map_or(Ok(begin_by_ms + USUAL_TERM_MS), |ends| time(ends, now_ms))
+    }
+
     /// Whichever of the two the plan gives stays as written, and the other is a closing period away.
     fn close_and_cutoff(&self, open_ms: u64, now_ms: u64) -> Result<(u64, u64)> {
-        let period_ms = self.closing_period.as_deref().map_or(Ok(DEFAULT_CLOSING_MS), duration)?;
+        let usual_ms = if self.series.is_some() { MEETING_CLOSING_MS } else { DEFAULT_CLOSING_MS };
+        let period_ms = self.closing_period.as_deref().map_or(Ok(usual_ms), duration)?;
         ensure!(
             (SHORTEST_CLOSING_MS..=LONGEST_CLOSING_MS).contains(&period_ms),
             "closing_period must be from {} seconds to {} minutes; \"5s\" suits a meeting",

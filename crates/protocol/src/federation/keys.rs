@@ -76,22 +76,24 @@ impl RoundKeys {
         Digest::tagged("parmix v3 nonce", &[&federation.id().0, &encode(self)])
     }
 
-    /// The manifest's servers, and its witnesses.
+    /// The manifest's servers, and its witnesses. A series takes no keys, and its template lists none.
     pub fn nodes(&self, federation: &Federation) -> (Vec<NodeInfo>, Vec<NodeInfo>) {
         let nonce = self.nonce(federation);
-        let entry = |(node, key): (&Identity, &Option<OneTimeKey>)| {
+        let entry = |(number, node): (usize, &Identity)| {
+            let key = self.of_nodes.get(number).filter(|_| !node.witness);
             let ownerless = || BoxKey::ownerless(&[nonce.0, node.key.0].concat());
             NodeInfo {
                 name: node.name.clone(),
                 key: node.key,
-                box_key: (!node.witness).then(|| key.map_or_else(ownerless, |it| it.key)),
+                box_key: key.map(|key| key.map_or_else(ownerless, |it| it.key)),
                 board: node.board.clone(),
                 blobs: node.blobs.clone(),
                 url: format!("{}/rounds/{}", node.url, round_name(nonce)),
             }
         };
-        let nodes = federation.nodes.iter().zip(&self.of_nodes).map(entry);
-        nodes.partition(|node| node.box_key.is_some())
+        let mut servers = Vec::from_iter(federation.nodes.iter().enumerate().map(entry));
+        let witnesses = servers.split_off(federation.server_count());
+        (servers, witnesses)
     }
 
     /// The number of a node whose key both sets take, if there is one.

@@ -117,7 +117,7 @@ impl SeriesFile {
     }
 
     /// Whether every track that can be decrypted must hold more than two fifths of its members.
-    fn needs_a_crowd(&self) -> bool {
+    pub fn needs_a_crowd(&self) -> bool {
         let is_large = |known: u32, members: u32| u64::from(known) >= 2 * u64::from(members) / 5;
         let Manifest { assumed_known, members, form, .. } = &self.template;
         let mut apart = form.constituencies.iter().filter(|_| form.by_constituency);
@@ -162,7 +162,7 @@ impl SeriesFile {
     }
 
     /// The template, with the least that makes it a manifest.
-    fn smallest_round(&self) -> Manifest {
+    pub fn smallest_round(&self) -> Manifest {
         let mut manifest = self.template.clone();
         for server in &mut manifest.servers {
             server.box_key = Some(BoxKey::ownerless(&server.key.0));

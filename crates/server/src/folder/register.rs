@@ -4,7 +4,7 @@ use std::{fs, io, ops::Deref, path::PathBuf, sync::Arc};
 
 use bytes::Bytes;
 use parmix_api::RoundState;
-use parmix_crypto::{BoxKey, Digest, sign::SigningKey};
+use parmix_crypto::{BoxKey, Digest, ServerId, sign::SigningKey};
 use parmix_protocol::{
     Roll, Round,
     chain::NodeId,
@@ -193,12 +193,15 @@ impl RegisterFolder {
         Ok(entries)
     }
 
-    /// Has this server ask to end a series, as soon as the node runs. Its later rounds are not approved here.
-    pub fn end_series(&self, id: Digest) -> Result<(), FolderError> {
-        if let Some(act) = self.sign(|server| Act::EndSeries { id, server })? {
+    /// Has this server ask to end a series, as soon as the node runs. Returns its number, unless it is only a witness.
+    pub fn end_series(&self, id: Digest) -> Result<Option<ServerId>, FolderError> {
+        let mut signer = None;
+        if let Some(act) =
+            self.sign(|server| Act::EndSeries { id, server: *signer.insert(server) })?
+        {
             self.keep_acts(&format!("{id}.end"), &[act])?;
         }
-        self.node.item(Kind::Series, id).retire().map(drop)
+        Ok(signer)
     }
 
     /// The box keys that this server offers for a chair's rounds, the oldest first. It makes new ones in place of those
@@ -237,7 +240,7 @@ impl RegisterFolder {
     /// Signs an act as this server. A witness signs none.
     pub(super) fn sign(
         &self,
-        act: impl FnOnce(parmix_crypto::ServerId) -> Act,
+        act: impl FnOnce(ServerId) -> Act,
     ) -> Result<Option<SignedAct>, FolderError> {
         let (register, key) = (self.read()?, SigningKey::from_seed(&*self.node.key_seed()?));
         let server = register.as_server(number_in(&register, &key)?);

@@ -1,0 +1,120 @@
+//! What a register's board says of a proposal. It alone decides which round of a vote is in force.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Result, bail, ensure};
+use futures::{StreamExt, stream::FuturesUnordered};
+use parmix_api::register::RegisterStatus;
+use parmix_client::{NodeError, Options, Outcome, RegisterClient};
+use parmix_crypto::{Digest, sign::SigningKey};
+use parmix_protocol::{
+    Reason,
+    register::{Act, Register, Standing},
+};
+
+use crate::source::block_on;
+
+/// A person waits for each answer, and some nodes may be down.
+const TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A register's board, as its servers describe it.
+pub struct Board(pub RegisterClient);
+
+/// What the servers say.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Said<T> {
+    /// T+1 that have caught up agree on this, so an honest one says it.
+    Agreed(T),
+    /// Enough servers answer, and too few of them show a block.
+    NotStarted,
+    Unknown,
+}
+
+impl<T> Said<T> {
+    pub fn agreed(self) -> Option<T> {
+        if let Self::Agreed(fact) = self { Some(fact) } else { None }
+    }
+}
+
+impl Board {
+    pub fn of(register: &Arc<Register>) -> Result<Self> {
+        let options = Options { timeout: TIMEOUT, patience: 4 * TIMEOUT, ..Options::default() };
+        Ok(Self(RegisterClient::new(register.clone(), vec![], options)?))
+    }
+
+    /// One fact from the servers' statuses.
+    pub async fn ask<T: PartialEq>(&self, fact: impl Fn(&RegisterStatus) -> T) -> Said<T> {
+        let register = self.0.register();
+        let mut answers =
+            FuturesUnordered::from_iter(register.servers().map(|it| self.0.status(it.into())));
+        let (mut facts, mut without_block, mut with_block) = (Vec::new(), 0, 0);
+        while let Some(answer) = answers.next().await {
+            match answer {
+                Ok(status) if status.height > 0 => {
+                    with_block += 1;
+                    let fact = fact(&status);
+                    let alike = facts.iter().filter(|&other| *other == fact).count();
+                    if status.caught_up && alike + 1 >= register.threshold() {
+                        return Said::Agreed(fact);
+                    }
+                    facts.extend(status.caught_up.then_some(fact));
+                }
+                Ok(_) | Err(NodeError::Declined { status: 404, .. }) => without_block += 1,
+                Err(_) => {}
+            }
+        }
+        let is_heard = without_block + with_block >= register.approvals_needed();
+        if is_heard && with_block < register.threshold() { Said::NotStarted } else { Said::Unknown }
+    }
+
+    /// How a round or a series stands, if the board has it.
+    pub fn standing(&self, id: Digest) -> Result<Said<Option<Standing>>> {
+        block_on(async { Ok(self.ask(|status| Some(status.item(id)?.standing)).await) })
+    }
+
+    /// Fails unless it is certain how a proposal stands. It is for a vote that moves to another register, where no
+    /// board can keep it from having two results.
+    pub fn certain_standing(&self, id: Digest) -> Result<Option<Standing>> {
+        let said = self.standing(id)?;
+        ensure!(
+            said != Said::Unknown,
+            "too few nodes say what has become of {id:.12}, an earlier proposal of this vote; run this again when more \
+             of them are up"
+        );
+        Ok(said.agreed().flatten())
+    }
+
+    pub fn refuse_if_withdrawn(&self, id: Digest) -> Result<()> {
+        ensure!(
+            self.standing(id)? != Said::Agreed(Some(Standing::Withdrawn)),
+            "a correction has replaced {id:.12}. Work in the folder that proposed the correction, or save its \
+             manifest.json and register.json here"
+        );
+        Ok(())
+    }
+
+    /// Returns once the board has taken the proposal back for good.
+    pub fn withdraw(&self, id: Digest, organiser: &SigningKey) -> Result<()> {
+        let act = Act::Withdraw { id }.sign(self.0.register().id(), organiser);
+        match block_on(async { Ok(self.0.post(&act).await) })? {
+            Outcome::Receipt(_) | Outcome::Refused(Reason::AlreadyDone) => Ok(()),
+            Outcome::Refused(reason) => bail!("the board does not withdraw {id:.12}: {reason}"),
+            Outcome::Unknown(failures) => Err(failures.of("an answer to the withdrawal").into()),
+        }
+    }
+}
+
+/// Fails if a round that stands so has a result, or may yet get one whatever the organiser does.
+pub fn refuse_if_held(round: Digest, standing: Option<Standing>) -> Result<()> {
+    match standing {
+        Some(Standing::Open) => bail!(
+            "round {round:.12} of this vote has opened, so it can be corrected only once the bodies have aborted it, with \
+             `parmix abort`. The letters and every change to the roll then stay valid"
+        ),
+        Some(Standing::Sealed | Standing::Retired) => bail!(
+            "round {round:.12} of this vote has been held, and a vote has one result. For another vote with the same \
+             letters, the organiser runs `parmix new FOLDER --after THIS_VOTE`"
+        ),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,265 @@
+//! From a folder's plan to the round or series that it proposes, and the register that this belongs to.
+
+use std::{path::Path, sync::Arc};
+
+use anyhow::{Context, Result, bail};
+use parmix_crypto::{RoundId, sign::VerifyingKey};
+use parmix_protocol::{
+    Roll, Round,
+    federation::{Document, Kind, OnRegister, RoundKeys, Terms},
+    manifest::Manifest,
+    register::{Register, RegisterError, Series},
+    store::RollStore,
+};
+use parmix_server::unix_ms;
+
+use super::{
+    board::{Board, Said},
+    office::{OfVote, Office, Proposed},
+};
+use crate::{
+    chair,
+    files::{self, REGISTER},
+    issuer::roll::{ROLL_FILE, SUMMARY_FILE},
+    output::utc,
+    plan::{self, Ingredients, Plan, RollSummary},
+    source::block_on,
+};
+
+/// A round or a series, with its register.
+pub struct Draft {
+    pub register: Arc<Register>,
+    pub document: Document,
+}
+
+/// A new draft, and what the office must note before it is sent: its register's terms if that is new too, and its own.
+pub struct Unsent {
+    pub draft: Draft,
+    pub notes: Vec<Proposed>,
+}
+
+impl Draft {
+    /// What was last proposed from the current folder. A round of version 3 has no register, and counts as nothing.
+    pub fn own() -> Result<Option<Self>> {
+        for kind in [Kind::Round, Kind::Series] {
+            let path = Path::new(kind.file_name());
+            if !files::exists(path)? {
+                continue;
+            }
+            let document = Document::parse(kind, &files::read(path)?)
+                .with_context(|| format!("cannot use {}", path.display()))?;
+            if let Some(manifest) = document.manifest().filter(|it| it.register.is_some()) {
+                let register = Arc::new(files::own_register()?);
+                // A crash between the two files leaves them apart, and the next proposal mends that.
+                return Ok(register.fits(manifest).ok().map(|()| Self { register, document }));
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn manifest(&self) -> &Manifest {
+        self.document.manifest().expect("a draft is a round or a series")
+    }
+
+    /// Makes it the current folder's own.
+    pub fn write(&self) -> Result<()> {
+        files::replace(Path::new(REGISTER), &self.register.file().to_bytes())?;
+        let kind = self.document.kind();
+        let other = if kind == Kind::Round { Kind::Series } else { Kind::Round };
+        files::destroy(Path::new(other.file_name()))?;
+        files::replace(Path::new(kind.file_name()), &self.document.to_bytes())
+    }
+
+    /// Whether the plan and the roll still give this draft, from the same keys and the same moment.
+    pub fn is_unchanged(&self, plan: &Plan, office: &Office) -> Result<bool> {
+        // After a change of federation, the office is another one.
+        let Ok(Proposed { terms, .. }) = office.proposed(self.document.id()) else {
+            return Ok(false);
+        };
+        let at_ms = terms.on.as_ref().map_or(0, |on| on.at_ms);
+        // A plan whose cutoff lies before the proposal cannot be the one that was proposed.
+        if !has_issuers(plan, &self.register) || plan.times(at_ms).is_err() {
+            return Ok(false);
+        }
+        let register = home_register(plan)?.unwrap_or_else(|| self.register.clone());
+        let manifest = unplaced(plan, office, &terms.keys, at_ms)?;
+        Ok(placed(plan, manifest, &register, self.manifest().follows)?.id() == self.document.id())
+    }
+}
+
+impl Unsent {
+    /// The plan's proposal, after the `last` of its vote. It stays on the folder's register if it can, and must once
+    /// that `has_letters`.
+    pub fn new(
+        plan: &Plan,
+        office: &Office,
+        last: Option<&OfVote>,
+        has_letters: bool,
+    ) -> Result<Self> {
+        // The order of a vote's proposals must not hang on this machine's clock.
+        let at_ms = unix_ms().max(last.map_or(0, |last| last.on.at_ms + 1));
+        let times = plan.times(at_ms).with_context(plan::cannot_use)?;
+        let mut keys = RoundKeys { salt: files::random_digest()?, of_nodes: Vec::new() };
+        if plan.series.is_none() {
+            keys = office.choose_keys(times.latest_cutoff_ms, &keys)?;
+        }
+        let (manifest, mut notes) = (unplaced(plan, office, &keys, at_ms)?, Vec::new());
+        let register = match register_to_keep(plan, office, &manifest, has_letters)? {
+            Some(register) => register,
+            None => {
+                let (federation, begin_by_ms) = (&office.federation, times.deal_by_ms);
+                let founding_keys = office.choose_keys(begin_by_ms.max(at_ms), &keys)?;
+                let ends_ms = plan.term_end(begin_by_ms, at_ms)?;
+                let file = federation.register_for(&manifest, &founding_keys, begin_by_ms, ends_ms);
+                let register =
+                    Arc::new(Register::new(file.clone()).with_context(plan::cannot_use)?);
+                let document = Document::Register(register.clone());
+                let terms = checked_terms(office, founding_keys, &document, None)?;
+                notes.push(Proposed { terms, issuer: None, register: Some(file) });
+                register
+            }
+        };
+        // Mistakes in these would otherwise show only after every body has approved.
+        open_roll(plan, &register)?;
+        plan.hosts(&manifest)?;
+
+        let mut follows = None;
+        if let Some(last) = last.filter(|last| last.on.register == register.id()) {
+            let are_rounds =
+                plan.series.is_none() && office.proposed(last.id)?.terms.kind == Kind::Round;
+            follows = are_rounds.then_some(RoundId(last.id));
+        }
+        let document = placed(plan, manifest, &register, follows)?;
+        let on = OnRegister::new(&document, last.map(|last| &last.on), at_ms, &office.key()?);
+        let terms = checked_terms(office, keys, &document, on)?;
+        notes.push(Proposed { terms, issuer: own_issuer(plan), register: None });
+        let draft = Draft { register, document };
+        draft.register.fits(draft.manifest()).with_context(plan::cannot_use)?;
+        Ok(Self { draft, notes })
+    }
+}
+
+/// The first issuer's key, if the current folder is that issuer's.
+pub fn own_issuer(plan: &Plan) -> Option<VerifyingKey> {
+    let summary = summary(plan).ok().filter(|_| plan.register.is_none())?;
+    summary.issuers.first().map(|issuer| issuer.key)
+}
+
+pub fn open_roll(plan: &Plan, register: &Register) -> Result<Roll> {
+    Ok(Roll::of_register(register, files::open_roll(&plan.home().join(ROLL_FILE))?)?)
+}
+
+fn summary(plan: &Plan) -> Result<RollSummary> {
+    serde_json::from_slice(&files::read(&plan.home().join(SUMMARY_FILE))?)
+        .with_context(|| format!("{SUMMARY_FILE} is damaged"))
+}
+
+pub fn home_register(plan: &Plan) -> Result<Option<Arc<Register>>> {
+    let path = plan.home().join(REGISTER);
+    if !files::exists(&path)? {
+        return Ok(None);
+    }
+    let register = Register::parse(&files::read(&path)?);
+    Ok(Some(register.with_context(|| format!("cannot use {}", path.display()))?.into()))
+}
+
+/// A manifest takes its issuers from the roll's summary, which may be older than the plan.
+fn has_issuers(plan: &Plan, register: &Register) -> bool {
+    let named = [&plan.issuer].into_iter().chain(&plan.second_issuer);
+    plan.register.is_some() || named.eq(register.file().issuing.issuers.iter().map(|it| &it.name))
+}
+
+fn register_to_keep(
+    plan: &Plan,
+    office: &Office,
+    manifest: &Manifest,
+    has_letters: bool,
+) -> Result<Option<Arc<Register>>> {
+    let Some(register) = home_register(plan)? else {
+        anyhow::ensure!(
+            !has_letters,
+            "{} has no {REGISTER}, so no further round can use its letters. If parmix 0.3.0 made them, only that \
+             version can send their round again. Begin a new vote with `parmix new FOLDER`",
+            plan.home().canonicalize()?.display()
+        );
+        return Ok(None);
+    };
+    let file = register.file();
+    let misfit = match register.fits(&on(manifest.clone(), &register)) {
+        _ if file.organiser != office.federation.organiser => Some("its federation".into()),
+        _ if manifest.times.latest_cutoff_ms > file.ends_ms => {
+            Some(format!("its term, so latest_cutoff may not be after {}", utc(file.ends_ms)))
+        }
+        _ if manifest.times.open_ms.max(unix_ms()) < file.begin_by_ms => {
+            Some(format!("its beginning, so no vote opens before {}", utc(file.begin_by_ms + 999)))
+        }
+        Err(RegisterError::Misfit("issuers")) => Some("late_members and reissues".into()),
+        Err(RegisterError::Misfit(field)) => Some(format!("its {field}")),
+        _ if !has_issuers(plan, &register) => Some("its issuers".into()),
+        outcome => outcome.map(|()| None)?,
+    };
+    match misfit {
+        Some(what) if has_letters => bail!(
+            "nothing was sent. The letters are for register {:.12}, which fixes {what}. Undo that change to {}. It \
+             would take a new vote with new letters, from `parmix new FOLDER`",
+            register.id(),
+            plan::FILE
+        ),
+        Some(_) => Ok(None),
+        None if has_letters || unix_ms() < file.begin_by_ms => Ok(Some(register)),
+        None => {
+            // A board that has missed its beginning may never start, if nodes have lost their journals since.
+            let said = block_on(async { Ok(Board::of(&register)?.ask(|_| ()).await) })?;
+            Ok((said != Said::NotStarted).then_some(register))
+        }
+    }
+}
+
+/// The plan's manifest, which names no register yet.
+fn unplaced(plan: &Plan, office: &Office, keys: &RoundKeys, now_ms: u64) -> Result<Manifest> {
+    let manifest = plan.manifest(&Ingredients {
+        federation: &office.federation,
+        keys,
+        roll: &summary(plan)?,
+        roll_digest: files::open_roll(&plan.home().join(ROLL_FILE))?.name().0,
+        now_ms,
+    });
+    manifest.with_context(plan::cannot_use)
+}
+
+fn on(manifest: Manifest, register: &Register) -> Manifest {
+    let line = register.file().previous.map(|previous| previous.first);
+    Manifest { register: Some(register.id()), line, ..manifest }
+}
+
+fn placed(
+    plan: &Plan,
+    manifest: Manifest,
+    register: &Register,
+    follows: Option<RoundId>,
+) -> Result<Document> {
+    let manifest = Manifest { follows, ..on(manifest, register) };
+    let checked = || -> Result<Document> {
+        let document = match &plan.series {
+            Some(rules) => {
+                Document::Series(Series::new(rules.file(manifest, chair::own_key()?)?)?.into())
+            }
+            None => Document::Round(Round::new(manifest)?.into()),
+        };
+        super::explain::typical_round(&document)?.check_witnesses()?;
+        Ok(document)
+    };
+    checked().with_context(plan::cannot_use)
+}
+
+fn checked_terms(
+    office: &Office,
+    keys: RoundKeys,
+    document: &Document,
+    on: Option<OnRegister>,
+) -> Result<Terms> {
+    let terms = Terms::of(&office.federation, keys, document, on);
+    terms.check(&office.federation)?;
+    terms.check_document(&office.federation, document)?;
+    Ok(terms)
+}

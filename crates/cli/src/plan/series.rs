@@ -1,0 +1,107 @@
+//! The table `[series]`, which makes a plan one of many votes that a chair calls, and the chair's own file.
+
+use anyhow::{Context, Result, ensure};
+use parmix_crypto::sign::VerifyingKey;
+use parmix_protocol::{
+    manifest::Manifest,
+    register::{LEAST_ANNOUNCE_MS, SeriesFile, Wording},
+    text::Text,
+};
+use serde::Deserialize;
+
+use super::{
+    questions::{Asked, sorted},
+    turnout::Limits,
+};
+use crate::time::{absolute, duration};
+
+/// Room for a few questions, or for a ranking of some thirty candidates, beside any comment.
+const SPARE_POINTS: u16 = 1;
+
+/// What the chair may do. `meeting.toml` says what each setting means.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Rules {
+    least_window: Option<String>,
+    notice: Option<String>,
+    announce: Option<String>,
+    most_votes: Option<u32>,
+    #[serde(default)]
+    breaks: Vec<[String; 2]>,
+}
+
+impl Rules {
+    /// Raises the least crowd above two fifths of the roll, if the lowest turnout reaches that. A chair and those who
+    /// side with the chair then cannot fill a vote by themselves, so it needs no announcement.
+    pub(super) fn limits(&self, usual: Limits, expected: u32, members: u32) -> Limits {
+        let assumed_known = usual.assumed_known.max((2 * u64::from(members) / 5) as u32);
+        let min_inputs = assumed_known + (usual.min_inputs - usual.assumed_known);
+        if self.announce.is_none() && min_inputs <= expected {
+            Limits { min_inputs, assumed_known }
+        } else {
+            usual
+        }
+    }
+
+    /// The series whose hours are from the opening of `template` to its close.
+    pub fn file(&self, template: Manifest, chair: VerifyingKey) -> Result<SeriesFile> {
+        ensure!(
+            !template.form.has_questions(),
+            "the chair asks a series' questions; give none here"
+        );
+        let length =
+            |given: &Option<String>, usual_ms| given.as_deref().map_or(Ok(usual_ms), duration);
+        let (mut hours, mut from_ms) = (Vec::new(), template.times.open_ms);
+        for [begins, ends] in &self.breaks {
+            let (begins_ms, ends_ms) = (absolute(begins)?, absolute(ends)?);
+            ensure!(
+                from_ms < begins_ms && begins_ms < ends_ms && ends_ms < template.times.close_ms,
+                "the breaks must be in order, and between open and close"
+            );
+            hours.push([from_ms, begins_ms]);
+            from_ms = ends_ms;
+        }
+        hours.push([from_ms, template.times.close_ms]);
+        let mut file = SeriesFile {
+            version: template.version,
+            chair,
+            hours,
+            least_window_ms: length(&self.least_window, 20_000)?,
+            notice_ms: length(&self.notice, 5000)?,
+            announce_ms: 0,
+            width: 0,
+            most_rounds: self.most_votes.unwrap_or(100),
+            template,
+        };
+        let least_ms = if file.needs_a_crowd() { 0 } else { LEAST_ANNOUNCE_MS };
+        file.announce_ms = length(&self.announce, least_ms)?;
+        ensure!(
+            file.announce_ms >= least_ms,
+            "announce must be a minute or more. To do without, leave it out, with a lowest_turnout of 55% or more"
+        );
+        let smallest = parmix_protocol::Round::new(file.smallest_round())?;
+        file.width = u16::try_from(smallest.width())? + SPARE_POINTS;
+        Ok(file)
+    }
+}
+
+/// One vote, as a chair writes it.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Vote {
+    title: Text,
+    description: Option<Text>,
+    question: Vec<Asked>,
+}
+
+impl Vote {
+    pub fn wording(&self, languages: &[String]) -> Result<Wording> {
+        let mut questions = Vec::new();
+        for (number, asked) in (1..).zip(&self.question) {
+            questions
+                .push(asked.for_all(languages).with_context(|| format!("in question {number}"))?);
+        }
+        let description = self.description.as_ref().map(|text| sorted(text, languages));
+        Ok(Wording { title: sorted(&self.title, languages), description, questions })
+    }
+}
