@@ -91,9 +91,10 @@ impl RegisterCore {
             let copied = round.copied() + copies.len();
             room += room_for(&copies);
             copies.extend(own.closes.remove(&id));
-            // Each busy round that comes later is left an equal share, or room for the longest entry.
-            let later = busy.iter().filter(|&&other| other > id).count();
-            let left = later * (room / (later + 1)).min(MAX_ENTRY_BYTES + ENTRY_OVERHEAD);
+            // Only ballots come in bulk, and only for one round. So all later rounds together are left room for the
+            // longest entry, or half of what there is.
+            let is_last = busy.iter().all(|&other| other <= id);
+            let left = if is_last { 0 } else { (room / 2).min(MAX_ENTRY_BYTES + ENTRY_OVERHEAD) };
             let from_register = FromRegister {
                 room: (room - left).max(room_for(&copies)),
                 copies,

@@ -14,6 +14,7 @@ mod leaders;
 mod net;
 mod officers;
 mod seeded;
+mod sharing;
 mod successors;
 #[path = "../support/mod.rs"]
 mod support;

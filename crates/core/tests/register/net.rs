@@ -47,6 +47,12 @@ pub struct Node {
     next_prekey: Arc<Mutex<u32>>,
 }
 
+impl Node {
+    pub fn disk(&self, round: &Round) -> Arc<MemoryDisk> {
+        self.rounds.lock()[&round.id()].disk.clone()
+    }
+}
+
 pub struct Net {
     pub parties: Parties,
     pub register: Arc<Register>,
