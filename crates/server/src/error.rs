@@ -11,6 +11,8 @@ use parmix_protocol::{BadBlock, store::StoreError};
 pub enum Error {
     #[error(transparent)]
     Folder(#[from] crate::folder::FolderError),
+    #[error("this node will not serve the round: {0}")]
+    Refused(#[from] parmix_protocol::manifest::ManifestError),
     #[error(transparent)]
     Board(#[from] parmix_board::Error),
     #[error(transparent)]

@@ -26,7 +26,7 @@ use super::{
 use crate::{
     Error,
     clock::RoundClock,
-    folder::{OpenedRegister, RegisterFolder},
+    folder::{OpenedRegister, RegisterFolder, RoundState},
     http,
     node::{Chain, QUEUED_MESSAGES, RegisterNode},
 };
@@ -50,6 +50,15 @@ pub(super) async fn run(
 ) -> Result<(), Error> {
     let OpenedRegister { register, me, key_seed, settings, roll, alarm, .. } = opened;
     let wiring = (resources.wire)();
+    // The node is about to post its operator's approvals.
+    for round in resources.folder.rounds()? {
+        if round.state() == RoundState::Approved
+            && let Ok(round) = round.manifest()
+            && round.manifest().register == Some(register.id())
+        {
+            wiring.admit(&round)?;
+        }
+    }
     let common = Arc::new(Common {
         me: *me,
         key: SigningKey::from_seed(key_seed),

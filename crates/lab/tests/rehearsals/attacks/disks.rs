@@ -133,8 +133,8 @@ fn a_node_relies_on_no_file_of_its_journal_whose_sync_may_have_failed() {
     let waiting = nodes.runtime.spawn(async move { client.submit(ballot, ServerId(1)).await });
     assert_eq!(victim(&mut nodes, Harm::FailedSync, place), 0);
     assert!(!nodes.path("not-cached").exists(), "ext4 could not read the failed page again");
-    let mut paths = files_in(&nodes.in_round(0, VOTES));
-    paths.push(nodes.in_round(0, "/journal/board/mark"));
+    let mut paths = files_in(&nodes.in_register(0, VOTES));
+    paths.push(nodes.in_register(0, "/journal/board/mark"));
     let open = |path| fs::File::options().write(true).open(path).unwrap();
     let doubtful = Vec::from_iter(paths.iter().map(open));
 
@@ -306,7 +306,7 @@ fn a_flipped_byte_in_a_stored_block_is_never_served_and_a_restart_repairs_it() {
     nodes.kill(0);
     nodes.start(0);
     nodes.until_status(0, |status| status.inputs == 8);
-    let path = nodes.in_round(0, BLOCKS);
+    let path = nodes.in_register(0, BLOCKS);
     let stored = fs::read(&path).unwrap();
     let copies = stored.windows(ballot.len()).enumerate().filter(|(_, bytes)| *bytes == ballot);
     copies.for_each(|(at, _)| flip(&path, at + 50));

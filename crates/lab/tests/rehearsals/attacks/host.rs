@@ -1,4 +1,4 @@
-//! Two rounds in the same processes: what happens to one leaves the other alone.
+//! Two registers in the same processes: what happens to one leaves the other alone.
 
 use std::{fs, sync::Arc};
 
@@ -68,25 +68,26 @@ fn ask_host(
 }
 
 #[test]
-fn a_round_that_fails_leaves_the_other_alone_and_starts_again_once_mended() {
+fn a_register_that_fails_leaves_the_other_alone_and_starts_again_once_mended() {
     let (mut nodes, second, issuer) = with_two_rounds();
     // Without the witness, the first round gives no receipt unless node 0 votes.
     nodes.kill(WITNESS);
-    let failing = Folder::new(nodes.path(0)).round(second.id());
+    let failing = Folder::new(nodes.path(0)).register(second.manifest().register.unwrap());
     let (journal, aside) = (failing.journal_dir(), nodes.path("journal"));
     fs::rename(&journal, &aside).unwrap();
     // The engine panics when it cannot write its journal. It may make the folder anew in between.
     while fs::write(&journal, "not a folder").is_err() {
         let _ = fs::remove_dir_all(&journal);
     }
-    let stopped = format!("round {:.12} has stopped", second.id());
-    eventually("the round failed twice", || {
+    let stopped = format!("register {:.12} has stopped", failing.id().0);
+    eventually("the register failed twice", || {
         (nodes.log(0).matches(&stopped).count() > 1).then_some(())
     });
     nodes.vote(8);
     let (status, said) = ask_host(&nodes, |http, host| http.get(host + "/readyz"));
     assert!(
-        status == StatusCode::SERVICE_UNAVAILABLE && said.contains(&format!("{:.12}", second.id()))
+        status == StatusCode::SERVICE_UNAVAILABLE
+            && said.contains(&format!("{:.12}", failing.id().0))
     );
     let (_, metrics) = ask_host(&nodes, |http, host| http.get(host + "/metrics"));
     assert!(

@@ -19,7 +19,7 @@ use parmix_crypto::{Digest, MemberId, ServerId};
 use parmix_lab::{NodeOptions, Process, Testbed};
 use parmix_protocol::{Receipt, Stage, chain::NodeId, federation::round_name, result::RoundResult};
 use parmix_server::{
-    folder::{Folder, RoundFolder, Settings},
+    folder::{Folder, RegisterFolder, RoundFolder, Settings},
     unix_ms,
 };
 use serde_json::{Value, json};
@@ -93,6 +93,21 @@ impl Nodes {
 
     pub fn round_folder(&self, node: usize) -> RoundFolder {
         Folder::new(self.path(node)).round(self.stage.round.id())
+    }
+
+    pub fn register_folder(&self, node: usize) -> RegisterFolder {
+        Folder::new(self.path(node)).register(self.stage.round.manifest().register.unwrap())
+    }
+
+    /// A file in the register's folder on one node.
+    pub fn in_register(&self, node: usize, name: &str) -> PathBuf {
+        self.register_folder(node).path().join(name.trim_start_matches('/'))
+    }
+
+    /// Deletes the `data` or the `journal` of both the round and its register.
+    pub fn lose(&self, node: usize, folder: &str) {
+        fs::remove_dir_all(self.in_round(node, folder)).unwrap();
+        fs::remove_dir_all(self.in_register(node, folder)).unwrap();
     }
 
     /// The round's address on one node.
@@ -192,10 +207,19 @@ impl Nodes {
         eventually("the secret was destroyed", || is_done().then_some(()));
     }
 
-    /// Waits until these nodes answer, ready or not.
+    /// Waits until these nodes answer, ready or not. Until the board has approved the round, only its register can.
     pub fn until_listening(&self, nodes: impl IntoIterator<Item = u16>) {
         for node in nodes.into_iter().map(NodeId) {
-            eventually("a node answered", || self.runtime.block_on(self.client.status(node)).ok());
+            let register = self.register_folder(node.index()).read().unwrap();
+            let host = &register.node(node).unwrap().url;
+            let of_register = format!("{host}/registers/{}/v1/status", register.name());
+            let answers = async || {
+                if self.round_folder(node.index()).has_begun() {
+                    return self.client.status(node).await.ok().map(drop);
+                }
+                reqwest::get(&of_register).await.ok()?.error_for_status().ok().map(drop)
+            };
+            eventually("a node answered", || self.runtime.block_on(answers()));
         }
     }
 

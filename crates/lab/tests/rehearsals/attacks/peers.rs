@@ -174,17 +174,16 @@ fn junk_and_replays_from_a_peer_cost_bounded_memory_and_do_not_stop_the_round() 
     let mut forged = nodes.ballot().to_vec();
     forged[100] ^= 1;
     nodes.kill(LIAR);
-    let folder = nodes.round_folder(LIAR);
-    let (opened, spy) = (folder.open().unwrap(), Arc::new(Eavesdropper::default()));
-    let joined = opened.joined;
-    let (round, key) = (joined.round.id(), SigningKey::from_seed(&joined.key_seed));
+    let folder = nodes.register_folder(LIAR);
+    let (joined, spy) = (folder.open().unwrap(), Arc::new(Eavesdropper::default()));
+    let (round, key) = (nodes.stage.round.id(), SigningKey::from_seed(&joined.key_seed));
     let config = Config {
         tolerate: 0,
-        committee: joined.round.committee().clone(),
+        committee: joined.register.committee().clone(),
         me: joined.me,
         key_seed: joined.key_seed,
         port: Default::default(),
-        peers: joined.round.manifest().nodes().map(|node| node.board.clone()).collect(),
+        peers: joined.register.file().nodes().map(|node| node.board.clone()).collect(),
         journal_dir: folder.journal_dir(),
         data_dir: folder.data_dir(),
         blank_until_ms: 0,
@@ -194,7 +193,10 @@ fn junk_and_replays_from_a_peer_cost_bounded_memory_and_do_not_stop_the_round() 
     let _listening = config.port.listen(joined.settings.listen.board).unwrap();
     let board = Board::start(config, spy.clone()).unwrap();
 
-    let encode = |gossip| Bytes::from(borsh::to_vec(&gossip).unwrap());
+    let encode = move |gossip| parmix_core::gossip::address(round.0, &gossip);
+    let junk = |chain: Digest, byte, len: usize| {
+        Bytes::from([&chain.0[..], &vec![byte; len - 32]].concat())
+    };
     let says = move |server: usize, statement| {
         encode(Gossip::Statement(Signed::new(round, ServerId(server as u16), &key, statement)))
     };
@@ -211,8 +213,10 @@ fn junk_and_replays_from_a_peer_cost_bounded_memory_and_do_not_stop_the_round() 
             ahead: vec![],
         })),
         says(0, Statement::Abort("in another's name".into())),
-        vec![0xff; 100_000].into(),
-        vec![0; MAX_GOSSIP_BYTES].into(),
+        junk(round.0, 0xff, 100_000),
+        junk(joined.register.id().0, 0xff, 100_000),
+        junk(Digest::default(), 0, 16_000),
+        junk(round.0, 0, MAX_GOSSIP_BYTES),
     ];
     let stop = Arc::new(AtomicBool::new(false));
     let stopped = stop.clone();

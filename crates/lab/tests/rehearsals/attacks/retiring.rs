@@ -99,7 +99,7 @@ fn a_server_that_was_away_or_has_its_secret_back_from_a_backup_destroys_it_when_
 
     nodes.kill(3);
     for folder in ["data", "journal"] {
-        fs::remove_dir_all(nodes.in_round(3, folder)).unwrap();
+        nodes.lose(3, folder);
     }
     for mark in ["retired", "key-retired"] {
         fs::remove_file(nodes.in_round(3, mark)).unwrap();

@@ -43,7 +43,7 @@ fn a_board_that_waits_for_nodes_to_catch_up_names_them_and_does_not_blame_the_mi
 
     (1..4).for_each(|node| nodes.kill(node));
     for node in 1..4 {
-        fs::remove_dir_all(nodes.in_round(node, "journal")).unwrap();
+        nodes.lose(node, "journal");
         nodes.start(node);
     }
     waits(&mut nodes, &[1, 2, 3], "to have caught up");
@@ -64,7 +64,7 @@ fn a_board_goes_on_when_one_node_more_than_it_can_spare_loses_its_journal() {
     nodes.vote(1);
     (2..4).for_each(|node| nodes.kill(node));
     for node in 2..4 {
-        fs::remove_dir_all(nodes.in_round(node, "journal")).unwrap();
+        nodes.lose(node, "journal");
         nodes.start(node);
     }
     nodes.close();
@@ -191,7 +191,7 @@ fn a_server_that_has_lost_blobs_for_good_votes_all_the_same_and_names_one() {
         let blobs = fs::read_dir(nodes.in_round(server, "data/blobs")).unwrap();
         BTreeSet::from_iter(blobs.map(|blob| blob.unwrap().file_name()))
     });
-    fs::remove_dir_all(nodes.in_round(WIPED, "data")).unwrap();
+    nodes.lose(WIPED, "data");
     nodes.start(WIPED);
 
     nodes.until_status(0, |status| status.stage == Stage::Published);
