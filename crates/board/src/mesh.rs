@@ -81,7 +81,7 @@ pub(crate) fn connect(
         bypass_ip_check: true,
         max_message_size: MAX_MESSAGE_BYTES as u32,
         max_peers_per_set: NonZeroUsize::new(addresses.len()).unwrap_or(NonZeroUsize::MIN),
-        mailbox_size: NZUsize!(2048),
+        mailbox_size: NZUsize!(512),
         send_batch_size: NZUsize!(8),
         handshake_timeout: Duration::from_secs(2),
         dial_timeout: Duration::from_secs(2),
@@ -125,11 +125,11 @@ pub(crate) fn connect(
     (Box::new(transport), feed)
 }
 
-/// A peer that sends faster than this is slowed down.
+/// A peer that sends faster than this is slowed down. The network sets aside about 6 kB for each message of a burst, for good.
 fn quota(channel: Channel) -> Quota {
     match channel {
-        Channel::Gossip => Quota::per_second(NZU32!(20_000)).allow_burst(NZU32!(1024)),
-        _ => Quota::per_second(NZU32!(1000)).allow_burst(NZU32!(256)),
+        Channel::Gossip => Quota::per_second(NZU32!(20_000)).allow_burst(NZU32!(256)),
+        _ => Quota::per_second(NZU32!(1000)).allow_burst(NZU32!(48)),
     }
 }
 

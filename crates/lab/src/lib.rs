@@ -47,7 +47,7 @@ use parmix_crypto::MemberId;
 use parmix_protocol::{Round, register::Register};
 pub use play::Played;
 pub use remote::{Hosts, prepare};
-pub use testbed::Testbed;
+pub use testbed::{Sitting, Testbed};
 use tokio::runtime::Runtime;
 
 use crate::{

@@ -4,7 +4,12 @@ use std::{path::Path, sync::Arc};
 
 use anyhow::Result;
 use parmix_client::Issuer;
-use parmix_protocol::Round;
+use parmix_crypto::sign::SigningKey;
+use parmix_protocol::{
+    Round,
+    ballot::Question,
+    register::{Register, Series},
+};
 
 use crate::{
     NodeOptions,
@@ -22,6 +27,16 @@ pub struct Testbed {
     /// The nodes' ports, and any more that a test reserves.
     pub ports: Ports,
     bodies: Bodies,
+}
+
+/// A register with an approved series, and all that its chair and its members need.
+#[allow(missing_docs, reason = "the names say it")]
+pub struct Sitting {
+    pub register: Arc<Register>,
+    pub series: Arc<Series>,
+    pub issuer: Issuer,
+    pub chair: SigningKey,
+    pub questions: Vec<Question>,
 }
 
 impl Testbed {
@@ -48,6 +63,23 @@ impl Testbed {
         options: &NodeOptions,
     ) -> Result<(Arc<Round>, Issuer)> {
         approve(&self.bodies, settings, open_ms, options)
+    }
+
+    /// The same for a series, whose hours begin now.
+    pub fn add_series(&self, settings: &workload::Round) -> Result<Sitting> {
+        let seed = Seed::random();
+        let organiser = Organiser::new(settings, seed, 0);
+        let proposed = organiser.assemble_series(&self.bodies, parmix_server::unix_ms())?;
+        for node in 0..settings.nodes() {
+            organiser.approve(&self.bodies, node, &proposed, &NodeOptions::default())?;
+        }
+        Ok(Sitting {
+            register: proposed.register,
+            series: proposed.subject,
+            issuer: seed.issuer(),
+            chair: seed.chair(),
+            questions: setup::form(settings).questions,
+        })
     }
 }
 

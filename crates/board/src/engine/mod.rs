@@ -61,7 +61,7 @@ pub(crate) async fn run<E: Environment, S: Storage>(
         track_historical_votes: false,
         strategy: Sequential,
         partition: journal::PARTITION.into(),
-        mailbox_size: NZUsize!(1024),
+        mailbox_size: NZUsize!(256),
         epoch: EPOCH,
         floor,
         replay_buffer: journal::BUFFER,

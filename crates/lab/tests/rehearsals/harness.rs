@@ -63,7 +63,9 @@ pub static PARMIX: LazyLock<PathBuf> = LazyLock::new(|| {
     for name in std::env::vars().map(|(name, _)| name).filter(is_for_this_test) {
         cargo.env_remove(name);
     }
-    assert!(cargo.status().unwrap().success(), "cannot build parmix");
+    // With this set, a suite can run on a copy of the programs while the tree changes.
+    let is_built = std::env::var_os("PARMIX_IS_BUILT").is_some();
+    assert!(is_built || cargo.status().unwrap().success(), "cannot build parmix");
     Path::new(env!("CARGO_BIN_EXE_parmix-lab")).with_file_name("parmix")
 });
 

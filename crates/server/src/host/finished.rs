@@ -3,11 +3,11 @@
 //! A finished round is in memory only while someone reads it, or while this node still copies and verifies its record.
 //! To bring it back, the node replays that round's chain and no other. Only a few are in memory at once.
 
-use std::{fs, path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, fs, path::PathBuf, sync::Arc, time::Duration};
 
 use parmix_api::Mirror as Verdict;
 use parmix_board::Stored;
-use parmix_core::job::JobError;
+use parmix_core::{disk::Disk, job::JobError};
 use parmix_crypto::sign::SigningKey;
 use tokio::{
     sync::{Mutex, MutexGuard, Notify, Semaphore, SemaphorePermit},
@@ -82,6 +82,14 @@ pub(super) enum Source {
     OwnBoard,
 }
 
+/// What a node notes once it has done all that its settings ask for a round's record.
+#[derive(serde::Serialize, serde::Deserialize)]
+struct OwnCopy {
+    verdict: Verdict,
+    /// How many of the record's blobs it held.
+    blobs: usize,
+}
+
 pub(super) struct Finished {
     pub resources: Arc<Resources>,
     pub folder: RoundFolder,
@@ -113,6 +121,9 @@ impl Finished {
             if let Err(error) = outcome
                 && !self.is_removed()
             {
+                if self.resources.stop_on_failure {
+                    return Err(error);
+                }
                 self.complain(error).await;
             }
         }
@@ -165,7 +176,9 @@ impl Finished {
             {
                 sleep(LOOK_EVERY / 5).await;
             }
-            let verdict = serde_json::to_vec(&node.results.mirror.status())?;
+            let record = progress.record_blobs().into_iter().map(|held| held.blob);
+            let blobs = BTreeSet::from_iter(record.filter(|&blob| node.files.holds(blob))).len();
+            let verdict = serde_json::to_vec(&OwnCopy { verdict: node.results.mirror.status(), blobs })?;
             block_in_place(|| write_durably(&self.verdict_file(), &verdict))
         };
         let needed = async {
@@ -247,8 +260,11 @@ impl Finished {
         if matches!(self.source, Source::OwnBoard) {
             return Some(Verdict::Partial);
         }
-        let kept = serde_json::from_slice(&fs::read(self.verdict_file()).ok()?).ok();
-        kept.filter(|verdict| self.is_final(verdict) || self.is_withdrawn())
+        let OwnCopy { verdict, blobs } = serde_json::from_slice(&fs::read(self.verdict_file()).ok()?).ok()?;
+        let files = fs::read_dir(self.folder.data_dir().join("blobs")).map_or(0, Iterator::count);
+        // A refutation stands, whatever has become of the copy.
+        let is_whole = files >= blobs || matches!(verdict, Verdict::Refuted(_));
+        (is_whole && (self.is_final(&verdict) || self.is_withdrawn())).then_some(verdict)
     }
 
     fn is_withdrawn(&self) -> bool {

@@ -62,6 +62,7 @@ struct Resources {
     room: Room,
     wire: Box<dyn Fn() -> Box<dyn Wiring> + Send + Sync>,
     print_events: bool,
+    stop_on_failure: bool,
 }
 
 /// How to run a node.
@@ -119,6 +120,7 @@ pub fn serve_with(
         site: Arc::new(site),
         wire: Box::new(wire),
         print_events: options.events,
+        stop_on_failure: options.stop_on_failure,
     };
     let inner = runtime(io_threads, INNER_BLOCKING_THREADS).build().map_err(Error::Start)?;
     let outcome = inner.block_on(run(options, settings, Arc::new(resources), exchange));
@@ -162,7 +164,7 @@ async fn run(
             tasks.spawn(Finished { resources, folder, source }.serve(None));
         }
     }
-    tasks.spawn(Supervisor::new(resources, options.stop_on_failure).run());
+    tasks.spawn(Supervisor::new(resources).run());
     tracing::info!(http = %ports.http, arithmetic = parmix_crypto::arithmetic(), memory_mib, "started");
 
     loop {

@@ -31,7 +31,6 @@ type Failure = (RegisterId, Error);
 
 pub(super) struct Supervisor {
     resources: Arc<Resources>,
-    stop_on_failure: bool,
     registers: BTreeMap<RegisterId, Supervised>,
     report: mpsc::UnboundedSender<Failure>,
     failures: mpsc::UnboundedReceiver<Failure>,
@@ -46,9 +45,9 @@ struct Supervised {
 }
 
 impl Supervisor {
-    pub(super) fn new(resources: Arc<Resources>, stop_on_failure: bool) -> Self {
+    pub(super) fn new(resources: Arc<Resources>) -> Self {
         let (report, failures) = mpsc::unbounded_channel();
-        Self { resources, stop_on_failure, registers: BTreeMap::new(), report, failures }
+        Self { resources, registers: BTreeMap::new(), report, failures }
     }
 
     pub(super) async fn run(mut self) -> Result<(), Error> {
@@ -108,9 +107,8 @@ impl Supervisor {
             error,
             Error::Store(StoreError::Damaged { .. })
                 | Error::Folder(FolderError::Store(StoreError::Damaged { .. }))
-                | Error::Board(parmix_board::Error::Corrupt(_))
         );
-        if self.stop_on_failure && !is_mended {
+        if self.resources.stop_on_failure && !is_mended {
             return Err(error);
         }
         if let Some(register) = self.registers.get_mut(&id) {

@@ -108,7 +108,7 @@ fn a_write_that_fails_during_intake_stops_its_node_and_earns_no_receipt() {
 #[test]
 fn a_sync_that_fails_as_a_node_starts_does_not_cost_it_its_votes() {
     let mut nodes = on_bad_disks();
-    let place = &format!("0/rounds/{}{VOTES}", nodes.stage.round.id());
+    let place = &format!("0/registers/{}{VOTES}", nodes.register_folder(0).id().0);
     nodes.vote(4);
     nodes.kill(0);
     order(&nodes, Harm::FailedSync, place, b"any sync");
@@ -126,7 +126,7 @@ fn a_sync_that_fails_as_a_node_starts_does_not_cost_it_its_votes() {
 #[test]
 fn a_node_relies_on_no_file_of_its_journal_whose_sync_may_have_failed() {
     let mut nodes = on_bad_disks();
-    let place = &format!("0/rounds/{}{VOTES}", nodes.stage.round.id());
+    let place = &format!("0/registers/{}{VOTES}", nodes.register_folder(0).id().0);
     nodes.vote(4);
     order(&nodes, Harm::FailedSync, place, &[]);
     let (client, ballot) = (nodes.client.clone(), nodes.ballot());
@@ -165,7 +165,7 @@ fn a_node_starts_without_room_for_a_copy_of_its_journal() {
 #[test]
 fn a_read_that_fails_as_a_node_starts_costs_it_neither_its_votes_nor_a_one_time_key() {
     let mut nodes = on_bad_disks();
-    let place = &format!("0/rounds/{}{VOTES}", nodes.stage.round.id());
+    let place = &format!("0/registers/{}{VOTES}", nodes.register_folder(0).id().0);
     nodes.vote(4);
     nodes.kill(0);
     // The first read copies the journal, and the first `pread` replays it.

@@ -6,6 +6,7 @@ mod clocks;
 mod disks;
 mod embargo;
 mod host;
+mod meeting;
 mod names;
 mod nodes;
 mod outage;

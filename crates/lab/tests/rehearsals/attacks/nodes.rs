@@ -186,7 +186,11 @@ impl Nodes {
     }
 
     pub fn peak_memory(&self, node: usize) -> u64 {
-        self.processes[node].as_ref().unwrap().usage().peak_rss_bytes
+        self.usage(node).peak_rss_bytes
+    }
+
+    pub fn usage(&self, node: usize) -> parmix_lab::Usage {
+        self.processes[node].as_ref().unwrap().usage()
     }
 
     /// Waits until a node has caught up and its status is as wanted. No node may end meanwhile.
