@@ -9,6 +9,8 @@ import { type TestContext, after, before, test } from "node:test";
 import { pathToFileURL } from "node:url";
 import type { Page } from "puppeteer-core";
 import type { Signer } from "../src/audit/messages.ts";
+import { attempt, toHex } from "../src/crypto/bytes.ts";
+import { tagged } from "../src/crypto/hash.ts";
 import { builtPage } from "./support/built.ts";
 import { PHONE, device, heading, inspect, launch } from "./support/browser.ts";
 import { PATIENCE_MS, PROGRAMS } from "./support/cluster.ts";
@@ -35,13 +37,20 @@ before(() => {
   if (!process.env.CORPUS) execFileSync(join(PROGRAMS, "parmix-conformance"), ["corpus", corpus]);
   const cases: Case[] = JSON.parse(readFileSync(join(corpus, "expected.json"), "utf8"));
   const pageOf = new Map<string, string>();
+  const registers = new Map<string, string>();
+  for (const { name } of cases) {
+    const bytes = attempt(() => readFileSync(join(corpus, name, "register.json")));
+    if (bytes) registers.set(toHex(tagged("parmix v4 register", bytes)), String(bytes));
+  }
   for (const one of cases) {
     // A page is built for one round. A record with no valid manifest is shown to that of the first.
     const own = join(corpus, one.name, "manifest.json");
-    const isUsable = one.check !== "manifest" && one.check !== "version" && existsSync(own);
+    const register = attempt(() => registers.get(JSON.parse(readFileSync(own, "utf8")).register));
+    const isUsable =
+      register || (one.check !== "manifest" && one.check !== "version" && existsSync(own));
     const manifest = readFileSync(isUsable ? own : join(corpus, cases[0]!.name, "manifest.json"));
     const page = pageOf.get(String(manifest)) ?? join(dir, `${one.name}.html`);
-    if (!existsSync(page)) writeFileSync(page, builtPage("audit", manifest));
+    if (!existsSync(page)) writeFileSync(page, builtPage("audit", manifest, false, register));
     pageOf.set(String(manifest), page);
     all.push({ ...one, path: page });
     execFileSync("tar", ["cf", join(dir, `${one.name}.tar`), "-C", corpus, one.name]);

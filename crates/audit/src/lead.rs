@@ -108,6 +108,7 @@ impl<'a> Audit<'a> {
         FromNodes { answers_only, least_height, inputs }: FromNodes,
     ) -> Result<Passed, Failure> {
         let (nodes, scope) = (Nodes { host, round: &round }, Scope { answers_only, least_height });
+        nodes.check_papers().await?;
         let mut audit =
             Self::begin(host, &round, nodes.roll().await?, scope, inputs.into()).await?;
 

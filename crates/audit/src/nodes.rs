@@ -1,13 +1,16 @@
 //! Getting the parts of a record from nodes that may lie. The host deals with those that are slow or silent.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parmix_protocol::{
     Blob, Held, Roll, Round, State,
     chain::{Extent, read_page},
+    manifest::MAX_MANIFEST_BYTES,
     result::RoundResult,
 };
-use parmix_record::{Flaw, Page, RightResult, Tip};
+use parmix_record::{Flaw, Page, Paper, RightResult, Tip};
 
 use crate::{Download, Failure, Host, News};
 
@@ -24,6 +27,19 @@ pub(crate) struct Nodes<'a> {
 }
 
 impl Nodes<'_> {
+    /// Fails unless the round fits its register and its series.
+    pub async fn check_papers(self) -> Result<(), Failure> {
+        let mut files = BTreeMap::new();
+        for paper in Paper::of(self.round) {
+            let accept = |_, bytes: Bytes| paper.check(&bytes).is_ok().then_some(bytes);
+            let bytes =
+                self.get(paper.path().into(), MAX_MANIFEST_BYTES as u64, Vec::new(), accept);
+            files.insert(paper.file_name(), bytes.await?);
+        }
+        let read = |paper: Paper| Ok(files.remove(paper.file_name()).unwrap_or_default());
+        Ok(Paper::check_fit(self.round, read)?)
+    }
+
     pub async fn roll(self) -> Result<Bytes, Failure> {
         let accept = |_, bytes: Bytes| Roll::new(self.round, bytes.clone()).ok().map(|_| bytes);
         self.get("/v1/roll".into(), Roll::file_len(self.round), Vec::new(), accept).await

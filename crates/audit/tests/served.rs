@@ -16,7 +16,7 @@ use parmix_crypto::{Digest, MemberId, ServerId};
 use parmix_protocol::{Round, Submission, ballot::Comments, chain::Extent};
 use parmix_record::{
     Flaw, Signer, Verifier,
-    folder::{RESULT, ROLL},
+    folder::{REGISTER, RESULT, ROLL, SERIES},
 };
 
 const HELPERS: usize = 3;
@@ -78,6 +78,8 @@ impl<'a> World<'a> {
         }
         let name = match path {
             "/v1/roll" => ROLL,
+            "/v1/register" => REGISTER,
+            "/v1/series" => SERIES,
             "/v1/result" | "/v1/answers" => RESULT,
             blob => blob.strip_prefix("/v1/").unwrap(),
         };

@@ -13,7 +13,6 @@ use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{
     Blob, Progress, Roll, Round, State, WrongRoll,
     manifest::{MAX_MANIFEST_BYTES, OtherVersion},
-    register::{Register, Series},
 };
 use parmix_store::{Alarm, DiskInputs, DiskRoll};
 
@@ -94,16 +93,7 @@ impl<F: Files> Folder<F> {
     /// The round of its manifest, which must fit the register and the series that it names.
     pub fn round(&self) -> Result<Round, Error> {
         let round = self.unfitted_round()?;
-        let (manifest, limit) = (round.manifest(), MAX_MANIFEST_BYTES as u64);
-        if manifest.register.is_none() {
-            return Ok(round);
-        }
-        let register = Register::parse(&self.read(REGISTER, limit)?).map_err(Flaw::from)?;
-        register.fits(manifest).map_err(Flaw::from)?;
-        if manifest.series.is_some() {
-            let series = Series::parse(&self.read(SERIES, limit)?).map_err(Flaw::from)?;
-            series.made(&register, manifest).map_err(Flaw::from)?;
-        }
+        Paper::check_fit(&round, |paper| self.read(paper.file_name(), MAX_MANIFEST_BYTES as u64))?;
         Ok(round)
     }
 

@@ -6,7 +6,10 @@ use parmix_protocol::{
     register::{Register, RegisterError, Series},
 };
 
-use crate::folder::{REGISTER, SERIES};
+use crate::{
+    Error, Flaw,
+    folder::{REGISTER, SERIES},
+};
 
 /// A file that a manifest names by its id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +42,22 @@ impl Paper {
             Self::Register(_) => "/v1/register",
             Self::Series(_) => "/v1/series",
         }
+    }
+
+    /// Checks that a round fits the register, and is one of the series, that `read` gives.
+    pub fn check_fit<B: AsRef<[u8]>>(
+        round: &Round,
+        mut read: impl FnMut(Self) -> Result<B, Error>,
+    ) -> Result<(), Error> {
+        let mut papers = Self::of(round);
+        let Some(register) = papers.next() else { return Ok(()) };
+        let register = Register::parse(read(register)?.as_ref()).map_err(Flaw::from)?;
+        register.fits(round.manifest()).map_err(Flaw::from)?;
+        if let Some(series) = papers.next() {
+            let series = Series::parse(read(series)?.as_ref()).map_err(Flaw::from)?;
+            series.made(&register, round.manifest()).map_err(Flaw::from)?;
+        }
+        Ok(())
     }
 
     /// Checks that `bytes` are this file.
