@@ -19,6 +19,7 @@ import { WEB } from "../../scripts/pages.ts";
 import {
   type Form,
   type Question,
+  type RegisterStatus,
   type Status,
   isRanked,
   mostChoices,
@@ -54,6 +55,8 @@ export interface Plan {
   wording?: string;
   /** The pages are built before there is a key, and so must fetch it. */
   keylessPages?: boolean;
+  /** A meeting, whose chair calls the votes. There is then no `round`, and `urls` are the register's. */
+  isSeries?: boolean;
   /** The nodes serve TLS, with a certificate that only `parmix` is told to trust. */
   tls?: boolean;
 }
@@ -115,19 +118,35 @@ export class Cluster {
     this.parmix("propose");
     if (plan.keylessPages) this.parmix("invite --unapproved");
     this.register = readRegister(readFileSync(this.path("register.json")));
-    this.round = readRound(readFileSync(this.path("manifest.json")));
-
-    const { servers, witnesses } = this.round.manifest;
-    this.urls = [...servers, ...witnesses].map(({ url }) => url);
-    for (const node of names.keys()) this.parmix(`approve ${node}`);
-    await this.#allReach(({ phase }) => phase === (plan.opensLater ? "ready" : "intake"));
+    if (plan.isSeries) await this.#approveSeries();
+    else await this.#approveRound(plan);
     if (!plan.keylessPages) this.parmix("invite");
     if (plan.twoIssuers) {
-      this.#hand(["manifest.json"], ".", "second");
+      this.#hand(["manifest.json", "register.json"], ".", "second");
       this.secondIssuer("invite");
     }
     const letters = readFileSync(this.path("letters/credentials.csv"), "utf8");
     this.#credentials = letters.match(/(?<=#)[\w-]+/g)!;
+  }
+
+  async #approveRound(plan: Plan): Promise<void> {
+    this.round = readRound(readFileSync(this.path("manifest.json")));
+
+    const { servers, witnesses } = this.round.manifest;
+    this.urls = [...servers, ...witnesses].map(({ url }) => url);
+    for (const node of this.#running.keys()) this.parmix(`approve ${node}`);
+    await this.#allReach(({ phase }) => phase === (plan.opensLater ? "ready" : "intake"));
+  }
+
+  async #approveSeries(): Promise<void> {
+    this.urls = this.register.urls;
+    for (const node of this.#running.keys()) this.parmix(`approve ${node}`);
+    for (const url of this.urls) {
+      await until("the series takes calls", async () => {
+        const status: Partial<RegisterStatus> = await (await fetch(`${url}/v1/status`)).json();
+        return status.series?.[0]?.next_call === 1 && status.prekeys?.length === this.urls.length;
+      });
+    }
   }
 
   #hand(files: string[], from: string, to: string): void {
@@ -157,6 +176,18 @@ export class Cluster {
   parmix = (command: string, ...more: string[]) => run(this.dir, [...command.split(" "), ...more]);
 
   secondIssuer = (command: string) => run(this.path("second"), command.split(" "));
+
+  chair = (...words: string[]) => run(this.path("chair"), ["chair", ...words]);
+
+  /** The id of the member who was sent this link. */
+  idOf(link: string): string {
+    const letters = readFileSync(this.path("letters/credentials.csv"), "utf8");
+    const [heads, ...rows] = letters
+      .replace(/["\r\ufeff]/g, "")
+      .split("\n")
+      .map((row) => row.split(","));
+    return rows.find((row) => row.includes(link))![heads!.indexOf("id")]!;
+  }
 
   /** A credential that no test has had yet. */
   credential(suits: (text: string) => boolean = () => true): string {
@@ -281,6 +312,20 @@ function planFile(plan: Plan, ballotUrl: string, checkerUrl: string): string {
       ? `members = ${members}\nfewest_ballots = ${Math.floor(members / 10) + 1}`
       : "";
   const usual = ['title = "Annual ballot of the Federation"', ...FORM.questions.map(question)];
+  if (plan.isSeries) {
+    return `federation = "federation"
+      title = "Annual congress"
+      members = ${members}
+      fewest_ballots = 2
+      ballot_page = "${ballotUrl}"
+      checker_page = "${checkerUrl}"
+      open = "in 1s"
+      close = "in ${WINDOW_HOURS}h"
+      min_cell = 1
+      [series]
+      least_window = "1s"
+      notice = "2s"`;
+  }
   return `federation = "federation"
     ${size}
     ${plan.twoIssuers ? 'issuer = "Secretariat"\nsecond_issuer = "Scrutineers"' : ""}
