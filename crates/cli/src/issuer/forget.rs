@@ -66,7 +66,7 @@ pub async fn run(args: &Args) -> Result<ExitCode> {
     let is_there = |path: &PathBuf| path.try_exists().unwrap_or(true);
     paths.retain(is_there);
     // The key goes first, since the rest leads to nobody without it.
-    let desk = [map::KEY_FILE, map::PEOPLE_FILE, map::FILE].map(PathBuf::from);
+    let desk = [map::KEY_FILE, map::PEOPLE_FILE, map::FILE, roll::LETTERS_NOTE].map(PathBuf::from);
     let desk = Vec::from_iter(desk.into_iter().filter(is_there));
 
     if is_over && !desk.is_empty() {

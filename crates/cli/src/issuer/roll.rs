@@ -33,7 +33,7 @@ pub const HANDOVER_FILE: &str = "for-second-issuer.secret";
 pub const LETTERS_SECRET: &str = "letters.secret";
 const SEED_LEN: usize = 32;
 /// The id that this folder's letters name. It is written before the first of them.
-const LETTERS_NOTE: &str = "letters.for";
+pub const LETTERS_NOTE: &str = "letters.for";
 
 /// What the first issuer gives the second. It holds nothing with which to vote.
 #[derive(BorshSerialize, BorshDeserialize, ZeroizeOnDrop)]

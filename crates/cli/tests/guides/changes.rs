@@ -2,10 +2,10 @@
 
 use crate::{
     federation::Federation,
-    guide::{Desk, cell},
+    guide::{Desk, block, cell},
     office::{
         await_all_servers, extend, invited_vote, invited_vote_with_two_issuers, issuer, link,
-        links, lose_every_journal, new_vote, open, propose, restart_all, start, votes,
+        links, lose_every_journal, new_vote, open, propose, restart_all, stall, start, votes,
     },
 };
 use serde_json::Value;
@@ -43,34 +43,33 @@ fn a_desk_is_told_to_wait_while_the_board_could_begin_again() {
 
 #[test]
 fn no_desk_voids_another_s_new_code_unless_it_is_told_to() {
-    let (federation, organiser) = invited_vote(toml::toml! { reissues = 10 });
+    let (federation, organiser) = invited_vote(toml::toml! { reissues = 3 });
     organiser.expect(0, "cp -r . ../other");
-    let other = |code, command: &str| {
-        organiser.expect(code, &format!("cd ../other && parmix issuer {command}"))
-    };
+    let other = |command: &str| organiser.expect(0, &format!("cd ../other && {command}"));
     let (kept, lost) = (issuer(&organiser, 0, "reissue 1"), issuer(&organiser, 0, "reissue 2"));
-    await_all_servers(&federation);
-    for _ in 0..2 {
-        assert!(other(3, "reissue 1").contains("another desk has given this member a new code"));
-    }
-    other(0, "reissue 2 --void-other-desks");
-    other(0, "reissue 2");
+    let again = block("step=reissue-again").replace("0315", "2");
+    other(&again);
+    // The opening begins a new stage, and the three reissues are spent.
     open(&federation);
+    let said = other("parmix issuer reissue 1");
+    assert!(said.contains(link(&kept)) && said.contains("THE SAME"), "{said}");
+    assert!(other(&again).contains("THE SAME"));
+    assert!(issuer(&organiser, 3, "reissue 2")["link"].is_null(), "a void code was shown");
     assert!(votes(&organiser, &[link(&kept)]) && !votes(&organiser, &[link(&lost)]));
 }
 
 #[test]
-fn adding_a_member_again_shows_their_code_only_if_nobody_can_have_seen_it() {
+fn adding_a_member_again_gives_the_same_code_at_any_desk_and_says_so() {
     let (federation, organiser) = invited_vote(toml::Table::new());
     organiser.expect(0, "cp -r . ../other");
-    let add = "parmix issuer add eve --constituency North";
     let added = issuer(&organiser, 0, "add eve --constituency North");
-    await_all_servers(&federation);
-    for folder in [".", "../other", "../other"] {
+    assert!(added["left_over"].is_null());
+    for folder in [".", "../other"] {
         let said = organiser
-            .expect(0, &format!("cd {folder} && {add} && {add} --out again && test ! -e again"));
-        assert!(said.contains("was added before") && !said.contains("Link"), "{said}");
+            .expect(0, &format!("cd {folder} && parmix issuer add eve --constituency North"));
+        assert!(said.contains(link(&added)) && said.contains("done BEFORE"), "{said}");
     }
+    organiser.expect(0, "diff -r . ../other");
     open(&federation);
     assert!(votes(&organiser, &[link(&added)]));
 }
@@ -87,14 +86,12 @@ fn a_reissued_letter_has_the_columns_of_the_members_list() {
 }
 
 #[test]
-fn a_member_whom_only_one_issuer_has_added_is_not_revoked_unless_the_code_can_be_voided() {
-    let (federation, first, second) = invited_vote_with_two_issuers(toml::toml! { reissues = 1 });
+fn one_issuer_takes_back_its_half_of_an_addition_even_with_no_reissue_left() {
+    let (_federation, first, second) = invited_vote_with_two_issuers(toml::toml! { reissues = 1 });
     let number = &issuer(&first, 0, "add eve --constituency North")["voter_number"];
-    await_all_servers(&federation);
     issuer(&first, 0, "reissue eve");
-    await_all_servers(&federation);
-    issuer(&first, 3, "revoke eve");
-    issuer(&second, 0, &format!("add eve --constituency North --number {number}"));
+    assert_eq!(issuer(&first, 0, "revoke eve")["state"], "revoked");
+    issuer(&second, 3, &format!("add eve --constituency North --number {number}"));
 }
 
 #[test]
@@ -123,13 +120,11 @@ fn two_issuers_can_mend_a_wrong_number_and_a_wrong_constituency() {
         run(desk, code, &format!("add {id} --constituency Isles {}", number.unwrap_or_default()))
     };
     let (eve, fay) = (add(&first, 0, "eve", &Value::Null), add(&first, 0, "fay", &Value::Null));
-    add(&second, 0, "eve", &fay);
-    add(&second, 3, "eve", &eve);
-    run(&second, 0, "revoke eve");
-    run(&first, 0, "revoke fay");
+    add(&second, 3, "eve", &fay);
     let eve_too = add(&second, 0, "eve", &eve);
 
     let mistaken = run(&first, 0, "add gus --constituency North");
+    add(&second, 3, "gus", &mistaken);
     assert_eq!(run(&first, 0, "revoke gus")["state"], "revoked");
     assert_eq!(run(&first, 0, "look-up gus")["state"], "revoked");
     run(&second, 3, &format!("add gus --constituency North --number {}", mistaken["voter_number"]));
@@ -142,35 +137,18 @@ fn two_issuers_can_mend_a_wrong_number_and_a_wrong_constituency() {
 }
 
 #[test]
-fn a_move_revokes_nobody_unless_all_have_a_place() {
-    let (_federation, organiser) = invited_vote(toml::toml! { late_members = 2 });
-    assert!(
-        organiser.expect(1, "parmix issuer revoke 1 2 3 --to Isles").contains("has 2 places left")
-    );
-    assert!(!organiser.expect(0, "parmix issuer look-up 1 2 3").contains("revoked"));
+fn a_move_revokes_only_those_who_get_a_place_and_adding_them_gives_the_code() {
+    let (federation, organiser) = invited_vote(toml::toml! { late_members = 2 });
     organiser.expect(0, "parmix issuer revoke 1 2 --to Isles");
-}
-
-#[test]
-fn a_move_keeps_its_places_until_they_are_taken_or_given_up() {
-    let (_federation, organiser) = invited_vote(toml::toml! { late_members = 3 });
-    let run = |code, command: &str| organiser.expect(code, &format!("parmix issuer {command}"));
-    run(3, "revoke 1 2 nobody --to Isles");
-    assert!(run(1, "revoke 3 4 --to Isles").contains("kept for members"));
-    assert!(!run(0, "look-up 3 4").contains("revoked"));
-    let said = run(3, "add eve fay 1 --constituency Isles");
-    assert!(said.contains("eve is added") && said.contains("\n1 is added"), "{said}");
-    assert!(said.contains("fay FAILED: too few places"), "{said}");
-    run(0, "revoke 2 --to Isles");
-    run(1, "revoke 3 --to Isles");
-    run(0, "add gus --constituency North");
-
-    // One move is given up, and another ends elsewhere.
-    run(0, "revoke 2");
-    run(0, "revoke 3 --to Isles");
-    run(3, "add fay --constituency Isles");
-    run(0, "add 3 --constituency North");
-    run(0, "add fay --constituency Isles");
+    for command in ["revoke 3 --to Isles", "move 3 --to Isles", "add eve --constituency Isles"] {
+        assert!(issuer(&organiser, 3, command)["why"].as_str().unwrap().contains("no place left"));
+    }
+    let moved = issuer(&organiser, 0, "add 1 --constituency Isles");
+    assert!(organiser.expect(0, &block("step=move").replace("2207", "1")).contains(link(&moved)));
+    open(&federation);
+    let letters = links(&organiser, "letters");
+    assert!(!votes(&organiser, &[&letters["1"]]) && !votes(&organiser, &[&letters["2"]]));
+    assert!(votes(&organiser, &[&letters["3"]]) && votes(&organiser, &[link(&moved)]));
 }
 
 #[test]
@@ -188,9 +166,9 @@ fn an_addition_that_was_cut_short_does_not_fill_a_slot_that_the_other_issuer_has
     let number = issuer(&first, 0, "add eve --constituency North")["voter_number"].clone();
     await_all_servers(&federation);
     let add = format!("add eve --constituency North --number {number}");
-    federation.nodes[2..].fill_with(|| None);
+    stall(&mut federation);
     issuer(&second, 4, &format!("{add} --patience 5"));
-    // The two servers that took the addition forget it.
+    // The servers that took the addition forget it.
     restart_all(&mut federation);
     assert_eq!(issuer(&first, 0, "revoke eve --patience 500")["state"], "revoked");
     await_all_servers(&federation);
@@ -211,24 +189,27 @@ fn an_id_with_other_leading_zeros_is_added_only_as_another_person() {
     let add = |code, ids: &str| {
         organiser.expect(code, &format!("parmix issuer add {ids} --constituency Isles"))
     };
-    assert!(add(3, "315").contains("has a member 0315"));
+    assert!(add(3, "315").contains("is a member 0315"));
     issuer(&organiser, 0, "paper 2");
-    assert!(add(3, "02").contains("has a member 2"));
-    assert!(add(3, "44 044").contains("044 FAILED: this round has a member 44"));
-    assert!(add(3, "44.0").contains("44.0 FAILED: this round has a member 44"));
+    assert!(add(3, "02").contains("is a member 2"));
+    assert_eq!(add(3, "55 055").matches("is added").count(), 1);
+    add(0, "44");
+    assert!(add(3, "044").contains("044 FAILED: there is a member 44"));
+    assert!(add(3, "44.0").contains("44.0 FAILED: there is a member 44"));
 
     // A true late member has a way in, and that command can be run again.
     assert!(
         add(0, "044 --other-person").contains("is added")
-            && add(0, "044").contains("was added before")
+            && add(0, "044").contains("done BEFORE")
+            && add(0, "44 --other-person").contains("done BEFORE")
     );
     // The list says that these are two people, so one of them can move.
     issuer(&organiser, 0, "revoke 7");
     add(0, "7");
-    // An id is mended, and the old one must not come back beside it.
+    // A revoked member may come back, so another spelling of their id stays taken.
     issuer(&organiser, 0, "revoke 0315");
-    add(0, "315");
-    assert!(add(3, "0315").contains("has a member 315"));
+    assert!(add(3, "315").contains("is a member 0315"));
+    add(0, "0315");
 }
 
 #[test]
@@ -249,10 +230,8 @@ fn invite_writes_no_letter_whose_code_it_has_made_void() {
     organiser.expect(0, "parmix issuer revoke 1 2 && parmix issuer add 2 --constituency Isles");
     organiser.expect(0, "parmix issuer reissue 3 && parmix issuer paper 4");
     let said = organiser.follow("invite");
-    assert!(
-        said.contains("codes of 6 members") && said.contains("marked them: 1, 2, 3, 4."),
-        "{said}"
-    );
+    assert!(said.contains("codes of 7 members") && said.contains("them: 1, 2, 3."), "{said}");
     let ids = Vec::from_iter(links(&organiser, "letters").into_keys());
-    assert_eq!(ids, ["10", "5", "6", "7", "8", "9"]);
+    // A mark voids a code for one round only.
+    assert_eq!(ids, ["10", "4", "5", "6", "7", "8", "9"]);
 }

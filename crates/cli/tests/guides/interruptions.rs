@@ -8,7 +8,8 @@ use crate::{
     federation::Federation,
     guide::Desk,
     office::{
-        await_all_servers, invited_vote, issuer, links, new_vote, open, propose, start, votes,
+        await_all_servers, invited_vote, issuer, links, new_vote, open, propose, resume, stall,
+        start, votes,
     },
 };
 
@@ -19,9 +20,9 @@ fn a_reissue_whose_codes_were_not_delivered_gives_them_again_and_spends_no_more(
     organiser.expect(0, "parmix issuer reissue 1 2 --out again");
     await_all_servers(&federation);
     let again = links(&organiser, "again");
-    let newest = issuer(&organiser, 0, "reissue 1");
+    let newest = issuer(&organiser, 0, "reissue 1 --request second");
     open(&federation);
-    assert!(!votes(&organiser, &[&again["1"]]), "a code that was delivered is never given again");
+    assert!(!votes(&organiser, &[&again["1"]]));
     assert!(
         votes(&organiser, &[&again["2"]]) && votes(&organiser, &[newest["link"].as_str().unwrap()])
     );
@@ -72,11 +73,9 @@ fn a_long_look_up_keeps_no_change_waiting() {
         "(parmix issuer look-up $(seq 20000) || true) | {
              read -r
              flock --nonblock issuer.secret true
-             parmix issuer add eve --constituency North --patience 500
-             cp issuer.secret after-the-change
+             parmix issuer add eve --constituency North --patience 500 --out late
              cat > /dev/null
-         }
-         cmp issuer.secret after-the-change",
+         }",
     );
 }
 
@@ -86,7 +85,7 @@ fn a_command_that_waits_for_another_says_so() {
     organiser.expect(
         0,
         "exec 9< issuer.secret; flock 9
-         parmix issuer reissue 1 --patience 500 9<&- 2> said &
+         parmix issuer reissue 1 --out again --patience 500 9<&- 2> said &
          until grep -s 'Waiting for another parmix command' said; do sleep 0.1; done
          flock -u 9; wait $!",
     );
@@ -106,13 +105,10 @@ fn letters_and_their_folder_are_synced_before_a_reissue_is_confirmed() {
     let said = organiser.expect(0, &format!("{watch} parmix issuer reissue 1 --out again"));
     let mut lines = said.lines();
     for step in [
-        "/issuer.secret without again",
         "/.unfinished-letters/.unfinished-",
         "/.unfinished-letters without again",
-        "/issuer.secret without again",
         "/vote with again",
         "has a new credential",
-        "/issuer.secret with again",
     ] {
         assert!(lines.any(|line| line.contains(step)), "{step} is missing, or too early");
     }
@@ -125,7 +121,7 @@ fn whichever_sync_fails_a_second_reissue_gives_a_code_and_spends_no_more() {
     let watch = watch_syncs(&organiser);
     let mut version = 0;
     for failing in 1.. {
-        let reissue = format!("parmix issuer reissue 1 --out again-{failing}");
+        let reissue = format!("parmix issuer reissue 1 --request {failing} --out again-{failing}");
         let first = format!("FAILING_SYNC={failing} {watch} {reissue} || echo FAILED with $?");
         let said = organiser.expect(0, &first);
         await_all_servers(&federation);
@@ -133,11 +129,12 @@ fn whichever_sync_fails_a_second_reissue_gives_a_code_and_spends_no_more() {
         let folder =
             if was_confirmed { format!("again-{failing}") } else { format!("more-{failing}") };
         if !was_confirmed {
-            organiser.expect(0, &format!("parmix issuer reissue 1 --out {folder}"));
+            organiser
+                .expect(0, &format!("parmix issuer reissue 1 --request {failing} --out {folder}"));
             await_all_servers(&federation);
         }
         let credential: Credential = links(&organiser, &folder)["1"].parse().unwrap();
-        assert!(credential.version() <= version + 1, "a reissue was lost with sync {failing}");
+        assert!(credential.version() == version + 1, "a reissue was lost with sync {failing}");
         version = credential.version();
         if !said.contains("FAILED with 1") {
             open(&federation);
@@ -148,82 +145,47 @@ fn whichever_sync_fails_a_second_reissue_gives_a_code_and_spends_no_more() {
 }
 
 #[test]
-fn a_torn_note_of_a_late_member_takes_nobody_s_vote() {
-    let (federation, organiser) = invited_vote(toml::Table::new());
-    // The pseudonym has reached the disk, and the slot has not.
-    organiser.expect(0, "cp issuer.secret before");
-    issuer(&organiser, 0, "add eve --constituency North");
-    await_all_servers(&federation);
-    let [before, mut torn] =
-        ["before", "issuer.secret"].map(|file| fs::read(organiser.dir.join(file)).unwrap());
-    torn.truncate(before.len() + 20);
-    torn[before.len() + 16..].fill(0);
-    fs::write(organiser.dir.join("issuer.secret"), torn).unwrap();
-
-    let added = issuer(&organiser, 0, "add eve --constituency North");
-    assert!(added["voter_number"].as_u64().unwrap() >= 10, "{added}");
-}
-
-#[test]
-fn an_addition_that_may_yet_take_effect_is_finished_before_any_other_change() {
-    let (mut federation, organiser) = invited_vote(toml::Table::new());
-    // Two servers still answer look-ups, and cannot put anything on the board.
-    federation.nodes[2..].fill_with(|| None);
-    // The command is stopped once it has noted the member's slot.
-    organiser.expect(
-        0,
-        r#"before=$(stat -c %s issuer.secret)
-           parmix issuer add eve --constituency North --patience 500 &
-           until test "$(stat -c %s issuer.secret)" != "$before"; do sleep 0.1; done
-           kill $!; wait"#,
-    );
-    for node in 2..5 {
-        federation.nodes[node] = Some(federation.bodies[node].start("serve"));
+fn a_damaged_key_or_map_makes_no_member_a_stranger() {
+    let (_federation, organiser) = invited_vote(toml::Table::new());
+    for file in ["issuer.secret", "pseudonyms.secret", "roll.map"] {
+        let path = organiser.dir.join(file);
+        let whole = fs::read(&path).unwrap();
+        let mut damaged = whole.clone();
+        *damaged.last_mut().unwrap() ^= 1;
+        fs::write(&path, damaged).unwrap();
+        assert!(organiser.expect(1, "parmix issuer add 1 --constituency Isles").contains(file));
+        fs::write(&path, whole).unwrap();
     }
-    let elsewhere =
-        organiser.expect(0, "! parmix issuer add eve --constituency Isles --patience 500");
-    assert!(elsewhere.contains("in North"));
-    organiser.wait_for("parmix issuer add eve --constituency North");
+    issuer(&organiser, 3, "add 1 --constituency Isles");
 }
 
 #[test]
-fn after_the_seal_only_a_change_that_is_not_on_the_board_is_called_refused() {
+fn after_the_seal_a_repeat_gives_the_same_answer_and_the_roll_can_change_for_later_rounds() {
     let (federation, organiser) = invited_vote(toml::toml! { open = "in 0s" reissues = 10 });
     let made = ["revoke 5", "add eve --constituency North", "reissue 1"];
-    for command in made {
-        organiser.expect(1, &format!("parmix issuer {command} --patience 500 > /dev/full"));
-    }
-    issuer(&organiser, 0, "reissue 2");
+    let before = made.map(|command| issuer(&organiser, 0, &format!("{command} --patience 500")));
     federation.skip_an_hour();
     for body in &federation.bodies[..4] {
         body.wait_for(r#"curl "$AT/v1/members/4294967295" | grep '"closed"'"#);
     }
-    for (command, state) in made.into_iter().zip(["revoked", "made-earlier", "made-earlier"]) {
+    for (command, before) in made.into_iter().zip(before) {
         let said = issuer(&organiser, 0, command);
-        assert!(said["state"] == state && said["code"].is_null(), "{said}");
+        assert!(said["state"] == before["state"] && said["code"] == before["code"], "{said}");
     }
-    for command in [
-        "revoke 6",
-        "revoke eve",
-        "add fay --constituency North",
-        "add eve --constituency Isles",
-        "add 3 --constituency North",
-        "add 5 --constituency North",
-        "reissue 2",
-        "reissue 3",
-        "paper 5",
-    ] {
+    for command in ["add eve --constituency Isles", "add 3 --constituency North", "paper 6"] {
         assert_eq!(issuer(&organiser, 3, command)["state"], "refused");
     }
+    issuer(&organiser, 0, "revoke 6");
+    issuer(&organiser, 0, "reissue 2 --out later");
+    assert!(organiser.read("later/letters-00001.html").contains("the opening of each round"));
 }
 
 #[test]
-fn invite_goes_on_after_a_power_cut_has_torn_its_note() {
+fn invite_gives_the_same_letters_until_forget_has_begun() {
     let federation = Federation::set_up();
     let mut organiser = new_vote(&federation, "vote", toml::Table::new());
     propose(&mut organiser, 0, "");
-    // The file's new length has reached the disk, and its new bytes have not.
-    organiser.expect(0, "truncate -s +32 letters.secret && parmix invite --unapproved");
+    organiser.expect(0, "parmix invite --unapproved");
     let letters = links(&organiser, "letters");
     organiser.expect(0, "parmix invite --unapproved");
     assert_eq!(links(&organiser, "letters"), letters);
@@ -245,47 +207,20 @@ fn forget_destroys_the_drafts_that_a_killed_command_left() {
 }
 
 #[test]
-fn a_list_that_failed_for_some_is_run_again_only_for_those() {
+fn a_list_that_failed_for_some_is_run_again_and_voids_no_letter_of_the_others() {
     let (federation, organiser) = invited_vote(toml::toml! { reissues = 4 });
     organiser.expect(3, "parmix issuer reissue 1 2 eve --out first");
     issuer(&organiser, 0, "add eve --constituency North");
     await_all_servers(&federation);
-    assert!(
-        organiser
-            .expect(0, "parmix issuer reissue eve 2 1 --out second")
-            .contains("keeps that one")
-    );
-    assert_eq!(Vec::from_iter(links(&organiser, "second").into_keys()), ["eve"]);
+    assert!(organiser.expect(0, "parmix issuer reissue eve 2 1 --out second").contains("THE SAME"));
+    let mut second = links(&organiser, "second");
+    assert!(second.remove("eve").is_some() && second == links(&organiser, "first"));
     await_all_servers(&federation);
-    let newest = issuer(&organiser, 0, "reissue 2");
+    let newest = issuer(&organiser, 0, "reissue 2 --request second");
     open(&federation);
     let first = links(&organiser, "first");
     assert!(votes(&organiser, &[&first["1"]]) && !votes(&organiser, &[&first["2"]]));
     assert!(votes(&organiser, &[newest["link"].as_str().unwrap()]));
-}
-
-#[test]
-fn a_list_whose_failures_were_reissued_apart_is_finished() {
-    let (federation, organiser) = invited_vote(toml::toml! { reissues = 10 });
-    organiser.expect(3, "parmix issuer reissue 1 2 eve --out first");
-    organiser.expect(0, "parmix issuer add eve --constituency North && parmix issuer reissue eve");
-    organiser.expect(0, "parmix issuer reissue 1 2 eve --out second");
-    assert_eq!(Vec::from_iter(links(&organiser, "second").into_keys()), ["1", "2", "eve"]);
-    open(&federation);
-    assert!(!votes(&organiser, &[&links(&organiser, "first")["1"]]));
-}
-
-#[test]
-fn a_code_that_may_have_been_seen_is_voided_by_the_next_reissue() {
-    let (federation, organiser) = invited_vote(toml::toml! { reissues = 10 });
-    organiser.expect(1, "parmix issuer reissue 1 --out sent > /dev/full");
-    // This is what a kill leaves, once the folder is there.
-    organiser.expect(0, "parmix issuer reissue 2 3 --out also && truncate -s -50 issuer.secret");
-    await_all_servers(&federation);
-    organiser.expect(0, "parmix issuer reissue 1 && parmix issuer reissue 2");
-    open(&federation);
-    assert!(!votes(&organiser, &[&links(&organiser, "sent")["1"]]));
-    assert!(!votes(&organiser, &[&links(&organiser, "also")["2"]]));
 }
 
 #[test]
@@ -321,29 +256,23 @@ fn a_round_goes_on_with_the_federation_s_folder_from_before_it() {
             &format!("rm -r ../federation && cp -r ../backup ../federation && parmix {command}"),
         );
     }
-    let copy = "cp -r . ../copy && cd ../copy && rm manifest.json && truncate -s 32 letters.secret";
+    let copy = "cp -r . ../copy && cd ../copy && rm manifest.json && rm letters.for";
     organiser.expect(0, copy);
     assert!(
         organiser.expect(1, "cd ../copy && echo yes | parmix propose").contains("has its letters")
     );
 }
 
-/// Asking for each member whether each of those slots is theirs took 160,000 requests, one after the other.
 #[test]
 fn additions_that_were_cut_short_do_not_slow_the_next_list() {
     let (mut federation, organiser) = invited_vote(toml::toml! { late_members = 1000 });
     let add = |first: u32, region: &str| {
         format!("parmix issuer add $(seq {first} {}) --constituency {region}", first + 399)
     };
-    // Two servers answer a look-up, and make no quorum.
-    federation.nodes[2..].fill_with(|| None);
+    stall(&mut federation);
     organiser.expect(4, &(add(1000, "North") + " --patience 2 > /dev/null"));
-    for (node, body) in federation.nodes.iter_mut().zip(&federation.bodies).skip(2) {
-        *node = Some(body.start("serve"));
-    }
-    organiser.expect(0, "cp issuer.secret cut-short");
+    resume(&mut federation);
     organiser.expect(0, &(add(1000, "North") + " --patience 500 > /dev/null"));
     await_all_servers(&federation);
-    organiser.expect(0, "cp cut-short issuer.secret");
     organiser.expect(0, &format!("timeout 120 {} > /dev/null", add(2000, "Isles")));
 }

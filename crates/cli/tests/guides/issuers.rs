@@ -14,7 +14,7 @@ pub fn change_the_roll(organiser: &Desk, members: &mut [Desk]) {
     assert!(members[2].expect(3, block("step=vote")).contains("has been replaced"));
     members[2].set("LINK", after(&said, "Code"));
     members[2].follow("vote");
-    assert!(organiser.expect(3, "parmix issuer reissue 0315").contains("a ballot was cast"));
+    assert!(organiser.expect(3, block("step=reissue-again")).contains("a ballot was cast"));
     assert!(organiser.follow("look-up").contains("0315 has voted"));
 
     organiser.follow("revoke");
@@ -25,7 +25,7 @@ pub fn change_the_roll(organiser: &Desk, members: &mut [Desk]) {
     let late = organiser.read("late-letters/credentials.csv");
     let link = cell(&late, 0, "link");
     assert!(organiser.read("late-letters/letters-00001.html").contains("Eve"));
-    assert!(organiser.expect(0, "parmix issuer add 3120").contains("was added before"));
+    assert!(organiser.expect(0, "parmix issuer add 3120").contains("done BEFORE"));
     members[3].set("LINK", link);
     members[3].follow("vote");
     organiser.expect(0, "cp -r late-letters more-letters");
@@ -44,7 +44,7 @@ pub fn count_and_destroy(organiser: &Desk) {
     organiser.answer(0, "forget", "yes");
     organiser.expect(
         0,
-        "test -z \"$(find . -name '*.secret' -o -name '*credentials*' -o -name '*letters*')\"",
+        "test -z \"$(find . -name '*.secret' -o -name '*credentials*' -o -name '*letters*' -o -name roll.map)\"",
     );
 }
 
@@ -67,7 +67,7 @@ fn with_two_issuers_neither_can_vote_for_a_member_or_make_one_up() {
     propose_from(&mut first);
     federation.approve(&first, 0..5);
     let mut ada = federation.members(&first, 0..5).remove(0);
-    first.send("manifest.json", &second, "manifest.json");
+    ["register.json", "manifest.json"].into_iter().for_each(|file| first.send(file, &second, file));
     second.follow("invite");
     let letters = second.read("letters/credentials.csv");
     let code = cell(&letters, 0, "code");
@@ -82,12 +82,16 @@ fn with_two_issuers_neither_can_vote_for_a_member_or_make_one_up() {
 
     assert!(first.follow("revoke").contains("until the other issuer does the same"));
     second.wait_for("parmix issuer revoke 1890 | grep 'is revoked$'");
-    assert!(second.expect(3, "parmix issuer add 3120 --number 0").contains("ask the first issuer"));
-    assert!(second.expect(4, "parmix issuer add 3120 --number 4").contains("ask the first issuer"));
+    assert!(
+        second.expect(3, "parmix issuer add 3120 --number 0").contains("the first issuer must add")
+    );
+    assert!(
+        second.expect(3, "parmix issuer add 3120 --number 4").contains("the first issuer must add")
+    );
     let added: Value = first.expect(0, "parmix issuer add 3120 --json").parse().unwrap();
     second.set("NUMBER", &added["voter_number"]);
     second.wait_for(block("step=add-second").trim());
-    assert!(second.follow("add-second").contains("was added before"));
+    assert!(second.follow("add-second").contains("done BEFORE"));
 
     federation.skip_an_hour();
     first.follow("finish");

@@ -81,6 +81,11 @@ impl Vote {
         }
     }
 
+    /// Has the stuck servers answer each request as they do the next time, from here on.
+    fn stick(&self) {
+        self.answers.iter().for_each(|answers| answers.lock().unwrap().clear());
+    }
+
     fn run(&self, code: i32, command: &str) -> serde_json::Value {
         issuer(&self.organiser, code, &format!("{command} --patience 500"))
     }
@@ -123,36 +128,38 @@ impl Front {
 
 #[test]
 fn no_command_goes_by_what_was_before_a_change_that_was_confirmed() {
-    let vote = Vote::new("/v1/members/", 2);
+    let vote = Vote::new("/v1/look-up", 1);
     let first = vote.run(0, "add eve --constituency North");
-    vote.stick_at(&first["voter_number"]);
+    vote.stick();
+    assert_eq!(vote.run(0, "add eve --constituency North")["link"], first["link"]);
+    assert_eq!(vote.run(0, "look-up eve")["state"], "not-voted");
     vote.run(0, "revoke eve");
-    let second = vote.run(0, "add eve --constituency North");
-    assert_ne!(first["link"], second["link"], "a revoked code was given out as a new one");
+    assert!(
+        vote.run(3, "add eve --constituency North")["link"].is_null(),
+        "a revoked code was given out"
+    );
+    assert_eq!(vote.run(0, "look-up eve")["state"], "revoked");
+}
 
-    vote.run(0, "reissue eve");
-    vote.run(3, "add eve --constituency North");
-    vote.run(0, "paper eve");
-    assert_eq!(vote.run(0, "look-up eve")["state"], "on-paper");
+/// T + 1 servers that agree on the past are too many for an answer, and too few for a wrong one.
+#[test]
+fn a_desk_gives_no_answer_while_more_than_t_servers_show_the_past() {
+    let vote = Vote::new("/v1/look-up", 2);
+    assert_eq!(vote.run(0, "look-up 3")["state"], "not-voted");
+    issuer(&vote.organiser, 4, "revoke 3 --patience 5");
+    issuer(&vote.organiser, 4, "look-up 3 --patience 3");
+    issuer(&vote.organiser, 4, "add eve --constituency North --patience 5");
+    assert!(
+        vote.run(3, "add eve --constituency Isles")["why"].as_str().unwrap().contains("in North")
+    );
+    vote.stick();
+    assert_eq!(vote.run(0, "look-up 3")["state"], "revoked");
 }
 
 #[test]
 fn a_desk_that_is_shown_no_mark_still_hands_out_no_second_paper() {
     let vote = Vote::new("/v1/members/", 2);
     vote.stick_at(&vote.run(0, "look-up 3")["voter_number"]);
-    vote.organiser.expect(0, "cp issuer.secret backup");
     vote.run(0, "paper 3 --desk hall");
-    vote.organiser.expect(0, "cp backup issuer.secret");
     assert_eq!(vote.run(3, "paper 3 --desk door")["desk"], "hall");
-}
-
-#[test]
-fn a_desk_that_is_shown_no_addition_still_gives_no_second_slot() {
-    let vote = Vote::new("/v1/members/", 2);
-    vote.stick_at(&20.into());
-    vote.organiser.expect(0, "cp issuer.secret backup");
-    assert_eq!(vote.run(0, "add eve --constituency North")["voter_number"], 20);
-    vote.organiser.expect(0, "cp backup issuer.secret");
-    let said = vote.run(3, "add eve --constituency Isles");
-    assert!(said["why"].as_str().unwrap().contains("the board refused"), "{said}");
 }

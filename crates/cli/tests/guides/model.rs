@@ -1,7 +1,7 @@
 //! Random sequences of the organiser's and the issuers' commands, held against a small model of who may vote.
 //!
-//! The model knows nothing of slots or notes: only where each person votes, if they do. At the end every code of
-//! the last round is tried, and each person must have the one vote that the model gives them.
+//! The model knows nothing of slots or notes: only where each person votes, if they do. At the end every code
+//! is tried, and each person must have the one vote that the model gives them.
 //! `PARMIX_SEED` picks one seed, and `PARMIX_SEEDS` says how many to play.
 
 use std::collections::BTreeMap;
@@ -34,10 +34,11 @@ struct Game {
     random: ChaCha8Rng,
     /// The first issuer's folder, and any second's.
     desks: Vec<Desk>,
-    folders: usize,
+    /// How many steps have been played. It names their requests.
+    steps: usize,
     /// What the confirmed commands have given each person.
     rights: BTreeMap<String, Right>,
-    /// For each person, the links of all issuers after each change in the current round.
+    /// For each person, the links of all issuers after each change.
     codes: BTreeMap<String, Vec<Vec<String>>>,
 }
 
@@ -69,13 +70,14 @@ impl Game {
         let list = usual_members();
         let rights = list.iter().map(|(id, &region)| (id.clone(), Right::Online(region))).collect();
         let (random, codes) = (ChaCha8Rng::seed_from_u64(seed), BTreeMap::new());
-        let mut game = Self { federation, random, desks, folders: 1, rights, codes };
+        let mut game = Self { federation, random, desks, steps: 0, rights, codes };
         game.start_round();
         game
     }
 
     fn play(mut self) {
-        for _ in 0..STEPS {
+        while self.steps < STEPS {
+            self.steps += 1;
             let id = *PEOPLE.choose(&mut self.random).unwrap();
             let region = *REGIONS.choose(&mut self.random).unwrap();
             match self.random.random_range(0..20) {
@@ -83,7 +85,7 @@ impl Game {
                 4..9 => self.add(id, region),
                 9..12 => self.reissue(id),
                 12 => self.paper(id),
-                13..15 => _ = self.export(),
+                13..15 => self.move_to(id, region),
                 15 => self.hold_again(),
                 16..18 => self.invite(),
                 _ => self.look_up(id),
@@ -94,7 +96,9 @@ impl Game {
     }
 
     fn run(&self, desk: usize, code: i32, command: &str) -> Value {
-        let said = issuer(&self.desks[desk], code, command);
+        let is_change = !command.starts_with("paper") && !command.starts_with("look-up");
+        let name = if is_change { format!(" --request {}", self.steps) } else { String::new() };
+        let said = issuer(&self.desks[desk], code, &(command.to_owned() + &name));
         await_all_servers(&self.federation);
         said
     }
@@ -126,7 +130,20 @@ impl Game {
             assert!(said.parse::<Value>().unwrap()["link"].is_null(), "{said}");
             return;
         }
-        let mut said = vec![self.run(0, 0, &command)];
+        self.place(id, region, &command);
+    }
+
+    fn move_to(&mut self, id: &str, region: &'static str) {
+        let command = format!("move {id} --to {region}");
+        if matches!(self.rights.get(id), Some(Right::Online(from)) if *from != region) {
+            self.place(id, region, &command);
+        } else {
+            self.run(0, 3, &command);
+        }
+    }
+
+    fn place(&mut self, id: &str, region: &'static str, command: &str) {
+        let mut said = vec![self.run(0, 0, command)];
         if self.desks.len() == 2 {
             said.push(self.run(1, 0, &format!("{command} --number {}", said[0]["voter_number"])));
         }
@@ -137,12 +154,15 @@ impl Game {
 
     fn reissue(&mut self, id: &str) {
         let (desk, command) = (self.any_desk(), format!("reissue {id}"));
-        if !matches!(self.rights.get(id), Some(Right::Online(_))) {
+        if !self.rights.contains_key(id) {
             self.run(desk, 3, &command);
             return;
         }
         if self.random.random_bool(0.5) {
-            self.desks[desk].expect(1, &format!("parmix issuer {command} > /dev/full"));
+            self.desks[desk].expect(
+                1,
+                &format!("parmix issuer {command} --request {} > /dev/full", self.steps),
+            );
         }
         let mut links = self.codes[id].last().unwrap().clone();
         links[desk] = self.run(desk, 0, &command)["link"].as_str().unwrap().to_owned();
@@ -173,36 +193,15 @@ impl Game {
         );
     }
 
-    /// Any issuer's export must hold just those whom the model gives a vote, each in their region.
-    fn export(&mut self) -> String {
-        let desk = self.any_desk();
-        self.desks[desk].expect(0, "rm -f standing.csv && parmix issuer export standing.csv");
-        let exported = self.desks[desk].read("standing.csv");
-        let rows = exported.lines().skip(1).map(|row| Vec::from_iter(row.split(',')));
-        let mut found = Vec::from_iter(rows.map(|cells| (cells[0], cells[2])));
-        found.sort_unstable();
-        let rights = self.rights.iter();
-        let wanted = rights.map(|(id, &(Right::Online(it) | Right::Paper(it)))| (id.as_str(), it));
-        assert_eq!(found, Vec::from_iter(wanted));
-        exported
-    }
-
-    /// Aborts the round, and holds the vote again in new folders. Those who had paper get a letter too.
+    /// Aborts the round, and holds the vote again with the same codes. Those who had paper can use theirs again.
     fn hold_again(&mut self) {
         abort(&self.federation, &self.desks[0]);
-        self.desks.iter().for_each(|desk| _ = desk.expect(5, "parmix finish"));
-        let (plan, list) = (self.desks[0].read("round.toml"), self.export());
-        for (desk, name) in self.desks.iter_mut().zip(["organiser/vote", "second"]) {
-            *desk = self.federation.desk(&format!("{name}-{}", self.folders));
-        }
-        self.folders += 1;
-        self.desks[0].write("round.toml", &plan);
-        self.desks[0].write("members.csv", &list);
+        correct(&self.desks[0]);
+        self.propose_and_approve();
         for right in self.rights.values_mut() {
             let (Right::Online(region) | Right::Paper(region)) = *right;
             *right = Right::Online(region);
         }
-        self.start_round();
     }
 
     /// Starts a round, perhaps corrects it, and makes the letters.
@@ -228,7 +227,9 @@ impl Game {
         }
         start(&mut self.federation, &self.desks[0]);
         for second in &self.desks[1..] {
-            self.desks[0].send("manifest.json", second, "manifest.json");
+            ["register.json", "manifest.json"]
+                .into_iter()
+                .for_each(|file| self.desks[0].send(file, second, file));
         }
     }
 

@@ -5,46 +5,35 @@ use crate::office::{
 };
 
 #[test]
-fn a_desk_whose_answer_was_lost_is_told_to_hand_out_and_any_other_is_told_which() {
-    let (federation, organiser) = invited_vote(toml::Table::new());
+fn a_desk_whose_answer_was_lost_is_told_its_stub_and_hands_out_only_when_it_names_that() {
+    let (_federation, organiser) = invited_vote(toml::Table::new());
     organiser.expect(1, "parmix issuer paper 3 > /dev/full");
-    await_all_servers(&federation);
-    let copy =
-        organiser.expect(3, "cp -r . ../copy && cd ../copy && parmix issuer paper 3 2> /dev/null");
+    // This is also what a clerk is told whose member has come back for a second paper.
+    let again = issuer(&organiser, 3, "paper 3");
+    let ask = format!("paper 3 --stub {}", again["stub"]);
+    let copy = organiser
+        .expect(3, &format!("cp -r . ../copy && cd ../copy && parmix issuer {ask} 2> /dev/null"));
 
-    let said = issuer(&organiser, 0, "paper 3");
-    assert!(
-        said["state"] == "hand-out" && said["stub"] == 1 && said["round"] == organiser.get("ROUND")
-    );
-    let stub = format!("stub 1 of the desk {}", said["desk"].as_str().unwrap());
+    let said = issuer(&organiser, 0, &ask);
+    assert!(said["state"] == "hand-out" && said["round"] == organiser.get("ROUND"));
+    let stub = format!("stub {} of the desk {}", again["stub"], said["desk"].as_str().unwrap());
     assert!(copy.contains(&stub) && !copy.contains("HAND OUT"), "{copy}");
     assert!(organiser.expect(0, "parmix issuer look-up 3").contains(&stub));
-
-    // The member comes back, to a clerk who does not remember them.
-    let again = issuer(&organiser, 3, "paper 3");
-    assert!(again["state"] == "refused" && again["stub"] == 1, "{again}");
-    assert_eq!(issuer(&organiser, 0, "paper 3 --stub 1"), said);
-    assert_eq!(issuer(&organiser, 0, "paper 4")["stub"], 2);
-    organiser.follow("invite");
-    assert!(!links(&organiser, "letters").contains_key("3"), "a letter with a void code");
+    assert_eq!(issuer(&organiser, 0, &ask), said);
+    assert_ne!(issuer(&organiser, 0, "paper 4")["stub"], said["stub"]);
 }
 
 #[test]
 fn the_same_desk_and_stub_get_the_same_answer_from_any_folder_and_after_the_close() {
     let (federation, first, second) = invited_vote_with_two_issuers(toml::Table::new());
-    first.expect(0, "cp issuer.secret backup");
     let ask = crate::guide::block(&format!("step={}", "paper-stub")).replace("1890", "3");
     let said = first.expect(0, &ask);
     assert!(
         said.contains("HAND OUT") && said.contains(&format!("Round {:.12}", first.get("ROUND")))
     );
-    assert!(
-        first.expect(3, "parmix issuer paper 4 --desk hall --stub 17").contains("another member's")
-    );
     await_all_servers(&federation);
 
-    first.expect(0, "cp backup issuer.secret");
-    assert_eq!(first.expect(0, &ask), said);
+    assert_eq!(first.expect(0, &format!("cp -r . ../copy && cd ../copy && {ask}")), said);
     for (desk, other) in
         [(&first, "hall --stub 18"), (&first, "door --stub 17"), (&second, "hall --stub 17")]
     {
@@ -75,10 +64,9 @@ fn of_desks_that_ask_at_once_one_hands_out_each_paper() {
 }
 
 #[test]
-fn a_member_who_gets_another_s_stub_from_a_restored_folder_is_still_owed_a_paper() {
+fn a_member_who_gets_another_s_stub_is_still_owed_a_paper() {
     let (_federation, organiser) = invited_vote(toml::Table::new());
-    organiser
-        .expect(0, "cp issuer.secret backup && parmix issuer paper 3 && cp backup issuer.secret");
-    let said = organiser.expect(0, "parmix issuer paper 4");
+    issuer(&organiser, 0, "paper 3 --stub 1");
+    let said = organiser.expect(0, "parmix issuer paper 4 --stub 1");
     assert!(said.contains("stub 1 ") && said.contains("signed off for this member"), "{said}");
 }
