@@ -1,6 +1,6 @@
 # An addition carries a pseudonym
 
-2027-01-08. In force.
+2027-01-08. Replaced by [a desk with no memory](a-desk-with-no-memory.md).
 
 **The problem.** The first fix of [bug 285](bug-285-two-desks-add-one-member.md) had each desk search the board after its addition, and revoke it if the member had another slot. That failed if T+1 servers lagged, or if the desk
 was killed in between, and it spent a revocation. Only the board sees all additions in one order, and it could not tell whose they were.

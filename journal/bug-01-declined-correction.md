@@ -1,6 +1,6 @@
 # Bug 01: after a declined correction, the issuer revokes another member
 
-2027-01-06. In force. Fixed.
+2027-01-06. Replaced by [a desk with no memory](a-desk-with-no-memory.md).
 
 **How it showed.** The organiser edited the list, answered `propose` with no, and put the list back. 26 of 30 look-ups then went to another slot, and a late member
 voted twice. A reviewer of the commands found it.

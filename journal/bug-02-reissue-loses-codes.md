@@ -1,6 +1,6 @@
 # Bug 02: `reissue` voids codes before it has kept the new ones
 
-2027-01-06. In force. Fixed.
+2027-01-06. Replaced by [a desk with no memory](a-desk-with-no-memory.md).
 
 **How it showed.** One failed write left 100 of 150 members with no code: the second run had no reissues left. A template with a missing column voided a code and
 printed only an error. A reviewer of the commands found it.

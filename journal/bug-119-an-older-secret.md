@@ -1,6 +1,6 @@
 # Bug 119: an older `issuer.secret` gave a late member a second vote
 
-2027-01-06. In force. Fixed.
+2027-01-06. Replaced by [a desk with no memory](a-desk-with-no-memory.md).
 
 **How it showed.** With a backup from before an addition, `look-up` knew no such member, and `add` gave a second slot. Both ballots were counted. Found by a tester of the issuers' tools.
 

@@ -1,6 +1,6 @@
 # Bug 120: `reissue` gave back the code that it should void
 
-2027-01-06. In force. Fixed.
+2027-01-06. Replaced by [a desk with no memory](a-desk-with-no-memory.md).
 
 **How it showed.** A reissue wrote its letters, and could not print its lines. When one letter was stolen, the next reissue gave the same code. Found by a tester of the issuers' tools.
 

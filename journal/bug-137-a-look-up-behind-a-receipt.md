@@ -1,6 +1,6 @@
 # Bug 137: an issuer's command went by a look-up from before its last change
 
-2027-01-06. In force. Fixed.
+2027-01-06. Replaced by [a desk with no memory](a-desk-with-no-memory.md).
 
 **How it showed.** `a_revocation_outlasts_the_loss_of_every_journal_before_the_opening` failed once in CI: `look-up` put a revocation back, and then said "has not voted".
 The same fault was worse elsewhere. After `add`, `revoke` and `add` of one member, the second `add` confirmed the revoked slot again, and gave its void code as a new one.

@@ -1,6 +1,6 @@
 # Bug 178: `look-up --list` locked the help desk out
 
-2027-01-07. In force. Fixed.
+2027-01-07. Replaced by [a desk with no memory](a-desk-with-no-memory.md).
 
 **How it showed.** The guide has the organiser look up the whole list when the turnout may fall short, which is near the cutoff. Meanwhile every `reissue`, `add`,
 `paper` and `revoke` in that folder waited in silence. With 100,000 members, a reissue begun 22 s before the cutoff failed after 221 s, since the round had closed.

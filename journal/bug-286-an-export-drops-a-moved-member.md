@@ -1,6 +1,6 @@
 # Bug 286: an export dropped a member who was being moved
 
-2027-01-08. In force. Fixed before any release.
+2027-01-08. Replaced by [a desk with no memory](a-desk-with-no-memory.md).
 
 **How it showed.** `revoke 1 --to Isles` was confirmed. `add 1` had no answer, since the board had stalled, and the bodies aborted. The export lacked member 1 and said nothing. With two issuers, an abort between their two
 additions gave lists that differed. The other way round, `revoke 2` after the abort said "is revoked", and the export still had member 2, whose move had been begun.

@@ -1,6 +1,6 @@
 # Bug 86: a power cut in `invite` leaves an approved round without letters
 
-2027-01-06. In force. Fixed.
+2027-01-06. Replaced by [a desk with no memory](a-desk-with-no-memory.md).
 
 **How it showed.** The round's id in `letters.secret` came back as zeros, and `invite` took that for another round's. A tester of the disks found it.
 

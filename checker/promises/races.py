@@ -13,7 +13,7 @@ from .federation import OPTIONS, REGIONS, each, now_ms
 from .onlooker import OPENER
 
 STORIES = []
-BALLOTS = count()
+BALLOTS, REQUESTS = count(), count()
 
 
 def story(function):
@@ -54,11 +54,11 @@ class Member:
         line = self.round.federation.run(self.round.desks[issuer], "issuer", do, self.id, *more)
         if self.number is None:
             self.number = line["said"].get("voter_number")
-        return self.note(do, line, issuer=issuer).get("code")
+        return self.note(do, line, issuer=issuer, request=[do, issuer, *more]).get("code")
 
-    def reissue(self, issuer):
+    def reissue(self, issuer, request=None):
         """The member's codes, with the new one if there is one."""
-        code = self.change("reissue", issuer)
+        code = self.change("reissue", issuer, "--request", request or next(REQUESTS))
         return [code if code and half == issuer else old for half, old in enumerate(self.codes)]
 
     def join(self):
@@ -130,7 +130,7 @@ def gets_two_new_letters_and_uses_all_three(member):
 
 @story
 def calls_two_clerks_at_once(member):
-    for codes in member.race(*[lambda: member.reissue(0)] * 2):
+    for codes in member.race(*[lambda: member.reissue(0, "lost")] * 2, lambda: member.reissue(0)):
         member.vote(codes)
 
 

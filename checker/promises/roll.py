@@ -267,21 +267,24 @@ def a_refusal_was_true_and_stays_true(run):
         if not is_true(run, line, slot, line["said"]["reason"]):
             yield f"{about(line)} was falsely refused"
     for line, slot in run.lines("reissue", "revoke", "add", "paper", code=REFUSED):
-        rivals = (other for other in slot.began("reissue", line["done_ms"]) if other is not line)
-        raced = any(other["issuer"] == line["issuer"] and other["done_ms"] > line["sent_ms"] for other in rivals)
         void = slot.halves[line["issuer"]].revoked
         reasons = ("already-submitted", "on-paper", "closed")
-        if not (raced or void or any(is_true(run, line, slot, why) for why in reasons)):
+        if not (void or any(is_true(run, line, slot, why) for why in reasons)):
             yield f"{about(line)} was falsely refused"
+
+
+def confirmed_in_time(run, *dos):
+    """A register takes changes after the seal too, and the round's record lacks those."""
+    return [(line, slot) for line, slot in run.lines(*dos, code=DONE) if line["done_ms"] < run.cutoff_ms]
 
 
 @check("C")
 def a_change_that_was_confirmed_is_on_the_board(run):
-    for line, slot in run.lines("reissue", "add", code=DONE):
+    for line, slot in confirmed_in_time(run, "reissue", "add"):
         member, issuer, version, key = credential(line["said"]["code"])
         if (member, issuer) != (line["member"], line["issuer"]) or slot.halves[issuer].keys[version:][:1] != [key]:
             yield f"{about(line)} gave a code whose key is not on the board"
-    for line, slot in run.lines("revoke", code=DONE):
+    for line, slot in confirmed_in_time(run, "revoke"):
         if not slot.halves[line["issuer"]].revoked or (line["said"]["state"] == "revoked" and not slot.revoked):
             yield f"{about(line)} revoked nothing"
 
@@ -310,7 +313,10 @@ def each_member_has_a_slot_of_their_own_constituency(run):
 @check("C")
 def a_new_letter_is_new_and_for_one_member(run):
     for line, slot in run.lines("reissue", "add", code=DONE):
-        earlier = (other for other in slot.history if other["done_ms"] < line["sent_ms"])
+        repeats = [other for other in slot.history if other.get("request") == line["request"]]
+        if any(other["said"].get("code") not in (None, line["said"]["code"]) for other in repeats):
+            yield f"{about(line)} gave another code than a repeat of its request"
+        earlier = (other for other in slot.history if other["done_ms"] < line["sent_ms"] and other not in repeats)
         if any(line["said"]["code"] in [other["said"].get("code"), *other.get("codes", [])] for other in earlier):
             yield f"{about(line)} gave a code that was known before"
         if any(other["id"] != line["id"] and other["code"] == DONE for other in slot.history):
@@ -351,7 +357,9 @@ def a_look_up_tells_the_truth(run):
     for line, slot in run.lines("look-up", code=DONE):
         state, receipts = line["said"]["state"], (x for x in slot.history if x["do"] == "submit" and x["code"] == DONE)
         known = any(receipt["done_ms"] + STALE_MS < line["sent_ms"] for receipt in receipts)
-        is_false = {"voted": not slot.input, "revoked": not slot.revoked, "on-paper": not slot.marked}.get(state)
+        revocations = (x for x in slot.began("revoke", line["done_ms"]) if x["code"] != REFUSED)
+        revoked = slot.revoked or (line["done_ms"] >= run.cutoff_ms and len({x["issuer"] for x in revocations}) == len(slot.halves))
+        is_false = {"voted": not slot.input, "revoked": not revoked, "on-paper": not slot.marked}.get(state)
         if is_false or (known and state != "voted"):
             yield f"{about(line)} was false"
 
@@ -376,6 +384,8 @@ def only_a_change_to_its_own_credential_beats_a_ballot(run):
 
 @check("1")
 def nothing_begun_after_the_cutoff_gets_in(run):
-    for line, _ in run.lines("submit", "reissue", "add", "paper", code=DONE):
+    for line, slot in run.lines("submit", "reissue", "add", "paper", code=DONE):
+        if line["do"] in ("reissue", "add") and credential(line["said"]["code"])[3] not in slot.halves[line["issuer"]].keys:
+            continue
         if (line["do"] != "paper" or hands_out(line)) and line["sent_ms"] > run.cutoff_ms + DOCUMENTED_TOLERANCE_MS:
             yield f"{about(line)} began {line['sent_ms'] - run.cutoff_ms} ms after the cutoff"

@@ -258,7 +258,7 @@ mod tests {
     fn a_long_windows_blocks_and_a_second_issuers_changes_are_counted() {
         assert!(full_size_mib(1, 24) >= full_size_mib(1, 0) + 140);
         assert!(full_size_mib(2, 0) >= full_size_mib(1, 0) + 90);
-        assert!(full_size_mib(1, 24) <= 1024);
+        assert!(full_size_mib(1, 24) <= 1024, "{} MiB", full_size_mib(1, 24));
     }
 
     #[test]

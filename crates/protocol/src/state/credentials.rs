@@ -12,7 +12,7 @@ use parmix_crypto::{MemberId, sign::VerifyingKey};
 use rpds::{HashTrieMapSync, ListSync, RedBlackTreeMapSync};
 use serde::{Deserialize, Serialize};
 
-use super::Place;
+use super::{Place, requests::Requests};
 use crate::{
     Action, Change, Invalid, IssuerId, MAX_VERSION, Pseudonym, Reason, RequestId, Round,
     SignedChange, Stub, Submission,
@@ -21,8 +21,6 @@ use crate::{
 
 /// So many neighbouring slots share an entry of the map. An entry for each would take five times the memory.
 const SLOTS_PER_GROUP: u32 = 64;
-
-type Requests = RedBlackTreeMapSync<(IssuerId, RequestId), (MemberId, u8)>;
 
 /// The changes on the board. The map is persistent, so that a draft or a snapshot copies only the groups that it alters.
 #[derive(Clone)]
@@ -63,12 +61,14 @@ struct Applied {
     issuer: IssuerId,
     /// A revocation or a mark has none.
     key: Option<VerifyingKey>,
-    fingerprint: [u8; 16],
-    at: Place,
+    fingerprint: [u8; 12],
+    /// Its [`Place`], which as one field would take eight bytes more.
+    height: u64,
+    index: u32,
 }
 
 /// Tells a change from others of its half. A collision would only get its own issuer a receipt that does not fit.
-fn fingerprint(change: &SignedChange) -> [u8; 16] {
+fn fingerprint(change: &SignedChange) -> [u8; 12] {
     change.digest().0.first_chunk().copied().unwrap_or_default()
 }
 
@@ -156,7 +156,7 @@ impl Credentials {
             most_marks: 0,
             is_version_3: false,
             pseudonyms: HashTrieMapSync::new_sync(),
-            requests: Some(Requests::new_sync()),
+            requests: Some(Requests::default()),
             register_changes: 0,
             taken: RedBlackTreeMapSync::new_sync(),
             marks: HashTrieMapSync::new_sync(),
@@ -178,8 +178,7 @@ impl Credentials {
 
     /// The same in that round's register.
     pub fn most_bytes_per_issuer_in_register(manifest: &Manifest) -> u64 {
-        const REQUEST_BYTES: u64 = 96;
-        Self::most_bytes(manifest, REQUEST_BYTES)
+        Self::most_bytes(manifest, Requests::BYTES_EACH)
     }
 
     fn most_bytes(manifest: &Manifest, index_bytes: u64) -> u64 {
@@ -219,12 +218,13 @@ impl Credentials {
         } else {
             half.changes.get(usize::from(version))
         }?;
-        (applied.fingerprint == fingerprint(change)).then_some(applied.at)
+        (applied.fingerprint == fingerprint(change))
+            .then_some(Place { height: applied.height, index: applied.index })
     }
 
     /// If a change has carried out this request: the slot that it changed last, and the version that it found there.
     pub fn done_for(&self, issuer: IssuerId, request: RequestId) -> Option<(MemberId, u8)> {
-        self.requests.as_ref()?.get(&(issuer, request)).copied()
+        self.requests.as_ref()?.get(issuer, request)
     }
 
     /// The late slots that an issuer has given one person, the latest first, each with its request.
@@ -432,9 +432,16 @@ impl Credentials {
         }
     }
 
-    fn store(&mut self, part: &Change, fingerprint: [u8; 16], at: Place) {
+    fn store(&mut self, part: &Change, fingerprint: [u8; 12], at: Place) {
         let &Change { stamp, member, issuer, version, action } = part;
-        let applied = Applied { member, issuer, key: action.key(), fingerprint, at };
+        let applied = Applied {
+            member,
+            issuer,
+            key: action.key(),
+            fingerprint,
+            height: at.height,
+            index: at.index,
+        };
         if action.is_mark() {
             let stub = if let Action::Mark(stub) = action { Some(stub) } else { None };
             return self.marks.insert_mut(member, (applied, stub));
@@ -450,7 +457,7 @@ impl Credentials {
         }
         let Some(stamp) = stamp else { return };
         if let Some(requests) = &mut self.requests {
-            requests.insert_mut((issuer, stamp.request), (member, version));
+            requests.insert(issuer, stamp.request, (member, version));
         }
         if let Action::Add { pseudonym, .. } = action {
             let slots = self.pseudonyms.get(&(issuer, pseudonym)).cloned().unwrap_or_default();
