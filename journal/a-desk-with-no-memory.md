@@ -7,7 +7,7 @@ A restored copy gave a second vote ([119](bug-119-an-older-secret.md)), one desk
 Each fix added a kind of note.
 
 **The decision.** A desk remembers nothing. A request's id is a keyed hash of its words, a new code follows from the seed and that id, and the board takes one change for each id.
-A job looks, signs, sends, and looks again until the servers show its request as done. `crates/desk` holds that with no I/O. The 22 setbacks became 10 refusals and two kinds of doubt.
+A job looks, signs, sends, and looks again until the servers show its request as done. `crates/desk` holds that with no I/O. The 26 setbacks became 10 refusals and two kinds of doubt.
 
 ## What names a request
 

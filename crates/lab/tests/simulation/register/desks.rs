@@ -71,6 +71,16 @@ impl World {
         self.begin_request(asked);
     }
 
+    /// A change that a desk sent long ago reaches an honest server.
+    pub(super) fn draw_straggler(&mut self) {
+        let kept = Vec::from_iter(self.model.not_on_board().cloned());
+        if !kept.is_empty() && self.dice.percent(10) {
+            let (entry, servers) = (self.dice.one_of(&kept), self.founding.register.server_count());
+            let asked = self.model.sent[&entry].clone();
+            self.decide(servers - 1, &asked, &SignedChange::parse(&entry).unwrap());
+        }
+    }
+
     fn new_request(&mut self, person: Option<Vec<u8>>) -> Asked {
         let is_wanted =
             |id: &&str| person.as_ref().is_none_or(|person| ids::bare(id.as_bytes()) == *person);

@@ -73,6 +73,7 @@ impl World {
         while self.clock_ms < EPOCH_MS + TERM_MS {
             self.draw_fault();
             self.draw_request();
+            self.draw_straggler();
             self.draw_organising();
             self.draw_ballot();
             self.tick();

@@ -35,7 +35,7 @@ pub struct Model {
     rounds: BTreeMap<RoundId, Round>,
     people: BTreeMap<Vec<u8>, Person>,
     /// Every change that a desk has sent.
-    sent: BTreeMap<Bytes, Asked>,
+    pub sent: BTreeMap<Bytes, Asked>,
     on_board: BTreeSet<Bytes>,
     /// The changes that an honest server has refused, or whose clerk was told that the request is refused.
     refused: BTreeSet<Bytes>,
