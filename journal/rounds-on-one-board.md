@@ -30,6 +30,7 @@ The register's core splits and joins blocks, and holds three rules between chain
 - Every series was void. Its template has no box keys, and the check against the register filled in ownerless ones before comparing. The corpus could not show it, since a record checks the called round and not the template. The first test with several nodes did.
 - A round took a board with no section for it as stalled, and a new round's servers would have waited for the board to rest before they dealt. Now each final block is told to every live round.
 - Each busy round was left an equal share of a block. Six rounds with one mark each then kept a flooded round's block at 228 kB of 1 MiB. Now all later rounds together are left a quarter.
+- One liar could have every call refused. A manifest allows no key twice, and only other prekeys were passed over: a prekey could still repeat a signing key or a dead server's ownerless key.
 - A mark could enter before `begin_by_ms`, since marks never pass through the register's chain.
 
 **Evidence.** In `crates/core/tests/register`, with instant gossip and a block every 50 ms, a call leads to an open round within 400 ms, with three of nine servers dead. Its seeded test ran 150 seeds of 1,500 steps,

@@ -47,6 +47,10 @@ impl Views<'_> {
         // Signatures are not enough: liars can complete an extension, and keep it from every honest node.
         let cutoff_of = |view: &Status| match &view.extension {
             Some(extension) => extension.check(round).ok().map(|()| extension.cutoff_ms),
+            // A chair may have brought it forward.
+            None if round.manifest().series.is_some() => {
+                Some(view.cutoff_ms.min(round.manifest().times.cutoff_ms))
+            }
             None => Some(round.manifest().times.cutoff_ms),
         };
         status.cutoff_ms = if stage >= Stage::Sealed {

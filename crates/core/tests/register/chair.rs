@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use parmix_conformance::{NOTICE_MS, Plan, WINDOW_MS};
 use parmix_core::ledger::{Admission, Retry};
-use parmix_crypto::ServerId;
+use parmix_crypto::{BoxKey, ServerId};
 use parmix_protocol::{
     Entry, Reason, Stage,
     register::{Act, Call, Fact, Series, SeriesFile, Standing, Wording},
@@ -201,4 +201,27 @@ fn a_liars_prekeys_neither_stop_a_call_nor_fill_the_chain() {
     let round = net.called(series, 0);
     assert_eq!(net.admit(&stale), refused(Reason::AlreadyDone), "it would bring back a used key");
     net.await_standing(&round, Standing::Open);
+}
+
+#[test]
+fn a_liars_prekey_that_repeats_another_key_of_the_manifest_does_not_stop_a_call() {
+    let mut net = Net::new(Plan { servers: 9, witnesses: 2, tolerate: 3, ..FOUR });
+    net.nodes.drain(7..9);
+    let series = net.sit(net.series_file());
+    let mut signing_keys =
+        net.register.file().nodes().map(|node| BoxKey(node.key.0)).collect::<Vec<_>>();
+    signing_keys.retain(BoxKey::is_valid);
+    let call = net.call(series, net.now_ms, net.now_ms + 60_000);
+    let Act::Call(body) = &call.body else { unreachable!() };
+    let ownerless = net.register.servers_for(body.nonce(), &[])[8].box_key.unwrap();
+
+    for (serial, key) in (0..).zip(signing_keys.into_iter().chain([ownerless])) {
+        net.post(&net.by_server(7, |server| Act::Prekeys {
+            server,
+            calls: 0,
+            serial,
+            keys: vec![key],
+        }));
+        assert!(net.takes(vec![(net.register.id().0, vec![call.to_entry()])]), "key {serial}");
+    }
 }

@@ -178,7 +178,8 @@ impl Finished {
             }
             let record = progress.record_blobs().into_iter().map(|held| held.blob);
             let blobs = BTreeSet::from_iter(record.filter(|&blob| node.files.holds(blob))).len();
-            let verdict = serde_json::to_vec(&OwnCopy { verdict: node.results.mirror.status(), blobs })?;
+            let verdict =
+                serde_json::to_vec(&OwnCopy { verdict: node.results.mirror.status(), blobs })?;
             block_in_place(|| write_durably(&self.verdict_file(), &verdict))
         };
         let needed = async {
@@ -260,7 +261,8 @@ impl Finished {
         if matches!(self.source, Source::OwnBoard) {
             return Some(Verdict::Partial);
         }
-        let OwnCopy { verdict, blobs } = serde_json::from_slice(&fs::read(self.verdict_file()).ok()?).ok()?;
+        let OwnCopy { verdict, blobs } =
+            serde_json::from_slice(&fs::read(self.verdict_file()).ok()?).ok()?;
         let files = fs::read_dir(self.folder.data_dir().join("blobs")).map_or(0, Iterator::count);
         // A refutation stands, whatever has become of the copy.
         let is_whole = files >= blobs || matches!(verdict, Verdict::Refuted(_));

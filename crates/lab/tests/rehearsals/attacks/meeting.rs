@@ -56,7 +56,8 @@ impl Meeting {
     fn until_ready(&self, nodes: &Nodes, node: usize) {
         eventually("a node had caught up, and knew every server's prekeys", || {
             let status = nodes.runtime.block_on(self.client.status(NodeId(node as u16))).ok()?;
-            (status.caught_up && status.prekeys.len() == nodes.stage.round.server_count()).then_some(())
+            (status.caught_up && status.prekeys.len() == nodes.stage.round.server_count())
+                .then_some(())
         });
     }
 

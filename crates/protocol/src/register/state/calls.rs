@@ -69,14 +69,19 @@ impl RegisterState {
         Ok(())
     }
 
-    /// Each server's oldest prekey that no server before it gives. A liar may have listed another's key as its own.
-    fn oldest_prekeys(&self) -> Vec<Option<BoxKey>> {
-        let mut taken = Vec::new();
+    /// Each server's oldest prekey that is no other key of the called round. A manifest with a repeated key is invalid,
+    /// so a liar who listed one could otherwise stop every call.
+    fn oldest_prekeys(&self, call: &Call) -> Vec<Option<BoxKey>> {
+        let (file, ownerless) =
+            (self.register.file(), self.register.servers_for(call.nonce(), &[]));
+        let mut used = BTreeSet::from_iter(file.nodes().map(|node| node.key.0));
+        used.extend(file.issuing.issuers.iter().map(|issuer| issuer.key.0));
+        used.extend(ownerless.iter().filter_map(|server| Some(server.box_key?.0)));
+        let mut oldest = Vec::new();
         for prekeys in self.prekeys.iter() {
-            let oldest = prekeys.keys.iter().find(|&&key| !taken.contains(&Some(key)));
-            taken.push(oldest.copied());
+            oldest.push(prekeys.keys.iter().copied().find(|key| used.insert(key.0)));
         }
-        taken
+        oldest
     }
 
     fn pending_of(&self, series: Digest) -> Vec<RoundId> {
@@ -89,7 +94,7 @@ impl RegisterState {
     pub(super) fn call(&mut self, call: &Call) -> Result<(), Invalid> {
         let series = self.series(call.series).ok_or(self.absent(call.series))?;
         in_turn(Some(call.number), self.next_call(call.series))?;
-        let box_keys = self.oldest_prekeys();
+        let box_keys = self.oldest_prekeys(call);
         let round =
             series.round(&self.register, call, &box_keys).map_err(|_| Reason::OutsideSeries)?;
         if self.is_name_taken(&round) {
