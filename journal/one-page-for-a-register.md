@@ -22,12 +22,18 @@ one moves on to another server, until T + 1 have. A liar's early claim thus star
 
 A pause after a bad answer belongs to the server, and not to the request. Otherwise a liar that fails at once would keep one of the four places idle.
 
+A node answers 404 both before the first opening and once it has removed the register. The first version took that for "voting has not opened yet", years after a vote.
+The page now says so only if T + 1 servers also list the register's rounds.
+
 "T + 1 answers" must be recent ones. A phone that sleeps through two votes could otherwise be woken by a liar with the first of them.
 
 ## What it costs a single large vote
 
 A member's page made two TLS connections, and now makes up to T + 2, since it must hear T + 1 servers before it shows a ballot. A page that reaches no server no longer lets the member fill in a ballot meanwhile.
 To keep the rest small, the page still holds its first round's manifest and key, and outside a series it holds no request before the cutoff.
+
+The first version sent its held requests before the page had seen that the round was in no series, and cancelled them a moment later. That closed the connection
+which the look-up was about to use. The test that counts connections on the wire found it.
 
 One certified opening whose window contains the device's time would nearly always be enough, since only one round takes ballots at a time. It was not built: after an abort, one liar could then show the aborted round.
 

@@ -89,16 +89,12 @@ function showUnheard(): void {
 }
 
 async function showNoVote(register: RegisterServers, stopped: AbortSignal): Promise<void> {
-  const coming = h("div", { role: "status" });
-  let draw = (): Child => undefined;
-  show(() => {
-    fill(coming, draw());
-    return { title: t("next.title"), body: [h("p", { class: "lead" }, t("next.text")), coming] };
-  });
-  const approved = (await register.rounds())?.filter(({ has_opened }) => !has_opened);
-  const rounds = await Promise.all(
-    (approved ?? []).map(({ id }) => register.round(fromHex(id), stopped)),
+  // Nodes that have removed the register have no opening either, but nor do they have a list of its rounds.
+  const listed = await register.rounds();
+  const coming = await Promise.all(
+    (listed ?? []).map(({ id }) => register.round(fromHex(id), stopped)),
   );
+  if (stopped.aborted) return;
   const card = ({ manifest }: Round) =>
     h(
       "section",
@@ -106,6 +102,10 @@ async function showNoVote(register: RegisterServers, stopped: AbortSignal): Prom
       h("h2", spoken(), words(manifest.title)),
       h("p", {}, t("early.note", { open: moment(manifest.times.open_ms) })),
     );
-  draw = () => rounds.map((round) => round && card(round));
-  fill(coming, draw());
+  show(() => ({
+    title: t(listed ? "next.title" : "loading.title"),
+    body: listed
+      ? [h("p", { class: "lead" }, t("next.text")), coming.map((round) => card(round!))]
+      : note("warn", t("news.unclear")),
+  }));
 }

@@ -31,12 +31,13 @@ export class Watch {
   /** The servers that were of no use: until when each is left alone, and how long that pause is. */
   readonly #pauses = new Map<number, { untilMs: number; lengthMs: number }>();
   readonly #sleepers = new Set<() => void>();
+  #changing: unknown;
   #running: AbortController | undefined;
 
-  /** `changed` is called after each answer, as long as T+1 servers have answered lately. */
+  /** `changed` is called after each answer, as long as T+1 servers have answered lately. Requests wait a little for what it returns. */
   constructor(
     private readonly servers: RegisterServers,
-    private readonly changed: () => void,
+    private readonly changed: () => unknown,
   ) {}
 
   /** An old opening has a true certificate too. Only T+1 fresh answers show that there is no later one. */
@@ -96,6 +97,8 @@ export class Watch {
       while (isOfUse && this.#hasSpoken(server) && performance.now() < untilMs) {
         await this.#sleep(untilMs - performance.now());
       }
+      // The page may now stop watching, and a cancelled request would close the connection that its look-up needs.
+      await Promise.race([this.#changing, this.#sleep(silenceMs)]);
       // One request goes round all the servers, in case the one honest server of the T+1 is behind.
       if (isOfUse && !(post === 0 && wasCurrent)) idle.unshift(server);
       else idle.push(server);
@@ -128,7 +131,7 @@ export class Watch {
     if (!isTrue) return false;
     this.#heardMs.set(server, performance.now());
     for (const wake of this.#sleepers) wake();
-    if (this.isCurrent) this.changed();
+    if (this.isCurrent) this.#changing = this.changed();
     return isOfUse;
   }
 

@@ -372,14 +372,14 @@ test("a page that is still trying at the cutoff learns of an extension, and gets
   // The nodes' clocks are past the manifest's cutoff, which the test above has extended.
   const { page } = await fresh(t);
   await page.clock.install();
-  // One server proves the opening and hides the extension. Then none can be reached.
+  // One server hides the extension. Then none can be reached.
   const json = {
     voting: "open",
     now_ms: Date.now(),
     halves: [],
   };
   const headers = { "access-control-allow-origin": "*" };
-  await page.context().route("**/v1/**", (route) => route.abort());
+  await page.context().route("**/rounds/**", (route) => route.abort());
   await page.route("**/v1/members/*", (route) => route.fulfill({ status: 404, headers, json }), {
     times: 1,
   });

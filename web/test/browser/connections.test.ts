@@ -15,6 +15,8 @@ import { reservePorts } from "../support/ports.ts";
 const BALLOT = { choices: [[0]], comment: "" };
 const SERVERS = ["North", "South", "East", "West"];
 
+const isForOpening = ({ url }: { url: string }) => url.includes("/v1/opening");
+
 const cluster = new Cluster();
 let browser: Browser;
 /** The server of each connection that the browser has made in this test. */
@@ -67,17 +69,22 @@ async function member(t: TestContext) {
   return { page, sent, first, open: () => page.goto(cluster.link(credential)) };
 }
 
-test("a member costs two connections, and the ballot takes the one that the review opened", async (t) => {
+test("a member costs T+2 connections, and the ballot takes the one that the review opened", async (t) => {
   const { page, sent, first, open } = await member(t);
   await open();
   await fillIn(page, BALLOT);
-  assert.deepEqual(connections, [first]);
+  const asked = [...connections];
+  assert.deepEqual(
+    [...asked].sort((a, b) => a - b),
+    [first, (first + 1) % SERVERS.length].sort((a, b) => a - b),
+  );
   await Promise.all([page.waitForEvent("requestfinished"), press(page, "Review my ballot")]);
-  assert.deepEqual(connections, [first, first]);
+  assert.deepEqual(connections, [...asked, first]);
   await cast(page);
-  assert.deepEqual(connections, [first, first]);
+  assert.deepEqual(connections, [...asked, first]);
+  assert.equal(sent.filter(isForOpening).length, 2);
   const paths = sent
-    .slice(1)
+    .slice(3)
     .map(({ url }) => url.replace(cluster.urls[first]!, "").replace(/s\/\d+/, "s/N"));
   assert.deepEqual(paths, ["/v1/members/N", "/v1/members/N?keep", "/v1/submissions"]);
 });
@@ -90,14 +97,13 @@ test("a member whose first server sheds load asks it once, and then keeps to the
   await Promise.all([page.waitForEvent("requestfinished"), press(page, "Review my ballot")]);
   await cast(page);
   const next = (first + 1) % SERVERS.length;
-  const servers = sent
-    .slice(1)
-    .map(({ url }) => cluster.urls.findIndex((it) => url.startsWith(it)));
-  assert.deepEqual(servers, [first, next, next, next]);
+  const third = (first + 2) % SERVERS.length;
+  const servers = sent.slice(1).map(({ url }) => cluster.origins.indexOf(new URL(url).origin));
+  assert.deepEqual(servers, [first, next, third, next, next, next]);
   // Chromium itself may try once more after a reset.
   assert.deepEqual(
-    connections.filter((server) => server !== first),
-    [next, next],
+    [next, third].map((server) => connections.filter((it) => it === server).length),
+    [2, 1],
   );
 });
 
@@ -106,14 +112,16 @@ test("a page that can open no connection says so, asks for no status, and gets i
   shedding = [...SERVERS.keys()];
   await page.clock.resume();
   await open();
-  await page.getByText("Too few servers have answered").waitFor();
+  await page.getByText("cannot open a connection").waitFor();
+  shedding = [];
   await fillIn(page, BALLOT);
+  await page.route("**/v1/**", (route) => route.abort());
   await press(page, "Review my ballot");
   await press(page, "Cast my ballot");
   await page.getByText("cannot open a connection").waitFor();
-  assert.equal(await standing(page), "These answers are not cast");
+  assert.equal(await standing(page), "Not confirmed yet");
   await inspect(page, "no-connection");
-  shedding = [];
+  await page.unrouteAll();
   await heading(page, "Your ballot is cast");
   assert.ok(!sent.some(({ url }) => /\/v1\/(status|overview)$/.test(url)));
 });
@@ -126,5 +134,5 @@ test("a page that was built before the key costs one connection more", async (t)
   await fillIn(page, BALLOT);
   await Promise.all([page.waitForEvent("requestfinished"), press(page, "Review my ballot")]);
   await cast(page);
-  assert.equal(connections.length, 3);
+  assert.equal(connections.length, 4);
 });

@@ -81,7 +81,7 @@ test("a page that no server answers says so, and tells of the member's ballot on
   await review(first.page, BALLOT);
   await cast(first.page);
   const { page, sent } = second;
-  await page.route("**/v1/**", (route) => route.abort());
+  await page.route("**/rounds/**", (route) => route.abort());
   await page.goto(link);
   await page.getByText("to tell whether you have voted already").waitFor();
   assert.equal(await standing(page), "These answers are not cast");
@@ -134,7 +134,7 @@ test("after the close, a page that is blocked does not say that the member can v
   cluster.close();
   await cluster.reach(3, ({ mirror }) => mirror.state === "verified");
   await keepTime(page);
-  await page.route("**/v1/**", (route) => route.abort());
+  await page.route("**/rounds/**", (route) => route.abort());
   await page.goto(linkOf(8));
   await heading(page, "Voting is probably over");
   assert.doesNotMatch(await page.innerText("body"), CLAIMS);
@@ -156,7 +156,7 @@ test("nor does it once the nodes no longer have the round", async (t) => {
   const headers = { "access-control-allow-origin": "*" };
   const answer = { status: gone.status, headers, body: await gone.text() };
   assert.doesNotMatch(answer.body, /voting/);
-  await page.route("**/v1/**", (route) => route.fulfill(answer));
+  await page.route("**/rounds/**", (route) => route.fulfill(answer));
   await page.goto(linkOf(10));
   await heading(page, "Voting is probably over");
   assert.doesNotMatch(await page.innerText("body"), CLAIMS);
@@ -169,4 +169,10 @@ test("nor does it once the nodes no longer have the round", async (t) => {
   await page.getByText("or none has this round").waitFor();
   await page.goto(`${cluster.checkerUrl}audit.html`);
   await page.getByText("or none still has this round").waitFor();
+
+  // Nor does it say that voting has yet to open, once they no longer have the register.
+  await page.route("**/registers/**", (route) => route.fulfill(answer));
+  await page.goto(linkOf(12));
+  await page.getByText("they may have removed everything").waitFor();
+  assert.doesNotMatch(await page.innerText("body"), /not opened/);
 });

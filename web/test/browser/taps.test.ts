@@ -159,7 +159,7 @@ test("a key that is held down on Review casts nothing", async (t) => {
 
 test("a tap does not land on what a notice has just moved under it", async (t) => {
   const { page } = await device(t, browser, cluster.origins, PHONE);
-  await page.route("**/v1/**", (route) => route.abort());
+  await page.route("**/rounds/**", (route) => route.abort());
   await page.goto(cluster.link());
   await read(page, page.getByText("Too few servers have answered"));
   await page.unrouteAll();
