@@ -55,6 +55,11 @@ pub trait App: Send + Sync + 'static {
     /// fewer peers backs no such block until enough have answered.
     fn takes_input(&self, block: &Block) -> bool;
 
+    /// Whether no round is under way. Nothing then needs to know within a second that the board is well.
+    fn is_dormant(&self) -> bool {
+        false
+    }
+
     /// Takes gossip from an authenticated peer.
     fn message(&self, from: NodeId, bytes: Bytes);
 }

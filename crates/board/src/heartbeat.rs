@@ -13,6 +13,7 @@ use parmix_protocol::chain::{NodeId, quorum_for};
 use tokio::sync::Notify;
 
 use crate::{
+    app::App,
     error::Error,
     guard::Guard,
     links::{Channel, Links},
@@ -23,6 +24,9 @@ use crate::{
 };
 
 const INTERVAL: Duration = Duration::from_millis(500);
+/// While the app is dormant, so many heartbeats in a row are left out if they would say nothing new. With more, a
+/// node would count as unheard.
+const MOST_LEFT_OUT: u32 = 4;
 /// While views follow each other within this time, a node's votes say all that a heartbeat would.
 const BUSY: Duration = Duration::from_millis(350);
 /// A node that has lost its journal cannot vote until about three more views have passed. Its peers skip this
@@ -67,7 +71,8 @@ impl Heartbeats {
     }
 
     /// Runs for as long as the engine does.
-    pub async fn send(self: Arc<Self>, guard: Arc<Guard>) -> Result<(), Error> {
+    pub async fn send(self: Arc<Self>, guard: Arc<Guard>, app: Arc<dyn App>) -> Result<(), Error> {
+        let (mut last_sent, mut left_out) = (bytes::Bytes::new(), 0);
         loop {
             let position = self.pacemaker.position();
             let in_view = self.tasks.since(position.entered);
@@ -85,7 +90,13 @@ impl Heartbeats {
             };
             self.keep(self.links.me(), heartbeat);
             let message = encode(&Control::Heartbeat(heartbeat));
-            self.links.send(self.links.others(), Channel::Control, message);
+            let is_resting = !heartbeat.is_due && position.view > guard.bound();
+            if is_resting && message == last_sent && left_out < MOST_LEFT_OUT && app.is_dormant() {
+                left_out += 1;
+            } else {
+                self.links.send(self.links.others(), Channel::Control, message.clone());
+                (last_sent, left_out) = (message, 0);
+            }
             self.tasks.sleep(INTERVAL).await;
         }
     }

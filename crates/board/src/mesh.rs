@@ -85,7 +85,8 @@ pub(crate) fn connect(
         send_batch_size: NZUsize!(8),
         handshake_timeout: Duration::from_secs(2),
         dial_timeout: Duration::from_secs(2),
-        peer_connection_cooldown: Duration::from_millis(100),
+        // The dialler wakes this often, also while every peer is connected.
+        peer_connection_cooldown: Duration::from_millis(300),
         max_concurrent_handshakes: NZU32!(MAX_HANDSHAKES),
         allowed_handshake_rate_per_ip: handshakes,
         allowed_handshake_rate_per_subnet: handshakes,

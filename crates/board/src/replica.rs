@@ -191,7 +191,7 @@ impl Replica {
             let guard = self.joiner.join(&mut context).await?;
             self.tasks.spawn(self.joiner.clone().wait_out_silence(guard.clone()));
             self.tasks.spawn(self.joiner.clone().confirm(rng));
-            self.tasks.spawn(self.heartbeats.clone().send(guard.clone()));
+            self.tasks.spawn(self.heartbeats.clone().send(guard.clone(), self.app.clone()));
             self.tasks.spawn(self.demand.clone().watch());
             self.tasks.spawn(self.probe.clone().ping());
             Err::<Infallible, _>(engine::run(context, self.automaton.clone(), guard).await)

@@ -224,6 +224,10 @@ impl App for BoardApp {
         !block.entries().iter().all(|entry| matches!(entry.first(), Some(1 | 7 | 9)))
     }
 
+    fn is_dormant(&self) -> bool {
+        self.rounds.all().is_empty()
+    }
+
     fn message(&self, from: NodeId, bytes: Bytes) {
         let Some((chain, message)) = addressee(bytes) else { return };
         if chain != self.register.id().0 {
