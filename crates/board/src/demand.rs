@@ -117,14 +117,16 @@ impl Demand {
                     continue;
                 }
                 Work::At(time_ms) => {
-                    Duration::from_millis(time_ms.saturating_sub(self.app.now_ms()))
+                    Duration::from_millis(time_ms.saturating_sub(self.app.now_ms())).min(IDLE_POLL)
                 }
+                // With no round there is no deadline, and whatever else makes work also wakes this.
+                Work::None if self.follower.app.is_dormant() => 10 * IDLE_POLL,
                 Work::None => IDLE_POLL,
             };
             if self.heartbeats.grant_skip(view) {
                 return Ok(Cause::Skip);
             }
-            tasks.within(idle_for.min(IDLE_POLL), woken.notified()).await;
+            tasks.within(idle_for, woken.notified()).await;
         }
     }
 

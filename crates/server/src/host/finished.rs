@@ -221,12 +221,13 @@ impl Finished {
                 Ok::<_, Error>((common.clone(), round, chain, all.len() as u64, Some(register)))
             }
             Source::OwnBoard => {
-                let Opened { joined, roll, .. } = folder.open()?;
+                let Opened { joined, roll, alarm, .. } = folder.open()?;
                 let stored = Stored::open(&folder.data_dir(), joined.round.committee())?;
                 let common = Arc::new(Common {
                     me: joined.me,
                     key: SigningKey::from_seed(&joined.key_seed),
                     roll,
+                    roll_alarm: alarm,
                     settings: joined.settings,
                     resources: self.resources.clone(),
                     wiring: Box::new(Plain),

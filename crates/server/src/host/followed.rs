@@ -27,6 +27,8 @@ pub(super) struct Common {
     pub me: NodeId,
     pub key: SigningKey,
     pub roll: Arc<Roll>,
+    /// Goes off if the roll's file fails.
+    pub roll_alarm: Alarm,
     pub settings: Settings,
     pub resources: Arc<Resources>,
     pub wiring: Box<dyn Wiring>,

@@ -1,12 +1,11 @@
 //! Running one register: its board, its own tasks, and a task for each of its rounds.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use parmix_board::{Board, Config, Timeouts};
 use parmix_core::job::JobError;
 use parmix_crypto::sign::SigningKey;
 use parmix_protocol::{chain::NodeId, manifest::NodeInfo};
-use parmix_store::Alarm;
 use tokio::{
     sync::{mpsc, watch},
     task::JoinSet,
@@ -63,6 +62,7 @@ pub(super) async fn run(
         me: *me,
         key: SigningKey::from_seed(key_seed),
         roll: roll.clone(),
+        roll_alarm: alarm.clone(),
         settings: settings.clone(),
         resources: resources.clone(),
         wiring,
@@ -135,7 +135,6 @@ pub(super) async fn run(
         tasks.spawn(node.clone().keep_reading(from, queue));
     }
     tasks.spawn(node.clone().keep_ticking());
-    tasks.spawn(watch_store(alarm.clone()));
     tasks.spawn(acts::post(node.clone(), app.rounds.clone()));
     tasks.spawn(acts::offer_prekeys(node.clone()));
     tasks.spawn(retiring::destroy_secrets(node.clone()));
@@ -188,13 +187,4 @@ async fn run_round(
     }
     // A node that is catching up has the live round to think of first.
     then.serve(Some(running).filter(|_| register.caught_up())).await
-}
-
-/// Ends the run once the inputs or the roll cannot be read. Until then the ledger leaves undecided whatever depends
-/// on them.
-pub(super) async fn watch_store(alarm: Alarm) -> Result<(), Error> {
-    loop {
-        alarm.check()?;
-        tokio::time::sleep(Duration::from_millis(500)).await;
-    }
 }

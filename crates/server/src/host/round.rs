@@ -9,6 +9,7 @@ use parmix_api::Mirror as Verdict;
 use parmix_core::worker::Honest;
 use parmix_crypto::{RoundSecret, ServerId};
 use parmix_protocol::federation::round_name;
+use parmix_store::Alarm;
 use tokio::{
     task::{JoinSet, spawn_blocking},
     time::sleep,
@@ -16,7 +17,6 @@ use tokio::{
 
 use super::{
     followed::{Common, Followed},
-    register::watch_store,
     retiring,
     wiring::WorkerParts,
 };
@@ -72,7 +72,7 @@ impl RunningRound {
                 }
             }
             node.driver.start(unread, &mut tasks);
-            tasks.spawn(watch_store(followed.alarm.clone()));
+            tasks.spawn(watch_stores([followed.alarm.clone(), common.roll_alarm.clone()]));
             tasks.spawn(watch_consents(followed.clone()));
             followed.span.in_scope(|| tracing::info!(node = %node.me, "running"));
         }
@@ -241,6 +241,15 @@ async fn await_secret(node: &Node) -> Result<RoundSecret, Error> {
             }
         }
         node.driver.has_worker.store(false, SeqCst);
+        sleep(LOOK_EVERY).await;
+    }
+}
+
+/// Ends the run once the inputs or the roll cannot be read. Until then the ledger leaves undecided whatever depends
+/// on them.
+async fn watch_stores(alarms: [Alarm; 2]) -> Result<(), Error> {
+    loop {
+        alarms.iter().try_for_each(Alarm::check)?;
         sleep(LOOK_EVERY).await;
     }
 }

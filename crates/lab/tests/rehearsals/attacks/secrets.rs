@@ -88,7 +88,10 @@ fn the_most_verbose_logs_and_events_of_a_round_hold_no_secret_and_no_members_add
     nodes.prelude = r#"export PARMIX_LOG=trace; exec 3>&1 >>"$1.all" 2>&1"#.to_owned();
     nodes.open();
     let url = nodes.url(0);
-    let credential = nodes.stage.issuer.credential(parmix_client::named_by_codes(&nodes.stage.round), MemberId(999));
+    let credential = nodes
+        .stage
+        .issuer
+        .credential(parmix_client::named_by_codes(&nodes.stage.round), MemberId(999));
     let mut printed = vote_by_command(&nodes, &url, &credential.link("https://vote.example/"));
     vote_from_own_address(&nodes, &url);
     nodes.kill(1);

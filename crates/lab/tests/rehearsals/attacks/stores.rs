@@ -33,7 +33,11 @@ struct Victims(Vec<(usize, PathBuf, Vec<u8>)>);
 impl Victims {
     fn note(nodes: &Nodes, which: impl Iterator<Item = usize>, name: &str) -> Self {
         let note = |node| {
-            let path = if name == "roll.bin" { nodes.in_register(node, name) } else { nodes.in_round(node, name) };
+            let path = if name == "roll.bin" {
+                nodes.in_register(node, name)
+            } else {
+                nodes.in_round(node, name)
+            };
             let earlier = fs::read(&path).unwrap();
             (node, path, earlier)
         };
