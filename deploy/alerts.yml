@@ -20,6 +20,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} is not healthy. Its /readyz says why."}
 
+      - alert: RegisterNotReady
+        expr: parmix_register_ready == 0 unless parmix_register_awaiting_approvals == 1
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "The board of register {{ $labels.register }} is not healthy on {{ $labels.instance }}. Its /readyz says why."}
+
       - alert: RoundWaiting
         expr: parmix_waiting == 1 and parmix_phase > 0
         for: 1m

@@ -1,6 +1,6 @@
 # Bug 109: a correction that nobody approved destroyed the secrets of an open round
 
-2027-01-06. In force, but for its rule of times and for shelving, which [nothing-between-boards](nothing-between-boards.md) replaces.
+2027-01-06. Replaced by [founding-a-register](founding-a-register.md).
 
 A tester of the operator's tools proposed a correction after the opening. Three servers that had yet to approve the open round removed it, and one dead witness then stopped the vote.
 

@@ -1,6 +1,6 @@
 # Bug 128: after a change of federation a replaced round stayed
 
-2027-01-06. In force. Fixed.
+2027-01-06. Replaced by [founding-a-register](founding-a-register.md).
 
 **How it showed.** With one server down, the old bodies refused a correction for a key that was taken, and a new body stored it. The next correction was approved, and the first round
 opened beside it. Found by a tester of the issuers' tools.

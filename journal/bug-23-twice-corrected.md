@@ -1,6 +1,6 @@
 # Bug 23: a replaced round opens beside the right one
 
-2027-01-06. In force. Fixed.
+2027-01-06. Replaced by [founding-a-register](founding-a-register.md).
 
 **How it showed.** After two corrections in a row the first round stayed approved, and opened. A reviewer of the commands found it.
 

@@ -1,6 +1,6 @@
 # Bug 300: two restored folders can give a vote two results
 
-2027-01-08. In force.
+2027-01-08. In force. Fixed: [founding-a-register](founding-a-register.md) replaces the first fix.
 
 **How it shows.** The round's folder and the federation's are put back from before `invite`, and the original is out of reach. The organiser corrects the round, and the bodies approve before any ballot or change. If that is later than
 five minutes before `approve_by`, the nodes keep the first round. Both then have letters, and take ballots. [The review of the desks](review-of-the-desks.md) found it.
@@ -18,4 +18,6 @@ Without the exception for the key, the first point goes, but every slip that is 
 **A first fix.** The second point was a wrong guess: it counted the six approvals, but a round *runs* only on a quorum of eight nodes, and two quorums share two honest ones. So the rule went in without the exception for the key,
 and over all rounds that corrections join, which answers the third point. An operator must remove the old round by hand before approving a late correction. That left one way: three liars, and two honest nodes that had forgotten their approval.
 
-**Test.** `two_restored_folders_give_a_vote_one_result`, on five real nodes.
+**The fix.** The register's board approves a correction only while no round of its vote has opened, and withdraws the other in the same block. It no longer matters what a node remembers, or who has letters.
+
+**Tests.** `two_restored_folders_give_a_vote_one_result`, on five real nodes, now also has every operator approve the second round. `restored_folders_that_change_the_list_leave_one_register_with_the_vote` covers a new register.

@@ -1,6 +1,6 @@
 # Nothing is carried between boards
 
-2027-01-08. In force.
+2027-01-08. Replaced by [founding-a-register](founding-a-register.md).
 
 **The problem.** A round's id is its manifest's hash, so a correction begins with an empty board. [Bug 64](bug-64-correction-undoes-changes.md) mended that by working out what the new
 board was owed, from the issuer's notes and from what the nodes kept of the old one. That fix bred bugs 154, 169, 170, 171 and 183. Bugs 162, 182 and 185 came from the other half: two rounds of one

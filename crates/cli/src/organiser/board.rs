@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Result, bail, ensure};
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parmix_api::register::RegisterStatus;
 use parmix_client::{NodeError, Options, Outcome, RegisterClient};
 use parmix_crypto::{Digest, sign::SigningKey};
@@ -65,6 +65,12 @@ impl Board {
         }
         let is_heard = without_block + with_block >= register.approvals_needed();
         if is_heard && with_block < register.threshold() { Said::NotStarted } else { Said::Unknown }
+    }
+
+    /// What one server says is wrong with the board. It may be lying.
+    pub async fn trouble(&self) -> Option<String> {
+        let statuses = self.0.register().servers().map(|it| self.0.status(it.into()));
+        join_all(statuses).await.into_iter().find_map(|status| status.ok()?.trouble)
     }
 
     /// How a round or a series stands, if the board has it.

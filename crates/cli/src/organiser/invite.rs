@@ -112,7 +112,12 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             }
         }
         round => {
-            match find_round(&explain::typical_round(round)?, unapproved, has_given_letters)? {
+            match find_round(
+                &board,
+                &explain::typical_round(round)?,
+                unapproved,
+                has_given_letters,
+            )? {
                 Ok(found) => found,
                 Err(exit) => return Ok(exit),
             }
@@ -147,6 +152,7 @@ struct Found {
 
 /// The inner error is how to exit, once this has said why.
 fn find_round(
+    board: &Board,
     round: &Arc<Round>,
     unapproved: bool,
     has_given_letters: bool,
@@ -156,15 +162,18 @@ fn find_round(
     if key_receipt.is_empty() && !unapproved {
         eprintln!("Asking the nodes whether the round has started...");
         let Some(receipt) = block_on(fetch_key_receipt(round))? else {
-            match block_on(fetch_status(round, Duration::ZERO)) {
-                Ok(status) if status.stage == Stage::Aborted => return Ok(Err(aborted())),
-                Ok(Status { stalled: Some(stalled), .. }) if stalled.for_good => eprintln!(
-                    "Nothing was written. A node says that {}.\nCheck that with `parmix status --nodes`. For a new \
-                     round, change a time in {}, and run `parmix propose`.",
-                    printable(&stalled.message),
+            if block_on(fetch_status(round, Duration::ZERO))
+                .is_ok_and(|it| it.stage == Stage::Aborted)
+            {
+                return Ok(Err(aborted()));
+            }
+            eprintln!("{}", waiting(round));
+            if let Some(trouble) = block_on(async { Ok(board.trouble().await) })? {
+                eprintln!(
+                    "A node says that {}.\nIf the board is lost for good, change a time in {}, and run `parmix propose`.",
+                    printable(&trouble),
                     plan::FILE
-                ),
-                _ => eprintln!("{}", waiting(round)),
+                );
             }
             return Ok(Err(Exit::Unavailable.into()));
         };

@@ -1,15 +1,13 @@
-//! A round gets either letters or a correction, whatever is copied, and whichever issuer is first.
+//! A correction keeps the letters and the changes, and a vote has one result, whatever is copied or restored.
 
 use crate::{
     federation::Federation,
     guide::{Desk, block},
     office::{
-        await_all_servers, correct, extend, issuer, links, make_roll_with, new_vote, open, propose,
-        start, started_vote, started_vote_with_two_issuers, votes,
+        await_all_servers, correct, extend, invited_vote, issuer, link, links,
+        new_vote, open, propose, resume, start, started_vote, started_vote_with_two_issuers, votes,
     },
 };
-
-const TOO_LATE: &str = "can no longer be corrected";
 
 /// Another folder with the same vote, and one slip mended.
 fn begin_again(federation: &Federation, old: &Desk, name: &str) -> Desk {
@@ -19,11 +17,135 @@ fn begin_again(federation: &Federation, old: &Desk, name: &str) -> Desk {
     new
 }
 
-/// These rounds start within minutes, so a node takes a correction only once its operator has removed the round.
-fn remove_round(bodies: &[Desk]) {
-    bodies.iter().for_each(|body| {
-        body.expect(0, "echo yes | parmix retire node --round $ROUND --remove --unfinished");
-    });
+/// A copy of the vote's folder and of the federation's, as from a backup.
+fn restored(old: &Desk, name: &str) -> Desk {
+    old.expect(0, &format!("cp -r .. ../../{name}"));
+    let mut copy = old.clone();
+    copy.dir = old.dir.join(format!("../../{name}/vote"));
+    copy
+}
+
+fn replace_member(organiser: &Desk, old: &str, new: &str) {
+    let list = organiser.read("members.csv").replace(&format!("\n{old},"), &format!("\n{new},"));
+    organiser.write("members.csv", &list);
+}
+
+/// Every body is asked to approve the round in this folder, and says why it does not.
+fn assert_declined(federation: &Federation, organiser: &Desk, why: &str) {
+    let approve = format!("echo yes | parmix approve node --round {}", organiser.get("ROUND"));
+    federation.bodies.iter().for_each(|body| assert!(body.expect(1, &approve).contains(why)));
+}
+
+fn await_withdrawal(federation: &Federation, round: &str) {
+    for body in &federation.bodies {
+        body.wait_for(&format!(
+            "(cd node/rounds/{round} && test -e key-retired -a ! -e secrets/round.secret)"
+        ));
+    }
+}
+
+#[test]
+fn a_correction_keeps_the_letters_the_pages_and_every_change() {
+    let (mut federation, mut organiser) = invited_vote(toml::toml! { term_ends = "in 3 days" });
+    let (old, letters) = (restored(&organiser, "old"), links(&organiser, "letters"));
+    let page = organiser.read("pages/ballot.html");
+    organiser.answer(0, "forget", "yes");
+    issuer(&organiser, 0, "revoke 3");
+    let eve = issuer(&organiser, 0, "add eve --constituency North");
+    let plan = organiser.read("round.toml");
+    for (changed, fixed) in [
+        (plan.replace("in 1h", "in 4 days"), "its term"),
+        (format!("reissues = 99\n{plan}"), "late_members and reissues"),
+        (plan.replace("The secretariat", "Another"), "its issuers"),
+    ] {
+        organiser.write("round.toml", &changed);
+        assert!(propose(&mut organiser, 1, "").contains(&format!("which fixes {fixed}")));
+    }
+    organiser.write("round.toml", &plan);
+    correct(&organiser);
+    assert!(propose(&mut organiser, 0, "").contains("Any letters stay valid"));
+    start(&mut federation, &organiser);
+    await_withdrawal(&federation, old.get("ROUND"));
+    assert!(old.expect(1, "parmix finish").contains("a correction has replaced"));
+    organiser.follow("invite");
+    assert!(organiser.read("pages/ballot.html") == page);
+    open(&federation);
+    assert!(votes(&organiser, &[&letters["1"]]) && votes(&organiser, &[link(&eve)]));
+    assert!(!votes(&organiser, &[&letters["3"]]));
+}
+
+#[test]
+fn two_restored_folders_give_a_vote_one_result() {
+    let (mut federation, old) = started_vote(toml::Table::new());
+    let (mut backup, mut late) = (restored(&old, "backup"), restored(&old, "late"));
+    old.expect(0, "parmix invite && mv proposed elsewhere");
+    correct(&backup);
+    propose(&mut backup, 0, "");
+    open(&federation);
+    assert_declined(&federation, &backup, "of this vote has opened");
+    replace_member(&late, "3", "eve");
+    assert!(propose(&mut late, 1, "").contains("of this vote has opened"));
+
+    // Operators who approve while the nodes are down see no opening. The board does.
+    federation.nodes.fill_with(|| None);
+    for body in &federation.bodies {
+        body.expect(0, &format!("echo yes | parmix approve node --round {}", backup.get("ROUND")));
+    }
+    resume(&mut federation);
+    assert!(votes(&old, &[&links(&old, "letters")["1"]]));
+    federation.skip_minutes(90);
+    old.follow("finish");
+    for body in &federation.bodies {
+        body.wait_for("test -e node/rounds/$ROUND/key-retired");
+    }
+    assert!(backup.expect(4, "parmix invite").contains("has not started"));
+    for body in &federation.bodies {
+        body.expect(0, "test $(ls node/rounds/*/begun) = node/rounds/$ROUND/begun");
+    }
+}
+
+#[test]
+fn restored_folders_that_change_the_list_leave_one_register_with_the_vote() {
+    let (mut federation, mut organiser) = started_vote(toml::Table::new());
+    let mut stale = restored(&organiser, "stale");
+    replace_member(&organiser, "3", "eve");
+    assert!(propose(&mut organiser, 0, "").contains("It takes a new register"));
+    await_withdrawal(&federation, stale.get("ROUND"));
+    start(&mut federation, &organiser);
+    let mut backup = restored(&organiser, "backup");
+    organiser.follow("invite");
+
+    // This copy knows only the first register, on which the vote is dead.
+    assert!(stale.expect(1, "parmix invite").contains("a correction has replaced"));
+    replace_member(&stale, "4", "fay");
+    propose(&mut stale, 0, "");
+    assert_declined(&federation, &stale, "in force on another register");
+
+    issuer(&organiser, 0, "revoke 5");
+    await_all_servers(&federation);
+    replace_member(&backup, "4", "fay");
+    assert!(propose(&mut backup, 1, "").contains("A new one would undo that"));
+    open(&federation);
+    assert!(votes(&organiser, &[&links(&organiser, "letters")["eve"]]));
+}
+
+#[test]
+fn a_correction_needs_no_second_issuer_and_keeps_both_letters() {
+    let (mut federation, mut first, second) = started_vote_with_two_issuers(toml::Table::new());
+    second.follow("invite");
+    let list = first.read("members.csv");
+    replace_member(&first, "3", "eve");
+    assert!(propose(&mut first, 0, "").contains("to the second issuer"));
+    first.send("for-second-issuer.secret", &second, "for-second-issuer.secret");
+    assert!(second.expect(1, block("step=second-issuer")).contains("has given letters"));
+
+    first.write("members.csv", &list);
+    correct(&first);
+    assert!(propose(&mut first, 0, "").contains("Any letters stay valid"));
+    start(&mut federation, &first);
+    first.follow("invite");
+    open(&federation);
+    assert!(votes(&first, &[&links(&first, "letters")["1"], &links(&second, "letters")["1"]]));
 }
 
 #[test]
@@ -36,30 +158,12 @@ fn before_the_letters_the_roll_changes_only_by_a_correction() {
     }
     organiser.write("members.csv", &organiser.read("members.csv").replace("\n3,", "\neve,"));
     assert!(propose(&mut organiser, 0, "").contains("This replaces round"));
-    remove_round(&federation.bodies);
     start(&mut federation, &organiser);
     organiser.follow("invite");
     issuer(&organiser, 0, "revoke 4");
     open(&federation);
     let letters = links(&organiser, "letters");
     assert!(votes(&organiser, &[&letters["eve"]]) && !letters.contains_key("3"));
-}
-
-#[test]
-fn no_folder_or_copy_corrects_a_round_that_has_letters_even_unapproved_ones() {
-    let federation = Federation::set_up();
-    let mut organiser = new_vote(&federation, "vote", toml::Table::new());
-    propose(&mut organiser, 0, "");
-    organiser.expect(0, "cp -r . ../copy && parmix invite --unapproved");
-    let mut new = begin_again(&federation, &organiser, "again");
-    assert!(
-        propose(&mut new, 1, &format!("--replaces {}", organiser.get("ROUND"))).contains(TOO_LATE)
-    );
-    let in_copy = "cp round.toml ../copy && cd ../copy && echo yes | parmix propose";
-    assert!(new.expect(1, in_copy).contains(TOO_LATE));
-    correct(&organiser);
-    assert!(propose(&mut organiser, 1, "").contains(TOO_LATE));
-    federation.bodies[0].expect(0, "test $(parmix rounds node | wc -l) = 1");
 }
 
 #[test]
@@ -76,128 +180,6 @@ fn a_copy_from_before_a_correction_makes_no_letters_for_the_replaced_round() {
 }
 
 #[test]
-fn a_backup_of_both_folders_from_before_the_letters_replaces_no_round_that_is_in_use() {
-    let (federation, organiser) = started_vote(toml::Table::new());
-    organiser.expect(0, "cp -r .. ../../backup && parmix invite");
-    let in_backup =
-        "cd ../../backup/vote && sed -i s/Annual/Annual,/ round.toml && echo yes | parmix propose";
-    assert!(organiser.expect(1, in_backup).contains(TOO_LATE));
-    // With the round's own folder out of reach, only the organiser's yes is in the way while the board is blank.
-    organiser.expect(0, "mv proposed elsewhere");
-    let said = organiser.expect(
-        0,
-        &format!("cp -r ../../backup ../../again && {}", in_backup.replace("backup", "again")),
-    );
-    let correction = said.lines().find_map(|line| line.strip_prefix("Round ")).unwrap();
-    issuer(&organiser, 0, "revoke 3");
-    await_all_servers(&federation);
-    assert!(organiser.expect(1, in_backup).contains(TOO_LATE));
-    let approve = format!("echo yes | parmix approve node --round {correction}");
-    assert!(federation.bodies[0].expect(1, &approve).contains("whose letters are in use"));
-}
-
-#[test]
-fn a_round_with_a_receipt_is_not_replaced_and_is_kept_by_a_node_that_cannot_see_it() {
-    let (mut federation, old) = started_vote(toml::toml! { open = "in 0s" });
-    old.expect(0, "cp -r .. ../../backup && parmix invite && mv proposed elsewhere");
-    let mut backup = old.clone();
-    backup.dir = old.dir.join("../../backup/vote");
-    correct(&backup);
-    propose(&mut backup, 0, "");
-    assert!(votes(&old, &[&links(&old, "letters")["1"]]));
-    await_all_servers(&federation);
-    let approve = format!("echo yes | parmix approve node --round {}", backup.get("ROUND"));
-    assert!(federation.bodies[0].expect(1, &approve).contains("whose letters are in use"));
-
-    federation.nodes.fill_with(|| None);
-    let body = &federation.bodies[0];
-    body.expect(1, &format!("rm -r node/rounds/$ROUND/data && {approve}"));
-    body.expect(0, "cd node/rounds/$ROUND && test ! -e removed -a -e secrets/round.secret");
-}
-
-#[test]
-fn two_restored_folders_give_a_vote_one_result() {
-    let (federation, old) = started_vote(toml::toml! { open = "in 0s" });
-    old.expect(0, "cp -r .. ../../backup && parmix invite && mv proposed elsewhere");
-    let mut backup = old.clone();
-    backup.dir = old.dir.join("../../backup/vote");
-    correct(&backup);
-    propose(&mut backup, 0, "");
-    let round = backup.get("ROUND");
-    for body in &federation.bodies {
-        let said = body.expect(1, &format!("echo yes | parmix approve node --round {round}"));
-        assert!(said.contains("of the same vote"), "{said}");
-    }
-    assert!(votes(&old, &[&links(&old, "letters")["1"]]));
-}
-
-#[test]
-fn what_version_0_3_0_did_to_a_roll_is_neither_undone_nor_added_to() {
-    let federation = Federation::set_up();
-    let mut organiser = new_vote(&federation, "vote", toml::Table::new());
-    propose(&mut organiser, 0, "");
-    let fixture = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/issuer-0.3.0");
-    organiser.expect(0, &format!("cp {fixture}/issuer.secret ."));
-    assert!(propose(&mut organiser, 1, "").contains("a correction would undo that"));
-
-    organiser.expect(0, &format!("cp {fixture}/issuer.secret {fixture}/manifest.json ."));
-    for command in ["paper 4", "add fay --constituency North"] {
-        let said = organiser.expect(1, &format!("parmix issuer {command} --patience 1"));
-        assert!(said.contains("with that version"), "{said}");
-    }
-    organiser.expect(0, &format!("cmp {fixture}/issuer.secret issuer.secret"));
-}
-
-#[test]
-fn a_correction_needs_the_second_issuer_who_then_makes_no_letters_for_the_old_round() {
-    let (mut federation, mut first, second) = started_vote_with_two_issuers(toml::Table::new());
-    correct(&first);
-    assert!(propose(&mut first, 0, "").contains("to the second issuer"));
-    make_roll_with(&first, &second);
-    for desk in [&first, &second] {
-        assert!(desk.expect(1, "parmix invite").contains("have begun a correction"));
-    }
-    assert!(propose(&mut first, 0, "").contains("This replaces round"));
-    assert!(propose(&mut first, 0, "").contains("unchanged"));
-    remove_round(&federation.bodies);
-    start(&mut federation, &first);
-    first.send("manifest.json", &second, "manifest.json");
-    let letters = [&first, &second].map(|desk| (desk.follow("invite"), links(desk, "letters")).1);
-    open(&federation);
-    assert!(votes(&first, &[&letters[0]["1"], &letters[1]["1"]]));
-}
-
-#[test]
-fn a_round_for_which_only_the_second_issuer_has_made_letters_is_not_corrected() {
-    let (federation, mut first, second) = started_vote_with_two_issuers(toml::Table::new());
-    second.follow("invite");
-    let seconds_link = links(&second, "letters")["1"].clone();
-    let (plan, roll) = (first.read("round.toml"), "roll.bin roll.json");
-    first.expect(0, &format!("cp {roll} .."));
-    correct(&first);
-    assert!(propose(&mut first, 0, "").contains("to the second issuer"));
-    first.send("for-second-issuer.secret", &second, "for-second-issuer.secret");
-    assert!(second.expect(1, block("step=second-issuer")).contains("cannot be corrected"));
-    second.answer(0, "forget", "yes");
-    first.send("for-second-issuer.secret", &second, "for-second-issuer.secret");
-    assert!(second.expect(1, block("step=second-issuer")).contains("cannot be corrected"));
-
-    // Nor is there a way round that folder.
-    make_roll_with(&first, &federation.desk("second-again"));
-    assert!(propose(&mut first, 1, "").contains("may have made its letters"));
-    first.write("round.toml", &plan.replace("second_issuer", "#"));
-    assert!(propose(&mut first, 1, "").contains("may have made its letters"));
-
-    // The round that has those letters still runs.
-    first.write("round.toml", &plan);
-    first.expect(0, &format!("cd .. && mv {roll} vote"));
-    assert!(first.answer(4, "invite", "no").contains("Has it refused"));
-    first.answer(0, "invite", "yes");
-    open(&federation);
-    assert!(votes(&first, &[&links(&first, "letters")["1"], &seconds_link]));
-}
-
-#[test]
 fn a_replaced_round_that_can_never_run_leaves_every_node_ready_and_holds_nothing_up() {
     let mut federation = Federation::set_up();
     let mut organiser = new_vote(&federation, "vote", toml::toml! { open = "in 0s" });
@@ -205,7 +187,6 @@ fn a_replaced_round_that_can_never_run_leaves_every_node_ready_and_holds_nothing
     federation.approve(&organiser, [0, 1]);
     correct(&organiser);
     propose(&mut organiser, 0, "");
-    remove_round(&federation.bodies[..2]);
     start(&mut federation, &organiser);
     federation.bodies.iter().for_each(|body| body.wait_for(r#"curl -f "$URL/readyz""#));
     organiser.follow("invite");
@@ -249,11 +230,11 @@ fn a_secret_from_before_the_letters_does_not_condemn_them() {
         desk.expect(0, "cp backup issuer.secret");
     }
     assert!(first.expect(0, "parmix invite").contains("The letters were made"));
-    assert!(second.expect(1, "parmix invite").contains("they may be sound"));
+    assert!(second.expect(0, "parmix invite").contains("The letters were made"));
 }
 
 #[test]
-fn the_last_correction_removes_the_first_round_though_no_node_heard_of_one_between() {
+fn the_last_correction_withdraws_the_first_round_though_no_node_heard_of_one_between() {
     let (mut federation, mut organiser) =
         started_vote(toml::toml! { open = "in 50m" approve_by = "in 40m" });
     let first = organiser.get("ROUND").to_owned();
@@ -267,21 +248,19 @@ fn the_last_correction_removes_the_first_round_though_no_node_heard_of_one_betwe
     correct(&organiser);
     propose(&mut organiser, 0, "");
     federation.approve(&organiser, 0..5);
-    for body in &federation.bodies {
-        body.expect(0, &format!("test -e node/rounds/{first}/removed"));
-    }
+    await_withdrawal(&federation, &first);
 }
 
 #[test]
-fn a_corrected_round_can_be_approved_only_once_the_others_have_opened_it() {
+fn a_corrected_round_can_be_approved_only_once_the_others_have_started_it() {
     let mut federation = Federation::set_up();
     // Bodies approve a round that is due, and the organiser then corrects it.
-    let mut corrected = |name, approvers: &[usize], has_opened| {
-        let mut organiser = new_vote(&federation, name, toml::toml! { open = "in 0s" });
+    let mut corrected = |name, approvers: &[usize], has_started| {
+        let mut organiser = new_vote(&federation, name, toml::Table::new());
         propose(&mut organiser, 0, "");
         let round = organiser.get("ROUND").to_owned();
         federation.approve(&organiser, approvers.iter().copied());
-        if has_opened {
+        if has_started {
             federation.bodies[0].wait_for(r#"curl -f "$AT/v1/key""#);
         }
         correct(&organiser);
@@ -292,7 +271,7 @@ fn a_corrected_round_can_be_approved_only_once_the_others_have_opened_it() {
         (corrected("one", &[0], false), corrected("two", &[0, 1, 2, 4], true));
     let latecomer = &federation.bodies[3];
     let approve = |code, round: &str| {
-        latecomer.wait_for(&format!("parmix rounds node | grep '{round:.12}  corrected'"));
+        latecomer.wait_for(&format!("parmix rounds node | grep '{round:.12}'"));
         latecomer.expect(code, &format!("echo yes | parmix approve node --round {round}"))
     };
     assert!(approve(1, &withdrawn).contains("no node shows that it has started"));
@@ -392,16 +371,4 @@ fn a_round_that_was_aborted_before_it_had_a_key_is_not_waited_for() {
     }
     organiser.expect(5, "parmix status --watch");
     assert!(organiser.expect(5, "parmix invite").contains("was aborted"));
-}
-
-#[test]
-fn a_federation_s_folder_from_before_the_letters_lets_no_other_folder_correct_their_round() {
-    let (federation, organiser) = started_vote(toml::Table::new());
-    organiser.expect(0, "cp -r ../federation ../backup && cp -r . ../copy && parmix invite");
-    organiser.expect(0, "rm -r ../federation && mv ../backup ../federation");
-    let mut new = begin_again(&federation, &organiser, "again");
-    let replaces = format!("--replaces {}", organiser.get("ROUND"));
-    assert!(propose(&mut new, 1, &replaces).contains(TOO_LATE));
-    let in_copy = "cp round.toml ../copy && cd ../copy && echo yes | parmix propose";
-    assert!(new.expect(1, in_copy).contains(TOO_LATE));
 }

@@ -9,7 +9,8 @@ use std::{
 
 use rustix::process::{Pid, Signal, kill_process};
 
-const GUIDES: [&str; 4] = [
+const GUIDES: [&str; 5] = [
+    include_str!("../../../../docs/meeting.md"),
     include_str!("../../../../docs/help-desk.md"),
     include_str!("../../../../docs/operator.md"),
     include_str!("../../../../docs/organiser.md"),

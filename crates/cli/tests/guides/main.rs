@@ -15,10 +15,12 @@ mod interruptions;
 mod issuers;
 mod lagging;
 mod meeting;
+mod migration;
 mod model;
 mod office;
 mod paper;
 mod reruns;
+mod series;
 mod wording;
 
 use std::fs;
@@ -246,10 +248,10 @@ fn missing_approvals_are_excused_until_an_hour_before_they_are_due() {
         let metrics = r#"curl -f "$URL/metrics""#;
         federation.bodies[0].wait_for(&format!("{metrics} | grep '^parmix_{name}{{.* {value}'"));
     };
-    shows("board_stalled", 1);
-    shows("awaiting_approvals", 1);
+    shows("register_ready", 0);
+    shows("register_awaiting_approvals", 1);
     federation.skip_an_hour();
-    shows("awaiting_approvals", 0);
+    shows("register_awaiting_approvals", 0);
 }
 
 #[test]
@@ -274,6 +276,7 @@ fn every_command_in_the_guides_is_followed_here_unless_it_needs_root() {
         include_str!("meeting.rs"),
         include_str!("paper.rs"),
         include_str!("reruns.rs"),
+        include_str!("series.rs"),
     ]
     .concat();
     for (info, text) in blocks().filter(|(info, _)| info.starts_with("sh")) {

@@ -135,7 +135,7 @@ pub fn started_vote_with_two_issuers(mut settings: toml::Table) -> (Federation, 
     make_roll_with(&first, &second);
     propose(&mut first, 0, "");
     start(&mut federation, &first);
-    first.send("manifest.json", &second, "manifest.json");
+    ["manifest.json", "register.json"].into_iter().for_each(|file| first.send(file, &second, file));
     (federation, first, second)
 }
 
@@ -164,7 +164,7 @@ pub fn invited_vote_with_two_issuers(settings: toml::Table) -> (Federation, Desk
 pub fn lose_every_journal(federation: &mut Federation) {
     federation.nodes.fill_with(|| None);
     for (node, body) in federation.nodes.iter_mut().zip(&federation.bodies) {
-        body.expect(0, r#"cd "node/rounds/$ROUND" && rm -r journal data"#);
+        body.expect(0, "rm -r node/{registers,rounds}/*/{journal,data}");
         *node = Some(body.start("serve"));
     }
 }

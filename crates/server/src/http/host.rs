@@ -273,6 +273,13 @@ async fn all_metrics(State(site): Shared) -> impl IntoResponse {
     let (name, help) =
         ("parmix_register_ready", "1 if the register's board runs here, and has a quorum.");
     for (id, node) in site.expected() {
+        let awaits = u8::from(node.as_deref().is_some_and(super::monitoring::awaits_founders));
+        let awaiting = "parmix_register_awaiting_approvals";
+        pages.push(format!(
+            "# HELP {awaiting} 1 while its board has not begun, and has over an hour to do so.\n\
+             # TYPE {awaiting} gauge\n{awaiting}{{register=\"{:.12}\"}} {awaits}\n",
+            id.0
+        ));
         let is_ready = u8::from(node.is_some_and(|node| node.trouble().is_none()));
         pages.push(format!(
             "# HELP {name} {help}\n# TYPE {name} gauge\n{name}{{register=\"{:.12}\"}} {is_ready}\n",

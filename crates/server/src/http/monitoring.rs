@@ -96,6 +96,14 @@ fn awaits_approvals(status: &Status, deal_by_ms: u64) -> bool {
         && status.stalled.as_ref().is_none_or(|stalled| status.height == 0 && !stalled.for_good)
 }
 
+/// The same for a register, whose board waits until enough bodies have approved its first round.
+pub(super) fn awaits_founders(node: &crate::node::RegisterNode) -> bool {
+    let begin_by_ms = node.register.file().begin_by_ms;
+    node.core.height() == 0
+        && node.board.health().stranded.is_empty()
+        && node.clock.now_ms() < begin_by_ms.saturating_sub(APPROVALS_NOTICE_MS)
+}
+
 fn registry(Api { node, traffic, .. }: &Api) -> Registry {
     let (status, manifest) = (node.status(), node.round().manifest());
     let steps = status.batches.iter().flat_map(|batch| &batch.steps);

@@ -4,6 +4,7 @@
 
 mod news;
 mod organiser;
+mod registers;
 mod secrets;
 
 use std::sync::{Arc, atomic::Ordering};

@@ -1,0 +1,48 @@
+//! What parmix 0.3.0 wrote still opens: its nodes' folders, their backups, its federation and its `round.toml`.
+
+use tempfile::TempDir;
+
+use crate::{
+    guide::Desk,
+    office::{links, propose, votes},
+};
+
+const BODIES: [&str; 5] = ["north", "south", "east", "west", "scrutineer"];
+
+#[test]
+fn a_federation_of_0_3_0_serves_its_old_record_and_holds_a_new_vote() {
+    let temp = TempDir::new().unwrap();
+    let desk = |name: &str| Desk::new(temp.path().join(name), &temp.path().join("none"));
+    let (old, mut organiser) = (desk("old"), desk("old/waiting"));
+    let fixture = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/federation-0.3.0.tar.gz");
+    old.expect(0, &format!("tar --no-same-owner -xzf {fixture}"));
+    let (held, waiting) = (old.expect(0, "ls held/proposed"), old.expect(0, "ls waiting/proposed"));
+    let (held, bodies) = (held.trim(), BODIES.map(desk));
+    for (body, name) in bodies.iter().zip(BODIES) {
+        let restore =
+            "parmix restore node ../old/south/backups/identity.backup < ../old/south.paper";
+        body.expect(
+            0,
+            &if name == "south" { restore.into() } else { format!("mv ../old/{name} node") },
+        );
+    }
+    let _nodes = bodies.each_ref().map(|body| body.start("serve"));
+    (0..5).for_each(|node| old.wait_for(&format!("curl -f http://127.0.30.1{node}:7102/healthz")));
+
+    old.wait_for("parmix fetch record --manifest held/manifest.json");
+    old.expect(0, "parmix verify record --receipt held/receipt.bin");
+    old.expect(0, "cmp record/result.json held/result/result.json");
+    assert!(old.expect(1, "cd held && echo yes | parmix propose").contains("0.3.0"));
+    bodies[0].expect(0, &format!("parmix retire node --round {held} --record ../old/record"));
+    bodies[0].expect(0, &format!("test ! -e node/rounds/{held}/secrets/round.secret"));
+    let approve_old = format!("echo yes | parmix approve node --round {waiting}");
+    assert!(bodies[0].expect(1, &approve_old).contains("propose it again"));
+
+    assert!(!propose(&mut organiser, 0, "").contains("no one-time key"));
+    for body in &bodies {
+        let approve = format!("echo yes | parmix approve node --round {}", organiser.get("ROUND"));
+        assert!(!body.expect(0, &approve).contains("lacks its secret"));
+    }
+    organiser.wait_for("parmix invite");
+    assert!(votes(&organiser, &[&links(&organiser, "letters")["1"]]));
+}

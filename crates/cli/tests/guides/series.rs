@@ -1,0 +1,106 @@
+//! Follows docs/meeting.md: the bodies approve a series once, and a chair holds its votes.
+
+use crate::{
+    federation::Federation,
+    guide::{Desk, block},
+    office::{invited_vote, issuer, links, list_of, usual_members},
+};
+
+/// Proposes the guide's meeting, from now on and with short votes, and has every body approve it. Returns the chair's desk.
+fn convene(federation: &Federation, organiser: &Desk, mut plan: toml::Table) -> Desk {
+    plan.extend(toml::toml! {
+        open = "in 0s" close = "in 1h" fewest_ballots = 2 closing_period = "4s"
+        series = { least_window = "1s", notice = "1s" }
+    });
+    organiser.write("round.toml", &plan.to_string());
+    assert!(!organiser.answer(0, "propose", "yes").contains("Announcement"));
+    for body in &federation.bodies {
+        let said = body.answer(0, "approve-series", "yes");
+        assert!(said.contains("WITH NO FURTHER APPROVAL") && said.contains("fewer than 5 ballots"));
+        assert!(!said.contains("KEY1-"), "a series has no backup");
+    }
+    assert!(organiser.follow("propose").contains("unchanged"));
+    let chair = federation.desk("chair");
+    organiser.expect(0, &format!("mv chair/* {}", chair.dir.display()));
+    chair
+}
+
+fn vote(member: &Desk, links: impl IntoIterator<Item = impl AsRef<str>>, answer: &str) {
+    for link in links {
+        let submit = format!(r#"parmix submit '{}' --url "$URL" --answer {answer}"#, link.as_ref());
+        member.wait_for(&format!(r#"{submit} --receipt "$(mktemp -u -p .)""#));
+    }
+}
+
+#[test]
+fn a_chair_holds_two_votes_on_one_letter_and_a_majority_ends_the_series() {
+    let mut federation = Federation::set_up();
+    let organiser = federation.desk("organiser/congress");
+    organiser.expect(0, &format!("cd ..\n{}", block(&format!("step={}", "new-meeting"))));
+    organiser.write("members.csv", &list_of(&usual_members()));
+    let template =
+        organiser.read("round.toml").replace("#lowest_turnout = \"70%\"", "fewest_ballots = 2");
+    organiser.write(
+        "round.toml",
+        &template
+            .replace("2030-03-01 09:00[Europe/Oslo]", "in 1h")
+            .replace("2030-03-01 18:00[Europe/Oslo]", "in 2h"),
+    );
+    assert!(organiser.answer(4, "propose", "no").contains("The least crowd forces that"));
+
+    let chair = convene(&federation, &organiser, block("file=meeting.toml").parse().unwrap());
+    organiser.follow("invite");
+    let letters = links(&organiser, "letters");
+    chair.wait_for(block(&format!("step={}", "call")).trim());
+    assert!(chair.expect(1, block("step=call")).contains("has not ended"));
+    vote(&federation.bodies[0], letters.values().take(6), "For");
+    for body in &federation.bodies[..4] {
+        body.expect(
+            0,
+            "test -e node/rounds/*/secrets/round.secret -a $(ls node/backups) = identity.backup",
+        );
+        assert!(
+            body.expect(1, "parmix backup node --round $(ls node/rounds)")
+                .contains("a chair called")
+        );
+    }
+    chair.follow("close");
+    assert!(chair.follow("chair-result").contains("Carried. 6 of 6"));
+
+    federation.nodes[3] = None;
+    chair.write("president.toml", block("file=president.toml"));
+    chair.follow("call-file");
+    vote(&federation.bodies[0], letters.values().skip(5), "Hugo");
+    chair.follow("close");
+    chair.follow("chair-result");
+    assert!(chair.read("votes/2/result/counts.csv").contains("\"Hugo\",5"));
+    assert!(chair.expect(0, "parmix chair result 1").contains("Carried. 6 of 6"));
+
+    assert!(federation.bodies[4].expect(1, block("step=end-series")).contains("not a witness"));
+    assert!(federation.bodies[0].follow("end-series").contains("1 of the 3 needed"));
+    federation.bodies[1].follow("end-series");
+    assert!(federation.bodies[2].follow("end-series").contains("has ended"));
+    chair.wait_for("(parmix chair call Again 2>&1 || true) | grep 'has ended'");
+    for body in &federation.bodies[..3] {
+        body.wait_for(r#"test -z "$(find node/registers node/rounds -path '*/secrets/*')""#);
+    }
+}
+
+#[test]
+fn a_meeting_after_a_vote_needs_no_new_letters_and_keeps_its_changes() {
+    let (federation, earlier) = invited_vote(toml::Table::new());
+    issuer(&earlier, 0, "revoke 1");
+    let organiser = federation.desk("organiser/congress");
+    earlier.expect(0, "parmix new ../congress --meeting --after .");
+    let mut plan: toml::Table = organiser.read("round.toml").parse().unwrap();
+    plan.insert("lowest_turnout".into(), "70%".into());
+    let chair = convene(&federation, &organiser, plan);
+    assert!(organiser.follow("invite").contains("needs no pages or letters"));
+    chair.wait_for(block("step=call").trim());
+    let (mut letters, member) = (links(&earlier, "letters"), &federation.bodies[0]);
+    let revoked = letters.remove("1").unwrap();
+    vote(member, letters.values().take(1), "For");
+    member.expect(3, &format!(r#"parmix submit '{revoked}' --url "$URL" --answer For"#));
+    chair.follow("close");
+    assert!(chair.expect(5, block("step=chair-result")).contains("too few"));
+}

@@ -1,0 +1,102 @@
+//! What a node's folder does for a register's board.
+
+use parmix_protocol::{
+    federation::BadProposal,
+    register::{Act, RegisterFile, SignedAct},
+};
+
+use super::*;
+
+#[test]
+fn a_register_must_have_the_federations_nodes_and_organiser() {
+    let bodies = Bodies::new();
+    let changes: [fn(&mut RegisterFile); 4] = [
+        |it| it.servers[3].key = SigningKey::from_seed(&[7; 32]).public(),
+        |it| it.organiser = SigningKey::from_seed(&[7; 32]).public(),
+        |it| it.tolerate = 0,
+        |it| it.nonce = Digest::default(),
+    ];
+    for change in changes {
+        let mut sent = bodies.propose();
+        let mut file = Register::parse(&sent.register.to_bytes()).unwrap().file().clone();
+        change(&mut file);
+        sent.register = Document::Register(Register::new(file).unwrap().into());
+        let keys = sent.founding.terms.keys;
+        sent.founding =
+            SignedTerms::of(&bodies.federation, keys, &sent.register, &bodies.organiser);
+        let outcome = bodies.deliver(&sent, &bodies.folders[0]);
+        assert!(matches!(outcome, Err(FolderError::Proposal(BadProposal::OtherManifest))));
+    }
+}
+
+#[test]
+fn one_approval_starts_the_register_and_posts_a_correction_after_rounds_that_never_arrived() {
+    let bodies = Bodies::new();
+    let first = bodies.propose();
+    let second = bodies.propose_with(bodies.new_keys(), Some(&first), |_| ());
+    let register = bodies.deliver(&second, &bodies.folders[0]).unwrap().register().unwrap();
+    assert!(register.open().is_err() && register.acts_to_post().unwrap().is_empty());
+    let round = bodies.approve(&second, 0);
+    assert!(register.open().is_ok() && register.has_journal().unwrap());
+    // What a crash just after the round's mark leaves.
+    fs::remove_dir_all(register.acts_dir()).unwrap();
+    bodies.folders[0].tidy(bodies.now_ms).unwrap();
+    let mut acts = Vec::new();
+    for entry in register.acts_to_post().unwrap() {
+        acts.push(match SignedAct::parse(&entry).unwrap().body {
+            Act::Propose { id, .. } => ("propose", id),
+            Act::Text { id, .. } => ("text", id),
+            Act::Approve { id, .. } => ("approve", id),
+            _ => ("other", Digest::default()),
+        });
+    }
+    let (old, new) = (first.id().0, second.id().0);
+    assert_eq!(acts, [("propose", old), ("propose", new), ("text", new), ("approve", new)]);
+    round.remove().unwrap();
+    assert!(register.acts_to_post().unwrap().is_empty());
+}
+
+#[test]
+fn the_board_s_approval_is_not_the_operator_s_and_still_keeps_the_record() {
+    let bodies = Bodies::new();
+    let round = bodies.deliver(&bodies.propose(), &bodies.folders[0]).unwrap();
+    round.register().unwrap().begin_round(&round.manifest().unwrap()).unwrap();
+    assert!(round.has_secret() && round.read().unwrap().round_secret.is_none());
+    round.follow_retired_key().unwrap();
+    assert!(round.state() == RoundState::Retired && round.is_secret_gone());
+}
+
+#[test]
+fn a_key_is_destroyed_when_its_proposal_arrives_after_the_board_has_retired_the_round() {
+    let bodies = Bodies::new();
+    let (folder, first) = (&bodies.folders[0], bodies.propose());
+    let late = bodies.propose_with(bodies.new_keys(), Some(&first), |_| ());
+    let register = bodies.approve(&first, 0).register().unwrap();
+    let round = register.begin_round(&Round::new(late.manifest.clone()).unwrap()).unwrap();
+    round.follow_retired_key().unwrap();
+    let unused = folder.unused_key_file(&late.proposal.terms.keys.of_nodes[0].unwrap());
+    assert!(unused.exists());
+    bodies.deliver(&late, folder).unwrap();
+    assert!(!unused.exists() && round.is_secret_gone());
+}
+
+#[test]
+fn a_backup_shows_an_old_disk_that_its_empty_journal_is_false() {
+    for has_heard in [false, true] {
+        let bodies = Bodies::new();
+        let (folder, sent) = (&bodies.folders[0], bodies.propose());
+        if has_heard {
+            bodies.deliver(&sent, folder).unwrap();
+        }
+        let old = Folder::new(bodies.temp.path().join("old"));
+        let copy =
+            std::process::Command::new("cp").arg("-a").args([folder.path(), old.path()]).status();
+        assert!(copy.unwrap().success());
+        bodies.approve(&sent, 0);
+        let WrittenBackup { file, key, .. } = folder.back_up(Some(sent.id())).unwrap();
+        old.restore(&Backup::parse(&fs::read(file).unwrap()).unwrap(), &key).unwrap();
+        let round = bodies.deliver(&sent, &old).unwrap();
+        assert!(round.has_secret() && !has_journal(&round));
+        assert_eq!(round.register().unwrap().state(), RoundState::Approved);
+    }
+}
