@@ -29,6 +29,8 @@ pub struct Problem {
 
 /// How a node's answer begins when it is asked about a round that it does not run.
 pub const NOT_RUNNING: &str = "this node is not running that round";
+/// The same for a register.
+pub const NOT_RUNNING_REGISTER: &str = "this node is not running that register";
 
 /// A stage in the words of a list of rounds.
 pub fn standing(stage: Stage) -> &'static str {

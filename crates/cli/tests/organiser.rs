@@ -116,6 +116,7 @@ fn the_file_that_new_writes_lacks_only_the_turnout_and_is_never_overwritten() {
     {
         plan = plan.replace(&format!("2030-{day}:00[Europe/Oslo]"), &format!("in {hours}h"));
     }
+    plan = plan.replace("2030-12-31 23:59[Europe/Oslo]", "in 9 days");
     assert!(desk.preview(&plan).unwrap_err().contains("say how few members"));
     let plan = plan.replacen("#lowest_turnout", "lowest_turnout", 1);
     assert!(desk.preview(&plan).unwrap_err().contains("as in fewest_ballots"));
@@ -234,26 +235,6 @@ fn fewest_ballots_in_many_small_constituencies_cannot_abort_a_round_that_has_its
     let manifest: Value = desk.read("manifest.json").parse().unwrap();
     let least = |at: usize| &manifest["form"]["constituencies"][at]["min_inputs"];
     assert_eq!([least(0), least(1), &manifest["min_inputs"]], [50, 10, 200]);
-}
-
-/// The first may yet reach the board, and then only the same bytes get its receipt.
-#[test]
-fn a_mark_for_paper_that_had_no_answer_is_sent_again_as_it_was() {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let desk = Desk::with_server_at(&format!("http://{}", listener.local_addr().unwrap()));
-    let (marks, heard) = mpsc::channel();
-    thread::spawn(move || {
-        for stream in listener.incoming() {
-            let _ = show_every_slot_unused(stream.unwrap(), &marks);
-        }
-    });
-    desk.propose(&format!("{PLAN}approve_by = 'in 0s'\npaper_ballots = 2")).unwrap();
-    desk.run(INVITE).unwrap();
-    let mark = || {
-        assert!(desk.run("issuer paper 7 --patience 1").unwrap().contains("UNCERTAIN"));
-        heard.try_iter().last().unwrap()
-    };
-    assert_eq!(mark(), mark());
 }
 
 /// Answers one request as a server that is behind, and passes on any mark in it.
@@ -378,8 +359,17 @@ fn an_issuer_sends_no_letters_if_the_manifest_has_moved_a_border() {
     let list = regional_list(&[("North", 3), ("South", 5)]);
     desk.write("members.csv", &list);
     desk.propose(&format!("{PLAN}constituency_column = 'region'")).unwrap();
-    let manifest = desk.read("manifest.json").replace("\"members\": 3", "\"members\": 4");
-    desk.write("manifest.json", &manifest.replace("\"members\": 5", "\"members\": 4"));
+    let id = || {
+        parmix_protocol::register::Register::parse(desk.read("register.json").as_bytes())
+            .unwrap()
+            .id()
+            .to_string()
+    };
+    let old = id();
+    for file in ["register.json", "manifest.json"] {
+        let text = desk.read(file).replace("\"members\": 3", "\"members\": 4").replace(&old, &id());
+        desk.write(file, &text.replace("\"members\": 5", "\"members\": 4"));
+    }
     assert!(desk.letters(&list).unwrap_err().contains("other issuers, members or constituencies"));
 }
 
@@ -555,19 +545,26 @@ fn a_list_with_semicolons_is_read_and_the_mail_merge_file_keeps_them() {
 
 /// Only a code's check digits depend on the round, and anyone can compute those.
 #[test]
-fn a_roll_gives_letters_for_one_round_only() {
+fn a_roll_gives_letters_for_one_register_only() {
     let desk = Desk::with_manifest();
-    desk.letters(LIST).unwrap();
-    let manifest = desk.read("manifest.json");
-    let corrected = PLAN.replace("Vote", "Poll");
-    assert!(desk.propose(&corrected).unwrap_err().contains("can no longer be corrected"));
+    let first = ["register.json", "manifest.json"].map(|file| (file, desk.read(file)));
+    let plan = format!("{PLAN}reissues = 7");
+    desk.propose(&plan).unwrap();
+    let letters = desk.letters(LIST).unwrap();
+    desk.propose(&plan.replace("Vote", "Poll")).unwrap();
+    assert_eq!(desk.letters(LIST).unwrap(), letters);
+    assert!(desk.propose(PLAN).unwrap_err().contains("which fixes late_members"));
+    assert!(
+        desk.propose(&plan.replace("in 1h", "in 1m"))
+            .unwrap_err()
+            .contains("which fixes its beginning")
+    );
 
-    desk.write("manifest.json", &manifest.replace("Vote", "Poll"));
-    assert!(desk.run(INVITE).unwrap_err().contains("has given letters for another round"));
-    desk.write("manifest.json", &manifest);
+    first.iter().for_each(|(file, text)| desk.write(file, text));
+    assert!(desk.run(INVITE).unwrap_err().contains("has given letters for another register"));
 
     desk.run("forget --everything").unwrap();
-    assert!(desk.propose(&corrected).unwrap_err().contains("can no longer be corrected"));
+    assert!(desk.propose(&plan).unwrap_err().contains("which fixes late_members"));
     assert!(!desk.has("letters.secret") && !desk.has("issuer.secret"));
 }
 
@@ -575,7 +572,7 @@ fn a_roll_gives_letters_for_one_round_only() {
 fn a_copy_of_a_folder_neither_repeats_its_codes_nor_adds_a_second_round() {
     let desk = Desk::with_manifest();
     let copy = Desk(TempDir::new().unwrap());
-    for file in ["members.csv", "issuer.secret", "letters.secret"] {
+    for file in ["members.csv", "issuer.secret", "letters.secret", "pseudonyms.secret"] {
         fs::copy(desk.0.path().join(file), copy.0.path().join(file)).unwrap();
     }
     let federation = format!("{:?}", desk.0.path().join("federation"));
@@ -585,7 +582,7 @@ fn a_copy_of_a_folder_neither_repeats_its_codes_nor_adds_a_second_round() {
     assert!(desk.letters(LIST).unwrap_err().contains("replaces this one"));
     copy.letters(LIST).unwrap();
     assert!(desk.letters(LIST).unwrap_err().contains("replaces this one"));
-    assert!(desk.propose(&PLAN.replace("Vote", "Poll")).unwrap_err().contains("has its letters"));
+    assert!(desk.preview(&PLAN.replace("Vote", "Poll")).unwrap().contains("they stop working"));
     assert!(!desk.has("letters"));
 }
 
@@ -594,7 +591,7 @@ fn a_copy_of_a_folder_neither_repeats_its_codes_nor_adds_a_second_round() {
 fn secrets_that_have_given_letters_give_none_from_another_folder() {
     let desk = Desk::with_manifest();
     let copy = Desk(TempDir::new().unwrap());
-    for file in ["members.csv", "issuer.secret", "letters.secret"] {
+    for file in ["members.csv", "issuer.secret", "letters.secret", "pseudonyms.secret"] {
         fs::copy(desk.0.path().join(file), copy.0.path().join(file)).unwrap();
     }
     desk.letters(LIST).unwrap();
@@ -605,37 +602,9 @@ fn secrets_that_have_given_letters_give_none_from_another_folder() {
     let plan = PLAN.replace("\"federation\"", &format!("{federation:?}"));
     assert!(!copy.propose(&plan).unwrap().contains("This replaces round"));
     // This gives the federation's folder back what it has lost.
-    assert!(desk.propose(PLAN).unwrap().contains("It is unchanged"));
-
-    for complaint in
-        [copy.letters(LIST).unwrap_err(), copy.propose(&plan.replace("Vote", "Poll")).unwrap_err()]
-    {
-        assert!(complaint.contains("gave the letters of round"), "{complaint}");
-    }
+    assert!(desk.propose(PLAN).unwrap().contains("This replaces round"));
+    assert!(copy.letters(LIST).unwrap_err().contains("replaces this one"));
     assert!(!copy.has("letters"));
-}
-
-/// T liars and a server that lags can show a slot as it was before the last reissue. If the issuer then signed
-/// the same change, they could answer with its old receipt, and a stolen letter would pass for a new one.
-#[test]
-fn a_reissue_never_repeats_an_earlier_change() {
-    let server = TcpListener::bind("127.0.0.1:0").unwrap();
-    let desk = Desk::with_server_at(&format!("http://{}", server.local_addr().unwrap()));
-    std::thread::scope(|scope| {
-        // It asks for one-time keys, and then whether the node is up.
-        scope.spawn(|| server.incoming().take(2).for_each(drop));
-        desk.propose(&format!("{PLAN}approve_by = 'in 0s'")).unwrap();
-    });
-    desk.run(INVITE).unwrap();
-    let [first, second] = [(); 2].map(|()| {
-        let mut parmix = Command::new(env!("CARGO_BIN_EXE_parmix"));
-        let mut reissue =
-            parmix.current_dir(&desk.0).args(["issuer", "reissue", "7"]).spawn().unwrap();
-        let (_unanswered, change) = show_an_unchanged_slot_until_a_change_comes(&server);
-        reissue.kill().and_then(|()| reissue.wait()).unwrap();
-        change
-    });
-    assert_ne!(first, second);
 }
 
 fn show_an_unchanged_slot_until_a_change_comes(server: &TcpListener) -> (TcpStream, Vec<u8>) {

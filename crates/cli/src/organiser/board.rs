@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use parmix_api::register::RegisterStatus;
+use parmix_api::{NOT_RUNNING_REGISTER, register::RegisterStatus};
 use parmix_client::{NodeError, Options, Outcome, RegisterClient};
 use parmix_crypto::{Digest, sign::SigningKey};
 use parmix_protocol::{
@@ -59,7 +59,12 @@ impl Board {
                     }
                     facts.extend(status.caught_up.then_some(fact));
                 }
-                Ok(_) | Err(NodeError::Declined { status: 404, .. }) => without_block += 1,
+                Ok(_) => without_block += 1,
+                Err(NodeError::Declined { message, .. })
+                    if message.starts_with(NOT_RUNNING_REGISTER) =>
+                {
+                    without_block += 1
+                }
                 Err(_) => {}
             }
         }

@@ -90,7 +90,7 @@ pub fn typical_round(document: &Document) -> Result<Arc<Round>> {
 
 pub fn about_register(register: &Register) -> String {
     format!(
-        "\nThe register\n  Its id is {}.\n  The nodes keep its roll until {}. The same codes can serve further votes \
+        "\nThe register\n  Its id is {}.\n  The nodes keep its roll until {}. The same codes can serve further rounds \
          until then, each of which the bodies must approve.\n",
         register.id(),
         utc(register.file().ends_ms)

@@ -5,7 +5,7 @@
 
 use std::{path::Path, pin::pin, process::ExitCode};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use parmix_api::RoundState;
 use parmix_client::{FederationClient, printable};
@@ -16,6 +16,7 @@ use parmix_protocol::{
     federation::{Document, Kind, SignedTerms},
     register::Standing,
 };
+use parmix_server::durable::write_secret;
 use serde_json::json;
 
 use super::{
@@ -32,6 +33,7 @@ use crate::{
     issuer::{
         letters,
         list::List,
+        map::{self, Map},
         roll::{self, HANDOVER_FILE, ROLL_FILE, SUMMARY_FILE},
     },
     output::{Output, confirm, count, node_name, node_names, utc},
@@ -48,9 +50,22 @@ pub struct Args {
     output: Output,
 }
 
-pub fn run(&Args { replaces, output }: &Args) -> Result<ExitCode> {
+pub fn run(args: &Args) -> Result<ExitCode> {
     let plan = Plan::read()?;
     let _lock = files::lock_folder()?;
+    // A changed list makes another map. If that is not proposed after all, the desks go on with the register's.
+    let (path, fits) = (Path::new(map::PEOPLE_FILE), || {
+        files::own_register().is_ok_and(|it| Map::open(&it).is_ok())
+    });
+    let in_use = fits().then(|| files::read(path)).transpose()?;
+    let outcome = propose(plan, args);
+    if let Some(bytes) = in_use.filter(|_| !fits()) {
+        write_secret(path, &bytes).with_context(|| files::cannot_write(path))?;
+    }
+    outcome
+}
+
+fn propose(plan: Plan, &Args { replaces, output }: &Args) -> Result<ExitCode> {
     let office = Office::open(&plan)?;
     ensure!(
         plan.register.is_none() || draft::home_register(&plan)?.is_some(),
@@ -84,11 +99,22 @@ pub fn run(&Args { replaces, output }: &Args) -> Result<ExitCode> {
             let what = if plan.series.is_some() { "Series" } else { "Round" };
             let words = format!("{title}\n{what} {id}\n\nIt is unchanged since you proposed it.");
             output.print(json!({"unchanged": id}), words)?;
+            let earlier = vote.split_last().map_or(&[][..], |(_, earlier)| earlier);
+            for (board, id) in check_earlier(&office, earlier, &own)? {
+                board.withdraw(id, &office.key()?)?;
+            }
             own
         }
         _ => {
             let unsent = Unsent::new(&plan, &office, vote.last(), has_letters)?;
             let to_withdraw = check_earlier(&office, &vote, &unsent.draft)?;
+            for name in [RECORD, RESULT, TOTALS] {
+                ensure!(
+                    !files::exists(Path::new(name))?,
+                    "{name} is from before this round, and `parmix finish` would take it for this round's. Move it out \
+             of this folder, or begin with `parmix new FOLDER`"
+                );
+            }
             let has_papers = may_have_papers(&office, &vote)?;
             if !ask(&plan, list.as_ref(), &unsent, vote.last(), has_papers, output)? {
                 eprintln!("\nNothing was sent. Run `parmix propose` again when all is right.");
@@ -132,7 +158,8 @@ fn check_earlier(office: &Office, vote: &[OfVote], new: &Draft) -> Result<Vec<(B
             refuse_if_held(id, board.standing(id)?.agreed().flatten())?;
             continue;
         }
-        let standing = board.certain_standing(id)?;
+        // If the nodes are silent now, a later run withdraws it. Until then no operator can approve the new one.
+        let standing = board.standing(id)?.agreed().flatten();
         refuse_if_held(id, standing)?;
         ensure!(
             is_round || standing != Some(Standing::Approved),
@@ -150,13 +177,6 @@ fn check_earlier(office: &Office, vote: &[OfVote], new: &Draft) -> Result<Vec<(B
         if matches!(standing, Some(Standing::Proposed | Standing::Approved)) {
             to_withdraw.push((board, id));
         }
-    }
-    for name in [RECORD, RESULT, TOTALS] {
-        ensure!(
-            !files::exists(Path::new(name))?,
-            "{name} is from before this round, and `parmix finish` would take it for this round's. Move it out \
-             of this folder, or begin with `parmix new FOLDER`"
-        );
     }
     Ok(to_withdraw)
 }

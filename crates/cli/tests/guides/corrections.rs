@@ -4,8 +4,8 @@ use crate::{
     federation::Federation,
     guide::{Desk, block},
     office::{
-        await_all_servers, correct, extend, invited_vote, issuer, link, links,
-        new_vote, open, propose, resume, start, started_vote, started_vote_with_two_issuers, votes,
+        await_all_servers, correct, extend, invited_vote, issuer, link, links, new_vote, open,
+        propose, resume, start, started_vote, started_vote_with_two_issuers, votes,
     },
 };
 

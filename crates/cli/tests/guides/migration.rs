@@ -3,6 +3,7 @@
 use tempfile::TempDir;
 
 use crate::{
+    federation::certify,
     guide::Desk,
     office::{links, propose, votes},
 };
@@ -12,8 +13,10 @@ const BODIES: [&str; 5] = ["north", "south", "east", "west", "scrutineer"];
 #[test]
 fn a_federation_of_0_3_0_serves_its_old_record_and_holds_a_new_vote() {
     let temp = TempDir::new().unwrap();
-    let desk = |name: &str| Desk::new(temp.path().join(name), &temp.path().join("none"));
+    let desk =
+        |name: &str| Desk::new(temp.path().join(name), &temp.path().join("old/fullchain.pem"));
     let (old, mut organiser) = (desk("old"), desk("old/waiting"));
+    certify(&old);
     let fixture = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/federation-0.3.0.tar.gz");
     old.expect(0, &format!("tar --no-same-owner -xzf {fixture}"));
     let (held, waiting) = (old.expect(0, "ls held/proposed"), old.expect(0, "ls waiting/proposed"));

@@ -16,7 +16,7 @@ fn convene(federation: &Federation, organiser: &Desk, mut plan: toml::Table) -> 
     assert!(!organiser.answer(0, "propose", "yes").contains("Announcement"));
     for body in &federation.bodies {
         let said = body.answer(0, "approve-series", "yes");
-        assert!(said.contains("WITH NO FURTHER APPROVAL") && said.contains("fewer than 5 ballots"));
+        assert!(said.contains("WITH NO FURTHER APPROVAL") && said.contains("fewer than 6 ballots"));
         assert!(!said.contains("KEY1-"), "a series has no backup");
     }
     assert!(organiser.follow("propose").contains("unchanged"));
@@ -70,10 +70,10 @@ fn a_chair_holds_two_votes_on_one_letter_and_a_majority_ends_the_series() {
     federation.nodes[3] = None;
     chair.write("president.toml", block("file=president.toml"));
     chair.follow("call-file");
-    vote(&federation.bodies[0], letters.values().skip(5), "Hugo");
+    vote(&federation.bodies[0], letters.values().skip(4), "Hugo");
     chair.follow("close");
     chair.follow("chair-result");
-    assert!(chair.read("votes/2/result/counts.csv").contains("\"Hugo\",5"));
+    assert!(chair.read("votes/2/result/counts.csv").contains("\"Hugo\",6"));
     assert!(chair.expect(0, "parmix chair result 1").contains("Carried. 6 of 6"));
 
     assert!(federation.bodies[4].expect(1, block("step=end-series")).contains("not a witness"));

@@ -7,6 +7,7 @@ use serde_json::Value;
 use crate::{
     federation::{Federation, propose_from},
     guide::block,
+    office::{stall, start},
 };
 
 #[test]
@@ -14,12 +15,13 @@ fn a_new_round_on_an_old_node_is_not_called_stalled_for_longer_than_it_has_run()
     let mut federation = Federation::set_up();
     let first = federation.propose("first", "in 1h", "in 2h");
     federation.approve(&first, [0, 1]);
-    first.wait_for("parmix status | grep 'normal until enough bodies have approved'");
+    first.wait_for("(parmix status 2>&1 || true) | grep 'waits for approvals'");
 
     let second = federation.propose("second", "in 1h", "in 2h");
     let before = Instant::now();
-    federation.approve(&second, [0, 1]);
-    second.wait_for("parmix status");
+    start(&mut federation, &second);
+    stall(&mut federation);
+    second.wait_for("parmix status | grep 'NO PROGRESS'");
     let status: Value = second.expect(0, "parmix status --json").parse().unwrap();
     let stalled_ms = status["stalled"]["for_ms"].as_u64().unwrap_or(0);
     assert!(u128::from(stalled_ms) <= before.elapsed().as_millis());
