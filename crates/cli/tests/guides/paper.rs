@@ -1,8 +1,6 @@
 //! A paper desk can always ask again, and no two stubs ever stand for one member's paper.
 
-use crate::office::{
-    await_all_servers, invited_vote, invited_vote_with_two_issuers, issuer, links,
-};
+use crate::office::{await_all_servers, invited_vote, invited_vote_with_two_issuers, issuer};
 
 #[test]
 fn a_desk_whose_answer_was_lost_is_told_its_stub_and_hands_out_only_when_it_names_that() {

@@ -60,6 +60,50 @@ fn replace(liar: &Liar, sections: &mut Sections, section: Block) {
     sections.sort_by_key(|(id, _)| *id);
 }
 
+/// What a leader proposes at `height` in place of the `honest` block. `next_section` gives an empty one for a chain.
+pub fn false_proposal(
+    liars: &[Arc<Liar>],
+    height: u64,
+    honest: Proposal,
+    next_section: impl Fn(Digest) -> Option<Block>,
+) -> Proposal {
+    let block = Block::new(height, Digest::default(), honest.time_ms, honest.entries.clone());
+    let (mut sections, mut has_lied) = (sections_of(&block), false);
+    for liar in liars {
+        let next = || next_section(liar.round().id().0);
+        let Some(section) = section_for(liar, &sections).cloned().or_else(next) else {
+            continue;
+        };
+        let &Header { height: number, parent, time_ms, .. } = section.header();
+        let truth = Proposal { time_ms, entries: section.entries().to_vec() };
+        let told = liar.propose(truth.clone());
+        if told != truth {
+            let section = Block::new(number, parent, told.time_ms, told.entries);
+            replace(liar, &mut sections, section.in_view(height));
+            has_lied = true;
+        }
+    }
+    if has_lied { Proposal { entries: entries_of(&sections), ..honest } } else { honest }
+}
+
+/// What a leader shows `peer` in place of its block.
+pub fn shown_block(liars: &[Arc<Liar>], peer: NodeId, block: &Arc<Block>) -> Arc<Block> {
+    let mut sections = sections_of(block);
+    for liar in liars {
+        let Some(honest) = section_for(liar, &sections).cloned().map(Arc::new) else {
+            continue;
+        };
+        let shown = liar.show(peer, &honest);
+        if shown != honest {
+            replace(liar, &mut sections, Arc::unwrap_or_clone(shown));
+            let &Header { height, view, parent, time_ms, .. } = block.header();
+            let twin = Block::new(height, parent, time_ms, entries_of(&sections));
+            return Arc::new(twin.in_view(view));
+        }
+    }
+    block.clone()
+}
+
 impl App for Voter {
     fn resume(&self, stored: &Stored) -> Result<(), parmix_board::Error> {
         self.honest.resume(stored)
@@ -76,23 +120,7 @@ impl App for Voter {
     fn propose(&self, pending: &[Arc<Block>], now_ms: u64) -> Proposal {
         let height = pending.last().map_or(self.height(), |block| block.header().height) + 1;
         let honest = self.honest.propose(pending, now_ms);
-        let block = Block::new(height, Digest::default(), honest.time_ms, honest.entries.clone());
-        let (mut sections, mut has_lied) = (sections_of(&block), false);
-        for liar in self.liars() {
-            let next = || self.next_section(liar.round().id().0, pending);
-            let Some(section) = section_for(&liar, &sections).cloned().or_else(next) else {
-                continue;
-            };
-            let &Header { height: number, parent, time_ms, .. } = section.header();
-            let truth = Proposal { time_ms, entries: section.entries().to_vec() };
-            let told = liar.propose(truth.clone());
-            if told != truth {
-                let section = Block::new(number, parent, told.time_ms, told.entries);
-                replace(&liar, &mut sections, section.in_view(height));
-                has_lied = true;
-            }
-        }
-        if has_lied { Proposal { entries: entries_of(&sections), ..honest } } else { honest }
+        false_proposal(&self.liars(), height, honest, |chain| self.next_section(chain, pending))
     }
 
     fn gossiped(&self, digests: &[Digest]) -> Vec<Option<Bytes>> {
@@ -144,19 +172,6 @@ impl Outlet for Voter {
     }
 
     fn shows(&self, peer: NodeId, block: &Arc<Block>) -> Arc<Block> {
-        let mut sections = sections_of(block);
-        for liar in self.liars() {
-            let Some(honest) = section_for(&liar, &sections).cloned().map(Arc::new) else {
-                continue;
-            };
-            let shown = liar.show(peer, &honest);
-            if shown != honest {
-                replace(&liar, &mut sections, Arc::unwrap_or_clone(shown));
-                let &Header { height, view, parent, time_ms, .. } = block.header();
-                let twin = Block::new(height, parent, time_ms, entries_of(&sections));
-                return Arc::new(twin.in_view(view));
-            }
-        }
-        block.clone()
+        shown_block(&self.liars(), peer, block)
     }
 }

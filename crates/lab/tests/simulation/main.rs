@@ -1,4 +1,4 @@
-//! A seeded simulation of whole rounds.
+//! A seeded simulation of whole rounds, each on a register, and of a [`register`]'s term.
 //!
 //! The ledger, the failure detector, the mixer, the worker, the cryptography and the lies are the real
 //! ones. Time, disks, links and the board's engine are a [`model`]; a [`watch`] with its own record of

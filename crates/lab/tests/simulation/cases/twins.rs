@@ -37,7 +37,7 @@ fn fork_of(round: &Scenario, sides: &[Report]) -> Fork {
     let keys = Vec::from_iter(setup.node_seeds.iter().map(SigningKey::from_seed));
     let signers = Vec::from_iter((0..).map(NodeId).zip(&keys));
     let proved = |header: &Header| {
-        let certificate = Certificate::sign(setup.round.committee(), header, &signers);
+        let certificate = Certificate::sign(setup.founded.register().committee(), header, &signers);
         FinalHeader {
             header: *header,
             finality: Finality { anchor: None, descendants: vec![], certificate },

@@ -5,9 +5,11 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use parmix_board::{Verdict, Work};
+use parmix_core::register::UnsavedVote;
+use parmix_lab::lies::{false_proposal, shown_block};
 use parmix_protocol::{
     Progress,
-    chain::{Block, NodeId},
+    chain::{Block, NodeId, split},
 };
 
 use super::World;
@@ -25,6 +27,8 @@ const MOST_UNSETTLED: usize = 3;
 #[derive(Default)]
 pub struct Board {
     pub chain: Vec<Arc<Block>>,
+    /// The round's sections in those blocks.
+    pub sections: Vec<Arc<Block>>,
     /// The round's state after the whole chain, as the nodes that are up to date have it.
     pub progress: Option<Arc<Progress>>,
     pub ended_ms: Option<u64>,
@@ -79,7 +83,7 @@ impl World {
             return self.next_view(SKIP_MS);
         }
         let (pending, clock_ms) = (self.pending(leader), self.clock_ms(leader));
-        let core = self.process(leader).core.clone();
+        let core = self.process(leader).register.clone();
         let (waited_ms, work) = (self.now_ms - began_ms, core.work(&pending, clock_ms));
         let can_wait = work == Work::Gather || !self.board.unsettled.is_empty();
         if work != Work::Urgent && !(can_wait && waited_ms >= GATHER_MS) {
@@ -89,18 +93,43 @@ impl World {
             }
             return self.after(GAP_MS, move |world| world.lead(began_ms));
         }
-        let Some(mut proposal) = self.save(leader, core.propose(&pending, clock_ms)) else {
+        let Some(mut proposal) = self.save_vote(leader, core.propose(&pending, clock_ms)) else {
             return self.next_view(SKIP_MS);
         };
-        if let Some(liar) = self.liar(leader) {
-            proposal = liar.propose(proposal);
-        }
-        let (height, parent) =
-            pending.last().map_or((0, self.setup.round.committee().genesis()), |last| {
+        let (height, parent) = pending
+            .last()
+            .map_or((0, self.setup.founded.register().committee().genesis()), |last| {
                 (last.header().height, last.digest())
             });
+        if let Some(liar) = self.liar(leader).cloned() {
+            proposal = false_proposal(&[liar], height + 1, proposal, |_| Some(self.next_section()));
+        }
         let block = Block::new(height + 1, parent, proposal.time_ms, proposal.entries);
         self.collect_votes(leader, &voters, &Arc::new(block.in_view(self.board.view)));
+    }
+
+    fn section_in(&self, block: &Block) -> Option<Arc<Block>> {
+        let mut sections = split(block).unwrap().into_iter();
+        Some(Arc::new(sections.find(|section| section.chain == self.setup.round.id().0)?.block))
+    }
+
+    /// An empty section that could come next in the round's chain.
+    fn next_section(&self) -> Block {
+        let unsettled = self.board.unsettled.iter().rev().find_map(|block| self.section_in(block));
+        match unsettled.as_ref().or(self.board.sections.last()) {
+            Some(last) => Block::new(
+                last.header().height + 1,
+                last.digest(),
+                last.header().time_ms,
+                Vec::new(),
+            ),
+            None => Block::new(1, self.setup.round.committee().genesis(), 0, Vec::new()),
+        }
+    }
+
+    /// If the write fails, the node stops.
+    fn save_vote<T>(&mut self, node: usize, unsaved: UnsavedVote<T>) -> Option<T> {
+        unsaved.save().inspect_err(|_| self.stop_for_disk(node)).ok()
     }
 
     /// The leader has no work. Returns whether so many others have that they give up on it.
@@ -108,7 +137,7 @@ impl World {
         let mut busy = 0;
         for &voter in voters {
             let (pending, clock_ms) = (self.pending(voter), self.clock_ms(voter));
-            busy += usize::from(self.process(voter).core.work(&pending, clock_ms).is_waiting());
+            busy += usize::from(self.process(voter).register.work(&pending, clock_ms).is_waiting());
         }
         if busy > self.nodes.len() - self.setup.round.committee().quorum() {
             return true;
@@ -124,9 +153,8 @@ impl World {
     fn collect_votes(&mut self, leader: usize, voters: &[usize], block: &Arc<Block>) {
         let mut votes: BTreeMap<_, (Arc<Block>, Vec<u64>)> = BTreeMap::new();
         for &voter in voters {
-            let liar = self.liar(leader).filter(|_| voter != leader);
-            let shown =
-                liar.map_or_else(|| block.clone(), |liar| liar.show(NodeId(voter as u16), block));
+            let liar = self.liar(leader).filter(|_| voter != leader).cloned();
+            let shown = shown_block(liar.as_slice(), NodeId(voter as u16), block);
             let wait_ms = if voter == leader { Some(0) } else { self.vote(voter, &shown) };
             let at_ms = wait_ms.map(|wait_ms| {
                 let queued_ms = self.queue_ms(leader, voter) + self.queue_ms(voter, leader);
@@ -160,8 +188,8 @@ impl World {
     /// `None` if the node's disk fails.
     fn verdict(&mut self, node: usize, block: &Block, clock_ms: u64) -> Option<Verdict> {
         let pending = self.pending(node);
-        let unsaved = self.process(node).core.vote(&pending, block, clock_ms);
-        let honest = self.save(node, unsaved)?;
+        let unsaved = self.process(node).register.vote(&pending, block, clock_ms);
+        let honest = self.save_vote(node, unsaved)?;
         Some(self.liar(node).map_or(honest, |liar| liar.vote(honest)))
     }
 
@@ -182,11 +210,13 @@ impl World {
     fn finalize(&mut self) {
         for block in std::mem::take(&mut self.board.unsettled) {
             self.board.chain.push(block.clone());
+            let Some(section) = self.section_in(&block) else { continue };
+            self.board.sections.push(section.clone());
             if !self.watch.is_sealed() {
                 self.report.seal_ms = self.now_ms.saturating_sub(CUTOFF_MS);
             }
             let cutoff_ms = self.watch.cutoff_ms();
-            for cue in self.watch.block(&block, self.now_ms) {
+            for cue in self.watch.block(&section, self.now_ms) {
                 self.cue(cue);
             }
             if self.watch.cutoff_ms() > cutoff_ms {

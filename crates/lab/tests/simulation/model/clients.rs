@@ -329,7 +329,9 @@ impl World {
             return;
         }
         self.trace(format_args!("node {node} tells client {number} {decision:?}"));
-        let stored = &self.board.chain[..self.nodes[node].disk.platter().data.blocks];
+        let (sections, blocks) =
+            (&self.board.sections, self.nodes[node].disk.platter().data.blocks);
+        let stored = &sections[..sections.partition_point(|it| it.header().view <= blocks as u64)];
         let client = &mut self.clients[number];
         let bytes = client.submission.as_ref().unwrap().bytes();
         match decision {

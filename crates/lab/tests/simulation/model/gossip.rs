@@ -70,7 +70,8 @@ impl World {
         }
         let caught_up = self.process(node).votes;
         let Some(effects) = self.handle(node, Event::Tick { caught_up }) else { return };
-        for outgoing in effects.send {
+        let now = self.now(node);
+        for outgoing in effects.send.into_iter().chain(self.process(node).register.tick(now).send) {
             self.send(node, outgoing);
         }
     }
@@ -89,7 +90,10 @@ impl World {
                     None => gossip,
                 };
                 let message = gossip.to_bytes();
-                self.in_process(peer, delay_ms, move |world| world.deliver(from, peer, message));
+                let is_for_register = matches!(gossip, Gossip::Changes(_));
+                let deliver =
+                    if is_for_register { Self::deliver_to_register } else { Self::deliver };
+                self.in_process(peer, delay_ms, move |world| deliver(world, from, peer, message));
             }
         }
     }
@@ -101,6 +105,12 @@ impl World {
         } else {
             self.send(from, Outgoing { to: Some(NodeId(to as u16)), gossip });
         }
+    }
+
+    fn deliver_to_register(&mut self, sender: usize, to: usize, message: Bytes) {
+        let now = self.now(to);
+        let effects = self.process(to).register.hear(NodeId(sender as u16), message, now);
+        assert!(effects.liars.is_empty(), "node {to} takes {sender} for a liar");
     }
 
     /// The model's board asks for work by itself, so nothing needs to wake it.

@@ -2,7 +2,7 @@
 
 use parmix_core::ledger::{Admission, Decision};
 use parmix_crypto::{Digest, MemberId, sign::SigningKey};
-use parmix_protocol::{Action, Change, IssuerId, SignedChange, Stamp};
+use parmix_protocol::{Action, Change, IssuerId, Reason, Stamp};
 
 use super::{World, setup::ISSUER_SEED};
 use crate::scenario::{CLOSE_MS, CUTOFF_MS, DRIFT_MS, OPEN_MS, TOLERANCE_MS};
@@ -33,7 +33,6 @@ impl World {
             };
             let stamp = Some(Stamp { stage: 0, request: u128::from(number).to_le_bytes() });
             let change = Change { stamp, member, issuer: IssuerId(0), version: 0, action };
-            let change = change.sign(self.setup.round.id(), &SigningKey::from_seed(&ISSUER_SEED));
             let edge_ms = if number / 12 % 2 == 0 { CUTOFF_MS } else { CLOSE_MS };
             let (from_ms, to_ms) = match number % 3 {
                 0 => (OPEN_MS / 2, CUTOFF_MS),
@@ -50,23 +49,29 @@ impl World {
     }
 
     /// Asks the servers in turn until an honest one has decided. The member uses a new key at once.
-    fn send_change(&mut self, change: SignedChange, server: usize, first_sent_ms: u64) {
+    fn send_change(&mut self, change: Change, server: usize, first_sent_ms: u64) {
         let votes = self.nodes[server].process.as_ref().is_some_and(|it| it.votes);
         if votes && self.is_awake(server) {
-            let (core, clock_ms) = (self.process(server).core.clone(), self.clock_ms(server));
-            match core.admit(&change, clock_ms) {
+            let line = self.setup.founded.register().line().as_round();
+            let signed = change.sign(line, &SigningKey::from_seed(&ISSUER_SEED));
+            match self.process(server).register.admit_change(&signed) {
                 Admission::Decided(Decision::Input(_)) => {
                     let in_time = first_sent_ms <= self.watch.cutoff_ms() + TOLERANCE_MS + DRIFT_MS;
                     assert!(in_time, "a change first sent at {first_sent_ms} ms is on the board");
                     self.count("change made");
-                    if change.body.action != Action::Revoke {
-                        self.add_changed_client(change.body.member, 1, (self.now_ms, self.now_ms));
+                    if change.action != Action::Revoke {
+                        self.add_changed_client(change.member, 1, (self.now_ms, self.now_ms));
                     }
                     return;
                 }
-                Admission::Decided(Decision::Refused(_)) => {
-                    self.count("change refused");
-                    return self.watch.refuses_change(&change);
+                Admission::Decided(Decision::Refused(reason)) => {
+                    self.watch.refuses_change(&signed);
+                    // It is signed again once the round has opened, and is of no use after the seal.
+                    if reason == Reason::OtherStage && signed.stage() == Some(0) {
+                        let stamp = change.stamp.map(|stamp| Stamp { stage: 1, ..stamp });
+                        return self.send_change(Change { stamp, ..change }, server, first_sent_ms);
+                    }
+                    return self.count("change refused");
                 }
                 _ => self.tick_ledger(server),
             }

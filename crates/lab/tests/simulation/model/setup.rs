@@ -1,4 +1,4 @@
-//! The manifest, the roll and everybody's secrets.
+//! The register, the manifest, the roll and everybody's secrets.
 
 use std::sync::Arc;
 
@@ -6,8 +6,10 @@ use parmix_crypto::{Digest, RoundSecret, sign::SigningKey};
 use parmix_protocol::{
     Roll, Round,
     ballot::{Comments, Form, Kind, Question},
+    chain::Block,
     constituency::Constituency,
     manifest::{Issuing, Manifest, NodeInfo, Times, VERSION},
+    register::{Act, Register, RegisterFile, RegisterState, Seats, propose_round},
 };
 
 use crate::{
@@ -20,8 +22,11 @@ pub const EPOCH_MS: u64 = 1_800_000_000_000;
 /// Members beyond the scenario's, for those who are late or cheat.
 pub const SPARE_MEMBERS: u32 = 8;
 pub const ISSUER_SEED: [u8; 32] = [1; 32];
+const ORGANISER_SEED: [u8; 32] = [2; 32];
 
 pub struct Setup {
+    /// The register once it has approved the round. A run begins there.
+    pub founded: RegisterState,
     pub round: Arc<Round>,
     pub roll: Arc<Roll>,
     pub node_seeds: Vec<[u8; 32]>,
@@ -49,7 +54,7 @@ impl Setup {
         };
         let question =
             (scenario.comments == Comments::Apart).then(|| Question::new("", [""; 3], Kind::One));
-        let manifest = Manifest {
+        let mut manifest = Manifest {
             version: VERSION,
             register: None,
             line: None,
@@ -96,8 +101,14 @@ impl Setup {
             min_cell: 1,
             strict_secrecy: scenario.strict_secrecy,
         };
+        let register = Arc::new(register_of(&manifest));
+        let box_keys = Vec::from_iter(manifest.servers.iter().map(|server| server.box_key));
+        manifest.register = Some(register.id());
+        manifest.servers = register.servers_for(manifest.nonce, &box_keys);
+        manifest.witnesses = register.witnesses_for(manifest.nonce);
         let round = Arc::new(Round::new(manifest).unwrap());
         Self {
+            founded: approved(register, &round, &node_seeds),
             roll: Arc::new(Roll::new(&round, roll).unwrap()),
             round,
             node_seeds,
@@ -105,6 +116,45 @@ impl Setup {
             members,
         }
     }
+}
+
+fn register_of(manifest: &Manifest) -> Register {
+    let keyless = |nodes: &[NodeInfo]| {
+        nodes.iter().map(|node| NodeInfo { box_key: None, ..node.clone() }).collect()
+    };
+    let seats =
+        |part: &Constituency| Seats { members: part.members, late_members: part.late_members };
+    let file = RegisterFile {
+        version: VERSION,
+        name: "A simulated register".into(),
+        nonce: manifest.nonce,
+        tolerate: manifest.tolerate,
+        servers: keyless(&manifest.servers),
+        witnesses: keyless(&manifest.witnesses),
+        members: manifest.members,
+        roll: manifest.roll,
+        issuing: manifest.issuing.clone(),
+        constituencies: manifest.form.constituencies.iter().map(seats).collect(),
+        organiser: SigningKey::from_seed(&ORGANISER_SEED).public(),
+        begin_by_ms: manifest.times.deal_by_ms,
+        ends_ms: manifest.times.latest_cutoff_ms,
+        previous: None,
+    };
+    Register::new(file).unwrap()
+}
+
+fn approved(register: Arc<Register>, round: &Round, node_seeds: &[[u8; 32]]) -> RegisterState {
+    let mut acts = propose_round(round, register.id(), &SigningKey::from_seed(&ORGANISER_SEED));
+    for (server, seed) in register.servers().zip(node_seeds) {
+        acts.push(
+            Act::Approve { id: round.id().0, server }
+                .sign(register.id(), &SigningKey::from_seed(seed)),
+        );
+    }
+    let (mut state, entries) =
+        (RegisterState::new(register), acts.iter().map(|act| act.to_entry()).collect());
+    state.apply(&Block::new(1, state.tip(), EPOCH_MS, entries)).unwrap();
+    state
 }
 
 /// The scenario's constituencies, and one for the rest of the `members`. The first and the last share the late slots.

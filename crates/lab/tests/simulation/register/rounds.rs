@@ -10,7 +10,7 @@ use parmix_protocol::{
     IssuerId, Round, Signed, Statement, Submission,
     ballot::{Kind, Question},
     constituency::Constituency,
-    manifest::{IssuerInfo, Issuing, Manifest, NodeInfo, Times, VERSION},
+    manifest::{IssuerInfo, Issuing, Manifest, NodeInfo, Times},
     register::{Act, Register, RegisterFile, Seats, SignedAct, Standing, propose_round},
 };
 
@@ -65,10 +65,8 @@ impl Founding {
     pub fn new(dice: &mut Dice) -> Self {
         let (servers, witnesses, tolerate) =
             dice.one_of(&[(4, 0, 1), (4, 1, 1), (3, 2, 1), (7, 1, 2), (9, 2, 3)]);
-        let template = Setup::new(&Scenario::calm(0, servers, witnesses, tolerate), dice)
-            .round
-            .manifest()
-            .clone();
+        let plain = Setup::new(&Scenario::calm(0, servers, witnesses, tolerate), dice);
+        let template = plain.round.manifest().clone();
         let issuers = 0..dice.between(1, 2) as usize;
         let issuers =
             Vec::from_iter(issuers.map(|at| Issuer::at(IssuerId(at as u8), &seed("issuer", at))));
@@ -91,10 +89,7 @@ impl Founding {
             key: issuer.key().public(),
         };
         let file = RegisterFile {
-            version: VERSION,
-            name: "A simulated register".into(),
             nonce: Digest(dice.bytes()),
-            tolerate: tolerate as u16,
             servers: nodes[..servers].to_vec(),
             witnesses: nodes[servers..].to_vec(),
             members: people.count(),
@@ -111,7 +106,7 @@ impl Founding {
             organiser: organiser_key().public(),
             begin_by_ms: EPOCH_MS + 1000,
             ends_ms: EPOCH_MS + 3_600_000,
-            previous: None,
+            ..plain.founded.register().file().clone()
         };
         let register = Arc::new(Register::new(file).unwrap());
         let desk = |issuer| {
