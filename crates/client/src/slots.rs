@@ -43,6 +43,20 @@ pub enum Slot {
 impl Client {
     /// Asks whether a member has voted, and if not, which credential would count.
     pub async fn look_up(&self, member: MemberId) -> Result<Slot, Error> {
+        self.look_up_where(member, |_| true).await
+    }
+
+    /// The same for a slot that is known to be marked for paper. T+1 servers may still agree on what was before.
+    pub async fn look_up_mark(&self, member: MemberId) -> Result<Slot, Error> {
+        self.look_up_where(member, |halves| halves.iter().any(|half| half.paper)).await
+    }
+
+    /// Asks a server again for as long as its answer is not `is_current`.
+    async fn look_up_where(
+        &self,
+        member: MemberId,
+        is_current: impl Fn(&[HalfState]) -> bool,
+    ) -> Result<Slot, Error> {
         let (round, path) = (self.round(), format!("/v1/members/{member}"));
         let mut said = BTreeMap::new();
         let judge = |server, answer: Answer| {
@@ -54,6 +68,9 @@ impl Client {
             }
             let NoBallot { voting, halves, .. } =
                 serde_json::from_slice(&answer.body).map_err(NodeError::lie)?;
+            if !is_current(&halves) {
+                return Err(unconfirmed());
+            }
             let word = (voting, halves.clone());
             said.insert(server, word.clone());
             if said.values().filter(|&it| *it == word).count() < round.threshold() {

@@ -33,6 +33,8 @@ pub enum Step {
     },
     /// Ask the round's servers about a slot, until one shows its ballot or T + 1 agree.
     LookUp(MemberId),
+    /// The same for a slot that is known to be marked. No answer counts that shows no mark.
+    LookUpMark(MemberId),
     /// Send a change until it has a receipt or T + 1 servers refuse it alike. A mark goes to its round.
     Send(SignedChange),
     /// Tell the clerk.
@@ -88,7 +90,9 @@ impl Job {
                 Ok(Step::End(Ok(Done::HandOut { slot: self.asked()?, stub })))
             }
             // Another desk has marked the member, and the round will show against which stub.
-            (Heard::Refused(Reason::OnPaper), Ask::Paper { .. }) => self.asked().map(Step::LookUp),
+            (Heard::Refused(Reason::OnPaper), Ask::Paper { .. }) => {
+                self.asked().map(Step::LookUpMark)
+            }
             // One server's receipt proves the change. The answer still waits until most servers show it, so that the
             // next request sees it too, at whichever desk.
             (Heard::Receipt(height), _) => {

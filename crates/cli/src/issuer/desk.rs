@@ -188,6 +188,9 @@ impl Counter {
                 Step::LookUp(slot) => {
                     Heard::Slot(in_round(round()?.look_up(slot).await.map_err(unknown)?))
                 }
+                Step::LookUpMark(slot) => {
+                    Heard::Slot(in_round(round()?.look_up_mark(slot).await.map_err(unknown)?))
+                }
                 Step::Send(change) => {
                     let outcome = match change.stage() {
                         Some(_) => self.register.change(&change).await,

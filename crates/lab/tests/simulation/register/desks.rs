@@ -161,10 +161,12 @@ impl World {
                     });
                     agreement.hear(server, findings.filter(|_| is_answered)?).map(Heard::Findings)
                 }
-                &Step::LookUp(slot) => {
+                &(Step::LookUp(slot) | Step::LookUpMark(slot)) => {
                     let source = if is_liar { self.furthest_behind()? } else { server };
                     let state =
                         self.in_round(source, clerk.asked.round?, slot).filter(|_| is_answered)?;
+                    let is_marked = matches!(&state, InRound::Unused { halves, .. } if halves.iter().any(|it| it.paper));
+                    (is_marked || matches!(clerk.step, Step::LookUp(_))).then_some(())?;
                     slots.insert(server, state.clone());
                     let is_proved = state == InRound::Used
                         || slots.values().filter(|it| **it == state).count() >= threshold;
