@@ -18,11 +18,10 @@ use parmix_protocol::{Evidence, OfferId, Offered, Task};
 use parmix_record::Record;
 use serde_json::json;
 
-use crate::page_hosts::PageHosts;
+use crate::page_hosts::{GUESTS, PageHosts};
 
 /// Above this size, eleven copies of the record would cost more time and disk than the vote.
 const MOST_MIRRORED: u32 = 20_000;
-pub const GUESTS: u32 = 3;
 const CRASHER: usize = 4;
 const CHEAT: usize = 7;
 

@@ -9,7 +9,7 @@ use std::{
 use anyhow::Result;
 use parmix_lab::{Options, Rehearsal, generate::Shape, programs, workload::Wording};
 
-use crate::{demo::GUESTS, page_hosts::PageHosts};
+use crate::page_hosts::{GUESTS, PageHosts};
 
 const VOTES: u32 = 3;
 

@@ -6,6 +6,9 @@ use parmix_pages::{Extras, Page};
 use parmix_server::static_page;
 use tokio::{net::TcpListener, runtime::Runtime};
 
+/// How many people get a link to vote with.
+pub const GUESTS: u32 = 3;
+
 /// Serves each page from an origin of its own, until it is dropped.
 pub struct PageHosts {
     runtime: Runtime,
