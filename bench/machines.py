@@ -92,6 +92,7 @@ def prepare(it, args, scratch, submissions, nodes):
     shape += f" --servers {it.servers} --seed {it.seed}"
     shape += f" --batches {it.batches}" if it.batches else ""
     shape += f" --give-up-s {(it.end_s - it.cutoff_s) * 0.8}" + ("" if args.surge else " --steady")
+    shape += "" if args.early_seal_s is None else f" --early-seal-s {args.early_seal_s}"
     shape += " --apart" if it.apart else ""
     shape += f" --browsers --think-s {THINK_S} --round-trip-ms {args.round_trip_ms}" if it.browsers else ""
     args.new.write_workload(scratch / "vote", shape, it.faults)
@@ -239,6 +240,7 @@ def main():
     add("-n", type=int, default=400_000, help="ballots")
     add("--rate", type=int, default=10_000, help="submissions a second")
     add("--surge", action="store_true", help="an opening rush, and a closing surge that peaks at --rate")
+    add("--early-seal-s", type=float, help="how long before the close the early seal comes; 0 for none")
     add("--round-trip-ms", type=float, default=50, help="added between browsers and servers")
     add("--threads", type=int, help="for each node, where several share a machine")
     add("--cgroup", type=Path, help="the folder of a control group for the nodes, such as one with a memory limit")

@@ -1,7 +1,9 @@
 """Who belongs where, who voted, and which constituencies must be pooled (docs/spec.md, 3.4 and 3.8)."""
 
 from bisect import bisect_right
+from collections.abc import Iterable
 from dataclasses import dataclass
+from typing import Any
 
 
 @dataclass
@@ -38,7 +40,7 @@ def hides_its_members(constituencies):
 
 
 class Census:
-    def __init__(self, manifest, voters):
+    def __init__(self, manifest: dict[str, Any], voters: Iterable[int]) -> None:
         # A round that lists no constituencies is one.
         whole = manifest | {"late_members": manifest["issuing"]["late_members"]}
         self.is_listed, self.all = "constituencies" in manifest["form"], []

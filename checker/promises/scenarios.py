@@ -230,6 +230,12 @@ def small_apart(_):
 
 
 @scenario
+def small_early(_):
+    faults = liar(0, "tag") + [fault("kill", 3, "step:1", 0, 1, disk="empty")]
+    return Scenario(faults, {"window_s": 12, "closing_s": 4, "early_seal_s": 2, "batches": 3, "comments": "apart"})
+
+
+@scenario
 def small_two_rounds(_):
     faults = [fault("kill", 2, "open", 1, 1, disk="empty"), fault("kill", 2, "step:1", 0, 1)]
     return Scenario(faults, SMALL | {"window_s": 8}, beside=Scenario([], SMALL | {"window_s": 12}))

@@ -10,7 +10,7 @@ def digest(data):
     return blake3(data).digest()
 
 
-def tagged(tag, data):
+def tagged(tag: str, data: bytes) -> bytes:
     return blake3(data, derive_key_context=tag).digest()
 
 

@@ -1,13 +1,14 @@
 """Permutations (1.10), and how inputs are laid out in batches (3.8)."""
 
 from array import array
+from collections.abc import Sequence
 from math import isqrt
 from typing import Any
 
 from .hashing import Stream, tagged
 
 
-def permutation(seed, n):
+def permutation(seed: bytes, n: int) -> Sequence[int]:
     words, a = Stream("parmix v3 permutation", seed).words(), array("L", range(n))
     for i in range(n - 1, 0, -1):
         limit = 2**32 - 2**32 % (i + 1)
@@ -25,7 +26,7 @@ def want(manifest: Any, rows: int, unit: int) -> int:
 
 
 class Layout:
-    def __init__(self, inputs, assumed_known, min_cell, most_batches):
+    def __init__(self, inputs: int, assumed_known: int, min_cell: int, most_batches: int) -> None:
         self.inputs, self.assumed_known = inputs, assumed_known
         self.batches = max(1, min(most_batches, isqrt(max(0, inputs - assumed_known) // min_cell)))
 

@@ -5,7 +5,7 @@ from functools import cache
 from itertools import combinations
 from types import SimpleNamespace
 
-from parmix_verifier import board, early, decryption, entries, group, keygen, logarithms, result, shuffle, signatures
+from parmix_verifier import board, decryption, early, entries, group, keygen, logarithms, result, shuffle, signatures
 from parmix_verifier.anonymity import anonymity
 from parmix_verifier.ballots import RoundForm
 from parmix_verifier.deal import REPETITIONS, Setup

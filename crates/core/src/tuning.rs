@@ -62,6 +62,11 @@ pub mod download {
     pub const WINDOWS: [u64; 2] = [4, 2];
     /// All windows together, in requests. What exceeds a round trip's worth stands in the link's queue.
     pub const ALL_WINDOWS: u64 = 8;
+    /// In place of [`ALL_WINDOWS`] and the least of [`REQUEST_MS`] until the seal, since each step of a receipt waits in that
+    /// queue too. It is a little more than a round trip's worth, or the rate could never grow.
+    pub const ALL_WINDOWS_BESIDE_INTAKE: u64 = 4;
+    /// See [`ALL_WINDOWS_BESIDE_INTAKE`].
+    pub const LEAST_REQUEST_MS_BESIDE_INTAKE: u64 = 5;
     /// The link's rate is sampled over this time.
     pub const RATE_SAMPLE_MS: u64 = 200;
     /// How many samples of the rate, and how many requests' times, are remembered.

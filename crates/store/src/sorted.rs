@@ -8,7 +8,7 @@ use parmix_protocol::store::StoreError;
 use crate::pages::{NamedFile, Pages, Shape};
 
 /// With fewer batches, a parallel pass for each is done sooner than the copy, which every batch must wait for.
-pub(crate) const LEAST_BATCHES: usize = 20;
+pub(crate) const LEAST_BATCHES: usize = 32;
 /// Each batch has one page in memory while the copy is made.
 const PAGE_BYTES: usize = 16 << 10;
 const IN_NO_BATCH: u16 = u16::MAX;

@@ -206,6 +206,7 @@ impl Core {
         let is_held_back = time_ms.saturating_add(1) == progress.cutoff_ms();
         let age_ms = if is_held_back { 0 } else { now.clock.unix_ms().saturating_sub(time_ms) };
         let (mut peers, steady_ms) = self.peers(now);
+        peers.yield_to_intake(!progress.closed());
         peers.presence.block(progress.inputs(), age_ms, steady_ms, now.uptime_ms());
         Ok(entries)
     }

@@ -18,7 +18,7 @@ use super::{
     pieces::PieceSet,
 };
 use crate::tuning::download::{
-    ALL_WINDOWS, MAX_ANNOUNCED, REQUESTS_PER_BLOB, REQUESTS_PER_PEER, STARVED_FACTOR, WINDOWS,
+    MAX_ANNOUNCED, REQUESTS_PER_BLOB, REQUESTS_PER_PEER, STARVED_FACTOR, WINDOWS,
 };
 
 /// Every blob that is on its way to one node.
@@ -64,6 +64,10 @@ impl Downloads {
         let peers = nodes.filter(|&node| node != me).collect();
         let (active, completed, pace) = Default::default();
         Self { me, peers, active, completed, pace, requests_made: 0 }
+    }
+
+    pub(super) fn yield_to_intake(&mut self, is_open: bool) {
+        self.pace.is_beside_intake = is_open;
     }
 
     /// The requests that should be open now.
@@ -120,7 +124,7 @@ impl Downloads {
             let coming = download.asked(|_, open| poll.counts_on(open));
             let bytes = coming.count() as u64 * piece_len;
             let is_full = bytes > 0 && bytes + run_len as u64 * piece_len / 2 > window;
-            let has_room = poll.asked_bytes + bytes < ALL_WINDOWS * poll.request_bytes;
+            let has_room = poll.asked_bytes + bytes < self.pace.all_windows() * poll.request_bytes;
             if is_full {
                 return bytes;
             }

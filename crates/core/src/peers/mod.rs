@@ -103,6 +103,11 @@ impl Peers {
         self.latest_ms
     }
 
+    /// Says whether members are still voting. Downloads then leave the link's queue nearly empty.
+    pub(crate) fn yield_to_intake(&mut self, is_open: bool) {
+        self.downloads.yield_to_intake(is_open);
+    }
+
     /// What the scheduler needs to know, given whether this node has caught up.
     pub fn contact(&self, caught_up: bool, now_ms: u64) -> Contact {
         let recent = self.starved.iter().filter(|(_, (at_ms, _))| now_ms < at_ms + STARVED_NEWS_MS);

@@ -8,12 +8,14 @@ use std::collections::{BTreeMap, VecDeque};
 use parmix_protocol::chain::NodeId;
 
 use crate::tuning::download::{
-    FIRST_OVERDUE_MS, OVERDUE_FLOOR_MS, OVERDUE_SLACK, RATE_SAMPLE_MS, REMEMBERED, REQUEST_BYTES,
-    REQUEST_MS,
+    ALL_WINDOWS, ALL_WINDOWS_BESIDE_INTAKE, FIRST_OVERDUE_MS, LEAST_REQUEST_MS_BESIDE_INTAKE,
+    OVERDUE_FLOOR_MS, OVERDUE_SLACK, RATE_SAMPLE_MS, REMEMBERED, REQUEST_BYTES, REQUEST_MS,
 };
 
 #[derive(Default)]
 pub(super) struct Pace {
+    /// Whether members are still voting.
+    pub(super) is_beside_intake: bool,
     /// When the newest sample began. Pieces that come after a pause begin a new one.
     sample_ms: u64,
     /// The bytes that arrived in each recent sample, newest first.
@@ -45,7 +47,9 @@ impl Pace {
     /// The size of one request: what the link has lately carried in a third of a round trip.
     pub(super) fn request_bytes(&self) -> u64 {
         let round_trip_ms = median(self.quickest_ms.values().copied()).unwrap_or(0);
-        let request_ms = (round_trip_ms / 3).clamp(REQUEST_MS.0, REQUEST_MS.1);
+        let least_ms =
+            if self.is_beside_intake { LEAST_REQUEST_MS_BESIDE_INTAKE } else { REQUEST_MS.0 };
+        let request_ms = (round_trip_ms / 3).clamp(least_ms, REQUEST_MS.1);
         // The highest samples are bursts, so the upper quartile is taken. The newest two count even if they are
         // higher, so that a fast link is found quickly.
         let mut sorted = Vec::from_iter(&self.samples);
@@ -54,6 +58,11 @@ impl Pace {
         let sample = self.samples.iter().take(2).chain(upper_quartile).max().unwrap_or(&0);
         let bytes = sample * request_ms / RATE_SAMPLE_MS;
         bytes.clamp(REQUEST_BYTES.0, REQUEST_BYTES.1)
+    }
+
+    /// How many requests all downloads may count on together.
+    pub(super) fn all_windows(&self) -> u64 {
+        if self.is_beside_intake { ALL_WINDOWS_BESIDE_INTAKE } else { ALL_WINDOWS }
     }
 
     /// The age at which a request is no longer counted on.

@@ -94,6 +94,16 @@ fn the_most_urgent_blobs_get_the_widest_windows_and_all_together_are_bounded() {
     assert_eq!(Vec::from_iter(wanted.iter().map(count).take(5)), [4, 2, 1, 1, 0]);
 }
 
+#[test]
+fn half_as_much_is_asked_for_while_members_vote() {
+    let (wanted, mut downloads) =
+        (Vec::from_iter((0..20).map(|name| held(name, 256))), downloads());
+    downloads.yield_to_intake(true);
+    assert_eq!(downloads.poll((&wanted, &[]), &[], 0).len(), 4);
+    downloads.yield_to_intake(false);
+    assert_eq!(downloads.poll((&wanted, &[]), &[], 0).len(), 8);
+}
+
 /// Each liar announces every piece once the one before it has been asked, and so takes the next turn.
 #[test]
 fn liars_that_take_turns_to_stall_cannot_starve_a_node_of_a_blob_that_its_holder_gives() {
