@@ -49,7 +49,7 @@ def the_answers_record_holds_no_comment_even_encrypted(run):
     length = 32 * (points + 1) + FRAMING[len(run.record.manifest["issuing"]["issuers"])]
     if any(entry[0] != CHANGE and len(entry) != length for _, entry in run.answers.members_entries):
         yield f"the answers' record has a submission that is not {length} bytes long"
-    batches = {batch for attempt in groups(run)[0] for batch in attempt.sizes}
+    batches = {batch for attempt in groups(run)[0] for batch in attempt.batches}
     allowed = {blob for offer in run.answers.offers if offer.task.batch in batches for blob in offer.blobs}
     if others := {blob.name for blob in run.answers.folder.glob("blobs/*")} - allowed:
         yield f"the answers' record has {len(others)} blobs that are not of the questions"

@@ -4,6 +4,7 @@ from collections import Counter
 
 from .census import hides_its_members
 from .checks import check, everywhere
+from .early import early_work
 from .outputs import encoder
 from .tracks import COMMON, attempts, published_tracks, shape
 
@@ -96,7 +97,11 @@ def nothing_is_decrypted_but_the_columns_of_a_track(run):
     shapes = {}
     for attempt in attempts(run) if run.record else []:
         shapes |= {batch: (rows, encoder(attempt.settings)[0]) for batch, rows in attempt.sizes.items()}
+    first_number = min(shapes, default=2 * len(early_work(run.record).early_sizes) if run.record else 0)
     for offer in run.record.offers if run.record else []:
+        # Early and late batches have the lowest numbers. They are shuffled in phase one, and nothing more.
+        if offer.task.kind == "shuffle" and offer.task.step <= run.tolerate and offer.task.batch < first_number:
+            continue
         if offer.task.batch not in shapes:
             yield f"server {offer.author} worked on batch {offer.task.batch}, which is in no track"
         elif offer.task.kind == "share" and offer.author not in run.lies:
