@@ -56,3 +56,17 @@ Rows had only been read after the last append. A reader that had let go of the l
 ## What it gains
 
 By count, with 5.7% of the inputs late: of every 8 shuffles that an input needs, 4.6 are left after the cutoff at 500,000 inputs, and 4.5 at 2.4 million. Decryption is unchanged, and so is the total.
+
+That has not been timed at full size. These runs asked only what it costs intake: 15,000 ballots at 350 a second, on links of 50 Mbit/s and 40 ms, with every node on the same four cores of an overloaded host.
+
+    bench/thin_links.py b9+apart --mbit 50 --from-start -n 15000 --rate 350 --threads 2 --after-s 45 --early-seal-s 14
+
+| | host's load at the end | receipts at p50, ms | at p99, ms | cutoff to verified, s |
+|---|---|---|---|---|
+| no early seal | 101 | 313 | 464 | 12.8 |
+| early seal, no mirrors | 106 | 299 | 459 | 11.9 |
+| early seal | 176 | 363 | **1,503** | 12.4 |
+| early seal, again | 151 | 305 | 471 | 13.5 |
+
+In the bad run no link's queue passed 20 ms during the early work, so the cause was not the links. It may have been the host, or threads at nice 19 that starve while they hold a lock. It needs an idle machine to tell.
+A round this small gains nothing, and by default it has no early seal.
