@@ -2,14 +2,30 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use parmix_crypto::{Digest, sign::SigningKey};
 use parmix_protocol::{
-    manifest::{Issuing, Manifest, NodeInfo},
-    register::{Act, Call, Register, RegisterFile, Seats, Series, SeriesFile, Wording},
+    manifest::{Issuing, Manifest, NodeInfo, Times},
+    register::{Call, Register, RegisterFile, Seats, Series, SeriesFile, Wording},
 };
 
-use crate::{Parties, TIMES};
+const START_MS: u64 = 1_800_000_000_000;
+
+/// The deadlines of every played round.
+pub const TIMES: Times = Times {
+    deal_by_ms: START_MS + 10_000,
+    open_ms: START_MS + 30_000,
+    early_seal_ms: 0,
+    close_ms: START_MS + 80_000,
+    cutoff_ms: START_MS + 90_000,
+    tolerance_ms: 1000,
+    latest_cutoff_ms: START_MS + 190_000,
+    auto_extend_ms: 0,
+    reveal_ms: 0,
+};
+
+pub(crate) fn seed(kind: &str, number: u32) -> [u8; 32] {
+    Digest::tagged("parmix v3 played round", &[&number.to_le_bytes(), kind.as_bytes()]).0
+}
 
 /// Where a played round is held.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,7 +59,7 @@ pub(crate) fn put_on_register(manifest: &mut Manifest) -> Arc<Register> {
         roll: manifest.roll,
         issuing: Issuing { paper: 0, ..manifest.issuing.clone() },
         constituencies: seats.collect(),
-        organiser: Parties::organiser_key().public(),
+        organiser: key_of("organiser").public(),
         begin_by_ms: TIMES.deal_by_ms,
         ends_ms: TIMES.deal_by_ms + 24 * 3_600_000,
         previous: None,
@@ -63,7 +79,7 @@ pub fn series_like(manifest: &Manifest) -> SeriesFile {
     template.servers.iter_mut().for_each(|server| server.box_key = None);
     SeriesFile {
         version: manifest.version,
-        chair: Parties::chair_key().public(),
+        chair: key_of("chair").public(),
         hours: vec![[TIMES.deal_by_ms, TIMES.deal_by_ms + 3_600_000]],
         least_window_ms: WINDOW_MS,
         notice_ms: NOTICE_MS,
@@ -85,20 +101,6 @@ pub(crate) fn put_in_series(register: &Register, manifest: &mut Manifest) -> Arc
     Arc::new(series)
 }
 
-impl Parties {
-    /// The key that proposes rounds and series.
-    pub fn organiser_key() -> SigningKey {
-        SigningKey::from_seed(&Self::seed("organiser", 0))
-    }
-
-    /// The key that calls and closes a series' rounds.
-    pub fn chair_key() -> SigningKey {
-        SigningKey::from_seed(&Self::seed("chair", 0))
-    }
-
-    /// The entry by which the chair brings the close forward, valid or not.
-    pub fn close(&self, close_ms: u64) -> Bytes {
-        let close = Act::Close { round: self.round.id(), close_ms };
-        close.sign(self.round.manifest().register.unwrap(), &Self::chair_key()).to_entry()
-    }
+pub(crate) fn key_of(role: &str) -> SigningKey {
+    SigningKey::from_seed(&seed(role, 0))
 }

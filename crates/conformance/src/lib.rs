@@ -18,6 +18,6 @@ mod parties;
 mod play;
 
 pub use files::Files;
-pub use home::{Home, NOTICE_MS, WINDOW_MS, series_like};
-pub use parties::{Parties, Plan, Region, TIMES};
+pub use home::{Home, NOTICE_MS, TIMES, WINDOW_MS, series_like};
+pub use parties::{Parties, Plan, Region};
 pub use play::{Attempt, Play};

@@ -17,22 +17,7 @@ use parmix_protocol::{
 };
 use rayon::prelude::*;
 
-use crate::home::{self, Home};
-
-const START_MS: u64 = 1_800_000_000_000;
-
-/// The deadlines of every played round.
-pub const TIMES: Times = Times {
-    deal_by_ms: START_MS + 10_000,
-    open_ms: START_MS + 30_000,
-    early_seal_ms: 0,
-    close_ms: START_MS + 80_000,
-    cutoff_ms: START_MS + 90_000,
-    tolerance_ms: 1000,
-    latest_cutoff_ms: START_MS + 190_000,
-    auto_extend_ms: 0,
-    reveal_ms: 0,
-};
+use crate::home::{self, Home, TIMES};
 
 /// The settings of a played round.
 #[derive(Clone, Copy, Debug)]
@@ -367,7 +352,7 @@ impl Parties {
 
     /// The seed of a party's `number`th secret of some kind.
     pub fn seed(kind: &str, number: u32) -> [u8; 32] {
-        Digest::tagged("parmix v3 played round", &[&number.to_le_bytes(), kind.as_bytes()]).0
+        home::seed(kind, number)
     }
 
     /// A member's credential.
@@ -527,5 +512,23 @@ impl Parties {
             descendants: vec![],
             certificate: Certificate::sign(committee, header, &signers),
         }
+    }
+}
+
+impl Parties {
+    /// The key that proposes rounds and series.
+    pub fn organiser_key() -> SigningKey {
+        home::key_of("organiser")
+    }
+
+    /// The key that calls and closes a series' rounds.
+    pub fn chair_key() -> SigningKey {
+        home::key_of("chair")
+    }
+
+    /// The entry by which the chair brings the close forward, valid or not.
+    pub fn close(&self, close_ms: u64) -> Bytes {
+        let close = parmix_protocol::register::Act::Close { round: self.round.id(), close_ms };
+        close.sign(self.round.manifest().register.unwrap(), &Self::chair_key()).to_entry()
     }
 }

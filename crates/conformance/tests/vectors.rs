@@ -130,7 +130,7 @@ fn batches() {
     let coin = Digest([5; 32]);
     let settings = [(1, 0, 9, 1), (14, 2, 9, 1), (10_007, 4_000, 2, 100)];
     let rounds = settings.map(|(inputs, assumed_known, most, min_cell)| {
-        let layout = Layout::new(inputs, Layout::batches_for(inputs, assumed_known, most, min_cell));
+        let layout = Layout::new(inputs, parmix_protocol::manifest::most_batches(inputs, assumed_known, most, min_cell));
         let row = |from| Vec::from_iter(layout.batch_ids().map(|to| layout.dealt(from, to)));
         let assigned = layout.assign(&coin);
         json!({

@@ -5,7 +5,7 @@
 //! cover for the late ones, and the real seal keeps the early work only if every batch of phase one has a
 //! crowd, however the known inputs were timed. The rules are in spec 3.19.
 
-use crate::{layout::Layout, manifest::Manifest};
+use crate::manifest::{Manifest, most_batches};
 
 /// At least one early input in so many is held back.
 const HELD_BACK_DIVISOR: u128 = 16;
@@ -36,7 +36,7 @@ impl EarlyPlan {
         let slots = manifest.members + manifest.issuing.late_members;
         let room_for = inputs.saturating_add(inputs / 2).min(slots);
         let wanted = manifest.batches_wanted(room_for, manifest.batches);
-        let batches = Layout::batches_for(inputs, assumed_known, wanted, manifest.min_cell);
+        let batches = most_batches(inputs, assumed_known, wanted, manifest.min_cell);
         if batches == 1 {
             return None;
         }

@@ -71,13 +71,6 @@ impl Run {
 }
 
 impl Layout {
-    /// The most batches, up to `most`, at which each pair of batches still exchanges `min_cell`
-    /// unknown messages on average. Small rounds get fewer, down to one.
-    pub fn batches_for(inputs: u32, assumed_known: u32, most: u16, min_cell: u32) -> u16 {
-        let cells = inputs.saturating_sub(assumed_known) / min_cell.max(1);
-        u16::try_from(cells.isqrt()).unwrap_or(u16::MAX).min(most).max(1)
-    }
-
     /// The layout of `inputs` in `batches`, which is at least one.
     pub fn new(inputs: u32, batches: u16) -> Self {
         Self {
@@ -328,7 +321,7 @@ mod tests {
 
     #[test]
     fn small_rounds_use_fewer_batches() {
-        let batches = |inputs, known| Layout::batches_for(inputs, known, 9, 100);
+        let batches = |inputs, known| crate::manifest::most_batches(inputs, known, 9, 100);
         assert_eq!([0, 399, 400, 8099, 8100, u32::MAX].map(|n| batches(n, 0)), [1, 1, 2, 8, 9, 9]);
         assert_eq!([7700, 7701, 9000].map(|known| batches(8100, known)), [2, 1, 1]);
     }

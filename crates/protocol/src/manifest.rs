@@ -10,7 +10,6 @@ use crate::{
     chain::overlap_for,
     constituency::{Constituencies, Constituency, MAX_CONSTITUENCIES},
     encode::canonical_json,
-    layout::Layout,
     register::{InSeries, RegisterId},
     text::{Lines, Text, TextError, check_languages},
 };
@@ -319,6 +318,13 @@ pub enum ManifestError {
     EarlySeal,
 }
 
+/// The most batches, up to `most`, at which each pair of batches still exchanges `min_cell`
+/// unknown messages on average. Small rounds get fewer, down to one.
+pub fn most_batches(inputs: u32, assumed_known: u32, most: u16, min_cell: u32) -> u16 {
+    let cells = inputs.saturating_sub(assumed_known) / min_cell.max(1);
+    u16::try_from(cells.isqrt()).unwrap_or(u16::MAX).min(most).max(1)
+}
+
 /// All that can be said of a manifest of another protocol version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct OtherVersion {
@@ -390,7 +396,7 @@ impl Manifest {
     pub fn batches_for(&self, inputs: u32, assumed_known: u32, share: u16) -> u16 {
         let wanted =
             if inputs <= self.one_batch_rows { 1 } else { self.batches_wanted(inputs, share) };
-        Layout::batches_for(inputs, assumed_known, wanted, self.min_cell)
+        most_batches(inputs, assumed_known, wanted, self.min_cell)
     }
 
     /// The size of the board.

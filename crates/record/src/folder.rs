@@ -16,14 +16,11 @@ use parmix_protocol::{
 };
 use parmix_store::{Alarm, DiskInputs, DiskRoll};
 
+pub use crate::papers::{REGISTER, SERIES};
 use crate::{Error, Flaw, Paper, error::at, log::LogReader};
 
 /// The manifest's file.
 pub const MANIFEST: &str = "manifest.json";
-/// The register's file.
-pub const REGISTER: &str = "register.json";
-/// The series' file.
-pub const SERIES: &str = "series.json";
 /// The roll's file.
 pub const ROLL: &str = "roll.bin";
 /// The board's file.

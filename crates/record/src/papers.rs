@@ -6,10 +6,12 @@ use parmix_protocol::{
     register::{Register, RegisterError, Series},
 };
 
-use crate::{
-    Error, Flaw,
-    folder::{REGISTER, SERIES},
-};
+use crate::{Error, Flaw};
+
+/// The register's file.
+pub const REGISTER: &str = "register.json";
+/// The series' file.
+pub const SERIES: &str = "series.json";
 
 /// A file that a manifest names by its id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -34,7 +34,7 @@ pub(super) fn honest() -> Vec<Case> {
         Some(Changes { reissued: vec![0, 2], added: 1, revoked: 1, inputs: 2, on_paper: 0 });
 
     let mut aborted = Play::new(Plan::TWO_ISSUERS);
-    aborted.at(crate::parties::TIMES.deal_by_ms).post([p.revoke(3, 1, 0)]).abort(0..4);
+    aborted.at(crate::TIMES.deal_by_ms).post([p.revoke(3, 1, 0)]).abort(0..4);
     aborted.changes =
         Some(Changes { reissued: vec![0, 0], added: 0, revoked: 0, inputs: 0, on_paper: 0 });
 
