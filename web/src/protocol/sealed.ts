@@ -20,7 +20,7 @@ export class SealedBallot {
     const { member } = credential;
     const seed = crypto.getRandomValues(new Uint8Array(32));
     const plaintext = encode(round.manifest.form, ballot, constituencyOf(round.manifest, member));
-    this.#credential = credential;
+    this.#credential = { ...credential, round: round.id };
     this.#encrypted = encrypt({ round: round.id, key, member }, plaintext, seed);
     this.code = ballotCode(round, { member, body: this.#encrypted.body });
   }
