@@ -22,9 +22,6 @@ one moves on to another server, until T + 1 have. A liar's early claim thus star
 
 A pause after a bad answer belongs to the server, and not to the request. Otherwise a liar that fails at once would keep one of the four places idle.
 
-A node answers 404 both before the first opening and once it has removed the register. The first version took that for "voting has not opened yet", years after a vote.
-The page now says so only if T + 1 servers also list the register's rounds.
-
 "T + 1 answers" must be recent ones. A phone that sleeps through two votes could otherwise be woken by a liar with the first of them.
 
 ## What it costs a single large vote

@@ -5,7 +5,7 @@ import type { RegisterServers } from "../net/register.ts";
 import type { Servers } from "../net/servers.ts";
 import { Watch } from "../net/watch.ts";
 import type { Round } from "../protocol/round.ts";
-import { type Child, fill, h, note } from "../ui/dom.ts";
+import { h, note } from "../ui/dom.ts";
 import { moment } from "../ui/language.ts";
 import { spoken, words } from "../ui/wording.ts";
 import { show, showWaiting, working } from "./screen.ts";
@@ -84,12 +84,13 @@ function showUnheard(): void {
     body: [
       working(t("loading.vote")),
       note("warn", t(navigator.onLine ? "wait.unreachable" : "wait.offline")),
+      h("p", {}, t("news.unclear")),
     ],
   }));
 }
 
 async function showNoVote(register: RegisterServers, stopped: AbortSignal): Promise<void> {
-  // Nodes that have removed the register have no opening either, but nor do they have a list of its rounds.
+  // Any web server says 404, long after its node is gone. Only a node has a list of rounds too.
   const listed = await register.rounds();
   const coming = await Promise.all(
     (listed ?? []).map(({ id }) => register.round(fromHex(id), stopped)),

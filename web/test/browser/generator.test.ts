@@ -61,7 +61,7 @@ async function openInChromium(t: TestContext, taps: Tap[]) {
 async function chromiumVotes(t: TestContext, taps: Tap[]): Promise<void> {
   const page = await openInChromium(t, taps);
   // A person reads the review for longer than its look-up takes.
-  const lookedUp = page.waitForEvent("requestfinished", (it) => it.url().endsWith("?keep"));
+  const lookedUp = page.waitForEvent("requestfinished", (it) => /members.*keep$/.test(it.url()));
   await review(page, BALLOT);
   await lookedUp;
   await cast(page);
@@ -79,6 +79,7 @@ async function labVotes(t: TestContext, taps: Tap[], think_ms = 4000): Promise<v
     servers: taps.map(({ port }) => `127.0.0.1:${port}`),
     round_trip_ms: 0,
     think_ms,
+    earliest_ms: -PATIENCE_MS,
     last_cutoff_ms: at_ms + PATIENCE_MS,
     keep_receipts: false,
     visits: [{ number: 0, at_ms, via: FIRST, member: credential.member, bytes }],
@@ -122,10 +123,10 @@ async function trace(t: TestContext, votes: typeof labVotes, silence?: Silence) 
 }
 
 const CASES: [string, Silence | undefined, number][] = [
-  ["in a healthy round", undefined, 2],
-  ["when the member's first server is silent", "always", 3],
-  ["when that server resets every connection", "resets", 4],
-  ["when that server swallows the ballot", "at the ballot", 3],
+  ["in a healthy round", undefined, 3],
+  ["when the member's first server is silent", "always", 4],
+  ["when that server resets every connection", "resets", 5],
+  ["when that server swallows the ballot", "at the ballot", 4],
 ];
 
 for (const [when, silence, mostConnections] of CASES) {
@@ -137,24 +138,31 @@ for (const [when, silence, mostConnections] of CASES) {
   });
 }
 
-test("in an overload, both get the proof of the opening and send the ballot on the first connection that is ready", async (t) => {
+test("in an overload, both send the ballot on the first connection that is ready", async (t) => {
   const ports = cluster.urls.map((url) => Number(new URL(url).port));
-  const silentTaps = async () => {
-    const taps = await Promise.all(ports.map((port) => tap(port, tls(), "always")));
+  const newTaps = async () => {
+    const taps = await Promise.all(ports.map((port) => tap(port, tls())));
     t.after(() => taps.forEach((it) => it.close()));
     return taps;
   };
-  // This server alone gets through one handshake. The ballot must wait for the proof, and need no other.
+  const overloadAfterArrival = async (taps: Tap[]) => {
+    const requests = () => taps.flatMap((it) => it.connections).flatMap((it) => it.requests);
+    await until("the member is looked up", async () =>
+      requests().some(({ line, answeredAtMs }) => line.includes("members") && answeredAtMs),
+    );
+    for (const one of taps) one.fallSilent();
+  };
+  // This server alone then gets through one handshake, and the ballot must need no other.
   const server = 3;
   const lines = (taps: Tap[]) =>
     taps[server]!.connections.flatMap(
       ({ requests }) => requests.map(({ line }) => line).join(", ") || [],
     ).join("\n");
-  // The pauses are random, so a second look-up may be waiting for that connection too.
-  const expected = /^(GET \/v1\/members\/\d+\?keep, ){1,2}POST \/v1\/submissions$/;
+  const expected = /^POST \/v1\/submissions$/;
 
-  const chromium = await silentTaps();
+  const chromium = await newTaps();
   const page = await openInChromium(t, chromium);
+  await overloadAfterArrival(chromium);
   await review(page, BALLOT);
   await press(page, "Cast my ballot");
   await page.waitForRequest((it) => it.url().startsWith(cluster.urls[server]!));
@@ -164,7 +172,11 @@ test("in an overload, both get the proof of the opening and send the ballot on t
   assert.match(lines(chromium), expected);
 
   // The lab has asked every server 5 s after Cast. Nothing shows that, so this goes by the clock.
-  const [lab, thinkMs] = [await silentTaps(), 8_000];
-  await Promise.all([labVotes(t, lab, thinkMs), sleep(thinkMs + 6_000).then(lab[server]!.wake)]);
+  const [lab, thinkMs] = [await newTaps(), 8_000];
+  await Promise.all([
+    labVotes(t, lab, thinkMs),
+    overloadAfterArrival(lab),
+    sleep(thinkMs + 6_000).then(lab[server]!.wake),
+  ]);
   assert.match(lines(lab), expected);
 });

@@ -39,7 +39,6 @@ test("the lone voter of a short constituency is never told that some answers wer
   }
   const { page } = await device(t, browser, cluster.origins, PHONE);
   await page.goto(links[0]!);
-  await press(page, "Look for the result");
   const own = await page.getByText("own questions were not counted").innerText();
   await page.goto(`${cluster.checkerUrl}audit.html`);
   await press(page, "Verify everything");

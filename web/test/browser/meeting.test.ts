@@ -70,13 +70,16 @@ test("a member who is handed paper can no longer vote online, and is told so", a
   assert.match(cluster.parmix("issuer paper 6"), /HAND OUT one paper ballot/);
   await cluster.settle();
   refuses("issuer paper 6", /on paper already/);
-  refuses("issuer reissue 6", /can get no new code/);
   refuses("issuer paper 1", /a ballot was cast/);
 
   await press(page, "Cast my ballot");
   await heading(page, "You are listed as voting on paper");
   await inspect(page, "on-paper");
   await heading(await visit(t, linkOf(6)), "You are listed as voting on paper");
+
+  // A new code is for the register's later votes, and does not undo the mark.
+  const { link } = JSON.parse(cluster.parmix("issuer reissue 6 --json"));
+  await heading(await visit(t, link), "You are listed as voting on paper");
 });
 
 test("the result waits for the embargo, and the paper then changes the outcome", async (t) => {

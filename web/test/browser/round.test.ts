@@ -71,7 +71,7 @@ for (const [n, [size, screen]] of Object.entries({ phone: PHONE, desktop: DESKTO
     const credential = cluster.credential((text) => readCredential(text).member % 9 === DEAD);
     const ballot = { choices: [[n], [3, n, 2], [n, 4], [n, 8]], comment: HOSTILE[n]! };
     await vote(page, cluster.link(credential), ballot);
-    assert.ok(sent[1]!.url.startsWith(cluster.urls[DEAD]!));
+    assert.ok(sent[1]!.url.startsWith(cluster.register.urls[DEAD]!));
   });
 
   test(`a ${size} casts, though its first server offers a false key`, async (t) => {

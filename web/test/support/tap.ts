@@ -27,6 +27,8 @@ export interface Tap {
   connections: Connection[];
   /** Goes on with the handshake that has been left waiting longest. */
   wake(): void;
+  /** Drops its connections, and from then on shakes no hand unless it is woken. */
+  fallSilent(): void;
   close(): void;
 }
 
@@ -64,6 +66,10 @@ export async function tap(nodePort: number, tls: TlsOptions, silence?: Silence):
       return [...connections.values()];
     },
     wake,
+    fallSilent() {
+      silence = "always";
+      sockets.forEach((socket) => socket.destroy());
+    },
     close: () => [door.close(), sockets.forEach((socket) => socket.destroy())],
   };
 }

@@ -9,6 +9,7 @@ mod ballot;
 mod link;
 mod look_up;
 mod network;
+mod opening;
 mod page;
 mod tickets;
 pub mod worker;

@@ -128,7 +128,8 @@ impl Network {
 
     /// A GET, or with a `body` a POST. Dropping the future closes an HTTP/1.1 connection that it is using.
     pub async fn fetch(&self, server: usize, path: &str, body: Option<&Bytes>) -> Result<Reply> {
-        let path = &format!("{}{path}", self.internet.round_path);
+        let under = if path.starts_with("/v1/") { self.internet.round_path.as_str() } else { "" };
+        let path = &format!("{under}{path}");
         loop {
             let (mut connection, was_idle) = self.take_connection(server).await?;
             if let Connection::Http2(shared) = &connection {

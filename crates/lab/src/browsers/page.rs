@@ -103,7 +103,7 @@ impl<'a> Page<'a> {
         Schedule::new(self.plan(self.first.get(), hedge_ms))
     }
 
-    fn plan(&self, first: ServerId, hedge_ms: i64) -> Plan {
+    pub fn plan(&self, first: ServerId, hedge_ms: i64) -> Plan {
         Plan::new(&self.site.round, MemberId(self.member), first, hedge_ms)
     }
 

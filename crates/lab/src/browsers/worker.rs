@@ -29,6 +29,7 @@ use super::{
     link::Route,
     look_up::{Occasion, look_up},
     network::{Internet, Network},
+    opening::ask_for_opening,
     page::{Page, Site},
 };
 use crate::{
@@ -204,6 +205,7 @@ impl Worker {
         let site = &self.site;
         let [review_at, cast_at] =
             [at_ms - REVIEW_MS.min(self.job.think_ms / 2), at_ms].map(|ms| site.after_open(ms));
+        ask_for_opening(page).await;
         // The member waits for no look-up, and each gives way to the next.
         for (occasion, until) in [(Occasion::Arrival, review_at), (Occasion::Review, cast_at)] {
             if Instant::now() < until {
