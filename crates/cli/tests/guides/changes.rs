@@ -16,7 +16,7 @@ fn a_board_that_has_taken_a_change_never_begins_again() {
     issuer(&organiser, 0, "revoke 3");
     lose_every_journal(&mut federation);
     for body in &federation.bodies {
-        let is_stopped = r#"curl "$AT/v1/status" | grep '"for_good":true'"#;
+        let is_stopped = r#"curl "$URL/registers/$(ls node/registers | cut -c-16)/v1/status" | grep 'Waiting will not help'"#;
         body.wait_for(&format!(r#"{is_stopped} || curl -f "$AT/v1/key""#));
         body.expect(0, is_stopped);
     }

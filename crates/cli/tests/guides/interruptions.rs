@@ -258,9 +258,12 @@ fn a_round_goes_on_with_the_federation_s_folder_from_before_it() {
     }
     let copy = "cp -r . ../copy && cd ../copy && rm manifest.json && rm letters.for";
     organiser.expect(0, copy);
-    assert!(
-        organiser.expect(1, "cd ../copy && echo yes | parmix propose").contains("has its letters")
+    // That copy knows of no letters. Its correction must leave them valid.
+    let said = organiser.expect(
+        0,
+        "cd ../copy && echo yes | parmix propose && cmp register.json ../vote/register.json",
     );
+    assert!(said.contains("This replaces") && said.contains("Any letters stay valid"), "{said}");
 }
 
 #[test]

@@ -36,6 +36,10 @@ fn a_federation_of_0_3_0_serves_its_old_record_and_holds_a_new_vote() {
     old.expect(0, "parmix verify record --receipt held/receipt.bin");
     old.expect(0, "cmp record/result.json held/result/result.json");
     assert!(old.expect(1, "cd held && echo yes | parmix propose").contains("0.3.0"));
+    let said = old.expect(3, "cd held && parmix issuer look-up 1 nobody");
+    assert!(said.contains("1 has voted") && said.contains("no such member"), "{said}");
+    assert!(old.expect(1, "cd held && parmix issuer revoke 1").contains("0.3.0"));
+    old.expect(0, "cd held && echo yes | parmix forget && test ! -e issuer.secret");
     bodies[0].expect(0, &format!("parmix retire node --round {held} --record ../old/record"));
     bodies[0].expect(0, &format!("test ! -e node/rounds/{held}/secrets/round.secret"));
     let approve_old = format!("echo yes | parmix approve node --round {waiting}");

@@ -57,7 +57,7 @@ fn a_later_vote_needs_no_new_letters_or_pages() {
     later.expect(0, &format!("cd ..\n{step}"));
     let mut plan: toml::Table = later.read("round.toml").parse().unwrap();
     plan.extend(toml::toml! {
-        open = "in 0s" close = "in 2h" fewest_ballots = 1 auto_extend = "off" late_members = 7
+        open = "in 0s" close = "in 2h" fewest_ballots = 1 auto_extend = "off" late_members = 7 paper_ballots = 1
         question = [{ title = "And now?", options = ["Yes", "No"] }]
     });
     later.write("round.toml", &plan.to_string());
@@ -67,6 +67,16 @@ fn a_later_vote_needs_no_new_letters_or_pages() {
     assert!(!propose(&mut later, 0, "").contains("This replaces"));
     start(&mut federation, &later);
     assert!(votes(&later, &[&letters["2"]]) && !votes(&later, &[&letters["1"]]));
+    // The help desk stays in the first folder, whose own vote is over.
+    assert!(first.answer(0, "forget", "yes").contains("Keep issuer.secret"));
+    let in_later =
+        |command| issuer(&first, 0, &format!("{command} --manifest ../autumn/manifest.json"));
+    assert_eq!(in_later("paper 3")["round"], later.get("ROUND"));
+    assert!(!votes(&later, &[&letters["3"]]));
+    assert!(
+        in_later("look-up 1")["state"] == "revoked"
+            && issuer(&first, 0, "look-up 1")["state"] == "voted"
+    );
     federation.skip_minutes(150);
     later.follow("finish");
     assert!(later.read("result/counts.csv").contains("\"Yes\",1"));

@@ -50,9 +50,13 @@ fn a_chair_holds_two_votes_on_one_letter_and_a_majority_ends_the_series() {
 
     let chair = convene(&federation, &organiser, block("file=meeting.toml").parse().unwrap());
     organiser.follow("invite");
-    let letters = links(&organiser, "letters");
+    let mut letters = links(&organiser, "letters");
+    assert!(organiser.answer(0, "forget", "yes").contains("Keep issuer.secret"));
     chair.wait_for(block(&format!("step={}", "call")).trim());
     assert!(chair.expect(1, block("step=call")).contains("has not ended"));
+    issuer(&organiser, 0, "reissue 1 --out lost");
+    letters.extend(links(&organiser, "lost"));
+    assert_eq!(issuer(&organiser, 0, "look-up 1")["state"], "on-roll");
     vote(&federation.bodies[0], letters.values().take(6), "For");
     for body in &federation.bodies[..4] {
         body.expect(
