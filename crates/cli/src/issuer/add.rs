@@ -5,9 +5,9 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, bail, ensure};
 use parmix_crypto::MemberId;
 use parmix_desk::{Ask, Placing};
-use parmix_protocol::{IssuerId, constituency::ConstituencyId};
+use parmix_protocol::constituency::ConstituencyId;
 
-use super::{deliver::IssueArgs, desk::Counter, revoke::refuse_past_allowance};
+use super::{deliver::IssueArgs, desk::Counter, report::news, revoke::refuse_past_allowance};
 
 /// The column in which the second issuer's list may have the voter numbers that the first gave.
 const NUMBER_COLUMN: &str = "late_number";
@@ -42,14 +42,6 @@ pub async fn move_members(args: &Args) -> Result<ExitCode> {
     }
     let news = news(&counter, "is moved, and the old code no longer works");
     args.issue.issue(counter, asks, news).await
-}
-
-/// What to say of a new slot, which is `done` once the last issuer has filled it.
-pub fn news(counter: &Counter, done: &'static str) -> &'static str {
-    match (counter.register.register().file().issuing.issuers.len(), counter.map.id()) {
-        (2, IssuerId(0)) => "has your half; tell the second issuer to do the same",
-        _ => done,
-    }
 }
 
 impl Args {

@@ -21,7 +21,7 @@ use parmix_protocol::{
 use parmix_server::durable::write_secret;
 use zeroize::Zeroizing;
 
-use super::{list::List, old_secret};
+use super::list::List;
 use crate::{files, names, plan::Plan};
 
 pub const FILE: &str = "issuer.secret";
@@ -132,8 +132,9 @@ pub fn key() -> Result<PseudonymKey> {
             !files::exists(Path::new(PEOPLE_FILE))?,
             "{KEY_FILE} is missing; put back any backup of it"
         );
-        let key = old_secret::first_issuers_key()?.map_or_else(files::random_seed, Ok)?;
-        files::create_secret(Path::new(KEY_FILE), key.as_slice())?;
+        // Parmix 0.3.0 kept the key after the seed.
+        let (old, drawn) = (Zeroizing::new(files::read(Path::new(FILE))?), files::random_seed()?);
+        files::create_secret(Path::new(KEY_FILE), old.get(32..64).unwrap_or(drawn.as_slice()))?;
     }
     Ok(PseudonymKey(*read_secret(KEY_FILE)?))
 }

@@ -75,12 +75,6 @@ pub struct OldMap {
     late: Vec<(Rank, MemberId)>,
 }
 
-/// The key that the first issuer drew, if the folder's `issuer.secret` is of that version.
-pub fn first_issuers_key() -> Result<Option<Zeroizing<[u8; 32]>>> {
-    let bytes = Zeroizing::new(files::read(Path::new(FILE))?);
-    Ok(bytes.get(..HEAD_LEN).and_then(<[u8]>::last_chunk).map(|&key| Zeroizing::new(key)))
-}
-
 impl OldMap {
     pub fn open(round: &Round) -> Result<Self> {
         Self::parse(round, &Zeroizing::new(files::read(Path::new(FILE))?))

@@ -7,7 +7,7 @@ use parmix_client::printable;
 use parmix_crypto::{MemberId, RoundId};
 use parmix_desk::{Desk, Done, Refusal, Turnout};
 use parmix_pages::Hosts;
-use parmix_protocol::{Reason, Stub};
+use parmix_protocol::{IssuerId, Reason, Stub};
 use serde_json::{Map, Value, json};
 
 use super::{
@@ -197,6 +197,14 @@ impl<'a> Reporter<'a> {
 
     fn place(&self, slot: MemberId) -> String {
         place(self.desk, self.terms, slot)
+    }
+}
+
+/// What to say of a new slot, which is `done` once the last issuer has filled it.
+pub fn news(counter: &Counter, done: &'static str) -> &'static str {
+    match (counter.register.register().file().issuing.issuers.len(), counter.map.id()) {
+        (2, IssuerId(0)) => "has your half; tell the second issuer to do the same",
+        _ => done,
     }
 }
 

@@ -7,9 +7,8 @@ use parmix_desk::{Ask, Placing, Refusal};
 use parmix_protocol::Reason;
 
 use super::{
-    add::news,
     desk::{ChangeArgs, Counter, Setback, each},
-    report::Reporter,
+    report::{Reporter, news},
 };
 use crate::output::count;
 

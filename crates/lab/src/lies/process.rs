@@ -1,11 +1,7 @@
 //! `parmix-liar`: a real node whose worker, board and HTTP handlers are wrapped by a [`Liar`].
 
 use std::{
-    collections::{BTreeMap, HashSet},
-    convert::Infallible,
-    future::pending,
-    path::PathBuf,
-    sync::Arc,
+    collections::HashSet, convert::Infallible, future::pending, path::PathBuf, sync::Arc,
     time::Duration,
 };
 
@@ -20,7 +16,6 @@ use axum::{
 };
 use bytes::Bytes;
 use futures::stream;
-use parking_lot::Mutex;
 use parmix_api::bundle::Frame;
 use parmix_board::{App, Board, Config, lab};
 use parmix_core::{
@@ -30,11 +25,14 @@ use parmix_core::{
     tuning::remix::PATIENCE_MS,
     worker::Honest,
 };
-use parmix_crypto::{Digest, ServerId};
+use parmix_crypto::ServerId;
 use parmix_protocol::{Refusal, Round, Signed, Submission, chain::NodeId, manifest::ManifestError};
 use parmix_server::{Node, Options, PASS_HEADER, Wiring, WorkerParts, unix_ms};
 
-use super::{Answer, Excuse, Liar, Parts, TimedLie, voter::Voter};
+use super::{
+    Answer, Excuse, Liar, Parts, TimedLie,
+    voter::{Liars, Voter},
+};
 
 const TICK: Duration = Duration::from_millis(20);
 const DRIP: Duration = Duration::from_secs(1);
@@ -80,9 +78,6 @@ pub fn run(args: Args) -> Result<()> {
     };
     Ok(parmix_server::serve_with(&options, wire)?)
 }
-
-/// The liar of each round, by its chain. It outlives the round's secret, and goes on lying about the record.
-pub(super) type Liars = Mutex<BTreeMap<Digest, Arc<Liar>>>;
 
 struct LiarWiring {
     args: Arc<Args>,

@@ -9,7 +9,10 @@ use parmix_core::gossip::{Gossip, address, addressee};
 use parmix_crypto::Digest;
 use parmix_protocol::chain::{Block, Fork, Header, NodeId, join, split};
 
-use super::{Liar, process::Liars};
+use super::Liar;
+
+/// The liar of each round, by its chain. It outlives the round's secret, and goes on lying about the record.
+pub(super) type Liars = Mutex<BTreeMap<Digest, Arc<Liar>>>;
 
 type Sections = Vec<(Digest, Block)>;
 
