@@ -107,7 +107,7 @@ class Rules(BothVerifiers):
             ("a ballot after a mark", marked, p.submission(0, versions=[0, 0])),
             ("a second mark", marked, p.mark(0, 0, issuer=1)),
             ("a revocation after a mark", marked, p.revocation(0, 0, issuer=1)),
-            ("a reissue after a mark", marked, p.change(0, 0, issuer=1)),
+            ("a reissued ballot after a mark", [*marked, (0, [p.change(0, 0, 1)])], p.submission(0, versions=[0, 1])),
             ("a mark after a ballot", [p.opening(), (0, [p.submission(0, versions=[0, 0])])], p.mark(0, 0)),
             ("a mark of a revoked half", [(0, [p.revocation(0, 0)])], p.mark(0, 0)),
             ("a mark of a replaced version", [(0, [p.change(0, 0)])], p.mark(0, 0)),
