@@ -193,7 +193,7 @@ class Round:
     def send_letters(self):
         """Notes each member's voter number and codes, by their id."""
         for second in self.desks[1:]:
-            copy(self.folder, second, "manifest.json")
+            copy(self.folder, second, "manifest.json", "register.json")
         self.numbers, self.codes = {}, {}
         for desk in self.desks:
             self.federation.must(desk, "invite", waits=True)
