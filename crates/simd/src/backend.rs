@@ -5,7 +5,7 @@ use std::{any::Any, borrow::Borrow};
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use zeroize::{Zeroizing, zeroize_stack};
 
-use crate::{Masked, PublicWeights, SecretWeights, Word, portable};
+use crate::{Masked, PublicWeights, Run, SecretWeights, Word, portable};
 
 /// More stack than any operation on secrets uses.
 const STACK_BYTES: usize = 128 << 10;
@@ -199,6 +199,21 @@ impl Backend {
     /// For each point, the encoding of its product with each of `secrets`, in constant time.
     pub fn multiples(self, points: &Points, secrets: &[Scalar]) -> Zeroizing<Vec<Word>> {
         wiping_stack(|| enter!(self, |curve| curve::multiples(inner(&*points.0), secrets)))
+    }
+
+    /// Sorts rows by their keys with a bitonic network, in constant time.
+    pub fn sort(self, run: &mut Run, ascending: bool) {
+        enter!(self, |curve| curve::sort(run, ascending));
+    }
+
+    /// As [`Backend::sort`], for keys that run first against the wanted direction and then with it.
+    pub fn merge(self, run: &mut Run, ascending: bool) {
+        enter!(self, |curve| curve::merge(run, ascending));
+    }
+
+    /// For each place that both runs have, puts the two rows there in order, in constant time.
+    pub fn order_pairs(self, low: &mut Run, high: &mut Run, ascending: bool) {
+        enter!(self, |curve| curve::order_pairs(low, high, ascending));
     }
 }
 

@@ -3,8 +3,8 @@
 //! Digits of `c` bits run from `−2^(c−1)` to `2^(c−1)`: a digit whose top bit is set gives up `2ᶜ`,
 //! and the next digit gains one (Booth's recoding). The highest has no next, and stays positive.
 //!
-//! A pass over the points handles eight digits of one weight at a time. If only four are left for
-//! the last pass, it handles those of two weights at a time.
+//! A pass over the points handles eight digits of one weight at a time. If only four or two are left for
+//! the last pass, it handles those of two or four weights at a time.
 
 #![expect(clippy::indexing_slicing, reason = "a padded weight has bytes for every pass")]
 
@@ -13,17 +13,15 @@ use curve25519_dalek::Scalar;
 
 use crate::{LANES, Mask};
 
-/// The longest digits. Longer ones would pay only in sums whose points no longer stay in the cache.
-const MOST_BITS: usize = 11;
-/// The digits of a weight in a pass that takes two weights at a time.
-pub const HALF: usize = LANES / 2;
+/// The longest digits. Longer ones would pay only in sums of over 100,000 terms.
+const MOST_BITS: usize = 13;
 
-/// The additions that handle eight digits of every weight, or four.
+/// The additions that handle up to eight digits of every weight.
 pub struct Pass {
     /// The length of a digit.
     pub bits: usize,
-    /// Whether the high four lanes have the same digit positions as the low four, of other weights.
-    pub is_paired: bool,
+    /// The number of digit positions: 8, 4 or 2. Lane `l` has position `l % positions`.
+    pub positions: usize,
     pub largest_digit: usize,
     /// In each lane, the sizes never rise from one step to the next.
     pub steps: Vec<Step>,
@@ -45,16 +43,16 @@ pub fn passes(weights: &[Scalar]) -> Vec<Pass> {
     assert!(u32::try_from(weights.len()).is_ok(), "terms are numbered with 32 bits");
     let radix = Radix::cheapest_for(weights);
     let pass = |pass| {
-        let (is_paired, largest_digit) = (radix.is_paired(pass), radix.largest_digit(pass));
-        let steps = sorted(&radix.digits(weights, pass), largest_digit, is_paired);
-        Pass { bits: radix.bits, is_paired, largest_digit, steps }
+        let (positions, largest_digit) = (radix.positions(pass), radix.largest_digit(pass));
+        let steps = sorted(&radix.digits(weights, pass), largest_digit, positions);
+        Pass { bits: radix.bits, positions, largest_digit, steps }
     };
     (0..radix.passes()).map(pass).collect()
 }
 
 /// Sorts each lane by counting. Digits of zero are left out, and a lane that ends early is filled up
 /// with steps of size zero.
-fn sorted(digits: &[Digits], largest_digit: usize, is_paired: bool) -> Vec<Step> {
+fn sorted(digits: &[Digits], largest_digit: usize, positions: usize) -> Vec<Step> {
     // First the number of digits of each size, and then the next free step for that size.
     let mut places = vec![[0_u32; LANES]; largest_digit + 1];
     for Digits { sizes, .. } in digits {
@@ -67,13 +65,13 @@ fn sorted(digits: &[Digits], largest_digit: usize, is_paired: bool) -> Vec<Step>
         }
     }
     let mut steps = vec![Step::default(); taken.into_iter().max().unwrap_or(0) as usize];
-    for (number, Digits { sizes, minus }) in (0..).zip(digits) {
+    let offsets: [u32; LANES] = std::array::from_fn(|lane| (lane / positions) as u32);
+    for (first, Digits { sizes, minus }) in (0..).step_by(LANES / positions).zip(digits) {
         for (lane, &size) in sizes.iter().enumerate().filter(|(_, size)| **size != 0) {
             let place = &mut places[usize::from(size)][lane];
             let step = &mut steps[*place as usize];
             *place += 1;
-            step.terms[lane] =
-                if is_paired { 2 * number + u32::from(lane >= HALF) } else { number };
+            step.terms[lane] = first + offsets[lane];
             step.sizes[lane] = size;
             step.minus |= minus & 1 << lane;
         }
@@ -92,13 +90,13 @@ fn sorted(digits: &[Digits], largest_digit: usize, is_paired: bool) -> Vec<Step>
 struct Radix {
     /// The length of a digit.
     bits: usize,
-    /// The number of digits, which is a multiple of four.
+    /// The number of digits, which leaves 8, 4 or 2 for the last pass.
     count: usize,
     /// The length of the longest weight.
     weight_bits: usize,
 }
 
-/// Eight digits of one weight, or four of each of two.
+/// Eight digits of one weight, four of each of two, or two of each of four.
 #[derive(Clone, Copy, Default)]
 struct Digits {
     sizes: [u16; LANES],
@@ -114,25 +112,27 @@ impl Radix {
         let weight_bits = top.map_or(0, |(place, byte)| 8 * place + byte.ilog2() as usize + 1);
         let radix = |bits| Self {
             bits,
-            count: weight_bits.div_ceil(bits).next_multiple_of(HALF),
+            count: match weight_bits.div_ceil(bits) {
+                count if count % LANES > 4 => count.next_multiple_of(LANES),
+                count => count.next_multiple_of(2),
+            },
             weight_bits,
         };
         (2..=MOST_BITS).map(radix).min_by_key(|it| it.additions(weights.len())).unwrap_or(radix(8))
     }
 
-    /// Each term is added once for each digit, and a bucket costs about two additions.
+    /// Each term is added once for each digit, and a bucket costs about one and a half additions.
     fn additions(&self, terms: usize) -> usize {
         let buckets: usize = (0..self.passes()).map(|pass| self.largest_digit(pass)).sum();
-        terms * self.count / LANES + 2 * buckets
+        terms * self.count / LANES + 3 * buckets / 2
     }
 
     fn passes(&self) -> usize {
         self.count.div_ceil(LANES)
     }
 
-    /// Whether this pass takes two weights at a time.
-    fn is_paired(&self, pass: usize) -> bool {
-        self.count == pass * LANES + HALF
+    fn positions(&self, pass: usize) -> usize {
+        LANES.min(self.count - pass * LANES)
     }
 
     fn largest_digit(&self, pass: usize) -> usize {
@@ -142,10 +142,10 @@ impl Radix {
 
     /// The digits of a pass, in the order of the weights.
     fn digits(&self, weights: &[Scalar], pass: usize) -> Vec<Digits> {
-        if self.is_paired(pass) {
-            weights.chunks(2).map(|pair| self.digits_of::<HALF>(pair, pass)).collect()
-        } else {
-            weights.chunks(1).map(|one| self.digits_of::<LANES>(one, pass)).collect()
+        match self.positions(pass) {
+            2 => weights.chunks(4).map(|four| self.digits_of::<2>(four, pass)).collect(),
+            4 => weights.chunks(2).map(|pair| self.digits_of::<4>(pair, pass)).collect(),
+            _ => weights.chunks(1).map(|one| self.digits_of::<LANES>(one, pass)).collect(),
         }
     }
 

@@ -10,13 +10,17 @@ mod known_answers;
 #[cfg_attr(any(target_family = "wasm", feature = "wasm-field"), path = "wasm/mod.rs")]
 mod plain;
 mod portable;
+mod run;
 mod selection;
 pub mod taint;
 
 use curve25519_dalek::Scalar;
 use zeroize::Zeroizing;
 
-pub use self::backend::{Backend, Points, Table};
+pub use self::{
+    backend::{Backend, Points, Table},
+    run::{Cell, Run},
+};
 
 /// An encoded point.
 pub type Word = [u8; 32];

@@ -11,6 +11,8 @@ use curve25519_dalek::{
 };
 use zeroize::Zeroizing;
 
+// Dalek has no part in sorting.
+pub use crate::plain::curve::{merge, order_pairs, sort};
 use crate::{Masked, PublicWeights, SecretWeights, Word};
 
 /// Terms of a constant-time sum whose tables, of 1,280 bytes each, are in the cache together.

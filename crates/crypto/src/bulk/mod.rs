@@ -28,9 +28,10 @@ use crate::{
     scalars::STRIDE,
 };
 
-/// The most rows in one task of [`column_sum`]. A longer sum can use longer digits, but its decoded
-/// points must stay in the cache.
-const LONGEST_SUM: usize = 20_480;
+/// The most rows in one task of [`column_sum`]. A longer sum can use longer digits, but takes 300 bytes a row.
+const LONGEST_SUM: usize = 70_000;
+/// Sums are cut shorter to give every thread one, but not to fewer rows than this.
+const SHORTEST_SUM: usize = 12_000;
 /// [`block_sums`] takes blocks of this many rows one by one. Shorter sums would lose more than that saves.
 const LONG_BLOCK: usize = LONGEST_SUM / 2;
 
@@ -137,7 +138,9 @@ fn sums_of_parts(
     if weights.len() != rows {
         return Err(Error::Length);
     }
-    let part_len = rows.div_ceil(rows.div_ceil(LONGEST_SUM)).next_multiple_of(PAGE);
+    let for_threads = rayon::current_num_threads().div_ceil(columns).min(rows / SHORTEST_SUM);
+    let part_len =
+        rows.div_ceil(rows.div_ceil(LONGEST_SUM).max(for_threads)).next_multiple_of(PAGE);
     let sums = |(index, weights): (usize, &[Scalar])| {
         let part = index * part_len..index * part_len + weights.len();
         let weights = weights.into();

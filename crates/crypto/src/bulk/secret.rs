@@ -1,11 +1,11 @@
 //! Secret scalars times public points, in constant time.
 
 use curve25519_dalek::{RistrettoPoint, Scalar};
-use parmix_simd::{Backend, Table};
+use parmix_simd::{Backend, Cell, Table};
 use rayon::prelude::*;
 use zeroize::Zeroizing;
 
-use super::{Rows, rows::interleave};
+use super::Rows;
 use crate::{Error, Result, group::Word};
 
 /// Terms in one sum. A sum has a fixed cost of about 80 terms.
@@ -46,25 +46,28 @@ impl FixedBase {
     }
 }
 
-/// Writes `rows[i][j] + factors[i]·Yⱼ` to `output`, where `tables[j]` is for `Yⱼ`. Each row's points are
-/// followed by their roots, which make decoding them cheap.
+/// Writes `rows[i][j] + factors[i]·Yⱼ` to `output`, where `tables[j]` is for `Yⱼ`. Each cell gets a point
+/// and its root, which makes decoding it cheap.
 pub(crate) fn mask(
     rows: Rows,
     tables: &[Table],
     factors: &[Scalar],
-    output: &mut [Word],
+    output: &mut [Cell],
 ) -> Result<()> {
     let (len, columns) = (rows.len(), rows.columns());
-    if (tables.len(), factors.len(), output.len()) != (columns, len, 2 * columns * len) {
+    if (tables.len(), factors.len(), output.len()) != (columns, len, columns * len) {
         return Err(Error::Length);
     }
-    let outputs = output.par_chunks_mut(TASK_ROWS * 2 * columns);
+    let outputs = output.par_chunks_mut(TASK_ROWS * columns);
     let chunks = (rows.chunks(TASK_ROWS), factors.par_chunks(TASK_ROWS), outputs);
     chunks.into_par_iter().try_for_each(|(rows, factors, output)| {
-        let column = |(j, table)| Ok(Backend::get().mask(&rows.decode(j)?, factors, table));
-        let masked = tables.iter().enumerate().map(column).collect::<Result<Vec<_>>>()?;
-        let (words, roots) = (masked.iter().map(|it| &it.words), masked.iter().map(|it| &it.roots));
-        interleave(&Vec::from_iter(words.chain(roots)), output);
+        for (j, table) in tables.iter().enumerate() {
+            let masked = Backend::get().mask(&rows.decode(j)?, factors, table);
+            let cells = output.iter_mut().skip(j).step_by(columns);
+            for (cell, (word, root)) in cells.zip(masked.words.iter().zip(&*masked.roots)) {
+                *cell = Cell::new([*word, *root]);
+            }
+        }
         Ok(())
     })
 }

@@ -3,13 +3,12 @@
 //! Rows are re-encrypted in the order of the input, which is public. A sorting network then moves
 //! the encoded results to their secret places.
 
-use parmix_simd::taint;
+use parmix_simd::{Cell, taint};
 use zeroize::Zeroizing;
 
 use crate::{
     PublicKey, Result,
     bulk::{Rows, secret},
-    group::Word,
     oblivious,
     scalars::Secrets,
     transcript::Transcript,
@@ -34,7 +33,7 @@ impl Mixed {
     ) -> Result<Self> {
         let factors = randomness.draw(b'r');
         let columns = input.columns();
-        let mut rows = Zeroizing::new(vec![Word::default(); 2 * columns * input.len()]);
+        let mut rows = Zeroizing::new(vec![Cell::default(); columns * input.len()]);
         secret::mask(input, key.mask_tables(), &factors.clone().scalars(input.len()), &mut rows)?;
         let order = oblivious::permute(sort_keys, &mut rows);
 
@@ -42,8 +41,8 @@ impl Mixed {
         let mut rows = std::mem::take(&mut *rows);
         taint::declassify(rows.as_mut_slice());
         let mut output = Vec::with_capacity(input.bytes().len());
-        rows.chunks(columns).step_by(2).for_each(|words| output.extend(words.as_flattened()));
-        let root = |row: usize, column: usize| rows.get((2 * row + 1) * columns + column).copied();
+        rows.iter().for_each(|cell| output.extend_from_slice(&cell.words()[0]));
+        let root = |row: usize, column: usize| Some(rows.get(row * columns + column)?.words()[1]);
         key.rows(&output)?.keep_roots(|row, column| root(row, column).unwrap_or_default());
         Ok(Self { output, rho: factors.scalars_at(&order), order })
     }

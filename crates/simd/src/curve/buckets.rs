@@ -19,12 +19,14 @@ use super::{
 };
 use crate::{
     LANES, PublicWeights,
-    digits::{HALF, Pass, Step},
+    digits::{Pass, Step},
 };
 
 const CACHE_LINE: usize = 64;
 /// Points are fetched from memory this many additions before they are needed.
-const FETCHED_AHEAD: usize = 2;
+const FETCHED_AHEAD: usize = 4;
+/// The most copies that wait to be added. It is a power of two, as is the largest digit.
+const WAITING_COPIES: usize = 64;
 
 /// Points that each lie by themselves in memory, so that any eight can be put into the lanes.
 pub struct Terms(Vec<Single>);
@@ -60,10 +62,10 @@ pub fn sum_on_curve(weights: &PublicWeights, Terms(points): &mut Terms) -> Point
     let mut total = Point::IDENTITY;
     for pass in weights.passes().iter().rev() {
         let by_lane = run(pass, points, &mut copies);
-        for lane in (0..if pass.is_paired { HALF } else { LANES }).rev() {
-            total = total.doubled_alike(pass.bits).add(&by_lane.broadcast(lane));
-            if pass.is_paired {
-                total = total.add(&by_lane.broadcast(HALF + lane));
+        for position in (0..pass.positions).rev() {
+            total = total.doubled_alike(pass.bits);
+            for lane in (position..LANES).step_by(pass.positions) {
+                total.add(&by_lane.broadcast(lane));
             }
         }
     }
@@ -73,9 +75,10 @@ pub fn sum_on_curve(weights: &PublicWeights, Terms(points): &mut Terms) -> Point
 /// In each lane, the sum of the points times that lane's digits.
 #[apply(vectorised)]
 fn run(pass: &Pass, points: &[Single], copies: &mut Vec<Point>) -> Point {
-    copies.clear();
-    copies.resize(pass.largest_digit, Point::IDENTITY);
-    let mut running = Point::IDENTITY;
+    let (mut running, mut total) = (Point::IDENTITY, Point::IDENTITY);
+    // Each lane's copies wait in a ring until the other lanes have made as many, so they stay in the cache.
+    copies.resize(pass.largest_digit.min(WAITING_COPIES), Point::IDENTITY);
+    let (mut made, mut added, ring) = ([0; LANES], 0, copies.len());
     for (number, step) in pass.steps.iter().enumerate() {
         if let Some(later) = pass.steps.get(number + FETCHED_AHEAD) {
             prefetch(chosen(later, points));
@@ -88,15 +91,39 @@ fn run(pass: &Pass, points: &[Single], copies: &mut Vec<Point>) -> Point {
             let lane = lanes.trailing_zeros() as usize;
             lanes &= lanes - 1;
             let next_size = pass.steps.get(number + 1).map_or(0, |next| next.sizes[lane]);
-            for copy in &mut copies[next_size.into()..step.sizes[lane].into()] {
-                single::copy_lane(&running.x, &mut copy.x, lane);
-                single::copy_lane(&running.y, &mut copy.y, lane);
-                single::copy_lane(&running.z, &mut copy.z, lane);
-                single::copy_lane(&running.t, &mut copy.t, lane);
+            for _ in next_size..step.sizes[lane] {
+                if made[lane] == added + ring {
+                    add_copy(&mut total, &mut copies[added & (ring - 1)], &mut made, added);
+                    added += 1;
+                }
+                let copy = &mut copies[made[lane] & (ring - 1)];
+                made[lane] += 1;
+                copy_lane(&running, copy, lane);
             }
         }
     }
-    copies.iter().fold(Point::IDENTITY, |total, copy| total.add(copy))
+    for number in added..made.into_iter().max().unwrap_or(0) {
+        add_copy(&mut total, &mut copies[number & (ring - 1)], &mut made, number);
+    }
+    total
+}
+
+/// Adds each lane's copy of this `number`. A lane that has not `made` it yet skips the number.
+#[apply(vectorised)]
+fn add_copy(total: &mut Point, copy: &mut Point, made: &mut [usize; LANES], number: usize) {
+    for (lane, made) in made.iter_mut().enumerate().filter(|(_, made)| **made == number) {
+        copy_lane(&Point::IDENTITY, copy, lane);
+        *made += 1;
+    }
+    total.add(copy);
+}
+
+#[inline]
+fn copy_lane(from: &Point, to: &mut Point, lane: usize) {
+    single::copy_lane(&from.x, &mut to.x, lane);
+    single::copy_lane(&from.y, &mut to.y, lane);
+    single::copy_lane(&from.z, &mut to.z, lane);
+    single::copy_lane(&from.t, &mut to.t, lane);
 }
 
 #[inline]

@@ -12,6 +12,7 @@ mod encoding;
 mod field_tests;
 mod masks;
 mod multiples;
+mod network;
 mod pairs;
 pub(super) mod point;
 mod secret_sums;
@@ -26,6 +27,7 @@ pub use self::{
     encoding::{are_points, decode, decode_with_roots},
     masks::{mask, table},
     multiples::multiples,
+    network::{merge, order_pairs, sort},
     secret_sums::secret_sums,
 };
 use super::{field, lookup, single, vectorised};

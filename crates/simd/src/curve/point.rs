@@ -137,12 +137,16 @@ impl Point {
     }
 
     #[apply(vectorised)]
-    pub fn add(&self, other: &Self) -> Self {
+    pub fn add(&mut self, other: &Self) {
         let a = self.y.sub(&self.x).mul_difference(&other.y, &other.x);
         let b = self.y.add(&self.x).mul_sum(&other.y, &other.x);
         let c = self.t.mul(&other.t).mul_wide(&Fe::TWO_D);
         let d = self.z.mul(&other.z).twice();
-        Self::finish(&b.sub(&a), &d.sub(&c), &d.add(&c), &b.add(&a))
+        let (e, f, g, h) = (b.sub(&a), d.sub(&c), d.add(&c), b.add(&a));
+        self.x = e.mul(&f);
+        self.y = g.mul(&h);
+        self.z = f.mul(&g);
+        self.t = e.mul(&h);
     }
 
     /// `2ⁿ·self`
@@ -151,12 +155,5 @@ impl Point {
     pub fn doubled(mut self, n: usize) -> Self {
         self.double(n);
         self
-    }
-
-    /// The point `(e/g, h/f)`.
-    #[inline]
-    #[apply(vectorised)]
-    fn finish(e: &Fe, f: &Fe, g: &Fe, h: &Fe) -> Self {
-        Self { x: e.mul(f), y: g.mul(h), z: f.mul(g), t: e.mul(h) }
     }
 }

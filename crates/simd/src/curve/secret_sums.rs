@@ -40,9 +40,9 @@ pub fn secret_sums(weights: &[SecretWeights], parts: &[&Points]) -> Zeroizing<Ve
             }
         }
     });
-    let lanes = (0..LANES).map(|lane| all_points.broadcast(lane));
-    let all_points = lanes.fold(Point::IDENTITY, |sum, lane| sum.add(&lane));
-    Zeroizing::new(accumulators.iter().map(|by_byte| total(by_byte, &all_points)).collect())
+    let mut all_lanes = Point::IDENTITY;
+    (0..LANES).for_each(|lane| all_lanes.add(&all_points.broadcast(lane)));
+    Zeroizing::new(accumulators.iter().map(|by_byte| total(by_byte, &all_lanes)).collect())
 }
 
 /// The vectors that hold the first `count` points, in whole groups, and the numbers of the points in each.
@@ -74,11 +74,14 @@ fn add_group(table: &SignedTable, weights: &[&Scalar; GROUP], accumulators: &mut
 fn total(accumulators: &[Point], all_points: &Point) -> RistrettoPoint {
     let mut by_lane = Point::IDENTITY;
     for accumulator in accumulators.iter().rev() {
-        by_lane = by_lane.doubled(LANES).add(accumulator).add(all_points);
+        by_lane.double(LANES);
+        by_lane.add(accumulator);
+        by_lane.add(all_points);
     }
     let mut twice = Point::IDENTITY;
     for lane in (0..LANES).rev() {
-        twice = twice.doubled(1).add(&by_lane.broadcast(lane));
+        twice.double(1);
+        twice.add(&by_lane.broadcast(lane));
     }
     secret_first_lane_for_dalek(&twice) * Scalar::ONE.div_by_2()
 }

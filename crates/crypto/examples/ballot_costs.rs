@@ -1,0 +1,92 @@
+//! What the arithmetic of mixing costs for one row, in µs of one thread's CPU, so that a busy machine will do.
+//!
+//! `cargo run --release -p parmix-crypto --example ballot_costs ROWS WIDTH [RUNS]`
+
+use std::{env, error::Error, fs, thread};
+
+use parmix_crypto::{
+    BatchId, Digest, MemberId, RoundId, ServerId, Step, ciphertext_len,
+    decrypt::{self, Claim},
+    encoding::BYTES_PER_POINT,
+    hazmat::LocalKeys,
+    set_root_cache_bytes,
+    shuffle::{self, Permuted, Slot},
+    submission,
+};
+
+type Result<T> = std::result::Result<T, Box<dyn Error>>;
+
+const ROUND: RoundId = RoundId(Digest([1; 32]));
+const SLOT: Slot = Slot { round: ROUND, batch: BatchId(0), step: Step(0), server: ServerId(0) };
+/// Their numbers are not consecutive, so combining their shares takes a division.
+const QUORUM: [u16; 4] = [0, 1, 7, 8];
+/// Each step, and how often nine servers take it for one row.
+const STEPS: [(&str, f64); 6] =
+    [("permute", 8.), ("prove", 8.), ("check", 24.), ("share", 4.), ("combine", 1.), ("claim", 4.)];
+
+fn cpu_micros() -> Result<f64> {
+    // Linux brings the figure up to date when the thread yields.
+    thread::yield_now();
+    let fields = fs::read_to_string("/proc/thread-self/schedstat")?;
+    Ok(fields.split(' ').next().unwrap_or_default().parse::<f64>()? / 1e3)
+}
+
+fn timed<T>(times: &mut Vec<f64>, work: impl FnOnce() -> parmix_crypto::Result<T>) -> Result<T> {
+    let start = cpu_micros()?;
+    let result = work()?;
+    times.push(cpu_micros()? - start);
+    Ok(result)
+}
+
+/// The time for each of [`STEPS`], and the digest of the proof and the plaintexts.
+fn run(local: &LocalKeys, input: &[u8]) -> Result<(Vec<f64>, Digest)> {
+    let (keys, key, id) = (&local.keys, local.keys.public_key(), SLOT.batch);
+    let (secret, mut times) = (local.secrets.first().ok_or("no server")?, Vec::new());
+    // In a round, a server has decoded its input before, when it checked it.
+    Permuted::new(&Slot { step: Step(1), ..SLOT }, key, secret, input)?;
+    let permuted = timed(&mut times, || Permuted::new(&SLOT, key, secret, input))?;
+    let (batch, proof) = (permuted.output(), timed(&mut times, || permuted.prove())?);
+    // A claim spends the cached roots of the output, which a checker does not have.
+    Claim::of(keys, id, batch, &vec![0; batch.len() / (key.width() + 1) * key.width()])?;
+    timed(&mut times, || shuffle::verify(&SLOT, key, input, batch, &proof))?;
+
+    let (mut shares, mut share_times) = (Vec::new(), Vec::new());
+    for share in local.shares.iter().filter(|it| QUORUM.contains(&it.server().0)) {
+        shares.push(timed(&mut share_times, || decrypt::share(keys, share, id, batch))?);
+    }
+    times.extend(share_times.last());
+    let shares =
+        Vec::from_iter(QUORUM.map(ServerId).into_iter().zip(shares.iter().map(|it| &**it)));
+    let plaintexts = timed(&mut times, || decrypt::combine(keys, id, batch, &shares))?;
+    timed(&mut times, || Claim::of(keys, id, batch, &plaintexts))?;
+    Ok((times, Digest::of(&[proof, plaintexts].concat())))
+}
+
+fn main() -> Result<()> {
+    let argument = |place, default| env::args().nth(place).map_or(Ok(default), |it| it.parse());
+    let (rows, width, runs) = (argument(1, 55_555)?, argument(2, 5)?, argument(3, 3)?);
+    rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build_global()?;
+    set_root_cache_bytes(3 * rows * ciphertext_len(width));
+    let local = LocalKeys::new(ROUND, 9, 3, width)?;
+    let (key, secret) = (local.keys.public_key(), local.secrets.last().ok_or("no server")?);
+    shuffle::prepare(key, rows);
+    let plaintext = vec![7; BYTES_PER_POINT * width];
+    let mut row = submission::encrypt(ROUND, key, MemberId(0), &plaintext, &[2; 32])?;
+    row.truncate(ciphertext_len(width));
+    let input = Permuted::new(&SLOT, key, secret, &row.repeat(rows))?;
+
+    let (mut best, mut digest) = ([f64::INFINITY; STEPS.len()], Digest::default());
+    for _ in 0..runs {
+        let times;
+        (times, digest) = run(&local, input.output())?;
+        best.iter_mut().zip(times).for_each(|(best, time)| *best = best.min(time / rows as f64));
+    }
+    print!("{} {rows}x{}", parmix_crypto::arithmetic(), width + 1);
+    let mut total = 0.0;
+    for ((name, count), micros) in STEPS.into_iter().zip(best) {
+        print!("  {name} {micros:.2}");
+        total += count * micros;
+    }
+    println!("  in a round {total:.0}  bytes {digest:.8}");
+    Ok(())
+}
