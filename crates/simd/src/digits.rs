@@ -172,3 +172,33 @@ impl Radix {
         digits
     }
 }
+
+#[test]
+fn the_steps_add_up_to_the_weights_however_many_positions_the_last_pass_has() {
+    let (mut seen_positions, mut most_bits) = (std::collections::BTreeSet::new(), 0);
+    for (count, bytes) in [(37, 32), (5001, 2), (9001, 16), (69_999, 16), (69_999, 32)] {
+        let squares = std::iter::successors(Some(Scalar::from(3_u8)), |it| Some(it * it));
+        let weights = Vec::from_iter(squares.take(count).map(|square| {
+            let mut low = square.to_bytes();
+            low[bytes..].fill(0);
+            Scalar::from_bytes_mod_order(low)
+        }));
+        let (mut sums, mut unit) = (vec![Scalar::ZERO; count], Scalar::ONE);
+        for pass in passes(&weights) {
+            for position in 0..pass.positions {
+                for lane in (position..LANES).step_by(pass.positions) {
+                    for step in &pass.steps {
+                        let size = unit * Scalar::from(step.sizes[lane]);
+                        sums[step.terms[lane] as usize] +=
+                            if step.minus >> lane & 1 == 1 { -size } else { size };
+                    }
+                }
+                unit *= Scalar::from(1_u32 << pass.bits);
+            }
+            seen_positions.insert(pass.positions);
+            most_bits = most_bits.max(pass.bits);
+        }
+        assert!(sums == weights, "{count} weights of {bytes} bytes");
+    }
+    assert_eq!((Vec::from_iter(seen_positions), most_bits), (vec![2, 4, 8], MOST_BITS));
+}
