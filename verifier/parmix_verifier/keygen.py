@@ -14,6 +14,7 @@ class Keys:
     round: bytes
     encryption: bytes  # Y_1 ‖ … ‖ Y_w
     verification: list  # V[s][j]
+    version: int = 3  # The manifest's, which the shape of a shuffle's proof depends on.
 
     @property
     def width(self):
@@ -30,11 +31,11 @@ class Keys:
     def coin_key(self, server):
         return self.verification[server][-1]
 
-    def of_columns(self, columns):
+    def of_columns(self, columns, version=3):
         """The keys of a track's columns (3.8)."""
         start, end = columns.start, columns.stop
         verification = [V[start:end] + V[-1:] for V in self.verification]
-        return Keys(self.round, self.encryption[32 * start : 32 * end], verification)
+        return Keys(self.round, self.encryption[32 * start : 32 * end], verification, version)
 
 
 def keys_of(setup, deals):

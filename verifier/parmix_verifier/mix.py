@@ -28,7 +28,8 @@ class Mix:
 
     def __init__(self, manifest, track, first_batch, keys, coin, blamed, earlier=(), split=None):
         self.manifest, self.tolerate, self.last_step = manifest, manifest.tolerate, 2 * manifest.tolerate + 1
-        self.track, self.keys, self.layout, self.coin = track, keys.of_columns(track.columns), track.layout, coin
+        self.track, self.layout, self.coin = track, track.layout, coin
+        self.keys = keys.of_columns(track.columns, manifest.version)
         self.blamed, self.earlier, self.attempt = blamed, earlier, len(earlier)
         self.tag, self.batches = track.tag(self.attempt), range(first_batch, first_batch + track.layout.batches)
         self.offers, self.accepted, self.is_released, self.split = {}, {}, False, split
@@ -97,7 +98,7 @@ class Mix:
             parts = self.split.parts(task.batch)
         elif task.step == self.tolerate:
             parts = [self.layout.dealt(i, j) for j in range(self.layout.batches)]
-        return [{32 * (w + 1) * rows} for rows in parts] + [{shuffle.proof_length(w, n)}]
+        return [{32 * (w + 1) * rows} for rows in parts] + [{shuffle.proof_length(w, n, self.keys.version)}]
 
     def _endorsed(self, offer, server, endorsement):
         if offer.task.kind == "output":

@@ -19,14 +19,14 @@ def com(values, blinding):
     return add(combine(values, map(generator, range(len(values)))), mul(blinding, H))
 
 
-def shape(rows):
+def shape(rows, width=1, version=3):
     """`m` blocks of `n` rows."""
-    m = min(8, max(2, rows // 64))
+    m = 2 if version >= 4 and width >= 16 else min(8, max(2, rows // 64))
     return m, -(-rows // m)
 
 
-def proof_length(width, rows):
-    m, n = shape(rows)
+def proof_length(width, rows, version=3):
+    m, n = shape(rows, width, version)
     return 32 * (5 * n + 9 * m + 2 * m * width + 11)
 
 
@@ -38,9 +38,9 @@ def start_transcript(keys, batch, step, server, before, after):
 class Proof:
     """The fields of the table in 1.11, and the challenges between them. A list with gaps is a `dict` by `k`."""
 
-    def __init__(self, transcript, w, rows, data):
-        require(len(data) == proof_length(w, rows), "the proof has the wrong length")
-        m, n = self.m, self.n = shape(rows)
+    def __init__(self, transcript, w, rows, data, version=3):
+        require(len(data) == proof_length(w, rows, version), "the proof has the wrong length")
+        m, n = self.m, self.n = shape(rows, w, version)
         reader = Reader(data)
 
         def read(decode, count):
@@ -85,7 +85,7 @@ def check_shuffle(keys, batch, step, server, before, after, proof):
     w = keys.width
     rows, spare = divmod(len(before), 32 * (w + 1))
     require(rows and not spare and len(after) == len(before), "the input and output are not batches of one size")
-    q = Proof(start_transcript(keys, batch, step, server, before, after), w, rows, proof)
+    q = Proof(start_transcript(keys, batch, step, server, before, after), w, rows, proof, keys.version)
     C, C_out = columns(before, w + 1), columns(after, w + 1)
     _check_zero_argument(q)
     _check_product_argument(q)

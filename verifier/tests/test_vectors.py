@@ -178,7 +178,7 @@ class Vectors(unittest.TestCase):
     def test_shuffles(self):
         failures = set()
         for case in vectors("shuffles"):
-            keys = keygen.Keys(x(case["round"]), x(case["key"]), [])
+            keys = keygen.Keys(x(case["round"]), x(case["key"]), [], case.get("version", 3))
             before, after, proof = (x(case[name]) for name in ("input", "output", "proof"))
             statement = keys, case["batch"], case["step"], case["server"], before, after
             self.judge(case, shuffle.check_shuffle, *statement, proof)

@@ -17,6 +17,7 @@ use crate::{
     Digest, Error, Result,
     bulk::Rows,
     group::{self, Element, G, Reader, WORD},
+    shuffle::Blocks,
 };
 
 /// The size of a ciphertext that holds `width` points.
@@ -26,7 +27,7 @@ pub const fn ciphertext_len(width: usize) -> usize {
 
 /// A round's encryption key. Clones share their memory.
 #[derive(Clone)]
-pub struct PublicKey(Arc<Inner>);
+pub struct PublicKey(Arc<Inner>, Blocks);
 
 struct Inner {
     components: Vec<Element>,
@@ -47,12 +48,26 @@ impl PublicKey {
         }
         components.iter().try_for_each(|component| component.nonzero().map(drop))?;
         let digest = Digest::of(&group::concat(&components));
-        Ok(Self(Arc::new(Inner {
-            components,
-            digest,
-            tables: OnceLock::new(),
-            mask_tables: OnceLock::new(),
-        })))
+        Ok(Self(
+            Arc::new(Inner {
+                components,
+                digest,
+                tables: OnceLock::new(),
+                mask_tables: OnceLock::new(),
+            }),
+            Blocks::default(),
+        ))
+    }
+
+    /// The same key, for shuffles whose proofs follow this rule.
+    #[must_use]
+    pub fn with_blocks(self, blocks: Blocks) -> Self {
+        Self(self.0, blocks)
+    }
+
+    /// The rule that the proofs of shuffles under this key follow.
+    pub fn blocks(&self) -> Blocks {
+        self.1
     }
 
     /// The key that consists of some components of this one.
@@ -60,7 +75,8 @@ impl PublicKey {
         if columns == (0..self.width()) {
             return Ok(self.clone());
         }
-        Self::new(self.0.components.get(columns).ok_or(Error::Length)?.to_vec())
+        Ok(Self::new(self.0.components.get(columns).ok_or(Error::Length)?.to_vec())?
+            .with_blocks(self.blocks()))
     }
 
     /// The concatenated components.

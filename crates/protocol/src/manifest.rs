@@ -349,6 +349,12 @@ pub(crate) fn check_board(
 }
 
 impl Manifest {
+    /// How the proofs of its shuffles cut a batch into blocks.
+    pub fn proof_blocks(&self) -> parmix_crypto::shuffle::Blocks {
+        use parmix_crypto::shuffle::Blocks;
+        if self.version == 3 { Blocks::ByRows } else { Blocks::ByRowsAndWidth }
+    }
+
     /// Servers, then witnesses.
     pub fn nodes(&self) -> impl Iterator<Item = &NodeInfo> {
         self.servers.iter().chain(&self.witnesses)

@@ -1,6 +1,6 @@
 //! How large a record will be.
 
-use parmix_crypto::{ciphertext_len, shuffle};
+use parmix_crypto::ciphertext_len;
 use parmix_protocol::{Roll, Round, Submission, Track, chain::Extent};
 
 /// The sizes of a record's parts, in bytes. They leave out what does not grow with the turnout.
@@ -37,7 +37,7 @@ impl Size {
             }
             let width = form.columns(track).len();
             let layer = inputs * ciphertext_len(width) as u64;
-            let proofs = shuffle::proof_len(inputs as usize, width) as u64;
+            let proofs = round.manifest().proof_blocks().proof_len(inputs as usize, width) as u64;
             size.record += steps * (layer + proofs) + inputs * form.packed_len(track) as u64;
             // One layer waits for the next step, and about as much again is being checked.
             size.scratch += 2 * layer;

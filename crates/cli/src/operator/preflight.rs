@@ -407,7 +407,8 @@ fn disk_needed(round: &Round) -> u64 {
 /// The bytes of one step's shuffles, of all tracks, at a full turnout.
 fn step_bytes(round: &Round) -> usize {
     let (members, form) = (round.manifest().members as usize, &round.manifest().form);
-    let shuffled = |width| members * ciphertext_len(width) + shuffle::proof_len(members, width);
+    let blocks = round.manifest().proof_blocks();
+    let shuffled = |width| members * ciphertext_len(width) + blocks.proof_len(members, width);
     form.tracks().iter().map(|&track| shuffled(form.columns(track).len())).sum()
 }
 

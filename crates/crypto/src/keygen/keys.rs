@@ -10,6 +10,7 @@ use crate::{
     Error, PublicKey, Result, RoundId, ServerId,
     group::Element,
     sharing::{self, Quorum},
+    shuffle::Blocks,
     transcript::Transcript,
 };
 
@@ -69,6 +70,12 @@ impl RoundKeys {
         let first = self.columns.start;
         let key = self.key.for_columns(columns.clone())?;
         Ok(Self { key, columns: first + columns.start..first + columns.end, ..self.clone() })
+    }
+
+    /// The same keys, with [`PublicKey::with_blocks`].
+    #[must_use]
+    pub fn with_blocks(self, blocks: Blocks) -> Self {
+        Self { key: self.key.with_blocks(blocks), ..self }
     }
 
     /// The round that the keys are for.

@@ -4,6 +4,8 @@
 //! its coefficients and `C'(X)` has the blocks of the output, the last first. Multiplying that out
 //! takes `m·(m + 1)` sums of `n` terms. Evaluating it at `2m` nodes and interpolating takes `2m`.
 
+use std::ops::Range;
+
 use curve25519_dalek::{RistrettoPoint, Scalar, traits::VartimeMultiscalarMul};
 use parmix_simd::{Backend, Points, SecretWeights};
 use rayon::prelude::*;
@@ -19,6 +21,9 @@ use crate::{
     group::WORD,
     scalars::{combine, powers},
 };
+
+/// The bytes of a permuted challenge.
+const SHORT: usize = size_of::<u128>();
 
 /// The fraction `X = p/q`. Values there are scaled by a power of `q`, which keeps the factors of the
 /// points small integers, and allows `q = 0`.
@@ -76,40 +81,74 @@ impl Node {
 /// `exponents` are the `m + 1` coefficients of `b(X)`, as openings. The last holds values below 2¹²⁸.
 pub(super) fn products_at(nodes: &[Node], output: Rows, exponents: &[&[Scalar]]) -> Result<Sums> {
     let backend = Backend::get();
-    let (m, columns) = (exponents.len() - 1, output.columns());
+    let m = exponents.len() - 1;
     let exponents = Vec::from_iter(exponents.iter().map(|opening| split(opening).0));
     let n = exponents.first().map_or(0, |values| values.len());
     let b_at: Vec<_> =
         nodes.par_iter().map(|node| combine(&node.powers(m + 1), &exponents)).collect();
     let pair_factors = Vec::from_iter(nodes.iter().skip(2).step_by(2).map(|node| node.powers(m)));
 
-    let chunks = n.div_ceil(secret::CHUNK);
+    sum_over_chunks(output, (m, n), nodes.len(), |blocks, part| {
+        let mut sums = Zeroizing::new(Vec::with_capacity(nodes.len()));
+        let mut sum_at_next_node = |points: &Points, bytes| {
+            let values = b_at.get(sums.len()).and_then(|b| b.get(part.clone())).unwrap_or_default();
+            sums.extend(backend.secret_sums(&[SecretWeights { values, bytes }], [points]).iter());
+        };
+        // At zero and at infinity a polynomial is its lowest and its highest coefficient.
+        sum_at_next_node(blocks.first().ok_or(Error::Length)?, WORD);
+        sum_at_next_node(blocks.last().ok_or(Error::Length)?, SHORT);
+        for factors in &pair_factors {
+            for points in backend.combine_both_signs(factors, blocks) {
+                sum_at_next_node(&points, WORD);
+            }
+        }
+        Ok(sums)
+    })
+}
+
+/// The four diagonals of two blocks, and within each the columns. It runs in constant time.
+///
+/// They are multiplied out, since that keeps the short exponents short, and diagonal 2 is not sent. It is left as the
+/// identity.
+pub(super) fn of_two_blocks(output: Rows, [phi, b_0, b_1]: [&[Scalar]; 3]) -> Result<Sums> {
+    sum_over_chunks(output, (2, split(phi).0.len()), 4, |blocks, part| {
+        let sums_of = |block, b: &[Scalar]| {
+            let weights = [(phi, WORD), (b, SHORT)].map(|(values, bytes)| SecretWeights {
+                values: values.get(part.clone()).unwrap_or_default(),
+                bytes,
+            });
+            Backend::get().secret_sums(&weights, [block])
+        };
+        let [second, first] = blocks else { return Err(Error::Length) };
+        match (sums_of(second, b_0).as_slice(), sums_of(first, b_1).as_slice()) {
+            ([d_0, part_of_d_1], [rest_of_d_1, d_3]) => {
+                Ok(vec![*d_0, part_of_d_1 + rest_of_d_1, RistrettoPoint::default(), *d_3].into())
+            }
+            _ => Err(Error::Length),
+        }
+    })
+}
+
+/// Adds up the `count` sums that `sums_of` gives for each chunk of each column. It gets that chunk of the `m` blocks
+/// of `n` rows, the last first, and the chunk's rows within a block.
+fn sum_over_chunks(
+    output: Rows,
+    (m, n): (usize, usize),
+    count: usize,
+    sums_of: impl Fn(&[Points], Range<usize>) -> Result<Sums> + Sync,
+) -> Result<Sums> {
+    let (chunks, columns) = (n.div_ceil(secret::CHUNK), output.columns());
     let tasks = (0..chunks * columns).into_par_iter().map(|task| {
         let (chunk, column) = (task / columns, task % columns);
         let (start, end) = (n * chunk / chunks, n * (chunk + 1) / chunks);
         let decode = |block| output.decode_padded(column, block * n + start..block * n + end);
         let blocks = (0..m).rev().map(decode).collect::<Result<Vec<Points>>>()?;
-
-        let mut sums = Zeroizing::new(vec![RistrettoPoint::default(); nodes.len() * columns]);
-        let mut own_sums = sums.iter_mut().skip(column).step_by(columns).zip(&b_at);
-        let mut sum_at_next_node = |points: &Points, bytes| {
-            if let Some((sum, b)) = own_sums.next() {
-                let values = b.get(start..end).unwrap_or_default();
-                *sum =
-                    backend.secret_sums(&[SecretWeights { values, bytes }], [points]).iter().sum();
-            }
-        };
-        // At zero and at infinity a polynomial is its lowest and its highest coefficient.
-        sum_at_next_node(blocks.first().ok_or(Error::Length)?, WORD);
-        sum_at_next_node(blocks.last().ok_or(Error::Length)?, size_of::<u128>());
-        for factors in &pair_factors {
-            for points in backend.combine_both_signs(factors, &blocks) {
-                sum_at_next_node(&points, WORD);
-            }
-        }
+        let mut sums = secret::no_sums(count * columns);
+        let places = sums.iter_mut().skip(column).step_by(columns);
+        places.zip(sums_of(&blocks, start..end)?.iter()).for_each(|(place, sum)| *place = *sum);
         Ok(sums)
     });
-    tasks.try_reduce(|| secret::no_sums(nodes.len() * columns), |a, b| Ok(secret::add_sums(a, b)))
+    tasks.try_reduce(|| secret::no_sums(count * columns), |a, b| Ok(secret::add_sums(a, b)))
 }
 
 /// The coefficients of the polynomial of ciphertexts that has the public `values` at `nodes`.

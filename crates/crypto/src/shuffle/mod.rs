@@ -12,7 +12,7 @@ mod verifier;
 mod zero;
 
 pub(crate) use self::mix::Mixed;
-pub use self::shape::proof_len;
+pub use self::shape::{Blocks, proof_len};
 use self::{prover::Prover, shape::Shape, verifier::Verifier};
 use crate::{
     BatchId, PublicKey, Result, RoundId, RoundSecret, ServerId, Step, bulk, group::Reader,
@@ -47,7 +47,7 @@ pub struct Shuffled {
 pub fn prepare(key: &PublicKey, rows: usize) {
     key.prepare();
     key.mask_tables();
-    bulk::generators::prepare(Shape::of(rows).n);
+    bulk::generators::prepare(Shape::of(key, rows).n);
 }
 
 /// Permutes and re-encrypts `input`, which is one or more ciphertexts under `key`.
@@ -92,7 +92,12 @@ impl Permuted {
     pub fn prove(&self) -> Result<Vec<u8>> {
         let mut context = self.context.clone();
         context.bulk(self.output());
-        let mut prover = Prover::new(context, self.randomness.clone());
+        let (mut randomness, rows) = (self.randomness.clone(), self.mixed.order.len());
+        // Proofs of one shuffle in two shapes have different challenges, so they must not share a nonce.
+        if Shape::of(&self.key, rows) != Blocks::ByRows.shape(rows, self.key.width()) {
+            randomness.message(b"w");
+        }
+        let mut prover = Prover::new(context, randomness);
         reduction::prove(&mut prover, &self.key, &self.mixed)?;
         Ok(prover.finish())
     }

@@ -36,23 +36,33 @@ pub(super) fn prove(
     }
     let beta = slices(&beta);
 
-    // `E(X) = Σ Eₖ·Xᵏ` is computed at `2m` nodes. The masks go on there, so the rest is public.
-    let nodes = diagonals::nodes(2 * m);
-    let products = diagonals::products_at(nodes, output, &exponents)?;
-    let masked = |(node, products): (&Node, &[RistrettoPoint])| {
-        let factors = node.powers(2 * m);
-        let (beta, tau) = (combine(&factors, &beta), dot(factors.iter().zip(tau.iter())));
+    let masked = |products: &[RistrettoPoint], beta: &[Scalar], tau: &Scalar| {
         let message =
-            [&Scalar::ZERO].into_iter().chain(split(&beta).0).map(RistrettoPoint::mul_base);
+            [&Scalar::ZERO].into_iter().chain(split(beta).0).map(RistrettoPoint::mul_base);
         let columns = products.iter().zip(message).zip(key.tables());
-        let columns = columns.map(|((product, message), y)| product + message + y * &tau);
+        let columns = columns.map(|((product, message), y)| product + message + y * tau);
         Vec::from_iter(columns.map(|point| *Element::publish(point).point()))
     };
-    let values: Vec<_> = nodes.par_iter().zip(products.par_chunks(width + 1)).map(masked).collect();
+    let hidden: Vec<_> = if let Ok(exponents) = exponents.as_slice().try_into() {
+        let plain = diagonals::of_two_blocks(output, exponents)?;
+        let all = (plain.par_chunks(width + 1), &beta, &*tau).into_par_iter();
+        all.map(|(diagonal, beta, tau)| masked(diagonal, beta, tau)).collect()
+    } else {
+        // `E(X) = Σ Eₖ·Xᵏ` is computed at `2m` nodes. The masks go on there, so the rest is public.
+        let nodes = diagonals::nodes(2 * m);
+        let products = diagonals::products_at(nodes, output, &exponents)?;
+        let value = |(node, products): (&Node, _)| {
+            let factors = node.powers(2 * m);
+            masked(products, &combine(&factors, &beta), &dot(factors.iter().zip(tau.iter())))
+        };
+        let values: Vec<_> =
+            nodes.par_iter().zip(products.par_chunks(width + 1)).map(value).collect();
+        diagonals::interpolate(nodes, &values)
+    };
 
     prover.commit(&[&phi]);
     prover.commit(&without(m, beta.iter().copied()));
-    prover.send_points(without(m, diagonals::interpolate(nodes, &values)).concat());
+    prover.send_points(without(m, hidden).concat());
 
     let u_powers = Vec::from_iter(powers(prover.challenge(b'u').scalar()).take(2 * m));
     prover.respond(&combine(&u_powers, &exponents));

@@ -20,7 +20,7 @@ use crate::{
 };
 
 pub(super) fn prove(prover: &mut Prover, key: &PublicKey, mixed: &Mixed) -> Result<()> {
-    let shape @ Shape { n, .. } = Shape::of(mixed.order.len());
+    let shape @ Shape { n, .. } = Shape::of(key, mixed.order.len());
     // The padding stays in its place, and is not re-encrypted.
     let padding = (0..=u32::MAX).take(shape.len()).skip(mixed.order.len());
     let mut order = Zeroizing::new(Vec::with_capacity(shape.len()));
@@ -53,7 +53,7 @@ pub(super) fn verify(
     key: &PublicKey,
     rows: usize,
 ) -> Result<CiphertextEquation> {
-    let shape @ Shape { m, n } = Shape::of(rows);
+    let shape @ Shape { m, n } = Shape::of(key, rows);
     let c_a = verifier.points(m)?;
     let mut e = verifier.challenge(b'e').weights(shape.len());
     let c_b = verifier.points(m)?;

@@ -89,6 +89,29 @@ proptest! {
 }
 
 #[test]
+fn only_wide_proofs_differ_between_the_rules_for_blocks_and_then_share_no_word() {
+    for width in [15, 16] {
+        let world = World::of_width(width);
+        let input = world.batch(193);
+        let keys = [shuffle::Blocks::ByRows, shuffle::Blocks::ByRowsAndWidth]
+            .map(|it| world.key().clone().with_blocks(it));
+        let made =
+            keys.each_ref().map(|key| shuffle::shuffle(&SLOT, key, &secret(1), &input).unwrap());
+        for (prover, Shuffled { output, proof }) in made.iter().enumerate() {
+            for (verifier, key) in keys.iter().enumerate() {
+                let holds = shuffle::verify(&SLOT, key, &input, output, proof).is_ok();
+                assert_eq!(holds, prover == verifier || width == 15);
+            }
+        }
+        // A commitment to nonces alone would be the same in both, if they shared those.
+        let [old, new] = made
+            .each_ref()
+            .map(|it| std::collections::HashSet::<&[u8]>::from_iter(it.proof.chunks(32)));
+        assert_eq!(old.is_disjoint(&new), width == 16);
+    }
+}
+
+#[test]
 fn tiny_prime_and_chunk_edge_sizes_work() {
     let world = World::of_width(1);
     for rows in [1, 2, 3, 5, 7, 13, 191, 192, 257, 383, 447, 511, 512, 1025, 4097, 8 * 4096 + 9] {

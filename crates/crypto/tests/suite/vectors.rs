@@ -223,6 +223,15 @@ fn shuffles() {
         let (statement, proof) = forgery(&world, equation);
         case(&format!("fails only {equation:?}"), &statement, &proof.bytes(), false)
     }));
+    // The smallest batch that has three blocks in version 3, and two in version 4.
+    let world = World::of_width(16);
+    let (key, input) =
+        (world.key().clone().with_blocks(shuffle::Blocks::ByRowsAndWidth), world.batch(192));
+    let shuffle::Shuffled { output, proof } =
+        shuffle::shuffle(&SLOT, &key, &secret(1), &input).unwrap();
+    let mut wide = case("192 by 16", &Statement { slot: SLOT, key, input, output }, &proof, true);
+    wide["version"] = json!(4);
+    cases.push(wide);
     pin("shuffles", &json!(cases));
 }
 

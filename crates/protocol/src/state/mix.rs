@@ -327,9 +327,11 @@ impl Mix {
         match task {
             Task::Shuffle { batch, step } if step.0 + 1 == self.phase_steps() => {
                 let parts = layout.parts(batch).map(|rows| rows * row_len);
-                parts.chain([shuffle::proof_len(rows, width)]).collect()
+                parts.chain([track.key().blocks().proof_len(rows, width)]).collect()
             }
-            Task::Shuffle { .. } => vec![rows * row_len, shuffle::proof_len(rows, width)],
+            Task::Shuffle { .. } => {
+                vec![rows * row_len, track.key().blocks().proof_len(rows, width)]
+            }
             Task::Share { .. } => vec![decrypt::share_len(rows, width)],
             Task::Output { .. } => {
                 vec![plaintexts::limit(rows * width), Tally::limit(track.form(), rows)]

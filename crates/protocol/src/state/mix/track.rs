@@ -50,6 +50,7 @@ impl MixTrack {
                 None => keys
                     .for_columns(columns.clone())
                     .expect("the key is as wide as the form")
+                    .with_blocks(round.manifest().proof_blocks())
                     .into(),
             };
             let (round, plan, assignment) = (round.clone(), plan.clone(), OnceLock::new());
