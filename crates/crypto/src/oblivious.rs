@@ -62,8 +62,8 @@ mod tests {
         let mut expected = Vec::from_iter(0..keys.len() as u32);
         expected.sort_by_key(|place| keys[*place as usize] >> 32);
         for columns in [2, 3] {
-            let row = |place| {
-                (place * columns..(place + 1) * columns).map(|n| Cell::new([n, !n].map(word)))
+            let row = |place: u32| {
+                (place * columns..(place + 1) * columns).map(|n: u32| Cell::new([n, !n].map(word)))
             };
             let mut cells = Vec::from_iter((0..keys.len() as u32).flat_map(row));
             assert_eq!(*permute(keys.to_vec().into(), &mut cells), expected);

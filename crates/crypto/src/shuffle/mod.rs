@@ -7,6 +7,8 @@ mod multi_exponentiation;
 mod product;
 mod prover;
 mod reduction;
+#[cfg(test)]
+mod relay;
 mod shape;
 mod verifier;
 mod zero;
@@ -15,7 +17,9 @@ pub(crate) use self::mix::Mixed;
 pub use self::shape::{Blocks, proof_len};
 use self::{prover::Prover, shape::Shape, verifier::Verifier};
 use crate::{
-    BatchId, PublicKey, Result, RoundId, RoundSecret, ServerId, Step, bulk, group::Reader,
+    BatchId, PublicKey, Result, RoundId, RoundSecret, ServerId, Step,
+    bulk::{self, Rows},
+    group::Reader,
     transcript::Transcript,
 };
 
@@ -119,11 +123,13 @@ pub fn verify(
 ) -> Result<()> {
     let input = key.rows(input)?;
     let output = input.alike(output, input.columns())?;
-    let proof = Reader::new(proof, proof_len(input.len(), key.width()))?;
+    let proof = Reader::new(proof, key.blocks().proof_len(input.len(), key.width()))?;
     let mut context = slot.context(key, input.bytes());
     context.bulk(output.bytes());
+    check(Verifier::new(context, proof), key, input, output)
+}
 
-    let mut verifier = Verifier::new(context, proof);
+fn check(mut verifier: Verifier, key: &PublicKey, input: Rows, output: Rows) -> Result<()> {
     let equation = reduction::verify(&mut verifier, key, input.len())?;
     verifier.finish()?;
     input.spending_roots(|input| output.keeping_roots(|output| equation.check(input, output)))

@@ -36,13 +36,7 @@ pub(super) fn prove(prover: &mut Prover, key: &PublicKey, mixed: &Mixed) -> Resu
     prover.commit_short(&slices(&b), size_of::<u128>());
     drop(permuted);
 
-    let (y, z) = (prover.challenge(b'y').scalar(), prover.challenge(b'z').scalar());
-    let factors = |(a, b): (&Secrets, &Secrets)| {
-        let shifts = rayon::iter::repeat_n(z, n).chain([Scalar::ZERO]);
-        secrets((&**a, &**b, shifts).into_par_iter().map(|(a, b, z)| y * a + b - z))
-    };
-    let products = hadamard::prove(prover, &Vec::from_iter(a.iter().zip(&b).map(factors)));
-    product::prove(prover, &products);
+    prove_permutation(prover, &a, &b, n);
     let output = key.rows(&mixed.output)?;
     output.keeping_roots(|output| multi_exponentiation::prove(prover, key, output, &b, &rho))
 }
@@ -57,17 +51,38 @@ pub(super) fn verify(
     let c_a = verifier.points(m)?;
     let mut e = verifier.challenge(b'e').weights(shape.len());
     let c_b = verifier.points(m)?;
+    verify_permutation(verifier, &c_a, &c_b, &e, n)?;
+
+    e.truncate(rows);
+    multi_exponentiation::verify(verifier, key, &c_b, e)
+}
+
+/// Shows that the pairs `(aᵢ, bᵢ)` of these openings of `n` values are the pairs `(i, eᵢ)` in some order.
+pub(super) fn prove_permutation(prover: &mut Prover, a: &[Secrets], b: &[Secrets], n: usize) {
+    let (y, z) = (prover.challenge(b'y').scalar(), prover.challenge(b'z').scalar());
+    let factors = |(a, b): (&Secrets, &Secrets)| {
+        let shifts = rayon::iter::repeat_n(z, n).chain([Scalar::ZERO]);
+        secrets((&**a, &**b, shifts).into_par_iter().map(|(a, b, z)| y * a + b - z))
+    };
+    let products = hadamard::prove(prover, &Vec::from_iter(a.iter().zip(b).map(factors)));
+    product::prove(prover, &products);
+}
+
+pub(super) fn verify_permutation(
+    verifier: &mut Verifier,
+    c_a: &[RistrettoPoint],
+    c_b: &[RistrettoPoint],
+    e: &[Scalar],
+    n: usize,
+) -> Result<()> {
     let (y, z) = (verifier.challenge(b'y').scalar(), verifier.challenge(b'z').scalar());
 
     let c_ones = generators::sum(&vec![Scalar::ONE; n]);
     let c_z = c_ones * z;
     let c_v = |(c_a, c_b)| RistrettoPoint::vartime_multiscalar_mul([y], [c_a]) + c_b - c_z;
-    let c_v = Vec::from_iter(c_a.into_iter().zip(c_b.iter().copied()).map(c_v));
+    let c_v = Vec::from_iter(c_a.iter().copied().zip(c_b.iter().copied()).map(c_v));
     let c_products = hadamard::verify(verifier, &c_v, &c_ones, n)?;
-    product::verify(verifier, &c_products, &product_of_factors(&e, &y, &z), n)?;
-
-    e.truncate(rows);
-    multi_exponentiation::verify(verifier, key, &c_b, e)
+    product::verify(verifier, &c_products, &product_of_factors(e, &y, &z), n)
 }
 
 /// `Π (y·i + eᵢ − z)`
