@@ -25,7 +25,15 @@ The permutations and `L₄` are fixed before `e`, and a wrong `V` stays wrong, s
 [`relay.rs`](../crates/crypto/src/shuffle/relay.rs) is compiled only for tests. It accepts an honest phase and refuses six tamperings. Those run the honest prover
 on false data, so they test the equations and are no evidence against a clever prover.
 
-RELAY
+For a row and a whole phase, four separate proofs and then the relay. It is one run of 32,000 rows in eight blocks, by the wall clock of a busy host with IFMA, so the times are rough.
+
+    RELAY_ROWS=32000 RAYON_NUM_THREADS=1 cargo test --release -p parmix-crypto --lib relay -- --nocapture
+
+| | 2 points | 6 points |
+|---|---|---|
+| proving, µs; the relay's leaves out `c_a` | 26.8, 20.6 | 75.2, 48.8 |
+| checking, µs | 7.5, 3.8 | 19.9, 11.9 |
+| bytes | 336, 256 | 848, 384 |
 
 ## Why it is off
 

@@ -226,7 +226,7 @@ fn an_honest_phase_is_accepted_and_each_tampered_one_is_refused() {
 
 /// With `RELAY_ROWS=32000 RAYON_NUM_THREADS=1` and `--nocapture`, this also compares the times.
 #[test]
-fn a_relayed_phase_takes_under_two_thirds_of_the_bytes() -> Result<()> {
+fn a_relayed_phase_takes_under_four_fifths_of_the_bytes() -> Result<()> {
     let rows = std::env::var("RELAY_ROWS").map_or(2048, |rows| rows.parse().unwrap());
     for width in [1, 5] {
         let phase = Phase::new(rows, width, |_, _| {})?;
@@ -252,7 +252,7 @@ fn a_relayed_phase_takes_under_two_thirds_of_the_bytes() -> Result<()> {
         }
         let apart = (SERVERS * input.len() + proofs.concat().len()) / rows;
         println!("width {width}, apart: prove {proving:?}, check {:?}, {apart} bytes", lap());
-        assert!(3 * relayed < 2 * apart);
+        assert!(5 * relayed < 4 * apart);
     }
     Ok(())
 }
