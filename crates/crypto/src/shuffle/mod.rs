@@ -7,15 +7,19 @@ mod multi_exponentiation;
 mod product;
 mod prover;
 mod reduction;
+#[cfg(test)]
+mod relay;
 mod shape;
 mod verifier;
 mod zero;
 
 pub(crate) use self::mix::Mixed;
-pub use self::shape::proof_len;
+pub use self::shape::{Blocks, proof_len};
 use self::{prover::Prover, shape::Shape, verifier::Verifier};
 use crate::{
-    BatchId, PublicKey, Result, RoundId, RoundSecret, ServerId, Step, bulk, group::Reader,
+    BatchId, PublicKey, Result, RoundId, RoundSecret, ServerId, Step,
+    bulk::{self, Rows},
+    group::Reader,
     transcript::Transcript,
 };
 
@@ -47,7 +51,7 @@ pub struct Shuffled {
 pub fn prepare(key: &PublicKey, rows: usize) {
     key.prepare();
     key.mask_tables();
-    bulk::generators::prepare(Shape::of(rows).n);
+    bulk::generators::prepare(Shape::of(key, rows).n);
 }
 
 /// Permutes and re-encrypts `input`, which is one or more ciphertexts under `key`.
@@ -92,7 +96,12 @@ impl Permuted {
     pub fn prove(&self) -> Result<Vec<u8>> {
         let mut context = self.context.clone();
         context.bulk(self.output());
-        let mut prover = Prover::new(context, self.randomness.clone());
+        let (mut randomness, rows) = (self.randomness.clone(), self.mixed.order.len());
+        // Proofs of one shuffle in two shapes have different challenges, so they must not share a nonce.
+        if Shape::of(&self.key, rows) != Blocks::ByRows.shape(rows, self.key.width()) {
+            randomness.message(b"w");
+        }
+        let mut prover = Prover::new(context, randomness);
         reduction::prove(&mut prover, &self.key, &self.mixed)?;
         Ok(prover.finish())
     }
@@ -114,11 +123,13 @@ pub fn verify(
 ) -> Result<()> {
     let input = key.rows(input)?;
     let output = input.alike(output, input.columns())?;
-    let proof = Reader::new(proof, proof_len(input.len(), key.width()))?;
+    let proof = Reader::new(proof, key.blocks().proof_len(input.len(), key.width()))?;
     let mut context = slot.context(key, input.bytes());
     context.bulk(output.bytes());
+    check(Verifier::new(context, proof), key, input, output)
+}
 
-    let mut verifier = Verifier::new(context, proof);
+fn check(mut verifier: Verifier, key: &PublicKey, input: Rows, output: Rows) -> Result<()> {
     let equation = reduction::verify(&mut verifier, key, input.len())?;
     verifier.finish()?;
     input.spending_roots(|input| output.keeping_roots(|output| equation.check(input, output)))
