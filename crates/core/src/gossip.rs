@@ -13,6 +13,8 @@ use crate::peers::{Announcement, Appeal, EarlyOutput};
 pub const MAX_MESSAGE_BYTES: usize = 1 << 18;
 /// The most bytes of submissions in one message.
 const MAX_SUBMISSION_BYTES: usize = 1 << 17;
+/// The most statements in one message.
+pub const MAX_STATEMENTS: usize = 64;
 
 /// A message from one node to the others.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -37,6 +39,8 @@ pub enum Gossip {
     Appeal(Appeal),
     /// The sender, a server, serves the output of a shuffle that it is still proving.
     EarlyOutput(EarlyOutput),
+    /// Statements that the sender made at the same moment.
+    Statements(Vec<Signed<Statement>>),
 }
 
 impl Gossip {
@@ -46,6 +50,8 @@ impl Gossip {
     pub const STATEMENT_TAG: u8 = 1;
     /// The first byte of an encoded [`Gossip::Words`].
     pub const WORDS_TAG: u8 = 2;
+    /// The first byte of an encoded [`Gossip::Statements`].
+    pub const STATEMENTS_TAG: u8 = 10;
     const CONSENTS_TAG: u8 = 3;
     const FORK_TAG: u8 = 5;
     const CHANGES_TAG: u8 = 6;
@@ -94,6 +100,7 @@ impl Cost {
             Some(&Gossip::SUBMISSIONS_TAG) => Self::Queued,
             Some(
                 &(Gossip::STATEMENT_TAG
+                | Gossip::STATEMENTS_TAG
                 | Gossip::CONSENTS_TAG
                 | Gossip::FORK_TAG
                 | Gossip::CHANGES_TAG),
@@ -116,6 +123,18 @@ impl Outgoing {
     /// A message for all the other nodes.
     pub fn to_all(gossip: Gossip) -> Self {
         Self { to: None, gossip }
+    }
+
+    /// Messages that bring `statements` to all the other nodes. A large one, such as a deal, goes alone.
+    pub fn of_statements(statements: &[Signed<Statement>]) -> Vec<Self> {
+        let is_short =
+            |it: &Signed<Statement>| it.to_entry().len() < MAX_MESSAGE_BYTES / MAX_STATEMENTS;
+        let runs = statements.chunk_by(|one, next| is_short(one) && is_short(next));
+        let message = |some: &[Signed<Statement>]| match some {
+            [only] => Gossip::Statement(only.clone()),
+            _ => Gossip::Statements(some.to_vec()),
+        };
+        runs.flat_map(|run| run.chunks(MAX_STATEMENTS)).map(message).map(Self::to_all).collect()
     }
 
     /// As many messages as `submissions` need.

@@ -131,12 +131,14 @@ pub mod delay {
     pub const LIMIT_FLOOR_MS: u64 = 1500;
 }
 
-/// How often the mixer looks at every batch.
-pub mod survey {
-    /// For each full so many batches, it waits [`PAUSE_MS`] between two looks. A round with fewer gets one at every poll.
-    pub const BATCHES_PER_PAUSE: u64 = 100;
-    /// A look at that many batches takes about a twentieth of this.
-    pub const PAUSE_MS: u64 = 25;
+/// When a server works on many batches side by side.
+pub mod small {
+    /// With this many batches, each server has several at every step.
+    pub const MIN_BATCHES: usize = 48;
+    /// A batch of this many points takes one core about a tenth of a second to shuffle, and a few MiB.
+    pub const MAX_POINTS: u64 = 1 << 14;
+    /// The jobs of one queue that are handed to the driver at a time. They must last until the next poll.
+    pub const JOBS_AT_ONCE: usize = 64;
 }
 
 /// When a server repeats something.

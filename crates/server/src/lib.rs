@@ -13,6 +13,7 @@
 //! | `peers` | the core's failure detector and downloads, shared between tasks |
 //! | `net`, [`disk`], [`folder`], `clock`, `threads` | sockets, files, time and cores |
 
+mod breather;
 pub mod capacity;
 pub mod disk;
 pub mod durable;

@@ -1,11 +1,15 @@
 //! The threads for heavy arithmetic, and those of the public port. They all run at a lower priority than the board,
 //! whose timeouts would otherwise fire.
 
-use std::io;
+use std::{io, sync::Arc};
 
+use futures::future::select_all;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use rustix::process::{getpid, getpriority_process, nice, setpriority_process};
-use tokio::runtime::{Builder, Runtime};
+use tokio::{
+    runtime::{Builder, Runtime},
+    sync::{Mutex, OwnedMutexGuard},
+};
 
 /// An overload then shows at the port's door, where it is cheap to shed, and not as a slow board.
 const INTAKE_NICENESS: i32 = 2;
@@ -17,6 +21,9 @@ const SPARE_NICENESS: i32 = 19;
 const READING_NICENESS: i32 = BULK_NICENESS;
 /// Each download that waits for the disk takes one.
 const PORT_BLOCKING_THREADS: usize = 128;
+/// A small shuffle waits for the disk for longer than it computes.
+const SINGLE_PER_CORE: usize = 4;
+const MAX_SINGLE: usize = 16;
 
 pub(crate) struct Threads {
     /// For shuffling, decrypting and counting.
@@ -24,6 +31,8 @@ pub(crate) struct Threads {
     /// For checking offers, which other servers wait for. In one pool, a check would queue behind a
     /// whole shuffle.
     pub(crate) checking: ThreadPool,
+    /// For the jobs of small batches.
+    pub(crate) single: SingleThreads,
     /// For the node's own verification of the record, which nobody waits for.
     pub(crate) verifying: ThreadPool,
     /// For what only the public waits for, such as a search of the comments, and for mixing before the seal. It gets
@@ -36,9 +45,27 @@ impl Threads {
         Ok(Self {
             bulk: pool("mixing", cores, BULK_NICENESS)?,
             checking: pool("checking", cores, CHECKING_NICENESS)?,
+            single: SingleThreads::new((SINGLE_PER_CORE * cores).min(MAX_SINGLE))?,
             verifying: pool("verifying", cores, VERIFYING_NICENESS)?,
             spare: pool("spare", cores.max(2), SPARE_NICENESS)?,
         })
+    }
+}
+
+/// Pools of one thread, each lent to one job at a time. In a shared pool, a thread that waits for a table to be
+/// made would take up another job, which might wait for that thread's table.
+pub(crate) struct SingleThreads(Mutex<Vec<Arc<Mutex<ThreadPool>>>>);
+
+impl SingleThreads {
+    fn new(count: usize) -> io::Result<Self> {
+        let single = |_| Ok(Arc::new(Mutex::new(pool("small jobs", 1, BULK_NICENESS)?)));
+        Ok(Self(Mutex::new((0..count).map(single).collect::<io::Result<_>>()?)))
+    }
+
+    /// The next pool that is free. Callers are served in turn.
+    pub(crate) async fn take(&self) -> OwnedMutexGuard<ThreadPool> {
+        let pools = self.0.lock().await;
+        select_all(pools.iter().map(|pool| Box::pin(pool.clone().lock_owned()))).await.0
     }
 }
 

@@ -19,6 +19,9 @@ struct Unchecked {
 impl Ledger {
     /// Checks and pools a statement. Returns whether it is authentic.
     pub(crate) fn hear_statement(&self, from: NodeId, signed: Signed<Statement>) -> bool {
+        if self.statements.lock().contains(&signed) {
+            return true;
+        }
         let authentic = signed.check(&self.round).is_ok();
         if authentic {
             let from_author = from == signed.server.into();

@@ -1,6 +1,6 @@
 //! What a leader puts in its block, and how it dates it.
 
-use std::sync::Arc;
+use std::{cell::LazyCell, collections::HashSet, sync::Arc};
 
 use bytes::Bytes;
 use parmix_protocol::{
@@ -35,8 +35,9 @@ impl Ledger {
         if deadline.is_some_and(|deadline| deadline <= now_ms) {
             return Work::Urgent;
         }
-        let proposed = || pending.clone().flat_map(|block| block.entries());
-        let is_new = |bytes: &Bytes| !proposed().any(|other| other == bytes);
+        let entries = pending.clone().flat_map(|block| block.entries());
+        let proposed = LazyCell::new(|| HashSet::<&[u8]>::from_iter(entries.map(Bytes::as_ref)));
+        let is_new = |bytes: &Bytes| !proposed.contains(bytes.as_ref());
         if self.statements.lock().valid().any(|waiting| is_new(&waiting.bytes)) {
             return Work::Urgent;
         }

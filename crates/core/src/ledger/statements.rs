@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use parmix_crypto::{Digest, ServerId};
-use parmix_protocol::{CONSENT_LIFE_MS, Entry, Invalid, Signed, State, Statement};
+use parmix_protocol::{CONSENT_LIFE_MS, Draft, Entry, Invalid, Signed, State, Statement};
 
 use super::sightings::Sightings;
 
@@ -49,7 +49,7 @@ impl StatementPool {
         let name = (bytes.len() >= MIN_NAMED_BYTES).then(|| Digest::of(&bytes));
         let mut waiting =
             Waiting { entry, bytes, name, since_height: state.height(), valid: false };
-        if waiting.review(state) && (waiting.valid || from_author) {
+        if waiting.review(state, &mut None) && (waiting.valid || from_author) {
             queue.push(waiting);
         }
     }
@@ -63,6 +63,7 @@ impl StatementPool {
 
     /// Drops what a new final block has made obsolete.
     pub(super) fn review(&mut self, state: &State) {
+        let mut blank = None;
         for queue in self.queues.values_mut() {
             // An offer that came before its input was final here could not be noted then.
             for waiting in queue.iter().filter(|waiting| !waiting.valid) {
@@ -70,7 +71,7 @@ impl StatementPool {
                     self.sightings.note(state.progress(), signed);
                 }
             }
-            queue.retain_mut(|waiting| waiting.review(state));
+            queue.retain_mut(|waiting| waiting.review(state, &mut blank));
         }
     }
 
@@ -108,12 +109,18 @@ pub(super) fn has_lapsed(entry: &Entry, life_ms: u64, now_ms: u64) -> bool {
 
 impl Waiting {
     /// Checks the statement against `state` again, and returns whether it is worth keeping.
-    fn review(&mut self, state: &State) -> bool {
+    ///
+    /// A draft is slow to make in a round of many tracks, so one that a refusal has left `blank` serves again.
+    fn review<'a>(&mut self, state: &'a State, blank: &mut Option<Draft<'a>>) -> bool {
         // Judge the statement as part of a new block: a remix is not valid in the block that ends the round.
-        let mut draft = state.draft();
-        draft.begin_block(0);
+        let mut draft = blank.take().unwrap_or_else(|| {
+            let mut draft = state.draft();
+            draft.begin_block(0);
+            draft
+        });
         let verdict = draft.apply(&self.entry);
         self.valid = verdict.is_ok();
+        *blank = verdict.is_err().then_some(draft);
         match verdict {
             Ok(()) => true,
             Err(Invalid::OutOfTurn | Invalid::NotDue(_) | Invalid::UnknownOffer(_)) => {

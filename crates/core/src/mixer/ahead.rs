@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use parmix_crypto::{ServerId, Step};
 use parmix_protocol::{Mix, OfferId, Progress, Statement, Task};
 
-use super::Mixer;
+use super::{Mixer, is_small};
 use crate::{
     job::{Job, MAX_DRAFTS},
     scheduler::{Duty, follows_on},
@@ -23,14 +23,17 @@ impl Mixer {
             let may_follow =
                 |&author: &ServerId| mix.check_distinct(OfferId { task: next, author }).is_ok();
             for offered in mix.offers_for(task) {
-                let check = Duty::Check(offered.id());
-                if !offered.accusers().is_empty() || !self.scheduler.is_open(check) {
+                let (check, job) = (Duty::Check(offered.id()), Job::ShuffleAhead(offered.id()));
+                if is_small(mix, &job)
+                    || !offered.accusers().is_empty()
+                    || !self.scheduler.is_open(check)
+                {
                     continue;
                 }
                 // The next step falls to the first of the offer's checkers that may take it.
                 let checkers = self.scheduler.candidates(progress, check);
                 if checkers.into_iter().find(may_follow) == Some(self.me) {
-                    jobs.push(Job::ShuffleAhead(offered.id()));
+                    jobs.push(job);
                 }
             }
         }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use parmix_crypto::Step;
 use parmix_protocol::{Held, Mix, OfferId, Task};
 
-use super::Mixer;
+use super::{Mixer, is_small};
 use crate::{job::Job, peers::Contact, scheduler::follows_on};
 
 impl Mixer {
@@ -15,7 +15,7 @@ impl Mixer {
     pub(super) fn in_parts(&self, mix: &Mix, jobs: Vec<Job>) -> Vec<Job> {
         let (mut begun, mut others) = (Vec::new(), Vec::new());
         for job in jobs {
-            match permutation_for(mix, &job) {
+            match permutation_for(mix, &job).filter(|_| !is_small(mix, &job)) {
                 Some(permute) if self.done.contains_key(&permute) => {
                     // Only a duty has an accepted input. A shuffle in advance lets nothing out.
                     if let Job::Shuffle { batch, step } = job {

@@ -6,9 +6,9 @@
 mod ahead;
 mod early;
 mod fetching;
+mod lanes;
 mod losses;
 mod repair;
-mod survey;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,18 +16,19 @@ use std::{
 };
 
 use early::EarlyOutputs;
+pub use lanes::Lane;
+use lanes::{Running, is_small};
 pub use losses::Losses;
 use parmix_crypto::{BatchId, ServerId};
 use parmix_protocol::{Held, Mix, OfferId, Offered, Progress, Statement, Task};
 use repair::Repair;
 pub use repair::owed;
-use survey::Survey;
 
 use crate::{
     disk::Disk,
     job::{Job, JobError, Outcome},
     peers::{Appeal, Contact, EarlyOutput},
-    scheduler::{Duty, Queue, Scheduler},
+    scheduler::{Duty, Scheduler},
     tuning::{remix::REDO_DIVISOR, repeat, timeout::FLOOR_MS},
 };
 
@@ -36,9 +37,8 @@ use crate::{
 pub struct Plan {
     /// Every blob that it lacks and wants, most urgent first. Other downloads may be dropped.
     pub fetch: Vec<Held>,
-    /// Jobs to start, each to be reported to [`Mixer::finished`]. A job in a queue takes all cores for a
-    /// long time. Short jobs are in none, so that they do not wait for those.
-    pub start: Vec<(Job, Option<Queue>)>,
+    /// Jobs to start, each to be reported to [`Mixer::finished`].
+    pub start: Vec<(Job, Lane)>,
     /// Statements to sign and send to every node.
     pub post: Vec<Statement>,
     /// To send to every node.
@@ -63,7 +63,6 @@ pub struct Mixer {
     disk: Arc<dyn Disk>,
     scheduler: Scheduler,
     losses: Losses,
-    survey: Survey,
     /// The scheduler's clock. It stops while this node sees no blocks, so that nobody seems late then.
     scheduler_ms: u64,
     polled_ms: u64,
@@ -71,7 +70,7 @@ pub struct Mixer {
     lacking_since_ms: Option<u64>,
     /// The blobs that this server was fetching when it could last work.
     fetching: Vec<Held>,
-    running: BTreeMap<Option<Queue>, Job>,
+    running: Running,
     expected: Option<Mix>,
     done: BTreeMap<Job, Done>,
     /// This server's early outputs that the others have not been told of.
@@ -92,12 +91,11 @@ impl Mixer {
             disk,
             scheduler: Scheduler::new(Some(me)),
             losses,
-            survey: Survey::default(),
             scheduler_ms: 0,
             polled_ms: 0,
             lacking_since_ms: None,
             fetching: Vec::new(),
-            running: BTreeMap::new(),
+            running: Running::default(),
             expected: None,
             done: BTreeMap::new(),
             untold: Vec::new(),
@@ -125,11 +123,17 @@ impl Mixer {
         if is_working {
             self.scheduler_ms += elapsed_ms;
         }
-        let mut jobs = self.survey(progress, contact, is_working, now_ms, &mut plan);
+        let (mut jobs, lost) = self.repair(progress, contact, now_ms, &mut plan);
         if is_working {
+            self.scheduler.update(progress, contact, self.scheduler_ms);
             jobs.extend(self.ceremony(progress));
             if let Some(mix) = progress.mix() {
-                plan.fetch.extend(self.survey.wanted.iter().cloned());
+                self.early_outputs.update(mix, contact);
+                plan.fetch.extend(self.wanted(
+                    progress,
+                    mix,
+                    self.expected.as_ref().unwrap_or(mix),
+                ));
                 // Nothing waits for the check of a beaten offer, so every duty comes before it.
                 let is_live = |job: &Job| job.duty().is_some_and(|duty| mix.is_due(duty.task()));
                 let (live, beaten): (Vec<_>, Vec<_>) =
@@ -137,10 +141,7 @@ impl Mixer {
                 jobs.extend(live);
                 let beaten = ahead::first_of_each_author(beaten);
                 let duties = self.duties(progress, mix, &mut plan);
-                let mut ahead = self.survey.ahead.clone();
-                ahead.retain(
-                    |job| matches!(job, Job::ShuffleAhead(input) if mix.offer(*input).is_some()),
-                );
+                let ahead = self.shuffles_ahead(progress, mix);
                 jobs.extend(self.in_parts(mix, [duties, beaten, ahead].concat()));
             }
         }
@@ -148,7 +149,7 @@ impl Mixer {
             self.pursue(job, progress, now_ms, &mut plan);
         }
         // The round waits for the other downloads, so those of lost blobs come last.
-        plan.fetch.extend(self.survey.lost.iter().cloned());
+        plan.fetch.extend(lost);
         if can_work || progress.ending().is_some() {
             self.fetching.clone_from(&plan.fetch);
         } else {
@@ -170,7 +171,7 @@ impl Mixer {
         job: Job,
         outcome: Result<Outcome, JobError>,
     ) -> Result<(), JobError> {
-        self.running.retain(|_, running| *running != job);
+        self.running.finish(&job);
         let Outcome { statements, sent } = match outcome {
             Ok(outcome) => outcome,
             Err(JobError::Missing | JobError::Overtaken) => return Ok(()),
@@ -204,14 +205,20 @@ impl Mixer {
             return;
         }
         let needs = progress.mix().map(|mix| job.needs(mix)).unwrap_or_default();
-        let is_ready = progress.mix().is_some_and(|mix| self.is_ready(mix, &job));
-        let queue = job.duty().filter(|_| !is_ready).map(Duty::queue);
-        let is_free = self.running.iter().all(|(&busy, running)| busy != queue && *running != job);
-        if is_free && self.holds(&needs) {
-            self.running.insert(queue, job.clone());
-            plan.start.push((job, queue));
+        let lane = progress.mix().map_or(Lane::Short, |mix| self.lane(mix, &job));
+        if !self.holds(&needs) {
+            plan.fetch.extend(needs);
+        } else if self.running.admit(&job, lane) {
+            plan.start.push((job, lane));
         }
-        plan.fetch.extend(needs);
+    }
+
+    fn lane(&self, mix: &Mix, job: &Job) -> Lane {
+        match job.duty().filter(|_| !self.is_ready(mix, job)) {
+            None => Lane::Short,
+            Some(duty) if is_small(mix, job) => Lane::Small(duty.queue()),
+            Some(duty) => Lane::Whole(duty.queue()),
+        }
     }
 
     fn holds(&self, blobs: &[Held]) -> bool {

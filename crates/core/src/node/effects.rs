@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use parmix_protocol::{Consent, ExtensionState, Held, Progress, Signed, Statement, chain::NodeId};
 
-use crate::{gossip::Outgoing, job::Job, scheduler::Queue};
+use crate::{gossip::Outgoing, job::Job, mixer::Lane};
 
 /// What a driver does after an event. None of it blocks.
 #[derive(Debug, Default)]
@@ -18,6 +18,8 @@ pub struct Effects {
     pub check_relays: bool,
     /// Whether to ask [`Peers::requests`](crate::peers::Peers::requests) again.
     pub review_downloads: bool,
+    /// Whether to ask [`Core::plan`](super::Core::plan) again, since there may be a new blob to fetch.
+    pub review_plan: bool,
     /// The senders of what no honest node would send. The driver reads nothing more from them for
     /// [`PENALTY_MS`](super::PENALTY_MS). An operator's request counts as this node's own.
     pub liars: BTreeSet<NodeId>,
@@ -30,9 +32,8 @@ pub struct Effects {
 pub struct Assignments {
     /// The final state that the jobs are to be done on.
     pub progress: Arc<Progress>,
-    /// Jobs to start, each to be reported to [`Core::finished`](super::Core::finished). A job in a queue takes all
-    /// cores for a long time. Short jobs are in none, so that they do not wait for those.
-    pub start: Vec<(Job, Option<Queue>)>,
+    /// Jobs to start, each to be reported to [`Core::finished`](super::Core::finished).
+    pub start: Vec<(Job, Lane)>,
     /// Every blob that the server lacks and wants, most urgent first. Other downloads may be dropped.
     pub fetch: Vec<Held>,
     /// Its statements and appeals.

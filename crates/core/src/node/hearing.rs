@@ -10,7 +10,7 @@ use super::{Core, Effects, Now, Unsaved, Write};
 use crate::{
     closing::Reading,
     fork,
-    gossip::{Cost, Gossip, Outgoing},
+    gossip::{Cost, Gossip, MAX_STATEMENTS, Outgoing},
 };
 
 impl Core {
@@ -21,13 +21,10 @@ impl Core {
             return self.nothing_to_save(effects);
         }
         let is_honest = match borsh::from_slice(&message) {
-            Ok(Gossip::Statement(signed)) => {
-                let is_authentic = self.ledger.hear_statement(from, signed.clone());
-                if is_authentic {
-                    effects.statements.push(signed);
-                    effects.wake_board = true;
-                }
-                is_authentic
+            Ok(Gossip::Statement(signed)) => self.hear_statement(from, signed, &mut effects),
+            Ok(Gossip::Statements(all)) => {
+                all.len() <= MAX_STATEMENTS
+                    && all.into_iter().all(|signed| self.hear_statement(from, signed, &mut effects))
             }
             Ok(Gossip::Changes(changes)) => {
                 effects.wake_board = true;
@@ -52,7 +49,10 @@ impl Core {
                 let (mut peers, steady_ms) = self.peers(now);
                 peers.hear_appeal(from, appeal, steady_ms)
             }
-            Ok(Gossip::EarlyOutput(early)) => self.peers(now).0.hear_early_output(from, early),
+            Ok(Gossip::EarlyOutput(early)) => {
+                effects.review_plan = true;
+                self.peers(now).0.hear_early_output(from, early)
+            }
             Ok(Gossip::Fork(evidence)) => return self.hear_fork(from, evidence),
             // These were queued above.
             Ok(Gossip::Submissions(_)) => true,
@@ -62,6 +62,22 @@ impl Core {
             effects.liars.insert(from);
         }
         self.nothing_to_save(effects)
+    }
+
+    /// Returns whether the statement is authentic.
+    fn hear_statement(
+        &self,
+        from: NodeId,
+        signed: Signed<Statement>,
+        effects: &mut Effects,
+    ) -> bool {
+        let is_authentic = self.ledger.hear_statement(from, signed.clone());
+        if is_authentic {
+            effects.review_plan |= matches!(signed.body, Statement::Offer(_));
+            effects.statements.push(signed);
+            effects.wake_board = true;
+        }
+        is_authentic
     }
 
     pub(super) fn hear_fork(&self, from: NodeId, evidence: Box<Fork>) -> Unsaved<Effects> {
@@ -116,15 +132,17 @@ impl Core {
     /// Offers an authentic statement to every leader, this node included.
     pub(super) fn post(&self, signed: Signed<Statement>) -> Effects {
         let mut effects = Effects::default();
-        self.add_post(signed, &mut effects);
+        self.add_posts(vec![signed], &mut effects);
         effects
     }
 
-    pub(super) fn add_post(&self, signed: Signed<Statement>, effects: &mut Effects) {
-        self.ledger.pool_statement(signed.clone(), true);
-        effects.send.push(Outgoing::to_all(Gossip::Statement(signed.clone())));
-        effects.statements.push(signed);
-        effects.wake_board = true;
+    pub(super) fn add_posts(&self, statements: Vec<Signed<Statement>>, effects: &mut Effects) {
+        effects.send.extend(Outgoing::of_statements(&statements));
+        for signed in statements {
+            self.ledger.pool_statement(signed.clone(), true);
+            effects.statements.push(signed);
+            effects.wake_board = true;
+        }
     }
 
     /// Keeps an operator's notice. This server's own then goes out with each heartbeat.

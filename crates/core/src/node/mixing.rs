@@ -18,9 +18,7 @@ impl Core {
         };
         let mut mixer = mixer.lock();
         let progress = self.ledger.snapshot().progress;
-        if mixer.will_survey(now.steady_ms()) {
-            mixer.expect(self.ledger.expected_mix());
-        }
+        mixer.expect(self.ledger.expected_mix());
         let Plan { fetch, start, post, early_outputs, appeal, missing } =
             mixer.poll(&progress, contact, now.steady_ms());
         drop(mixer);
@@ -32,9 +30,8 @@ impl Core {
         for early in early_outputs {
             effects.send.push(Outgoing::to_all(Gossip::EarlyOutput(early)));
         }
-        for statement in post {
-            self.add_post(Signed::new(round.id(), me, &self.key, statement), &mut effects);
-        }
+        let sign = |statement| Signed::new(round.id(), me, &self.key, statement);
+        self.add_posts(post.into_iter().map(sign).collect(), &mut effects);
         Assignments { progress, start, fetch, effects }
     }
 }

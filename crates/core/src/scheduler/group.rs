@@ -62,7 +62,7 @@ impl<'a> Group<'a> {
 }
 
 /// A measure of the work on a batch: its points.
-pub(super) fn weight(mix: &Mix, batch: BatchId) -> u64 {
+pub(crate) fn weight(mix: &Mix, batch: BatchId) -> u64 {
     let track = mix.track_of(batch);
     (track.layout().size(batch) * (track.width() + 1)) as u64
 }

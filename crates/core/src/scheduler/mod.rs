@@ -33,6 +33,7 @@ use call::{Call, CallState, Calls};
 use demotions::Demotions;
 pub use duty::{Duty, Queue};
 use duty::{beaten_shuffles, committee, needed, open_duties};
+pub(crate) use group::weight;
 pub use group::{Group, current};
 use order::Order;
 pub use order::{Ring, follows_on};

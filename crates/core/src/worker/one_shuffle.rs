@@ -21,13 +21,14 @@ use crate::{
 /// The only way from a shuffle in memory to blobs that peers can fetch, and to an offer.
 pub(super) struct Gate {
     disk: Arc<dyn Disk>,
-    /// Two jobs may release the same output at once, and must not both find the journal empty.
-    journal: Mutex<()>,
+    /// Two jobs may release the same output at once, and must not both find the journal empty. Each batch has one
+    /// of these locks, so that different batches' entries are synced together.
+    journal: [Mutex<()>; 32],
 }
 
 impl Gate {
     pub(super) fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, journal: Mutex::default() }
+        Self { disk, journal: Default::default() }
     }
 
     /// Releases an output, and returns its blobs.
@@ -66,8 +67,8 @@ impl Gate {
 
     /// Succeeds only once the journal has this very digest.
     fn fix(&self, release: Release, digest: Digest) -> Result<(), JobError> {
-        let _journal = self.journal.lock();
         let (Release::Output(batch, step) | Release::Offer(batch, step)) = release;
+        let _journal = self.journal.get(batch.index() % self.journal.len()).map(Mutex::lock);
         match self.disk.released(release)? {
             None => Ok(self.disk.note_release(release, digest)?),
             Some(earlier) if earlier == digest => Ok(()),

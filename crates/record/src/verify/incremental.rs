@@ -149,13 +149,14 @@ impl Verifier {
         let progress = self.state.progress();
         let (answers, mix) = (progress.answers()?, progress.mix()?);
         let has_check = |id| self.handed_out.contains(&id) || mix.offer(id).is_some();
-        let can_be_judged = answers.recorded().into_iter().map(Offered::id).all(has_check);
-        (is_authentic && can_be_judged).then(|| Answers(answers.clone()))
+        let recorded = answers.recorded();
+        let can_be_judged = recorded.iter().map(|offered| offered.id()).all(has_check);
+        (is_authentic && can_be_judged).then(|| Answers(answers.clone(), recorded.len()))
     }
 }
 
 /// The answers of a round whose comments may still be mixing. The board up to them has been checked.
-pub struct Answers(Arc<Progress>);
+pub struct Answers(Arc<Progress>, usize);
 
 impl Answers {
     /// As [`Verifier::conclude`], for the answers alone.
@@ -169,6 +170,10 @@ impl Answers {
         checked: &[Checked],
         read: impl Fn(Blob) -> Result<Bytes, Error> + Sync,
     ) -> Option<RoundResult> {
+        // This is asked after every check, and a round of many tracks has thousands.
+        if checked.len() < self.1 {
+            return None;
+        }
         self.conclude(checked).ok()?;
         RoundResult::of(&self.0, |blob| Ok::<_, Error>(named(blob, read(blob)?)?)).ok()?
     }

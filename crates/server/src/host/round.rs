@@ -154,6 +154,7 @@ impl RunningRound {
             events: events.clone(),
             turned_away: Default::default(),
             tick_soon: Default::default(),
+            plan_soon: Default::default(),
         });
         let node = Arc::new(Node {
             me,

@@ -31,6 +31,7 @@ pub struct Driver {
     pub(crate) events: Arc<Events>,
     pub(crate) turned_away: Arc<Spells>,
     pub(crate) tick_soon: Notify,
+    pub(crate) plan_soon: Notify,
 }
 
 impl Driver {
@@ -73,8 +74,15 @@ impl Driver {
 
     pub(super) fn carry_out(&self, effects: Effects) {
         // Only `Inboxes` hands over messages that are queued, and so only it is asked to check relays.
-        let Effects { send, wake_board, check_relays: _, review_downloads, liars, statements } =
-            effects;
+        let Effects {
+            send,
+            wake_board,
+            check_relays: _,
+            review_downloads,
+            review_plan,
+            liars,
+            statements,
+        } = effects;
         for signed in &statements {
             self.events.saw(signed);
         }
@@ -83,6 +91,9 @@ impl Driver {
         }
         if wake_board {
             self.board.wake();
+        }
+        if review_plan {
+            self.plan_soon.notify_one();
         }
         if review_downloads {
             self.fetcher.review();

@@ -52,7 +52,9 @@ impl Inboxes {
     pub(crate) fn deliver(&self, from: NodeId, message: Bytes) {
         let kind = match message.first() {
             Some(&Gossip::SUBMISSIONS_TAG) => Kind::Submissions,
-            Some(&(Gossip::STATEMENT_TAG | Gossip::WORDS_TAG)) => Kind::Statements,
+            Some(&(Gossip::STATEMENT_TAG | Gossip::STATEMENTS_TAG | Gossip::WORDS_TAG)) => {
+                Kind::Statements
+            }
             _ => Kind::Heartbeats,
         };
         self.received.add(kind, message.len());

@@ -1,20 +1,25 @@
 //! Carries out the core's plans for the mix with real threads, sockets and time.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use parmix_api::Happened;
 use parmix_core::{
     job::{Job, JobError, Outcome, Worker},
+    mixer::Lane,
     scheduler::{Duty, Queue},
 };
 use parmix_crypto::shuffle;
 use parmix_protocol::{Progress, Stage};
-use tokio::task::JoinSet;
+use rayon::ThreadPool;
+use tokio::task::{JoinSet, spawn_blocking};
 
 use super::{driver::Driver, events::Events, ledger::WatchedLedger};
-use crate::{Error, threads::Threads, transfer::Fetcher};
+use crate::{Error, breather::breathe, threads::Threads, transfer::Fetcher};
 
-/// The mixer is polled at least this often, so that its timeouts run and it hears of new offers.
+/// The mixer is polled at least this often, so that its timeouts run.
 const TICK: Duration = Duration::from_millis(50);
 /// The same before the seal and after the end, when a block or a finished job starts nearly all that it does.
 const IDLE_TICK: Duration = Duration::from_millis(250);
@@ -36,27 +41,42 @@ impl Mixing {
         let (mut blocks, mut jobs) = (self.ledger.subscribe(), JoinSet::new());
         let Driver { core, clock, .. } = self.driver.as_ref();
         loop {
+            let began = Instant::now();
             blocks.mark_unchanged();
             let (caught_up, now) = (self.driver.caught_up(), clock.now());
             let plan = core.plan(&core.contact(caught_up, now), now);
             let progress = plan.progress;
             self.driver.carry_out(plan.effects);
-            for (job, queue) in plan.start {
+            for (job, lane) in plan.start {
                 let (mixing, progress) = (self.clone(), progress.clone());
-                jobs.spawn_blocking(move || (mixing.do_job(&job, queue, &progress), job));
+                jobs.spawn(async move {
+                    let core = match lane {
+                        Lane::Small(_) => Some(mixing.threads.single.take().await),
+                        _ => None,
+                    };
+                    let work = move || {
+                        let pool = core.as_deref().or(mixing.pool(lane, &progress));
+                        (mixing.do_job(&job, pool, &progress), job)
+                    };
+                    spawn_blocking(work).await
+                });
             }
             self.fetcher.want(plan.fetch);
             let has_begun = progress.seal().is_some()
                 || progress.mix().is_some_and(|mix| mix.due().next().is_some());
             let is_mixing = has_begun && progress.ending().is_none();
+            breathe(began).await;
+            let mut first = None;
             tokio::select! {
-                Some(finished) = jobs.join_next() => {
-                    let (outcome, job) = finished?;
-                    core.finished(job, outcome)?;
-                }
+                Some(finished) = jobs.join_next() => first = Some(finished),
+                () = self.driver.plan_soon.notified() => {}
                 () = self.fetcher.stored() => {}
                 _ = blocks.changed() => {}
                 () = tokio::time::sleep(if is_mixing { TICK } else { IDLE_TICK }) => {}
+            }
+            while let Some(finished) = first.take().or_else(|| jobs.try_join_next()) {
+                let (outcome, job) = finished??;
+                core.finished(job, outcome)?;
             }
         }
     }
@@ -66,10 +86,21 @@ impl Mixing {
         *self.worker.lock() = None;
     }
 
+    /// The threads that the jobs of `lane` share.
+    fn pool(&self, lane: Lane, progress: &Progress) -> Option<&ThreadPool> {
+        match lane {
+            Lane::Short | Lane::Small(_) => None,
+            // Early work gets only the time that intake leaves.
+            Lane::Whole(_) if !progress.closed() => Some(&self.threads.spare),
+            Lane::Whole(Queue::Making) => Some(&self.threads.bulk),
+            Lane::Whole(Queue::Checking) => Some(&self.threads.checking),
+        }
+    }
+
     fn do_job(
         &self,
         job: &Job,
-        queue: Option<Queue>,
+        pool: Option<&ThreadPool>,
         progress: &Progress,
     ) -> Result<Outcome, JobError> {
         let Some(worker) = self.worker.lock().clone() else { return Ok(Outcome::default()) };
@@ -90,13 +121,7 @@ impl Mixing {
         if !self.events.emit_unless(is_overtaken, Happened::Started { task, checking }) {
             return Err(JobError::Overtaken);
         }
-        let outcome = match queue {
-            None => run(),
-            // Early work gets only the time that intake leaves.
-            Some(_) if !progress.closed() => self.threads.spare.install(run),
-            Some(Queue::Making) => self.threads.bulk.install(run),
-            Some(Queue::Checking) => self.threads.checking.install(run),
-        };
+        let outcome = pool.map_or_else(run, |pool| pool.install(run));
         self.events.emit(Happened::Finished { task, checking });
         outcome
     }
@@ -115,7 +140,7 @@ impl Mixing {
             let prepare = move || {
                 progress.key().inspect(|key| shuffle::prepare(key, rows));
             };
-            tokio::task::spawn_blocking(move || threads.bulk.install(prepare)).await?;
+            spawn_blocking(move || threads.bulk.install(prepare)).await?;
             tokio::time::sleep(Duration::from_secs(1)).await;
         }
     }

@@ -5,7 +5,7 @@ use std::{
     io,
     ops::Range,
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -26,7 +26,7 @@ use super::{
     names::Names,
     pass_digest, tree,
 };
-use crate::{Error, disk::Files, peers::SharedPeers};
+use crate::{Error, breather::breathe, disk::Files, peers::SharedPeers};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The most blobs that are written at once, so that a slow disk cannot take the threads that gossip and jobs
@@ -129,6 +129,9 @@ impl Fetcher {
 
     /// Returns once the blob is stored durably. Fails only if this node's disk does.
     pub(crate) async fn fetch(&self, held: &Held) -> io::Result<()> {
+        if self.files.holds(held.blob) {
+            return Ok(());
+        }
         let (sender, outcome) = oneshot::channel();
         self.wanted.lock().awaited.push((held.clone(), sender));
         self.wanted_changed.notify_one();
@@ -141,13 +144,14 @@ impl Fetcher {
         let (mut open, mut storing) = (BTreeMap::<Request, AbortHandle>::new(), BTreeSet::new());
         let ((deliver, mut deliveries), mut delivered) = (mpsc::unbounded_channel(), Vec::new());
         loop {
+            let began = Instant::now();
             let (for_mix, others) = self.lacking(&storing);
             let (requests, review_in_ms) = self.peers.with(|peers, now_ms| {
                 let requests = peers.requests(&for_mix, &others, now_ms);
                 (requests, peers.next_review_ms(now_ms).map(|ms| ms - now_ms))
             });
-            let is_wanted = |blob| for_mix.iter().chain(&others).any(|held| held.blob == blob);
-            self.arriving.retain(|blob| is_wanted(blob) || storing.contains(&blob));
+            let wanted = BTreeSet::from_iter(for_mix.iter().chain(&others).map(|held| held.blob));
+            self.arriving.retain(|blob| wanted.contains(&blob) || storing.contains(&blob));
             open.extract_if(.., |it, _| !requests.contains(it)).for_each(|(_, task)| task.abort());
             for request in requests {
                 open.entry(request).or_insert_with(|| {
@@ -160,18 +164,21 @@ impl Fetcher {
                 });
             }
             let review = tokio::time::sleep(Duration::from_millis(review_in_ms.unwrap_or(0)));
+            breathe(began).await;
+            let mut first = None;
             tokio::select! {
-                _ = deliveries.recv_many(&mut delivered, usize::MAX) => {
-                    for blob in delivered.drain(..).filter_map(|it| self.take(it)) {
-                        storing.insert(blob);
-                        stores.spawn(self.clone().store(blob));
-                    }
-                }
-                Some(stored) = stores.join_next() => {
-                    storing.remove(&stored??);
-                }
+                _ = deliveries.recv_many(&mut delivered, usize::MAX) => {}
+                Some(stored) = stores.join_next() => first = Some(stored),
                 () = self.wanted_changed.notified() => {}
                 () = review, if review_in_ms.is_some() => {}
+            }
+            delivered.extend(std::iter::from_fn(|| deliveries.try_recv().ok()));
+            for blob in delivered.drain(..).filter_map(|it| self.take(it)) {
+                storing.insert(blob);
+                stores.spawn(self.clone().store(blob));
+            }
+            while let Some(stored) = first.take().or_else(|| stores.try_join_next()) {
+                storing.remove(&stored??);
             }
             while let Some(ended) = downloads.try_join_next() {
                 ended.or_else(|error| if error.is_cancelled() { Ok(()) } else { Err(error) })?;
