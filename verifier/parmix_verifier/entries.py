@@ -206,6 +206,7 @@ _STATEMENTS = [
     ("Remix", [_remix_consents]),
     ("Archived", [Reader.u64]),
     ("EarlyCoin", [Reader.bytes]),
+    ("Speed", [Reader.u64, Reader.u32]),
 ]
 
 

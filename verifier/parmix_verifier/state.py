@@ -62,6 +62,7 @@ class State:
         self.seal, self.tracks, self.coin_shares = None, None, {}
         self.early_seal, self.early_plan, self.early_shares = None, None, {}
         self.early_mixes, self.late_batches = [], None
+        self.speeds_stated = set()
         self.mixes, self.remixes = [], []  # `mixes` has the latest attempt at each track, once there is a coin
         self.confirmed, self.mixed, self.answered = defaultdict(set), False, False
         self.blamed, self.requests = {}, {}
@@ -140,6 +141,7 @@ class State:
             "Key": self._key,
             "Coin": self._coin,
             "EarlyCoin": self._early_coin,
+            "Speed": self._speed,
             "Offer": lambda s, offer: self.mix_of(offer.task).offer(s, offer),
             "Vouch": lambda s, task, *rest: self.mix_of(task).vouch(s, task, *rest),
             "Accuse": lambda s, task, *rest: self.mix_of(task).accuse(s, task, *rest),
@@ -207,6 +209,15 @@ class State:
                 mix.offers, mix.accepted = begun.offers, begun.accepted
                 return mix
         return Mix(self.manifest, track, first_batch, self.keys, coin, self.blamed)
+
+    def _speed(self, s: int, deadline: int, _speed: int) -> None:
+        m = self.manifest
+        require(m.version >= 4, "version 3 has no such statement")
+        require(self.announced and m.open <= self.time and self.seal is None, "the round is not open")
+        is_early = m.early_seal is not None and self.time < m.early_seal
+        require(deadline == (m.early_seal if is_early else self.cutoff), "it is not for the next seal")
+        require((s, deadline) not in self.speeds_stated, "the server has said so already")
+        self.speeds_stated.add((s, deadline))
 
     def _early_coin(self, s, share):
         m, plan = self.manifest, self.early_plan

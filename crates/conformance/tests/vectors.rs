@@ -404,6 +404,7 @@ fn a_round() {
         ("Abort", Statement::Abort("Été".into())),
         ("Archived", Statement::Archived { end_height: 258 }),
         ("EarlyCoin", Statement::EarlyCoin(play.early_coin_share(4))),
+        ("Speed", Statement::Speed { deadline_ms: 1_800_000_000_000, speed: 30_000 }),
     ]
     .map(|(name, statement)| json!({"name": name, "server": 4, "entry": hex(play.says(4, statement))}));
 

@@ -98,6 +98,22 @@ pub mod download {
     pub const EARLY_OUTPUTS_KEPT: usize = 3;
 }
 
+/// How the work is shared out by the speeds that servers state.
+pub mod routes {
+    /// Speeds within this factor of the usual one count as equal to it. Measurements differ that much.
+    pub const SAME_SPEED: f64 = 1.45;
+    /// No server counts as faster than this many times the usual one, which bounds the work that a liar attracts.
+    /// With nine servers and T = 3, such a server is in eight committees of nine already.
+    pub const MAX_SPEED: f64 = 2.0;
+    /// The speed of a server that is silent or has failed. It gets a seat only if there is nobody else.
+    pub const NO_SPEED: f64 = 1e-6;
+    /// How much even work at each step counts, beside even work in all.
+    pub const STEP_COST: f64 = 0.25;
+    /// How much it counts that no batch meets several slow servers, in each pass over the routes. As it falls,
+    /// slow servers are taken in where they hold a batch up least.
+    pub const CHAIN_COSTS: [f64; 8] = [4.0, 2.0, 1.2, 0.8, 0.6, 0.4, 0.2, 0.2];
+}
+
 /// When the scheduler takes a server for late.
 pub mod timeout {
     /// The time that any delivery excuses, however small its batch: an honest server syncs its disk for each.
@@ -108,6 +124,9 @@ pub mod timeout {
     pub const SLACK: u64 = 3;
     /// Before any duty has been timed, a row gets this long: several times what one slow core needs.
     pub const UNMEASURED_MS_PER_ROW: u64 = 1;
+    /// Nor does a batch then get more than this many times what the stated speeds give. They know nothing of
+    /// queues, of links that have not been used, or of servers that share a host.
+    pub const UNMEASURED_SLACK: u64 = 16;
     /// An offer may wait this many check timeouts, so that a second set of checkers can try to fetch it.
     pub const CHECKS_PER_OFFER: u64 = 2;
     /// Timeouts run this many times slower while the node is congested, since repeated work would add to the

@@ -78,6 +78,14 @@ pub enum Statement {
     },
     /// Its share of the coin on the [early seal](crate::early).
     EarlyCoin(Vec<u8>),
+    /// It is ready for the work that follows the next seal, early or real. See
+    /// [`Progress::speeds`](crate::Progress::speeds).
+    Speed {
+        /// That seal's deadline.
+        deadline_ms: u64,
+        /// The KiB of batches that it can take through a phase in a second, as a member of their committees.
+        speed: u32,
+    },
 }
 
 impl Statement {

@@ -33,6 +33,7 @@ pub fn cases() -> Vec<Case> {
         .chain(super::declared::forged())
         .chain(super::remixed::forged())
         .chain(super::archived::forged())
+        .chain(super::speeds::forged())
         .chain(super::divided::forged())
         .chain(super::early::forged())
         .collect()

@@ -82,6 +82,7 @@ pub fn cases() -> Vec<Case> {
     cases.extend(super::declared::honest());
     cases.extend(super::remixed::honest());
     cases.extend(super::archived::honest());
+    cases.extend(super::speeds::honest());
     cases.extend(super::divided::honest());
     cases.extend(super::early::honest());
     cases

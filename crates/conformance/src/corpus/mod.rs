@@ -9,6 +9,7 @@ mod forged;
 mod honest;
 mod remixed;
 mod short;
+mod speeds;
 mod tampered;
 
 use std::{fs, io, path::Path};

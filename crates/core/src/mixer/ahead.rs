@@ -9,7 +9,7 @@ use parmix_protocol::{Mix, OfferId, Progress, Statement, Task};
 use super::{Mixer, is_small};
 use crate::{
     job::{Job, MAX_DRAFTS},
-    scheduler::{Duty, follows_on},
+    scheduler::{Duty, follows_on, is_spare},
 };
 
 impl Mixer {
@@ -25,6 +25,7 @@ impl Mixer {
             for offered in mix.offers_for(task) {
                 let (check, job) = (Duty::Check(offered.id()), Job::ShuffleAhead(offered.id()));
                 if is_small(mix, &job)
+                    || is_spare(mix, task)
                     || !offered.accusers().is_empty()
                     || !self.scheduler.is_open(check)
                 {

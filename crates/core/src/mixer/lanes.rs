@@ -6,7 +6,7 @@ use parmix_protocol::Mix;
 
 use crate::{
     job::Job,
-    scheduler::{Queue, weight},
+    scheduler::{Queue, is_spare, weight},
     tuning::small::{JOBS_AT_ONCE, MAX_POINTS, MIN_BATCHES},
 };
 
@@ -20,6 +20,8 @@ pub enum Lane {
     /// On one core, beside others. A small batch cannot keep several cores busy, and its jobs would
     /// otherwise wait for each other's syncs.
     Small(Queue),
+    /// On what the other lanes leave of the cores, one job at a time.
+    Spare,
 }
 
 /// The jobs that have been started and have not finished.
@@ -36,6 +38,15 @@ impl Running {
             self.0.insert(job.clone(), lane);
         }
         fits
+    }
+
+    /// Once the round waits for a job that was begun in spare time, the others of its queue must not crowd it out.
+    pub(super) fn promote(&mut self, mix: &Mix) {
+        for (job, lane) in self.0.iter_mut().filter(|(_, lane)| **lane == Lane::Spare) {
+            if let Some(duty) = job.duty().filter(|duty| !is_spare(mix, duty.task())) {
+                *lane = Lane::Whole(duty.queue());
+            }
+        }
     }
 
     pub(super) fn finish(&mut self, job: &Job) {

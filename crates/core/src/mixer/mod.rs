@@ -9,6 +9,7 @@ mod fetching;
 mod lanes;
 mod losses;
 mod repair;
+mod speed;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -28,7 +29,7 @@ use crate::{
     disk::Disk,
     job::{Job, JobError, Outcome},
     peers::{Appeal, Contact, EarlyOutput},
-    scheduler::{Duty, Scheduler},
+    scheduler::{Duty, Scheduler, is_spare},
     tuning::{remix::REDO_DIVISOR, repeat, timeout::FLOOR_MS},
 };
 
@@ -66,6 +67,8 @@ pub struct Mixer {
     /// The scheduler's clock. It stops while this node sees no blocks, so that nobody seems late then.
     scheduler_ms: u64,
     polled_ms: u64,
+    /// When this server may next send its speed.
+    next_speed_ms: u64,
     /// Since when this server has known that it lacks blobs which it signed for.
     lacking_since_ms: Option<u64>,
     /// The blobs that this server was fetching when it could last work.
@@ -93,6 +96,7 @@ impl Mixer {
             losses,
             scheduler_ms: 0,
             polled_ms: 0,
+            next_speed_ms: 0,
             lacking_since_ms: None,
             fetching: Vec::new(),
             running: Running::default(),
@@ -127,7 +131,9 @@ impl Mixer {
         if is_working {
             self.scheduler.update(progress, contact, self.scheduler_ms);
             jobs.extend(self.ceremony(progress));
+            plan.post.extend(self.state_speed(progress, contact, now_ms));
             if let Some(mix) = progress.mix() {
+                self.running.promote(mix);
                 self.early_outputs.update(mix, contact);
                 plan.fetch.extend(self.wanted(
                     progress,
@@ -147,6 +153,9 @@ impl Mixer {
         }
         for job in jobs {
             self.pursue(job, progress, now_ms, &mut plan);
+        }
+        if let Some(mix) = progress.mix() {
+            plan.fetch.sort_by_key(|held| is_spare(mix, held.task));
         }
         // The round waits for the other downloads, so those of lost blobs come last.
         plan.fetch.extend(lost);
@@ -216,6 +225,7 @@ impl Mixer {
     fn lane(&self, mix: &Mix, job: &Job) -> Lane {
         match job.duty().filter(|_| !self.is_ready(mix, job)) {
             None => Lane::Short,
+            Some(duty) if is_spare(mix, duty.task()) => Lane::Spare,
             Some(duty) if is_small(mix, job) => Lane::Small(duty.queue()),
             Some(duty) => Lane::Whole(duty.queue()),
         }

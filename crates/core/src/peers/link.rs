@@ -19,6 +19,8 @@ pub struct Link {
     received: u64,
     /// In bytes a second.
     best_rate: u64,
+    /// The length of the longest blob that has come.
+    longest_blob: u64,
     /// Recent times, each with the bytes received by then.
     samples: VecDeque<(u64, u64)>,
     /// When auditors' share of the link will have carried what they have been sent.
@@ -34,6 +36,13 @@ impl Link {
     /// Notes a download that succeeded, to learn what the link can carry.
     pub fn note_download(&mut self, bytes: u64, took_ms: u64) {
         self.best_rate = self.best_rate.max(bytes * 1000 / took_ms.max(1));
+        self.longest_blob = self.longest_blob.max(bytes);
+    }
+
+    /// Its best rate, if the link is thin. Shorter downloads say more about round trips than about the link.
+    pub fn thin_rate(&self) -> Option<u64> {
+        let rate = self.best_rate.max(MIN_RATE);
+        (self.longest_blob > rate * THIN_MS / 1000).then_some(rate)
     }
 
     /// Takes a reading. Call it with every heartbeat.

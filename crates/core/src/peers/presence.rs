@@ -28,6 +28,10 @@ pub struct Contact {
     pub present: BTreeSet<ServerId>,
     /// Whether its [`Link`] is full.
     pub congested: bool,
+    /// What its link carries, in bytes a second, if that has proved thin.
+    pub thin_link_rate: Option<u64>,
+    /// The bytes of ciphertexts that its cores shuffle in a second. The driver measures that, and fills it in.
+    pub shuffle_rate: Option<u64>,
     /// Who says that it cannot get which blob, itself included.
     pub starved: BTreeSet<(NodeId, Blob)>,
     /// The blobs that it is downloading, for any purpose.
@@ -236,6 +240,7 @@ impl Presence {
             in_step: caught_up && self.board_moves(now_ms),
             present: self.round.servers().filter(can_work).collect(),
             congested: link.is_full(),
+            thin_link_rate: link.thin_rate(),
             ..Contact::default()
         }
     }

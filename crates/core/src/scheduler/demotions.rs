@@ -2,7 +2,7 @@
 //!
 //! A server is demoted in three ways:
 //!
-//! - It timed out, and another did its duty. That lasts until it next wins a duty of the same queue.
+//! - It timed out, and another did its duty or it had said that it was fast. That lasts until it next wins a duty of the same queue.
 //! - Its smaller delays add up. A timeout must allow for bad luck, so a server that always delivered just
 //!   in time could otherwise make every step several times longer.
 //! - T+1 servers, and so an honest one, have said that they could not get its offers while it was present.
@@ -15,7 +15,8 @@ use parmix_protocol::{Mix, Task};
 use super::{
     call::Call,
     duty::{Duty, Queue},
-    order::follows_on,
+    routes::follows_on,
+    speeds::Speeds,
     timeouts::Times,
 };
 use crate::tuning::delay::{FREE_MS, FREE_PERCENT, LIMIT_FLOOR_MS};
@@ -32,11 +33,19 @@ pub(super) struct Demotions {
     pub(super) starved_by: BTreeMap<ServerId, BTreeSet<ServerId>>,
     /// How long duties usually take from the call.
     usual: BTreeMap<Queue, Times>,
+    speeds: Speeds,
 }
 
 impl Demotions {
     pub(super) fn contains(&self, server: ServerId, queue: Queue) -> bool {
         self.timed_out.contains(&(server, queue)) || self.slowest.contains(&server)
+    }
+
+    /// A server that said it was fast has more seats, and each would cost a timeout. So its first demotes it.
+    pub(super) fn note_timeout(&mut self, server: ServerId) {
+        if self.speeds.get(server) > 1.0 {
+            self.timed_out.extend([(server, Queue::Making), (server, Queue::Checking)]);
+        }
     }
 
     /// Learns how long duties usually take, now that a server has answered `call`.
@@ -75,7 +84,9 @@ impl Demotions {
         } else {
             u64::from(mix.phase_steps()).div_ceil(2)
         };
-        let took_ms = call.total_ms.min(queued * call.waited_ms);
+        // A server that said it was fast has asked for a longer queue, and answers for it.
+        let queued_ms = (queued * call.waited_ms) as f64 * self.speeds.get(server).max(1.0);
+        let took_ms = call.total_ms.min(queued_ms as u64);
         // Time that is excused is not time saved. A server that delivers two slow duties together wins nothing back.
         let took_ms = took_ms.max(call.total_ms.min(free_ms));
         let total_ms = self.total_ms.entry(server).or_default();
@@ -112,7 +123,8 @@ impl Demotions {
         }
     }
 
-    pub(super) fn forget_usual_times(&mut self) {
+    pub(super) fn begin_group(&mut self, speeds: Speeds) {
+        self.speeds = speeds;
         self.usual.clear();
     }
 }

@@ -5,7 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use parmix_crypto::{ServerId, Step};
 use parmix_protocol::{Mix, OfferId, Offered, Progress, Task};
 
-use super::group::current;
+use super::{
+    group::{current, is_spare},
+    routes::last_step_by,
+};
 
 /// Something that the round needs from some server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -80,7 +83,7 @@ pub(super) fn open_duties(progress: &Progress, mix: &Mix) -> BTreeSet<Duty> {
     let threshold = progress.round().threshold();
     let unblamed = |server| !progress.blamed().contains_key(&server);
     let group = current(mix);
-    let due = group.attempts().flat_map(|attempt| mix.due_in(attempt));
+    let due = group.attempts().chain(group.beside()).flat_map(|attempt| mix.due_in(attempt));
     let to_do = due.filter(|&task| match task {
         Task::Output { batch } => {
             let shares = mix.offers_for(Task::Share { batch });
@@ -92,7 +95,9 @@ pub(super) fn open_duties(progress: &Progress, mix: &Mix) -> BTreeSet<Duty> {
     let to_check = mix.offers().filter(|offered| {
         let id @ OfferId { task, author } = offered.id();
         let needs_vouches = || {
-            !matches!(task, Task::Share { .. }) && group.contains(task.batch()) && mix.is_due(task)
+            !matches!(task, Task::Share { .. })
+                && (group.contains(task.batch()) || is_spare(mix, task))
+                && mix.is_due(task)
         };
         let needs_verdict = match task {
             Task::Shuffle { .. } => suspects.contains(&id),
@@ -165,11 +170,7 @@ fn stray_shares(mix: &Mix) -> impl Iterator<Item = &Offered> {
 /// The servers that have shuffled a task's batch in the task's phase, and how many are still to come after
 /// the task.
 pub(super) fn committee(mix: &Mix, task: Task) -> (Vec<ServerId>, usize) {
-    let step = if let Task::Shuffle { step, .. } = task {
-        step.0
-    } else {
-        mix.steps_of(task.batch()).end - 1
-    };
+    let step = last_step_by(mix, task);
     let first = step - step % mix.phase_steps();
     let shuffles = (first..=step).map(|k| Task::Shuffle { batch: task.batch(), step: Step(k) });
     let authors = shuffles.filter_map(|task| Some(mix.accepted_offer(task)?.id().author));

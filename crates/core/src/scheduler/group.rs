@@ -2,9 +2,10 @@
 //!
 //! All tracks of questions are one group, and their batches are scheduled as one set. So a round with 200
 //! constituencies takes no more steps than one with none. The comments are the other group, and come second.
+//! If they were begun before the cutoff, they go on in spare time meanwhile: their late batches are too few to keep all servers busy.
 
 use parmix_crypto::BatchId;
-use parmix_protocol::{Attempt, Mix};
+use parmix_protocol::{Attempt, Mix, Task};
 
 /// The questions' tracks, or the comments'.
 #[derive(Clone, Copy)]
@@ -22,17 +23,12 @@ pub fn current(mix: &Mix) -> Group<'_> {
         }
         if mix.is_embargoed() { !attempt.is_shuffled() } else { !attempt.is_published() }
     };
-    let first = mix.attempts().find(has_work).or(mix.attempts().last());
+    let first = mix.attempts().find(has_work).or(mix.attempts().next_back());
     let has_questions = first.is_some_and(Attempt::has_questions);
     Group { mix, has_questions }
 }
 
 impl<'a> Group<'a> {
-    /// Both groups, in order. The second may be empty.
-    pub fn both(mix: &'a Mix) -> [Self; 2] {
-        [true, false].map(|has_questions| Self { mix, has_questions })
-    }
-
     /// The group of `batch`.
     pub fn of(mix: &'a Mix, batch: BatchId) -> Self {
         Self { mix, has_questions: mix.attempt_of(batch).is_some_and(Attempt::has_questions) }
@@ -48,6 +44,14 @@ impl<'a> Group<'a> {
         self.mix.attempts().filter(move |attempt| attempt.has_questions() == self.has_questions)
     }
 
+    /// The comments, if servers work on them in the time that this group leaves.
+    pub(super) fn beside(self) -> Option<&'a Attempt> {
+        let comments = self.mix.attempts().next_back().filter(|last| !last.has_questions())?;
+        let were_begun =
+            !self.mix.is_early() && comments.track().layout().early_batches().len() > 0;
+        (self.has_questions && were_begun).then_some(comments)
+    }
+
     /// Every batch of those.
     pub fn batch_ids(self) -> impl Iterator<Item = BatchId> {
         self.attempts().flat_map(|attempt| attempt.track().layout().all_batches())
@@ -59,6 +63,11 @@ impl<'a> Group<'a> {
             .attempt_of(batch)
             .is_some_and(|attempt| attempt.has_questions() == self.has_questions)
     }
+}
+
+/// Whether `task` is done in spare time.
+pub(crate) fn is_spare(mix: &Mix, task: Task) -> bool {
+    !Group::of(mix, task.batch()).has_questions && current(mix).beside().is_some()
 }
 
 /// A measure of the work on a batch: its points.

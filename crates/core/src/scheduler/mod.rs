@@ -4,7 +4,7 @@
 //! disagree, work is done twice or waits for a timeout; the state machine alone says what is valid.
 //!
 //! The board says which tracks are worked on (`group.rs`), which [`Duty`]s are open and how many servers each needs (`duty.rs`), and in which
-//! order servers are called to it (`order.rs`). Every update walks that order afresh, until the duty has
+//! order servers are called to it (`routes.rs`, `order.rs`). Every update walks that order afresh, until the duty has
 //! enough servers that can be counted on. Each server's call is then in one of these states:
 //!
 //! | state | when | does it work on the duty? | is another called in its place? |
@@ -24,6 +24,8 @@ mod demotions;
 mod duty;
 mod group;
 mod order;
+mod routes;
+mod speeds;
 mod starving;
 mod timeouts;
 
@@ -33,12 +35,13 @@ use call::{Call, CallState, Calls};
 use demotions::Demotions;
 pub use duty::{Duty, Queue};
 use duty::{beaten_shuffles, committee, needed, open_duties};
-pub(crate) use group::weight;
 pub use group::{Group, current};
+pub(crate) use group::{is_spare, weight};
 use order::Order;
-pub use order::{Ring, follows_on};
 use parmix_crypto::{BatchId, ServerId};
 use parmix_protocol::{Mix, OfferId, Progress, Task};
+pub use routes::{Routes, follows_on};
+use speeds::Speeds;
 use timeouts::Timeouts;
 
 use crate::{
@@ -84,13 +87,13 @@ impl Scheduler {
         // Each group has batches of its own sizes, and a remix brings new ones.
         let work = (current(mix).has_questions(), mix.is_early(), mix.remixes().len());
         if self.work.replace(work) != Some(work) {
-            (self.order, self.timeouts) = (Order::new(progress, mix), Timeouts::new(mix));
-            self.demotions.forget_usual_times();
+            (self.order, self.timeouts) = (Order::new(progress, mix), Timeouts::new(progress, mix));
+            self.demotions.begin_group(Speeds::of(progress));
         }
         let has_output = |&batch: &BatchId| mix.offers_for(Task::Output { batch }).next().is_some();
         self.outputs_on_offer = current(mix).batch_ids().filter(has_output).count();
         self.order.update(progress, mix);
-        self.pass_time(progress, elapsed_ms);
+        self.pass_time(progress, mix, elapsed_ms);
         let mut before = std::mem::take(&mut self.duties);
         self.note_deliveries(mix, &mut before);
         self.note_starved(mix, &mut before);
@@ -135,8 +138,8 @@ impl Scheduler {
         self.duties.contains_key(&duty)
     }
 
-    /// The servers that would be called to a duty, best first: the batch's committee, then the rest of the
-    /// ring, and the demoted last.
+    /// The servers that would be called to a duty, best first: the batch's committee, then the rest of its
+    /// route, and the demoted last.
     pub fn candidates(&self, progress: &Progress, duty: Duty) -> Vec<ServerId> {
         let mut servers = self.order.eligible(progress, duty);
         servers.retain(|server| self.contact.present.contains(server));
@@ -157,10 +160,11 @@ impl Scheduler {
         Some(server) != self.me && self.demotions.contains(server, duty.queue())
     }
 
-    /// Adds `elapsed_ms` to every call's wait. Time counts less under congestion.
-    fn pass_time(&mut self, progress: &Progress, elapsed_ms: u64) {
+    /// Adds `elapsed_ms` to every call's wait. Time counts less under congestion, and not at all for what is done in spare time.
+    fn pass_time(&mut self, progress: &Progress, mix: &Mix, elapsed_ms: u64) {
         let slowed_ms = elapsed_ms.div_ceil(self.slowdown(progress));
-        for call in self.duties.values_mut().flat_map(Calls::values_mut) {
+        let timed = self.duties.iter_mut().filter(|(duty, _)| !is_spare(mix, duty.task()));
+        for call in timed.flat_map(|(_, calls)| calls.values_mut()) {
             call.wait(slowed_ms);
         }
     }
@@ -189,7 +193,8 @@ impl Scheduler {
         let wanted = wanted_offers(duties);
         let mut delivered = Vec::new();
         for (&duty, calls) in duties.iter_mut() {
-            let is_wanted = !matches!(duty, Duty::Check(id) if !wanted.contains(&id));
+            let is_wanted = !matches!(duty, Duty::Check(id) if !wanted.contains(&id))
+                && !is_spare(mix, duty.task());
             for (&server, call) in calls {
                 if call.delivered || !duty.delivered_by(mix, server) {
                     continue;
@@ -304,7 +309,12 @@ impl Scheduler {
         let exceeds = |times, queue| call.waited_ms > times * self.timeouts.limit_ms(queue);
         match duty {
             // Whoever has not delivered gets one timeout.
-            _ if !call.delivered => call.is_late |= exceeds(1, duty.queue()),
+            _ if !call.delivered => {
+                if !call.is_late && exceeds(1, duty.queue()) {
+                    call.is_late = true;
+                    self.demotions.note_timeout(server);
+                }
+            }
             // The checker's vouch or accusation has already been taken off the number of servers that the duty
             // needs.
             Duty::Check(_) => return false,

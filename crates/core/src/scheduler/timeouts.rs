@@ -3,21 +3,27 @@
 use std::collections::BTreeMap;
 
 use parmix_crypto::{BatchId, ServerId};
-use parmix_protocol::{Mix, Task};
+use parmix_protocol::{Mix, Progress, Task};
 
 use super::{
     duty::{Duty, Queue},
     group::{current, weight},
-    order::follows_on,
+    routes::follows_on,
+    speeds,
 };
-use crate::tuning::timeout::{FLOOR_MS, LEAST_EXCUSED_MS, SLACK, UNMEASURED_MS_PER_ROW};
+use crate::tuning::timeout::{
+    FLOOR_MS, LEAST_EXCUSED_MS, SLACK, UNMEASURED_MS_PER_ROW, UNMEASURED_SLACK,
+};
+
+const POINT_BYTES: u64 = 32;
 
 /// The times that shuffles and checks have taken. A share or an output is no more work than a shuffle,
 /// and there are too few of them to learn from, so they get a shuffle's timeout.
 #[derive(Default)]
 pub(super) struct Timeouts {
-    /// The most rows in a batch that is still to be done, and the greatest weight of one.
-    max_rows: u64,
+    /// How long the largest batch that is still to be done may take, until a duty has been timed.
+    unmeasured_ms: u64,
+    /// The weight of that batch.
     max_weight: u64,
     shuffles: Times,
     checks: Times,
@@ -27,13 +33,19 @@ pub(super) struct Timeouts {
 
 impl Timeouts {
     /// With nothing learned, for the tracks that servers work on now.
-    pub(super) fn new(mix: &Mix) -> Self {
-        let mut timeouts = Self::default();
+    pub(super) fn new(progress: &Progress, mix: &Mix) -> Self {
+        let (mut timeouts, mut max_rows) = (Self::default(), 0);
         for attempt in current(mix).attempts().filter(|attempt| !attempt.is_published()) {
             let layout = attempt.track().layout();
-            timeouts.max_rows = timeouts.max_rows.max(layout.size(layout.first_batch()) as u64);
+            max_rows = max_rows.max(layout.size(layout.first_batch()) as u64);
             timeouts.max_weight = timeouts.max_weight.max(weight(mix, layout.first_batch()));
         }
+        let round = progress.round();
+        let speed = speeds::usual(progress.speeds(), round.server_count(), round.threshold() - 1);
+        // A KiB a second is about a byte a millisecond.
+        let stated_ms = speed.map(|speed| timeouts.max_weight * POINT_BYTES / u64::from(speed));
+        timeouts.unmeasured_ms = (UNMEASURED_MS_PER_ROW * max_rows)
+            .min(stated_ms.map_or(u64::MAX, |ms| UNMEASURED_SLACK * ms));
         timeouts
     }
 
@@ -87,7 +99,7 @@ impl Timeouts {
     /// How long a server may take over one duty.
     pub(super) fn limit_ms(&self, queue: Queue) -> u64 {
         let learned = |times: &Times| Some(FLOOR_MS + SLACK * times.usual_ms?);
-        let guess = 2 * FLOOR_MS + UNMEASURED_MS_PER_ROW * self.max_rows;
+        let guess = 2 * FLOOR_MS + self.unmeasured_ms;
         let making = learned(&self.shuffles).unwrap_or(guess);
         match queue {
             Queue::Making => making,

@@ -116,8 +116,15 @@ impl Mix {
     }
 
     /// The latest attempt at each track, in order.
-    pub fn attempts(&self) -> impl Iterator<Item = &Attempt> {
+    pub fn attempts(&self) -> impl DoubleEndedIterator<Item = &Attempt> {
         self.attempts.iter().map(Arc::as_ref)
+    }
+
+    /// The attempts that have changed since an `earlier` state of this mix. Two states share all others.
+    pub fn changed_since(&self, earlier: Option<&Self>) -> impl Iterator<Item = &Attempt> {
+        let mut before = earlier.into_iter().flat_map(Self::attempts);
+        self.attempts()
+            .filter(move |&attempt| !before.next().is_some_and(|old| std::ptr::eq(old, attempt)))
     }
 
     /// The attempt that `batch` belongs to, unless a remix has replaced it.

@@ -12,6 +12,7 @@ mod keygen;
 mod mix;
 mod offered;
 mod progress;
+mod speeds;
 
 use std::sync::Arc;
 

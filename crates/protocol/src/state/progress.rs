@@ -12,7 +12,7 @@ use parmix_crypto::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Blamed, Credentials, Keygen, Mix, Offered, Place, early::EarlySeal};
+use super::{Blamed, Credentials, Keygen, Mix, Offered, Place, early::EarlySeal, speeds::Speeds};
 use crate::{
     BadExtension, Extension, Held, Invalid, Loss, MAX_REASON_BYTES, Reason, Remix, Round, Signed,
     SignedChange, Statement, Submission,
@@ -91,6 +91,7 @@ pub struct Progress {
     turnout: Vec<Turnout>,
     early_seal: Option<EarlySeal>,
     seal: Option<Seal>,
+    speeds: Speeds,
     /// The tracks that follow from the seal, unless it holds too few inputs.
     plans: Option<Arc<[TrackPlan]>>,
     coin_shares: BTreeMap<ServerId, CoinShare>,
@@ -118,6 +119,7 @@ impl Progress {
             inputs: 0,
             early_seal: None,
             seal: None,
+            speeds: Speeds::default(),
             plans: None,
             coin_shares: BTreeMap::new(),
             mix: None,
@@ -166,6 +168,21 @@ impl Progress {
         let is_early_seal =
             (self.passed_ms + 1..next).contains(&times.early_seal_ms) && self.seal.is_none();
         self.ending.is_none().then_some(if is_early_seal { times.early_seal_ms } else { next })
+    }
+
+    /// The speeds that servers stated for the last seal, early or real. Anyone may have lied.
+    pub fn speeds(&self) -> &BTreeMap<ServerId, u32> {
+        &self.speeds.in_force
+    }
+
+    /// The deadline for which `server` may state its speed now, if any.
+    pub fn speed_due(&self, server: ServerId) -> Option<u64> {
+        self.next_seal_ms().filter(|&deadline_ms| !self.speeds.has(server, deadline_ms))
+    }
+
+    /// During intake, the next deadline is the early seal's or the cutoff.
+    fn next_seal_ms(&self) -> Option<u64> {
+        self.next_deadline_ms().filter(|_| self.stage() == Stage::Intake)
     }
 
     /// Whether the round has an embargo, and no block has reached its end.
@@ -309,7 +326,8 @@ impl Progress {
         self.recorded_mix().map(|mix| mix.recorded(&self.blamed)).unwrap_or_default()
     }
 
-    fn recorded_mix(&self) -> Option<&Mix> {
+    /// The mix, if its blobs belong to the record.
+    pub fn recorded_mix(&self) -> Option<&Mix> {
         self.mix.as_ref().filter(|_| self.stage() != Stage::Aborted)
     }
 
@@ -366,10 +384,12 @@ impl Progress {
         self.keygen.advance(&self.round, self.passed_ms);
         if self.passed_ms >= self.cutoff_ms() && self.seal.is_none() {
             self.seal = Some(Seal { root: parent, inputs: self.inputs });
+            self.speeds.seal(self.cutoff_ms());
             self.plan_tracks();
         }
         let early_seal_ms = self.round.manifest().times.early_seal_ms;
         if (before_ms + 1..=self.passed_ms).contains(&early_seal_ms) && self.seal.is_none() {
+            self.speeds.seal(early_seal_ms);
             self.early_seal = EarlySeal::new(&self.round, &self.turnout, parent);
         }
         self.lift_embargo_if_over();
@@ -435,6 +455,7 @@ impl Progress {
             Statement::Key(key) => self.announce_key(key, at),
             Statement::Coin(share) => self.add_coin_share(server, share),
             Statement::EarlyCoin(share) => self.add_early_coin_share(server, share),
+            Statement::Speed { deadline_ms, speed } => self.add_speed(server, *deadline_ms, *speed),
             Statement::Offer(offer) => mix?.add_offer(server, offer, blamed),
             Statement::Vouch { id, offer, endorsement } => {
                 mix?.vouch(server, *id, offer, endorsement, blamed)
@@ -508,6 +529,16 @@ impl Progress {
             return Err(Invalid::OtherRecord);
         }
         if self.archived_by.insert(server) { Ok(()) } else { Err(Invalid::Repeated) }
+    }
+
+    fn add_speed(&mut self, server: ServerId, deadline_ms: u64, speed: u32) -> Result<(), Invalid> {
+        if self.round.manifest().version == 3 {
+            return Err(Invalid::NotInVersion3);
+        }
+        if self.next_seal_ms() != Some(deadline_ms) {
+            return Err(Invalid::OutOfTurn);
+        }
+        self.speeds.add(server, deadline_ms, speed)
     }
 
     fn keys(&self) -> Result<Arc<RoundKeys>, Invalid> {

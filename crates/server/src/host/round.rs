@@ -190,6 +190,7 @@ impl RunningRound {
         tasks.spawn(node.results.clone().run(settings.mirror, settings.verify));
         let mixing = worker.map(|worker| {
             Arc::new(Mixing {
+                shuffle_rate: Default::default(),
                 driver: node.driver.clone(),
                 ledger: node.ledger.clone(),
                 worker: Some(worker).into(),

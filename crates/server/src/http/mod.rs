@@ -1,6 +1,7 @@
 //! The public HTTP interface. `docs/openapi.json` is made from the handlers.
 
 mod archive;
+mod blob_index;
 mod bundles;
 mod cached;
 mod certified;

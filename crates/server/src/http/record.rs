@@ -32,6 +32,7 @@ use tokio::{task::spawn_blocking, time::timeout};
 
 use super::{
     Api, BUSY, Origin, Permit, Quota, Shared, Unavailable,
+    blob_index::BlobIndex,
     cached::{File, Lifetime, Reader, Version},
     openapi::{Binary, JSON},
     parts::{Part, Parts, result_content},
@@ -71,6 +72,7 @@ pub(super) struct Downloads {
     pub(super) parts: Arc<Parts>,
     /// For each blob that has been asked for. The lock lets one request at a time check or fetch it.
     checks: Mutex<HashMap<Digest, Arc<tokio::sync::Mutex<Option<Check>>>>>,
+    index: Mutex<BlobIndex>,
 }
 
 /// When a blob's file was found sound, and when it had then been changed last.
@@ -88,6 +90,7 @@ impl Downloads {
             quota: Quota::new(usize::MAX, MAX_PER_ADDRESS),
             parts: Arc::new(Parts::new(node.clone())),
             checks: Mutex::default(),
+            index: Mutex::default(),
         }
     }
 
@@ -325,8 +328,9 @@ pub(super) async fn blob(
     let progress = node.ledger.snapshot().progress;
     // An earlier record is still served, but nobody is asked for its blobs: one of them is lost.
     let replaced = progress.replaced_blobs().into_iter().filter(|held| node.files.holds(held.blob));
-    let Some(held) = progress
-        .record_blob(digest)
+    let indexed = api.record.index.lock().find(&progress, digest);
+    let Some(held) = indexed
+        .or_else(|| progress.record_blob(digest))
         .into_iter()
         .chain(replaced)
         .find(|held| held.blob.digest == digest)

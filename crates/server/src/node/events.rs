@@ -5,7 +5,7 @@ use std::{collections::HashSet, io::Write};
 use parking_lot::Mutex;
 use parmix_api::{Event, Happened};
 use parmix_crypto::{Digest, RoundId};
-use parmix_protocol::{Attempt, Mix, OfferId, Progress, Signed, Statement, result::RemixReport};
+use parmix_protocol::{Attempt, OfferId, Progress, Signed, Statement, result::RemixReport};
 
 use crate::clock::unix_ms;
 
@@ -59,13 +59,7 @@ impl Events {
     /// Reports what a block changed.
     pub(crate) fn changed(&self, before: &Progress, after: &Progress) {
         let _order = self.order.lock();
-        // Two states share every attempt that has not changed between them.
-        let is_shared = |attempt: &Attempt| {
-            let first = attempt.track().layout().first_batch();
-            let earlier = before.mix().and_then(|mix| mix.attempt_of(first));
-            earlier.is_some_and(|earlier| std::ptr::eq(earlier, attempt))
-        };
-        let changed = after.mix().into_iter().flat_map(Mix::attempts).filter(|it| !is_shared(it));
+        let changed = after.mix().into_iter().flat_map(|mix| mix.changed_since(before.mix()));
         for offered in changed.flat_map(Attempt::accepted_offers) {
             let id = offered.id();
             if before.mix().and_then(|mix| mix.accepted_offer(id.task)).is_none() {

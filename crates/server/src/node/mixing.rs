@@ -9,6 +9,7 @@ use parmix_api::Happened;
 use parmix_core::{
     job::{Job, JobError, Outcome, Worker},
     mixer::Lane,
+    peers::Contact,
     scheduler::{Duty, Queue},
 };
 use parmix_crypto::shuffle;
@@ -16,13 +17,15 @@ use parmix_protocol::{Progress, Stage};
 use rayon::ThreadPool;
 use tokio::task::{JoinSet, spawn_blocking};
 
-use super::{driver::Driver, events::Events, ledger::WatchedLedger};
+use super::{driver::Driver, events::Events, ledger::WatchedLedger, speed};
 use crate::{Error, breather::breathe, threads::Threads, transfer::Fetcher};
 
 /// The mixer is polled at least this often, so that its timeouts run.
 const TICK: Duration = Duration::from_millis(50);
 /// The same before the seal and after the end, when a block or a finished job starts nearly all that it does.
 const IDLE_TICK: Duration = Duration::from_millis(250);
+/// The machine's speed is tried so often, a second apart. Any one trial may share its core with another thread.
+const TRIALS: usize = 8;
 
 /// All that a server's part in the mix uses.
 pub(crate) struct Mixing {
@@ -33,6 +36,8 @@ pub(crate) struct Mixing {
     pub(crate) fetcher: Arc<Fetcher>,
     pub(crate) threads: Arc<Threads>,
     pub(crate) events: Arc<Events>,
+    /// The best that any trial has given, for all cores.
+    pub(crate) shuffle_rate: parking_lot::Mutex<Option<u64>>,
 }
 
 impl Mixing {
@@ -44,7 +49,8 @@ impl Mixing {
             let began = Instant::now();
             blocks.mark_unchanged();
             let (caught_up, now) = (self.driver.caught_up(), clock.now());
-            let plan = core.plan(&core.contact(caught_up, now), now);
+            let shuffle_rate = *self.shuffle_rate.lock();
+            let plan = core.plan(&Contact { shuffle_rate, ..core.contact(caught_up, now) }, now);
             let progress = plan.progress;
             self.driver.carry_out(plan.effects);
             for (job, lane) in plan.start {
@@ -92,6 +98,7 @@ impl Mixing {
             Lane::Short | Lane::Small(_) => None,
             // Early work gets only the time that intake leaves.
             Lane::Whole(_) if !progress.closed() => Some(&self.threads.spare),
+            Lane::Spare => Some(&self.threads.spare),
             Lane::Whole(Queue::Making) => Some(&self.threads.bulk),
             Lane::Whole(Queue::Checking) => Some(&self.threads.checking),
         }
@@ -126,9 +133,10 @@ impl Mixing {
         outcome
     }
 
-    /// Makes tables and generators as the inputs come in, so that the cutoff finds them ready.
+    /// Makes tables and generators as the inputs come in, so that the cutoff finds them ready, and measures the machine.
     pub(crate) async fn prepare(self: Arc<Self>) -> Result<(), Error> {
         let manifest = self.ledger.round().manifest();
+        let mut trials = 0..TRIALS;
         loop {
             let progress = self.ledger.snapshot().progress;
             if progress.stage() > Stage::Intake {
@@ -136,11 +144,20 @@ impl Mixing {
             }
             let batches = manifest.batches_for(progress.inputs(), 0, manifest.batches);
             let rows = progress.inputs().div_ceil(batches.into()) as usize;
-            let threads = self.threads.clone();
+            let (threads, key) = (self.threads.clone(), progress.key().cloned());
             let prepare = move || {
                 progress.key().inspect(|key| shuffle::prepare(key, rows));
             };
             spawn_blocking(move || threads.bulk.install(prepare)).await?;
+            if let Some(key) = key.filter(|_| trials.next().is_some()) {
+                let (round, core) = (self.ledger.round().id(), self.threads.single.take().await);
+                let rate =
+                    spawn_blocking(move || core.install(|| speed::shuffle_rate(round, &key)))
+                        .await?;
+                let (mut best, cores) =
+                    (self.shuffle_rate.lock(), self.threads.bulk.current_num_threads());
+                *best = rate.map(|rate| rate * cores as u64).max(*best);
+            }
             tokio::time::sleep(Duration::from_secs(1)).await;
         }
     }

@@ -9,6 +9,7 @@ mod mirror;
 mod mixing;
 mod proxy;
 mod results;
+mod speed;
 mod status;
 mod turned_away;
 mod turns;

@@ -8,7 +8,7 @@ use std::{
 
 use parmix_api::{BatchStatus, LOST_SECRET, LostBlobs, Stalled, Status, TaskStatus, Waiting};
 use parmix_core::{
-    Health, closing::SealWait, peers::Contact, scheduler::Ring, tuning::presence::HEARTBEAT_MS,
+    Health, closing::SealWait, peers::Contact, scheduler::Routes, tuning::presence::HEARTBEAT_MS,
 };
 use parmix_crypto::{BatchId, ServerId, Step};
 use parmix_protocol::{
@@ -255,15 +255,15 @@ impl Node {
 }
 
 fn batch_statuses(progress: &Progress, mix: &Mix) -> Vec<BatchStatus> {
-    let ring = Ring::new(progress, mix);
-    mix.all_batches().map(|batch| batch_status(&ring, mix, batch)).collect()
+    let routes = Routes::new(progress, mix);
+    mix.all_batches().map(|batch| batch_status(&routes, mix, batch)).collect()
 }
 
-fn batch_status(ring: &Ring, mix: &Mix, batch: BatchId) -> BatchStatus {
+fn batch_status(routes: &Routes, mix: &Mix, batch: BatchId) -> BatchStatus {
     let offers = |task| mix.offers_for(task).map(|offered| offered.id().author).collect();
     let status = |task| TaskStatus {
         due: mix.is_due(task),
-        first_choice: ring.first_choice(mix, task),
+        first_choice: routes.first_choice(mix, task),
         offers: offers(task),
         accepted: mix.accepted_offer(task).map(|offered| offered.id().author),
     };

@@ -35,7 +35,7 @@ fn an_output_that_every_holder_has_lost_is_computed_again() {
 #[test]
 fn a_false_share_that_was_never_named_does_not_keep_a_lost_output_from_coming_back() {
     let one_batch = Scenario { batches: 1, ..Scenario::calm(0, 9, 2, 3) };
-    let reports = [40, 60, 80, 100].map(|after_ms| {
+    let reports = [0, 20, 40, 60, 80, 100].map(|after_ms| {
         let pause = Strike::for_good(0, Cue::Decrypt, after_ms, Harm::Pause).lasting(LOSS_MS);
         lose_every_honest_disk(one_batch.clone().with_lie(0, Name::BadShare).with_strikes([pause]))
     });

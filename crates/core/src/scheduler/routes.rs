@@ -1,0 +1,241 @@
+//! Which servers shuffle each batch when nobody fails. It follows from the board alone, so all nodes agree.
+//!
+//! The T+1 servers that shuffle a batch in one phase are its *committee*. They check each other's offers, and the last
+//! committee also decrypts the batch. So a server's work goes with the number of its seats, and it gets seats in proportion
+//! to the speed that it has stated.
+//!
+//! The plan begins as a ring, in which each batch moves on by one server a step. That is best if the servers are equal
+//! and each has as many batches. One seat at a time is then changed, for as long as that evens out the work.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
+
+use parmix_crypto::{BatchId, ServerId, Step};
+use parmix_protocol::{Mix, Progress, Task};
+
+use super::{group::weight, speeds::Speeds};
+use crate::tuning::routes::{CHAIN_COSTS, STEP_COST};
+
+/// For each batch and phase, all servers in the order in which they are called: the committee, and then its stand-ins.
+#[derive(Default)]
+pub struct Routes(BTreeMap<(BatchId, Step), Vec<ServerId>>);
+
+impl Routes {
+    /// The routes of every batch. They hold until the next remix.
+    pub fn new(progress: &Progress, mix: &Mix) -> Self {
+        // The batches that are worked on at the same time.
+        let mut stages = BTreeMap::<_, Vec<BatchId>>::new();
+        for attempt in mix.attempts() {
+            let layout = attempt.track().layout();
+            for batch in layout.all_batches() {
+                let is_early = layout.early_batches().any(|early| early == batch);
+                for first_step in mix.steps_of(batch).step_by(mix.phase_steps().into()) {
+                    let stage = (attempt.has_questions(), is_early, Step(first_step));
+                    stages.entry(stage).or_default().push(batch);
+                }
+            }
+        }
+        let (mut routes, speeds) = (Self::default(), Speeds::of(progress));
+        for ((.., first_step), batches) in stages {
+            routes.plan(mix, batches, first_step, &speeds);
+        }
+        routes
+    }
+
+    /// Whose turn `task` is when nobody fails, once its input is accepted.
+    pub fn first_choice(&self, mix: &Mix, task: Task) -> Option<ServerId> {
+        let route = self.of(mix, task);
+        match task {
+            Task::Shuffle { .. } if !follows_on(mix, task) => route.first().copied(),
+            Task::Shuffle { step, .. } => {
+                starting_at(route, author_before(mix, task, step)?).nth(1)
+            }
+            Task::Share { batch } | Task::Output { batch } => {
+                author_before(mix, task, Step(mix.steps_of(batch).end))
+            }
+        }
+    }
+
+    /// The route of a task's batch in the task's phase.
+    pub(super) fn of(&self, mix: &Mix, task: Task) -> &[ServerId] {
+        let step = last_step_by(mix, task);
+        self.0
+            .get(&(task.batch(), Step(step - step % mix.phase_steps())))
+            .map_or(&[], Vec::as_slice)
+    }
+
+    /// Sets the routes of `batches` in the phase that begins with `first_step`.
+    pub(super) fn plan(
+        &mut self,
+        mix: &Mix,
+        mut batches: Vec<BatchId>,
+        first_step: Step,
+        speeds: &Speeds,
+    ) {
+        let first_server = batches.first().map_or(0, |batch| batch.index()) + first_step.index();
+        batches.sort_by_key(|&batch| Reverse(weight(mix, batch)));
+        let work = |&batch: &BatchId| Work {
+            weight: weight(mix, batch),
+            is_decrypted: mix.steps_of(batch).end == first_step.0 + mix.phase_steps(),
+        };
+        let works = Vec::from_iter(batches.iter().map(work));
+        let routes = plan(&works, speeds, mix.phase_steps().into(), first_server);
+        self.0.extend(batches.into_iter().map(|batch| (batch, first_step)).zip(routes));
+    }
+}
+
+/// Whether `task` shuffles the output of one earlier shuffle, so that it can be begun in advance.
+pub fn follows_on(mix: &Mix, task: Task) -> bool {
+    matches!(task, Task::Shuffle { step, .. } if step.0 % mix.phase_steps() != 0)
+}
+
+/// The step of a shuffle, or the last one of a batch that is decrypted.
+pub(super) fn last_step_by(mix: &Mix, task: Task) -> u16 {
+    if let Task::Shuffle { step, .. } = task { step.0 } else { mix.steps_of(task.batch()).end - 1 }
+}
+
+/// Once round a route, from `first` on.
+pub(super) fn starting_at(route: &[ServerId], first: ServerId) -> impl Iterator<Item = ServerId> {
+    let start = route.iter().position(|&server| server == first).unwrap_or(0);
+    route.iter().copied().cycle().skip(start).take(route.len())
+}
+
+fn author_before(mix: &Mix, task: Task, step: Step) -> Option<ServerId> {
+    let before = Task::Shuffle { batch: task.batch(), step: Step(step.0.checked_sub(1)?) };
+    Some(mix.accepted_offer(before)?.id().author)
+}
+
+/// One phase of one batch.
+#[derive(Clone, Copy)]
+struct Work {
+    weight: u64,
+    is_decrypted: bool,
+}
+
+/// A route for each of `works`, which come heaviest first.
+fn plan(works: &[Work], speeds: &Speeds, seats: usize, first_server: usize) -> Vec<Vec<ServerId>> {
+    let servers = speeds.servers().count();
+    let mut loads = Loads { speeds, seats, servers: vec![(0.0, vec![0.0; seats]); servers] };
+    // What begins at each place of the ring.
+    let mut starts = BTreeSet::from_iter((0..servers).map(|place| (0, place)));
+    let mut routes = Vec::new();
+    for &work in works {
+        let Some((begun, place)) = starts.pop_first() else { break };
+        starts.insert((begun + work.weight, place));
+        let route = Vec::from_iter(
+            speeds.servers().cycle().skip((first_server + place) % servers).take(servers),
+        );
+        loads.add(work, &route, 1.0);
+        routes.push(route);
+    }
+    for chain_cost in CHAIN_COSTS.into_iter().filter(|_| !speeds.are_equal()) {
+        // The light ones make way for the heavy ones.
+        for (&work, route) in works.iter().zip(&mut routes).rev() {
+            loads.add(work, route, -1.0);
+            loads.improve(work, route, chain_cost);
+            loads.add(work, route, 1.0);
+        }
+    }
+    for stand_ins in routes.iter_mut().filter_map(|route| route.get_mut(seats..)) {
+        // Only the slow go last. If the fast went first, liars would stand in for each other.
+        let speed = |&server: &ServerId| speeds.get(server).min(1.0);
+        stand_ins.sort_by(|one, other| speed(other).total_cmp(&speed(one)));
+    }
+    routes
+}
+
+/// The work that routes have given the servers. Its floats are only added, multiplied and divided, which every machine does alike.
+struct Loads<'a> {
+    speeds: &'a Speeds,
+    seats: usize,
+    /// For each server, its work in all and at each step.
+    servers: Vec<(f64, Vec<f64>)>,
+}
+
+impl Loads<'_> {
+    /// The last to shuffle a batch also combines its shares, which is as much work again.
+    fn weight_at(&self, work: Work, seat: usize) -> f64 {
+        work.weight as f64 * if work.is_decrypted && seat + 1 == self.seats { 2.0 } else { 1.0 }
+    }
+
+    fn add(&mut self, work: Work, route: &[ServerId], times: f64) {
+        for (seat, server) in route.iter().take(self.seats).enumerate() {
+            let weight = self.weight_at(work, seat);
+            if let Some((in_all, steps)) = self.servers.get_mut(server.index())
+                && let Some(at_step) = steps.get_mut(seat)
+            {
+                *in_all += times * work.weight as f64;
+                *at_step += times * weight;
+            }
+        }
+    }
+
+    /// Tries every server in every seat, and keeps each exchange that costs less.
+    fn improve(&self, work: Work, route: &mut [ServerId], chain_cost: f64) {
+        let mut least = self.cost(work, route, chain_cost);
+        for seat in 0..self.seats {
+            for other in 0..route.len() {
+                route.swap(seat, other);
+                let cost = self.cost(work, route, chain_cost);
+                if cost < least {
+                    least = cost;
+                } else {
+                    route.swap(seat, other);
+                }
+            }
+        }
+    }
+
+    /// What a route adds to a sum of squared times, which is least when they are even: each server's in all, each
+    /// server's at each step, and each batch's from its first shuffle to its last.
+    fn cost(&self, work: Work, route: &[ServerId], chain_cost: f64) -> f64 {
+        let growth = |load: f64, added: f64| added * (2.0 * load + added);
+        let (mut cost, mut chain) = (0.0, 0.0);
+        for (seat, &server) in route.iter().take(self.seats).enumerate() {
+            let (weight, speed) = (self.weight_at(work, seat), self.speeds.get(server));
+            if let Some((in_all, steps)) = self.servers.get(server.index())
+                && let Some(&at_step) = steps.get(seat)
+            {
+                cost += (growth(*in_all, work.weight as f64) + STEP_COST * growth(at_step, weight))
+                    / speed;
+                chain += weight / speed;
+            }
+        }
+        cost + chain_cost * chain * chain
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn seats_of(stated: &[u32], batches: usize) -> Vec<usize> {
+        let stated =
+            (0..).map(ServerId).zip(stated.iter().copied()).filter(|&(_, speed)| speed > 0);
+        let speeds = Speeds::new(&stated.collect(), 9, 3);
+        let routes =
+            plan(&vec![Work { weight: 1000, is_decrypted: false }; batches], &speeds, 4, 0);
+        for route in &routes {
+            assert_eq!(BTreeSet::from_iter(route).len(), 9);
+        }
+        let seats = |server| routes.iter().filter(|route| route[..4].contains(&server)).count();
+        speeds.servers().map(seats).collect()
+    }
+
+    #[test]
+    fn seats_go_with_speed() {
+        assert_eq!(seats_of(&[4, 4, 2, 2, 2, 1, 1, 1, 1], 9), [8, 8, 4, 4, 4, 2, 2, 2, 2]);
+    }
+
+    #[test]
+    fn the_seats_of_silent_servers_are_shared_evenly() {
+        assert_eq!(seats_of(&[5, 5, 0, 0, 0, 5, 5, 5, 5], 9), [6, 6, 0, 0, 0, 6, 6, 6, 6]);
+    }
+
+    #[test]
+    fn a_lone_batch_goes_to_the_fastest() {
+        assert_eq!(seats_of(&[1, 1, 4, 1, 8, 1, 4, 4, 1], 1), [0, 0, 1, 0, 1, 0, 1, 1, 0]);
+    }
+}
