@@ -1,6 +1,6 @@
 # Closed committees, and keeping links and cores busy
 
-2027-01-05. In force.
+2027-01-05. In force, but [work-follows-speed](work-follows-speed.md) keeps the ring only for equal servers.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Hundreds of tracks
 
-2027-01-05. In force. [constituencies](constituencies.md) has the rules that make these tracks. This widens [one-scheduler](one-scheduler.md).
+2027-01-05. In force, but [many-small-batches](many-small-batches.md) replaces the survey. [constituencies](constituencies.md) has the rules that make these tracks. This widens [one-scheduler](one-scheduler.md).
 
 ## The problem
 
