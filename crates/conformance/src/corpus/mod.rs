@@ -10,6 +10,7 @@ mod honest;
 mod registered;
 mod remixed;
 mod short;
+mod speeds;
 mod tampered;
 
 use std::{fs, io, path::Path};

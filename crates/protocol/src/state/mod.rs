@@ -13,6 +13,7 @@ mod mix;
 mod offered;
 mod progress;
 mod requests;
+mod speeds;
 
 use std::sync::Arc;
 

@@ -153,6 +153,7 @@ fn assemble(
         has_worker: Default::default(),
         turned_away: Default::default(),
         tick_soon: Default::default(),
+        plan_soon: Default::default(),
     });
     Ok(Node {
         me: *me,
@@ -198,6 +199,7 @@ async fn work(
         let worker =
             common.wiring.worker(honest, WorkerParts { me, key, secret, core, disk }, &node);
         let mixing = Arc::new(Mixing {
+            shuffle_rate: Default::default(),
             driver: node.driver.clone(),
             ledger: node.ledger.clone(),
             worker,

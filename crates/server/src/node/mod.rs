@@ -11,6 +11,7 @@ mod mixing;
 mod proxy;
 mod register;
 mod results;
+mod speed;
 mod status;
 mod turned_away;
 mod turns;
