@@ -22,7 +22,8 @@ const USABLE: f64 = 0.5;
 /// What a member costs this machine.
 #[derive(Clone, Copy, Debug)]
 pub struct Capacity {
-    /// The CPU time of one visit: two handshakes, three requests, and the check of a ballot.
+    /// The CPU time of one visit: five handshakes, seven requests, and the check of a ballot. They are spread over
+    /// the four servers that a page asks for the opening, where three liars are tolerated.
     pub per_member: Duration,
     /// How many members a second can bring their ballots to this machine.
     pub members_per_second: f64,
@@ -66,9 +67,9 @@ pub fn measure(certificate: Option<Arc<Certificate>>, threads: usize) -> io::Res
         let browser = browser.timeout(Duration::from_secs(10)).build().map_err(io::Error::other)?;
         let before = server_cpu().await?;
         for _ in 0..VISITS {
-            for request in
-                [browser.get(&url), browser.get(format!("{url}?keep")), browser.post(&url)]
-            {
+            let asked = ["", "", "", "?keep", "", "?keep"]
+                .map(|query| browser.get(format!("{url}{query}")));
+            for request in asked.into_iter().chain([browser.post(&url)]) {
                 request.send().await.map_err(io::Error::other)?;
             }
         }

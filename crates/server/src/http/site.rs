@@ -303,6 +303,8 @@ impl Site {
                 rights.is_monitor || (rights.is_local && !site.has_unnamed_proxy);
             let (last, no_body) = (Lane::Intake { has_sequel: false }, RequestBody::Whole(0));
             let is_in_credit = head.extensions.remove::<InCredit>().is_some();
+            let has_sequel =
+                head.uri.query().is_some_and(|query| query.split('&').any(|it| it == "keep"));
             let chosen = match (scope, &head.method, head.uri.path()) {
                 (_, _, "/metrics") if !may_read_metrics => {
                     Route { router: no_metrics.clone(), lane: Lane::Reading, body: no_body }
@@ -321,7 +323,7 @@ impl Site {
                     route(Lane::Intake { has_sequel: true }, RequestBody::Whole(longest))
                 }
                 (Scope::Register, &Method::GET | &Method::HEAD, "/v1/opening") => {
-                    route(Lane::Watching, no_body)
+                    route(Lane::Watching { has_sequel }, no_body)
                 }
                 // After each piece of news a whole room asks for these, far faster than one address may read.
                 (Scope::Register, &Method::GET, path)
@@ -345,7 +347,7 @@ impl Site {
                 // A page asks with `?keep` while its member reviews the ballot, which then needs no handshake.
                 // HEAD runs the same handler, so it must pay the same.
                 (Scope::Round { .. }, &Method::GET | &Method::HEAD, path) if is_look_up(path) => {
-                    route(Lane::Intake { has_sequel: head.uri.query() == Some("keep") }, no_body)
+                    route(Lane::Intake { has_sequel }, no_body)
                 }
                 // A proxy keeps connections for members' requests alone, and these must not move one among the readers.
                 (Scope::Absent, method, path) if method == Method::POST || is_look_up(path) => {

@@ -125,9 +125,9 @@ pub(crate) struct Route {
 pub(crate) enum Lane {
     /// On the intake threads. The connection is closed after the answer, unless more is about to come on it.
     Intake { has_sequel: bool },
-    /// A page's wait for news, on the intake threads. It may be evicted meanwhile. Its ballot comes next, so the
-    /// connection is kept. A request that has waited cannot be part of a flood, and so costs its address nothing.
-    Watching,
+    /// A page's wait for news, on the intake threads. It may be evicted meanwhile. A request that has waited cannot
+    /// be part of a flood, so it costs its address nothing, and even a debtor keeps its connection for a sequel.
+    Watching { has_sequel: bool },
     /// On threads of their own, which give way to intake and to the board. The connection is kept.
     Reading,
     /// From another node. Only a pass gets a successful answer, so that earns credit, as a member's ballot does.
@@ -287,11 +287,11 @@ impl Connection {
         // In an overload handshakes are scarce and places are not. So a look-up's connection is kept for the ballot.
         let is_spared = head.method == Method::GET && self.tables.is_overloaded.load(Relaxed);
         // A download may wait long for its turn, and so could be used to fill the readers' table.
-        let (may_wait, asked) =
-            (matches!(route.lane, Lane::Reading | Lane::Watching), Instant::now());
+        let (is_watching, asked) = (matches!(route.lane, Lane::Watching { .. }), Instant::now());
+        let may_wait = is_watching || route.lane == Lane::Reading;
         let is_protected = !may_wait || matches!(route.body, RequestBody::Streamed);
         let is_first = !self.has_had_request.swap(true, Relaxed);
-        if route.lane == Lane::Watching {
+        if is_watching {
             // A page that loses this connection opens another, and no ballot is kept out.
             self.meter.place().note_answered();
         }
@@ -314,8 +314,8 @@ impl Connection {
         if route.lane == Lane::Peer && response.status().is_success() {
             accounts.credit(caller, now);
         }
-        let has_waited = route.lane == Lane::Watching && now >= asked + LEAST_FREE_WAIT;
-        if route.lane == Lane::Watching && !has_waited && !self.charge(&sender, is_first).await {
+        let has_waited = is_watching && now >= asked + LEAST_FREE_WAIT;
+        if is_watching && !has_waited && !self.charge(&sender, is_first).await {
             response = self.handle(busy.clone(), Request::default(), false).await;
         }
         // A debtor's next request must pass the door again.
@@ -324,7 +324,9 @@ impl Connection {
             Lane::Intake { has_sequel } => {
                 caller.is_listed() || ((has_sequel || is_spared) && !standing.is_debtor())
             }
-            Lane::Watching => has_waited || !standing.is_debtor(),
+            Lane::Watching { has_sequel } => {
+                caller.is_listed() || (has_sequel && (has_waited || !standing.is_debtor()))
+            }
             Lane::Peer => !standing.is_debtor(),
             Lane::Reading => true,
         };
@@ -346,7 +348,7 @@ impl Connection {
             Lane::Reading if caller.is_listed() => Standing::Fresh,
             // An auditor's account looks no better than a flood's, so among readers the longest idle goes.
             Lane::Reading => Standing::Doubtful,
-            Lane::Intake { .. } | Lane::Watching | Lane::Peer => {
+            Lane::Intake { .. } | Lane::Watching { .. } | Lane::Peer => {
                 self.service.accounts.standing(caller, now)
             }
         }

@@ -244,7 +244,7 @@ fn a_round_can_be_removed_from_a_disk_that_takes_no_new_file() {
     retire.args(["retire", "0", "--unfinished", "--remove", "--round", &round.id().to_string()]);
     let output = retire.output().unwrap();
     assert!(output.status.success(), "{output:?}");
-    assert!(round.is_retired() && !round.has_secret() && !round.roll_file().exists());
+    assert!(round.is_retired() && !round.has_secret() && !round.manifest_file().exists());
 }
 
 #[test]
