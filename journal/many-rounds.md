@@ -1,6 +1,6 @@
 # Many rounds on one host
 
-2027-01-05. In force.
+2027-01-05. In force for registers. [one-board-for-a-register](one-board-for-a-register.md) replaces a board and threads for each round.
 
 ## The problem
 

@@ -243,13 +243,6 @@ impl Times {
         if self.close_ms == 0 { 0 } else { self.cutoff_ms.saturating_sub(self.close_ms) }
     }
 
-    /// While a node's clock is before this, no board of the round can hold a change to the roll or a ballot (spec 2.7).
-    /// Those need a block that has passed `deal_by_ms`, and the slack is for a slow clock.
-    pub fn blank_until_ms(&self) -> u64 {
-        const CLOCK_SLACK_MS: u64 = 5 * 60_000;
-        self.deal_by_ms.saturating_sub(CLOCK_SLACK_MS)
-    }
-
     /// The deadlines that blocks pass up to the seal, in order.
     pub fn deadlines(&self) -> [u64; 3] {
         [self.deal_by_ms, self.open_ms, self.cutoff_ms]

@@ -45,7 +45,7 @@ pub enum Event {
 pub struct Vitals {
     /// Whether the node has caught up with the board, and so votes.
     pub caught_up: bool,
-    /// How long ago a quorum last said that it needs no block.
+    /// How long ago a quorum last said that it needs no block, or made one with nothing for this round.
     pub board_rested_ago_ms: Option<u64>,
     /// Whether the driver has no worker just now, because the round secret has yet to come, or has gone.
     pub lacks_secret: bool,

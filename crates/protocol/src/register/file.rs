@@ -147,6 +147,13 @@ pub(super) fn parse_canonical<T: Serialize + DeserializeOwned>(
 }
 
 impl RegisterFile {
+    /// While a node's clock is before this, no board of the register can hold a change to the roll or a ballot (spec 2.7).
+    /// Those need a block that has passed `begin_by_ms`, and the slack is for a slow clock.
+    pub fn blank_until_ms(&self) -> u64 {
+        const CLOCK_SLACK_MS: u64 = 5 * 60_000;
+        self.begin_by_ms.saturating_sub(CLOCK_SLACK_MS)
+    }
+
     /// The one form in which it is written, and hashed.
     pub fn to_bytes(&self) -> Vec<u8> {
         canonical_json(self)

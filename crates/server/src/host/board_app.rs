@@ -3,6 +3,7 @@
 use std::{
     io,
     sync::{Arc, OnceLock},
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -128,6 +129,12 @@ impl BoardApp {
         let finalized = core.finalize(block, self.clock.now())?;
         for (section, entries) in &finalized.sections {
             self.rounds.get(section.chain).inspect(|round| round.announce(entries));
+        }
+        let age = Duration::from_millis(self.clock.now_ms().saturating_sub(block.header().time_ms));
+        for round in self.rounds.all() {
+            if finalized.sections.iter().all(|(section, _)| section.chain != round.folder.id().0) {
+                round.ledger.note_other_block(age);
+            }
         }
         for began in &finalized.began {
             let round = began.ledger().round().clone();

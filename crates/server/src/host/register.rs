@@ -97,7 +97,7 @@ pub(super) async fn run(
         peers: register.nodes().zip(register.file().nodes()).map(address).collect(),
         journal_dir: folder.journal_dir(),
         data_dir: folder.data_dir(),
-        blank_until_ms: register.file().begin_by_ms,
+        blank_until_ms: register.file().blank_until_ms(),
         clock_offset_ms: resources.clock.offset_ms.clone(),
         timeouts: Timeouts::default(),
     };

@@ -163,9 +163,11 @@ impl Driver {
     async fn keep_beating(self: Arc<Self>) -> Result<(), Error> {
         loop {
             let board = self.chain.health();
+            let was_well =
+                board.last_seen_resting.into_iter().chain(self.ledger.last_other_block());
             self.handle(Event::Heartbeat(Vitals {
                 caught_up: board.mode == Mode::Voting,
-                board_rested_ago_ms: board.last_seen_resting.map(|ago| ago.as_millis() as u64),
+                board_rested_ago_ms: was_well.min().map(|ago| ago.as_millis() as u64),
                 lacks_secret: !self.has_worker.load(SeqCst),
                 shed_ms: self.turned_away.last_overloaded_ms(),
             }))?;

@@ -1,7 +1,12 @@
 //! The ledger as a node's tasks see it: they can read it, and wait for its next block.
 
-use std::{ops::Deref, sync::OnceLock};
+use std::{
+    ops::Deref,
+    sync::OnceLock,
+    time::{Duration, Instant},
+};
 
+use parking_lot::Mutex;
 use parmix_core::ledger::{LedgerView, Snapshot};
 use parmix_protocol::{Entry, Place};
 use tokio::sync::watch;
@@ -11,11 +16,18 @@ pub struct WatchedLedger {
     view: LedgerView,
     snapshots: watch::Sender<Snapshot>,
     close: OnceLock<Place>,
+    /// When the board's last block with no section of this round was made.
+    passed_by: Mutex<Option<Instant>>,
 }
 
 impl WatchedLedger {
     pub(crate) fn new(view: LedgerView) -> Self {
-        Self { snapshots: watch::Sender::new(view.snapshot()), view, close: OnceLock::new() }
+        Self {
+            snapshots: watch::Sender::new(view.snapshot()),
+            view,
+            close: OnceLock::new(),
+            passed_by: Mutex::default(),
+        }
     }
 
     /// Wakes for each final block.
@@ -30,6 +42,17 @@ impl WatchedLedger {
             self.close.get_or_init(|| Place { height: snapshot.height, index: index as u32 });
         }
         self.snapshots.send_replace(snapshot)
+    }
+
+    /// Notes a final block, made `age` ago, that has nothing for this round. A board that is busy with other chains never
+    /// rests, so only such blocks show the round that it is well.
+    pub(crate) fn note_other_block(&self, age: Duration) {
+        let mut passed_by = self.passed_by.lock();
+        *passed_by = Instant::now().checked_sub(age).max(*passed_by);
+    }
+
+    pub(crate) fn last_other_block(&self) -> Option<Duration> {
+        self.passed_by.lock().map(|made| made.elapsed())
     }
 
     /// Where the chair's close is in the round's chain.

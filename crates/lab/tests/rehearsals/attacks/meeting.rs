@@ -5,6 +5,7 @@ use std::{fs, sync::Arc, thread, time::Duration};
 use bytes::Bytes;
 use parmix_api::{Mirror, register::Opening};
 use parmix_client::{Client, Issuer, Options, Outcome, RegisterClient};
+use parmix_core::tuning::presence::BOARD_STALLED_MS;
 use parmix_crypto::{MemberId, ServerId, sign::SigningKey};
 use parmix_protocol::{
     Reason, Stage,
@@ -35,8 +36,12 @@ struct Meeting {
 impl Meeting {
     /// Founds one more register on running nodes.
     fn found(nodes: &Nodes) -> Self {
+        Self::of_members(nodes, 10)
+    }
+
+    fn of_members(nodes: &Nodes, members: u32) -> Self {
         let first = nodes.stage.round.manifest();
-        let settings = json!({"members": 10, "window_s": 60, "servers": first.servers.len(), "tolerate": first.tolerate, "repeat": 20,
+        let settings = json!({"members": members, "window_s": 60, "servers": first.servers.len(), "tolerate": first.tolerate, "repeat": 20,
                               "comment_bytes": 0, "questions": [{"options": 2, "max": 1}]});
         let sitting = nodes.stage.add_series(&serde_json::from_value(settings).unwrap()).unwrap();
         let options = Options { patience: PATIENCE, ..Options::default() };
@@ -208,6 +213,33 @@ fn a_waiting_page_hears_of_the_opening_the_close_and_the_result_and_a_late_ballo
     (0..=WITNESS).for_each(|node| nodes.start(node));
     let outcome = nodes.runtime.block_on(meeting.rounds[0].submit(late, ServerId(0)));
     assert!(matches!(outcome, Outcome::Refused(Reason::Closed)), "{outcome:?}");
+}
+
+#[test]
+fn a_round_that_waits_its_turn_does_not_call_a_board_stalled_that_is_busy_with_another() {
+    let nodes = running(Nodes::new());
+    let mut meeting = Meeting::of_members(&nodes, 1000);
+    meeting.call(&nodes);
+    let wording = Wording {
+        title: "Next".to_owned().into(),
+        description: None,
+        questions: meeting.questions.clone(),
+    };
+    let call = Call::new(meeting.series.id(), 2, unix_ms(), unix_ms() + 3 * WINDOW_MS, &wording);
+    let next = nodes.runtime.block_on(meeting.client.call(call, &meeting.chair)).unwrap().unwrap();
+    let status = || nodes.runtime.block_on(next.status(NodeId(0)));
+    eventually("the next round had its key", || {
+        status().ok().filter(|it| it.stage == Stage::Ready)
+    });
+
+    // Each ballot is sent when the last has its receipt, so the board never rests.
+    let (open, until_ms) = (&meeting.rounds[0], unix_ms() + BOARD_STALLED_MS + 2000);
+    for member in (0..1000).take_while(|_| unix_ms() < until_ms) {
+        let sent = open.submit(meeting.ballot(&nodes, open, member), ServerId(0));
+        assert!(matches!(nodes.runtime.block_on(sent), Outcome::Receipt(_)));
+    }
+    let status = status().unwrap();
+    assert!(status.ready && status.stalled.is_none(), "{status:?}");
 }
 
 /// The bytes and the cores that one more register with an approved series takes on one of eleven nodes.
