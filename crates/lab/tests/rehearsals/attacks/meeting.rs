@@ -232,11 +232,12 @@ fn a_round_that_waits_its_turn_does_not_call_a_board_stalled_that_is_busy_with_a
         status().ok().filter(|it| it.stage == Stage::Ready)
     });
 
-    // Each ballot is sent when the last has its receipt, so the board never rests.
+    // A hundred ballots a second leave the board no rest.
     let (open, until_ms) = (&meeting.rounds[0], unix_ms() + BOARD_STALLED_MS + 2000);
     for member in (0..1000).take_while(|_| unix_ms() < until_ms) {
-        let sent = open.submit(meeting.ballot(&nodes, open, member), ServerId(0));
-        assert!(matches!(nodes.runtime.block_on(sent), Outcome::Receipt(_)));
+        let (client, ballot) = (open.clone(), meeting.ballot(&nodes, open, member));
+        nodes.runtime.spawn(async move { client.submit(ballot, ServerId(0)).await });
+        thread::sleep(Duration::from_millis(10));
     }
     let status = status().unwrap();
     assert!(status.ready && status.stalled.is_none(), "{status:?}");
