@@ -16,6 +16,7 @@ from parmix_verifier.hashing import Stream, Transcript, chain, digest
 from parmix_verifier.layout import Layout, permutation
 from parmix_verifier.manifest import Manifest
 from parmix_verifier.packing import unpack
+from parmix_verifier.register import check_register, check_series
 from parmix_verifier.roll import Roll
 from parmix_verifier.tally import tally_blob
 from parmix_verifier.tracks import Turnout, pool_of, tracks_of
@@ -101,6 +102,17 @@ class Vectors(unittest.TestCase):
             # Winners are not in the record (4.2), and neither are links or the way that a client sends a ballot.
             is_exempt = path.stem in ("stv", "links", "delivery")
             self.assertTrue(is_exempt or hasattr(self, f"test_{path.stem}".replace("-", "_")), path)
+
+    def test_registers(self):
+        """A round's record has no whole block, no handover, and no act but a close."""
+        v = vectors("registers")
+        manifest = Manifest(v["manifest"].encode())
+        self.assertEqual((manifest.round.hex(), manifest.register.hex()), (v["round"], v["register"]))
+        check_register(manifest, v["register_file"].encode())
+        check_series(manifest, v["series_file"].encode())
+        self.assertEqual(entries.read_opening(entries.receipted(manifest, x(v["opening_receipt"]))), 1)
+        taken = [act[:4] for act in v["acts"] if not refusal(entries.read_close, manifest, x(act))]
+        self.assertEqual(taken, ["0708"])
 
     def test_encoding(self):
         v = vectors("encoding")

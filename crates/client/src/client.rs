@@ -1,4 +1,4 @@
-//! Getting from a round's id to its manifest and key.
+//! A client of one round, and that round's key.
 
 use std::{
     collections::HashSet,
@@ -8,24 +8,18 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use parmix_crypto::{Digest, PublicKey, RoundId};
-use parmix_protocol::{
-    Receipt, Round, Submission,
-    chain::NodeId,
-    manifest::MAX_MANIFEST_BYTES,
-    register::{Register, RegisterId},
-};
+use parmix_crypto::{Digest, PublicKey};
+use parmix_protocol::{Receipt, Round, Submission, chain::NodeId, register::Register};
 use tokio::{
     sync::{OnceCell, Semaphore},
     time::timeout,
 };
 
 use crate::{
-    Error, Failures, NodeError, Options, RegisterClient, RoundKey,
+    Error, Failures, NodeError, Options, RoundKey,
     http::{Answer, Endpoint},
     outbox::Outbox,
     receipt_limit::ReceiptLimit,
-    register::{Address, register_from},
 };
 
 /// How far the times that servers have told were from the device's clock.
@@ -86,47 +80,6 @@ impl Client {
         })))
     }
 
-    /// Gets the manifest of round `id` from any of `urls`, and from then on uses its addresses.
-    ///
-    /// The id may also be a register's, as in a [`Credential`](crate::Credential). It then means the round whose own
-    /// address is given, or else the register's only one. If that is not clear, the error lists the rounds.
-    ///
-    /// Without an id, this takes the first node's word. The addresses must then be the round's own, or a
-    /// register's, which stands for its latest round.
-    pub async fn connect(
-        id: Option<RoundId>,
-        urls: &[String],
-        options: Options,
-    ) -> Result<Self, Error> {
-        let nodes = Endpoint::all(urls, &options)?;
-        let found = first_good(&nodes, options.hedge, 1, |node| find(node, id)).await;
-        let (register, name) = match found.map_err(|failures| failures.of("the manifest"))? {
-            Found::Round(round) => return Self::new(round, vec![], options),
-            Found::Register(register, name) => (register, name),
-        };
-        let register = RegisterClient::new(register, vec![], options)?;
-        let rounds = register.rounds().await?;
-        let is_guess = id.is_some() && name.is_none();
-        let meant = match (name, &rounds[..]) {
-            (Some(name), _) => rounds.iter().find(|round| round.name == name),
-            // Answers that were written for a round could mean other options in its correction.
-            (None, [only]) if !only.is_correction => Some(only),
-            _ if is_guess => None,
-            _ => match register.opening().await? {
-                Some(opened) => return register.round(opened.round).await,
-                None => rounds.last(),
-            },
-        };
-        if let Some(meant) = meant {
-            let client = register.round(meant.id).await?;
-            // A chair may call any vote first.
-            if !(is_guess && client.round().manifest().series.is_some()) {
-                return Ok(client);
-            }
-        }
-        Err(Error::WhichRound(rounds))
-    }
-
     /// Keeps the register that the manifest names, if the manifest fits it.
     pub(crate) fn keep_register(&self, register: Arc<Register>) -> Result<(), Error> {
         register.fits(self.round().manifest()).map_err(|why| Error::Misfit(why.to_string()))?;
@@ -182,43 +135,6 @@ impl Client {
         let missing = || NodeError::Unreachable(format!("the round has no node {node}"));
         self.0.nodes.get(node.index()).ok_or_else(missing)
     }
-}
-
-/// What an id or an address names.
-enum Found<'a> {
-    Round(Arc<Round>),
-    /// With the name of a round, if the address has one.
-    Register(Arc<Register>, Option<&'a str>),
-}
-
-async fn find(node: &Endpoint, id: Option<RoundId>) -> Result<Found<'_>, NodeError> {
-    let Address { host, round: name, register } = Address::of(&node.url);
-    let round = match (register, id) {
-        (Some(_), None) => {
-            return Ok(Found::Register(register_from(node, None).await?.into(), None));
-        }
-        (Some(_), Some(_)) => manifest_from(&node.at(host.to_owned()), id).await,
-        (None, _) => manifest_from(node, id).await,
-    };
-    match (round, id) {
-        (Ok(round), _) => Ok(Found::Round(round.into())),
-        (Err(fault @ (NodeError::Declined { .. } | NodeError::False(_))), Some(id)) => {
-            let register = register_from(node, Some(RegisterId(id.0))).await.or(Err(fault))?;
-            Ok(Found::Register(register.into(), name))
-        }
-        (Err(fault), _) => Err(fault),
-    }
-}
-
-async fn manifest_from(node: &Endpoint, id: Option<RoundId>) -> Result<Round, NodeError> {
-    // A round's own address ignores the query. A host's needs it.
-    let path = id.map_or("/v1/manifest".into(), |id| format!("/v1/manifest?round={id}"));
-    let bytes = node.get(&path, MAX_MANIFEST_BYTES).await?;
-    let round = Round::parse(&bytes).map_err(NodeError::lie)?;
-    if id.is_some_and(|id| id != round.id()) {
-        return Err(NodeError::lie(format_args!("it serves another round, {:.12}", round.id())));
-    }
-    Ok(round)
 }
 
 /// Asks each node once, in order, moving on after a fault or after `hedge` without an answer. It keeps

@@ -18,7 +18,7 @@ use crate::{
     Client, Error, NodeError, RoundKey,
     ask::millis,
     http::Answer,
-    register::parse_register,
+    register::{parse_register, receipt_in},
     schedule::{LOOK_UP_HEDGE_MS, Plan},
 };
 
@@ -54,11 +54,6 @@ pub fn check_opened(round: &Round, opened: &str) -> Result<(), NodeError> {
         borsh::from_slice(&bytes).map_err(NodeError::lie)?;
     check_date(round, &header)?;
     finality.verify(round.committee(), &header).map_err(NodeError::lie)
-}
-
-pub(crate) fn receipt_in(hex: &str) -> Result<Receipt, NodeError> {
-    let bytes = HEXLOWER_PERMISSIVE.decode(hex.as_bytes()).map_err(NodeError::lie)?;
-    Receipt::from_bytes(&bytes).map_err(NodeError::lie)
 }
 
 fn check_date(round: &Round, header: &Header) -> Result<(), NodeError> {

@@ -2,22 +2,26 @@
 
 use std::{sync::Arc, time::Duration};
 
+use data_encoding::HEXLOWER_PERMISSIVE;
 use futures::{StreamExt, future::select_all, stream::FuturesUnordered};
 use parmix_api::register::{Opening, RegisterStatus};
 use parmix_crypto::RoundId;
 use parmix_protocol::{
-    Round,
+    Receipt, Round,
     chain::NodeId,
     federation::round_name,
     manifest::MAX_MANIFEST_BYTES,
-    register::{Register, RegisterId, Standing},
+    register::{Register, RegisterId},
 };
 use reqwest::StatusCode;
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
-    Client, Error, Failures, NodeError, Options, client::first_good, http::Endpoint,
-    opening::receipt_in, receipt_limit::ReceiptLimit,
+    Client, Error, Failures, NodeError, Options,
+    client::first_good,
+    http::Endpoint,
+    listed::{ListedRound, listed_in},
+    receipt_limit::ReceiptLimit,
 };
 
 pub(crate) const MAX_STATUS_BYTES: usize = 16 << 20;
@@ -40,21 +44,6 @@ pub struct Opened {
     pub stage: u32,
     /// The round that it opened.
     pub round: RoundId,
-}
-
-/// A round that the board has approved, and that no correction has replaced.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct ListedRound {
-    /// Its id.
-    pub id: RoundId,
-    /// The last part of its address, `/rounds/{name}`.
-    pub name: String,
-    /// Its title, or nothing if the servers no longer have its manifest.
-    pub title: String,
-    /// Whether it corrects another round.
-    pub is_correction: bool,
-    /// Whether it has had its opening.
-    pub has_opened: bool,
 }
 
 impl RegisterClient {
@@ -205,20 +194,9 @@ impl RegisterClient {
     }
 }
 
-fn listed_in(status: RegisterStatus) -> Vec<ListedRound> {
-    let mut listed = Vec::new();
-    for item in status.rounds {
-        if !matches!(item.standing, Standing::Proposed | Standing::Void | Standing::Withdrawn) {
-            listed.push(ListedRound {
-                id: RoundId(item.id),
-                name: item.name.unwrap_or_default(),
-                title: item.title.unwrap_or_default(),
-                is_correction: item.follows.is_some(),
-                has_opened: item.has_opened,
-            });
-        }
-    }
-    listed
+pub(crate) fn receipt_in(hex: &str) -> Result<Receipt, NodeError> {
+    let bytes = HEXLOWER_PERMISSIVE.decode(hex.as_bytes()).map_err(NodeError::lie)?;
+    Receipt::from_bytes(&bytes).map_err(NodeError::lie)
 }
 
 /// With an id, `node` may be any address on a host.

@@ -5,12 +5,14 @@
 //! serve any of them.
 //! `parmix-server` must not depend on this crate.
 
+mod basis;
 mod hosts;
 mod page;
 mod translation;
 
+pub use basis::Basis;
 pub use hosts::{BadHost, Hosts};
-pub use page::{Basis, Extras, Page, sha256};
+pub use page::{Extras, Page, sha256};
 pub use translation::{
     BadTranslation, Translations, Words, check_translation, english, untranslated,
 };
