@@ -8,11 +8,8 @@ mod lists;
 use std::{
     collections::BTreeMap,
     fs,
-    io::{self, BufRead, BufReader, Read, Seek, Write},
-    net::{TcpListener, TcpStream},
+    io::{Seek, Write},
     process::Command,
-    sync::mpsc,
-    thread,
 };
 
 use parmix_client::Credential;
@@ -235,22 +232,6 @@ fn fewest_ballots_in_many_small_constituencies_cannot_abort_a_round_that_has_its
     let manifest: Value = desk.read("manifest.json").parse().unwrap();
     let least = |at: usize| &manifest["form"]["constituencies"][at]["min_inputs"];
     assert_eq!([least(0), least(1), &manifest["min_inputs"]], [50, 10, 200]);
-}
-
-/// Answers one request as a server that is behind, and passes on any mark in it.
-fn show_every_slot_unused(stream: TcpStream, marks: &mpsc::Sender<[u8; 100]>) -> io::Result<()> {
-    let (mut reader, mut head) = (BufReader::new(&stream), String::new());
-    while reader.read_line(&mut head)? > "\r\n".len() {}
-    let (mut status, mut body) = (503, json!({"error": "try again"}));
-    if head.contains("/v1/changes") {
-        let mut mark = [0; 100];
-        reader.read_exact(&mut mark)?;
-        marks.send(mark).unwrap();
-    } else if head.contains("/v1/members/") {
-        let half = json!({"version": 0, "revoked": false, "paper": false});
-        (status, body) = (404, json!({"voting": "open", "halves": [half], "now_ms": 0}));
-    }
-    write!(&stream, "HTTP/1.1 {status} No\r\nconnection: close\r\n\r\n{body}")
 }
 
 #[test]
@@ -605,22 +586,6 @@ fn secrets_that_have_given_letters_give_none_from_another_folder() {
     assert!(desk.propose(PLAN).unwrap().contains("This replaces round"));
     assert!(copy.letters(LIST).unwrap_err().contains("replaces this one"));
     assert!(!copy.has("letters"));
-}
-
-fn show_an_unchanged_slot_until_a_change_comes(server: &TcpListener) -> (TcpStream, Vec<u8>) {
-    let slot =
-        r#"{"voting":"open","halves":[{"version":0,"revoked":false,"paper":false}],"now_ms":0}"#;
-    loop {
-        let mut stream = BufReader::new(server.accept().unwrap().0);
-        let lines = stream.by_ref().lines().map_while(Result::ok);
-        let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
-        if let Some(len) = head.iter().find_map(|line| line.strip_prefix("content-length: ")) {
-            let mut change = vec![0; len.parse().unwrap()];
-            stream.read_exact(&mut change).unwrap();
-            return (stream.into_inner(), change);
-        }
-        let _ = write!(stream.get_mut(), "HTTP/1.0 404 Not Found\r\n\r\n{slot}");
-    }
 }
 
 #[test]

@@ -53,6 +53,9 @@ const ASK_EVERY: Duration = Duration::from_secs(10);
 /// For so long after its start a node asks more often if a peer has not answered yet, since it may be starting too.
 const STARTING_MS: u64 = 60_000;
 const TIDY_EVERY: Duration = Duration::from_secs(5);
+/// Peers usually bring a restored round's files within this time.
+const FETCH_PATIENCE_MS: u64 = 15_000;
+const REMIND_EVERY_MS: u64 = 600_000;
 /// A sender has this long for each MiB.
 const PATIENCE: Duration = Duration::from_secs(20);
 const MOST_NEWS_BYTES: u64 = 1 << 20;
@@ -219,8 +222,12 @@ impl Exchange {
     }
 
     async fn keep_tidy(self: Arc<Self>) -> Result<(), Error> {
-        let mut last_trouble = None;
+        let (mut last_trouble, mut remind_at_ms) = (None, FETCH_PATIENCE_MS);
         loop {
+            if self.clock.uptime_ms() >= remind_at_ms {
+                remind_at_ms += REMIND_EVERY_MS;
+                self.blocking(Self::remind_of_restored_rounds).await.map_err(Error::Start)?;
+            }
             let trouble = self
                 .blocking(Self::tidy)
                 .await
@@ -232,6 +239,19 @@ impl Exchange {
             }
             last_trouble = trouble;
             sleep(TIDY_EVERY).await;
+        }
+    }
+
+    /// A backup names only its round, so until the proposal is here the node does not know which register to run.
+    fn remind_of_restored_rounds(&self) {
+        for round in self.folder.rounds().unwrap_or_default() {
+            if round.is_approved() && !round.is_retired() && round.state() == RoundState::Fetching {
+                tracing::warn!(
+                    "round {:.12} is approved, but no other node has supplied its manifest yet; if every node was \
+                     restored, none has it, and the organiser must run `parmix propose` again",
+                    round.id()
+                );
+            }
         }
     }
 

@@ -7,7 +7,7 @@ from rig.cluster import Cluster
 
 with Cluster() as cluster:
     last_year, _ = cluster.open_round("last-year")
-    taken = json.loads((cluster.dir / "federation/proposed" / last_year).read_text())["keys"]["of_nodes"][0]
+    taken = json.loads((cluster.dir / "federation/proposed" / last_year).read_text())["terms"]["keys"]["of_nodes"][0]
     for name in cluster.names:
         cluster.ok("retire", name, "--round", last_year, "--unfinished")
     for name in cluster.names[1:]:
@@ -29,7 +29,7 @@ with Cluster() as cluster:
 
     for folder in "first", "other":
         promise(propose(folder).code == 0, "a proposal takes a key that the earlier federation has used")
-    first = min((cluster.dir / "second/proposed").iterdir(), key=lambda it: json.loads(it.read_text())["at_ms"]).name
+    (first,) = [it.name for it in (cluster.dir / "first/proposed").iterdir() if json.loads(it.read_text())["terms"]["on"]]
     cluster.approve(first, running)
 
     # With no word of n0 from its peers, the organiser has only what it once noted.
@@ -43,6 +43,7 @@ with Cluster() as cluster:
     said = cluster.run("propose", cwd="refused")
     assert said.code == 4 and said.out.count("same one-time key") == 3 and "has it" in said.out, said
 
+    until("the first round to run again", lambda: cluster.stage("first"))
     said = propose("right", "--replaces", first)
     assert said.code == 0, said
     cluster.approve(said.out.split("Proposed round ")[1][:64], running)

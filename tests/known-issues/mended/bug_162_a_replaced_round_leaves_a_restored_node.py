@@ -17,11 +17,12 @@ with Cluster() as cluster:
     correction = cluster.propose("vote")
     cluster.approve(correction, cluster.names[:4])
     for name in cluster.names[:4]:
-        until(f"{name} to delete the old manifest", lambda: not (cluster.dir / name / "rounds" / first / "manifest.json").exists())
+        until(f"{name} to retire the old round", (cluster.dir / name / "rounds" / first / "key-retired").exists)
+        cluster.ok("retire", name, "--round", first, "--remove")
 
     said = cluster.restore("n4", first)
     assert said.code == 0, said
     cluster.start("n4")
     cluster.approve(correction, ["n4"])
-    promise("replaced" in cluster.ok("rounds", "n4").out, "the operator is not told that the round is replaced")
+    promise(within(120, (cluster.dir / "n4/rounds" / first / "key-retired").exists), "the replaced round stays on the node")
     promise(within(120, lambda: cluster.get("n4", "/readyz")), "the restored node does not become ready")

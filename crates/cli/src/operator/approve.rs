@@ -158,8 +158,8 @@ fn check_vote(folder: &Folder, proposed: &ItemFolder, on: &OnRegister) -> Result
         refuse_if_held(old, standing)?;
         ensure!(
             standing.map_or(!folder.round(RoundId(old)).has_begun(), Standing::is_final),
-            "{old:.12}, of the same vote, is in force on another register, so nothing was approved. Tell the organiser, whose \
-             folders may be from a backup. To go on with this one, the bodies must abort the other. Only if its board is \
+            "{old:.12}, of the same vote, is in force on another register, so nothing was approved. Ask the organiser to run \
+             `parmix propose` again. If that does not withdraw it, its folders are from a backup, and to go on the bodies must abort the other. Only if its board is \
              lost, remove it with `parmix retire --round {old:.12} --remove --unfinished`"
         );
         if other.state() == RoundState::Removed {

@@ -159,7 +159,13 @@ fn check_earlier(office: &Office, vote: &[OfVote], new: &Draft) -> Result<Vec<(B
             continue;
         }
         // If the nodes are silent now, a later run withdraws it. Until then no operator can approve the new one.
-        let standing = board.standing(id)?.agreed().flatten();
+        let said = board.standing(id)?;
+        if said == Said::Unknown {
+            eprintln!(
+                "Too few nodes say whether {id:.12} must be withdrawn. Run this again when more of them are ready."
+            );
+        }
+        let standing = said.agreed().flatten();
         refuse_if_held(id, standing)?;
         ensure!(
             is_round || standing != Some(Standing::Approved),

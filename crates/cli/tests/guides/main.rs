@@ -281,7 +281,12 @@ fn every_command_in_the_guides_is_followed_here_unless_it_needs_root() {
     .concat();
     for (info, text) in blocks().filter(|(info, _)| info.starts_with("sh")) {
         match info.strip_prefix("sh step=") {
-            Some(step) => assert!(this_file.contains(&format!("\"{step}\"")), "{step} is not run"),
+            Some(step) => assert!(
+                ["\"", "\"step="]
+                    .iter()
+                    .any(|before| this_file.contains(&format!("{before}{step}\""))),
+                "{step} is not run"
+            ),
             None if info == "sh variables" => assert!(!text.contains("parmix")),
             None => assert!(text.contains("sudo "), "label this block and run it: {text}"),
         }

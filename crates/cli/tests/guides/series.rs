@@ -25,9 +25,20 @@ fn convene(federation: &Federation, organiser: &Desk, mut plan: toml::Table) -> 
     chair
 }
 
+/// Follows a step that calls a vote, as soon as the servers are ready. Returns a member's desk for that vote.
+fn call(federation: &Federation, chair: &Desk, step: &str) -> Desk {
+    chair.wait_for(&format!("{} > called", block(&format!("step={step}")).trim()));
+    let mut member = federation.bodies[0].clone();
+    member.set("ROUND", chair.expect(0, "sed -n 's/^Round //p' called").trim());
+    member
+}
+
 fn vote(member: &Desk, links: impl IntoIterator<Item = impl AsRef<str>>, answer: &str) {
     for link in links {
-        let submit = format!(r#"parmix submit '{}' --url "$URL" --answer {answer}"#, link.as_ref());
+        let submit = format!(
+            r#"parmix submit '{}' --url "$URL" --round "$ROUND" --answer {answer}"#,
+            link.as_ref()
+        );
         member.wait_for(&format!(r#"{submit} --receipt "$(mktemp -u -p .)""#));
     }
 }
@@ -52,12 +63,12 @@ fn a_chair_holds_two_votes_on_one_letter_and_a_majority_ends_the_series() {
     organiser.follow("invite");
     let mut letters = links(&organiser, "letters");
     assert!(organiser.answer(0, "forget", "yes").contains("Keep issuer.secret"));
-    chair.wait_for(block(&format!("step={}", "call")).trim());
+    let member = call(&federation, &chair, "call");
     assert!(chair.expect(1, block("step=call")).contains("has not ended"));
     issuer(&organiser, 0, "reissue 1 --out lost");
     letters.extend(links(&organiser, "lost"));
     assert_eq!(issuer(&organiser, 0, "look-up 1")["state"], "on-roll");
-    vote(&federation.bodies[0], letters.values().take(6), "For");
+    vote(&member, letters.values().take(6), "For");
     for body in &federation.bodies[..4] {
         body.expect(
             0,
@@ -73,8 +84,8 @@ fn a_chair_holds_two_votes_on_one_letter_and_a_majority_ends_the_series() {
 
     federation.nodes[3] = None;
     chair.write("president.toml", block("file=president.toml"));
-    chair.follow("call-file");
-    vote(&federation.bodies[0], letters.values().skip(4), "Hugo");
+    let member = call(&federation, &chair, "call-file");
+    vote(&member, letters.values().skip(4), "Hugo");
     chair.follow("close");
     chair.follow("chair-result");
     assert!(chair.read("votes/2/result/counts.csv").contains("\"Hugo\",6"));
@@ -100,11 +111,13 @@ fn a_meeting_after_a_vote_needs_no_new_letters_and_keeps_its_changes() {
     plan.insert("lowest_turnout".into(), "70%".into());
     let chair = convene(&federation, &organiser, plan);
     assert!(organiser.follow("invite").contains("needs no pages or letters"));
-    chair.wait_for(block("step=call").trim());
-    let (mut letters, member) = (links(&earlier, "letters"), &federation.bodies[0]);
+    let (mut letters, member) = (links(&earlier, "letters"), &call(&federation, &chair, "call"));
     let revoked = letters.remove("1").unwrap();
     vote(member, letters.values().take(1), "For");
-    member.expect(3, &format!(r#"parmix submit '{revoked}' --url "$URL" --answer For"#));
+    member.expect(
+        3,
+        &format!(r#"parmix submit '{revoked}' --url "$URL" --round "$ROUND" --answer For"#),
+    );
     chair.follow("close");
     assert!(chair.expect(5, block("step=chair-result")).contains("too few"));
 }

@@ -27,7 +27,7 @@ use super::{
     Folder, ItemFolder, Membership,
     error::{At, FolderError},
     files::{destroy_seed, write, write_json},
-    item::{APPROVED, PROPOSAL, REMOVED, RETIRED, ROLL},
+    item::{APPROVED, BEGUN, PROPOSAL, REMOVED, RETIRED, ROLL},
 };
 use crate::durable::{Draft, create_dir_durably};
 
@@ -269,6 +269,10 @@ impl Folder {
         now_ms: u64,
     ) -> Result<(), FolderError> {
         if item.try_has(APPROVED)? {
+            if is_given_up(item, known)? {
+                // The board stops, and keeps its files for any later round.
+                return item.unmark(&[APPROVED]);
+            }
             let on = terms.on.as_ref().filter(|_| !item.is_retired());
             return on.map_or(Ok(()), |on| self.bring_to_board(node, item, on));
         }
@@ -291,6 +295,14 @@ impl Folder {
             && self.is_useless(item, terms, known, now_ms)?
         {
             item.remove_locked()?;
+        }
+        // Its register may have arrived first, and been dropped as one that has no use.
+        if let Some(register) = terms.on.as_ref().map(|on| self.register(on.register))
+            && !item.is_retired()
+            && register.try_has(REMOVED)?
+            && !register.try_has(APPROVED)?
+        {
+            register.unmark(&[REMOVED])?;
         }
         Ok(())
     }
@@ -364,6 +376,18 @@ impl Folder {
         let file = self.unused_key_file(own);
         Ok(file.try_exists().at(&file)?.then_some(file))
     }
+}
+
+/// Whether this is a register on which no round has begun, and whose approved rounds the operator has all retired.
+fn is_given_up(item: &ItemFolder, known: &Known) -> Result<bool, FolderError> {
+    if item.kind() != Kind::Register || item.try_has(BEGUN)? {
+        return Ok(false);
+    }
+    let is_on_it = |terms: &Terms| terms.on.iter().any(|on| on.register.0 == item.digest());
+    let mut approved =
+        known.iter().filter(|(other, terms)| is_on_it(terms) && other.is_approved()).peekable();
+    Ok(approved.peek().is_some()
+        && approved.all(|(other, _)| other.kind() == Kind::Round && other.is_retired()))
 }
 
 /// Whether a round or a series is its vote's latest, and has its cutoff ahead. Without a manifest, only the latest

@@ -35,6 +35,7 @@ const LOST_JOURNAL: &str = "lost-journal";
 /// | `data/` | the board | fetched again |
 /// | `acts/` | what the operator has signed for the board, a file for each round or series | approvals are written again |
 /// | `secrets/` | the prekeys, for rounds that a chair will call. No backup holds them | the node makes new ones |
+/// | `begun` | marks that its board has approved a round | marked again |
 /// | `lost-journal` | marks that the node once started without its journal | `parmix extend` may count on a vote that it forgot |
 #[derive(Clone, Debug)]
 pub struct RegisterFolder(ItemFolder);
@@ -141,6 +142,9 @@ impl RegisterFolder {
     pub fn begin_round(&self, round: &Round) -> Result<RoundFolder, FolderError> {
         let (folder, manifest) = (self.node.round(round.id()), round.manifest());
         let _lock = self.node.lock_rounds()?;
+        if !self.try_has(BEGUN)? {
+            self.mark(BEGUN)?;
+        }
         if !folder.try_has(BEGUN)? {
             create_dir_durably(folder.path()).at(folder.path())?;
             let own_key = SigningKey::from_seed(&*self.node.key_seed()?).public();

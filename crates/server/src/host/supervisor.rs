@@ -89,7 +89,9 @@ impl Supervisor {
         match &mut register.run {
             // The failure that ended it must be noted first, or it would start again at once.
             Some(runner) if runner.has_ended() && self.failures.is_empty() => register.run = None,
-            Some(runner) if state == RoundState::Removed => runner.stop(),
+            Some(runner) if matches!(state, RoundState::Removed | RoundState::Proposed) => {
+                runner.stop()
+            }
             None if state == RoundState::Approved && now >= register.not_before => {
                 let report = self.report.clone();
                 let failed = move |error| drop(report.send((id, error)));

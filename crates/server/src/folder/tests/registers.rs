@@ -54,6 +54,12 @@ fn one_approval_starts_the_register_and_posts_a_correction_after_rounds_that_nev
     assert_eq!(acts, [("propose", old), ("propose", new), ("text", new), ("approve", new)]);
     round.remove().unwrap();
     assert!(register.acts_to_post().unwrap().is_empty());
+    bodies.folders[0].tidy(bodies.now_ms).unwrap();
+    assert_eq!(
+        register.state(),
+        RoundState::Proposed,
+        "a board that never started stops with its last round"
+    );
 }
 
 #[test]
