@@ -3,12 +3,13 @@
 from rig import promise, within
 from rig.cluster import Cluster
 
-STOCK_OF_KEYS = 8
+# Each takes two of a node's sixteen keys.
+DRAFTS = 8
 
 with Cluster() as cluster:
     for name in cluster.names:
         cluster.stop(name)
-    for number in range(STOCK_OF_KEYS):
+    for number in range(DRAFTS):
         cluster.new(f"draft{number}")
         said = cluster.run("propose", cwd=f"draft{number}", say="yes\n")
         assert said.code == 4, said

@@ -6,7 +6,7 @@ import sys
 from rig import promise, until, within
 from rig.cluster import Cluster
 
-STOCK_OF_KEYS = 8
+STOCK_OF_KEYS = 16
 
 with Cluster(servers=3, witnesses=2) as cluster:
     cluster.stop("n2")
