@@ -38,7 +38,7 @@ def set_up(federation, plan, random):
     each(federation.start, federation.nodes)
     open_ms = (now_ms() + SET_UP_MS) // 1000 * 1000
     times = open_ms - 5000, open_ms, open_ms + 1000 * plan.window_s
-    # A correction removes a round only while its board can hold no change.
+    # The correction opens before this register begins, so it takes a new one.
     one.propose(*(time_ms + 3_600_000 for time_ms in times), title="A mistake")
     each(one.approve, federation.nodes)
     federation.stop(absent := random.randrange(plan.servers))
@@ -78,7 +78,8 @@ def strike(federation, rounds, random, faults):
             if way == "restored":
                 federation.restore(node, rounds if now_ms() < early.cutoff_ms else lasting)
             for round in lasting if way == "empty" else []:
-                shutil.rmtree(round.on(node) / "data", ignore_errors=True)
+                for kept in round.on(node), federation.home(node) / "registers" / round.manifest["register"]:
+                    shutil.rmtree(kept / "data", ignore_errors=True)
         sleep_until(at_ms + FAULT_MS)
         for node, way in struck.items():
             federation.pause(node, False) if way == "pause" else federation.start(node)

@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use parmix_client::{Outcome, printable};
-use parmix_crypto::sign::{SigningKey, VerifyingKey};
+use parmix_crypto::sign::SigningKey;
 use parmix_protocol::{
     Reason, Round,
     register::{Act, Call, Register, Series, Standing},
@@ -20,17 +20,18 @@ use parmix_server::{durable::create_dir_durably, unix_ms};
 use serde_json::json;
 
 use crate::{
-    files::{self, MANIFEST, REGISTER, SERIES},
-    organiser::{board::Board, finish},
+    files::{self, MANIFEST, SERIES},
+    organiser::{
+        board::Board,
+        chair_folder::{FOLDER, KEY},
+        finish,
+    },
     output::{Output, utc},
     plan::Vote,
     source::block_on,
     time::duration,
 };
 
-/// Where `parmix propose` leaves all that the chair needs.
-pub const FOLDER: &str = "chair";
-const KEY: &str = "chair.key";
 const VOTES: &str = "votes";
 /// The least window runs from the real opening, which waits for the round's key.
 const OPENING_SLACK_MS: u64 = 5000;
@@ -97,28 +98,6 @@ impl Command {
             }
         }
     }
-}
-
-/// The key of the chair of the current folder's series. It is drawn only if the folder has none.
-pub fn own_key() -> Result<VerifyingKey> {
-    let (dir, path) = (Path::new(FOLDER), Path::new(FOLDER).join(KEY));
-    if !files::exists(&path)? {
-        // The organiser need not keep a copy of what the chair was given.
-        if let Ok(series) = files::own_series() {
-            return Ok(series.file().chair);
-        }
-        create_dir_durably(dir).with_context(|| files::cannot_write(dir))?;
-        files::create_secret(&path, files::random_seed()?.as_slice())?;
-    }
-    Ok(files::read_key(&path)?.public())
-}
-
-/// Puts the public files beside the chair's key.
-pub fn equip(register: &Register, series: &Series) -> Result<()> {
-    let dir = Path::new(FOLDER);
-    create_dir_durably(dir).with_context(|| files::cannot_write(dir))?;
-    files::replace(&dir.join(REGISTER), &register.file().to_bytes())?;
-    files::replace(&dir.join(SERIES), &series.file().to_bytes())
 }
 
 struct Chair {

@@ -526,6 +526,17 @@ fn a_list_with_semicolons_is_read_and_the_mail_merge_file_keeps_them() {
 
 /// Only a code's check digits depend on the round, and anyone can compute those.
 #[test]
+fn what_version_0_3_0_did_to_a_roll_is_not_undone() {
+    let desk = Desk::with_manifest();
+    fs::write(
+        desk.0.path().join("issuer.secret"),
+        include_bytes!("fixtures/issuer-0.3.0/issuer.secret"),
+    )
+    .unwrap();
+    assert!(desk.propose(PLAN).unwrap_err().contains("a correction would undo that"));
+}
+
+#[test]
 fn a_roll_gives_letters_for_one_register_only() {
     let desk = Desk::with_manifest();
     let first = ["register.json", "manifest.json"].map(|file| (file, desk.read(file)));

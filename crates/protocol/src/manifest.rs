@@ -343,6 +343,12 @@ impl OtherVersion {
     }
 }
 
+/// The last part of a round's address on each node, `/rounds/{name}`. The round's id cannot serve, since it is
+/// the hash of the manifest that lists those addresses.
+pub fn round_name(nonce: Digest) -> String {
+    format!("{nonce:.16}")
+}
+
 /// The witness rule: a fork must take `tolerate` servers and every witness, or else more servers.
 pub fn witnesses_fit(servers: usize, witnesses: usize, tolerate: u16) -> bool {
     overlap_for(servers + witnesses) >= usize::from(tolerate) + witnesses

@@ -14,7 +14,7 @@ pub mod list;
 mod look_up;
 pub mod map;
 mod merge;
-mod old_secret;
+pub mod old_secret;
 mod out;
 mod paper;
 mod report;

@@ -120,6 +120,15 @@ impl OldMap {
     }
 }
 
+/// Whether parmix 0.3.0 has changed a roll from this folder.
+pub fn has_confirmed_a_change() -> Result<bool> {
+    if !files::exists(Path::new(FILE))? {
+        return Ok(false);
+    }
+    let notes = notes(&Zeroizing::new(files::read(Path::new(FILE))?))?;
+    Ok(notes.iter().any(|note| matches!(note, Note::Confirmed(..))))
+}
+
 fn notes(bytes: &[u8]) -> Result<Vec<Note>> {
     let (mut notes, mut at) = (Vec::new(), HEAD_LEN);
     while let Some(mut body) = batch_at(bytes, at) {

@@ -1,6 +1,9 @@
 //! What a register's board says of a proposal. It alone decides which round of a vote is in force.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
@@ -83,10 +86,28 @@ impl Board {
         block_on(async { Ok(self.ask(|status| Some(status.item(id)?.standing)).await) })
     }
 
+    /// As [`standing`](Self::standing), but waits a while for a board that enough servers run, and that is just starting.
+    pub fn settled_standing(&self, id: Digest) -> Result<Said<Option<Standing>>> {
+        let (register, end) = (self.0.register(), Instant::now() + 2 * TIMEOUT);
+        loop {
+            let said = self.standing(id)?;
+            if matches!(said, Said::Agreed(_)) || Instant::now() > end {
+                return Ok(said);
+            }
+            let statuses = register.servers().map(|it| self.0.status(it.into()));
+            let running =
+                block_on(async { Ok(join_all(statuses).await.iter().flatten().count()) })?;
+            if running < register.approvals_needed() {
+                return Ok(said);
+            }
+            std::thread::sleep(TIMEOUT / 25);
+        }
+    }
+
     /// Fails unless it is certain how a proposal stands. It is for a vote that moves to another register, where no
     /// board can keep it from having two results.
     pub fn certain_standing(&self, id: Digest) -> Result<Option<Standing>> {
-        let said = self.standing(id)?;
+        let said = self.settled_standing(id)?;
         ensure!(
             said != Said::Unknown,
             "too few nodes say what has become of {id:.12}, an earlier proposal of this vote; run this again when more \

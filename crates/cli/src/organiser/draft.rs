@@ -15,10 +15,10 @@ use parmix_server::unix_ms;
 
 use super::{
     board::{Board, Said},
+    chair_folder,
     office::{OfVote, Office, Proposed},
 };
 use crate::{
-    chair,
     files::{self, REGISTER},
     issuer::roll::{ROLL_FILE, SUMMARY_FILE},
     output::utc,
@@ -241,9 +241,9 @@ fn placed(
     let manifest = Manifest { follows, ..on(manifest, register) };
     let checked = || -> Result<Document> {
         let document = match &plan.series {
-            Some(rules) => {
-                Document::Series(Series::new(rules.file(manifest, chair::own_key()?)?)?.into())
-            }
+            Some(rules) => Document::Series(
+                Series::new(rules.file(manifest, chair_folder::own_key()?)?)?.into(),
+            ),
             None => Document::Round(Round::new(manifest)?.into()),
         };
         super::explain::typical_round(&document)?.check_witnesses()?;

@@ -13,6 +13,7 @@
 //! A later vote on the same register has a folder of its own, with no roll, secrets, pages or letters.
 
 pub mod board;
+pub mod chair_folder;
 mod crowds;
 mod draft;
 pub mod explain;

@@ -21,19 +21,20 @@ use serde_json::json;
 
 use super::{
     board::{Board, Said, refuse_if_held},
+    chair_folder,
     draft::{self, Draft, Unsent},
     explain,
     office::{OfVote, Office},
     pages,
 };
 use crate::{
-    chair,
     exit::Exit,
     files::{self, RECORD, RESULT, TOTALS},
     issuer::{
         letters,
         list::List,
         map::{self, Map},
+        old_secret,
         roll::{self, HANDOVER_FILE, ROLL_FILE, SUMMARY_FILE},
     },
     output::{Output, confirm, count, node_name, node_names, utc},
@@ -73,6 +74,12 @@ fn propose(plan: Plan, &Args { replaces, output }: &Args) -> Result<ExitCode> {
         plan::FILE
     );
     let has_letters = plan.register.is_some() || roll::has_given_letters()?;
+    ensure!(
+        has_letters || !old_secret::has_confirmed_a_change()?,
+        "parmix 0.3.0 has changed the roll from this folder, and a correction would undo that. Go on with that \
+         version. Or have the bodies abort the round, put those changes in the list, and begin a new vote with \
+         `parmix new FOLDER`"
+    );
     let list = (!has_letters).then(|| List::of_issuer(&plan, IssuerId(0))).transpose()?;
     if let Some(list) = &list
         && !roll::make_as_first(&plan, list)?
@@ -130,7 +137,7 @@ fn propose(plan: Plan, &Args { replaces, output }: &Args) -> Result<ExitCode> {
         }
     };
     if let Document::Series(series) = &draft.document {
-        chair::equip(&draft.register, series)?;
+        chair_folder::equip(&draft.register, series)?;
     }
     block_on(send(&plan, &office, &draft, output))
 }
@@ -159,7 +166,7 @@ fn check_earlier(office: &Office, vote: &[OfVote], new: &Draft) -> Result<Vec<(B
             continue;
         }
         // If the nodes are silent now, a later run withdraws it. Until then no operator can approve the new one.
-        let said = board.standing(id)?;
+        let said = board.settled_standing(id)?;
         if said == Said::Unknown {
             eprintln!(
                 "Too few nodes say whether {id:.12} must be withdrawn. Run this again when more of them are ready."
@@ -298,7 +305,7 @@ async fn send(plan: &Plan, office: &Office, draft: &Draft, output: Output) -> Re
         "Next: `parmix invite`.".to_owned()
     };
     if plan.series.is_some() {
-        next += &format!(" Give the folder {} to the chair, privately.", chair::FOLDER);
+        next += &format!(" Give the folder {} to the chair, privately.", chair_folder::FOLDER);
     }
     let what = document.kind().noun();
     let words = if approvals == round.manifest().node_count() {

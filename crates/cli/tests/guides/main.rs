@@ -271,6 +271,7 @@ fn a_node_that_missed_a_round_does_not_offer_it_as_a_proposal_once_it_is_over() 
 fn every_command_in_the_guides_is_followed_here_unless_it_needs_root() {
     let this_file = [
         include_str!("main.rs"),
+        include_str!("changes.rs"),
         include_str!("federation.rs"),
         include_str!("issuers.rs"),
         include_str!("meeting.rs"),

@@ -17,6 +17,7 @@ pub use proposal::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use crate::manifest::round_name;
 use crate::{
     chain::NodeId,
     manifest::{ManifestError, check_board},
@@ -123,10 +124,4 @@ impl Federation {
     pub fn number_of(&self, key: VerifyingKey) -> Option<NodeId> {
         self.numbered().find(|(_, node)| node.key == key).map(|(number, _)| number)
     }
-}
-
-/// The last part of a round's address on each node, `/rounds/{name}`. The round's id cannot serve, since it is
-/// the hash of the manifest that lists those addresses.
-pub fn round_name(nonce: Digest) -> String {
-    format!("{nonce:.16}")
 }

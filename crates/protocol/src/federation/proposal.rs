@@ -272,7 +272,7 @@ impl Terms {
     }
 
     fn digest(&self) -> Digest {
-        Digest::tagged("parmix v3 proposal", &[&encode(self)])
+        Digest::tagged("parmix v4 proposal", &[&encode(self)])
     }
 }
 

@@ -10,7 +10,7 @@ use crate::{
     chain::{Committee, NodeId, quorum_for},
     constituency::MAX_CONSTITUENCIES,
     encode::canonical_json,
-    federation::round_name,
+    manifest::round_name,
     manifest::{Issuing, MAX_ISSUERS, Manifest, ManifestError, NodeInfo, VERSION, check_board},
 };
 

@@ -71,6 +71,20 @@ impl Folder {
     }
 }
 
+impl RoundFolder {
+    /// The folder of its register. A round of version 3 has none, and neither has one of which only the id is known.
+    pub fn register(&self) -> Option<RegisterFolder> {
+        let proposed = self.proposal().and_then(|proposal| Some(proposal.terms.on?.register));
+        let id = proposed.or_else(|| self.manifest().ok()?.manifest().register)?;
+        Some(self.node.register(id))
+    }
+
+    /// `roll.bin`, which is its register's if it has one.
+    pub fn roll_file(&self) -> PathBuf {
+        self.register().map_or_else(|| self.path().join(ROLL), |register| register.roll_file())
+    }
+}
+
 impl Deref for RegisterFolder {
     type Target = ItemFolder;
 

@@ -17,10 +17,10 @@ use parmix_store::{Alarm, DiskRoll};
 use zeroize::Zeroizing;
 
 use super::{
-    Folder, ItemFolder, RegisterFolder, create_private_dir,
+    Folder, ItemFolder, create_private_dir,
     error::{At, FolderError},
     files::{Lock, destroy_seed, list, read_if_there, read_seed, write_json},
-    item::{APPROVED, BEGUN, KEY_RETIRED, REMOVED, RETIRED, ROLL},
+    item::{APPROVED, BEGUN, KEY_RETIRED, REMOVED, RETIRED},
     settings::Settings,
 };
 use crate::{disk::note_path, durable::move_durably};
@@ -114,18 +114,6 @@ impl RoundFolder {
     /// The indexes and the ciphertexts of the inputs, which each run builds anew from the board.
     pub fn inputs_dir(&self) -> PathBuf {
         self.data_dir().join("inputs")
-    }
-
-    /// The folder of its register. A round of version 3 has none, and neither has one of which only the id is known.
-    pub fn register(&self) -> Option<RegisterFolder> {
-        let proposed = self.proposal().and_then(|proposal| Some(proposal.terms.on?.register));
-        let id = proposed.or_else(|| self.manifest().ok()?.manifest().register)?;
-        Some(self.node.register(id))
-    }
-
-    /// `roll.bin`, which is its register's if it has one.
-    pub fn roll_file(&self) -> PathBuf {
-        self.register().map_or_else(|| self.path().join(ROLL), |register| register.roll_file())
     }
 
     /// Whether this node has seen the board approve it.

@@ -1,0 +1,35 @@
+//! The folder that `parmix propose` makes for the chair of a series.
+
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use parmix_crypto::sign::VerifyingKey;
+use parmix_protocol::register::{Register, Series};
+use parmix_server::durable::create_dir_durably;
+
+use crate::files::{self, REGISTER, SERIES};
+
+pub const FOLDER: &str = "chair";
+pub const KEY: &str = "chair.key";
+
+/// The key of the chair of the current folder's series. It is drawn only if the folder has none.
+pub fn own_key() -> Result<VerifyingKey> {
+    let (dir, path) = (Path::new(FOLDER), Path::new(FOLDER).join(KEY));
+    if !files::exists(&path)? {
+        // The organiser need not keep a copy of what the chair was given.
+        if let Ok(series) = files::own_series() {
+            return Ok(series.file().chair);
+        }
+        create_dir_durably(dir).with_context(|| files::cannot_write(dir))?;
+        files::create_secret(&path, files::random_seed()?.as_slice())?;
+    }
+    Ok(files::read_key(&path)?.public())
+}
+
+/// Puts the public files beside the chair's key.
+pub fn equip(register: &Register, series: &Series) -> Result<()> {
+    let dir = Path::new(FOLDER);
+    create_dir_durably(dir).with_context(|| files::cannot_write(dir))?;
+    files::replace(&dir.join(REGISTER), &register.file().to_bytes())?;
+    files::replace(&dir.join(SERIES), &series.file().to_bytes())
+}
