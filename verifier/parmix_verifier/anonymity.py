@@ -27,13 +27,15 @@ def _scenarios(layout, coin, tag, first_batch, split):
     if not split:
         return report
     batches = list(zip(split.sizes, dealt, split.assignment(coin, tag), strict=True))
+    victim = batches[0][2][0]
     for scenario, (percent, K) in zip(report, known, strict=True):
         scenario["known_order"] = "drawn"
-        for order, numbers in ("first", range(K)), ("last", range(layout.inputs - K, layout.inputs)):
+        first, last = range(K + (victim < K)), range(layout.inputs - K, layout.inputs)
+        for order, numbers, spared in ("first", first, victim), ("last", last, None):
             U = []
             for batch, parts, inputs in batches:
                 stream = Stream("parmix v3 known inputs", coin + tag + u32(batch))
-                U += _unknown_rows([parts], stream, sum(number in numbers for number in inputs))
+                U += _unknown_rows([parts], stream, sum(number in numbers and number != spared for number in inputs))
             timed = _scenario(layout, first_batch, percent, K, U)
             if timed["worst_sender_entropy_bits"] < scenario["worst_sender_entropy_bits"] - 1e-6:
                 scenario.update(timed, known_order=order)

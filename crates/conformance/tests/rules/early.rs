@@ -52,6 +52,15 @@ fn by_default_a_large_round_is_sealed_early_and_a_meeting_is_not() {
 
 /// The bits that the worst sender loses with two fifths known, and the order that the report names.
 fn loss(plan: EarlyPlan, inputs: u32, late_batches: u16) -> (f64, Option<KnownOrder>) {
+    loss_with(40, plan, inputs, late_batches)
+}
+
+fn loss_with(
+    percent: u8,
+    plan: EarlyPlan,
+    inputs: u32,
+    late_batches: u16,
+) -> (f64, Option<KnownOrder>) {
     let late = u32::from(plan.early_batches)..u32::from(plan.early_batches + late_batches);
     let early = Layout::early(Track::Ballots, plan, Digest::of(b"early"), BatchId(0));
     let layout = early.with_late(inputs, late.clone()).of(
@@ -63,7 +72,8 @@ fn loss(plan: EarlyPlan, inputs: u32, late_batches: u16) -> (f64, Option<KnownOr
     let mut assigned = layout.assign(&coin).concat();
     assigned.sort_unstable();
     assert!(assigned.into_iter().eq(0..inputs), "an input is mixed twice, or never");
-    let scenario = anonymity::report(layout, &[], &coin, 0).remove(2);
+    let report = anonymity::report(layout, &[], &coin, 0);
+    let scenario = report.iter().find(|it| it.known_percent == Some(percent)).unwrap();
     (
         scenario.figures.ideal_entropy_bits - scenario.figures.worst_sender_entropy_bits,
         scenario.known_order,
@@ -100,4 +110,24 @@ fn the_report_shows_the_leak_of_a_layout_that_the_real_seal_refuses() {
     let bare = EarlyPlan { held_back: 20, ..EarlyPlan::new(&manifest, 400_000, 0).unwrap() };
     assert_eq!(bare.late_batches(&manifest, 500_000, 0), None);
     assert!(matches!(loss(bare, 500_000, 9), (2.0.., Some(KnownOrder::Last))));
+}
+
+#[test]
+fn the_report_shows_the_victim_of_an_attacker_who_could_fill_the_early_batches() {
+    let (inputs, manifest) = (200_000, with_defaults(200_000));
+    for early_inputs in [120_000, 180_000] {
+        let plan = EarlyPlan::new(&manifest, early_inputs, 0).unwrap();
+        let late_batches = plan.late_batches(&manifest, inputs, 0).unwrap();
+        let (bits, order) = loss_with(90, plan, inputs, late_batches);
+        // The victim's output batch is known, and it is one of nine.
+        assert!((3.1..3.25).contains(&bits) && order == Some(KnownOrder::First), "{bits} bits");
+    }
+}
+
+#[test]
+fn early_work_is_dropped_if_the_turnout_outgrows_phase_two() {
+    let manifest = Manifest { batch_rows: 100_000, ..with_defaults(10_000_000) };
+    let plan = EarlyPlan::new(&manifest, 600_000, 0).unwrap();
+    let is_kept = |inputs| plan.late_batches(&manifest, inputs, 0).is_some();
+    assert_eq!((plan.batches, [900_000, 900_001].map(is_kept)), (9, [true, false]));
 }

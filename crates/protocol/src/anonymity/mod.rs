@@ -46,7 +46,7 @@ pub struct Scenario {
 pub enum KnownOrder {
     /// Those that a lot gives.
     Drawn,
-    /// The first on the board.
+    /// The first on the board, but for one victim in an early batch.
     First,
     /// The last on the board.
     Last,
@@ -143,14 +143,18 @@ impl Mixed {
         let Some(assignment) = &self.assignment else { return (None, drawn.figures()) };
         let (mut order, mut worst) = (KnownOrder::Drawn, drawn.figures());
         let (inputs, known) = (self.layout.inputs(), known as u32);
-        for (timed, numbers) in
-            [(KnownOrder::First, 0..known), (KnownOrder::Last, inputs - known..inputs)]
+        // An attacker who knew every early input would have no victim among them. So it lets one in.
+        let victim = assignment.iter().flatten().next().copied();
+        let first = 0..known + u32::from(victim.is_some_and(|number| number < known));
+        for (timed, numbers, spared) in
+            [(KnownOrder::First, first, victim), (KnownOrder::Last, inputs - known..inputs, None)]
         {
+            let is_known = |&&number: &&u32| numbers.contains(&number) && Some(number) != spared;
             let mut unknown = Unknown::everything(self.layout);
             for ((row, assigned), batch) in
                 unknown.cells.iter_mut().zip(assignment).zip(self.layout.first_phase())
             {
-                let known = assigned.iter().filter(|number| numbers.contains(number)).count();
+                let known = assigned.iter().filter(is_known).count();
                 let seed = [&self.coin.0[..], &self.layout.tag(), &batch.0.to_le_bytes()].concat();
                 take_out(row.iter_mut(), assigned.len() as u64, known as u64, &seed);
             }
