@@ -49,6 +49,8 @@ export interface Plan {
   opensLater?: boolean;
   /** As in round.toml. It is off by default, since to the nodes a move of their clocks is an outage. */
   autoExtend?: string;
+  /** As in round.toml. So small a round then names its batches, or it would have only one. */
+  earlySeal?: string;
   /** What each dishonest server does, by its number. */
   lies?: Record<number, string>;
   /** The end of round.toml, from the title on, in place of the usual questions. */
@@ -334,6 +336,7 @@ function planFile(plan: Plan, ballotUrl: string, checkerUrl: string): string {
     open = "in ${opensLater ? `${LATE_OPENING_HOURS}h` : "1s"}"
     cutoff = "in ${WINDOW_HOURS}h"
     auto_extend = "${plan.autoExtend ?? "off"}"
+    ${plan.earlySeal ? `early_seal = "${plan.earlySeal}"\nbatches = 2` : ""}
     min_cell = 1
     comment_bytes = ${FORM.comment_bytes}
     comments = "${comments}"

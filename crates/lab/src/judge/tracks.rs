@@ -64,7 +64,8 @@ impl Early {
         let in_cover = self.held_back * early.saturating_sub(known - known_late) / early;
         let in_late = in_cover + all - early - known_late;
         let late = fitting(terms, all - early + self.held_back, in_late / crowd);
-        late.filter(|_| in_early >= crowd * u64::from(self.batches))
+        let has_room = u64::from(self.parts) >= wanted(terms, all, 1);
+        late.filter(|_| has_room && in_early >= crowd * u64::from(self.batches))
     }
 }
 

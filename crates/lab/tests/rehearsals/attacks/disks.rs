@@ -324,7 +324,7 @@ fn a_flipped_byte_in_a_stored_block_is_never_served_and_a_restart_repairs_it() {
     nodes.finish(0);
 }
 
-fn blobs(nodes: &Nodes, node: usize) -> Vec<PathBuf> {
+pub(super) fn blobs(nodes: &Nodes, node: usize) -> Vec<PathBuf> {
     files_in(&nodes.in_round(node, BLOBS))
 }
 

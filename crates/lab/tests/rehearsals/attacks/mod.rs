@@ -4,6 +4,7 @@ mod answers;
 mod changes;
 mod clocks;
 mod disks;
+mod early;
 mod embargo;
 mod host;
 mod meeting;

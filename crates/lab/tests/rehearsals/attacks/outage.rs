@@ -11,7 +11,7 @@ use super::nodes::{HOUR_MS, Nodes, WITNESS};
 use crate::harness::parmix;
 
 /// Runs `parmix extend` for a server, and returns its exit code and its outlook.
-fn extend(nodes: &Nodes, server: usize, cutoff_ms: u64) -> (i32, String) {
+pub(super) fn extend(nodes: &Nodes, server: usize, cutoff_ms: u64) -> (i32, String) {
     let until = jiff::Timestamp::from_millisecond(cutoff_ms as i64).unwrap().to_string();
     let mut command = parmix();
     command.arg("extend").arg(nodes.path(server)).args(["--until", &until, "--json"]);
