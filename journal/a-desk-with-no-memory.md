@@ -20,7 +20,7 @@ A job looks, signs, sends, and looks again until the servers show its request as
 | **the words, and an optional name** | the same code, at any desk and stage | needs `--request NAME` |
 
 Without memory, no program can tell "again, since I saw no answer" from "again, since that code was seen too". So the clerk must say which. This reopens what [bug 120](bug-120-the-same-code-again.md) closed:
-a plain second `reissue` voids nothing. It says so in capitals, and in JSON by `left_over`. A repeat whose effect a later change has undone is refused, so it never shows a void code, and running an old list of additions revives nobody.
+a plain second `reissue` voids nothing. It says so in capitals, and in JSON by `left_over`. A repeat whose effect a later change has undone is called superseded, so it never shows a void code, and running an old list of additions revives nobody.
 
 Paper is the other way round, since a repeat that says HAND OUT is a second vote. A stub that the clerk does not name is drawn at random, so a second run is told the first one's stub.
 

@@ -244,6 +244,10 @@ def the_output_has_every_receipted_ballot_and_no_refused_one(run):
         yield "the output is not one ballot of each member who has an input"
 
 
+def is_refused(line):
+    return line["code"] == REFUSED and line["said"].get("state") != "superseded"
+
+
 def is_true(run, line, slot, reason):
     """Whether this still holds at the end, and whoever brought it about had begun by the time of the refusal."""
     match reason:
@@ -267,6 +271,12 @@ def a_refusal_was_true_and_stays_true(run):
         if not is_true(run, line, slot, line["said"]["reason"]):
             yield f"{about(line)} was falsely refused"
     for line, slot in run.lines("reissue", "revoke", "add", "paper", code=REFUSED):
+        if not is_refused(line):
+            others = (x for x in slot.began("reissue", line["done_ms"]) if x["request"] != line["request"])
+            is_undone = any(x["issuer"] == line["issuer"] and not is_refused(x) for x in others)
+            if not is_undone or slot.halves[line["issuer"]].version < 2:
+                yield f"{about(line)} was not superseded"
+            continue
         void = slot.halves[line["issuer"]].revoked
         reasons = ("already-submitted", "on-paper", "closed")
         if not (void or any(is_true(run, line, slot, why) for why in reasons)):
@@ -328,7 +338,7 @@ def the_board_has_no_change_that_was_refused_or_never_asked(run):
     nameless = sum(line["member"] is None and line["code"] != REFUSED for line, _ in run.lines("add"))
     for member, slot in run.slots.items():
         for issuer, half in enumerate(slot.halves):
-            asked = Counter(x["do"] for x in slot.history if x.get("issuer") == issuer and x["code"] != REFUSED)
+            asked = Counter(x["do"] for x in slot.history if x.get("issuer") == issuer and not is_refused(x))
             issued = asked["reissue"] + asked["add"] + (nameless > 0)
             if half.version > issued or half.revoked > asked["revoke"] or half.marked > asked["paper"]:
                 yield f"issuer {issuer} did not ask for every change to member {member}"

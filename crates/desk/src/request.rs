@@ -103,7 +103,7 @@ pub enum Turnout {
     Revoked,
 }
 
-/// Why nothing was done.
+/// Why a request has no effect.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Refusal {
     /// This issuer has never given that id a vote.
@@ -118,7 +118,7 @@ pub enum Refusal {
     Voted,
     /// The member is marked as voting on paper in a round that has not closed, against this stub if that is known.
     OnPaper(Option<Stub>),
-    /// The request was carried out before, and a later one has undone it. Doing it again takes a new name.
+    /// The request was carried out, by this job or an earlier one, and a later one has undone it. Doing it again takes a new name.
     Superseded,
     /// The constituency has no late slot left.
     Full,

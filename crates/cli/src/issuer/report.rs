@@ -144,6 +144,10 @@ impl<'a> Reporter<'a> {
         fields: &mut Fields,
     ) -> (&'static str, &'static str, String) {
         match setback {
+            // Its change is on the board, perhaps by this very run. One that is called refused never is.
+            Setback::Refused(undone @ Refusal::Superseded) => {
+                ("superseded", "is SUPERSEDED", self.refusal(undone, fields))
+            }
             Setback::Refused(refusal) => ("refused", "FAILED", self.refusal(refusal, fields)),
             Setback::Unknown(failures) => {
                 let why = "the servers gave no certain answer, and a change may yet be made; run this again";
@@ -183,7 +187,7 @@ impl<'a> Reporter<'a> {
                 "this member is marked as voting on paper, and can be neither revoked nor moved until that round closes".into()
             }
             Refusal::Superseded => {
-                "this was done before, and a later change has undone it. To do it again, add --request and a new name".into()
+                "this was carried out, and a later change has undone it. To do it again, add --request and a new name".into()
             }
             Refusal::Full => "there is no place left for a late member here".into(),
             Refusal::AwaitsOtherIssuer => format!(

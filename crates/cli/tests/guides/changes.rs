@@ -54,7 +54,8 @@ fn no_desk_voids_another_s_new_code_unless_it_is_told_to() {
     let said = other("parmix issuer reissue 1");
     assert!(said.contains(link(&kept)) && said.contains("THE SAME"), "{said}");
     assert!(other(&again).contains("THE SAME"));
-    assert!(issuer(&organiser, 3, "reissue 2")["link"].is_null(), "a void code was shown");
+    let undone = issuer(&organiser, 3, "reissue 2");
+    assert!(undone["state"] == "superseded" && undone["link"].is_null(), "{undone}");
     assert!(votes(&organiser, &[link(&kept)]) && !votes(&organiser, &[link(&lost)]));
 }
 
