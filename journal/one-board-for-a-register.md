@@ -68,4 +68,5 @@ With 4,000 simulated browsers that hold no such request, and eleven nodes 40 ms 
 ## Two mistakes of the port
 
 - A round saw only its own sections and the board's rests. A board that is busy with another chain shows neither, so the round would call it stalled. Each round is now told of the blocks that pass it by.
+  That is by reasoning: on the crowded host our test passed without the change too, probably because slow views let heartbeats through.
 - The rule for beginning a board again lost its five minutes of slack for a slow clock. No test noticed. We found it while rewriting section 2.7 of the specification.

@@ -147,9 +147,10 @@ impl Replica {
             heartbeats: heartbeats.clone(),
             timeouts,
         });
+        let asked = joiner.clone();
         let automaton = Automaton::new(
             calls,
-            joiner.clone(),
+            Arc::new(move |view| asked.is_unsure_of(view)),
             follower.clone(),
             network.clone(),
             compact.clone(),

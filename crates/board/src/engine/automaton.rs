@@ -25,7 +25,6 @@ use crate::{
     config::Timeouts,
     error::Error,
     follow::{Ancestry, BlockFollower},
-    join::Joiner,
     pacemaker::Pacemaker,
     votes::{AnyCertificate, Payload, Scheme, digest, payload},
 };
@@ -36,7 +35,8 @@ type Request = types::Context<Payload, PublicKey>;
 #[derive(Clone)]
 pub(crate) struct Automaton {
     app: AppCalls,
-    joiner: Arc<Joiner>,
+    /// Whether the node must back no block that takes input in a view.
+    is_unsure_of: Arc<dyn Fn(u64) -> bool + Send + Sync>,
     pub(super) follower: Arc<BlockFollower>,
     pub(super) network: Arc<Network>,
     compact: Arc<CompactBlocks>,
@@ -47,19 +47,19 @@ pub(crate) struct Automaton {
 impl Automaton {
     pub fn new(
         app: AppCalls,
-        joiner: Arc<Joiner>,
+        is_unsure_of: Arc<dyn Fn(u64) -> bool + Send + Sync>,
         follower: Arc<BlockFollower>,
         network: Arc<Network>,
         compact: Arc<CompactBlocks>,
         pacemaker: Arc<Pacemaker>,
         timeouts: Timeouts,
     ) -> Self {
-        Self { app, joiner, follower, network, compact, pacemaker, timeouts }
+        Self { app, is_unsure_of, follower, network, compact, pacemaker, timeouts }
     }
 
     /// Whether this node may help `block` to become final, and with it the `pending` ones.
     fn may_back(&self, pending: &[Arc<Block>], block: &Arc<Block>) -> bool {
-        !self.joiner.is_unsure_of(block.header().view)
+        !(self.is_unsure_of)(block.header().view)
             || !pending.iter().chain([block]).any(|block| self.follower.app.takes_input(block))
     }
 
@@ -118,7 +118,7 @@ impl Automaton {
 
     async fn hold(self, name: Digest) -> Result<Option<bool>, Error> {
         let block = self.follower.blocks.fetch(name).await?;
-        if self.joiner.is_unsure_of(block.header().view) {
+        if (self.is_unsure_of)(block.header().view) {
             let Ancestry { pending, .. } = self.follower.ancestry(block.header().parent).await?;
             // An answer would cast the vote to finalize, and all honest nodes must give the same one. So it waits.
             while !self.may_back(&pending, &block) {

@@ -9,7 +9,6 @@ mod changes;
 mod comments;
 mod crowd;
 mod extension;
-mod finder;
 mod host;
 mod intake;
 mod members;
@@ -22,6 +21,7 @@ mod parts;
 mod range;
 mod record;
 mod register;
+mod register_routes;
 mod results;
 mod site;
 
@@ -53,7 +53,7 @@ use parmix_core::{
 };
 use parmix_crypto::MemberId;
 use parmix_protocol::{Entry, GiveUp, Signed, Statement};
-pub(crate) use register::serve_register;
+pub(crate) use register_routes::serve_register;
 pub(crate) use site::{Listed, Served, Site};
 use tokio::{
     runtime::Handle,
@@ -249,7 +249,7 @@ fn description() -> &'static str {
     JSON.get_or_init(|| {
         openapi::describe(
             host::routes().into_openapi(),
-            register::routes().into_openapi(),
+            register_routes::routes().into_openapi(),
             routes().into_openapi(),
         )
     })

@@ -13,21 +13,17 @@ use axum::{
     http::{StatusCode, header},
     response::{IntoResponse, Response},
 };
-use bytes::Bytes;
 use parmix_api::{Problem, register::Opening};
 use parmix_crypto::RoundId;
 use parmix_protocol::{Place, Receipt, federation::round_name};
 use serde::Deserialize;
-use tokio::{
-    sync::watch,
-    time::{sleep, timeout},
-};
+use tokio::time::{sleep, timeout};
 
 use super::{
     BUSY, Origin, Site, Unavailable,
     host::problem,
     openapi::JSON,
-    register::{RegisterApi, Shared},
+    register::{News, RegisterApi, Shared},
 };
 use crate::{Error, Node};
 
@@ -37,28 +33,6 @@ const LONGEST_WAIT: Duration = Duration::from_secs(20);
 const RECEIPT_WAIT: Duration = Duration::from_secs(2);
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const NO_STORE: [(header::HeaderName, &str); 1] = [(header::CACHE_CONTROL, "no-store")];
-
-/// The latest news, once a round has opened.
-#[derive(Default)]
-pub(super) struct Openings(watch::Sender<Option<News>>);
-
-struct News {
-    /// The opening's stage, and how far its round has come.
-    reached: (u32, u8),
-    with_receipt: Bytes,
-    without_receipt: Bytes,
-}
-
-impl Openings {
-    fn publish(&self, opening: &Opening) {
-        let json = |opening: &Opening| serde_json::to_vec(opening).unwrap_or_default().into();
-        self.0.send_replace(Some(News {
-            reached: (opening.stage, opening.news),
-            with_receipt: json(opening),
-            without_receipt: json(&Opening { receipt: None, ..opening.clone() }),
-        }));
-    }
-}
 
 /// Makes the news of each round that opens, until the next one does.
 pub(super) async fn follow(api: Arc<RegisterApi>, site: Arc<Site>) -> Result<(), Error> {

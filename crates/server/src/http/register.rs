@@ -3,17 +3,16 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use axum::{
-    Extension, Json, Router,
+    Extension, Json,
     extract::{Path, State},
     http::StatusCode,
     response::{IntoResponse, Response},
-    routing::get,
 };
 use bytes::Bytes;
 use parking_lot::Mutex;
 use parmix_api::{
     Problem,
-    register::{Item, RegisterStatus},
+    register::{Item, Opening, RegisterStatus},
 };
 use parmix_core::ledger::{Admission, Decision, Retry};
 use parmix_crypto::{Digest, RoundId};
@@ -21,22 +20,17 @@ use parmix_protocol::{
     Refusal, Round, Signed,
     register::{Listed, RegisterFile, Series, SignedAct},
 };
-use tokio::{task::JoinSet, time::timeout};
-use utoipa_axum::{router::OpenApiRouter, routes};
+use tokio::{sync::watch, time::timeout};
 
 use super::{
-    BUSY, CATCHING_UP, Origin, PortLimits, Quota, Site, Unavailable,
+    BUSY, CATCHING_UP, Origin, PortLimits, Quota, Unavailable,
     cached::{File, Lifetime, Reader},
     certified::Certifier,
-    changes,
     host::problem,
     intake::{LONGEST_WAIT, UNDECIDED},
     openapi::Binary,
-    opening::{self, Openings},
-    pages,
-    site::{self, ServedRegister},
 };
-use crate::{Error, memory::Budget, node::RegisterNode};
+use crate::{memory::Budget, node::RegisterNode};
 
 /// An act may wait for the clock as well as for a block.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
@@ -63,42 +57,57 @@ pub(super) struct RegisterApi {
 
 pub(super) type Shared = State<Arc<RegisterApi>>;
 
-/// Serves a register until the result is dropped.
-pub(crate) fn serve_register(
-    node: &Arc<RegisterNode>,
-    site: &Arc<Site>,
-    budget: Budget,
-    tasks: &mut JoinSet<Result<(), Error>>,
-) -> site::Listed {
-    let port = site.limits.clone();
-    let (accounts, reading) = (port.accounts.clone(), port.reading.clone());
-    let api = Arc::new(RegisterApi {
-        node: node.clone(),
-        certifier: Certifier::new(node.chain.clone(), budget.receipts() / 16, accounts, reading),
-        changing: Quota::new(changes::MOST_AT_ONCE, changes::MAX_PER_ADDRESS),
-        openings: Openings::default(),
-        port,
-        register: File::new("application/json", Lifetime::Settled, node.register.file().to_bytes()),
-        files: Mutex::default(),
-        titles: Mutex::default(),
-    });
-    tasks.spawn(opening::follow(api.clone(), site.clone()));
-    let router = Router::from(routes()).route("/", get(pages::public)).with_state(api);
-    site.list_register(ServedRegister { node: node.clone(), public: super::for_the_public(router) })
+/// The latest news, once a round has opened.
+#[derive(Default)]
+pub(super) struct Openings(pub watch::Sender<Option<News>>);
+
+pub(super) struct News {
+    /// The opening's stage, and how far its round has come.
+    pub reached: (u32, u8),
+    pub with_receipt: Bytes,
+    pub without_receipt: Bytes,
 }
 
-pub(super) fn routes() -> OpenApiRouter<Arc<RegisterApi>> {
-    OpenApiRouter::new()
-        .routes(routes!(register_file))
-        .routes(routes!(register_status))
-        .routes(routes!(opening::opening))
-        .routes(routes!(file))
-        .routes(routes!(act))
-        .routes(routes!(changes::register_change, changes::register_changes))
-        .routes(routes!(changes::look_up))
+impl Openings {
+    pub(super) fn publish(&self, opening: &Opening) {
+        let json = |opening: &Opening| serde_json::to_vec(opening).unwrap_or_default().into();
+        self.0.send_replace(Some(News {
+            reached: (opening.stage, opening.news),
+            with_receipt: json(opening),
+            without_receipt: json(&Opening { receipt: None, ..opening.clone() }),
+        }));
+    }
 }
 
 impl RegisterApi {
+    pub(super) fn new(
+        node: Arc<RegisterNode>,
+        port: Arc<PortLimits>,
+        budget: Budget,
+        changing: Quota<Origin>,
+    ) -> Self {
+        let (accounts, reading) = (port.accounts.clone(), port.reading.clone());
+        Self {
+            certifier: Certifier::new(
+                node.chain.clone(),
+                budget.receipts() / 16,
+                accounts,
+                reading,
+            ),
+            register: File::new(
+                "application/json",
+                Lifetime::Settled,
+                node.register.file().to_bytes(),
+            ),
+            node,
+            port,
+            changing,
+            openings: Openings::default(),
+            files: Mutex::default(),
+            titles: Mutex::default(),
+        }
+    }
+
     /// The node, if it may answer.
     pub(super) fn ready(&self) -> Result<&Arc<RegisterNode>, Unavailable> {
         self.node.caught_up().then_some(&self.node).ok_or(CATCHING_UP)
@@ -123,7 +132,7 @@ impl RegisterApi {
 #[utoipa::path(get, path = "/v1/register", tag = "register",
     responses((status = OK, body = RegisterFile)),
 )]
-async fn register_file(State(api): Shared, reader: Reader) -> Response {
+pub(super) async fn register_file(State(api): Shared, reader: Reader) -> Response {
     api.register.send(&reader)
 }
 
@@ -131,7 +140,7 @@ async fn register_file(State(api): Shared, reader: Reader) -> Response {
 #[utoipa::path(get, path = "/v1/status", tag = "register",
     responses((status = OK, body = RegisterStatus)),
 )]
-async fn register_status(State(api): Shared) -> Json<RegisterStatus> {
+pub(super) async fn register_status(State(api): Shared) -> Json<RegisterStatus> {
     // Asked first, or a node that catches up meanwhile would vouch for an old state.
     let (node, caught_up) = (&api.node, api.node.caught_up());
     let (state, mut rounds, mut series) = (node.core.state(), Vec::new(), Vec::new());
@@ -171,7 +180,7 @@ async fn register_status(State(api): Shared) -> Json<RegisterStatus> {
     params(("id" = Digest, Path, description = "The id of the round or the series.")),
     responses((status = OK, body = Object), (status = NOT_FOUND, body = Problem)),
 )]
-async fn file(State(api): Shared, Path(id): Path<Digest>, reader: Reader) -> Response {
+pub(super) async fn file(State(api): Shared, Path(id): Path<Digest>, reader: Reader) -> Response {
     let cached = api.files.lock().iter().find(|(it, _)| *it == id).map(|(_, file)| file.clone());
     if let Some(file) = cached {
         return file.send(&reader);
@@ -196,7 +205,7 @@ async fn file(State(api): Shared, Path(id): Path<Digest>, reader: Reader) -> Res
         Unavailable,
     ),
 )]
-async fn act(
+pub(super) async fn act(
     State(api): Shared,
     Extension(origin): Extension<Origin>,
     body: Bytes,

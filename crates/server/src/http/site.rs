@@ -1,11 +1,14 @@
 //! The registers and rounds that a host serves, and how its ports treat each request for them.
 
+mod finder;
+
 use std::{collections::BTreeMap, num::NonZeroU32, sync::Arc, time::Duration};
 
 use axum::{
     Json, Router,
     http::{Method, StatusCode, request::Parts},
 };
+use finder::{Finder, Scope};
 use parking_lot::RwLock;
 use parmix_api::{Problem, bundle, standing};
 use parmix_crypto::RoundId;
@@ -16,7 +19,6 @@ use super::{
     BUSY, OnDisk, PortLimits, any_origin,
     cached::Kept,
     crowd::{Need, Read, Shares, Uplink, bytes_per_second},
-    finder::{Finder, Scope},
     for_the_public,
     host::Survey,
 };

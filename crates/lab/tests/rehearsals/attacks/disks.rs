@@ -239,12 +239,18 @@ fn a_full_disk_under_a_mirror_or_under_parmix_fetch_is_named_as_such() {
 fn a_round_can_be_removed_from_a_disk_that_takes_no_new_file() {
     let nodes = with_bad_disks(Nodes::new());
     fs::write(nodes.path("full"), "").unwrap();
-    let (round, mut retire) = (nodes.round_folder(0), parmix());
-    retire.current_dir(nodes.path("")).env("LD_PRELOAD", "./bad_disk.so");
-    retire.args(["retire", "0", "--unfinished", "--remove", "--round", &round.id().to_string()]);
-    let output = retire.output().unwrap();
-    assert!(output.status.success(), "{output:?}");
+    let (round, register) = (nodes.round_folder(0), nodes.register_folder(0));
+    let remove = |id: Digest| {
+        let mut retire = parmix();
+        retire.current_dir(nodes.path("")).env("LD_PRELOAD", "./bad_disk.so");
+        retire.args(["retire", "0", "--unfinished", "--remove", "--round", &id.to_string()]);
+        let output = retire.output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    };
+    remove(round.id().0);
     assert!(round.is_retired() && !round.has_secret() && !round.manifest_file().exists());
+    remove(register.id().0);
+    assert!(!register.roll_file().exists());
 }
 
 #[test]

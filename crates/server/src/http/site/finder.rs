@@ -13,10 +13,8 @@ use axum::{
 };
 use tower::ServiceExt;
 
-use super::{
-    Unavailable,
-    site::{Served, Site, longest_body},
-};
+use super::{Served, Site, longest_body};
+use crate::http::Unavailable;
 
 const NO_SUCH_ROUND: Unavailable = Unavailable(
     "this node is not running that round: it has yet to be approved, or this node is starting or has removed it; try another",
