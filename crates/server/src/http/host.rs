@@ -24,7 +24,7 @@ use super::{
     Unavailable,
     monitoring::OPEN_METRICS,
     openapi::{Binary, JSON},
-    site::{Entry, Served, Site},
+    site::{Entry, Served, Site, Survey},
 };
 use crate::{exchange::NotStored, folder::FolderError, net::Service, unix_ms};
 
@@ -81,16 +81,6 @@ impl Site {
     fn live_rounds(&self) -> Vec<Arc<Served>> {
         self.running().into_iter().filter(|served| !served.node.is_finished()).collect()
     }
-}
-
-/// What a node's folder says of the rounds that are not retired.
-#[derive(Default)]
-pub(super) struct Survey {
-    /// Those that the board has approved.
-    begun: Vec<RoundId>,
-    /// The proposed rounds in which this server could not work. A server that is restored without a round's
-    /// backup hears of that round as a proposal, although it may be open.
-    without_secret: Vec<RoundId>,
 }
 
 pub(super) fn problem(status: StatusCode, error: impl ToString) -> Response {

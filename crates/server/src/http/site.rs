@@ -20,7 +20,6 @@ use super::{
     cached::Kept,
     crowd::{Need, Read, Shares, Uplink, bytes_per_second},
     for_the_public,
-    host::Survey,
 };
 use crate::{
     Error,
@@ -126,6 +125,16 @@ pub(crate) struct Listed {
     site: Arc<Site>,
     name: String,
     unlist: fn(&Site, &str),
+}
+
+/// What a node's folder says of the rounds that are not retired.
+#[derive(Default)]
+pub(super) struct Survey {
+    /// Those that the board has approved.
+    pub begun: Vec<RoundId>,
+    /// The proposed rounds in which this server could not work. A server that is restored without a round's
+    /// backup hears of that round as a proposal, although it may be open.
+    pub without_secret: Vec<RoundId>,
 }
 
 /// A line in the host's list of rounds.
