@@ -90,7 +90,8 @@ def every_node_serves_the_same_record(run):
             wanted = {name: blob for name, blob in offered.items() if name in files}
             if not holds_an_attempt_at_each_track(run, set(wanted.values())):
                 yield f"node {node} served a record that lacks blobs"
-        for name in ("manifest.json", "roll.bin"):
+        papers = [f"{field}.json" for field in ("register", "series") if field in run.record.manifest]
+        for name in ("manifest.json", "roll.bin", *papers):
             wanted[f"record/{name}"] = blake3((folder / name).read_bytes()).hexdigest()
         # Honest copies may differ in these two (docs/spec.md, 4.1).
         wanted |= {name: files.get(name, "missing") for name in ("record/board.log", "record/result.json")}
