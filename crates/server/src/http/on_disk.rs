@@ -6,7 +6,6 @@ use parking_lot::Mutex;
 use parmix_protocol::Round;
 use tokio::sync::Notify;
 
-use super::site::longest_body;
 use crate::folder::{RoundFolder, RoundState};
 
 pub(crate) struct OnDisk {
@@ -19,12 +18,12 @@ pub(crate) struct OnDisk {
 }
 
 impl OnDisk {
-    pub(super) fn new(round: &Round, folder: RoundFolder) -> Self {
+    pub(super) fn new(round: &Round, folder: RoundFolder, longest_body: usize) -> Self {
         Self {
             folder,
             title: round.manifest().title.to_string(),
             open_ms: round.manifest().times.open_ms,
-            longest_body: longest_body(round),
+            longest_body,
             last_read: Mutex::default(),
             wanted: Notify::new(),
         }

@@ -203,7 +203,7 @@ impl Site {
         folder: &RoundFolder,
     ) -> (Arc<OnDisk>, Listed) {
         let name = round_name(round.manifest().nonce);
-        let on_disk = Arc::new(OnDisk::new(round, folder.clone()));
+        let on_disk = Arc::new(OnDisk::new(round, folder.clone(), longest_body(round)));
         self.on_disk.write().insert(name.clone(), on_disk.clone());
         let unlist = |site: &Self, name: &str| drop(site.on_disk.write().remove(name));
         (on_disk, Listed { site: self.clone(), name, unlist })
@@ -483,7 +483,7 @@ fn forbidden(why: &'static str) -> Router {
 }
 
 /// The longest body of a POST, other than a bundle.
-pub(super) fn longest_body(round: &Round) -> usize {
+fn longest_body(round: &Round) -> usize {
     SPARE_BODY_BYTES + Submission::len(round).max(CONSENT_BYTES * round.server_count())
 }
 
