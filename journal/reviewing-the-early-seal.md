@@ -27,7 +27,7 @@ The report is one draw, and not a bound. Its figures for each batch are those of
 
 ## On real processes
 
-Each round had four or seven servers, on four cores of an overloaded host, so none of this is a measurement. All ended rightly, with no honest server blamed.
+Each round had four to nine servers, on four cores of an overloaded host, so none of this is a measurement. All ended rightly, with no honest server blamed. All but the largest were played again once work followed speed.
 
 | in the early work | what followed |
 |---|---|
@@ -36,7 +36,9 @@ Each round had four or seven servers, on four cores of an overloaded host, so no
 | `withhold` and `identity`; `false-loss` | kept, with no remix |
 | `equivocate` and `clutter`, and two thirds of the inputs late | dropped, and the blame stayed |
 | `withhold`, with the early seal a second before the cutoff; two of them on slow links, with most inputs late | kept; dropped |
-| `ration`, and then two lost disks before the cutoff, or one during decryption | one remix |
+| `ration`, and then two lost disks before the cutoff, or one during decryption | a remix of each track that lost a blob |
+| `equivocate`, `withhold` and `drop`, on nine servers | kept |
+| a kill, with 90,000 inputs and the default batches | kept |
 | 32 early, 32 late and 32 decrypted batches, and a lost disk | kept |
 | a blackout, an extension, strict secrecy and an embargo | kept, and no share before the release or for a batch of phase one |
 | an abort, by request or for too few inputs | nothing decrypted |
@@ -46,6 +48,7 @@ A lone batch was published past two `identity` liars. `attacks::early` and `web/
 Dropped blobs leave every disk at the seal, even that of a server which slept through it. After an abort by request they stay, like those of any aborted mix; a first draft of the test expected otherwise.
 
 The lab's judge lacked the rule that work is dropped when the turnout outgrows phase two, and would have failed a right round. It has the rule now, and the product's copy has a test and a mutation.
+The eight new mutations were built into one copy, each behind a switch. Each one failed the test that its patch names.
 
 ## Not tried, or only read
 
