@@ -24,6 +24,9 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [constituencies](constituencies.md): a track for each region, pools for the short ones, and each track's share of the batches
 - [remix](remix.md): mixing a track again when three liars and a lost disk have taken a blob of its record
 - [anonymity-report](anonymity-report.md): figures that anyone can recompute, from a known set drawn by the coin
+- [one-phase-for-one-batch](one-phase-for-one-batch.md): half the steps for a small track, and batches that follow the turnout
+- [the-early-seal](the-early-seal.md): phase one before the cutoff, what it leaks, and how it yields to intake
+- [tuning-the-arithmetic](tuning-the-arithmetic.md): the roofline for IFMA and AVX2, four changes and what each gains, two blocks for wide rows, and why 30% was missed
 
 ## The board
 
@@ -37,6 +40,8 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [forks](forks.md): how witnesses could read a ballot, and what strict secrecy needs besides seven signatures
 - [a-board-with-a-change-never-begins-again](a-board-with-a-change-never-begins-again.md): the fix that bug 61 was said not to have
 - [formats-of-version-4](formats-of-version-4.md): chains of sections, the early seal and static records, decided on paper
+- [rejoining-and-successors](rejoining-and-successors.md): rejoining between rounds, and founding a successor
+- [rounds-on-one-board](rounds-on-one-board.md): sections, copies and facts, and what the draft and the first code had wrong
 
 ## The server
 
@@ -72,6 +77,9 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [events-in-place-of-clocks](events-in-place-of-clocks.md): the board says when a round secret goes
 - [rationing-by-credential](rationing-by-credential.md): floods from members' own addresses, nginx in front, and what a server must know at the close
 - [additions-carry-a-pseudonym](additions-carry-a-pseudonym.md): the board refuses a late member's second slot
+- [many-small-batches](many-small-batches.md): where 400 constituencies spend their time, why statements share no signature, and a meeting's floor in round trips
+- [one-board-for-a-register](one-board-for-a-register.md): rounds share their register's board and threads, finished ones are replayed on demand, and a start reads checkpoints
+- [work-follows-speed](work-follows-speed.md): speeds on the board, seats in proportion, liars who boast, and comments in spare time
 
 ## Trade-offs, measured
 
@@ -85,6 +93,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [who-verifies](who-verifies.md): T+1 checks of a shuffle against everyone checking everything
 - [batch-count](batch-count.md): more batches than servers gain nothing, and why not even after deaths
 - [scaling-with-servers](scaling-with-servers.md): what stopped a server's work falling as 1/M, and what still does
+- [relayed-proof](relayed-proof.md): one proof for a whole phase, measured as a prototype, and why it is off
 
 ## Members and auditors
 
@@ -112,6 +121,9 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [one-client-policy](one-client-policy.md): one schedule for the page, the library and the lab; the proof of the opening; and whether hurrying at the close lets a backlog drain
 - [reading-lists](reading-lists.md): one reader for text and workbooks, what it refuses, and what it costs at 2.4 million
 - [what-a-page-knows](what-a-page-knows.md): one type with a case for no answer, look-ups that never give up, and no signature without the proof of the opening
+- [a-desk-with-no-memory](a-desk-with-no-memory.md): a request's id follows from its words, and the board takes one change for each
+- [founding-a-register](founding-a-register.md): what still travels beside the board, a register's own one-time key, corrections within and across registers, and a series' least crowd
+- [one-page-for-a-register](one-page-for-a-register.md): t + 1 held requests bring each vote, close and result; why `submit` never takes the open round; what it costs a single large vote
 
 ## Testing
 
@@ -164,6 +176,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [review-of-the-port](review-of-the-port.md): the 12,000 browsers again, the cheapest flood that extends a vote, and how a starved generator looks from the servers
 - [reviewing-events-and-time](reviewing-events-and-time.md): reviewing the retiring of keys, the upgrade and authenticated time
 - [checking-the-closing-period](checking-the-closing-period.md): what an outside test found of the closing period and of retiring: no owed ballot lost in 195 rounds, and five limits
+- [reviewing-the-early-seal](reviewing-the-early-seal.md): its anonymity worked out independently, and faults in the early work on real processes
 
 ## Bugs
 
@@ -396,3 +409,5 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [290](bug-290-slow-members-evicted-unnoticed.md), fixed: a full table evicted slow members, and the server said that it was well
 - [295](bug-295-secrets-that-the-board-did-not-decide.md), fixed: two ways in which a secret went without its board's word
 - [300](bug-300-two-restored-folders.md), fixed: two restored folders could give a vote two results
+- [324](bug-324-a-reissue-called-refused.md), fixed: a reissue that another overtook at once was called refused
+- [367](bug-367-a-report-with-no-victim.md), fixed: with 90% known, the report showed 0.005 bit lost where it was 3.2
