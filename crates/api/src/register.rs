@@ -47,6 +47,8 @@ pub struct Item {
     pub title: Option<String>,
     /// The round that it corrects.
     pub follows: Option<RoundId>,
+    /// A round's latest cutoff, or the end of a series' hours, while the board holds its file.
+    pub ends_ms: Option<u64>,
     /// Whether a round has had its opening.
     pub has_opened: bool,
     /// The servers whose approvals the board holds, until it has come to its end.

@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use parmix_client::{Outcome, printable};
-use parmix_crypto::sign::SigningKey;
+use parmix_crypto::{RoundId, sign::SigningKey};
 use parmix_protocol::{
     Reason, Round,
     register::{Act, Call, Register, Series, Standing},
@@ -143,6 +143,7 @@ impl Chair {
             utc(end_ms)
         );
         let close_ms = open_ms.saturating_add(length_ms.max(least_ms)).min(end_ms);
+        self.check_room(close_ms + rules.template.times.closing_ms()).await?;
         let call = Call::new(self.series.id(), number, open_ms, close_ms, &wording);
         // The board would refuse the same, without saying why.
         self.series.round(&self.register, &call, &[])?;
@@ -161,6 +162,25 @@ impl Chair {
             json!({"number": number, "round": round, "open_ms": open_ms, "close_ms": close_ms}),
             words,
         )
+    }
+
+    /// Fails if a round of the organiser's is due before this cutoff. The board would not open the chair's.
+    async fn check_room(&self, cutoff_ms: u64) -> Result<()> {
+        let waiting = self.board.ask(|status| {
+            let approved = status.rounds.iter().filter(|it| it.standing == Standing::Approved);
+            Vec::from_iter(approved.map(|it| RoundId(it.id)))
+        });
+        for id in waiting.await.agreed().context("the servers do not agree just now; try again")? {
+            let round = self.board.0.round(id).await?.round().clone();
+            let manifest = round.manifest();
+            ensure!(
+                manifest.series.is_some() || cutoff_ms <= manifest.times.open_ms,
+                "{:?} opens at {}, and this vote must be over by then; shorten it with --for, or call it afterwards",
+                printable(&manifest.title),
+                utc(manifest.times.open_ms)
+            );
+        }
+        Ok(())
     }
 
     /// Fails unless the board would take a call now. So a call that is repeated after a lost answer makes no second vote.

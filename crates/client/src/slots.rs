@@ -142,9 +142,11 @@ impl RegisterClient {
     pub async fn has_votes_to_come(&self) -> Result<bool, Error> {
         let read = |bytes: &[u8]| {
             let status: RegisterStatus = serde_json::from_slice(bytes).map_err(NodeError::lie)?;
-            let mut standings =
-                status.rounds.iter().chain(&status.series).map(|item| item.standing);
-            let is_any_left = standings.any(|it| it == Standing::Proposed || it.is_pending());
+            let is_any_left = status.rounds.iter().chain(&status.series).any(|item| {
+                // The board never ends a proposal that nobody approves, or a series whose hours are over.
+                let has_time = item.ends_ms.is_none_or(|ends_ms| status.now_ms < ends_ms);
+                has_time && (item.standing == Standing::Proposed || item.standing.is_pending())
+            });
             status.caught_up.then_some(is_any_left).ok_or_else(unconfirmed)
         };
         self.agreed("/v1/status", MAX_STATUS_BYTES, read).await

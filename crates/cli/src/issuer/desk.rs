@@ -8,17 +8,21 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
-use parmix_api::Voting;
+use parmix_api::{
+    Voting,
+    register::{Item, RegisterStatus},
+};
 use parmix_client::{Client, Options, Outcome, RegisterClient, Slot, printable};
-use parmix_crypto::MemberId;
+use parmix_crypto::{MemberId, RoundId};
 use parmix_desk::{Ask, Desk, Done, Heard, InRound, Job, Refusal, Request, Step};
-use parmix_protocol::constituency::ConstituencyId;
+use parmix_protocol::{constituency::ConstituencyId, register::Standing};
 use parmix_server::unix_ms;
 use tokio::time::{Instant, sleep};
 
 use super::{list::List, map::Map};
 use crate::{
     files::{self, MANIFEST},
+    organiser::board::Board,
     output::{Output, utc},
     plan::Plan,
     terms::Terms,
@@ -38,7 +42,8 @@ pub struct Args {
     /// A CSV file of members, for many at once
     #[arg(long, value_name = "FILE")]
     list: Option<PathBuf>,
-    /// The manifest of a later round on this register, for look-ups, paper and the dates in letters [default: this folder's]
+    /// The manifest of a round on this register, for look-ups, paper and the dates in letters [default: this folder's
+    /// until it is over, and then the latest]
     #[arg(long, value_name = "FILE")]
     manifest: Option<PathBuf>,
     /// How long to keep trying for each member
@@ -74,7 +79,7 @@ pub struct Counter {
     pub list: List,
     pub plan: Plan,
     pub register: RegisterClient,
-    /// A series' folder has no round of its own.
+    /// A series has none until its first call.
     pub round: Option<Client>,
     patience: Duration,
 }
@@ -93,8 +98,13 @@ impl Args {
 }
 
 impl Counter {
-    pub fn open(args: &Args) -> Result<Self> {
+    pub async fn open(args: &Args) -> Result<Self> {
         let (plan, options) = (Plan::read()?, args.options());
+        ensure!(
+            plan.register.is_none(),
+            "the help desk works in {}, for all its votes",
+            plan.home().display()
+        );
         let (list, register) = (args.list(&plan)?, Arc::new(files::own_register()?));
         let own = files::exists(Path::new(MANIFEST))?.then_some(Path::new(MANIFEST));
         let mut round = None;
@@ -106,14 +116,24 @@ impl Counter {
             round = Some(Client::new(Arc::new(read), vec![], options.clone())?);
         }
         let (map, patience) = (Map::open(&register)?, options.patience);
-        Ok(Self {
-            map,
-            list,
-            plan,
-            register: RegisterClient::new(register, vec![], options)?,
-            round,
-            patience,
-        })
+        let register = RegisterClient::new(register, vec![], options)?;
+        if args.manifest.is_none() {
+            let own = round.as_ref().map(|client| client.round().id());
+            match Board::of(register.register())?.ask(|it| round_after(own, it)).await.agreed() {
+                Some(Some(id)) => {
+                    let title = &round.insert(register.round(id).await?).round().manifest().title;
+                    eprintln!(
+                        "This is about {:?}, round {id:.12}. For another, give its --manifest.",
+                        printable(title)
+                    );
+                }
+                Some(None) => {}
+                None => eprintln!(
+                    "Too few servers say which round is the latest, so this is about this folder's."
+                ),
+            }
+        }
+        Ok(Self { map, list, plan, register, round, patience })
     }
 
     /// As [`Self::open`], for a command that changes the roll.
@@ -122,7 +142,7 @@ impl Counter {
             !is_of_version_3()?,
             "parmix 0.3.0 proposed this round, so change its roll with that version; nothing was changed"
         );
-        let counter = Self::open(args)?;
+        let counter = Self::open(args).await?;
         // Until then a new list founds a new register, which would lack the change.
         ensure!(
             super::roll::has_given_letters()?,
@@ -223,6 +243,22 @@ impl Counter {
     pub async fn carry_out_all(&self, requests: Vec<Request>) -> Vec<Result<Done, Setback>> {
         each(requests, async |request| self.carry_out(request).await).await
     }
+}
+
+/// The round that has taken the place of the folder's `own`, if any. Desks work from copies, which hear of no correction
+/// and no later vote.
+fn round_after(own: Option<RoundId>, status: &RegisterStatus) -> Option<RoundId> {
+    use Standing::{Approved, Open, Proposed, Retired, Sealed};
+    let latest = |standing| status.rounds.iter().rfind(|it| it.standing == standing);
+    let correction = match own.and_then(|id| status.item(id.0)).map(|it| it.standing) {
+        Some(Proposed | Approved | Open) => return None,
+        // Look-ups for a meeting go on after the cutoff, though the next vote may be approved by then.
+        Some(Sealed | Retired) => None,
+        _ => latest(Approved),
+    };
+    let is_held = |it: &&Item| it.has_opened && matches!(it.standing, Sealed | Retired);
+    let mut since = status.rounds.iter().rev().take_while(|it| Some(RoundId(it.id)) != own);
+    latest(Open).or(since.find(is_held)).or(correction).map(|it| RoundId(it.id))
 }
 
 /// Whether parmix 0.3.0 proposed this folder's round, which then has no register.

@@ -29,6 +29,7 @@ use crate::{
     exit::Exit,
     files,
     output::{Output, confirm, utc},
+    plan::Plan,
 };
 
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -91,7 +92,12 @@ pub async fn run(args: &Args) -> Result<ExitCode> {
             names(&paths)
         );
     }
-    if !is_over {
+    if let Some(home) = Plan::read().ok().and_then(|plan| plan.register) {
+        words += &format!(
+            "\nThis vote's secrets are in {}. Run `parmix forget` there, after the last vote on these codes.",
+            home.display()
+        );
+    } else if !is_over {
         words += &format!(
             "\nKeep {}, {} and {}, which replace lost letters and look members up.\n\
              Next: after the cutoff, `parmix finish`, and after the last vote on these codes, `parmix forget` again.",

@@ -18,7 +18,7 @@ pub async fn run(args: &desk::Args) -> Result<ExitCode> {
     if is_of_version_3()? {
         return in_version_3(args).await;
     }
-    let counter = Counter::open(args)?;
+    let counter = Counter::open(args).await?;
     let requests = counter.requests("", repeat(Ask::LookUp { in_round: counter.round.is_some() }));
     // A whole roll takes most of an hour.
     let bar = ProgressBar::new(requests.len() as u64).with_finish(ProgressFinish::AndClear);

@@ -80,8 +80,10 @@ impl<'a> Reporter<'a> {
             Done::Code { credential, is_repeat } => {
                 let mut words = format!("{} ({})", self.news, self.place(slot));
                 if is_repeat {
-                    words += ". This was done BEFORE, and the code is THE SAME. If someone else may have seen it, \
-                              run `parmix issuer reissue` with --request and a new name";
+                    words = format!(
+                        "keeps THE SAME code, and NOTHING WAS VOIDED. If it is lost too, or someone else may have seen it, \
+                         run `parmix issuer reissue` with --request and a new name. This was done BEFORE: the member {words}"
+                    );
                     fields.insert("left_over".into(), json!(true));
                 }
                 if let Some(hosts) = self.hosts {

@@ -88,14 +88,10 @@ impl Draft {
 }
 
 impl Unsent {
-    /// The plan's proposal, after the `last` of its vote. It stays on the folder's register if it can, and must once
+    /// The plan's proposal, after the others of its `vote`. It stays on the folder's register if it can, and must once
     /// that `has_letters`.
-    pub fn new(
-        plan: &Plan,
-        office: &Office,
-        last: Option<&OfVote>,
-        has_letters: bool,
-    ) -> Result<Self> {
+    pub fn new(plan: &Plan, office: &Office, vote: &[OfVote], has_letters: bool) -> Result<Self> {
+        let last = vote.last();
         // The order of a vote's proposals must not hang on this machine's clock.
         let at_ms = unix_ms().max(last.map_or(0, |last| last.on.at_ms + 1));
         let times = plan.times(at_ms).with_context(plan::cannot_use)?;
@@ -123,14 +119,16 @@ impl Unsent {
         open_roll(plan, &register)?;
         plan.hosts(&manifest)?;
 
-        let mut follows = None;
-        if let Some(last) = last.filter(|last| last.on.register == register.id()) {
-            let are_rounds =
-                plan.series.is_none() && office.proposed(last.id)?.terms.kind == Kind::Round;
-            follows = are_rounds.then_some(RoundId(last.id));
+        // A board knows a vote's rounds only by what each follows, whatever was proposed elsewhere in between.
+        let mut followed = None;
+        for earlier in vote.iter().filter(|it| it.on.register == register.id()) {
+            if plan.series.is_none() && office.proposed(earlier.id)?.terms.kind == Kind::Round {
+                followed = Some(earlier);
+            }
         }
-        let document = placed(plan, manifest, &register, follows)?;
-        let on = OnRegister::new(&document, last.map(|last| &last.on), at_ms, &office.key()?);
+        let document = placed(plan, manifest, &register, followed.map(|it| RoundId(it.id)))?;
+        let earlier = followed.or(last).map(|it| &it.on);
+        let on = OnRegister::new(&document, earlier, at_ms, &office.key()?);
         let terms = checked_terms(office, keys, &document, on)?;
         notes.push(Proposed { terms, issuer: own_issuer(plan), register: None });
         let draft = Draft { register, document };

@@ -113,7 +113,7 @@ fn propose(plan: Plan, &Args { replaces, output }: &Args) -> Result<ExitCode> {
             own
         }
         _ => {
-            let unsent = Unsent::new(&plan, &office, vote.last(), has_letters)?;
+            let unsent = Unsent::new(&plan, &office, &vote, has_letters)?;
             let to_withdraw = check_earlier(&office, &vote, &unsent.draft)?;
             for name in [RECORD, RESULT, TOTALS] {
                 ensure!(

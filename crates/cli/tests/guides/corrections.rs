@@ -69,8 +69,12 @@ fn a_correction_keeps_the_letters_the_pages_and_every_change() {
     assert!(old.expect(1, "parmix finish").contains("a correction has replaced"));
     organiser.follow("invite");
     assert!(organiser.read("pages/ballot.html") == page);
+    // A desk works from a copy that was made before the correction.
+    assert_eq!(issuer(&old, 0, "paper 4")["round"], organiser.get("ROUND"));
     open(&federation);
     assert!(votes(&organiser, &[&letters["1"]]) && votes(&organiser, &[link(&eve)]));
+    await_all_servers(&federation);
+    assert_eq!(issuer(&old, 0, "look-up 1")["state"], "voted");
     assert!(!votes(&organiser, &[&letters["3"]]));
 }
 
@@ -127,6 +131,22 @@ fn restored_folders_that_change_the_list_leave_one_register_with_the_vote() {
     assert!(propose(&mut backup, 1, "").contains("A new one would undo that"));
     open(&federation);
     assert!(votes(&organiser, &[&links(&organiser, "letters")["eve"]]));
+}
+
+#[test]
+fn a_vote_that_returns_to_its_first_register_during_an_outage_has_one_round() {
+    let (mut federation, mut organiser) = started_vote(toml::Table::new());
+    let (first, mut copy) = (organiser.get("ROUND").to_owned(), federation.desk("organiser/copy"));
+    organiser.expect(0, "cp -r . ../copy && parmix invite");
+    // One server cannot show that there is anything to withdraw.
+    federation.nodes[1..4].fill_with(|| None);
+    replace_member(&copy, "3", "eve");
+    assert!(propose(&mut copy, 0, "").contains("It takes a new register"));
+    propose(&mut organiser, 0, "");
+    assert!(organiser.read("manifest.json").contains(&first), "it must follow the first round");
+    resume(&mut federation);
+    start(&mut federation, &organiser);
+    await_withdrawal(&federation, &first);
 }
 
 #[test]

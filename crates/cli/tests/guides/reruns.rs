@@ -75,8 +75,9 @@ fn a_later_vote_needs_no_new_letters_or_pages() {
     assert!(!votes(&later, &[&letters["3"]]));
     assert!(
         in_later("look-up 1")["state"] == "revoked"
-            && issuer(&first, 0, "look-up 1")["state"] == "voted"
+            && issuer(&first, 0, "look-up 1 --manifest manifest.json")["state"] == "voted"
     );
+    assert_eq!(issuer(&first, 0, "look-up 1")["state"], "revoked");
     federation.skip_minutes(150);
     later.follow("finish");
     assert!(later.read("result/counts.csv").contains("\"Yes\",1"));

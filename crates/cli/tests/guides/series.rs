@@ -63,12 +63,13 @@ fn a_chair_holds_two_votes_on_one_letter_and_a_majority_ends_the_series() {
     organiser.follow("invite");
     let mut letters = links(&organiser, "letters");
     assert!(organiser.answer(0, "forget", "yes").contains("Keep issuer.secret"));
+    assert_eq!(issuer(&organiser, 0, "look-up 1")["state"], "on-roll");
     let member = call(&federation, &chair, "call");
     assert!(chair.expect(1, block("step=call")).contains("has not ended"));
     issuer(&organiser, 0, "reissue 1 --out lost");
     letters.extend(links(&organiser, "lost"));
-    assert_eq!(issuer(&organiser, 0, "look-up 1")["state"], "on-roll");
     vote(&member, letters.values().take(6), "For");
+    assert_eq!(issuer(&organiser, 0, "look-up 1")["state"], "voted");
     for body in &federation.bodies[..4] {
         body.expect(
             0,
@@ -111,6 +112,7 @@ fn a_meeting_after_a_vote_needs_no_new_letters_and_keeps_its_changes() {
     plan.insert("lowest_turnout".into(), "70%".into());
     let chair = convene(&federation, &organiser, plan);
     assert!(organiser.follow("invite").contains("needs no pages or letters"));
+    chair.wait_for("(parmix chair call Long --for 20m 2>&1 || true) | grep 'must be over by then'");
     let (mut letters, member) = (links(&earlier, "letters"), &call(&federation, &chair, "call"));
     let revoked = letters.remove("1").unwrap();
     vote(member, letters.values().take(1), "For");
@@ -120,4 +122,23 @@ fn a_meeting_after_a_vote_needs_no_new_letters_and_keeps_its_changes() {
     );
     chair.follow("close");
     assert!(chair.expect(5, block("step=chair-result")).contains("too few"));
+}
+
+#[test]
+fn the_desk_is_forgotten_once_a_meeting_s_hours_are_over_and_only_in_its_own_folder() {
+    let (federation, earlier) = invited_vote(toml::Table::new());
+    let organiser = federation.desk("organiser/congress");
+    earlier.expect(0, "parmix new ../congress --meeting --after .");
+    let mut plan: toml::Table = organiser.read("round.toml").parse().unwrap();
+    plan.insert("lowest_turnout".into(), "70%".into());
+    convene(&federation, &organiser, plan);
+    crate::office::abort(&federation, &earlier);
+    federation.bodies[0].wait_for(
+        r#"curl "$URL/registers/$(ls node/registers | cut -c -16)/v1/status" | grep '"next_call":1'"#,
+    );
+    assert!(earlier.answer(0, "forget", "yes").contains("Keep issuer.secret"));
+    federation.skip_minutes(90);
+    assert!(organiser.answer(0, "forget", "yes").contains("../vote"));
+    assert!(organiser.expect(1, "parmix issuer look-up 1").contains("../vote"));
+    earlier.wait_for("echo yes | parmix forget; test ! -e pseudonyms.secret");
 }

@@ -109,6 +109,7 @@ impl World {
             has_opened: true,
             approvals: vec![],
             next_call: None,
+            ends_ms: None,
             enders: vec![],
         };
         say(Json(RegisterStatus {

@@ -116,7 +116,7 @@ pub(super) fn takes_marks(state: &RegisterState, copied: usize) -> bool {
 pub(super) fn stage_to_open(state: &RegisterState, round: RoundId, copied: usize) -> Option<u32> {
     let is_ready =
         state.standing(round.0) == Some(Standing::Approved) && copied == state.changes().len();
-    (is_ready && state.may_open()).then_some(state.stage() + 1)
+    (is_ready && state.may_open(round)).then_some(state.stage() + 1)
 }
 
 /// The round that an act closes, if it is a close.

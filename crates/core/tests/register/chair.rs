@@ -88,6 +88,23 @@ fn a_round_for_a_victim_and_some_accomplices_is_never_decrypted_or_else_is_annou
 }
 
 #[test]
+fn a_chair_cannot_shorten_an_organisers_round_even_by_calling_first() {
+    let mut net = Net::new(FOUR);
+    let series = net.sit(net.series_file());
+    let in_the_way = net.called(series, 10_000);
+    let round = net.approved("A vote", 15_000, None);
+    net.run_until(|net| net.now_ms > in_the_way.manifest().times.open_ms + 2000);
+    assert_eq!(net.standing(&in_the_way), Standing::Approved);
+    assert!(!net.takes(vec![
+        (net.register.id().0, vec![Fact::Opened.about(in_the_way.id()).to_entry()]),
+        (in_the_way.id().0, vec![Entry::opening(1)]),
+    ]));
+    net.await_standing(&round, Standing::Open);
+    assert!(net.now_ms - round.manifest().times.open_ms < 500);
+    net.await_standing(&in_the_way, Standing::Open);
+}
+
+#[test]
 fn a_backdated_opening_gets_no_vote() {
     let mut net = Net::new(FOUR);
     let series = net.sit(net.series_file());

@@ -146,12 +146,17 @@ pub(super) async fn register_status(State(api): Shared) -> Json<RegisterStatus> 
     let (state, mut rounds, mut series) = (node.core.state(), Vec::new(), Vec::new());
     for listed in state.listed() {
         let (title, follows) = api.title(listed).await.unzip();
+        let ends_ms = match state.series(listed.id) {
+            Some(series) => series.file().hours.iter().map(|&[_, to_ms]| to_ms).max(),
+            None => state.round(RoundId(listed.id)).map(|it| it.manifest().times.latest_cutoff_ms),
+        };
         let item = Item {
             id: listed.id,
             standing: listed.standing,
             name: listed.name(),
             title,
             follows: follows.flatten(),
+            ends_ms,
             has_opened: listed.has_opened,
             approvals: state.approvals(listed.id).into_iter().collect(),
             next_call: state.next_call(listed.id),

@@ -275,15 +275,22 @@ impl RegisterState {
     }
 
     /// Whether a round may open next: the board can no longer begin again, and no other round takes ballots.
-    pub fn may_open(&self) -> bool {
-        self.has_begun && self.stage.is_multiple_of(2)
+    ///
+    /// A chair's round must also be over when the organiser's next is due. That one's close does not move, so a chair who
+    /// could make it wait could leave it open for just long enough to let some friends vote.
+    pub fn may_open(&self, id: RoundId) -> bool {
+        let Some(own) = self.round(id).map(|round| round.manifest()) else { return false };
+        let mut others = self.pending_rounds().map(|round| round.manifest());
+        let is_in_the_way = own.series.is_some()
+            && others.any(|it| it.series.is_none() && it.times.open_ms < own.times.cutoff_ms);
+        self.has_begun && self.stage.is_multiple_of(2) && !is_in_the_way
     }
 
     fn note(&mut self, round: RoundId, fact: Fact) -> Result<(), Invalid> {
         use Standing::{Aborted, Approved, Open, Retired, Sealed};
         let standing = self.round(round).and(self.standing(round.0)).ok_or(Invalid::OutOfTurn)?;
         let next = match (standing, fact) {
-            (Approved, Fact::Opened) if self.may_open() => Open,
+            (Approved, Fact::Opened) if self.may_open(round) => Open,
             (Approved | Open, Fact::Sealed) => Sealed,
             (Approved | Open | Sealed, Fact::Aborted) => Aborted,
             (Sealed, Fact::Retired) => Retired,

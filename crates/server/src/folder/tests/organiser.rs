@@ -206,6 +206,8 @@ fn even_the_organiser_can_store_only_a_few_proposals_that_nobody_approves() {
         &bodies.organiser,
     );
     assert_refused(&bodies, &huge, BadProposal::TooLong);
+    let huge_roll = Terms { roll_bytes: (1 << 38) + 1, ..huge.founding.terms };
+    assert_eq!(huge_roll.check(&bodies.federation), Err(BadProposal::TooLong));
 }
 
 #[tokio::test]
