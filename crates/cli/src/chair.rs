@@ -20,9 +20,9 @@ use parmix_server::{durable::create_dir_durably, unix_ms};
 use serde_json::json;
 
 use crate::{
+    board::Board,
     files::{self, MANIFEST, SERIES},
     organiser::{
-        board::Board,
         chair_folder::{FOLDER, KEY},
         finish,
     },

@@ -11,6 +11,7 @@ macro_rules! eprintln {
     ($($words:tt)*) => { eprint!("{}\n", format_args!($($words)*)) };
 }
 
+mod board;
 mod chair;
 mod csv_file;
 mod exit;

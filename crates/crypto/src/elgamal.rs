@@ -17,12 +17,21 @@ use crate::{
     Digest, Error, Result,
     bulk::Rows,
     group::{self, Element, G, Reader, WORD},
-    shuffle::Blocks,
 };
 
 /// The size of a ciphertext that holds `width` points.
 pub const fn ciphertext_len(width: usize) -> usize {
     WORD * (width + 1)
+}
+
+/// How the proofs of a round's shuffles cut a batch into blocks. Prover and verifier must agree on it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Blocks {
+    /// Up to eight, which gives the shortest proof. This is the rule of protocol version 3.
+    #[default]
+    ByRows,
+    /// As [`Blocks::ByRows`], but two for wide ciphertexts, which are then proved in half the time.
+    ByRowsAndWidth,
 }
 
 /// A round's encryption key. Clones share their memory.

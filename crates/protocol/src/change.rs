@@ -20,8 +20,6 @@ use crate::{Invalid, Reason, Round, encode::encode, manifest::Issuing};
 pub(crate) const TAG: u8 = 3;
 /// The first byte of a register's change.
 pub(crate) const STAMPED_TAG: u8 = 5;
-/// The highest version that a half can reach. A submission has seven bits for it.
-pub const MAX_VERSION: u8 = 127;
 
 /// An issuer's position in the manifest: 0, or 1 for a second issuer.
 #[derive(

@@ -31,6 +31,7 @@ pub mod store;
 pub mod tally;
 pub mod text;
 
+mod act;
 mod authentic;
 mod change;
 mod encode;
@@ -41,19 +42,20 @@ mod place;
 mod rankings;
 mod receipt;
 mod refusal;
+mod register_file;
+mod register_id;
 mod remix;
 mod result_text;
 mod roll;
 mod round;
+mod series;
 mod signed;
 mod state;
 mod submission;
 mod task;
 
 pub use ballot::{Track, constituency};
-pub use change::{
-    Action, Change, IssuerId, MAX_VERSION, Pseudonym, RequestId, SignedChange, Stamp, Stub,
-};
+pub use change::{Action, Change, IssuerId, Pseudonym, RequestId, SignedChange, Stamp, Stub};
 pub use entry::{DEAL_PART_BYTES, Entry, GiveUp, MAX_REASON_BYTES, Statement};
 pub use extension::{BadExtension, Consent, Extension, ExtensionState, ServerSignature, Word};
 pub use invalid::{BadBlock, Invalid};
@@ -70,5 +72,5 @@ pub use state::{
     Inputs, Keygen, Mix, MixTrack, Offered, Opened, Progress, Remixed, Seal, Stage, State,
     ToConfirm,
 };
-pub use submission::Submission;
+pub use submission::{MAX_VERSION, Submission};
 pub use task::{Blob, Held, Offer, OfferId, Task, TaskInput, TwoOffers, concat};

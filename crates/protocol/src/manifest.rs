@@ -10,7 +10,7 @@ use crate::{
     chain::overlap_for,
     constituency::{Constituencies, Constituency, MAX_CONSTITUENCIES},
     encode::canonical_json,
-    register::{InSeries, RegisterId},
+    register_id::RegisterId,
     text::{Lines, Text, TextError, check_languages},
 };
 
@@ -316,6 +316,22 @@ pub enum ManifestError {
 pub fn most_batches(inputs: u32, assumed_known: u32, most: u16, min_cell: u32) -> u16 {
     let cells = inputs.saturating_sub(assumed_known) / min_cell.max(1);
     u16::try_from(cells.isqrt()).unwrap_or(u16::MAX).min(most).max(1)
+}
+
+/// What a called round's manifest says of its series, so that its chain can be checked by itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct InSeries {
+    /// The series.
+    pub id: Digest,
+    /// The round's number in it, from 1.
+    pub number: u32,
+    /// The series' `chair`.
+    pub chair: VerifyingKey,
+    /// The series' `least_window_ms`.
+    pub least_window_ms: u64,
+    /// The series' `notice_ms`.
+    pub notice_ms: u64,
 }
 
 /// All that can be said of a manifest of another protocol version.

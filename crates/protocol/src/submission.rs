@@ -14,8 +14,10 @@ use parmix_crypto::{
     submission::{self as encrypted, Encrypted},
 };
 
-use crate::{MAX_VERSION, Reason, Round, chain::Extent, manifest::MAX_ISSUERS};
+use crate::{Reason, Round, chain::Extent, manifest::MAX_ISSUERS};
 
+/// The highest version that a half can reach. A submission has seven bits for it.
+pub const MAX_VERSION: u8 = 127;
 const HEAD_LEN: usize = 1 + 4;
 const PROOF_LEN: usize = 64;
 const SIGNATURE_LEN: usize = 64;

@@ -21,8 +21,8 @@ use tokio::time::{Instant, sleep};
 
 use super::{list::List, map::Map};
 use crate::{
+    board::Board,
     files::{self, MANIFEST},
-    organiser::board::Board,
     output::{Output, utc},
     plan::Plan,
     terms::Terms,

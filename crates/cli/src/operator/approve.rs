@@ -22,11 +22,9 @@ use super::{
     rounds::{is_over, on_the_board, stage},
 };
 use crate::{
+    board::{Board, refuse_if_held},
     exit::Exit,
-    organiser::{
-        board::{Board, refuse_if_held},
-        explain,
-    },
+    organiser::explain,
     output::{Output, confirm, node_names},
     source::block_on,
 };

@@ -20,8 +20,8 @@ use serde_json::json;
 
 use super::place::{ALL_KINDS, NodeDir, NodeRound, in_one_line, line_with};
 use crate::{
+    board::Board,
     observer::verify,
-    organiser::board::Board,
     output::{Output, utc},
     source,
 };

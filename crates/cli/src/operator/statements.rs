@@ -12,7 +12,7 @@ use parmix_server::{folder::RoundState, unix_ms};
 use serde_json::json;
 
 use super::place::NodeRound;
-use crate::{exit::Exit, organiser::board::Board, output::Output};
+use crate::{board::Board, exit::Exit, output::Output};
 
 const PAUSE: Duration = Duration::from_millis(250);
 const LOOKS: usize = 40;

@@ -14,11 +14,11 @@ use parmix_protocol::{
 use parmix_server::unix_ms;
 
 use super::{
-    board::{Board, Said},
     chair_folder,
     office::{OfVote, Office, Proposed},
 };
 use crate::{
+    board::{Board, Said},
     files::{self, REGISTER},
     issuer::roll::{ROLL_FILE, SUMMARY_FILE},
     output::utc,

@@ -35,7 +35,7 @@ pub fn run(&Args { output }: &Args) -> Result<ExitCode> {
     let cutoff_ms = round.manifest().times.cutoff_ms;
     let is_chaired = round.manifest().series.is_some();
     if !is_chaired && let Ok(register) = files::own_register() {
-        super::board::Board::of(&register.into())?.refuse_if_withdrawn(round.id().0)?;
+        crate::board::Board::of(&register.into())?.refuse_if_withdrawn(round.id().0)?;
     }
     if !is_chaired && unix_ms() < cutoff_ms {
         eprintln!(

@@ -17,13 +17,13 @@ use parmix_server::unix_ms;
 use serde_json::json;
 
 use super::{
-    board::Board,
     draft::{self, Draft},
     explain,
     office::Office,
     pages, propose,
 };
 use crate::{
+    board::Board,
     exit::Exit,
     files,
     issuer::{

@@ -12,7 +12,6 @@
 //!
 //! A later vote on the same register has a folder of its own, with no roll, secrets, pages or letters.
 
-pub mod board;
 pub mod chair_folder;
 mod crowds;
 mod draft;

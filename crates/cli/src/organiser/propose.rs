@@ -20,7 +20,6 @@ use parmix_server::durable::write_secret;
 use serde_json::json;
 
 use super::{
-    board::{Board, Said, refuse_if_held},
     chair_folder,
     draft::{self, Draft, Unsent},
     explain,
@@ -28,6 +27,7 @@ use super::{
     pages,
 };
 use crate::{
+    board::{Board, Said, refuse_if_held},
     exit::Exit,
     files::{self, RECORD, RESULT, TOTALS},
     issuer::{

@@ -14,8 +14,9 @@ mod verifier;
 mod zero;
 
 pub(crate) use self::mix::Mixed;
-pub use self::shape::{Blocks, proof_len};
+pub use self::shape::proof_len;
 use self::{prover::Prover, shape::Shape, verifier::Verifier};
+pub use crate::elgamal::Blocks;
 use crate::{
     BatchId, PublicKey, Result, RoundId, RoundSecret, ServerId, Step,
     bulk::{self, Rows},

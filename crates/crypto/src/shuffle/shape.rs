@@ -1,6 +1,6 @@
 //! How a batch is cut into the paper's matrix, and how long that makes the proof.
 
-use crate::{PublicKey, group::WORD};
+use crate::{PublicKey, elgamal::Blocks, group::WORD};
 
 /// More blocks make a shorter proof and a slower prover; `journal/shuffle-blocks.md` has figures.
 pub(super) const MOST_BLOCKS: usize = 8;
@@ -10,16 +10,6 @@ const FEWEST_BLOCKS: usize = 2;
 const ROWS_FOR_A_BLOCK: usize = 64;
 /// From this width on, two blocks in place of eight add at most a ninth to a shuffle's bytes.
 const WIDE: usize = 16;
-
-/// How the proofs of a round's shuffles cut a batch into blocks. Prover and verifier must agree on it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Blocks {
-    /// Up to eight, which gives the shortest proof. This is the rule of protocol version 3.
-    #[default]
-    ByRows,
-    /// As [`Blocks::ByRows`], but two for wide ciphertexts, which are then proved in half the time.
-    ByRowsAndWidth,
-}
 
 /// `m` blocks of `n` rows. What the batch does not fill is padding.
 #[derive(Clone, Copy, PartialEq)]

@@ -9,8 +9,12 @@ use parmix_crypto::{
     sign::{Signature, SigningKey, VerifyingKey},
 };
 
-use super::{Call, RegisterId, Series};
-use crate::{Reason, Round, encode::encode};
+use crate::{
+    Reason, Round,
+    encode::encode,
+    register_id::RegisterId,
+    series::{Call, Series},
+};
 
 pub(crate) const TAG: u8 = 7;
 /// The length of every part of a proposed file but the last.

@@ -7,12 +7,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parmix_crypto::{BoxKey, Digest, sign::VerifyingKey};
 use serde::{Deserialize, Serialize};
 
-use super::{Register, RegisterError, RegisterId, file::parse_canonical};
 use crate::{
     Round,
     ballot::{Kind, Question},
     encode::{canonical_json, encode},
-    manifest::{Manifest, Times, VERSION},
+    manifest::{InSeries, Manifest, Times, VERSION},
+    register_file::{Register, RegisterError, parse_canonical},
+    register_id::RegisterId,
     text::Text,
 };
 
@@ -46,22 +47,6 @@ pub struct SeriesFile {
     /// The manifest of every round, with no questions and no box keys. Its title names the series. Of its times only
     /// the lengths from the close on count.
     pub template: Manifest,
-}
-
-/// What a called round's manifest says of its series, so that its chain can be checked by itself.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct InSeries {
-    /// The series.
-    pub id: Digest,
-    /// The round's number in it, from 1.
-    pub number: u32,
-    /// [`SeriesFile::chair`].
-    pub chair: VerifyingKey,
-    /// [`SeriesFile::least_window_ms`].
-    pub least_window_ms: u64,
-    /// [`SeriesFile::notice_ms`].
-    pub notice_ms: u64,
 }
 
 /// What a chair asks.

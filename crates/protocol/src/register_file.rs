@@ -1,9 +1,8 @@
 //! `register.json` (spec 5.1).
 
-use std::{collections::BTreeSet, fmt, iter, str::FromStr};
+use std::{collections::BTreeSet, iter};
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use parmix_crypto::{BoxKey, Digest, RoundId, ServerId, sign::VerifyingKey};
+use parmix_crypto::{BoxKey, Digest, ServerId, sign::VerifyingKey};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -12,48 +11,10 @@ use crate::{
     encode::canonical_json,
     manifest::round_name,
     manifest::{Issuing, MAX_ISSUERS, Manifest, ManifestError, NodeInfo, VERSION, check_board},
+    register_id::RegisterId,
 };
 
 const LONGEST_TERM_MS: u64 = 366 * 24 * 3_600_000;
-
-/// The hash of a `register.json`.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-    utoipa::ToSchema,
-)]
-pub struct RegisterId(pub Digest);
-
-impl RegisterId {
-    /// The id where it takes the place of a round's: in votes, refusals, credentials and changes.
-    pub fn as_round(self) -> RoundId {
-        RoundId(self.0)
-    }
-}
-
-impl fmt::Display for RegisterId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(f)
-    }
-}
-
-impl FromStr for RegisterId {
-    type Err = <Digest as FromStr>::Err;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        text.parse().map(Self)
-    }
-}
 
 /// `register.json` as written, not yet checked. [`Register`] is the checked form.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -138,7 +99,7 @@ pub enum RegisterError {
 }
 
 /// Reads a file that is in the one form of spec 3.2.
-pub(super) fn parse_canonical<T: Serialize + DeserializeOwned>(
+pub(crate) fn parse_canonical<T: Serialize + DeserializeOwned>(
     bytes: &[u8],
 ) -> Result<T, RegisterError> {
     let file =
