@@ -80,6 +80,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [many-small-batches](many-small-batches.md): where 400 constituencies spend their time, why statements share no signature, and a meeting's floor in round trips
 - [one-board-for-a-register](one-board-for-a-register.md): rounds share their register's board and threads, finished ones are replayed on demand, and a start reads checkpoints
 - [work-follows-speed](work-follows-speed.md): speeds on the board, seats in proportion, liars who boast, and comments in spare time
+- [an-officer-tries-registers](an-officer-tries-registers.md): an officer tries registers
 
 ## Trade-offs, measured
 
@@ -411,3 +412,6 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [300](bug-300-two-restored-folders.md), fixed: two restored folders could give a vote two results
 - [324](bug-324-a-reissue-called-refused.md), fixed: a reissue that another overtook at once was called refused
 - [367](bug-367-a-report-with-no-victim.md), fixed: with 90% known, the report showed 0.005 bit lost where it was 3.2
+- [373](bug-373-two-results-on-one-register.md), fixed: one vote had two results on one register
+- [374](bug-374-a-chair-kept-a-round-shut.md), fixed: a chair could keep the organiser's round from opening
+- [375](bug-375-a-desk-looked-in-the-old-round.md), fixed: a desk said that a member who had voted had not
