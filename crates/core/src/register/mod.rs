@@ -167,9 +167,15 @@ impl RegisterCore {
 
     /// Applies the next final block. Only one thread may call this at a time.
     ///
+    /// `now_in` reads a live round's clocks. Each round's steady clock counts from its own start, and not the register's.
+    ///
     /// # Errors
     /// If the disk fails, or the block is invalid, which takes more dishonest nodes than the register tolerates.
-    pub fn finalize(&self, block: &Block, now: Now) -> Result<Finalized, FinalizeError> {
+    pub fn finalize(
+        &self,
+        block: &Block,
+        now_in: impl Fn(RoundId) -> Now,
+    ) -> Result<Finalized, FinalizeError> {
         let mut board = Board {
             height: block.header().height,
             tip: Some(block.digest()),
@@ -183,12 +189,15 @@ impl RegisterCore {
             } else {
                 let core = board.cores.get(&RoundId(section.chain));
                 core.ok_or(FinalizeError::UnknownChain(section.chain))?
-                    .finalize(&section.block, now)?
+                    .finalize(&section.block, now_in(RoundId(section.chain)))?
             };
             sections.push((section.clone(), entries));
         }
         let (left, began) = (board.drop_ended_rounds(), board.begin_rounds(&self.factory)?);
-        board.cores.values().for_each(|core| core.note_block(block.header().time_ms, now));
+        board
+            .cores
+            .iter()
+            .for_each(|(&id, core)| core.note_block(block.header().time_ms, now_in(id)));
         let (board, mut pools) = (Arc::new(board), self.pools.lock());
         *self.board.write() = board.clone();
         self.splits.forget_up_to(board.height);

@@ -296,7 +296,7 @@ impl Net {
             let block = self.pending.remove(0);
             self.nodes
                 .iter()
-                .for_each(|node| drop(node.core.finalize(&block, self.now()).unwrap()));
+                .for_each(|node| drop(node.core.finalize(&block, |_| self.now()).unwrap()));
             self.blocks.push(block);
         }
     }

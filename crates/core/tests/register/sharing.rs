@@ -51,7 +51,7 @@ fn a_voter_that_is_yet_to_learn_of_a_rounds_approval_waits_for_it() {
     let (approving, next) = ([Arc::clone(net.blocks.last().unwrap())], net.proposal(0, net.now_ms));
     let vote = || behind.core.vote(&approving, &next, net.now_ms).save().unwrap();
     assert!(matches!(vote(), Verdict::NotBefore(_)));
-    behind.core.finalize(&approving[0], net.now()).unwrap();
+    behind.core.finalize(&approving[0], |_| net.now()).unwrap();
     assert_eq!(vote(), Verdict::Accept);
 }
 

@@ -126,7 +126,9 @@ impl BoardApp {
                 round.heights.push(height);
             }
         }
-        let finalized = core.finalize(block, self.clock.now())?;
+        let now_in =
+            |id: RoundId| self.rounds.get(id.0).map(|it| it.clock.now()).unwrap_or_default();
+        let finalized = core.finalize(block, now_in)?;
         for (section, entries) in &finalized.sections {
             self.rounds.get(section.chain).inspect(|round| round.announce(entries));
         }

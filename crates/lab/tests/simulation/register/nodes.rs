@@ -88,7 +88,7 @@ impl World {
         // A node that starts catches up before it answers. Any other may hear of a block a little late.
         if register.height() == 0 || !self.mishap(30) {
             for block in &self.chain[register.height() as usize..] {
-                register.finalize(block, self.now()).expect("an invalid block became final");
+                register.finalize(block, |_| self.now()).expect("an invalid block became final");
             }
         }
         self.send(node, None, register.tick(self.now()));
