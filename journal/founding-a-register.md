@@ -34,7 +34,7 @@ The term is 366 days by default, so that almost no change of times needs a new r
 
 No board sees two registers. So a vote that moves must first be dead where it was, and two checks see to that:
 
-1. `propose` withdraws the old round on its own board. At first it refused while the nodes were silent. That stopped harmless corrections, and the second check makes it needless, so now a later run withdraws it. For this `Withdraw` takes an approved round until it opens. A thief of the organiser's key can therefore cancel an unopened round, in public, and the letters survive that.
+1. `propose` withdraws the old round on its own board. At first it refused while the nodes were silent. That stopped harmless corrections. Then it waited for a board that was starting, and the federation's test still failed: it corrects 0.2 s after the approvals, before the nodes run the board. So the signed withdrawal also travels with the new proposal, and `approve` posts it. For this `Withdraw` takes an approved round until it opens. A thief of the organiser's key can therefore cancel an unopened round, in public, and the letters survive that.
 2. `approve` asks the board of every other register on which it knows a proposal of the same vote. The first check alone is not enough: folders from before an earlier move know only the first register, where the vote is dead already.
 
 The second rests on T + 1 unsigned answers, and on the organiser naming the vote truthfully. It guards against restored folders. An organiser who wants two results can always propose two votes, and the operators see both.

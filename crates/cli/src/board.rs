@@ -12,7 +12,7 @@ use parmix_client::{NodeError, Options, Outcome, RegisterClient};
 use parmix_crypto::{Digest, sign::SigningKey};
 use parmix_protocol::{
     Reason,
-    register::{Act, Register, Standing},
+    register::{Act, Register, SignedAct, Standing},
 };
 
 use crate::source::block_on;
@@ -86,12 +86,12 @@ impl Board {
         block_on(async { Ok(self.ask(|status| Some(status.item(id)?.standing)).await) })
     }
 
-    /// As [`standing`](Self::standing), but waits a while for a board that enough servers run, and that is just starting.
-    pub fn settled_standing(&self, id: Digest) -> Result<Said<Option<Standing>>> {
+    /// As [`standing`](Self::standing), but waits a while for a board that enough servers run, while they catch up.
+    fn settled_standing(&self, id: Digest) -> Result<Said<Option<Standing>>> {
         let (register, end) = (self.0.register(), Instant::now() + 2 * TIMEOUT);
         loop {
             let said = self.standing(id)?;
-            if matches!(said, Said::Agreed(_)) || Instant::now() > end {
+            if said != Said::Unknown || Instant::now() > end {
                 return Ok(said);
             }
             let statuses = register.servers().map(|it| self.0.status(it.into()));
@@ -127,8 +127,16 @@ impl Board {
 
     /// Returns once the board has taken the proposal back for good.
     pub fn withdraw(&self, id: Digest, organiser: &SigningKey) -> Result<()> {
-        let act = Act::Withdraw { id }.sign(self.0.register().id(), organiser);
-        match block_on(async { Ok(self.0.post(&act).await) })? {
+        self.post_withdrawal(id, &Act::Withdraw { id }.sign(self.0.register().id(), organiser))
+    }
+
+    /// Whether its roll has been changed, which takes letters.
+    pub fn has_changes(&self) -> Result<Said<bool>> {
+        block_on(async { Ok(self.ask(|status| status.changes > 0).await) })
+    }
+
+    pub fn post_withdrawal(&self, id: Digest, act: &SignedAct) -> Result<()> {
+        match block_on(async { Ok(self.0.post(act).await) })? {
             Outcome::Receipt(_) | Outcome::Refused(Reason::AlreadyDone) => Ok(()),
             Outcome::Refused(reason) => bail!("the board does not withdraw {id:.12}: {reason}"),
             Outcome::Unknown(failures) => Err(failures.of("an answer to the withdrawal").into()),

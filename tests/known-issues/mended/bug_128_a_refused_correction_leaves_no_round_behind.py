@@ -43,7 +43,6 @@ with Cluster() as cluster:
     said = cluster.run("propose", cwd="refused")
     assert said.code == 4 and said.out.count("same one-time key") == 3 and "has it" in said.out, said
 
-    until("the first round to run again", lambda: cluster.stage("first"))
     said = propose("right", "--replaces", first)
     assert said.code == 0, said
     cluster.approve(said.out.split("Proposed round ")[1][:64], running)

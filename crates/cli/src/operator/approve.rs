@@ -3,11 +3,11 @@
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use parmix_crypto::RoundId;
+use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{
     Round,
     federation::{Document, Kind, OnRegister, Terms},
-    register::Standing,
+    register::{Act, SignedAct, Standing},
 };
 use parmix_server::{
     check_time,
@@ -22,7 +22,7 @@ use super::{
     rounds::{is_over, on_the_board, stage},
 };
 use crate::{
-    board::{Board, refuse_if_held},
+    board::{Board, Said, refuse_if_held},
     exit::Exit,
     organiser::explain,
     output::{Output, confirm, node_names},
@@ -63,7 +63,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     }
     let proposed = find(RoundState::Proposed)?;
     let (id, what, document) = (proposed.digest(), proposed.kind().noun(), proposed.document()?);
-    let mut stranded = Vec::new();
+    let mut left = LeftBehind::default();
     if let Document::Register(register) = &document {
         args.output.print(register.file(), explain::about_register(register).trim_start())?;
     } else {
@@ -74,7 +74,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         if is_real(&round) {
             check_time(&folder.settings()?).context("nothing was approved")?;
         }
-        stranded = check_vote(&folder, &proposed, on)?;
+        left = check_vote(&folder, &proposed, on)?;
         let register = explain::about_register(&folder.register(on.register).read()?);
         explain::show(&document, args.output, &(register + &notes(&folder, &round, &terms)?))?;
         let as_round = folder.round(RoundId(id));
@@ -92,6 +92,9 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         eprintln!("\nNot approved. Run this again when you have decided.");
         return Ok(Exit::Unavailable.into());
     }
+    for (board, old, act) in &left.to_withdraw {
+        board.post_withdrawal(*old, act)?;
+    }
     // The backup comes first, so that no round runs on a secret that has none.
     let written = (proposed.kind() == Kind::Round).then(|| folder.back_up(Some(RoundId(id))));
     let (backup, keep) = match written {
@@ -103,7 +106,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     };
     // The removals come first, since nobody runs `approve` again once it has succeeded.
     let mut removed = Vec::new();
-    for old in stranded {
+    for old in left.to_remove {
         old.remove()?;
         removed.extend((old.kind() == Kind::Round && old.is_approved()).then(|| old.digest()));
     }
@@ -122,16 +125,22 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     )
 }
 
+#[derive(Default)]
+struct LeftBehind {
+    to_withdraw: Vec<(Board, Digest, SignedAct)>,
+    to_remove: Vec<ItemFolder>,
+}
+
 /// Refuses a proposal that should not start, given the others of its vote. Returns those that it leaves behind on other
 /// registers, and any such register that never started.
 ///
 /// On one register the board gives a vote one result, whatever an operator approves. No board sees two registers, so a
 /// node helps to start a vote on a new one only once that vote is dead on the others.
-fn check_vote(folder: &Folder, proposed: &ItemFolder, on: &OnRegister) -> Result<Vec<ItemFolder>> {
-    let (id, mut stranded) = (proposed.digest(), Vec::new());
+fn check_vote(folder: &Folder, proposed: &ItemFolder, on: &OnRegister) -> Result<LeftBehind> {
+    let (id, mut left) = (proposed.digest(), LeftBehind::default());
     let standing = |item: &ItemFolder| block_on(async { Ok(on_the_board(folder, item).await) });
     if !matches!(standing(proposed)?, None | Some(Standing::Proposed)) {
-        return Ok(stranded);
+        return Ok(left);
     }
     ensure!(
         !folder.is_corrected(id)?,
@@ -149,28 +158,39 @@ fn check_vote(folder: &Folder, proposed: &ItemFolder, on: &OnRegister) -> Result
             continue;
         }
         // A register that never arrived here, or that the operator has removed, cannot be asked.
-        let standing = match register.state() {
+        let board = match register.state() {
             RoundState::Fetching | RoundState::Removed => continue,
-            _ => Board::of(&register.read()?.into())?.certain_standing(old)?,
+            _ => Board::of(&register.read()?.into())?,
         };
+        let standing = board.certain_standing(old)?;
         refuse_if_held(old, standing)?;
+        let mut is_dead =
+            standing.map_or(!folder.round(RoundId(old)).has_begun(), Standing::is_final);
+        let withdrawal =
+            on.withdrawals().into_iter().find(|act| act.body == Act::Withdraw { id: old });
+        if let Some(act) = withdrawal.filter(|_| !is_dead && standing.is_some())
+            && board.has_changes()? == Said::Agreed(false)
+        {
+            left.to_withdraw.push((board, old, act));
+            is_dead = true;
+        }
         ensure!(
-            standing.map_or(!folder.round(RoundId(old)).has_begun(), Standing::is_final),
-            "{old:.12}, of the same vote, is in force on another register, so nothing was approved. Ask the organiser to run \
-             `parmix propose` again. If that does not withdraw it, its folders are from a backup, and to go on the bodies must abort the other. Only if its board is \
+            is_dead,
+            "{old:.12}, of the same vote, is in force on another register, so nothing was approved. Tell the organiser, whose \
+             folders may be from a backup. To go on with this one, the bodies must abort the other. Only if its board is \
              lost, remove it with `parmix retire --round {old:.12} --remove --unfinished`"
         );
         if other.state() == RoundState::Removed {
             continue;
         }
-        stranded.push(other.clone());
+        left.to_remove.push(other.clone());
         let is_shared =
             placed.iter().any(|(_, it)| it.register == place.register && it.vote != on.vote);
         if standing.is_none() && !is_shared {
-            stranded.push((*register).clone());
+            left.to_remove.push((*register).clone());
         }
     }
-    Ok(stranded)
+    Ok(left)
 }
 
 /// What the manifest does not show.

@@ -106,10 +106,6 @@ fn propose(plan: Plan, &Args { replaces, output }: &Args) -> Result<ExitCode> {
             let what = if plan.series.is_some() { "Series" } else { "Round" };
             let words = format!("{title}\n{what} {id}\n\nIt is unchanged since you proposed it.");
             output.print(json!({"unchanged": id}), words)?;
-            let earlier = vote.split_last().map_or(&[][..], |(_, earlier)| earlier);
-            for (board, id) in check_earlier(&office, earlier, &own)? {
-                board.withdraw(id, &office.key()?)?;
-            }
             own
         }
         _ => {
@@ -165,23 +161,16 @@ fn check_earlier(office: &Office, vote: &[OfVote], new: &Draft) -> Result<Vec<(B
             refuse_if_held(id, board.standing(id)?.agreed().flatten())?;
             continue;
         }
-        // If the nodes are silent now, a later run withdraws it. Until then no operator can approve the new one.
-        let said = board.settled_standing(id)?;
-        if said == Said::Unknown {
-            eprintln!(
-                "Too few nodes say whether {id:.12} must be withdrawn. Run this again when more of them are ready."
-            );
-        }
-        let standing = said.agreed().flatten();
+        // If the board is silent now, the withdrawal travels with the new proposal, and `parmix approve` posts it.
+        let standing = board.standing(id)?.agreed().flatten();
         refuse_if_held(id, standing)?;
         ensure!(
             is_round || standing != Some(Standing::Approved),
             "the bodies have approved series {id:.12}; ask them to end it with `parmix end-series`, and run this again"
         );
         // This folder may be a copy from before the letters.
-        let has_changes = block_on(async { Ok(board.ask(|status| status.changes > 0).await) })?;
         ensure!(
-            is_same_register || has_changes != Said::Agreed(true),
+            is_same_register || board.has_changes()? != Said::Agreed(true),
             "register {:.12} has its letters, and its roll has been changed since. A new one would undo that, so undo \
              your change to the list or to {}, and use `parmix issuer add` or `parmix issuer revoke`",
             on.register,

@@ -15,7 +15,7 @@ use crate::{
     Roll, Round,
     encode::encode,
     manifest::MAX_MANIFEST_BYTES,
-    register::{Register, RegisterId, SignedAct},
+    register::{Act, Register, RegisterId, SignedAct},
 };
 
 /// The longest proposal, as JSON. The keys of the largest board take an eighth of it.
@@ -65,6 +65,10 @@ pub struct OnRegister {
     /// takes a correction only after what it corrects, which may have reached no node.
     #[serde(with = "hex")]
     pub proposes: Vec<u8>,
+    /// A list of the organiser's `Withdraw` acts, for the vote's proposals on earlier registers. Such a board may start
+    /// only after the organiser has looked.
+    #[serde(with = "hex")]
+    pub withdraws: Vec<u8>,
 }
 
 impl OnRegister {
@@ -80,7 +84,27 @@ impl OnRegister {
         let mut proposes = followed.map(Self::acts).unwrap_or_default();
         proposes.extend(document.acts(organiser).into_iter().take(1));
         let vote = earlier.map_or(document.id(), |earlier| earlier.vote);
-        Some(Self { register: manifest.register?, vote, at_ms, proposes: encode(&proposes) })
+        let register = manifest.register?;
+        let mut withdraws = earlier.map(Self::withdrawals).unwrap_or_default();
+        if let Some(left) = earlier.filter(|earlier| earlier.register != register) {
+            for act in left.acts() {
+                if let Act::Propose { id, .. } = act.body {
+                    withdraws.push(Act::Withdraw { id }.sign(left.register, organiser));
+                }
+            }
+        }
+        Some(Self {
+            register,
+            vote,
+            at_ms,
+            proposes: encode(&proposes),
+            withdraws: encode(&withdraws),
+        })
+    }
+
+    /// The acts in [`withdraws`](Self::withdraws).
+    pub fn withdrawals(&self) -> Vec<SignedAct> {
+        borsh::from_slice(&self.withdraws).unwrap_or_default()
     }
 
     /// The acts in [`proposes`](Self::proposes). The board checks them.
