@@ -139,7 +139,18 @@ struct LeftBehind {
 fn check_vote(folder: &Folder, proposed: &ItemFolder, on: &OnRegister) -> Result<LeftBehind> {
     let (id, mut left) = (proposed.digest(), LeftBehind::default());
     let standing = |item: &ItemFolder| block_on(async { Ok(on_the_board(folder, item).await) });
+    let mut placed = Vec::new();
+    for item in folder.items()?.into_iter().filter(|item| item.digest() != id) {
+        placed.extend(item.proposal().and_then(|it| it.terms.on).map(|place| (item, place)));
+    }
     if !matches!(standing(proposed)?, None | Some(Standing::Proposed)) {
+        // The others have started it, so a latecomer has nothing to refuse, and only tidies up.
+        for (other, place) in &placed {
+            let was_left = place.vote == on.vote && place.register != on.register;
+            if was_left && standing(other)? == Some(Standing::Withdrawn) {
+                left.to_remove.push(other.clone());
+            }
+        }
         return Ok(left);
     }
     ensure!(
@@ -147,10 +158,6 @@ fn check_vote(folder: &Folder, proposed: &ItemFolder, on: &OnRegister) -> Result
         "the organiser has corrected round {id:.12}, and no node shows that it has started; approve the correction \
          instead. If the other bodies start this round all the same, you can approve it then"
     );
-    let mut placed = Vec::new();
-    for item in folder.items()?.into_iter().filter(|item| item.digest() != id) {
-        placed.extend(item.proposal().and_then(|it| it.terms.on).map(|place| (item, place)));
-    }
     for (other, place) in placed.iter().filter(|(_, place)| place.vote == on.vote) {
         let (old, register) = (other.digest(), folder.register(place.register));
         if place.register == on.register {
