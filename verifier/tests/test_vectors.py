@@ -205,6 +205,25 @@ class Vectors(unittest.TestCase):
                 self.assertEqual([q.y, q.z, q.x, q.t, q.u_1, q.u_2, q.u_3], [scalar(c) for c in given["others"]])
         self.assertEqual(failures, {argument + number for argument in "ZPM" for number in "123"})
 
+    def test_a_wide_shuffle_holds_only_unchanged_and_in_its_own_version(self):
+        (case,) = (case for case in vectors("shuffles") if case.get("version") == 4)
+        before, after, proof = (x(case[name]) for name in ("input", "output", "proof"))
+
+        def refused(after, proof, version=4):
+            keys = keygen.Keys(x(case["round"]), x(case["key"]), [], version)
+            return refusal(shuffle.check_shuffle, keys, case["batch"], case["step"], case["server"], before, after, proof)
+
+        def swapped(data, word):
+            at = 32 * word % len(data)
+            return data[:at] + data[at + 32 : at + 64] + data[at : at + 32] + data[at + 64 :]
+
+        self.assertEqual(refused(after, proof, 3), "the proof has the wrong length")
+        for word in (0, -2):
+            self.assertRegex(refused(swapped(after, word), proof), "equation")
+        # The responses are the last 115 words, and each of the three diagonals has 17 before them.
+        for word in (-2, -10, -100, -120, -140, -160):
+            self.assertRegex(refused(after, swapped(proof, word)), "equation M")
+
     def test_decryption(self):
         v, (_, keys), shares = vectors("decryption"), generated_keys(), {}
         batch, ciphertexts, w = v["batch"], x(v["ciphertexts"]), keys.width

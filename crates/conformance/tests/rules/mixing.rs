@@ -218,6 +218,18 @@ fn an_output_needs_each_vouchers_own_endorsement() {
 }
 
 #[test]
+fn a_true_endorsement_that_was_judged_before_lets_no_other_pass() {
+    let mut play = mixed_until(6);
+    let output = play.output(0, 0);
+    play.offer(&output, 0);
+    for _ in 0..2 {
+        assert_eq!(judge(&play, 2, output.vouch(2)), Ok(()));
+        assert_eq!(judge(&play, 2, output.vouch(1)), Err(Invalid::FalseEndorsement));
+        assert_eq!(judge(&play, 1, output.vouch(2)), Err(Invalid::FalseEndorsement));
+    }
+}
+
+#[test]
 fn an_endorsed_but_false_output_is_blamed_and_not_accepted() {
     let mut play = mixed_until(6);
     let mut plaintexts = play.plaintexts(0);

@@ -6,8 +6,8 @@ use parmix_protocol::Mix;
 
 use crate::{
     job::Job,
-    scheduler::{Queue, is_spare, weight},
-    tuning::small::{JOBS_AT_ONCE, MAX_POINTS, MIN_BATCHES},
+    scheduler::{Queue, is_small_batch, is_spare},
+    tuning::small::JOBS_AT_ONCE,
 };
 
 /// Where a job runs.
@@ -56,6 +56,5 @@ impl Running {
 
 /// Whether `job` is about one of many small batches. Others then fill its waits, so it is neither done in parts nor in advance.
 pub(super) fn is_small(mix: &Mix, job: &Job) -> bool {
-    mix.batch_count() >= MIN_BATCHES
-        && job.duty().is_some_and(|duty| weight(mix, duty.task().batch()) <= MAX_POINTS)
+    job.duty().is_some_and(|duty| is_small_batch(mix, duty.task().batch()))
 }

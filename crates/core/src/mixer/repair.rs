@@ -40,8 +40,8 @@ impl<'a> Repair<'a> {
     /// Adds the lost offers that this server signed for and that may yet be accepted or used. The round waits
     /// for them, so its own are redone at once.
     pub(super) fn add_pending(&mut self) {
-        for offered in self.mix.offers().filter(|offered| offered.judged_by(self.me)) {
-            if self.mix.is_due(offered.id().task) && self.lacks(offered) {
+        for offered in self.mix.due().flat_map(|task| self.mix.offers_for(task)) {
+            if offered.judged_by(self.me) && self.lacks(offered) {
                 self.fetch.extend(offered.held());
                 self.redo.extend(self.own_loss(offered));
             }

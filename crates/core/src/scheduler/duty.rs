@@ -1,6 +1,9 @@
 //! What the round needs from its servers, as the board alone says.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cell::LazyCell,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use parmix_crypto::{ServerId, Step};
 use parmix_protocol::{Mix, OfferId, Offered, Progress, Task};
@@ -91,8 +94,8 @@ pub(super) fn open_duties(progress: &Progress, mix: &Mix) -> BTreeSet<Duty> {
         }
         _ => true,
     });
-    let suspects = suspect_shuffles(mix, threshold);
-    let to_check = mix.offers().filter(|offered| {
+    let suspects = suspect_shuffles(mix);
+    let to_check = mix.unsettled_offers().filter(|offered| {
         let id @ OfferId { task, author } = offered.id();
         let needs_vouches = || {
             !matches!(task, Task::Share { .. })
@@ -103,9 +106,7 @@ pub(super) fn open_duties(progress: &Progress, mix: &Mix) -> BTreeSet<Duty> {
             Task::Shuffle { .. } => suspects.contains(&id),
             Task::Share { .. } | Task::Output { .. } => !offered.accusers().is_empty(),
         };
-        offered.vouchers().len() < threshold
-            && unblamed(author)
-            && (needs_verdict || needs_vouches())
+        unblamed(author) && (needs_verdict || needs_vouches())
     });
     let strays = stray_shares(mix)
         .filter(|share| share.vouchers().len() < threshold && unblamed(share.id().author));
@@ -120,9 +121,9 @@ pub(super) fn open_duties(progress: &Progress, mix: &Mix) -> BTreeSet<Duty> {
 ///
 /// Every server downloads these, and liars can accuse each other of any amount of junk that nobody can judge. One proved
 /// lie is enough to blame its author, and no liar can push an honest server's accusation out of its place.
-fn suspect_shuffles(mix: &Mix, threshold: usize) -> BTreeSet<OfferId> {
+fn suspect_shuffles(mix: &Mix) -> BTreeSet<OfferId> {
     let mut oldest = BTreeMap::new();
-    for offered in mix.offers().filter(|offered| offered.vouchers().len() < threshold) {
+    for offered in mix.unsettled_offers() {
         let id @ OfferId { task: Task::Shuffle { .. }, author } = offered.id() else { continue };
         for (accuser, place) in offered.accusations() {
             let chosen = oldest.entry((accuser, author)).or_insert((place, id));
@@ -138,11 +139,10 @@ pub(super) fn beaten_shuffles(
     mix: &Mix,
     me: Option<ServerId>,
 ) -> Vec<OfferId> {
-    let suspects = suspect_shuffles(mix, progress.round().threshold());
-    let beaten = mix.offers().filter(|offered| {
+    let suspects = suspect_shuffles(mix);
+    let beaten = mix.unsettled_offers().filter(|offered| {
         let OfferId { task, author } = offered.id();
         matches!(task, Task::Shuffle { .. })
-            && offered.vouchers().len() < progress.round().threshold()
             && mix.accepted_offer(task).is_some()
             && !suspects.contains(&offered.id())
             && !me.is_some_and(|me| offered.judged_by(me))
@@ -156,7 +156,7 @@ pub(super) fn beaten_shuffles(
 fn stray_shares(mix: &Mix) -> impl Iterator<Item = &Offered> {
     let mut chosen = BTreeMap::new();
     for task in mix.batch_ids().map(|batch| Task::Share { batch }) {
-        let (committee, _) = committee(mix, task);
+        let committee = LazyCell::new(|| committee(mix, task).0);
         for share in mix.offers_for(task).filter(|share| !committee.contains(&share.id().author)) {
             let best = chosen.entry(share.id().author).or_insert(share);
             if share.vouchers().len() > best.vouchers().len() {

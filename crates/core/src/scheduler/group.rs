@@ -7,6 +7,8 @@
 use parmix_crypto::BatchId;
 use parmix_protocol::{Attempt, Mix, Task};
 
+use crate::tuning::small::{MAX_POINTS, MIN_BATCHES};
+
 /// The questions' tracks, or the comments'.
 #[derive(Clone, Copy)]
 pub struct Group<'a> {
@@ -70,8 +72,13 @@ pub(crate) fn is_spare(mix: &Mix, task: Task) -> bool {
     !Group::of(mix, task.batch()).has_questions && current(mix).beside().is_some()
 }
 
+/// Whether `batch` is one of many small ones.
+pub(crate) fn is_small_batch(mix: &Mix, batch: BatchId) -> bool {
+    mix.batch_count() >= MIN_BATCHES && weight(mix, batch) <= MAX_POINTS
+}
+
 /// A measure of the work on a batch: its points.
-pub(crate) fn weight(mix: &Mix, batch: BatchId) -> u64 {
+pub(super) fn weight(mix: &Mix, batch: BatchId) -> u64 {
     let track = mix.track_of(batch);
     (track.layout().size(batch) * (track.width() + 1)) as u64
 }

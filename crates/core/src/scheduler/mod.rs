@@ -36,7 +36,7 @@ use demotions::Demotions;
 pub use duty::{Duty, Queue};
 use duty::{beaten_shuffles, committee, needed, open_duties};
 pub use group::{Group, current};
-pub(crate) use group::{is_spare, weight};
+pub(crate) use group::{is_small_batch, is_spare};
 use order::Order;
 use parmix_crypto::{BatchId, ServerId};
 use parmix_protocol::{Mix, OfferId, Progress, Task};

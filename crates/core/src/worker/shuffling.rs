@@ -9,7 +9,10 @@ use parmix_crypto::{
 use parmix_protocol::{Blob, Mix, Offer, OfferId, Task, TaskInput};
 
 use super::Honest;
-use crate::job::{JobError, MAX_DRAFTS, Outcome};
+use crate::{
+    job::{JobError, MAX_DRAFTS, Outcome},
+    scheduler::is_small_batch,
+};
 
 /// A shuffle that has not been offered. Its input need not be final.
 pub(super) struct Draft {
@@ -86,11 +89,17 @@ impl Honest {
         if let Some(draft) = self.kept_draft(slot, &source) {
             return Ok(draft);
         }
-        self.drafts.lock().truncate(MAX_DRAFTS - 1);
+        // Small shuffles are made in one job, and many at once. They must not push a large one's draft out.
+        let is_kept = !is_small_batch(mix, slot.batch);
+        if is_kept {
+            self.drafts.lock().truncate(MAX_DRAFTS - 1);
+        }
         let (key, input) = (mix.track_of(slot.batch).key(), names(&source));
         let permuted = Permuted::new(&slot, key, &self.secret, &self.load(mix, Some(source))?)?;
         let draft = Arc::new(Draft { slot, input, permuted, proof: OnceLock::new() });
-        self.drafts.lock().push_front(draft.clone());
+        if is_kept {
+            self.drafts.lock().push_front(draft.clone());
+        }
         Ok(draft)
     }
 

@@ -112,6 +112,31 @@ fn only_wide_proofs_differ_between_the_rules_for_blocks_and_then_share_no_word()
 }
 
 #[test]
+fn a_wide_shuffle_is_refused_if_a_column_or_a_word_of_its_last_argument_changes() {
+    let (world, rows) = (World::of_width(16), 193);
+    let key = world.key().clone().with_blocks(shuffle::Blocks::ByRowsAndWidth);
+    let input = world.batch(rows);
+    let Shuffled { output, proof } = shuffle::shuffle(&SLOT, &key, &secret(1), &input).unwrap();
+    let verify = |output: &[u8], proof: &[u8]| shuffle::verify(&SLOT, &key, &input, output, proof);
+    assert_eq!(verify(&output, &proof), Ok(()));
+    // These rows run from the first to the one beside the padding.
+    for column in 0..17 {
+        let word = 17 * (12 * column) + column;
+        assert_eq!(verify(&shifted(&output, word, G), &proof), Err(Error::Proof));
+    }
+    // Three diagonals, and then the responses.
+    let responses = proof.len() / 32 - (rows.div_ceil(2) + 19);
+    for word in responses - 3 * 17..responses {
+        assert_eq!(verify(&output, &shifted(&proof, word, G)), Err(Error::Proof));
+    }
+    for word in responses..proof.len() / 32 {
+        let mut forged = proof.clone();
+        forged[32 * word] ^= 1;
+        assert_eq!(verify(&output, &forged), Err(Error::Proof));
+    }
+}
+
+#[test]
 fn tiny_prime_and_chunk_edge_sizes_work() {
     let world = World::of_width(1);
     for rows in [1, 2, 3, 5, 7, 13, 191, 192, 257, 383, 447, 511, 512, 1025, 4097, 8 * 4096 + 9] {

@@ -197,6 +197,11 @@ impl Mix {
         self.attempts().flat_map(Attempt::offers)
     }
 
+    /// Every [unsettled](Attempt::unsettled_offers) offer.
+    pub fn unsettled_offers(&self) -> impl Iterator<Item = &Offered> {
+        self.attempts().flat_map(Attempt::unsettled_offers)
+    }
+
     /// Every offer for one task.
     pub fn offers_for(&self, task: Task) -> impl Iterator<Item = &Offered> {
         let by = |author| OfferId { task, author: ServerId(author) };
@@ -283,9 +288,12 @@ impl Mix {
     /// The tasks of one track that are due.
     pub fn due_in(&self, attempt: &Attempt) -> impl Iterator<Item = Task> + use<'_> {
         let (layout, phase_steps) = (attempt.track.layout(), self.phase_steps());
-        let tasks = layout.all_batches().flat_map(move |batch| {
+        let (is_shuffled, is_published) = (attempt.is_shuffled(), attempt.is_published());
+        let is_idle = is_shuffled && (is_published || !attempt.may_decrypt);
+        let tasks = layout.all_batches().take_while(move |_| !is_idle).flat_map(move |batch| {
             let shuffles = layout
                 .steps(batch, phase_steps)
+                .take_while(move |_| !is_shuffled)
                 .map(move |k| Task::Shuffle { batch, step: Step(k) });
             shuffles.chain([Task::Share { batch }, Task::Output { batch }])
         });

@@ -21,7 +21,10 @@ use tokio::{sync::Notify, task::spawn_blocking};
 use super::{events::Events, ledger::WatchedLedger, meters::Meters, mirror::Mirror};
 use crate::{Error, disk::Files, threads::Threads, transfer::Fetcher};
 
-const FETCHES_AT_ONCE: usize = 6;
+/// The fewest and the most blobs that are fetched at once. Hundreds of small tallies would otherwise take a round trip for every few.
+const FETCHES_AT_ONCE: (u64, u64) = (6, 64);
+/// More than the fewest are fetched at once only if together they are no larger than this.
+const BYTES_AT_ONCE: u64 = 1 << 20;
 
 /// The result of the round, ready to serve.
 pub(crate) struct Published {
@@ -261,9 +264,11 @@ impl Results {
     }
 
     async fn fetch_all(&self, blobs: Vec<Held>) -> Result<(), JobError> {
+        let largest = blobs.iter().map(|held| held.blob.len).fold(1, u64::max);
+        let at_once = (BYTES_AT_ONCE / largest).clamp(FETCHES_AT_ONCE.0, FETCHES_AT_ONCE.1);
         let fetches =
             stream::iter(blobs).map(|held| async move { self.fetcher.fetch(&held).await });
-        Ok(fetches.buffer_unordered(FETCHES_AT_ONCE).try_collect().await?)
+        Ok(fetches.buffer_unordered(at_once as usize).try_collect().await?)
     }
 }
 

@@ -144,21 +144,24 @@ impl Node {
 
     /// What keeps this node from being healthy, other than catching up, in words for its operator.
     pub(crate) fn trouble(&self) -> Option<String> {
-        let health = self.health();
+        self.trouble_with(&self.health())
+    }
+
+    fn trouble_with(&self, health: &Health) -> Option<String> {
         let clock = health.clock_error_ms.map(|error_ms| {
             let way = if error_ms > 0 { "ahead of" } else { "behind" };
             format!("this node's clock is {way} most other nodes'; check that NTP runs")
         });
-        let stalled = self.stalled(&health).map(|stalled| stalled.message);
+        let stalled = self.stalled(health).map(|stalled| stalled.message);
         let secret = self.lost_secret().then(|| LOST_SECRET.to_owned());
-        let blobs = self.lost_blobs(&health).map(|lost| lost.message);
+        let blobs = self.lost_blobs(health).map(|lost| lost.message);
         let woken =
             health.has_just_woken.then(|| "this node stood still, and is catching up".to_owned());
         let behind = health
             .is_behind
             .then(|| "this node is catching up on blocks that it missed".to_owned());
         let seal = health.is_seal_overdue.then(|| {
-            match waiting(&self.ledger.snapshot().progress, &self.missing(&health), &health) {
+            match waiting(&self.ledger.snapshot().progress, &self.missing(health), health) {
                 Some((_, Waiting { message, .. })) => {
                     format!("the seal is overdue, and is {message}")
                 }
@@ -178,8 +181,9 @@ impl Node {
         let mut logged = None;
         loop {
             tokio::time::sleep(Duration::from_millis(HEARTBEAT_MS)).await;
-            self.time_wait();
-            let trouble = self.trouble();
+            let health = self.health();
+            self.time_wait(&health);
+            let trouble = self.trouble_with(&health);
             match &trouble {
                 _ if trouble == logged => {}
                 Some(trouble) => tracing::warn!("{trouble}"),
@@ -189,9 +193,9 @@ impl Node {
         }
     }
 
-    fn time_wait(&self) {
-        let (progress, health) = (self.ledger.snapshot().progress, self.health());
-        let waiting = waiting(&progress, &self.missing(&health), &health);
+    fn time_wait(&self, health: &Health) {
+        let progress = self.ledger.snapshot().progress;
+        let waiting = waiting(&progress, &self.missing(health), health);
         self.wait
             .lock()
             .note(waiting.map(|(need, _)| (progress.stage(), need)), self.clock.steady_ms());

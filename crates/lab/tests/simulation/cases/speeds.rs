@@ -1,6 +1,6 @@
 //! Work follows the speeds that servers state, which may be false.
 
-use parmix_lab::workload::Disk;
+use parmix_lab::{lies::Name, workload::Disk};
 
 use super::publish_all;
 use crate::{
@@ -60,6 +60,19 @@ fn the_work_of_servers_that_are_dead_at_the_close_is_shared_evenly_from_the_firs
     println!("healthy {} ms, three dead {} ms", reports[0].took_ms, reports[1].took_ms);
     assert_eq!(shuffles(&reports[1]), [12, 12, 12, 0, 0, 0, 12, 12, 12]);
     assert!(reports[1].wasted() == 0 && 6 * reports[1].took_ms <= 9 * reports[0].took_ms);
+}
+
+#[test]
+fn liars_who_state_no_speed_or_the_highest_change_no_result() {
+    let mut rounds = Vec::new();
+    for claim in [0, 1 << 32] {
+        for (seed, lie) in (0..).zip([Name::Tag, Name::Withhold, Name::BadShare]) {
+            let round = machines(seed, EVEN, [2, 2, 2, claim, claim, claim, 2, 2, 2]);
+            let round = (3..=5).fold(round, |round, liar| round.with_lie(liar, lie));
+            rounds.extend([Scenario { batches: 1, ..round.clone() }, round]);
+        }
+    }
+    publish_all(&rounds);
 }
 
 #[test]

@@ -12,6 +12,7 @@ use crate::{OfferId, Offered, Task, Track};
 pub struct Attempt {
     pub(super) track: Arc<MixTrack>,
     pub(super) offers: BTreeMap<OfferId, Arc<Offered>>,
+    unsettled: BTreeMap<OfferId, Arc<Offered>>,
     pub(super) accepted: BTreeMap<Task, Arc<Offered>>,
     pub(super) may_decrypt: bool,
     /// How many batches have passed each step.
@@ -24,6 +25,7 @@ impl Attempt {
         Arc::new(Self {
             track: Arc::new(track),
             offers: BTreeMap::new(),
+            unsettled: BTreeMap::new(),
             accepted: BTreeMap::new(),
             may_decrypt: false,
             passed: BTreeMap::new(),
@@ -44,6 +46,11 @@ impl Attempt {
     /// Every offer, accepted or not.
     pub fn offers(&self) -> impl Iterator<Item = &Offered> {
         self.offers.values().map(Arc::as_ref)
+    }
+
+    /// The offers that fewer than T+1 servers vouch for. A share needs no vouches, so it is among them only if accused.
+    pub fn unsettled_offers(&self) -> impl Iterator<Item = &Offered> {
+        self.unsettled.values().map(Arc::as_ref)
     }
 
     /// The offer that was accepted for a task.
@@ -92,6 +99,18 @@ impl Attempt {
 
     fn passed(&self, step: Step) -> usize {
         self.passed.get(&step).map_or(0, |&batches| batches.into())
+    }
+
+    /// Stores an offer, or replaces it by one that more servers have judged.
+    pub(super) fn store(&mut self, offered: Offered, threshold: usize) {
+        let (id, offered) = (offered.id(), Arc::new(offered));
+        let needs_judges = !matches!(id.task, Task::Share { .. }) || !offered.accusers().is_empty();
+        if needs_judges && offered.vouchers().len() < threshold {
+            self.unsettled.insert(id, offered.clone());
+        } else {
+            self.unsettled.remove(&id);
+        }
+        self.offers.insert(id, offered);
     }
 
     /// Accepts one of its offers. Nobody can judge that any more, so it never changes again.

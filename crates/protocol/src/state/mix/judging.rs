@@ -59,8 +59,7 @@ impl Mix {
         if let Task::Output { batch } = offer.task {
             let track = self.track_of(batch);
             let claim = Claim::from_bytes(track.width(), &offer.claim).ok()?;
-            let own =
-                claim.check_endorsement(track.keys(), author, batch, &offer.endorsement).ok()?;
+            let own = track.check_endorsement(offered.id(), &claim, author, &offer.endorsement)?;
             offered.claim = Some((claim, vec![own]));
         } else if !offer.claim.is_empty() || !offer.endorsement.is_empty() {
             return None;
@@ -78,9 +77,9 @@ impl Mix {
     ) -> Result<(), Invalid> {
         let mut offered = self.open_to_judgement(server, id, offer, blamed)?;
         if let Some((claim, endorsements)) = &mut offered.claim {
-            let (batch, keys) = (id.task.batch(), self.track_of(id.task.batch()).keys());
-            let checked = claim.check_endorsement(keys, server, batch, endorsement);
-            endorsements.push(checked.map_err(|_| Invalid::FalseEndorsement)?);
+            let track = self.track_of(id.task.batch());
+            let checked = track.check_endorsement(id, claim, server, endorsement);
+            endorsements.push(checked.ok_or(Invalid::FalseEndorsement)?);
         } else if !endorsement.is_empty() {
             return Err(Invalid::FalseEndorsement);
         }
@@ -138,10 +137,7 @@ impl Mix {
                 blame(blamed, voucher, Evidence::FalseVouch { task, author });
             }
         } else if offered.vouchers.len() >= self.round.threshold() {
-            let holds = offered.claim.as_ref().is_none_or(|(claim, endorsements)| {
-                claim.holds(self.track_of(task.batch()).keys(), endorsements) == Ok(true)
-            });
-            if !holds {
+            if !self.track_of(task.batch()).claim_holds(&offered) {
                 blame(blamed, author, Evidence::FalseOutput { task });
             } else if !matches!(task, Task::Share { .. }) && self.author_of(task).is_none() {
                 is_accepted = true;
@@ -150,8 +146,9 @@ impl Mix {
                 }
             }
         }
+        let threshold = self.round.threshold();
         let Some(attempt) = self.attempt_mut(task.batch()).map(Arc::make_mut) else { return };
-        attempt.offers.insert(offered.id(), Arc::new(offered));
+        attempt.store(offered, threshold);
         if is_accepted {
             attempt.accept(OfferId { task, author });
             self.release_for_decryption();

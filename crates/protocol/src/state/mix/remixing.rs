@@ -43,9 +43,14 @@ impl Mix {
     /// The offers whose blobs belong to the record: those accepted, and those that are evidence. Nothing of a
     /// replaced attempt is among them.
     pub(in crate::state) fn recorded<'a>(&'a self, blamed: &Blamed) -> Vec<&'a Offered> {
-        let mut recorded = Vec::from_iter(self.accepted_offers());
         // Shuffles come before outputs, whatever their tracks.
-        recorded.sort_by_key(|offered| matches!(offered.id().task, Task::Output { .. }));
+        let (mut recorded, mut outputs) = (Vec::new(), Vec::new());
+        for (task, offered) in self.attempts().flat_map(|attempt| &attempt.accepted) {
+            let list =
+                if matches!(task, Task::Output { .. }) { &mut outputs } else { &mut recorded };
+            list.push(offered.as_ref());
+        }
+        recorded.extend(outputs);
         for (&author, evidence) in blamed {
             if let Evidence::Accused { task } = *evidence {
                 recorded.extend(self.offer(OfferId { task, author }));

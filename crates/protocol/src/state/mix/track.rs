@@ -1,14 +1,19 @@
 //! What is fixed about one attempt at one track once the coin is open.
 
 use std::{
+    collections::BTreeMap,
     ops::Range,
-    sync::{Arc, OnceLock},
+    sync::{Arc, Mutex, OnceLock, PoisonError},
 };
 
-use parmix_crypto::{BatchId, Digest, MemberId, PublicKey, ciphertext_len, keygen::RoundKeys};
+use parmix_crypto::{
+    BatchId, Digest, MemberId, PublicKey, ServerId, ciphertext_len,
+    decrypt::{Claim, Endorsement},
+    keygen::RoundKeys,
+};
 
 use crate::{
-    Round, Track,
+    OfferId, Offered, Round, Track,
     ballot::Form,
     constituency::ConstituencyId,
     layout::Layout,
@@ -28,7 +33,13 @@ pub struct MixTrack {
     keys: Arc<RoundKeys>,
     coin: Digest,
     assignment: OnceLock<Vec<Vec<u32>>>,
+    /// Each server's last true endorsement of each output, with a hash of the claim and the bytes that it was checked from.
+    endorsements: Mutex<BTreeMap<(OfferId, ServerId), Checked>>,
+    /// Whether each output's claim holds, with the digest of the offer that made it.
+    verdicts: Mutex<BTreeMap<OfferId, (Digest, bool)>>,
 }
+
+type Checked = (Digest, Endorsement);
 
 impl MixTrack {
     /// The first attempt at each of the planned tracks, in a round with these keys and this coin.
@@ -54,7 +65,18 @@ impl MixTrack {
                     .into(),
             };
             let (round, plan, assignment) = (round.clone(), plan.clone(), OnceLock::new());
-            tracks.push(Self { round, plan, form, columns, keys, coin, assignment });
+            let (endorsements, verdicts) = Default::default();
+            tracks.push(Self {
+                round,
+                plan,
+                form,
+                columns,
+                keys,
+                coin,
+                assignment,
+                endorsements,
+                verdicts,
+            });
         }
         tracks
     }
@@ -70,7 +92,42 @@ impl MixTrack {
             keys: self.keys.clone(),
             coin: self.coin,
             assignment: OnceLock::new(),
+            endorsements: Mutex::default(),
+            verdicts: Mutex::default(),
         })
+    }
+
+    /// `server`'s endorsement of the claim of output `id`, if `bytes` are one. A node judges a statement anew for every
+    /// block that it waits or is pending, so the arithmetic is done only the first time.
+    pub(super) fn check_endorsement(
+        &self,
+        id: OfferId,
+        claim: &Claim,
+        server: ServerId,
+        bytes: &[u8],
+    ) -> Option<Endorsement> {
+        let known = || self.endorsements.lock().unwrap_or_else(PoisonError::into_inner);
+        // All claims of a track have one length.
+        let digest = Digest::of(&[claim.to_bytes().as_slice(), bytes].concat());
+        if let Some((_, endorsement)) = known().get(&(id, server)).filter(|it| it.0 == digest) {
+            return Some(endorsement.clone());
+        }
+        let endorsement =
+            claim.check_endorsement(&self.keys, server, id.task.batch(), bytes).ok()?;
+        known().insert((id, server), (digest, endorsement.clone()));
+        Some(endorsement)
+    }
+
+    /// Whether the claim of an offer with T+1 vouchers holds, if it makes one. Any T+1 true endorsements give the same answer.
+    pub(super) fn claim_holds(&self, offered: &Offered) -> bool {
+        let Some((claim, endorsements)) = &offered.claim else { return true };
+        let mut known = self.verdicts.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(&(_, holds)) = known.get(&offered.id()).filter(|it| it.0 == offered.digest()) {
+            return holds;
+        }
+        let holds = claim.holds(&self.keys, endorsements) == Ok(true);
+        known.insert(offered.id(), (offered.digest(), holds));
+        holds
     }
 
     /// The inputs that the coin gives to a batch, row by row, by their numbers on the board.
