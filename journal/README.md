@@ -178,6 +178,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [reviewing-events-and-time](reviewing-events-and-time.md): reviewing the retiring of keys, the upgrade and authenticated time
 - [checking-the-closing-period](checking-the-closing-period.md): what an outside test found of the closing period and of retiring: no owed ballot lost in 195 rounds, and five limits
 - [reviewing-the-early-seal](reviewing-the-early-seal.md): its anonymity worked out independently, and faults in the early work on real processes
+- [review-of-small-batches](review-of-small-batches.md): speeds, small jobs and wide proofs held under faults, and cheaper scans did not make 400 constituencies faster
 
 ## Bugs
 
@@ -415,3 +416,4 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [373](bug-373-two-results-on-one-register.md), fixed: one vote had two results on one register
 - [374](bug-374-a-chair-kept-a-round-shut.md), fixed: a chair could keep the organiser's round from opening
 - [375](bug-375-a-desk-looked-in-the-old-round.md), fixed: a desk said that a member who had voted had not
+- [377](bug-377-a-round-read-two-clocks.md), fixed: a later round read its register's clock, and extended itself on healthy nodes
