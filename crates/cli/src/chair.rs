@@ -7,10 +7,11 @@ use std::{
     path::{Path, PathBuf},
     process::ExitCode,
     sync::Arc,
+    time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use parmix_client::{Outcome, printable};
+use parmix_client::{Error, Outcome, printable};
 use parmix_crypto::{RoundId, sign::SigningKey};
 use parmix_protocol::{
     Reason, Round,
@@ -37,6 +38,7 @@ const VOTES: &str = "votes";
 const OPENING_SLACK_MS: u64 = 5000;
 /// The notice runs from the block that holds the close.
 const CLOSING_SLACK_MS: u64 = 2000;
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -88,7 +90,7 @@ impl Command {
             Self::Call(args) => block_on(chair.call(&args)),
             Self::Close(output) => block_on(chair.close(output)),
             Self::Result { number, output } => {
-                let (number, round) = block_on(chair.vote(number))?;
+                let (number, round) = block_on(chair.await_vote(number))?;
                 let dir = Path::new(VOTES).join(number.to_string());
                 create_dir_durably(&dir).with_context(|| files::cannot_write(&dir))?;
                 files::replace(&dir.join(MANIFEST), &round.manifest().to_bytes())?;
@@ -252,6 +254,22 @@ impl Chair {
 
     async fn standing(&self, round: &Round) -> Option<Standing> {
         self.board.ask(|status| Some(status.item(round.id().0)?.standing)).await.agreed()?
+    }
+
+    /// Finds a vote however long the nodes are away, since the wait for its result must outlast an outage.
+    async fn await_vote(&self, wanted: Option<u32>) -> Result<(u32, Arc<Round>)> {
+        let mut has_said = false;
+        loop {
+            match self.vote(wanted).await {
+                Err(error) if matches!(error.downcast_ref(), Some(Error::Unavailable { .. })) => {
+                    if !std::mem::replace(&mut has_said, true) {
+                        eprintln!("Too few nodes answer. This waits for them.");
+                    }
+                    tokio::time::sleep(ASK_AGAIN_AFTER).await;
+                }
+                found => return found,
+            }
+        }
     }
 
     /// The series' vote with this number, or else its latest.

@@ -3,7 +3,7 @@
 use crate::{
     federation::Federation,
     guide::{Desk, block},
-    office::{invited_vote, issuer, links, list_of, usual_members},
+    office::{invited_vote, issuer, links, list_of, resume, usual_members},
 };
 
 /// Proposes the guide's meeting, from now on and with short votes, and has every body approve it. Returns the chair's desk.
@@ -104,7 +104,7 @@ fn a_chair_holds_two_votes_on_one_letter_and_a_majority_ends_the_series() {
 
 #[test]
 fn a_meeting_after_a_vote_needs_no_new_letters_and_keeps_its_changes() {
-    let (federation, earlier) = invited_vote(toml::Table::new());
+    let (mut federation, earlier) = invited_vote(toml::Table::new());
     issuer(&earlier, 0, "revoke 1");
     let organiser = federation.desk("organiser/congress");
     earlier.expect(0, "parmix new ../congress --meeting --after .");
@@ -122,6 +122,14 @@ fn a_meeting_after_a_vote_needs_no_new_letters_and_keeps_its_changes() {
     );
     chair.follow("close");
     assert!(chair.expect(5, block("step=chair-result")).contains("too few"));
+
+    // The chair may ask for the result in the middle of an outage.
+    federation.nodes.fill_with(|| None);
+    std::thread::scope(|scope| {
+        scope.spawn(|| chair.expect(5, "parmix chair result 2> waiting.txt"));
+        chair.wait_for("test -s waiting.txt");
+        resume(&mut federation);
+    });
 }
 
 #[test]
