@@ -81,6 +81,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [one-board-for-a-register](one-board-for-a-register.md): rounds share their register's board and threads, finished ones are replayed on demand, and a start reads checkpoints
 - [work-follows-speed](work-follows-speed.md): speeds on the board, seats in proportion, liars who boast, and comments in spare time
 - [an-officer-tries-registers](an-officer-tries-registers.md): an officer tries registers
+- [an-outsider-checks-registers](an-outsider-checks-registers.md): no receipted ballot lost; `chair result` gave up in an outage; two false alarms
 
 ## Trade-offs, measured
 
