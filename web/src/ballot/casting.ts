@@ -3,7 +3,8 @@
 // A ballot is sent only after a press of a button on this visit.
 
 import { attempt, equalBytes } from "../crypto/bytes.ts";
-import { newsCard, nextVote } from "../member/news.ts";
+import { nextVote } from "../member/following.ts";
+import { newsCard } from "../member/news.ts";
 import { actions, show, working } from "../member/screen.ts";
 import { codeCard } from "../member/summary.ts";
 import { t } from "../member/text.ts";

@@ -1,7 +1,8 @@
 // The receipt for the ballot that was cast with this member's link.
 
 import { toHex } from "../crypto/bytes.ts";
-import { newsCard, nextVote } from "../member/news.ts";
+import { nextVote } from "../member/following.ts";
+import { newsCard } from "../member/news.ts";
 import { actions, show } from "../member/screen.ts";
 import { codeCard, receiptFacts } from "../member/summary.ts";
 import { t } from "../member/text.ts";

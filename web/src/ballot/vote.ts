@@ -1,8 +1,8 @@
 // A member's way through the page: choose, review, then cast or test.
 
 import type { PublicKey } from "../crypto/encryption.ts";
-import type { Shown } from "../member/following.ts";
-import { newsCard, nextVote } from "../member/news.ts";
+import { type Shown, nextVote } from "../member/following.ts";
+import { newsCard } from "../member/news.ts";
 import {
   type Screen,
   actions,

@@ -5,13 +5,15 @@ import type { RegisterServers } from "../net/register.ts";
 import type { Servers } from "../net/servers.ts";
 import { Watch } from "../net/watch.ts";
 import type { Round } from "../protocol/round.ts";
-import { h, note } from "../ui/dom.ts";
+import { type Child, fill, h, note } from "../ui/dom.ts";
 import { moment } from "../ui/language.ts";
 import { spoken, words } from "../ui/wording.ts";
 import { show, showWaiting, working } from "./screen.ts";
 import { t } from "./text.ts";
 
 const TICK_MS = 1_000;
+/** A page that comes back into view has heard the servers within this long. */
+const USUAL_MS = 3_000;
 /** Outside a series, only an abort can bring news before the cutoff. So the page looks only about this often. */
 const REST_MS = 600_000;
 /** Pages spread their first requests after such a cutoff over this long, since the servers are busiest then. */
@@ -26,11 +28,24 @@ export interface Shown {
   leave(): Promise<void> | void;
 }
 
+const staying = h("div", { role: "status" });
+/** For how long the page has been in view without the word of T+1 servers. */
+let unheardMs = 0;
+
+/** In a meeting, tells the member to stay, or that the page would not hear of the next vote. Each call updates that. */
+export function nextVote({ manifest }: Round): Child {
+  const said = unheardMs > USUAL_MS ? unreachable() : note("calm", t("next.stay"));
+  // A screen reader reads it out at every change.
+  if (said.textContent !== staying.textContent) fill(staying, said);
+  return manifest.series && staying;
+}
+
+const unreachable = () => note("warn", t(navigator.onLine ? "wait.unreachable" : "wait.offline"));
+
 /** Calls `present` with the latest round that has opened, and then with each later one. */
 export function follow(
   register: RegisterServers,
   present: (round: Round, first: number) => Shown,
-  whenUnheard = showUnheard,
 ): void {
   const watch = new Watch(register, () => void update());
   const spread = Math.random();
@@ -72,20 +87,20 @@ export function follow(
     (document.hidden && stage >= 0) || isResting() ? watch.stop() : watch.start();
 
   showWaiting(() => t("loading.vote"));
-  const unheard = setTimeout(whenUnheard, register.timing.lookUpMs);
+  const unheard = setTimeout(showUnheard, register.timing.lookUpMs);
   addEventListener("visibilitychange", pace);
-  setInterval(pace, TICK_MS);
+  setInterval(() => {
+    unheardMs = document.hidden || watch.isCurrent ? 0 : unheardMs + TICK_MS;
+    if (shown) nextVote(shown.servers.round);
+    pace();
+  }, TICK_MS);
   pace();
 }
 
 function showUnheard(): void {
   show(() => ({
     title: t("loading.title"),
-    body: [
-      working(t("loading.vote")),
-      note("warn", t(navigator.onLine ? "wait.unreachable" : "wait.offline")),
-      h("p", {}, t("news.unclear")),
-    ],
+    body: [working(t("loading.vote")), unreachable(), h("p", {}, t("news.unclear"))],
   }));
 }
 

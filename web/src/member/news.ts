@@ -17,7 +17,6 @@ import {
 } from "../protocol/api.ts";
 import { constituencyOf } from "../protocol/form.ts";
 import { type News, newsFrom, newsIn } from "../protocol/reports.ts";
-import type { Round } from "../protocol/round.ts";
 import { type Decided, charts } from "../ui/counts.ts";
 import { type Child, type Tone, button, fill, h, note } from "../ui/dom.ts";
 import { moment } from "../ui/language.ts";
@@ -111,10 +110,6 @@ export function newsCard(servers: Servers, askNow: boolean, member?: number): HT
     auditLink(),
   );
 }
-
-/** In a meeting, tells the member to stay. */
-export const nextVote = ({ manifest }: Round): Child =>
-  manifest.series && note("calm", t("next.stay"));
 
 /** The link's text is its address, so that a member can compare it with their letter. */
 function auditLink(): Child {
