@@ -82,6 +82,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [work-follows-speed](work-follows-speed.md): speeds on the board, seats in proportion, liars who boast, and comments in spare time
 - [an-officer-tries-registers](an-officer-tries-registers.md): an officer tries registers
 - [an-outsider-checks-registers](an-outsider-checks-registers.md): no receipted ballot lost; `chair result` gave up in an outage; two false alarms
+- [a-member-tries-registers](a-member-tries-registers.md): 2,000 pages behind one address, and rounds that change under a member
 
 ## Trade-offs, measured
 
@@ -418,3 +419,4 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [374](bug-374-a-chair-kept-a-round-shut.md), fixed: a chair could keep the organiser's round from opening
 - [375](bug-375-a-desk-looked-in-the-old-round.md), fixed: a desk said that a member who had voted had not
 - [377](bug-377-a-round-read-two-clocks.md), fixed: a later round read its register's clock, and extended itself on healthy nodes
+- [386](bug-386-a-page-that-could-not-hear.md), fixed: a page that reached no server promised to show the next vote
