@@ -181,6 +181,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [checking-the-closing-period](checking-the-closing-period.md): what an outside test found of the closing period and of retiring: no owed ballot lost in 195 rounds, and five limits
 - [reviewing-the-early-seal](reviewing-the-early-seal.md): its anonymity worked out independently, and faults in the early work on real processes
 - [review-of-small-batches](review-of-small-batches.md): speeds, small jobs and wide proofs held under faults, and cheaper scans did not make 400 constituencies faster
+- [promises-on-a-register](promises-on-a-register.md): what registers and the early seal change in the promises
 
 ## Bugs
 
