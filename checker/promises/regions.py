@@ -100,7 +100,7 @@ def nothing_is_decrypted_but_the_columns_of_a_track(run):
     first_number = min(shapes, default=2 * len(early_work(run.record).early_sizes) if run.record else 0)
     for offer in run.record.offers if run.record else []:
         # Early and late batches have the lowest numbers. They are shuffled in phase one, and nothing more.
-        if offer.task.kind == "shuffle" and offer.task.step <= run.manifest["tolerate"] and offer.task.batch < first_number:
+        if offer.task.kind == "shuffle" and offer.task.step <= run.record.manifest["tolerate"] and offer.task.batch < first_number:
             continue
         if offer.task.batch not in shapes:
             yield f"server {offer.author} worked on batch {offer.task.batch}, which is in no track"
