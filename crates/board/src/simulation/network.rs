@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
-    sync::Arc,
+    sync::{Arc, Weak},
     time::Duration,
 };
 
@@ -29,10 +29,20 @@ pub struct Packet {
 pub struct Socket {
     pub node: usize,
     pub sent: Arc<Mutex<Vec<Packet>>>,
+    /// Gone once the process has crashed. An aborted task's children may still run once, but a dead machine sends nothing.
+    pub power: Weak<()>,
 }
 
 impl Transport for Socket {
     fn send(&self, to: &[NodeId], channel: Channel, bytes: Bytes) {
+        if self.power.strong_count() == 0 {
+            tracing::debug!(
+                node = self.node,
+                is_vote = channel == Channel::Votes,
+                "a crashed process tried to send"
+            );
+            return;
+        }
         let packet =
             |to: &NodeId| Packet { from: self.node, to: to.index(), channel, bytes: bytes.clone() };
         self.sent.lock().extend(to.iter().map(packet));

@@ -70,6 +70,7 @@ pub struct Process {
     judged: usize,
     /// The view that it must have applied by the time it calls itself voting.
     owed_view: u64,
+    _power: Arc<()>,
 }
 
 /// Plays `scenario` on a board whose nodes have joined and are not running.
@@ -130,8 +131,12 @@ impl World {
         app.seal_after.store(self.seal_after, SeqCst);
         let context = self.context.child("machine");
         let keys = Arc::new(Keys::new(&machine.config).unwrap());
-        let mut transport: Box<dyn Transport> =
-            Box::new(Socket { node: index, sent: self.sent.clone() });
+        let power = Arc::new(());
+        let mut transport: Box<dyn Transport> = Box::new(Socket {
+            node: index,
+            sent: self.sent.clone(),
+            power: Arc::downgrade(&power),
+        });
         if let Some(liar) = &machine.liar {
             transport = lab::tamper(transport, &keys, machine.config.me, liar.clone());
         }
@@ -149,7 +154,8 @@ impl World {
         let (running, journal) = (node.clone(), machine.journal.clone());
         let task = context.spawn(|context| async move { running.run(context, journal).await });
         let owed_view = self.well_known_view();
-        self.machines[index].process = Some(Process { node, app, task, judged: 0, owed_view });
+        self.machines[index].process =
+            Some(Process { node, app, task, judged: 0, owed_view, _power: power });
     }
 
     fn sync_disks(&self, journal: &Folder, lag: Duration, tasks: &Tasks) -> SyncDisks {

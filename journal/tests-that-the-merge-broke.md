@@ -1,0 +1,15 @@
+# Four tests that failed once registers and the faster mix met
+
+2027-01-08. In force.
+
+**The board's simulation, seed 417: "node 2 voted in view 22, which it has forgotten".** That is the fault which the rejoin rule exists to prevent, and the rule had just changed. But the node had logged no rejoining at all.
+The vote came from the *old* process: the simulated crash aborts a task, and its children can run once more. They then sent a vote after the power cut and the loss of the journal, which no machine can do. A trace confirmed it.
+A crashed process's socket is now dead. The referee, the seeds and the limits are unchanged, and an independent reader found the test as strict. Dropping a packet changes a seed's later course, so the trace is the evidence, and not that the seed passes.
+
+**The public page's "standing in for" a dead server.** A server that is down at the close now gets no work, so nobody stands in for it. The test has a server that withholds its shuffles too, and four batches, so that each liar has a turn.
+
+**Bug 32's case** proposed faster than nodes make one-time keys, since a register takes one too. It waits for new keys after each proposal.
+
+**Bug 48's case** failed once on a very crowded host: a node never called the board stalled. Our guess is that it had not begun the round when two others were stopped. That was not reproduced. The case now waits until the round is open.
+
+Which server shuffles what now follows measured speeds. A test with a lone batch can no longer assume that a given liar gets a turn.
