@@ -13,9 +13,9 @@ with Cluster(servers=3, witnesses=2) as cluster:
     for number in range(STOCK_OF_KEYS):
         cluster.new("earlier", open=f"in {number + 1}m")
         cluster.propose("earlier")
+        for name in cluster.running:
+            until(f"{name} to make new keys", lambda: len(list((cluster.dir / name).glob("**/*-" + "?" * 64))) >= STOCK_OF_KEYS)
     cluster.new("vote", more="strict_secrecy = true")
-    for name in cluster.running:
-        until(f"{name} to make new keys", lambda: len(list((cluster.dir / name).glob("**/*-" + "?" * 64))) >= STOCK_OF_KEYS)
     said = cluster.run("propose", cwd="vote", say="yes\n")
     if said.code and "strict_secrecy" in said.err:
         sys.exit(0)

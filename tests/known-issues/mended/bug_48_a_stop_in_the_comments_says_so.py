@@ -8,6 +8,8 @@ from rig.cluster import Cluster
 with Cluster() as cluster:
     round, links = cluster.open_round("vote", more='comment_bytes = 140\ncomments = "apart"')
     left = cluster.names[:3]
+    for name in left:
+        until(f"{name} to open the round", lambda: cluster.status(name, "vote").get("phase") == "intake")
     for name in cluster.names[3:]:
         cluster.stop(name)
     for name in left:

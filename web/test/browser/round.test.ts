@@ -15,7 +15,7 @@ import { crowdVotes } from "../support/crowd.ts";
 import { cast, review } from "../support/member.ts";
 import { FORM } from "../support/pretend.ts";
 
-const [HONEST, DEAD, FALSE_KEY, CHEAT] = [0, 2, 5, 7];
+const [HONEST, DEAD, FALSE_KEY, WITHHOLDER, CHEAT] = [0, 2, 5, 6, 7];
 const REGIONS = "Coast Highlands Islands Lakes Lowlands Marches Moors Uplands Valleys".split(" ");
 const CROWD = Number(process.env.CROWD ?? 24);
 const HOSTILE = [
@@ -31,13 +31,14 @@ let hosts: string[];
 
 before(async () => {
   const witnesses = ["Returning officer", "Scrutineer"];
-  const lies = { [FALSE_KEY]: "false-key", [CHEAT]: "replace" };
+  const lies = { [FALSE_KEY]: "false-key", [WITHHOLDER]: "withhold", [CHEAT]: "replace" };
   await cluster.start({
     servers: REGIONS,
     witnesses,
     tolerate: 3,
     members: 2 * CROWD + 40,
     lies,
+    batches: 4,
     comments: "apart",
     keylessPages: true,
   });
@@ -110,7 +111,8 @@ test("the public page follows the round from the turnout to the result", async (
   await unfold(page);
   for (const name of [
     `${REGIONS[CHEAT]} was caught cheating`,
-    `standing in for ${REGIONS[DEAD]}`,
+    // The dead server has turns only if the jump of the clocks left no time to state speeds.
+    new RegExp(`standing in for (${REGIONS[WITHHOLDER]}|${REGIONS[DEAD]})`),
   ]) {
     await page.getByRole("cell", { name }).first().waitFor();
   }

@@ -51,6 +51,8 @@ export interface Plan {
   autoExtend?: string;
   /** As in round.toml. So small a round then names its batches, or it would have only one. */
   earlySeal?: string;
+  /** With several batches, every server that is up has shuffles to make, whatever speed it states. */
+  batches?: number;
   /** What each dishonest server does, by its number. */
   lies?: Record<number, string>;
   /** The end of round.toml, from the title on, in place of the usual questions. */
@@ -337,6 +339,7 @@ function planFile(plan: Plan, ballotUrl: string, checkerUrl: string): string {
     cutoff = "in ${WINDOW_HOURS}h"
     auto_extend = "${plan.autoExtend ?? "off"}"
     ${plan.earlySeal ? `early_seal = "${plan.earlySeal}"\nbatches = 2` : ""}
+    ${plan.batches ? `batches = ${plan.batches}` : ""}
     min_cell = 1
     comment_bytes = ${FORM.comment_bytes}
     comments = "${comments}"
