@@ -1,4 +1,4 @@
-# Four tests that failed once registers and the faster mix met
+# Tests that failed once registers and the faster mix met
 
 2027-01-08. In force.
 
@@ -11,5 +11,11 @@ A crashed process's socket is now dead. The referee, the seeds and the limits ar
 **Bug 32's case** proposed faster than nodes make one-time keys, since a register takes one too. It waits for new keys after each proposal.
 
 **Bug 48's case** failed once on a very crowded host: a node never called the board stalled. Our guess is that it had not begun the round when two others were stopped. That was not reproduced. The case now waits until the round is open.
+
+**Three counts of a page's connections** rose by one, where the member's first server is out. They were set before nodes began to close the opening's connection unless asked to keep it, and a page asks only its first server.
+So these bounds are looser, as the product is. Keeping every such connection would leave T idle ones for each member.
+
+**A page that misses two votes** timed out once on a crowded host, and passed four times alone. We think that it was let back before the third vote had opened, and so went on to the second. The test now waits for that opening.
+If so, a member's note about a lost ballot can be replaced within a moment by the next vote's.
 
 Which server shuffles what now follows measured speeds. A test with a lone batch can no longer assume that a given liar gets a turn.

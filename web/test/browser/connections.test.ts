@@ -100,10 +100,10 @@ test("a member whose first server sheds load asks it once, and then keeps to the
   const third = (first + 2) % SERVERS.length;
   const servers = sent.slice(1).map(({ url }) => cluster.origins.indexOf(new URL(url).origin));
   assert.deepEqual(servers, [first, next, third, next, next, next]);
-  // Chromium itself may try once more after a reset.
+  // Chromium itself may try once more after a reset. Only the first server is asked to keep the opening's connection.
   assert.deepEqual(
     [next, third].map((server) => connections.filter((it) => it === server).length),
-    [2, 1],
+    [3, 1],
   );
 });
 

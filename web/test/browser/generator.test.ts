@@ -124,8 +124,8 @@ async function trace(t: TestContext, votes: typeof labVotes, silence?: Silence) 
 
 const CASES: [string, Silence | undefined, number][] = [
   ["in a healthy round", undefined, 3],
-  ["when the member's first server is silent", "always", 4],
-  ["when that server resets every connection", "resets", 5],
+  ["when the member's first server is silent", "always", 5],
+  ["when that server resets every connection", "resets", 6],
   ["when that server swallows the ballot", "at the ballot", 4],
 ];
 
