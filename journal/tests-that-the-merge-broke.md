@@ -18,4 +18,7 @@ So these bounds are looser, as the product is. Keeping every such connection wou
 **A page that misses two votes** timed out once on a crowded host, and passed four times alone. We think that it was let back before the third vote had opened, and so went on to the second. The test now waits for that opening.
 If so, a member's note about a lost ballot can be replaced within a moment by the next vote's.
 
+**A member's connection was reset during a flood of bundles,** in one of three whole runs, each at a load of several hundred. It had happened before registers too. By reading, a port that gets no core for a quarter of a second sheds callers, as it should.
+We did not trace it. The test is unchanged, and now runs last and alone.
+
 Which server shuffles what now follows measured speeds. A test with a lone batch can no longer assume that a given liar gets a turn.
