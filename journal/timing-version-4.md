@@ -2,14 +2,14 @@
 
 2027-01-08. In force.
 
-We timed `b8ca26b3`, which has registers, the early seal and work that follows speed, in turn with 0.3.0 (`3abadb8a`) on an idle 32-core EPYC without IFMA.
+We timed `54f5e859`, which has registers, the early seal and work that follows speed, in turn with 0.3.0 (`3abadb8a`) on an idle 32-core EPYC without IFMA.
 [Fourteen rounds](../bench/results/version-4-waits.csv) and [one series of eight](../bench/results/version-4-series.csv) are all the runs of that half hour.
 [The benchmarks](../docs/benchmarks.md#large-rounds-on-one-host) have the tables and the commands. **Version 4 lost no ballot and was faster from the cutoff in every pair, but it missed every target for that wait.**
 
 ## What they show
 
 - **500,000 ballots are verified 1.65 times as fast from the cutoff,** where the aim was 2.5. From the close it is 1.38 times. Three new runs took 50.8, 51.8 and, with a budget, 53.3 s.
-  One earlier run at `843d6526`, also without IFMA, took 58.2 s, with 2,325 s of CPU for mixing, 1,881 MiB, and 204 ms at p99 in the surge. It was not in turn with these, so it proves no gain since then.
+  One earlier run at `115c1dab`, also without IFMA, took 58.2 s, with 2,325 s of CPU for mixing, 1,881 MiB, and 204 ms at p99 in the surge. It was not in turn with these, so it proves no gain since then.
 - **That work has moved more than it has shrunk.** CPU in the window rose from 524 to 1,243 s, and all CPU for mixing fell by 3%, where the aim was 30%.
   The new figure includes the intake that ran beside early batches, so the true saving is larger by an amount that we did not measure.
 - **400 constituencies are 2.5 times as fast,** where the aim was 6. The 43.1 s agree with the 43.9 of [many-small-batches](many-small-batches.md), which had no run of 0.3.0 beside it.
