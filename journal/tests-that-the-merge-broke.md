@@ -22,3 +22,10 @@ If so, a member's note about a lost ballot can be replaced within a moment by th
 We did not trace it. The test is unchanged, and now runs last and alone.
 
 Which server shuffles what now follows measured speeds. A test with a lone batch can no longer assume that a given liar gets a turn.
+
+## Still owed an independent reader
+
+- The changes above to the browser tests and to the two cases.
+- `guides/corrections.rs` and `reruns.rs`, of which only the successors were read.
+- `guides/changes.rs`, `desks.rs`, `model.rs` and `cli/tests/organiser.rs`, of which only the assertions were read.
+- What registers changed in the corpus, the second verifier's tests, the checker and the simulation's model.
