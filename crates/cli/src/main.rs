@@ -11,27 +11,16 @@ macro_rules! eprintln {
     ($($words:tt)*) => { eprint!("{}\n", format_args!($($words)*)) };
 }
 
-mod board;
 mod chair;
-mod csv_file;
-mod exit;
-mod files;
-mod issuer;
 mod member;
-mod names;
 mod observer;
 mod operator;
 mod organiser;
-mod output;
-mod plan;
-mod source;
-mod table;
-mod terms;
-mod time;
 
 use std::{io, path::PathBuf, process::ExitCode};
 
 use clap::{CommandFactory, Parser};
+use parmix_office::{board, exit, files, issuer, names, output, plan, source, table, terms, time};
 
 /// A verifiable parallel mix network, for secret ballots and anonymous messages.
 #[derive(Parser)]

@@ -1,7 +1,5 @@
 //! Commands for anyone who follows a round.
 
-pub mod added;
-pub mod declare;
 mod fetch;
 mod given_up;
 mod progress;
@@ -9,9 +7,10 @@ pub mod report;
 pub mod result;
 mod status;
 pub mod verify;
-pub mod words;
 
 use std::process::ExitCode;
+
+pub use parmix_office::result::{added, declare, words};
 
 use crate::source::block_on;
 

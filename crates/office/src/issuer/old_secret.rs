@@ -157,8 +157,10 @@ fn batch_at(bytes: &[u8], at: usize) -> Option<&[u8]> {
 #[allow(clippy::unwrap_used, clippy::indexing_slicing, reason = "this is a test")]
 fn a_secret_of_version_0_3_0_still_says_whose_each_slot_is() {
     let round =
-        Round::parse(include_bytes!("../../tests/fixtures/issuer-0.3.0/manifest.json")).unwrap();
-    let mut bytes = include_bytes!("../../tests/fixtures/issuer-0.3.0/issuer.secret").to_vec();
+        Round::parse(include_bytes!("../../../cli/tests/fixtures/issuer-0.3.0/manifest.json"))
+            .unwrap();
+    let mut bytes =
+        include_bytes!("../../../cli/tests/fixtures/issuer-0.3.0/issuer.secret").to_vec();
     let old = OldMap::parse(&round, &bytes).unwrap();
     let on_roll = (1..=10).flat_map(|id: u32| old.slots(id.to_string().as_bytes()));
     assert_eq!(HashSet::<_>::from_iter(on_roll), (0..10).map(MemberId).collect());

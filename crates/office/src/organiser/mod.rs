@@ -1,0 +1,25 @@
+//! The organiser's commands. All but the first two work in a round's folder, and can be run again at any time.
+//!
+//! | file | written by | what |
+//! |---|---|---|
+//! | `round.toml`, `letter.html` | `new`, and then the organiser | |
+//! | `roll.bin`, `roll.json`, `issuer.secret`, `letters.secret` | `propose` | see [`crate::issuer::roll`] |
+//! | `register.json`, and `manifest.json` or `series.json` | `propose`, once the organiser has said yes | what was proposed last |
+//! | `chair/` | `propose`, for a series | see [`chair_folder`] |
+//! | `proposed/` | `propose` | copies of what the federation's folder notes of it |
+//! | `pages/`, `letters/` | `invite` | |
+//! | `record/`, `result/` | `finish` | |
+//!
+//! A later vote on the same register has a folder of its own, with no roll, secrets, pages or letters.
+
+pub mod chair_folder;
+mod crowds;
+mod draft;
+pub mod explain;
+pub mod federation;
+pub mod invite;
+pub mod new;
+mod office;
+pub mod pages;
+pub mod propose;
+mod wording;

@@ -1,0 +1,262 @@
+//! A scrutineer's report, as one page of HTML that is fit to print.
+
+use anyhow::Result;
+use jiff::{Timestamp, tz::TimeZone};
+use minijinja::{Environment, UndefinedBehavior};
+use parmix_client::printable;
+use parmix_crypto::ServerId;
+use parmix_protocol::{
+    Round, Track,
+    anonymity::Scenario,
+    ballot::Kind,
+    constituency::ConstituencyId,
+    result::{Outcome, RoundResult, TrackOutcome, TrackReport, electorate},
+};
+use parmix_record::Verified;
+use serde_json::{Value, json};
+
+use super::{
+    added::{Added, Counted, Counts},
+    declare::{self, Item, names, percent},
+};
+
+const TEMPLATE: &str = include_str!("report.html");
+
+/// The report on a record. Only one that has been verified can have it.
+pub fn html(verified: &Verified, added: &[Added]) -> Result<String> {
+    let (progress, result) = (verified.record().progress(), verified.result());
+    let (round, manifest) = (progress.round(), progress.round().manifest());
+    let items = declare::items_with(progress, result, added)?;
+    let entitled = electorate(manifest.members, result.changes.as_ref());
+    let context = json!({
+        "title": &*manifest.title,
+        "round": result.round,
+        "version": env!("CARGO_PKG_VERSION"),
+        "made": time(parmix_server::unix_ms()),
+        "opened": time(manifest.times.open_ms),
+        "close": (manifest.times.closing_ms() > 0).then(|| time(manifest.times.close_ms)),
+        "cutoff": time(manifest.times.cutoff_ms),
+        "reveal": (manifest.times.reveal_ms > 0).then(|| time(manifest.times.reveal_ms)),
+        "on_roll": manifest.members,
+        "entitled": entitled,
+        "inputs": result.inputs,
+        "turnout": percent(result.inputs.into(), entitled.into()),
+        "proofs": progress.recorded().len(),
+        "issuers": Vec::from_iter(manifest.issuing.issuers.iter().map(|it| &it.name)),
+        "servers": Vec::from_iter(manifest.servers.iter().map(|it| &it.name)),
+        "witnesses": Vec::from_iter(manifest.witnesses.iter().map(|it| &it.name)),
+        "tolerate": manifest.tolerate,
+        "changes": result.changes,
+        "ending": ending(round, result),
+        "has_added": !added.is_empty(),
+        "awaits_paper": items.iter().any(Item::awaits_paper),
+        "questions": Vec::from_iter(items.iter().map(|item| question(round, result, item))),
+        "constituencies": constituencies(round, result),
+        "conduct": conduct(round, result),
+        "crowds": crowds(round, result),
+    });
+    // The name's ending makes the engine escape every value.
+    let mut templates = Environment::new();
+    templates.set_undefined_behavior(UndefinedBehavior::SemiStrict);
+    templates.add_filter("n", grouped);
+    templates.add_template("report.html", TEMPLATE)?;
+    Ok(templates.get_template("report.html")?.render(context)?)
+}
+
+fn ending(round: &Round, result: &RoundResult) -> Value {
+    match &result.outcome {
+        Outcome::Published { tracks, tally, comments, .. } => json!({
+            "published": true,
+            "ballots": tally.ballots,
+            "spoiled": tally.spoiled,
+            "comments": comments.as_ref().map_or(tally, |apart| &apart.tally).comments,
+            "answers_only": tracks.contains(&Track::Answers) && comments.is_none(),
+        }),
+        Outcome::Aborted { reason, requests } => {
+            let said =
+                requests.iter().map(|it| (servers(round, &[it.server]), printable(&it.reason)));
+            json!({"published": false, "reason": reason.to_string(), "requests": Vec::from_iter(said)})
+        }
+    }
+}
+
+fn question(round: &Round, result: &RoundResult, item: &Item<'_>) -> Value {
+    let question = item.question;
+    let how = match question.kind {
+        Kind::One => "One choice each.".to_owned(),
+        Kind::UpTo { max } => {
+            format!("Up to {max} choices each, so the shares can add up to more than 100%.")
+        }
+        Kind::Ranked { max } => {
+            format!("Up to {max} ranked in order. The table gives first preferences.")
+        }
+    };
+    let mut columns =
+        Vec::from_iter(item.online.iter().map(|it| column("Online, verified", &it.counts)));
+    for (from, counts) in &item.added {
+        let name =
+            if *from == Counted::Paper { "Paper, not proved" } else { "Meeting, not proved" };
+        columns.push(column(name, counts));
+    }
+    columns.extend(item.total.iter().map(|it| column("Total", &it.counts)));
+    let last = item.last();
+    let shares = last.map(|it| {
+        Vec::from_iter(
+            it.counts.tally.counts.iter().map(|&votes| percent(votes, it.counts.chose())),
+        )
+    });
+    json!({
+        "constituency": item.constituency,
+        "place": item.constituency.map(|id| names(round, &[id])),
+        "number": item.number + 1,
+        "title": &*question.title,
+        "options": Vec::from_iter(question.options.iter().map(|option| &*option.title)),
+        "how": how,
+        "rule": question.rule.map(|rule| rule.in_words(question)),
+        "outcome": item.outcome(),
+        "online_outcome": item.total.as_ref().and(item.online.as_ref()).and_then(|it| item.sentence(it)),
+        "columns": columns,
+        "shares": shares,
+        "stages": last.and_then(|it| it.transfers.as_ref()).map(|count| count.in_words(question)),
+        "regions": if item.constituency.is_none() { by_region(round, result, item.number) } else { Vec::new() },
+    })
+}
+
+fn column(name: &str, counts: &Counts) -> Value {
+    json!({
+        "name": name, "votes": counts.tally.counts, "blank": counts.tally.blank,
+        "spoiled": counts.spoiled, "all": counts.turnout(),
+    })
+}
+
+fn tracks(result: &RoundResult) -> &[TrackReport] {
+    match &result.outcome {
+        Outcome::Published { by_track, .. } => by_track,
+        Outcome::Aborted { .. } => &[],
+    }
+}
+
+/// A common question's counts in each constituency or pool.
+fn by_region(round: &Round, result: &RoundResult, number: usize) -> Vec<Value> {
+    let mut regions = Vec::new();
+    for track in tracks(result) {
+        let counts = track.tally().and_then(|tally| declare::counts_of(tally, number));
+        if let Some(counts) = counts
+            && track.track.is_common()
+            && round.manifest().form.by_constituency
+        {
+            regions.push(column(&names(round, &track.constituencies), &counts));
+        }
+    }
+    regions
+}
+
+fn constituencies(round: &Round, result: &RoundResult) -> Vec<Value> {
+    let mut rows = Vec::new();
+    for (id, report) in (0..).map(ConstituencyId).zip(&result.constituencies) {
+        let is_pool =
+            |it: &TrackReport| it.constituencies.len() > 1 && it.constituencies.contains(&id);
+        rows.push(json!({
+            "id": id,
+            "name": names(round, &[id]),
+            "entitled": report.electorate,
+            "inputs": report.inputs,
+            "turnout": percent(report.inputs.into(), report.electorate.into()),
+            "short": report.short,
+            "pooled": round.manifest().form.by_constituency && tracks(result).iter().any(is_pool),
+        }));
+    }
+    rows
+}
+
+fn conduct(round: &Round, result: &RoundResult) -> Value {
+    let extensions =
+        result.extensions.iter().map(|it| (time(it.cutoff_ms), servers(round, &it.servers)));
+    let remixes = result.remixes.iter().map(|remix| {
+        json!({
+            "what": track_name(round, remix.track, &remix.constituencies),
+            "servers": servers(round, &remix.servers),
+            "decrypted": remix.decrypted,
+        })
+    });
+    let blamed =
+        result.blamed.iter().map(|it| (servers(round, &[it.server]), it.evidence.to_string()));
+    json!({
+        "extensions": Vec::from_iter(extensions),
+        "remixes": Vec::from_iter(remixes),
+        "blamed": Vec::from_iter(blamed),
+    })
+}
+
+/// For each track, the crowd that hides its least hidden voter.
+fn crowds(round: &Round, result: &RoundResult) -> Vec<Value> {
+    let Outcome::Published { tracks: kinds, anonymity, comments, by_track, .. } = &result.outcome
+    else {
+        return Vec::new();
+    };
+    let row = |name: String, inputs: u32, report: &[Scenario]| {
+        let scenario = |percent| report.iter().find(|it| it.known_percent == percent);
+        // Rounded down, but for the error of taking a logarithm and undoing it.
+        let crowd = |percent| {
+            scenario(percent).map_or(0, |it| {
+                let crowd = (it.figures.worst_sender_entropy_bits.exp2() + 1e-3) as u64;
+                crowd.min(u64::from(inputs).saturating_sub(it.figures.known_inputs))
+            })
+        };
+        let known = scenario(None).map_or(0, |it| it.figures.known_inputs);
+        json!({"name": name, "inputs": inputs, "known": known, "crowds": ([None, Some(0), Some(40), Some(90)].map(crowd))})
+    };
+    let mut rows = Vec::new();
+    for track in by_track {
+        if let TrackOutcome::Published { anonymity, .. } = &track.outcome {
+            rows.push(row(
+                track_name(round, track.track, &track.constituencies),
+                track.inputs,
+                anonymity,
+            ));
+        }
+    }
+    if let Some(&first) = kinds.first().filter(|_| by_track.is_empty()) {
+        rows.push(row(track_name(round, first, &[]), result.inputs, anonymity));
+    }
+    rows.extend(
+        comments
+            .iter()
+            .map(|it| row(track_name(round, Track::Comments, &[]), result.inputs, &it.anonymity)),
+    );
+    rows
+}
+
+fn track_name(round: &Round, track: Track, constituencies: &[ConstituencyId]) -> String {
+    let kind = match track {
+        Track::Ballots => "Ballots",
+        Track::Answers => "Answers",
+        Track::Local => "Local answers",
+        Track::Comments => "Comments",
+    };
+    let is_everyone = constituencies.len() == round.manifest().form.constituencies.len();
+    if constituencies.is_empty() || is_everyone {
+        kind.to_owned()
+    } else {
+        format!("{kind} of {}", names(round, constituencies))
+    }
+}
+
+fn servers(round: &Round, ids: &[ServerId]) -> String {
+    let listed = ids.iter().filter_map(|id| round.manifest().servers.get(id.index()));
+    Vec::from_iter(listed.map(|server| printable(&server.name))).join(", ")
+}
+
+fn time(ms: u64) -> String {
+    let time = i64::try_from(ms).ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
+    let local = time.map(|time| time.to_zoned(TimeZone::system()));
+    local.map_or("the far future".into(), |it| it.strftime("%A %-d %B %Y, %H:%M %Z").to_string())
+}
+
+/// 2400000 as "2,400,000".
+fn grouped(number: u64) -> String {
+    match number {
+        ..1000 => number.to_string(),
+        _ => format!("{},{:03}", grouped(number / 1000), number % 1000),
+    }
+}
