@@ -78,12 +78,13 @@ pub struct CallArgs {
 
 impl Command {
     pub fn run(self) -> Result<ExitCode> {
+        let folder = &parmix_office::terminal::here();
         ensure!(
             files::exists(Path::new(SERIES))? && files::exists(Path::new(KEY))?,
             "there is no {KEY} here; go to the folder {FOLDER}, which the organiser's `parmix propose` made"
         );
-        let register = Arc::new(files::own_register()?);
-        let (series, key) = (files::own_series()?, files::read_key(Path::new(KEY))?);
+        let register = Arc::new(folder.register()?);
+        let (series, key) = (folder.series()?, files::read_key(Path::new(KEY))?);
         ensure!(key.public() == series.file().chair, "{KEY} is not the key of this series' chair");
         let chair = Chair { board: Board::of(&register)?, register, series, key };
         match self {

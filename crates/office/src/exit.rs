@@ -35,7 +35,7 @@ pub fn report(error: &anyhow::Error) -> ExitCode {
     let reader_left = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
     if !error.downcast_ref().is_some_and(reader_left) {
         // An error may quote a file that someone else wrote.
-        let lines = Vec::from_iter(format!("{error:#}").lines().map(printable));
+        let lines = Vec::from_iter(crate::advice::in_full(error).lines().map(printable));
         eprintln!("error: {}", lines.join("\n"));
     }
     match error.downcast_ref() {

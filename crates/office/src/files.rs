@@ -8,10 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use parmix_crypto::{Digest, sign::SigningKey};
-use parmix_protocol::{
-    Round,
-    register::{Register, Series},
-};
+use parmix_protocol::Round;
 use parmix_server::durable::{remove_durably, write_durably, write_secret};
 use parmix_store::{Alarm, DiskRoll};
 use serde::de::DeserializeOwned;
@@ -55,39 +52,6 @@ pub fn open_roll(path: &Path) -> Result<DiskRoll> {
 
 pub fn read_round(path: &Path) -> Result<Round> {
     Round::parse(&read(path)?).with_context(|| format!("cannot use {}", path.display()))
-}
-
-/// The round that was proposed from the current folder.
-pub fn own_round() -> Result<Round> {
-    let path = Path::new(MANIFEST);
-    ensure!(
-        exists(path)?,
-        "there is no {MANIFEST} here; go to the round's folder, or run `parmix propose` first"
-    );
-    read_round(path)
-}
-
-/// The register of the current folder's round or series.
-pub fn own_register() -> Result<Register> {
-    let path = Path::new(REGISTER);
-    ensure!(
-        exists(path)?,
-        "there is no {REGISTER} here; go to the round's folder, or run `parmix propose` first"
-    );
-    Register::parse(&read(path)?).with_context(|| format!("cannot use {REGISTER}"))
-}
-
-/// The series that was proposed from the current folder.
-pub fn own_series() -> Result<Series> {
-    Series::parse(&read(Path::new(SERIES))?).with_context(|| format!("cannot use {SERIES}"))
-}
-
-/// Keeps a second command from changing the current folder, until the result is dropped.
-pub fn lock_folder() -> Result<File> {
-    let folder = File::open(".").context("cannot open this folder")?;
-    let is_taken = matches!(folder.try_lock(), Err(fs::TryLockError::WouldBlock));
-    ensure!(!is_taken, "another parmix command is at work in this folder; let it end first");
-    Ok(folder)
 }
 
 /// Makes the names in a folder last through a power cut.

@@ -12,17 +12,24 @@ macro_rules! eprintln {
     ($($words:tt)*) => { eprint!("{}\n", format_args!($($words)*)) };
 }
 
+pub mod advice;
 pub mod board;
 pub mod csv_file;
 pub mod exit;
 pub mod files;
+mod folder;
 pub mod issuer;
 pub mod names;
 pub mod organiser;
 pub mod output;
 pub mod plan;
+mod refusal;
 pub mod result;
 pub mod source;
 pub mod table;
+pub mod terminal;
 pub mod terms;
 pub mod time;
+
+pub use folder::{Folder, Progress};
+pub use refusal::Refusal;

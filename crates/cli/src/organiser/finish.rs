@@ -31,10 +31,11 @@ pub struct Args {
 }
 
 pub fn run(&Args { output }: &Args) -> Result<ExitCode> {
-    let round = files::own_round()?;
+    let folder = &parmix_office::terminal::here();
+    let round = folder.round()?;
     let cutoff_ms = round.manifest().times.cutoff_ms;
     let is_chaired = round.manifest().series.is_some();
-    if !is_chaired && let Ok(register) = files::own_register() {
+    if !is_chaired && let Ok(register) = folder.register() {
         crate::board::Board::of(&register.into())?.refuse_if_withdrawn(round.id().0)?;
     }
     if !is_chaired && unix_ms() < cutoff_ms {

@@ -3,7 +3,6 @@
 
 use std::{
     collections::{HashMap, HashSet},
-    path::Path,
     sync::Arc,
     time::Duration,
 };
@@ -21,7 +20,7 @@ use super::{
     map::Map,
     roll::{self, ROLL_FILE},
 };
-use crate::{files, plan::Plan, source::block_on};
+use crate::{Folder, plan::Plan, source::block_on};
 
 /// Letters can be written again while the nodes are out of reach, so they are not waited for long.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -36,9 +35,15 @@ pub struct Credentials {
 
 impl Credentials {
     pub fn checked(plan: &Plan, register: &Arc<Register>, map: &Map) -> Result<Self> {
+        let folder = &plan.folder;
         let list = List::of_issuer(plan, map.id())?;
         let slots = slots(map, &list, plan)?;
-        Ok(Self { register: register.clone(), list, slots, issuer: checked_issuer(register, map)? })
+        Ok(Self {
+            register: register.clone(),
+            list,
+            slots,
+            issuer: checked_issuer(folder, register, map)?,
+        })
     }
 
     /// Writes the folder of letters, in place of any earlier one. Returns the ids that get none, since the code is void.
@@ -48,27 +53,39 @@ impl Credentials {
         occasion: &Occasion,
         hosts: &Hosts,
     ) -> Result<Vec<String>> {
+        let folder = &plan.folder;
         letters::check_addresses(plan, &self.list)?;
-        let void = if roll::has_given_letters()? { self.void_slots()? } else { HashSet::new() };
+        let void = if roll::has_given_letters(folder)? {
+            self.void_slots(folder)?
+        } else {
+            HashSet::new()
+        };
         let line = self.register.line().as_round();
-        roll::note_letters_for(line)?;
+        roll::note_letters_for(folder, line)?;
         let credential = |row: usize| {
             let slot = *self.slots.get(row).filter(|slot| !void.contains(slot))?;
             Some(self.issuer.credential(line, slot))
         };
-        letters::write(Path::new(letters::FOLDER), plan, occasion, hosts, &self.list, credential)?;
+        letters::write(
+            &folder.path(letters::FOLDER),
+            plan,
+            occasion,
+            hosts,
+            &self.list,
+            credential,
+        )?;
         let left_out = self.slots.iter().enumerate().filter(|(_, slot)| void.contains(slot));
         Ok(left_out.map(|(row, _)| printable(self.list.given_id(row))).collect())
     }
 
     /// The slots in which this issuer has replaced the first code, or which every issuer has revoked.
-    fn void_slots(&self) -> Result<HashSet<MemberId>> {
+    fn void_slots(&self, folder: &Folder) -> Result<HashSet<MemberId>> {
         let options = Options { patience: PATIENCE, ..Options::default() };
         let fetch = async {
             Ok(RegisterClient::new(self.register.clone(), vec![], options)?.changes().await)
         };
         let changes = block_on(fetch)?.unwrap_or_else(|_| {
-            eprintln!("Warning: the servers did not answer, so these letters include any that you have reissued or revoked.");
+            folder.say("Warning: the servers did not answer, so these letters include any that you have reissued or revoked.");
             Vec::new()
         });
         let (mut void, mut revocations) = (HashSet::new(), HashMap::<MemberId, usize>::new());
@@ -88,14 +105,14 @@ impl Credentials {
 
 /// Makes this issuer's part of the roll again, and compares every key. That catches letters from the wrong
 /// secret, and another issuer who has put keys of its own in this one's place.
-fn checked_issuer(register: &Register, map: &Map) -> Result<Issuer> {
-    let whole = files::read(Path::new(ROLL_FILE))?;
+fn checked_issuer(folder: &Folder, register: &Register, map: &Map) -> Result<Issuer> {
+    let whole = folder.read(ROLL_FILE)?;
     ensure!(
         Digest::of(&whole) == register.file().roll,
         "the round was proposed with another roll than {ROLL_FILE}. If that is the newest, someone has changed your \
          keys: send no letters, and tell the bodies"
     );
-    let issuer = roll::letters_issuer(map.id(), map.0.people().digest())?;
+    let issuer = roll::letters_issuer(folder, map.id(), map.0.people().digest())?;
     let own_part = issuer.roll(register.file().members);
     ensure!(
         whole.chunks(own_part.len().max(1)).nth(map.id().index()).unwrap_or_default() == own_part,

@@ -1,10 +1,6 @@
 //! What the help desk's commands share: the folder's files, and carrying a [`Job`]'s steps to the servers.
 
-use std::{
-    path::{Path, PathBuf},
-    sync::Arc,
-    time::Duration,
-};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
@@ -21,6 +17,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{list::List, map::Map};
 use crate::{
+    Folder,
     board::Board,
     files::{self, MANIFEST},
     output::{Output, utc},
@@ -86,8 +83,9 @@ pub struct Counter {
 
 impl Args {
     pub fn list(&self, plan: &Plan) -> Result<List> {
+        let folder = &plan.folder;
         match &self.list {
-            Some(path) => List::read(path, &plan.id_column),
+            Some(path) => List::read(folder, path, &plan.id_column),
             None => List::of_ids(&self.ids, &plan.id_column),
         }
     }
@@ -99,36 +97,37 @@ impl Args {
 
 impl Counter {
     pub async fn open(args: &Args) -> Result<Self> {
-        let (plan, options) = (Plan::read()?, args.options());
+        let folder = &crate::terminal::here();
+        let (plan, options) = (Plan::read(folder)?, args.options());
         ensure!(
             plan.register.is_none(),
             "the help desk works in {}, for all its votes",
             plan.home().display()
         );
-        let (list, register) = (args.list(&plan)?, Arc::new(files::own_register()?));
-        let own = files::exists(Path::new(MANIFEST))?.then_some(Path::new(MANIFEST));
+        let (list, register) = (args.list(&plan)?, Arc::new(folder.register()?));
+        let own = folder.has(MANIFEST)?.then(|| folder.path(MANIFEST));
         let mut round = None;
-        if let Some(path) = args.manifest.as_deref().or(own) {
+        if let Some(path) = args.manifest.as_deref().or(own.as_deref()) {
             let read = files::read_round(path)?;
             register
                 .fits(read.manifest())
                 .with_context(|| format!("{} is not of this folder's register", path.display()))?;
             round = Some(Client::new(Arc::new(read), vec![], options.clone())?);
         }
-        let (map, patience) = (Map::open(&register)?, options.patience);
+        let (map, patience) = (Map::open(folder, &register)?, options.patience);
         let register = RegisterClient::new(register, vec![], options)?;
         if args.manifest.is_none() {
             let own = round.as_ref().map(|client| client.round().id());
             match Board::of(register.register())?.ask(|it| round_after(own, it)).await.agreed() {
                 Some(Some(id)) => {
                     let title = &round.insert(register.round(id).await?).round().manifest().title;
-                    eprintln!(
+                    folder.say(format!(
                         "This is about {:?}, round {id:.12}. For another, give its --manifest.",
                         printable(title)
-                    );
+                    ));
                 }
                 Some(None) => {}
-                None => eprintln!(
+                None => folder.say(
                     "Too few servers say which round is the latest, so this is about this folder's."
                 ),
             }
@@ -138,14 +137,15 @@ impl Counter {
 
     /// As [`Self::open`], for a command that changes the roll.
     pub async fn open_to_change(args: &Args) -> Result<Self> {
+        let folder = &crate::terminal::here();
         ensure!(
-            !is_of_version_3()?,
+            !is_of_version_3(folder)?,
             "parmix 0.3.0 proposed this round, so change its roll with that version; nothing was changed"
         );
         let counter = Self::open(args).await?;
         // Until then a new list founds a new register, which would lack the change.
         ensure!(
-            super::roll::has_given_letters()?,
+            super::roll::has_given_letters(folder)?,
             "this folder has made no letters, so nothing was changed. Until there are letters, edit the list of members \
              and run `parmix propose`. If another copy of the folder made them, run `parmix invite` here too"
         );
@@ -262,8 +262,8 @@ fn round_after(own: Option<RoundId>, status: &RegisterStatus) -> Option<RoundId>
 }
 
 /// Whether parmix 0.3.0 proposed this folder's round, which then has no register.
-pub fn is_of_version_3() -> Result<bool> {
-    Ok(files::exists(Path::new(MANIFEST))? && files::own_round()?.manifest().register.is_none())
+pub fn is_of_version_3(folder: &Folder) -> Result<bool> {
+    Ok(folder.has(MANIFEST)? && folder.round()?.manifest().register.is_none())
 }
 
 pub fn in_round(slot: Slot) -> InRound {

@@ -50,11 +50,12 @@ pub struct Args {
 }
 
 pub async fn run(args: &Args) -> Result<ExitCode> {
-    let _lock = files::lock_folder()?;
-    let _no_new_letters = letters::lock()?;
+    let folder = &crate::terminal::here();
+    let _lock = folder.lock()?;
+    let _no_new_letters = letters::lock(folder)?;
     let mut is_over = args.everything || are_all_votes_over().await?;
     ensure!(
-        is_over || roll::has_given_letters()?,
+        is_over || roll::has_given_letters(folder)?,
         "there are no letters to forget yet; run `parmix invite` first"
     );
     let mut paths = args.files.clone();
@@ -92,7 +93,7 @@ pub async fn run(args: &Args) -> Result<ExitCode> {
             names(&paths)
         );
     }
-    if let Some(home) = Plan::read().ok().and_then(|plan| plan.register) {
+    if let Some(home) = Plan::read(folder).ok().and_then(|plan| plan.register) {
         words += &format!(
             "\nThis vote's secrets are in {}. Run `parmix forget` there, after the last vote on these codes.",
             home.display()
@@ -110,9 +111,10 @@ pub async fn run(args: &Args) -> Result<ExitCode> {
 }
 
 fn last_question() -> String {
+    let folder = &crate::terminal::here();
     let mut question =
         "Nobody can be looked up afterwards, not even to vote in a meeting.\n".to_owned();
-    let ends_ms = files::own_register().map_or(0, |register| register.file().ends_ms);
+    let ends_ms = folder.register().map_or(0, |register| register.file().ends_ms);
     if unix_ms() < ends_ms {
         question += &format!(
             "WARNING: the codes serve further votes until {}, and an aborted vote can be held again with them. For any \
@@ -138,14 +140,15 @@ fn declined() -> ExitCode {
 
 /// Whether this folder's round is over, and its register has no other round or series that needs a help desk.
 async fn are_all_votes_over() -> Result<bool> {
+    let folder = &crate::terminal::here();
     let has_round = files::exists(Path::new(files::MANIFEST))?;
-    if has_round && !is_over(files::own_round()?).await? {
+    if has_round && !is_over(folder.round()?).await? {
         return Ok(false);
     }
-    if is_of_version_3()? {
+    if is_of_version_3(folder)? {
         return Ok(true);
     }
-    let register = Arc::new(files::own_register()?);
+    let register = Arc::new(folder.register()?);
     if unix_ms() >= register.file().ends_ms {
         return Ok(true);
     }

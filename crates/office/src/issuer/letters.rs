@@ -23,7 +23,7 @@ use super::{
     list::{ADDED_COLUMNS, List},
     map, merge,
 };
-use crate::{files, names, output::some_of, plan::Plan, table::is_blank};
+use crate::{Folder, files, names, output::some_of, plan::Plan, table::is_blank};
 
 pub const FOLDER: &str = "letters";
 /// Where the letters of `parmix issuer` are written, until they are whole. Only the holder of [`lock`] may use it.
@@ -65,14 +65,15 @@ impl Occasion {
 }
 
 /// Waits until no other command of `parmix issuer` is writing letters in this folder, and keeps the next one waiting.
-pub fn lock() -> Result<Option<File>> {
-    if !files::exists(Path::new(map::FILE))? {
+pub fn lock(folder: &Folder) -> Result<Option<File>> {
+    if !folder.has(map::FILE)? {
         return Ok(None);
     }
-    let file = File::open(map::FILE).and_then(|file| {
+    let file = File::open(folder.path(map::FILE)).and_then(|file| {
         // The other command may be waiting for a person, who must know that it holds this one up.
         if matches!(file.try_lock(), Err(fs::TryLockError::WouldBlock)) {
-            eprintln!("Waiting for another parmix command, which is using {}.", map::FILE);
+            folder
+                .say(format!("Waiting for another parmix command, which is using {}.", map::FILE));
         }
         file.lock().map(|()| Some(file))
     });
@@ -88,6 +89,7 @@ pub fn write(
     list: &List,
     credential: impl Fn(usize) -> Option<Credential> + Sync,
 ) -> Result<()> {
+    let folder = &plan.folder;
     let made = DirBuilder::new().recursive(true).mode(0o700).create(dir);
     made.with_context(|| files::cannot_write(dir))?;
     destroy(dir)?;
@@ -111,17 +113,18 @@ pub fn write(
         })?;
     }
     files::sync_folder(dir)?;
-    files::sync_folder(Path::new("."))
+    files::sync_folder(folder.dir())
 }
 
 /// Refuses a list from which the letters could go astray, and warns of addresses that may not show in full.
 pub fn check_addresses(plan: &Plan, list: &List) -> Result<()> {
+    let folder = &plan.folder;
     if !plan.printed_letters {
         return Ok(());
     }
     let (layout, table) = (Layout::new(plan, list)?, list.table());
     if address::prints(&layout.template, "name") && table.position("name")?.is_none() {
-        eprintln!(
+        folder.say(
             "Warning: the list has no column \"name\", so the printed letters show only each member's id."
         );
     }
@@ -129,11 +132,11 @@ pub fn check_addresses(plan: &Plan, list: &List) -> Result<()> {
     let long = rows.filter(|&(_, row)| layout.address.lines(row).lines().count() > ADDRESS_LINES);
     let long = Vec::from_iter(long.map(|(at, _)| table.place(at)));
     if !long.is_empty() {
-        eprintln!(
+        folder.say(format!(
             "Warning: an address of more than {ADDRESS_LINES} lines is printed whole, but its end may not show in an \
              envelope's window. See the list: {}.",
             some_of(&long)
-        );
+        ));
     }
     Ok(())
 }
@@ -176,13 +179,14 @@ pub fn preview(plan: &Plan, list: &List) -> Result<String> {
 }
 
 /// Makes [`DRAFT`] the new folder `out`, whole and durably.
-pub fn publish_draft(out: &Path) -> Result<()> {
+pub fn publish_draft(folder: &Folder, out: &Path) -> Result<()> {
+    let out = &folder.path(out);
     files::must_be_new(out)?;
-    move_durably(Path::new(DRAFT), out).with_context(|| files::cannot_write(out))
+    move_durably(&folder.path(DRAFT), out).with_context(|| files::cannot_write(out))
 }
 
-pub fn destroy_draft() -> Result<()> {
-    let draft = Path::new(DRAFT);
+pub fn destroy_draft(folder: &Folder) -> Result<()> {
+    let draft = &folder.path(DRAFT);
     if files::exists(draft)? {
         destroy(draft)?;
         fs::remove_dir(draft).with_context(|| format!("cannot remove {DRAFT}"))?;
@@ -191,7 +195,7 @@ pub fn destroy_draft() -> Result<()> {
 }
 
 pub fn is_folder_of_letters(dir: &Path) -> bool {
-    let is_own = dir == FOLDER || dir == DRAFT;
+    let is_own = dir.ends_with(FOLDER) || dir.ends_with(DRAFT);
     own_files(dir).is_ok_and(|files| files.iter().any(|file| !is_unfinished(file) || is_own))
 }
 
@@ -230,7 +234,8 @@ struct Layout<'a> {
 
 impl<'a> Layout<'a> {
     fn new(plan: &Plan, list: &'a List) -> Result<Self> {
-        let (own, table) = (Path::new(TEMPLATE_FILE), list.table());
+        let folder = &plan.folder;
+        let (own, table) = (&folder.path(TEMPLATE_FILE), list.table());
         let template = if own.exists() { files::read_text(own)? } else { TEMPLATE.into() };
         let mut words = template.split(|it: char| !it.is_alphanumeric());
         ensure!(

@@ -13,7 +13,7 @@ use rayon::prelude::*;
 
 use super::strays::Pattern;
 use crate::{
-    files,
+    Folder,
     names::{self, normalised},
     plan::{MEMBERS_FILE, Members, Plan},
     table::{Key, Table, WORKBOOK_EXTENSIONS},
@@ -50,16 +50,16 @@ enum Twins {
 }
 
 impl List {
-    pub fn read(path: &Path, id_column: &str) -> Result<Self> {
-        Self::read_all(&[path.to_owned()], id_column, Twins::Allowed)
+    pub fn read(folder: &Folder, path: &Path, id_column: &str) -> Result<Self> {
+        Self::read_all(folder, &[path.to_owned()], id_column, Twins::Allowed)
     }
 
     /// One list from several files.
-    fn read_all(paths: &[PathBuf], id_column: &str, twins: Twins) -> Result<Self> {
+    fn read_all(folder: &Folder, paths: &[PathBuf], id_column: &str, twins: Twins) -> Result<Self> {
         let advice = "name the one that tells members apart, such as a membership number, as id_column in round.toml";
         let read = |path| {
             Self::new(
-                Table::read(path, Key { heading: id_column, advice, is_prose: false })?,
+                Table::read(folder, path, Key { heading: id_column, advice, is_prose: false })?,
                 id_column,
                 true,
             )
@@ -77,10 +77,11 @@ impl List {
 
     /// The members that `round.toml` names. The first issuer wrote that file, so it has no say in the second's list.
     pub fn of_issuer(plan: &Plan, issuer: IssuerId) -> Result<Self> {
+        let folder = &plan.folder;
         let twins = if plan.member_count.is_some() { Twins::Counted } else { Twins::Refused };
-        let read = |paths: &[PathBuf]| Self::read_all(paths, &plan.id_column, twins);
+        let read = |paths: &[PathBuf]| Self::read_all(folder, paths, &plan.id_column, twins);
         let list = match plan.members.as_ref().filter(|_| issuer == IssuerId(0)) {
-            None => read(&[usual_file()?]),
+            None => read(&[usual_file(folder)?]),
             Some(Members::List(path)) => read(std::slice::from_ref(path)),
             Some(Members::Lists(paths)) => read(paths),
             Some(&Members::Numbered(count)) => {
@@ -290,13 +291,15 @@ impl List {
 }
 
 /// `members.csv`, or the workbook of that name.
-fn usual_file() -> Result<PathBuf> {
+fn usual_file(folder: &Folder) -> Result<PathBuf> {
     let usual = Path::new(MEMBERS_FILE);
-    if !files::exists(usual)? {
+    if !folder.has(usual)? {
         // The first kinds are those that can be read, so a workbook that was saved again as one of them wins.
         for kinds in WORKBOOK_EXTENSIONS {
-            let mut workbooks =
-                kinds.iter().map(|it| usual.with_extension(it)).filter(|it| it.exists());
+            let mut workbooks = kinds
+                .iter()
+                .map(|it| usual.with_extension(it))
+                .filter(|it| folder.path(it).exists());
             match (workbooks.next(), workbooks.next()) {
                 (Some(only), None) => return Ok(only),
                 (Some(one), Some(other)) => {

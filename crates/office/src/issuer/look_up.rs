@@ -12,10 +12,11 @@ use super::{
     old_secret::OldMap,
     report::Reporter,
 };
-use crate::{files, plan::Plan, terms::Terms};
+use crate::{plan::Plan, terms::Terms};
 
 pub async fn run(args: &desk::Args) -> Result<ExitCode> {
-    if is_of_version_3()? {
+    let folder = &crate::terminal::here();
+    if is_of_version_3(folder)? {
         return in_version_3(args).await;
     }
     let counter = Counter::open(args).await?;
@@ -33,8 +34,9 @@ pub async fn run(args: &desk::Args) -> Result<ExitCode> {
 
 /// That version's board has no pseudonyms, so its notes say which slot is a member's.
 async fn in_version_3(args: &desk::Args) -> Result<ExitCode> {
-    let (list, round) = (args.list(&Plan::read()?)?, Arc::new(files::own_round()?));
-    let (old, terms) = (OldMap::open(&round)?, Terms::of(round.manifest()));
+    let folder = &crate::terminal::here();
+    let (list, round) = (args.list(&Plan::read(folder)?)?, Arc::new(folder.round()?));
+    let (old, terms) = (OldMap::open(folder, &round)?, Terms::of(round.manifest()));
     let client = Client::new(round, vec![], args.options())?;
     let outcomes = each(list.members(), async |member| {
         let slot = old.slots(&member.id).pop().ok_or(Setback::Refused(Refusal::Stranger))?;

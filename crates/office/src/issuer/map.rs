@@ -6,8 +6,6 @@
 //! | `pseudonyms.secret` | the key under which ids are hashed. Without it nothing on the board leads to a person |
 //! | `roll.map` | the roll's digest, and the hashed ids in the roll's order |
 
-use std::path::Path;
-
 use anyhow::{Context, Result, ensure};
 use parmix_client::Issuer;
 use parmix_crypto::{Digest, RoundId};
@@ -22,7 +20,7 @@ use parmix_server::durable::write_secret;
 use zeroize::Zeroizing;
 
 use super::list::List;
-use crate::{files, names, plan::Plan};
+use crate::{Folder, files, names, plan::Plan};
 
 pub const FILE: &str = "issuer.secret";
 pub const KEY_FILE: &str = "pseudonyms.secret";
@@ -41,7 +39,7 @@ pub struct Published<'a> {
 
 impl Map {
     /// Fails unless the folder is that of one of the register's issuers, and knows its very roll.
-    pub fn open(register: &Register) -> Result<Self> {
+    pub fn open(folder: &Folder, register: &Register) -> Result<Self> {
         let file = register.file();
         let whole = Seats { members: file.members, late_members: file.issuing.late_members };
         let seats =
@@ -52,9 +50,9 @@ impl Map {
             issuing: &file.issuing,
             seats,
         };
-        let key = PseudonymKey(*read_secret(KEY_FILE)?);
-        let (roll, people) = read_people(&key)?;
-        Self::fitted(&published, &*read_secret(FILE)?, roll, key, people)
+        let key = PseudonymKey(*read_secret(folder, KEY_FILE)?);
+        let (roll, people) = read_people(folder, &key)?;
+        Self::fitted(&published, &*read_secret(folder, FILE)?, roll, key, people)
     }
 
     pub fn fitted(
@@ -107,8 +105,8 @@ pub fn sort(key: &PseudonymKey, list: &List, plan: &Plan) -> Result<People> {
 }
 
 /// The first 32 bytes of a file. In the files of parmix 0.3.0, more follows.
-pub fn read_secret(name: &str) -> Result<Zeroizing<[u8; 32]>> {
-    let bytes = Zeroizing::new(files::read(Path::new(name))?);
+pub fn read_secret(folder: &Folder, name: &str) -> Result<Zeroizing<[u8; 32]>> {
+    let bytes = Zeroizing::new(folder.read(name)?);
     let secret = bytes
         .first_chunk()
         .with_context(|| format!("{name} is damaged; put back any backup of it"))?;
@@ -117,46 +115,48 @@ pub fn read_secret(name: &str) -> Result<Zeroizing<[u8; 32]>> {
 }
 
 /// The issuer's seed, which is drawn if the folder has none.
-pub fn seed() -> Result<Zeroizing<[u8; 32]>> {
-    if !files::exists(Path::new(FILE))? {
-        files::create_secret(Path::new(FILE), files::random_seed()?.as_slice())?;
+pub fn seed(folder: &Folder) -> Result<Zeroizing<[u8; 32]>> {
+    if !folder.has(FILE)? {
+        files::create_secret(&folder.path(FILE), files::random_seed()?.as_slice())?;
     }
-    read_secret(FILE)
+    read_secret(folder, FILE)
 }
 
 /// The first issuer's key for pseudonyms, which is drawn if the folder has none.
-pub fn key() -> Result<PseudonymKey> {
-    if !files::exists(Path::new(KEY_FILE))? {
+pub fn key(folder: &Folder) -> Result<PseudonymKey> {
+    if !folder.has(KEY_FILE)? {
         // A new key would give every member another slot.
-        ensure!(
-            !files::exists(Path::new(PEOPLE_FILE))?,
-            "{KEY_FILE} is missing; put back any backup of it"
-        );
+        ensure!(!folder.has(PEOPLE_FILE)?, "{KEY_FILE} is missing; put back any backup of it");
         // Parmix 0.3.0 kept the key after the seed.
-        let (old, drawn) = (Zeroizing::new(files::read(Path::new(FILE))?), files::random_seed()?);
-        files::create_secret(Path::new(KEY_FILE), old.get(32..64).unwrap_or(drawn.as_slice()))?;
+        let (old, drawn) = (Zeroizing::new(folder.read(FILE)?), files::random_seed()?);
+        files::create_secret(&folder.path(KEY_FILE), old.get(32..64).unwrap_or(drawn.as_slice()))?;
     }
-    Ok(PseudonymKey(*read_secret(KEY_FILE)?))
+    Ok(PseudonymKey(*read_secret(folder, KEY_FILE)?))
 }
 
 /// Gives the second issuer the first's key. It changes only if the first has begun again in a new folder.
-pub fn adopt_key(key: &PseudonymKey) -> Result<()> {
-    if read_secret(KEY_FILE).is_ok_and(|kept| *kept == key.0) {
+pub fn adopt_key(folder: &Folder, key: &PseudonymKey) -> Result<()> {
+    if read_secret(folder, KEY_FILE).is_ok_and(|kept| *kept == key.0) {
         return Ok(());
     }
-    files::destroy(Path::new(KEY_FILE))?;
-    files::create_secret(Path::new(KEY_FILE), &key.0)
+    files::destroy(&folder.path(KEY_FILE))?;
+    files::create_secret(&folder.path(KEY_FILE), &key.0)
 }
 
 /// Writes who is on the roll with this digest.
-pub fn write_people(key: &PseudonymKey, roll: Digest, people: &People) -> Result<()> {
-    let (path, body) = (Path::new(PEOPLE_FILE), borsh::to_vec(&(roll, people))?);
+pub fn write_people(
+    folder: &Folder,
+    key: &PseudonymKey,
+    roll: Digest,
+    people: &People,
+) -> Result<()> {
+    let (path, body) = (&folder.path(PEOPLE_FILE), borsh::to_vec(&(roll, people))?);
     write_secret(path, &[&checksum(key, &body).0, &body[..]].concat())
         .with_context(|| files::cannot_write(path))
 }
 
-fn read_people(key: &PseudonymKey) -> Result<(Digest, People)> {
-    let bytes = files::read(Path::new(PEOPLE_FILE))?;
+fn read_people(folder: &Folder, key: &PseudonymKey) -> Result<(Digest, People)> {
+    let bytes = folder.read(PEOPLE_FILE)?;
     let whole = bytes.split_first_chunk().filter(|&(sum, body)| *sum == checksum(key, body).0);
     whole.and_then(|(_, body)| borsh::from_slice(body).ok()).with_context(|| {
         format!("{PEOPLE_FILE} or {KEY_FILE} is damaged, or is another roll's; put back any backup of both")

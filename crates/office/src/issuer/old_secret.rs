@@ -5,7 +5,7 @@
 
 #![allow(dead_code, reason = "the fields give the notes their lengths")]
 
-use std::{collections::HashSet, path::Path};
+use std::collections::HashSet;
 
 use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
@@ -15,7 +15,7 @@ use parmix_protocol::{Action, Round, register::Seats};
 use zeroize::Zeroizing;
 
 use super::map::{FILE, Map, Published};
-use crate::files;
+use crate::Folder;
 
 const HEAD_LEN: usize = 64;
 const MAGIC: &[u8; 4] = b"note";
@@ -76,8 +76,8 @@ pub struct OldMap {
 }
 
 impl OldMap {
-    pub fn open(round: &Round) -> Result<Self> {
-        Self::parse(round, &Zeroizing::new(files::read(Path::new(FILE))?))
+    pub fn open(folder: &Folder, round: &Round) -> Result<Self> {
+        Self::parse(round, &Zeroizing::new(folder.read(FILE)?))
     }
 
     /// A member's slots, oldest first.
@@ -121,11 +121,11 @@ impl OldMap {
 }
 
 /// Whether parmix 0.3.0 has changed a roll from this folder.
-pub fn has_confirmed_a_change() -> Result<bool> {
-    if !files::exists(Path::new(FILE))? {
+pub fn has_confirmed_a_change(folder: &Folder) -> Result<bool> {
+    if !folder.has(FILE)? {
         return Ok(false);
     }
-    let notes = notes(&Zeroizing::new(files::read(Path::new(FILE))?))?;
+    let notes = notes(&Zeroizing::new(folder.read(FILE)?))?;
     Ok(notes.iter().any(|note| matches!(note, Note::Confirmed(..))))
 }
 

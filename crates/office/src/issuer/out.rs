@@ -31,9 +31,10 @@ pub struct Out {
 
 /// The round that a command is about, or else the folder's series.
 pub fn undated(counter: &Counter) -> Result<Occasion> {
+    let folder = &counter.plan.folder;
     Ok(match &counter.round {
         Some(client) => Occasion::of_round(client.round(), None),
-        None => Occasion::of_series(&files::own_series()?),
+        None => Occasion::of_series(&folder.series()?),
     })
 }
 
@@ -45,6 +46,7 @@ impl Out {
         mut occasion: Occasion,
         hosts: &Hosts,
     ) -> Result<Self> {
+        let folder = &counter.plan.folder;
         // `parmix forget` looks no further than the round's folder.
         ensure!(
             name.parent() == Some(Path::new("")),
@@ -55,8 +57,8 @@ impl Out {
             "parmix needs the folder {} for itself; name another",
             name.display()
         );
-        let _lock = letters::lock()?;
-        files::must_be_new(name)?;
+        let _lock = letters::lock(folder)?;
+        files::must_be_new(&folder.path(name))?;
         letters::check_addresses(&counter.plan, &counter.list)?;
         // A letter must not tell its member that it is too late, since its code serves later rounds too.
         if let Some(round) = &counter.round {
@@ -71,7 +73,7 @@ impl Out {
         let (useless, _) =
             Issuer::at(counter.map.id(), &[0; 32]).issue(line.as_round(), stamp, MemberId(0), 0);
         let tried = out.write_draft(counter, hosts, |_| Some(useless.clone()));
-        tried.and(letters::destroy_draft())?;
+        tried.and(letters::destroy_draft(folder))?;
         Ok(out)
     }
 
@@ -83,8 +85,9 @@ impl Out {
         hosts: &Hosts,
         credential: impl Fn(usize) -> Option<Credential> + Sync,
     ) -> Result<()> {
+        let folder = &counter.plan.folder;
         self.write_draft(counter, hosts, credential)?;
-        letters::publish_draft(&self.name)
+        letters::publish_draft(folder, &self.name)
     }
 
     fn write_draft(
@@ -93,7 +96,8 @@ impl Out {
         hosts: &Hosts,
         credential: impl Fn(usize) -> Option<Credential> + Sync,
     ) -> Result<()> {
-        let draft = Path::new(letters::DRAFT);
+        let folder = &counter.plan.folder;
+        let draft = &folder.path(letters::DRAFT);
         letters::write(draft, &counter.plan, &self.occasion, hosts, &counter.list, credential)
     }
 }

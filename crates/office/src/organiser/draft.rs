@@ -41,6 +41,7 @@ pub struct Unsent {
 impl Draft {
     /// What was last proposed from the current folder. A round of version 3 has no register, and counts as nothing.
     pub fn own() -> Result<Option<Self>> {
+        let folder = &crate::terminal::here();
         for kind in [Kind::Round, Kind::Series] {
             let path = Path::new(kind.file_name());
             if !files::exists(path)? {
@@ -49,7 +50,7 @@ impl Draft {
             let document = Document::parse(kind, &files::read(path)?)
                 .with_context(|| format!("cannot use {}", path.display()))?;
             if let Some(manifest) = document.manifest().filter(|it| it.register.is_some()) {
-                let register = Arc::new(files::own_register()?);
+                let register = Arc::new(folder.register()?);
                 // A crash between the two files leaves them apart, and the next proposal mends that.
                 return Ok(register.fits(manifest).ok().map(|()| Self { register, document }));
             }
@@ -236,11 +237,12 @@ fn placed(
     register: &Register,
     follows: Option<RoundId>,
 ) -> Result<Document> {
+    let folder = &plan.folder;
     let manifest = Manifest { follows, ..on(manifest, register) };
     let checked = || -> Result<Document> {
         let document = match &plan.series {
             Some(rules) => Document::Series(
-                Series::new(rules.file(manifest, chair_folder::own_key()?)?)?.into(),
+                Series::new(rules.file(manifest, chair_folder::own_key(folder)?)?)?.into(),
             ),
             None => Document::Round(Round::new(manifest)?.into()),
         };

@@ -25,7 +25,6 @@ use super::{
 use crate::{
     board::Board,
     exit::Exit,
-    files,
     issuer::{
         credentials::Credentials,
         letters::{self, Occasion},
@@ -57,9 +56,10 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<ExitCode> {
+    let folder = &crate::terminal::here();
     let &Args { unapproved, output, .. } = args;
-    let plan = Plan::read()?;
-    let _lock = files::lock_folder()?;
+    let plan = Plan::read(folder)?;
+    let _lock = folder.lock()?;
     if let Some(home) = &plan.register {
         let words = format!(
             "This needs no pages or letters: those of {} serve it too. Tell the members when it opens.",
@@ -68,15 +68,15 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         return output.done(json!({"pages": null}), words);
     }
     let Some(draft) = Draft::own()? else {
-        files::own_round()?;
+        folder.round()?;
         bail!(
             "manifest.json is not of the register in this folder; run `parmix propose`, or get both files from the \
              organiser. If parmix 0.3.0 made its letters, go on with that version"
         );
     };
     let (register, id) = (&draft.register, draft.document.id());
-    let has_given_letters = roll::has_given_letters()?;
-    let (map, hosts) = (Map::open(register)?, plan.hosts(draft.manifest())?);
+    let has_given_letters = roll::has_given_letters(folder)?;
+    let (map, hosts) = (Map::open(folder, register)?, plan.hosts(draft.manifest())?);
     let is_organiser = map.id() == IssuerId(0);
     if is_organiser && !has_given_letters {
         let office = Office::open(&plan)?;
@@ -131,7 +131,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         listing = Some(built);
     }
 
-    if roll::letters_are_forgotten()? {
+    if roll::letters_are_forgotten(folder)? {
         words += "The letters were made, and their secret is destroyed. To replace one, run `parmix issuer reissue`.";
     } else if found.is_closed {
         words += "The round has closed, so no letters were written.\nNext: `parmix finish`.";

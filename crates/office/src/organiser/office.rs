@@ -73,7 +73,7 @@ impl Office {
         )?;
         let office = Self { dir: plan.federation.clone(), federation: Federation::parse(&bytes)? };
         office.recover(Path::new("."))?;
-        office.recover(plan.home()).map(|()| office)
+        office.recover(&plan.home()).map(|()| office)
     }
 
     pub fn key(&self) -> Result<SigningKey> {

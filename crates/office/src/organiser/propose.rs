@@ -52,11 +52,12 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<ExitCode> {
-    let plan = Plan::read()?;
-    let _lock = files::lock_folder()?;
+    let folder = &crate::terminal::here();
+    let plan = Plan::read(folder)?;
+    let _lock = folder.lock()?;
     // A changed list makes another map. If that is not proposed after all, the desks go on with the register's.
     let (path, fits) = (Path::new(map::PEOPLE_FILE), || {
-        files::own_register().is_ok_and(|it| Map::open(&it).is_ok())
+        folder.register().is_ok_and(|it| Map::open(folder, &it).is_ok())
     });
     let in_use = fits().then(|| files::read(path)).transpose()?;
     let outcome = propose(plan, args);
@@ -67,15 +68,16 @@ pub fn run(args: &Args) -> Result<ExitCode> {
 }
 
 fn propose(plan: Plan, &Args { replaces, output }: &Args) -> Result<ExitCode> {
+    let folder = &plan.folder.clone();
     let office = Office::open(&plan)?;
     ensure!(
         plan.register.is_none() || draft::home_register(&plan)?.is_some(),
         "register in {} must name the folder of an earlier vote, from which this version has proposed",
         plan::FILE
     );
-    let has_letters = plan.register.is_some() || roll::has_given_letters()?;
+    let has_letters = plan.register.is_some() || roll::has_given_letters(folder)?;
     ensure!(
-        has_letters || !old_secret::has_confirmed_a_change()?,
+        has_letters || !old_secret::has_confirmed_a_change(folder)?,
         "parmix 0.3.0 has changed the roll from this folder, and a correction would undo that. Go on with that \
          version. Or have the bodies abort the round, put those changes in the list, and begin a new vote with \
          `parmix new FOLDER`"
@@ -133,7 +135,7 @@ fn propose(plan: Plan, &Args { replaces, output }: &Args) -> Result<ExitCode> {
         }
     };
     if let Document::Series(series) = &draft.document {
-        chair_folder::equip(&draft.register, series)?;
+        chair_folder::equip(folder, &draft.register, series)?;
     }
     block_on(send(&plan, &office, &draft, output))
 }

@@ -33,7 +33,7 @@ use self::{
     turnout::{Limits, Turnout},
 };
 pub use self::{roles::Role, series::Vote, times::LEAST_PERIODS};
-use crate::files;
+use crate::{Folder, files};
 
 pub const FILE: &str = "round.toml";
 pub const MEMBERS_FILE: &str = "members.csv";
@@ -49,6 +49,9 @@ const LEAST_CHANGES: u32 = 10;
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Plan {
+    /// Where it was read. Its paths start there.
+    #[serde(skip, default = "unread")]
+    pub folder: Folder,
     #[serde(default)]
     languages: Vec<String>,
     title: Text,
@@ -191,14 +194,13 @@ pub fn cannot_use() -> String {
 }
 
 impl Plan {
-    /// The plan in the current folder.
-    pub fn read() -> Result<Self> {
-        let path = Path::new(FILE);
+    pub fn read(folder: &Folder) -> Result<Self> {
+        let path = &folder.path(FILE);
         ensure!(
             path.exists(),
             "there is no {FILE} here; go to the round's folder, or make one with `parmix new FOLDER`"
         );
-        files::read_toml(path)?.map_err(|error| {
+        let plan = files::read_toml(path)?.map_err(|error| {
             // TOML gives a line at the end of the file to the last table, which surprises everyone once.
             let said = error.to_string();
             let is_in_question = said.contains("unknown field") && said.contains("`options_from`");
@@ -208,12 +210,13 @@ impl Plan {
                 ""
             };
             error.context(cannot_use() + hint)
-        })
+        })?;
+        Ok(Self { folder: folder.clone(), ..plan })
     }
 
     /// The folder that holds the register and its roll.
-    pub fn home(&self) -> &Path {
-        self.register.as_deref().unwrap_or(Path::new("."))
+    pub fn home(&self) -> PathBuf {
+        self.folder.path(self.register.as_deref().unwrap_or(Path::new(".")))
     }
 
     pub fn manifest(&self, ingredients: &Ingredients<'_>) -> Result<Manifest> {
@@ -294,6 +297,10 @@ impl Plan {
     fn text(&self, text: &Text) -> Text {
         questions::sorted(text, &self.languages)
     }
+}
+
+fn unread() -> Folder {
+    Folder::silent("")
 }
 
 fn usual_federation() -> PathBuf {

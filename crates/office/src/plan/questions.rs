@@ -95,8 +95,10 @@ impl Plan {
         asked: &Asked,
         roll: &RollSummary,
     ) -> Result<Vec<Vec<Choice>>> {
+        let folder = &self.folder;
         let column = self.constituency_column.as_deref().context("set constituency_column too")?;
         let table = Table::read(
+            folder,
             path,
             Key {
                 heading: "name",

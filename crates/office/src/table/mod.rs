@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 
-use crate::{csv_file::Dialect, names};
+use crate::{Folder, csv_file::Dialect, names};
 
 pub use self::workbook::EXTENSIONS as WORKBOOK_EXTENSIONS;
 
@@ -129,10 +129,14 @@ impl Rows {
 
 impl Table {
     /// A workbook is known by its name's extension.
-    pub fn read(path: &Path, key: Key<'_>) -> Result<Self> {
-        let read = if workbook::is_named(path) { workbook::read } else { text::read };
-        let (rows, dialect) = read(path, key)?;
-        Self::new(path, rows, dialect, key)
+    pub fn read(folder: &Folder, path: &Path, key: Key<'_>) -> Result<Self> {
+        let path = &folder.path(path);
+        let (rows, dialect) = if workbook::is_named(path) {
+            workbook::read(folder, path, key)
+        } else {
+            text::read(path, key)
+        }?;
+        Self::new(folder, path, rows, dialect, key)
     }
 
     /// A table of one column, from no file. Its rows are numbered from 1.
@@ -156,7 +160,13 @@ impl Table {
         })
     }
 
-    fn new(path: &Path, mut rows: Rows, mut dialect: Dialect, key: Key<'_>) -> Result<Self> {
+    fn new(
+        folder: &Folder,
+        path: &Path,
+        mut rows: Rows,
+        mut dialect: Dialect,
+        key: Key<'_>,
+    ) -> Result<Self> {
         let Key { heading, advice, .. } = key;
         let Some((above, headings)) = rows.find_headings(key) else {
             let row =
@@ -187,12 +197,12 @@ impl Table {
         }
         for title in rows.iter().take(above) {
             let text = String::from_iter(title.cells());
-            eprintln!(
+            folder.say(format!(
                 "Line {} of {} is taken for a title: {:?}.",
                 title.line,
                 path.display(),
                 text.trim()
-            );
+            ));
         }
         let (width, named) = (headings.cells().count(), headings.filled_width());
         let mut headings = Vec::from_iter(headings.cells().map(str::to_owned));
@@ -355,10 +365,11 @@ fn refusal(path: &Path, problems: &[String]) -> anyhow::Error {
 
 #[test]
 fn a_table_of_one_column_loses_no_row_and_splits_no_comment() {
+    let folder = &Folder::silent("");
     let read = |text: &str, is_prose| {
         let file = tempfile::NamedTempFile::new()?;
         std::fs::write(&file, text)?;
-        let table = Table::read(file.path(), Key { heading: "key", advice: "", is_prose })?;
+        let table = Table::read(folder, file.path(), Key { heading: "key", advice: "", is_prose })?;
         anyhow::Ok(Vec::from_iter(table.rows().map(|row| row.text)).join("/"))
     };
     assert_eq!(read("sep=;\nLate members\n\nkey\n1\n2", false).unwrap(), "1/2");
