@@ -26,7 +26,7 @@ check: lint structure licences test-quick
 # Clusters need their cores on time, so whatever only computes runs beside them at the lowest priority.
 SIDE_BY_SIDE := --no-print-directory --output-sync --jobs $(shell echo $$(( ($$(nproc) + 2) / 3 )))
 YIELDING := nice -n 19
-test: $(addprefix need-,rust lints curl nginx pebble debhelper python deny nextest tlc node z3 valgrind chromium firefox)
+test: $(addprefix need-,rust lints curl nginx exim pebble debhelper python deny nextest tlc node z3 valgrind chromium firefox)
 	-@scripts/install.sh wasm
 	$(MAKE) $(SIDE_BY_SIDE) built-tests lint release structure licences web/node_modules/.package-lock.json
 	$(MAKE) $(SIDE_BY_SIDE) test-clusters test-web test-audit test-promises test-verifier \
@@ -71,10 +71,10 @@ NEXTEST := cargo nextest run --workspace --locked --profile
 built-tests: need-rust
 	cargo test --workspace --locked --no-run
 
-test-clusters: bins need-nextest need-curl need-nginx need-pebble
+test-clusters: bins need-nextest need-curl need-nginx need-pebble need-exim
 	$(NEXTEST) clusters
 
-test-logic: bins need-nextest need-z3 need-curl
+test-logic: bins need-nextest need-z3 need-curl need-exim
 	$(YIELDING) $(NEXTEST) logic
 	$(YIELDING) cargo test --workspace --locked --doc
 

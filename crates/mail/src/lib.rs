@@ -1,0 +1,97 @@
+//! Sending members their codes by SMTP.
+//!
+//! A [`Mailer`] fills in a [`Template`] for each [`Letter`], and gives each a [`Fate`]. A fault of the server, the
+//! password or the template is an [`Error`] instead: it ends the run, and is held against no address.
+//! The [`Outbox`] lets the next run go on where this one ended.
+
+mod mailer;
+mod outbox;
+mod run;
+mod session;
+mod settings;
+mod template;
+
+use std::{io, path::PathBuf};
+
+pub use mailer::Mailer;
+pub use outbox::Outbox;
+use serde::Serialize;
+pub use settings::{Security, Settings};
+pub use template::Template;
+
+/// One member's mail, before the template is filled in.
+#[derive(Clone)]
+pub struct Letter {
+    /// Names what the mail says, such as whose code it carries. An [`Outbox`] sends a key to an address once.
+    pub key: String,
+    /// The address as the list has it. It may be empty, or no address at all.
+    pub address: String,
+    /// The member's name, which may be empty.
+    pub name: String,
+    /// The template's variables.
+    pub values: minijinja::Value,
+}
+
+/// What became of a letter.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Fate {
+    /// The server has taken it.
+    Sent,
+    /// The server took it in an earlier run.
+    SentBefore,
+    /// The address is absent, malformed or refused, for this reason.
+    ForPost(String),
+    /// The server did not take it, for this reason, but may later. The next run tries again.
+    Deferred(String),
+}
+
+/// How many letters met each [`Fate`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[allow(missing_docs)]
+pub struct Summary {
+    pub sent: u64,
+    pub sent_before: u64,
+    pub for_post: u64,
+    pub deferred: u64,
+}
+
+impl Summary {
+    /// Counts one more letter.
+    pub fn add(&mut self, fate: &Fate) {
+        match fate {
+            Fate::Sent => self.sent += 1,
+            Fate::SentBefore => self.sent_before += 1,
+            Fate::ForPost(_) => self.for_post += 1,
+            Fate::Deferred(_) => self.deferred += 1,
+        }
+    }
+}
+
+/// Why a run did not start, or did not finish.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum Error {
+    #[error("the settings for mail are wrong: {0}")]
+    Settings(String),
+    #[error("the mail's template is wrong: {0}")]
+    Template(String),
+    #[error(
+        "there is no secure connection to the mail server ({0}). Check `server`, `port` and `security`. If your own \
+         authority signed its certificate, name the authority's file in `certificates`"
+    )]
+    Insecure(String),
+    #[error("the mail server refused the user or the password ({0}). Mend that, and send again")]
+    SignIn(String),
+    #[error("the mail server refuses to send for you ({0}). Ask whoever runs it, and send again")]
+    Refused(String),
+    #[error(
+        "the mail server is not available ({0}). Check `server` and `port`, or send again later"
+    )]
+    Unavailable(String),
+    #[error("the same mail is being sent already. Wait for that to end")]
+    Busy,
+    #[error("sending was stopped. Send again to go on")]
+    Stopped,
+    #[error("cannot keep the record of sent mail in {}", path.display())]
+    Outbox { path: PathBuf, source: io::Error },
+}

@@ -1,0 +1,64 @@
+//! Which server sends the mail, and how fast.
+
+use std::{
+    num::{NonZeroU8, NonZeroU32},
+    path::PathBuf,
+};
+
+use serde::{Deserialize, Serialize};
+
+/// Everything but the password, which belongs in no file.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Settings {
+    /// The server's name, which its certificate must bear.
+    pub server: String,
+    /// By default, the usual port for `security`.
+    pub port: Option<u16>,
+    /// How the connection is encrypted.
+    #[serde(default)]
+    pub security: Security,
+    /// Whom to sign in as, if the server asks for that.
+    pub user: Option<String>,
+    /// Such as `Returning Officer <vote@example.org>`.
+    pub from: String,
+    /// Where members' answers go, if not to `from`.
+    pub reply_to: Option<String>,
+    /// The most mails to offer in a minute. By default, 300.
+    pub per_minute: Option<NonZeroU32>,
+    /// The most connections at once. By default, 2.
+    pub connections: Option<NonZeroU8>,
+    /// A PEM file of authorities to trust, beside the system's.
+    pub certificates: Option<PathBuf>,
+}
+
+/// How the connection is encrypted. If that fails, nothing is sent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Security {
+    /// TLS after the greeting, usually on port 587.
+    #[default]
+    StartTls,
+    /// TLS from the first byte, usually on port 465.
+    Tls,
+    /// Plain text, usually on port 25. It is allowed only to a loopback address.
+    None,
+}
+
+impl Settings {
+    pub(crate) fn port(&self) -> u16 {
+        self.port.unwrap_or(match self.security {
+            Security::StartTls => 587,
+            Security::Tls => 465,
+            Security::None => 25,
+        })
+    }
+
+    pub(crate) fn per_minute(&self) -> u32 {
+        self.per_minute.map_or(300, NonZeroU32::get)
+    }
+
+    pub(crate) fn connections(&self) -> u8 {
+        self.connections.map_or(2, NonZeroU8::get)
+    }
+}
