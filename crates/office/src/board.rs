@@ -86,18 +86,23 @@ impl Board {
         block_on(async { Ok(self.ask(|status| Some(status.item(id)?.standing)).await) })
     }
 
-    /// As [`standing`](Self::standing), but waits a while for a board that enough servers run, while they catch up.
+    /// As [`standing`](Self::standing), but waits a while for a board that enough servers run, while they catch up or
+    /// list its first proposal. A node that left such a board would take away the quorum that withdraws that proposal.
     fn settled_standing(&self, id: Digest) -> Result<Said<Option<Standing>>> {
-        let (register, end) = (self.0.register(), Instant::now() + 2 * TIMEOUT);
+        let (register, end) = (self.0.register(), Instant::now() + 4 * TIMEOUT);
         loop {
-            let said = self.standing(id)?;
-            if said != Said::Unknown || Instant::now() > end {
-                return Ok(said);
-            }
             let statuses = register.servers().map(|it| self.0.status(it.into()));
-            let running =
-                block_on(async { Ok(join_all(statuses).await.iter().flatten().count()) })?;
-            if running < register.approvals_needed() {
+            let statuses = block_on(async { Ok(join_all(statuses).await) })?;
+            let running = statuses.iter().flatten();
+            let blank = running.clone().filter(|it| it.rounds.is_empty() && it.series.is_empty());
+            let said = self.standing(id)?;
+            let is_settled = match said {
+                Said::Agreed(standing) => {
+                    standing.is_some() || blank.count() < register.threshold()
+                }
+                Said::NotStarted | Said::Unknown => false,
+            };
+            if is_settled || running.count() < register.approvals_needed() || Instant::now() > end {
                 return Ok(said);
             }
             std::thread::sleep(TIMEOUT / 25);
