@@ -32,6 +32,10 @@ pub struct RegisterStatus {
     pub series: Vec<Item>,
     /// The servers that have a prekey on the board. A call needs M − T.
     pub prekeys: Vec<ServerId>,
+    /// The digest of what a successor would inherit, if the register could hand its roll over now.
+    pub handover: Option<Digest>,
+    /// The register to which it has handed its roll.
+    pub successor: Option<RegisterId>,
 }
 
 /// A round or a series.

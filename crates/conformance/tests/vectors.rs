@@ -448,7 +448,7 @@ fn vectors_of_registers() {
     use parmix_protocol::{
         SignedChange,
         chain::{self, Block},
-        register::{Act, Call, Fact, RegisterState, Wording, propose_series},
+        register::{Act, Call, Fact, RegisterId, RegisterState, Wording, propose_series},
     };
 
     let mut play = Play::new(Plan { home: Home::Series, servers: 4, tolerate: 1, ..Plan::SMALL });
@@ -468,7 +468,7 @@ fn vectors_of_registers() {
         description: None,
         questions: manifest.form.questions.clone(),
     };
-    let (digest, nonce) = (state.handover_digest(), register.file().successor_nonce());
+    let (digest, successor) = (state.handover_digest(), RegisterId(Digest::of(b"a successor")));
     let (organiser, chair, node) =
         (Parties::organiser_key(), Parties::chair_key(), Parties::node_key(server.into()));
     let mut acts = propose_series(&series, &organiser);
@@ -487,7 +487,7 @@ fn vectors_of_registers() {
             ),
             (Act::Call(Call::new(id, 1, TIMES.open_ms, TIMES.close_ms, &wording)), &chair),
             (Act::EndSeries { id, server }, &node),
-            (Act::Handover { server, digest, nonce }, &node),
+            (Act::Handover { server, digest, successor }, &node),
             (Act::Close { round, close_ms: TIMES.open_ms + WINDOW_MS }, &chair),
         ]
         .map(|(act, key)| act.sign(register.id(), key)),
@@ -505,7 +505,7 @@ fn vectors_of_registers() {
             "opening_receipt": hex(play.receipt(&Entry::opening(1)).to_bytes()),
             "block": hex(borsh::to_vec(&block).unwrap()),
             "handover": hex(borsh::to_vec(&state.handover()).unwrap()),
-            "handover_digest": digest, "successor_nonce": nonce,
+            "handover_digest": digest,
         }),
     );
 }

@@ -64,8 +64,8 @@ pub enum Act {
     Call(Call),
     /// A server asks to end a series.
     EndSeries { id: Digest, server: ServerId },
-    /// A server agrees to pass the roll, as in the handover with this `digest`, to the successor with this `nonce`.
-    Handover { server: ServerId, digest: Digest, nonce: Digest },
+    /// A server agrees to pass the roll, as in the handover with this `digest`, to this `successor`.
+    Handover { server: ServerId, digest: Digest, successor: RegisterId },
     /// A chair brings an open round's close forward. The round's chain repeats this entry.
     Close { round: RoundId, close_ms: u64 },
     /// A leader notes what this block has done to a round.

@@ -24,7 +24,7 @@ pub struct RegisterFile {
     pub version: u32,
     /// What it is called.
     pub name: String,
-    /// Random, so that no two registers share an id. A successor's is [`RegisterFile::successor_nonce`].
+    /// Random, so that no two registers share an id.
     pub nonce: Digest,
     /// T, the number of dishonest servers tolerated.
     pub tolerate: u16,
@@ -118,12 +118,6 @@ impl RegisterFile {
     /// The one form in which it is written, and hashed.
     pub fn to_bytes(&self) -> Vec<u8> {
         canonical_json(self)
-    }
-
-    /// The nonce of a successor. It covers all its other fields, so that servers who agree to it agree to one file.
-    pub fn successor_nonce(&self) -> Digest {
-        let blank = Self { nonce: Digest::default(), ..self.clone() };
-        Digest::tagged("parmix v4 successor", &[&blank.to_bytes()])
     }
 
     /// Servers, then witnesses.

@@ -7,6 +7,8 @@
 //! That port is plain HTTP, and a node destroys secrets when its peers say that a key is retired. So news travels behind its
 //! author's signature, which covers a nonce that the asker has just drawn.
 
+mod successions;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
@@ -218,7 +220,7 @@ impl Exchange {
     pub(crate) fn router(self: &Arc<Self>) -> Router {
         let routes =
             Router::new().route("/news", get(news)).route("/proposals/{id}", get(proposal));
-        routes.with_state(self.clone())
+        routes.route("/successions/{id}", get(successions::send)).with_state(self.clone())
     }
 
     async fn keep_tidy(self: Arc<Self>) -> Result<(), Error> {
@@ -342,6 +344,7 @@ impl Exchange {
                         Ok(_) => {}
                     }
                 }
+                self.fetch_successions(|path| send(get(&path))).await;
             }
             let is_awaited =
                 self.clock.uptime_ms() < STARTING_MS && !self.retired_by.lock().contains_key(&peer);

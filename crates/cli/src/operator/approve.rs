@@ -7,7 +7,7 @@ use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{
     Round,
     federation::{Document, Kind, OnRegister, Terms},
-    register::{Act, SignedAct, Standing},
+    register::{Act, Register, SignedAct, Standing},
 };
 use parmix_server::{
     check_time,
@@ -17,7 +17,7 @@ use parmix_server::{
 use serde_json::{Value, json};
 
 use super::{
-    backup,
+    backup, hand_over,
     place::{ALL_KINDS, NodeRound},
     rounds::{is_over, on_the_board, stage},
 };
@@ -65,7 +65,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     let (id, what, document) = (proposed.digest(), proposed.kind().noun(), proposed.document()?);
     let mut left = LeftBehind::default();
     if let Document::Register(register) = &document {
-        args.output.print(register.file(), explain::about_register(register).trim_start())?;
+        args.output.print(register.file(), about_register(&folder, register)?.trim_start())?;
     } else {
         let terms = proposed.proposal().context("its proposal is missing; let the node run")?.terms;
         let on = terms.on.as_ref().ok_or(FolderError::OldVersion(RoundId(id)))?;
@@ -75,7 +75,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             check_time(&folder.settings()?).context("nothing was approved")?;
         }
         left = check_vote(&folder, &proposed, on)?;
-        let register = explain::about_register(&folder.register(on.register).read()?);
+        let register = about_register(&folder, &folder.register(on.register).read()?)?;
         explain::show(&document, args.output, &(register + &notes(&folder, &round, &terms)?))?;
         let as_round = folder.round(RoundId(id));
         if is_over(&as_round, block_on(async { Ok(stage(&as_round).await) })?).is_some() {
@@ -93,7 +93,12 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         return Ok(Exit::Unavailable.into());
     }
     for (board, old, act) in &left.to_withdraw {
-        board.post_withdrawal(*old, act)?;
+        board.post_withdrawal(*old, act).with_context(|| {
+            format!(
+                "nothing was approved, since {old:.12}, of the same vote, must be withdrawn first. Run this again. Only if its \
+                 board is lost, remove it with `parmix retire --round {old:.12} --remove --unfinished`"
+            )
+        })?;
     }
     // The backup comes first, so that no round runs on a secret that has none.
     let written = (proposed.kind() == Kind::Round).then(|| folder.back_up(Some(RoundId(id))));
@@ -123,6 +128,16 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         json!({"approved": id, "removed": removed, "backup": backup}),
         format!("{words}\n\n{keep}"),
     )
+}
+
+fn about_register(folder: &Folder, register: &Register) -> Result<String> {
+    let mut words = explain::about_register(register);
+    if folder.register(register.id()).awaits_succession()
+        && let Some(old) = folder.predecessor_of(register)?
+    {
+        words += &hand_over::differences(&old.read()?, register);
+    }
+    Ok(words)
 }
 
 #[derive(Default)]

@@ -4,6 +4,7 @@ mod approve;
 mod backup;
 mod comments;
 mod extend;
+mod hand_over;
 mod keys;
 mod place;
 mod preflight;
@@ -40,6 +41,8 @@ pub enum Command {
     Abort(statements::Args),
     /// Operator: ask that a chair may call no more votes; a majority of the servers decides
     EndSeries(statements::EndSeries),
+    /// Operator: as a body that leaves the federation, agree that its roll passes to the new one
+    HandOver(hand_over::Args),
     /// Operator: tell the public that this server expects no result
     GiveUp(statements::Args),
     /// Operator: choose which comments this node's page and search show
@@ -62,6 +65,7 @@ impl Command {
             Self::Extend(args) => block_on(extend::run(args)),
             Self::Abort(args) => block_on(statements::abort(args)),
             Self::EndSeries(args) => block_on(statements::end_series(args)),
+            Self::HandOver(args) => hand_over::run(&args),
             Self::GiveUp(args) => block_on(statements::give_up(args)),
             Self::Comments(args) => comments::run(&args),
             Self::Retire(args) => rounds::retire(&args),

@@ -4,11 +4,14 @@ use std::sync::Arc;
 
 use parmix_conformance::Parties;
 use parmix_core::ledger::{Admission, Retry};
+use parmix_crypto::Digest;
 use parmix_protocol::{
     Reason, Receipt, Round,
     chain::{self, Finality},
     manifest::Manifest,
-    register::{Act, Previous, Register, RegisterFile, RegisterState, SignedAct, Standing},
+    register::{
+        Act, Previous, Register, RegisterFile, RegisterState, SignedAct, Standing, Succession,
+    },
 };
 
 use crate::{
@@ -22,12 +25,12 @@ fn successor(net: &Net, url: &str) -> Arc<Register> {
     let previous = Some(Previous { register: old.id(), first: old.line(), handover });
     let mut file = RegisterFile { previous, ..old.file().clone() };
     file.servers[0].url = url.into();
-    Arc::new(Register::new(RegisterFile { nonce: file.successor_nonce(), ..file }).unwrap())
+    Arc::new(Register::new(file).unwrap())
 }
 
 fn agreement(net: &Net, server: u16, successor: &Register) -> SignedAct {
-    let (digest, nonce) = (successor.file().previous.unwrap().handover, successor.file().nonce);
-    net.by_server(server, |server| Act::Handover { server, digest, nonce })
+    let (digest, successor) = (successor.file().previous.unwrap().handover, successor.id());
+    net.by_server(server, |server| Act::Handover { server, digest, successor })
 }
 
 fn agree(net: &mut Net, server: u16, successor: &Register) -> Receipt {
@@ -49,11 +52,27 @@ fn a_successor_keeps_every_change_and_the_old_register_takes_no_more() {
         (successor(&net, "https://new.example"), successor(&net, "https://other.example"));
     let too_few = [0, 1].map(|server| agree(&mut net, server, &other));
     let receipts = [0, 1, 2].map(|server| agree(&mut net, server, &new));
-    assert!(new.succeeds(&net.register, &receipts).is_ok());
-    assert!(other.succeeds(&net.register, &too_few).is_err());
-    let usurper =
-        Register::new(RegisterFile { nonce: new.file().nonce, ..other.file().clone() }).unwrap();
-    assert!(usurper.succeeds(&net.register, &receipts).is_err());
+    let succession = Succession {
+        predecessor: net.register.file().to_bytes(),
+        receipts: [&receipts[..], &too_few[..1]].concat(),
+        handover: net.state().handover(),
+    };
+    assert_eq!(net.state().successor(), Some(new.id()));
+    assert_eq!(net.state().places_of_handover().len(), 3);
+    assert!(RegisterState::succeeding(other.clone(), &succession).is_err());
+    let repeated =
+        Succession { receipts: [too_few.clone(), too_few].concat(), ..succession.clone() };
+    assert!(RegisterState::succeeding(other.clone(), &repeated).is_err());
+    for file in [
+        RegisterFile { roll: Digest::default(), ..new.file().clone() },
+        RegisterFile {
+            ends_ms: new.file().ends_ms + 1,
+            begin_by_ms: new.file().ends_ms,
+            ..new.file().clone()
+        },
+    ] {
+        assert!(Register::new(file).unwrap().continues(&net.register).is_err());
+    }
 
     let late = net.reissue(1, 0);
     assert_eq!(net.first().admit_change(&late), refused(Reason::HandedOver));
@@ -63,10 +82,10 @@ fn a_successor_keeps_every_change_and_the_old_register_takes_no_more() {
         refused(Reason::HandedOver)
     );
 
-    let mut handover = net.state().handover();
-    net.move_to(RegisterState::succeeding(new.clone(), &handover).unwrap());
-    handover.changes.clear();
-    assert!(RegisterState::succeeding(new.clone(), &handover).is_err());
+    let mut short = succession.clone();
+    short.handover.changes.clear();
+    assert!(RegisterState::succeeding(new.clone(), &short).is_err());
+    net.move_to(RegisterState::succeeding(new.clone(), &succession).unwrap());
     assert_eq!(net.first().admit_change(&late), refused(Reason::OtherStage));
     assert_eq!(net.first().admit_change(&made), refused(Reason::RequestUsed));
 

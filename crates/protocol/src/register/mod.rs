@@ -20,4 +20,6 @@ pub use crate::series::{
 };
 pub use crate::{manifest::InSeries, register_id::RegisterId};
 pub use kind::Kind;
-pub use state::{Handover, Listed, MAX_PREKEYS, MAX_WAITING, Prekeys, RegisterState, Standing};
+pub use state::{
+    Handover, Listed, MAX_PREKEYS, MAX_WAITING, Prekeys, RegisterState, Standing, Succession,
+};

@@ -10,6 +10,7 @@
 //! | `backups/` | encrypted backups, for the operator to copy elsewhere | `parmix backup` |
 //! | `acme/` | the TLS certificate, and the account that ordered it | ordered again |
 //! | `registers/ID/` | a [`RegisterFolder`] | see there |
+//! | `successions/ID` | the proof that register ID has inherited a roll, with that roll's changes | fetched again |
 //! | `series/ID/` | an [`ItemFolder`] | see there |
 //! | `rounds/ID/` | a [`RoundFolder`] | see there |
 
@@ -24,6 +25,7 @@ mod proposals;
 mod register;
 mod round;
 mod settings;
+mod successors;
 #[cfg(test)]
 mod tests;
 

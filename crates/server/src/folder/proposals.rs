@@ -146,7 +146,10 @@ impl Folder {
             return Err(FolderError::Stale);
         }
         item.mark(APPROVED)?;
-        terms.on.map_or(Ok(()), |on| self.bring_to_board(&membership, &item, &on))
+        match &terms.on {
+            Some(on) => self.bring_to_board(&membership, &item, on),
+            None => self.agree_to_approved(&item),
+        }
     }
 
     /// Whether the organiser has sent a later proposal for the same vote. That only tells the operator which to read.
@@ -209,6 +212,9 @@ impl Folder {
         }
         proposal.check(&federation)?;
         proposal.terms.check_document(&federation, document)?;
+        if let Document::Register(register) = document {
+            self.predecessor_of(register)?;
+        }
         if let Some((on, manifest)) = proposal.terms.on.as_ref().zip(document.manifest()) {
             let register = self.register(on.register);
             if matches!(register.state(), RoundState::Fetching | RoundState::Removed) {
@@ -273,6 +279,7 @@ impl Folder {
                 // The board stops, and keeps its files for any later round.
                 return item.unmark(&[APPROVED]);
             }
+            self.agree_to_approved(item)?;
             let on = terms.on.as_ref().filter(|_| !item.is_retired());
             return on.map_or(Ok(()), |on| self.bring_to_board(node, item, on));
         }
@@ -351,6 +358,7 @@ impl Folder {
                 self.settle(node, &register, &founding.terms, &[], 0)?;
                 register.sync()?;
                 register.mark(APPROVED)?;
+                self.agree_to_approved(&register)?;
             }
             _ => return Ok(()),
         }

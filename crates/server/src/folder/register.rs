@@ -9,7 +9,7 @@ use parmix_protocol::{
     Roll, Round,
     chain::NodeId,
     federation::Kind,
-    register::{Act, MAX_PREKEYS, Register, RegisterId, SignedAct},
+    register::{Act, MAX_PREKEYS, Register, RegisterId, RegisterState, SignedAct},
     store::StoreError,
 };
 use parmix_store::{Alarm, DiskRoll};
@@ -33,7 +33,7 @@ const LOST_JOURNAL: &str = "lost-journal";
 /// | `roll.bin` | the members' keys | fetched again |
 /// | `journal/` | the node's votes | the node stays silent until it is safe to vote |
 /// | `data/` | the board | fetched again |
-/// | `acts/` | what the operator has signed for the board, a file for each round or series | approvals are written again |
+/// | `acts/` | what the operator has signed for the board, a file for each round, series or successor | approvals are written again |
 /// | `secrets/` | the prekeys, for rounds that a chair will call. No backup holds them | the node makes new ones |
 /// | `begun` | marks that its board has approved a round | marked again |
 /// | `lost-journal` | marks that the node once started without its journal | `parmix extend` may count on a vote that it forgot |
@@ -44,6 +44,8 @@ pub struct RegisterFolder(ItemFolder);
 pub struct OpenedRegister {
     /// The register.
     pub register: Arc<Register>,
+    /// Its state before its first section.
+    pub first_state: RegisterState,
     /// This node's number.
     pub me: NodeId,
     /// Its signing key.
@@ -148,7 +150,17 @@ impl RegisterFolder {
         for dir in [self.journal_dir(), self.data_dir(), self.acts_dir()] {
             create_dir_durably(&dir).at(&dir)?;
         }
-        Ok(OpenedRegister { register, me, key_seed, settings, roll: Arc::new(roll), alarm, lock })
+        let first_state = self.node.first_state(&register)?;
+        Ok(OpenedRegister {
+            register,
+            first_state,
+            me,
+            key_seed,
+            settings,
+            roll: Arc::new(roll),
+            alarm,
+            lock,
+        })
     }
 
     /// Makes the folder of a round that the board has approved, and gives it this server's secret if that is still
@@ -197,8 +209,9 @@ impl RegisterFolder {
         for path in paths {
             let id = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok());
             let item = id.and_then(|id| self.node.find_item(id));
-            let is_an_end = path.extension().is_some();
-            if item.is_some_and(|item| is_an_end || !item.is_retired())
+            // An end or a handover that the operator asked for by its own command does not lapse with any folder.
+            let stands_alone = id.is_some() && path.extension().is_some();
+            if (stands_alone || item.is_some_and(|item| !item.is_retired()))
                 && let Some(bytes) = read_if_there(&path)?
             {
                 match borsh::from_slice::<Vec<SignedAct>>(&bytes) {

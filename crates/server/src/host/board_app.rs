@@ -47,6 +47,7 @@ pub(super) enum Notice {
 
 pub(super) struct BoardApp {
     pub register: Arc<Register>,
+    pub first_state: RegisterState,
     pub folder: RegisterFolder,
     pub common: Arc<Common>,
     pub clock: RoundClock,
@@ -89,7 +90,7 @@ impl BoardApp {
     fn start_core(&self, stored: &Stored) -> Result<(), Error> {
         let Checkpoint { height, live, finished, .. } =
             self.sound_checkpoint(stored)?.unwrap_or_default();
-        let (id, mut state) = (self.register.id().0, RegisterState::new(self.register.clone()));
+        let (id, mut state) = (self.register.id().0, self.first_state.clone());
         for &height in live.get(&id).into_iter().flatten() {
             self.heights.push(height);
             state.apply(&stored_section(stored, height, id)?)?;

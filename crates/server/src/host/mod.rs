@@ -13,6 +13,7 @@ mod register;
 mod retiring;
 mod round;
 mod runner;
+mod succession;
 mod supervisor;
 mod wiring;
 

@@ -21,6 +21,7 @@ use super::{
     live_rounds::LiveRounds,
     retiring,
     round::RunningRound,
+    succession,
 };
 use crate::{
     Error,
@@ -47,7 +48,7 @@ pub(super) async fn run(
     resources: &Arc<Resources>,
     failed: &dyn Fn(Error),
 ) -> Result<(), Error> {
-    let OpenedRegister { register, me, key_seed, settings, roll, alarm, .. } = opened;
+    let OpenedRegister { register, first_state, me, key_seed, settings, roll, alarm, .. } = opened;
     let wiring = (resources.wire)();
     // The node is about to post its operator's approvals.
     for round in resources.folder.rounds()? {
@@ -72,6 +73,7 @@ pub(super) async fn run(
         register.nodes().map(|_| mpsc::channel(QUEUED_MESSAGES)).unzip();
     let app = Arc::new(BoardApp {
         register: register.clone(),
+        first_state: first_state.clone(),
         folder: folder.clone(),
         common: common.clone(),
         clock: RoundClock::start(resources.clock.clone()),
@@ -137,6 +139,7 @@ pub(super) async fn run(
     tasks.spawn(node.clone().keep_ticking());
     tasks.spawn(acts::post(node.clone(), app.rounds.clone()));
     tasks.spawn(acts::offer_prekeys(node.clone()));
+    tasks.spawn(succession::prove(node.clone()));
     tasks.spawn(retiring::destroy_secrets(node.clone()));
     let _listed = http::serve_register(&node, &resources.site, resources.budget, &mut tasks);
 

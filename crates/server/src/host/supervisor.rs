@@ -92,6 +92,7 @@ impl Supervisor {
             Some(runner) if matches!(state, RoundState::Removed | RoundState::Proposed) => {
                 runner.stop()
             }
+            None if state == RoundState::Approved && folder.awaits_succession() => return false,
             None if state == RoundState::Approved && now >= register.not_before => {
                 let report = self.report.clone();
                 let failed = move |error| drop(report.send((id, error)));

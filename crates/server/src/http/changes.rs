@@ -12,7 +12,7 @@ use bytes::Bytes;
 use parmix_api::roll::{CHANGES_PER_PAGE, Findings, Inquiry};
 use parmix_core::ledger::{Admission, Decision, Retry};
 use parmix_crypto::Digest;
-use parmix_protocol::{Refusal, Signed, SignedChange};
+use parmix_protocol::{Refusal, Signed, SignedChange, register::RegisterState};
 use serde::Deserialize;
 use tokio::{sync::watch, time::timeout};
 
@@ -24,6 +24,10 @@ const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 const UNDECIDED: Unavailable =
     Unavailable("the board has not decided yet; send the same bytes again");
+
+const HANDED_OVER: Unavailable = Unavailable(
+    "the roll has passed to a successor; save successor.json, from the organiser's folder with the roll, in this desk's folder",
+);
 
 /// Takes an issuer's mark for paper, and answers with its receipt once it is final. The same bytes may be sent again.
 #[utoipa::path(post, path = "/v1/changes", tag = "issuer",
@@ -127,8 +131,13 @@ pub(super) async fn look_up(
     State(api): register::Shared,
     Json(inquiry): Json<Inquiry>,
 ) -> Result<Json<Findings>, Unavailable> {
-    let state = api.ready()?.core.state();
+    let state = with_roll(&api)?;
     Ok(Json(inquiry.answer(state.credentials(), state.stage(), state.height())))
+}
+
+/// The register's state, unless a successor may have changed the roll since.
+fn with_roll(api: &register::RegisterApi) -> Result<RegisterState, Unavailable> {
+    Some(api.ready()?.core.state()).filter(RegisterState::has_roll).ok_or(HANDED_OVER)
 }
 
 #[derive(Deserialize)]
@@ -146,7 +155,7 @@ pub(super) async fn register_changes(
     State(api): register::Shared,
     Query(Page { from }): Query<Page>,
 ) -> Result<Vec<u8>, Unavailable> {
-    let state = api.ready()?.core.state();
+    let state = with_roll(&api)?;
     let entries =
         Vec::from_iter(state.changes_after(from as usize).take(CHANGES_PER_PAGE).cloned());
     Ok([&(entries.len() as u32).to_le_bytes(), &entries.concat()[..]].concat())

@@ -177,6 +177,8 @@ pub(super) async fn register_status(State(api): Shared) -> Json<RegisterStatus> 
         rounds,
         series,
         prekeys: node.register.servers().filter(has_prekey).collect(),
+        handover: state.can_hand_over().then(|| state.handover_digest()),
+        successor: state.successor(),
     })
 }
 

@@ -7,7 +7,7 @@ use parmix_crypto::{Digest, ServerId};
 
 use super::{RegisterState, Standing};
 use crate::{
-    Invalid, Reason, Receipt, SignedChange,
+    Invalid, Place, Reason, Receipt, SignedChange,
     encode::encode,
     register::{Act, Previous, Register, RegisterError, RegisterId},
 };
@@ -26,6 +26,17 @@ pub struct Handover {
     pub changes: Vec<SignedChange>,
 }
 
+/// All that a node needs to start a successor. It proves itself, so any peer may supply it.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Succession {
+    /// The `register.json` of the register that is succeeded.
+    pub predecessor: Vec<u8>,
+    /// That board's receipts for the [`Act::Handover`] of M − T servers.
+    pub receipts: Vec<Receipt>,
+    /// What they agreed to pass on.
+    pub handover: Handover,
+}
+
 /// One more change in the running hash of a line's changes.
 pub(super) fn link(before: Digest, entry: &[u8]) -> Digest {
     Digest::tagged("parmix v4 changes", &[&before.0, entry])
@@ -36,41 +47,58 @@ fn digest_of(register: RegisterId, stage: u32, changes: Digest) -> Digest {
 }
 
 impl Register {
-    /// Checks that this is the one successor of `old`, by the receipts of M − T servers' [`Act::Handover`].
-    pub fn succeeds(&self, old: &Self, receipts: &[Receipt]) -> Result<(), RegisterError> {
+    /// Checks that this names `old` as the register before it, and keeps that one's roll, issuers and term.
+    pub fn continues(&self, old: &Self) -> Result<Previous, RegisterError> {
         let (file, before) = (self.file(), old.file());
-        let Previous { register, first, handover } =
-            file.previous.ok_or(RegisterError::Successor)?;
+        let keeps_roll = (file.members, file.roll, &file.issuing, &file.constituencies)
+            == (before.members, before.roll, &before.issuing, &before.constituencies);
+        let names_it = |it: &Previous| (it.register, it.first) == (old.id(), old.line());
+        (file.previous.filter(names_it))
+            .filter(|_| keeps_roll && file.ends_ms <= before.ends_ms)
+            .ok_or(RegisterError::Successor)
+    }
+}
+
+impl Succession {
+    /// No succession is longer: a line's changes take under half of this.
+    pub const MAX_BYTES: u64 = 96 << 20;
+
+    /// Checks that `register` is the one successor that the old servers agreed to, with this handover.
+    fn founds(&self, register: &Register) -> Result<(), RegisterError> {
+        let Self { predecessor, receipts, handover } = self;
+        let old = Register::parse(predecessor)?;
+        let previous = register.continues(&old)?;
         let mut agreed = BTreeSet::new();
-        for act in receipts.iter().filter_map(|receipt| receipt.act(old).ok()) {
-            if let Act::Handover { server, digest, nonce } = act.body
-                && (digest, nonce) == (handover, file.nonce)
+        for receipt in receipts.iter().take(old.server_count()) {
+            if let Ok(Act::Handover { server, digest, successor }) =
+                receipt.act(&old).map(|it| it.body)
+                && (digest, successor) == (previous.handover, register.id())
             {
                 agreed.insert(server);
             }
         }
-        let keeps_roll = (file.members, file.roll, &file.issuing, &file.constituencies)
-            == (before.members, before.roll, &before.issuing, &before.constituencies);
-        let is_founded =
-            agreed.len() >= old.approvals_needed() && file.nonce == file.successor_nonce();
-        let succeeds = (register, first) == (old.id(), old.line()) && keeps_roll && is_founded;
-        if succeeds { Ok(()) } else { Err(RegisterError::Successor) }
+        if agreed.len() < old.approvals_needed() {
+            return Err(RegisterError::Successor);
+        }
+        let changes = handover
+            .changes
+            .iter()
+            .fold(Digest::default(), |before, change| link(before, &change.to_entry()));
+        if digest_of(handover.register, handover.stage, changes) != previous.handover {
+            return Err(RegisterError::Successor);
+        }
+        Ok(())
     }
 }
 
 impl RegisterState {
     /// The state of a successor before its first section.
-    pub fn succeeding(register: Arc<Register>, handover: &Handover) -> Result<Self, RegisterError> {
-        let previous = register.file().previous.ok_or(RegisterError::Successor)?;
-        let changes = handover
-            .changes
-            .iter()
-            .fold(Digest::default(), |before, change| link(before, &change.to_entry()));
-        if handover.register != previous.register
-            || digest_of(handover.register, handover.stage, changes) != previous.handover
-        {
-            return Err(RegisterError::Successor);
-        }
+    pub fn succeeding(
+        register: Arc<Register>,
+        succession: &Succession,
+    ) -> Result<Self, RegisterError> {
+        succession.founds(&register)?;
+        let handover = &succession.handover;
         // The old register has refused changes at its last stage, and nobody must be able to replay them here.
         let stage = handover.stage.checked_add(2).ok_or(RegisterError::Successor)?;
         let mut state = Self { stage, has_roll: true, ..Self::new(register) };
@@ -92,6 +120,24 @@ impl RegisterState {
         digest_of(self.register.id(), self.stage, self.changes_digest)
     }
 
+    /// Whether the register could hand its roll over now.
+    pub fn can_hand_over(&self) -> bool {
+        self.has_roll && self.has_begun && self.pending_rounds().next().is_none()
+    }
+
+    /// The register to which this one has handed its roll.
+    pub fn successor(&self) -> Option<RegisterId> {
+        self.handed_to
+    }
+
+    /// Where the servers' agreements to that handover stand in the register's chain.
+    pub fn places_of_handover(&self) -> Vec<Place> {
+        let settled = (self.handover_digest(), self.handed_to);
+        let alike =
+            self.agreements.iter().filter(|((digest, to, _), _)| (*digest, Some(*to)) == settled);
+        alike.map(|(_, &place)| place).collect()
+    }
+
     /// Whether the roll is this register's. It is not after a handover, nor for a successor that was given none.
     pub fn has_roll(&self) -> bool {
         self.has_roll
@@ -101,26 +147,24 @@ impl RegisterState {
         &mut self,
         server: ServerId,
         digest: Digest,
-        nonce: Digest,
+        successor: RegisterId,
     ) -> Result<(), Invalid> {
-        if self.agreements.contains(&(digest, nonce, server)) {
+        if self.agreements.contains_key(&(digest, successor, server)) {
             return Err(Reason::AlreadyDone.into());
         }
         self.check_roll()?;
-        if self.agreements.iter().filter(|(.., by)| *by == server).count() >= MAX_AGREEMENTS {
+        if self.agreements.keys().filter(|(.., by)| *by == server).count() >= MAX_AGREEMENTS {
             return Err(Reason::RegisterFull.into());
         }
-        if !self.has_begun
-            || self.pending_rounds().next().is_some()
-            || digest != self.handover_digest()
-        {
+        if !self.can_hand_over() || digest != self.handover_digest() {
             return Err(Invalid::OutOfTurn);
         }
-        Arc::make_mut(&mut self.agreements).insert((digest, nonce, server));
-        let alike = self.agreements.iter().filter(|agreed| (agreed.0, agreed.1) == (digest, nonce));
+        Arc::make_mut(&mut self.agreements).insert((digest, successor, server), self.next);
+        let alike = self.agreements.keys().filter(|it| (it.0, it.1) == (digest, successor));
         if alike.count() < self.register.approvals_needed() {
             return Ok(());
         }
+        self.handed_to = Some(successor);
         self.has_roll = false;
         for listed in self.listed.clone().iter() {
             match listed.standing {

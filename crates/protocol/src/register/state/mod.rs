@@ -14,14 +14,14 @@ use std::{
 
 use bytes::Bytes;
 pub use calls::{MAX_PREKEYS, Prekeys};
-pub use handover::Handover;
+pub use handover::{Handover, Succession};
 pub use listing::{Listed, Standing};
 use parmix_crypto::{Digest, RoundId, ServerId, sign::VerifyingKey};
 pub use proposals::MAX_WAITING;
 use proposals::Partial;
 use rpds::{QueueSync, VectorSync};
 
-use super::{ACT_TAG, Act, Fact, Register, Series, SignedAct};
+use super::{ACT_TAG, Act, Fact, Register, RegisterId, Series, SignedAct};
 use crate::{
     BadBlock, Change, Credentials, Invalid, Place, Reason, Round, SignedChange, chain::Block,
 };
@@ -42,8 +42,9 @@ pub struct RegisterState {
     changes: VectorSync<Bytes>,
     changes_digest: Digest,
     has_roll: bool,
-    /// Each handover's digest and successor's nonce that a server has agreed to.
-    agreements: Arc<BTreeSet<(Digest, Digest, ServerId)>>,
+    /// Each handover's digest and successor that a server has agreed to, and where it has.
+    agreements: Arc<BTreeMap<(Digest, RegisterId, ServerId), Place>>,
+    handed_to: Option<RegisterId>,
     /// Every round and series that there has been, in order.
     listed: Arc<Vec<Listed>>,
     /// More about those that have not come to their end.
@@ -84,6 +85,7 @@ impl RegisterState {
             changes_digest: Digest::default(),
             has_roll: register.file().previous.is_none(),
             agreements: Arc::default(),
+            handed_to: None,
             listed: Arc::default(),
             live: BTreeMap::new(),
             proposed_bytes: 0,
@@ -262,7 +264,9 @@ impl RegisterState {
             }
             Act::Call(call) => self.call(call),
             Act::EndSeries { id, server } => self.end_series(*id, *server),
-            Act::Handover { server, digest, nonce } => self.hand_over(*server, *digest, *nonce),
+            Act::Handover { server, digest, successor } => {
+                self.hand_over(*server, *digest, *successor)
+            }
             Act::Close { round, .. } => self.close(*round),
             Act::Fact { round, fact } => self.note(*round, *fact),
         }?;

@@ -1,0 +1,66 @@
+//! `parmix hand-over`: a body that leaves agrees to pass the roll on. One that stays does so with `parmix approve`.
+
+use std::{path::PathBuf, process::ExitCode};
+
+use anyhow::{Context, Result, ensure};
+use parmix_client::printable;
+use parmix_protocol::register::Register;
+use serde_json::json;
+
+use super::place::NodeDir;
+use crate::{
+    exit::Exit,
+    files,
+    output::{Output, confirm},
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    node: NodeDir,
+    /// The organiser's successor.json
+    #[arg(long, value_name = "FILE")]
+    to: PathBuf,
+    #[command(flatten)]
+    output: Output,
+}
+
+pub fn run(Args { node, to, output }: &Args) -> Result<ExitCode> {
+    let (folder, cannot_use) = (node.folder(), || format!("cannot use {}", to.display()));
+    let successor = Register::parse(&files::read(to)?).with_context(cannot_use)?;
+    let old = folder.predecessor_of(&successor).with_context(cannot_use)?;
+    let old =
+        old.context("it succeeds no register that this node runs").with_context(cannot_use)?;
+    let id = successor.id();
+    eprint!("{}", differences(&old.read()?, &successor));
+    if !confirm(&format!("Is {id:.12} the register that was announced, and does your body agree?"))?
+    {
+        eprintln!("\nNothing was signed. Run this again when you have decided.");
+        return Ok(Exit::Unavailable.into());
+    }
+    ensure!(folder.hand_over(&successor)?, "only a server can say this, not a witness");
+    let words =
+        "Agreed. Keep the node running until the organiser says that the new register has started.";
+    output.done(json!({"successor": id}), words)
+}
+
+/// What passing the roll on changes, for the operator who is asked to agree.
+pub fn differences(old: &Register, successor: &Register) -> String {
+    let mut words = format!(
+        "\nThe handover\n  THE ROLL PASSES FOR GOOD from register {:.12} to register {:.12}, once {} of the old servers agree.\n  \
+         Members keep their codes. Any {} of the {} new servers together can then read every new ballot.\n",
+        old.id(),
+        successor.id(),
+        old.approvals_needed(),
+        successor.threshold(),
+        successor.server_count(),
+    );
+    for (verb, these, others) in [("Leaves", old, successor), ("Joins ", successor, old)] {
+        for node in these.file().nodes().filter(|&node| others.file().nodes().all(|it| it != node))
+        {
+            let (name, url) = (printable(&node.name), printable(&node.url));
+            words += &format!("  {verb}  key {:.16}  {name}  {url}\n", node.key);
+        }
+    }
+    words
+}

@@ -1,0 +1,118 @@
+//! A node's part in passing a roll to a successor (spec 5.8): its server's agreement, and the proof that enough have agreed.
+
+use std::{path::PathBuf, sync::Arc};
+
+use parmix_api::RoundState;
+use parmix_protocol::{
+    federation::{Document, Kind},
+    register::{Act, Register, RegisterError, RegisterId, RegisterState, Succession},
+};
+
+use super::{
+    Folder, ItemFolder, RegisterFolder,
+    error::{At, FolderError},
+    files::{read_if_there, unless_missing, write},
+};
+use crate::durable::{create_dir_durably, remove_durably};
+
+impl Folder {
+    /// The register that `successor` follows, if this node runs it. It fails if the successor would not keep that roll.
+    pub fn predecessor_of(
+        &self,
+        successor: &Register,
+    ) -> Result<Option<RegisterFolder>, FolderError> {
+        let old = successor.file().previous.map(|previous| self.register(previous.register));
+        let Some(old) = old.filter(|old| old.state() == RoundState::Approved) else {
+            return Ok(None);
+        };
+        successor.continues(&old.read()?)?;
+        Ok(Some(old))
+    }
+
+    /// Has this server agree to pass its roll to a `successor` in which it takes no part. Returns whether it is a server
+    /// of the register before that.
+    pub fn hand_over(&self, successor: &Register) -> Result<bool, FolderError> {
+        self.agree(successor, &format!("{}.handover", successor.id()))
+    }
+
+    /// An operator who approves a successor agrees to pass the roll to it.
+    pub(super) fn agree_to_approved(&self, item: &ItemFolder) -> Result<(), FolderError> {
+        if item.kind() == Kind::Register
+            && self.register(RegisterId(item.digest())).awaits_succession()
+            && let Document::Register(successor) = item.document()?
+        {
+            self.agree(&successor, &successor.id().to_string())?;
+        }
+        Ok(())
+    }
+
+    fn agree(&self, successor: &Register, name: &str) -> Result<bool, FolderError> {
+        let (Some(old), Some(previous)) =
+            (self.predecessor_of(successor)?, successor.file().previous)
+        else {
+            return Ok(false);
+        };
+        let (digest, successor) = (previous.handover, successor.id());
+        let Some(act) = old.sign(|server| Act::Handover { server, digest, successor })? else {
+            return Ok(false);
+        };
+        if !old.acts_dir().join(name).exists() {
+            old.keep_acts(name, &[act])?;
+        }
+        Ok(true)
+    }
+
+    pub(crate) fn succession_file(&self, successor: RegisterId) -> PathBuf {
+        self.0.join("successions").join(successor.to_string())
+    }
+
+    /// Stores a succession that this node has made or checked.
+    pub(crate) fn keep_succession(
+        &self,
+        successor: RegisterId,
+        bytes: &[u8],
+    ) -> Result<(), FolderError> {
+        let path = self.succession_file(successor);
+        path.parent().map_or(Ok(()), create_dir_durably).at(&path)?;
+        write(&path, bytes)
+    }
+
+    /// Checks a succession that a peer has sent, and stores it.
+    pub(crate) fn take_succession(
+        &self,
+        successor: RegisterId,
+        bytes: &[u8],
+    ) -> Result<(), FolderError> {
+        inherit(&self.register(successor).read()?.into(), bytes)?;
+        self.keep_succession(successor, bytes)
+    }
+
+    /// A register's state before its first section. A damaged succession is deleted, so that peers supply it again.
+    pub(super) fn first_state(
+        &self,
+        register: &Arc<Register>,
+    ) -> Result<RegisterState, FolderError> {
+        if register.file().previous.is_none() {
+            return Ok(RegisterState::new(register.clone()));
+        }
+        let path = self.succession_file(register.id());
+        inherit(register, &read_if_there(&path)?.unwrap_or_default()).or_else(|_| {
+            unless_missing(remove_durably(&path)).at(&path)?;
+            Err(parmix_protocol::store::StoreError::Damaged { file: path.display().to_string() }
+                .into())
+        })
+    }
+}
+
+impl RegisterFolder {
+    /// Whether this is a successor whose board cannot start here, since the node has no proof that the roll is its.
+    pub fn awaits_succession(&self) -> bool {
+        !self.node.succession_file(self.id()).exists()
+            && self.read().is_ok_and(|register| register.file().previous.is_some())
+    }
+}
+
+fn inherit(successor: &Arc<Register>, bytes: &[u8]) -> Result<RegisterState, RegisterError> {
+    let succession: Succession = borsh::from_slice(bytes).or(Err(RegisterError::Successor))?;
+    RegisterState::succeeding(successor.clone(), &succession)
+}
