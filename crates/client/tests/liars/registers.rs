@@ -113,6 +113,8 @@ impl World {
             enders: vec![],
         };
         say(Json(RegisterStatus {
+            handover: None,
+            successor: None,
             register: self.register.id(),
             node: NodeId(node),
             caught_up: true,
