@@ -1,10 +1,10 @@
 //! The organiser's requests to a federation's nodes, before there is a round.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use futures::{
     Stream,
-    future::join_all,
+    future::{join_all, select},
     stream::{self, FuturesUnordered},
 };
 use parmix_api::RoundState;
@@ -87,10 +87,21 @@ impl<'a> FederationClient<'a> {
                 if matches!(known, Err(NodeError::Declined { status: REFUSED, .. })) {
                     return known;
                 }
-                let has_register = self.upload(id, founding, &[], None, organiser).await.is_ok();
+                let held = || self.upload(id, founding, &[], None, organiser);
+                let has_register = held().await.is_ok();
                 let _turn = turns.acquire().await;
                 if !has_register {
-                    self.upload(id, founding, register, Some(roll), organiser).await?;
+                    // Nodes pass a long roll on to each other, often sooner than the organiser's link can.
+                    let from_peers = async {
+                        loop {
+                            tokio::time::sleep(PROBE_TIMEOUT).await;
+                            if let Ok(state) = held().await {
+                                return Ok(state);
+                            }
+                        }
+                    };
+                    let sent = self.upload(id, founding, register, Some(roll), organiser);
+                    select(pin!(sent), pin!(from_peers)).await.factor_first().0?;
                 }
                 match known {
                     Ok(state) => Ok(state),

@@ -8,6 +8,7 @@
 //! author's signature, which covers a nonce that the asker has just drawn.
 
 mod successions;
+mod turns;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -41,11 +42,12 @@ use tokio::{
 };
 use tokio_util::io::{ReaderStream, StreamReader};
 
+use self::turns::{Turn, Turns};
 use crate::{
     Error,
     clock::Clock,
     disk::free_bytes,
-    folder::{Folder, FolderError, Membership, RoundState, Settings, random_seed},
+    folder::{Folder, FolderError, ItemFolder, Membership, RoundState, Settings, random_seed},
     net::Quota,
     transfer::{self, PASS_HEADER},
 };
@@ -74,6 +76,7 @@ pub(crate) struct Exchange {
     /// Bounds how many rolls are received at once, since each takes disk space. There are T+1 permits, so
     /// peers that send slowly on purpose cannot hold them all.
     receiving: Semaphore,
+    turns: Turns,
     /// The one-time keys that each node offers, as JSON for the organiser.
     box_keys: parking_lot::Mutex<Bytes>,
     serving: Quota<NodeId>,
@@ -108,8 +111,8 @@ impl Exchange {
     pub(crate) fn new(folder: Folder, membership: Membership, clock: Arc<Clock>) -> Self {
         let receiving = Semaphore::new(usize::from(membership.federation.tolerate) + 1);
         let box_keys = Bytes::from("[]").into();
-        let (serving, (retired_by, refusals)) = (Quota::new(usize::MAX, 3), Default::default());
-        Self { folder, membership, clock, receiving, box_keys, serving, retired_by, refusals }
+        let (serving, (turns, retired_by, refusals)) = (Quota::new(usize::MAX, 3), Default::default());
+        Self { folder, membership, clock, receiving, turns, box_keys, serving, retired_by, refusals }
     }
 
     /// Starts the tasks that tidy the folder and ask each peer.
@@ -146,7 +149,16 @@ impl Exchange {
         id: Digest,
         source: &mut (impl AsyncRead + Unpin),
     ) -> Result<RoundState, NotStored> {
-        let outcome = self.store(id, source).await;
+        self.receive_in_turn(id, source, &self.turns.take(id)).await
+    }
+
+    async fn receive_in_turn(
+        self: &Arc<Self>,
+        id: Digest,
+        source: &mut (impl AsyncRead + Unpin),
+        turn: &Turn,
+    ) -> Result<RoundState, NotStored> {
+        let outcome = self.store(id, source, turn).await;
         // Anyone can break a transfer or forge a proposal, and must not be able to fill the log that way.
         if let Err(
             error @ (NotStored::DiskFull
@@ -184,6 +196,7 @@ impl Exchange {
         self: &Arc<Self>,
         id: Digest,
         source: &mut (impl AsyncRead + Unpin),
+        turn: &Turn,
     ) -> Result<RoundState, NotStored> {
         let len = timeout(PATIENCE, source.read_u32_le()).await.map_err(io::Error::from)??;
         let json = read(source, (len as usize).min(MAX_PROPOSAL_BYTES) as u64).await?;
@@ -196,7 +209,7 @@ impl Exchange {
             let stored = it.folder.store_proposal(&proposal, it.clock.now_ms())?;
             it.offer_keys().map(|()| stored)
         };
-        let (folder, _turn) =
+        let (folder, _permit) =
             (self.blocking(store.clone()).await??, self.receiving.acquire().await);
         if folder.state() == RoundState::Fetching {
             // The roll is received into one file, and copied from there.
@@ -205,7 +218,9 @@ impl Exchange {
                 return Err(NotStored::DiskFull);
             }
             let file = read(source, file_bytes).await?;
-            let roll = spool(source, roll_bytes, folder.path()).await?;
+            let Some(roll) = spool(source, roll_bytes, &folder, turn).await? else {
+                return Ok(folder.state());
+            };
             let item = folder.clone();
             self.blocking(move |it| it.folder.store_files(&item, &file, roll)).await??;
             self.blocking(store).await??;
@@ -331,10 +346,15 @@ impl Exchange {
             let nonce = Digest(*random_seed());
             if let Ok(news) = send(get("/news").header(NONCE_HEADER, nonce.to_string())).await {
                 for id in self.read_news(peer, nonce, news).await.unwrap_or_default() {
+                    // The request follows the turn, since a connection would not outlast the wait.
+                    let turn = self.turns.wait(id).await;
+                    if !self.blocking(move |it| it.lacks(id)).await.unwrap_or(false) {
+                        continue;
+                    }
                     let Ok(mut source) = send(get(&format!("/proposals/{id}"))).await else {
                         break;
                     };
-                    match self.receive(id, &mut source).await {
+                    match self.receive_in_turn(id, &mut source, &turn).await {
                         // A peer that makes up proposals gets no further. One that is refused for another reason
                         // must not hide those after it.
                         Err(NotStored::Refused(FolderError::Proposal(_))) => break,
@@ -371,21 +391,21 @@ impl Exchange {
                 // They are only a copy, and are tried again with the next news.
                 let _ = it.folder.keep_peers_keys(node.key, box_keys);
             }
-            let lacks = |id: &Digest| {
-                it.folder.find_item(*id).is_none_or(|item| {
-                    item.state() == RoundState::Fetching || item.proposal().is_none()
-                })
-            };
             // The order stays, since a round needs its register first.
             let mut seen = BTreeSet::new();
             proposals
                 .into_iter()
                 .filter(|id| seen.insert(*id))
-                .filter(lacks)
+                .filter(|id| it.lacks(*id))
                 .take(MOST_AT_A_TIME)
                 .collect()
         })
         .await
+    }
+
+    fn lacks(&self, id: Digest) -> bool {
+        let item = self.folder.find_item(id);
+        item.is_none_or(|item| item.state() == RoundState::Fetching || item.proposal().is_none())
     }
 
     /// The JSON in an answer, if `peer` has signed it for this node and this nonce.
@@ -462,19 +482,26 @@ async fn proposal(
     })))
 }
 
-/// Reads exactly `len` bytes into a nameless file in `dir`, of which a broken transfer or a crash leaves nothing.
+/// Reads exactly `len` bytes into a nameless file, of which a broken transfer or a crash leaves nothing. It stops, and
+/// returns none, once another sender has supplied the item.
 async fn spool(
     source: &mut (impl AsyncRead + Unpin),
     len: u64,
-    dir: &std::path::Path,
-) -> io::Result<std::fs::File> {
-    let mut file = File::from_std(tempfile::tempfile_in(dir)?);
+    item: &ItemFolder,
+    turn: &Turn,
+) -> io::Result<Option<std::fs::File>> {
+    let mut file = File::from_std(tempfile::tempfile_in(item.path())?);
     for start in (0..len).step_by(1 << 20) {
-        file.write_all(&read(source, (len - start).min(1 << 20)).await?).await?;
+        if item.state() != RoundState::Fetching {
+            return Ok(None);
+        }
+        let piece = read(source, (len - start).min(1 << 20)).await?;
+        turn.received(piece.len() as u64);
+        file.write_all(&piece).await?;
     }
     file.flush().await?;
     file.rewind().await?;
-    Ok(file.into_std().await)
+    Ok(Some(file.into_std().await))
 }
 
 /// Reads exactly `len` bytes, taking memory only as they arrive.

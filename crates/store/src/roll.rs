@@ -1,9 +1,10 @@
 //! `roll.bin`, read a key at a time.
 
 use std::{
-    fs::File,
+    fs::{self, File, Metadata},
     io::{BufReader, Read},
-    path::Path,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
 };
 
 use parmix_crypto::Digest;
@@ -26,6 +27,8 @@ pub struct DiskRoll {
     digest: Digest,
     len: u64,
     checksums: Vec<u64>,
+    /// Where the checksums are kept for the next start, if they are.
+    sums_file: Option<PathBuf>,
 }
 
 impl DiskRoll {
@@ -45,8 +48,43 @@ impl DiskRoll {
             }
         }
         let file = NamedFile { file, name: path.display().to_string(), alarm };
-        Ok(Self { file, digest: Digest(hasher.finalize().into()), len: hasher.count(), checksums })
+        let (digest, len) = (Digest(hasher.finalize().into()), hasher.count());
+        Ok(Self { file, digest, len, checksums, sums_file: None })
     }
+
+    /// As [`open`](Self::open), for a folder that only this user writes to. It keeps the hash and the checksums
+    /// beside the roll, in `roll.sums`, and from then on reads only those: a five-hundredth of the roll.
+    ///
+    /// Each page is still checked when it is read. One that fails removes `roll.sums`, so the next call hashes the roll.
+    pub fn open_own(path: &Path, alarm: Alarm) -> Result<Self, StoreError> {
+        let file = File::open(path).map_err(io_error(path))?;
+        let (metadata, sums_file) = (file.metadata().map_err(io_error(path))?, path.with_extension("sums"));
+        let kept = fs::read(&sums_file).unwrap_or_default();
+        if let Some((digest, checksums)) = parse_sums(&kept, &metadata) {
+            let file = NamedFile { file, name: path.display().to_string(), alarm };
+            let (len, sums_file) = (metadata.len(), Some(sums_file));
+            return Ok(Self { file, digest, len, checksums, sums_file });
+        }
+        let roll = Self::open(path, alarm)?;
+        let mut body = roll.digest.0.to_vec();
+        body.extend(roll.checksums.iter().flat_map(|sum| sum.to_le_bytes()));
+        // A write that fails or is torn costs only the time of hashing again.
+        let _ = fs::write(&sums_file, [&seal(&body, &metadata).0[..], &body].concat());
+        Ok(Self { sums_file: Some(sums_file), ..roll })
+    }
+}
+
+/// Binds the kept sums to the roll's file as it was, so that a roll which was replaced or edited is hashed again.
+fn seal(body: &[u8], roll: &Metadata) -> Digest {
+    let identity = [roll.len(), roll.ino(), roll.mtime() as u64, roll.mtime_nsec() as u64];
+    Digest::tagged("parmix v4 roll sums", &[identity.map(u64::to_le_bytes).as_flattened(), body])
+}
+
+fn parse_sums(kept: &[u8], roll: &Metadata) -> Option<(Digest, Vec<u64>)> {
+    let (_, body) = kept.split_first_chunk().filter(|(own, body)| **own == seal(body, roll).0)?;
+    let (digest, sums) = body.split_first_chunk()?;
+    let sums = Vec::from_iter(sums.as_chunks().0.iter().copied().map(u64::from_le_bytes));
+    (sums.len() as u64 == roll.len().div_ceil(PAGE_BYTES)).then_some((Digest(*digest), sums))
 }
 
 impl RollStore for DiskRoll {
@@ -63,7 +101,9 @@ impl RollStore for DiskRoll {
             let start = offset - skipped;
             // The last page may be short.
             let (page, _) = buffer.split_at_mut(PAGE_BYTES.min(self.len - start) as usize);
-            self.file.read_checked(start, page, *sum)?;
+            self.file.read_checked(start, page, *sum).inspect_err(|_| {
+                let _ = self.sums_file.as_ref().map(fs::remove_file);
+            })?;
             let (_, rest) = page.split_at(skipped as usize);
             let (now, later) = bytes.split_at_mut(bytes.len().min(rest.len()));
             now.copy_from_slice(rest.split_at(now.len()).0);

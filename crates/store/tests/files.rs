@@ -139,6 +139,35 @@ fn a_damaged_roll_is_never_believed() {
     }
 }
 
+#[test]
+fn a_nodes_own_roll_is_hashed_once_and_silent_damage_is_still_found() {
+    let parties = Parties::new(Plan { inputs: 300, ..Plan::TWO_ISSUERS });
+    let (dir, whole) = (tempfile::tempdir().unwrap(), parties.roll.to_bytes().unwrap());
+    let path = dir.path().join("roll.bin");
+    let open = || Roll::new(&parties.round, DiskRoll::open_own(&path, Alarm::default()).unwrap());
+    let set_time = |time| fs::File::open(&path).unwrap().set_modified(time).unwrap();
+    for (what, harm) in HARMS {
+        fs::write(&path, &whole).unwrap();
+        set_time(std::time::UNIX_EPOCH);
+        open().unwrap();
+        damage(&dir.path().join("roll.sums"), harm, vec![7; 104]);
+        assert_eq!(open().unwrap().to_bytes().unwrap(), whole, "{what}");
+
+        damage(&path, harm, vec![7; whole.len()]);
+        assert!(open().is_err(), "{what}");
+    }
+
+    // A disk that rots changes no file's time. The roll opens, which shows that it was not read.
+    fs::write(&path, &whole).unwrap();
+    set_time(std::time::UNIX_EPOCH);
+    open().unwrap();
+    fs::write(&path, vec![7; whole.len()]).unwrap();
+    set_time(std::time::UNIX_EPOCH);
+    let key = open().unwrap().key(IssuerId(0), MemberId(0));
+    assert!(matches!(key, Err(StoreError::Damaged { .. })));
+    assert!(open().is_err());
+}
+
 fn damage(path: &Path, harm: Harm, earlier: Vec<u8>) {
     let mut bytes = fs::read(path).unwrap();
     harm(&mut bytes, earlier);

@@ -106,6 +106,8 @@ impl Folder {
         if item.state() == RoundState::Fetching {
             draft.map_or(Ok(()), |draft| draft.persist(&path)).at(&path)?;
             write(&item.document_file(), file)?;
+            // A damaged roll was kept only in case there should be no other, and may be large.
+            let _ = std::fs::remove_file(path.with_extension("damaged"));
         }
         Ok(())
     }

@@ -31,6 +31,7 @@ const LOST_JOURNAL: &str = "lost-journal";
 /// | path | what | if lost |
 /// |---|---|---|
 /// | `roll.bin` | the members' keys | fetched again |
+/// | `roll.sums` | the roll's hash and checksums, so that a start need not read it | made again |
 /// | `journal/` | the node's votes | the node stays silent until it is safe to vote |
 /// | `data/` | the board | fetched again |
 /// | `acts/` | what the operator has signed for the board, a file for each round, series or successor | approvals are written again |
@@ -142,7 +143,7 @@ impl RegisterFolder {
         let me = number_in(&register, &SigningKey::from_seed(&key_seed))?;
         let settings = self.node.settings_among(register.file().nodes())?;
         let (alarm, path) = (Alarm::default(), self.roll_file());
-        let Ok(roll) = Roll::of_register(&register, DiskRoll::open(&path, alarm.clone())?) else {
+        let Ok(roll) = Roll::of_register(&register, DiskRoll::open_own(&path, alarm.clone())?) else {
             // Without a roll the register is `Fetching` again, and peers supply one.
             move_durably(&path, &path.with_extension("damaged")).at(&path)?;
             return Err(StoreError::Damaged { file: path.display().to_string() }.into());

@@ -167,7 +167,7 @@ impl RoundFolder {
             return Err(FolderError::NotApproved(self.digest()));
         }
         let (joined, alarm) = (self.read()?, Alarm::default());
-        let roll = Roll::new(&joined.round, DiskRoll::open(&self.roll_file(), alarm.clone())?)?;
+        let roll = Roll::new(&joined.round, DiskRoll::open_own(&self.roll_file(), alarm.clone())?)?;
         Ok(Opened { joined, roll: Arc::new(roll), alarm, lock })
     }
 
