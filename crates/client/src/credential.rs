@@ -111,8 +111,11 @@ impl Credential {
 
     /// The key whose public half is on the roll, or in a change.
     pub fn signing_key(&self) -> SigningKey {
-        let seed = Digest::tagged("parmix v3 credential", &[&self.body()]).0;
-        SigningKey::from_seed(&Zeroizing::new(seed))
+        SigningKey::from_seed(&self.key_seed())
+    }
+
+    pub(crate) fn key_seed(&self) -> Zeroizing<[u8; 32]> {
+        Zeroizing::new(Digest::tagged("parmix v3 credential", &[&self.body()]).0)
     }
 
     /// Encrypts and signs `plaintext`, in a round with one issuer. `seed` must be fresh and stay secret.

@@ -1,11 +1,16 @@
 //! How an issuer makes millions of credentials from one seed, and changes some of them later.
 
-use parmix_crypto::{Digest, MemberId, RoundId, sign::SigningKey};
+use std::ops::Range;
+
+use parmix_crypto::{Digest, MemberId, RoundId, sign::{SigningKey, public_keys}};
 use parmix_protocol::{Action, Change, IssuerId, Pseudonym, SignedChange, Stamp, Stub};
 use rayon::prelude::*;
 use zeroize::Zeroizing;
 
 use crate::{Credential, credential::Secret};
+
+/// So many keys share one inversion, and still fit in the cache.
+const KEYS_AT_ONCE: u32 = 1024;
 
 /// The source of one issuer's credentials. Whoever keeps it can make any of them again.
 ///
@@ -50,8 +55,26 @@ impl Issuer {
 
     /// Its part of `roll.bin`, made on all cores.
     pub fn roll(&self, members: u32) -> Vec<u8> {
-        let key = |member| self.signing_key(MemberId(member)).public().0;
-        (0..members).into_par_iter().map(key).collect::<Vec<_>>().into_flattened()
+        self.keys(0..members)
+    }
+
+    /// A stretch of [its part](Self::roll), for a roll that is too long to hold.
+    ///
+    /// # Panics
+    ///
+    /// If the processor's vector arithmetic is faulty.
+    pub fn keys(&self, members: Range<u32>) -> Vec<u8> {
+        let seed = |member| *self.credential(RoundId(Digest([0; 32])), MemberId(member)).key_seed();
+        let make = |first: u32| {
+            let end = members.end.min(first.saturating_add(KEYS_AT_ONCE));
+            let keys = public_keys(&Zeroizing::new(Vec::from_iter((first..end).map(seed))));
+            // A wrong key would show only when its member is refused.
+            let expected = self.signing_key(MemberId(first)).public();
+            assert!(keys.first() == Some(&expected), "this processor is faulty; set PARMIX_SIMD=off");
+            Vec::from_iter(keys.iter().map(|key| key.0)).into_flattened()
+        };
+        let firsts = members.clone().into_par_iter().step_by(KEYS_AT_ONCE as usize);
+        firsts.map(make).collect::<Vec<_>>().concat()
     }
 
     /// A member's key on the roll. It cannot depend on the round, whose id depends on the roll.
@@ -132,4 +155,11 @@ impl Issuer {
         let secret = Secret::new(*digest.first_chunk().expect("a secret is shorter than a digest"));
         Credential { round, member, issuer: self.id, version, secret }
     }
+}
+
+#[test]
+fn every_key_of_a_stretch_is_the_one_that_its_credential_signs_with() {
+    let (issuer, members) = (Issuer::at(IssuerId(1), &[7; 32]), 5..2 * KEYS_AT_ONCE + 16);
+    let one_by_one = members.clone().flat_map(|it| issuer.signing_key(MemberId(it)).public().0);
+    assert!(issuer.keys(members).into_iter().eq(one_by_one));
 }

@@ -50,9 +50,7 @@ impl SigningKey {
     /// nothing.
     pub fn sign_hedged(&self, message: &[u8], noise: &[u8; 32]) -> Signature {
         let seed = self.0.as_bytes();
-        let expanded = Zeroizing::new(<[u8; 64]>::from(Sha512::digest(seed)));
-        let half = expanded.first_chunk().expect("64 bytes have a first half");
-        let secret = Zeroizing::new(Scalar::from_bytes_mod_order(clamp_integer(*half)));
+        let secret = Zeroizing::new(secret_scalar(seed));
         // The nonce has a hash of its own, so that it can equal none that `sign` uses for another message.
         let source = Zeroizing::new([seed, noise, message].concat());
         let nonce = Zeroizing::new(Stream::new("parmix v3 hedged nonce", &source).scalar());
@@ -60,6 +58,19 @@ impl SigningKey {
         let s = *nonce + challenge(&r, &self.public(), message) * *secret;
         Signature([r, s.to_bytes()].as_flattened().try_into().expect("it has two halves of 32"))
     }
+}
+
+/// The public half of the key that each seed gives. A few hundred at once cost far less than each by itself.
+pub fn public_keys(seeds: &[[u8; 32]]) -> Vec<VerifyingKey> {
+    let secrets = Zeroizing::new(Vec::from_iter(seeds.iter().map(|seed| secret_scalar(seed))));
+    Backend::get().edwards_base_multiples(&secrets).into_iter().map(VerifyingKey).collect()
+}
+
+/// RFC 8032, section 5.1.5.
+fn secret_scalar(seed: &[u8]) -> Scalar {
+    let expanded = Zeroizing::new(<[u8; 64]>::from(Sha512::digest(seed)));
+    let half = expanded.first_chunk().expect("64 bytes have a first half");
+    Scalar::from_bytes_mod_order(clamp_integer(*half))
 }
 
 impl fmt::Debug for SigningKey {

@@ -47,6 +47,7 @@ fn costs(backend: Backend, n: usize) -> Option<Vec<(&'static str, f64)>> {
         ("secret term of 253 bits", secret_sums(32, 1)),
         ("the same, four lists at once", secret_sums(32, 4)),
         ("mask, encoded", micros(n, || backend.mask(points, long, &table))),
+        ("Ed25519 key, encoded", micros(n, || backend.edwards_base_multiples(long))),
         ("five secret products, encoded", micros(n, || backend.multiples(points, secrets))),
     ])
 }

@@ -152,6 +152,12 @@ impl Backend {
         enter!(self, |curve| curve::edwards_sum_vanishes(weights, words))
     }
 
+    /// Ed25519's encoding of its base point times each of `factors`, in constant time. A few hundred at once are
+    /// cheapest, since they share one inversion.
+    pub fn edwards_base_multiples(self, factors: &[Scalar]) -> Vec<Word> {
+        wiping_stack(|| enter!(self, |curve| curve::edwards_base_multiples(factors)))
+    }
+
     /// The encoding of `scale·Σₖ factors[k]·columns[k][i]` for each row `i` that all columns have.
     ///
     /// The scalars are **public**. The time grows with their length, and a small negative one

@@ -57,6 +57,10 @@ pub fn edwards_sum_vanishes(weights: &[Scalar], words: &[Word]) -> Option<bool> 
     Some(EdwardsPoint::vartime_multiscalar_mul(weights, points).is_small_order())
 }
 
+pub fn edwards_base_multiples(factors: &[Scalar]) -> Vec<Word> {
+    factors.iter().map(|factor| EdwardsPoint::mul_base(factor).compress().0).collect()
+}
+
 pub fn combine(factors: &[Scalar], columns: &[&Points], scale: &Scalar) -> Vec<Word> {
     let Points(sums) = combine_decoded(factors, columns);
     if *scale == Scalar::ONE {

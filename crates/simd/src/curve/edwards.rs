@@ -1,13 +1,18 @@
-//! Points in the encoding of Ed25519, read as ZIP-215 says, for checking many signatures at once.
+//! Points in the encoding of Ed25519, for making many keys and checking many signatures at once. They are read as
+//! ZIP-215 says.
 
-use curve25519_dalek::Scalar;
+use std::sync::OnceLock;
+
+use curve25519_dalek::{RistrettoPoint, Scalar};
+use zeroize::Zeroizing;
 
 use super::{
     apply,
     buckets::{push_terms, sum_on_curve, terms},
-    element::inverse_roots,
+    element::{inverse_roots, invert_nonzero},
     field::{ABREAST, Fe},
-    point::{Addend, Points},
+    masks::{Table, set_to_products, table},
+    point::{Addend, Point, Points},
     vectorised,
 };
 use crate::{LANES, Mask, Word};
@@ -25,6 +30,33 @@ pub fn edwards_sum_vanishes(weights: &[Scalar], words: &[Word]) -> Option<bool> 
     push_terms(&mut terms, &Points { vectors, len: words.len() });
     let sum = sum_on_curve(&weights.into(), &mut terms).doubled(3);
     Some(sum.x.equals(&Fe::ZERO) & sum.y.equals(&sum.z) == Mask::MAX)
+}
+
+#[apply(vectorised)]
+pub fn edwards_base_multiples(factors: &[Scalar]) -> Vec<Word> {
+    // A table's points are right only up to a point of order four. So it holds `B/4`, and two doublings clear that.
+    static QUARTER: OnceLock<Table> = OnceLock::new();
+    let quarter =
+        QUARTER.get_or_init(|| table(&RistrettoPoint::mul_base(&Scalar::from(4_u8).invert())));
+    let mut products = Zeroizing::new(vec![Point::IDENTITY; factors.len().div_ceil(LANES)]);
+    for (product, factors) in products.iter_mut().zip(factors.chunks(LANES)) {
+        set_to_products(product, factors, quarter);
+        product.double(2);
+    }
+    let mut inverses = Zeroizing::new(Vec::from_iter(products.iter().map(|product| product.z)));
+    invert_nonzero(&mut inverses, &mut Zeroizing::new(vec![Fe::ZERO; products.len()]));
+
+    let mut words = Vec::with_capacity(products.len() * LANES);
+    for (Point { x, y, .. }, inverse) in products.iter().zip(inverses.iter()) {
+        // RFC 8032, section 5.1.2.
+        let (mut encoded, signs) = (y.mul(inverse).write(), x.mul(inverse).is_negative());
+        for (lane, [.., top]) in encoded.iter_mut().enumerate() {
+            *top |= signs >> lane << 7;
+        }
+        words.extend(encoded);
+    }
+    words.truncate(factors.len());
+    words
 }
 
 /// RFC 8032, section 5.1.3, but `y` may be `p` or more, and `x = 0` may have either sign.

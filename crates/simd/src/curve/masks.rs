@@ -65,12 +65,8 @@ pub fn mask(points: &Points, factors: &[Scalar], table: &Table) -> Masked {
     for (points, factors) in points.vectors.chunks(ABREAST).zip(factors.chunks(ABREAST * LANES)) {
         let mut sums = [Point::IDENTITY; ABREAST];
         for ((sum, point), factors) in sums.iter_mut().zip(points).zip(factors.chunks(LANES)) {
-            let bits = bits_by_lane(factors);
-            let [clear, set] = &table.starts;
-            *sum = Point::pick(&Choice::new(bits[BITS]), clear, set).plus_signed(point, 0);
-            for (window, signs) in table.windows.iter().zip(bits.as_chunks().0) {
-                window.add_to(sum, signs);
-            }
+            set_to_products(sum, factors, table);
+            sum.add_signed(point, 0);
         }
         for encoding in encodings(&sums) {
             masked.words.extend_from_slice(&encoding.words());
@@ -80,6 +76,18 @@ pub fn mask(points: &Points, factors: &[Scalar], table: &Table) -> Masked {
     masked.words.truncate(len);
     masked.roots.truncate(len);
     masked
+}
+
+/// Puts `factors[lane]·Y` in each lane of `sum`, up to a point whose order divides four.
+#[inline]
+#[apply(vectorised)]
+pub fn set_to_products(sum: &mut Point, factors: &[Scalar], table: &Table) {
+    let bits = bits_by_lane(factors);
+    let [clear, set] = &table.starts;
+    *sum = Point::pick(&Choice::new(bits[BITS]), clear, set);
+    for (window, signs) in table.windows.iter().zip(bits.as_chunks().0) {
+        window.add_to(sum, signs);
+    }
 }
 
 /// Mask `i` holds bit `i` of each of up to eight scalars.

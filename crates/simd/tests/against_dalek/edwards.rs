@@ -55,3 +55,13 @@ proptest! {
         }
     }
 }
+
+proptest! {
+    #[test]
+    fn base_multiples_agree(factors in vec(super::factor(), 0..40)) {
+        let expected = Vec::from_iter(factors.iter().map(|it| EdwardsPoint::mul_base(it).compress().0));
+        for backend in Backend::detect() {
+            prop_assert_eq!(&backend.edwards_base_multiples(&factors), &expected, "{:?}", backend);
+        }
+    }
+}
