@@ -7,6 +7,7 @@
 pub mod bundle;
 pub mod register;
 pub mod roll;
+pub mod turnout;
 pub mod shortage;
 pub mod traffic;
 

@@ -51,6 +51,7 @@ pub mod schedule;
 mod slots;
 mod statements;
 mod submit;
+mod turnout;
 
 pub use client::Client;
 pub use credential::{BadCredential, Credential, RoundKey, named_by_codes};

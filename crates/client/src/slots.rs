@@ -24,7 +24,7 @@ use crate::{
     register::MAX_STATUS_BYTES,
 };
 
-const AGREED: &str = "an answer that enough servers agree on";
+pub(crate) const AGREED: &str = "an answer that enough servers agree on";
 
 /// What the board says of a member's slot.
 #[derive(Clone, Debug)]
@@ -235,7 +235,7 @@ pub(crate) async fn ask_servers<'a, A, T, F: Future<Output = Result<A, NodeError
     Err(failures)
 }
 
-fn unconfirmed() -> NodeError {
+pub(crate) fn unconfirmed() -> NodeError {
     NodeError::Declined { status: 200, message: "too few other servers say the same".into() }
 }
 

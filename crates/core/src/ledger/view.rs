@@ -56,6 +56,12 @@ impl LedgerView {
         self.0.state.read().inputs().place_of(member)
     }
 
+    /// A bit for each of these slots, lowest first, which is set if it has an input. Blocks do not wait for this.
+    pub fn voters(&self, slots: std::ops::Range<u32>) -> Result<Vec<u8>, StoreError> {
+        let inputs = self.0.state.read().inputs().clone();
+        inputs.voters(slots)
+    }
+
     /// The extension in force at this node. It may not be on the board yet.
     pub fn extension(&self) -> Option<Extension> {
         let progress = self.snapshot().progress;

@@ -208,6 +208,11 @@ impl Credentials {
         })
     }
 
+    /// The slots that are marked as voting on paper, in no order, each with its stub.
+    pub fn marks(&self) -> impl Iterator<Item = (MemberId, Option<Stub>)> {
+        self.marks.iter().map(|(member, (_, stub))| (*member, *stub))
+    }
+
     /// Where this very change is on the board, if it is.
     pub fn place_of(&self, change: &SignedChange) -> Option<Place> {
         let Change { member, issuer, version, action, .. } = change.body;

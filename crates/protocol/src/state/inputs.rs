@@ -27,6 +27,17 @@ impl Inputs {
         Ok(Some(self.0.get(number)?.1))
     }
 
+    /// A bit for each of these slots, lowest first, which is set if it has an input.
+    pub fn voters(&self, slots: std::ops::Range<u32>) -> Result<Vec<u8>, StoreError> {
+        let mut bits = vec![0; slots.len().div_ceil(8)];
+        for (byte, first) in bits.iter_mut().zip(slots.clone().step_by(8)) {
+            for (bit, slot) in (first..slots.end).take(8).enumerate() {
+                *byte |= u8::from(self.0.number_of(MemberId(slot))?.is_some()) << bit;
+            }
+        }
+        Ok(bits)
+    }
+
     /// The digest of an input.
     pub fn digest(&self, number: u32) -> Result<Digest, StoreError> {
         Ok(self.0.get(number)?.0)

@@ -24,6 +24,7 @@ mod register;
 mod register_routes;
 mod results;
 mod site;
+mod turnout;
 
 use std::{
     num::NonZeroU32,
@@ -99,6 +100,7 @@ struct Api {
     archives: archive::Archives,
     results: results::Results,
     traffic: monitoring::Traffic,
+    turnout: turnout::Stretches,
 }
 
 /// The bounds on all of a host's rounds together, since they share the port's connections and threads.
@@ -198,6 +200,7 @@ pub(crate) fn router(node: &Arc<Node>, site: &Site) -> Router {
         archives: archive::Archives::new(),
         results: results::Results::new(node.folder.clone()),
         traffic: monitoring::Traffic::new(),
+        turnout: turnout::Stretches::new(node.round()),
     };
     let api = Arc::new(api);
     let router = Router::from(routes())
@@ -219,6 +222,7 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(intake::submit))
         .routes(routes!(bundles::submit))
         .routes(routes!(members::member))
+        .routes(routes!(turnout::turnout))
         .routes(routes!(changes::change))
         .routes(routes!(statement))
         .routes(routes!(give_up))
