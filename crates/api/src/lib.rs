@@ -7,9 +7,9 @@
 pub mod bundle;
 pub mod register;
 pub mod roll;
-pub mod turnout;
 pub mod shortage;
 pub mod traffic;
+pub mod turnout;
 
 use parmix_crypto::{BatchId, Digest, RoundId, ServerId};
 use serde::{Deserialize, Serialize};

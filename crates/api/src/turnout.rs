@@ -118,7 +118,8 @@ impl Witnesses {
         let ballots = self.set_in_enough(alike.clone().map(|said| &said.latest.ballots));
         let unused = self.set_in_enough(alike.map(|said| &said.once_unused));
         let settled = Stretch { is_closed, ballots, marks };
-        let is_whole = settled.taken().iter().zip(unused).all(|(taken, unused)| taken | unused == 0xff);
+        let is_whole =
+            settled.taken().iter().zip(unused).all(|(taken, unused)| taken | unused == 0xff);
         is_whole.then_some(settled)
     }
 
@@ -132,7 +133,9 @@ impl Witnesses {
             }
         }
         let byte = |counts: &[u16; 8]| {
-            counts.iter().rfold(0, |byte, &count| byte << 1 | u8::from(usize::from(count) >= self.needed))
+            counts
+                .iter()
+                .rfold(0, |byte, &count| byte << 1 | u8::from(usize::from(count) >= self.needed))
         };
         counts.iter().map(byte).collect()
     }
@@ -150,7 +153,8 @@ mod tests {
     fn three_liars_who_answer_first_and_often_change_no_slot() {
         let stub = |number| Some(Stub { desk: [1; 24], number });
         let truth = Stretch { marks: [(3, stub(1))].into(), ..open(0b0110) };
-        let marks = [None, Some((3, stub(1))), Some((3, stub(2))), Some((0, None)), Some((u32::MAX, None))];
+        let marks =
+            [None, Some((3, stub(1))), Some((3, stub(2))), Some((0, None)), Some((u32::MAX, None))];
         for (ballots, mark) in (0..=u8::MAX).flat_map(|it| marks.map(|mark| (it, mark))) {
             let mut witnesses = Witnesses::new(5, 4);
             for (liar, is_closed) in (0..3).flat_map(|it| [(it, false), (it, true), (it, false)]) {
@@ -172,7 +176,8 @@ mod tests {
 
     #[test]
     fn an_answer_from_before_the_seal_makes_nobody_an_abstainer() {
-        let (mut witnesses, closed) = (Witnesses::new(1, 4), |it| Stretch { is_closed: true, ..open(it) });
+        let (mut witnesses, closed) =
+            (Witnesses::new(1, 4), |it| Stretch { is_closed: true, ..open(it) });
         assert_eq!(witnesses.hear(3, open(0)), None);
         assert!((0..3).all(|liar| witnesses.hear(liar, closed(0)).is_none()));
         assert_eq!((3..7).find_map(|server| witnesses.hear(server, closed(1))), Some(closed(1)));
@@ -180,8 +185,10 @@ mod tests {
 
     #[test]
     fn a_signature_holds_for_one_server_round_and_stretch() {
-        let ([key, other], [round, later]) =
-            ([1, 2].map(|it| SigningKey::from_seed(&[it; 32])), [1, 2].map(|it| RoundId(Digest([it; 32]))));
+        let ([key, other], [round, later]) = (
+            [1, 2].map(|it| SigningKey::from_seed(&[it; 32])),
+            [1, 2].map(|it| RoundId(Digest([it; 32]))),
+        );
         let answer = open(5).signed(round, 0, &key);
         assert_eq!(Stretch::read(&answer, round, 0, key.public()), Some(open(5)));
         for (round, number, key) in [(later, 0, &key), (round, 1, &key), (round, 0, &other)] {

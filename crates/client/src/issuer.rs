@@ -2,7 +2,10 @@
 
 use std::ops::Range;
 
-use parmix_crypto::{Digest, MemberId, RoundId, sign::{SigningKey, public_keys}};
+use parmix_crypto::{
+    Digest, MemberId, RoundId,
+    sign::{SigningKey, public_keys},
+};
 use parmix_protocol::{Action, Change, IssuerId, Pseudonym, SignedChange, Stamp, Stub};
 use rayon::prelude::*;
 use zeroize::Zeroizing;
@@ -70,7 +73,10 @@ impl Issuer {
             let keys = public_keys(&Zeroizing::new(Vec::from_iter((first..end).map(seed))));
             // A wrong key would show only when its member is refused.
             let expected = self.signing_key(MemberId(first)).public();
-            assert!(keys.first() == Some(&expected), "this processor is faulty; set PARMIX_SIMD=off");
+            assert!(
+                keys.first() == Some(&expected),
+                "this processor is faulty; set PARMIX_SIMD=off"
+            );
             Vec::from_iter(keys.iter().map(|key| key.0)).into_flattened()
         };
         let firsts = members.clone().into_par_iter().step_by(KEYS_AT_ONCE as usize);

@@ -3,7 +3,10 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use parmix_api::turnout::{MAX_STRETCH_BYTES, Stretch, Witnesses, stretches};
 
-use crate::{Client, Error, NodeError, slots::{AGREED, ask_servers, unconfirmed}};
+use crate::{
+    Client, Error, NodeError,
+    slots::{AGREED, ask_servers, unconfirmed},
+};
 
 /// Hides the round trips, and stays within what a node lets one address ask at a time.
 const STRETCHES_AT_ONCE: usize = 2;
@@ -33,7 +36,8 @@ impl Client {
             witnesses.hear(server, stretch).ok_or_else(unconfirmed)
         };
         let options = &self.0.options;
-        let found = ask_servers(self.servers(), options, |it| it.get(&path, MAX_STRETCH_BYTES), judge);
+        let found =
+            ask_servers(self.servers(), options, |it| it.get(&path, MAX_STRETCH_BYTES), judge);
         found.await.map_err(|failures| failures.of(AGREED))
     }
 }

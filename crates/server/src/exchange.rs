@@ -111,8 +111,19 @@ impl Exchange {
     pub(crate) fn new(folder: Folder, membership: Membership, clock: Arc<Clock>) -> Self {
         let receiving = Semaphore::new(usize::from(membership.federation.tolerate) + 1);
         let box_keys = Bytes::from("[]").into();
-        let (serving, (turns, retired_by, refusals)) = (Quota::new(usize::MAX, 3), Default::default());
-        Self { folder, membership, clock, receiving, turns, box_keys, serving, retired_by, refusals }
+        let (serving, (turns, retired_by, refusals)) =
+            (Quota::new(usize::MAX, 3), Default::default());
+        Self {
+            folder,
+            membership,
+            clock,
+            receiving,
+            turns,
+            box_keys,
+            serving,
+            retired_by,
+            refusals,
+        }
     }
 
     /// Starts the tasks that tidy the folder and ask each peer.

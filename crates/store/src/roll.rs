@@ -58,7 +58,8 @@ impl DiskRoll {
     /// Each page is still checked when it is read. One that fails removes `roll.sums`, so the next call hashes the roll.
     pub fn open_own(path: &Path, alarm: Alarm) -> Result<Self, StoreError> {
         let file = File::open(path).map_err(io_error(path))?;
-        let (metadata, sums_file) = (file.metadata().map_err(io_error(path))?, path.with_extension("sums"));
+        let (metadata, sums_file) =
+            (file.metadata().map_err(io_error(path))?, path.with_extension("sums"));
         let kept = fs::read(&sums_file).unwrap_or_default();
         if let Some((digest, checksums)) = parse_sums(&kept, &metadata) {
             let file = NamedFile { file, name: path.display().to_string(), alarm };

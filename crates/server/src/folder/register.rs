@@ -143,7 +143,8 @@ impl RegisterFolder {
         let me = number_in(&register, &SigningKey::from_seed(&key_seed))?;
         let settings = self.node.settings_among(register.file().nodes())?;
         let (alarm, path) = (Alarm::default(), self.roll_file());
-        let Ok(roll) = Roll::of_register(&register, DiskRoll::open_own(&path, alarm.clone())?) else {
+        let Ok(roll) = Roll::of_register(&register, DiskRoll::open_own(&path, alarm.clone())?)
+        else {
             // Without a roll the register is `Fetching` again, and peers supply one.
             move_durably(&path, &path.with_extension("damaged")).at(&path)?;
             return Err(StoreError::Damaged { file: path.display().to_string() }.into());

@@ -2,7 +2,8 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
-use axum::{Extension,
+use axum::{
+    Extension,
     extract::{Path, State},
     http::{StatusCode, header::CACHE_CONTROL},
     response::{IntoResponse, Response},
@@ -39,7 +40,11 @@ pub(super) struct Stretches {
 impl Stretches {
     pub fn new(round: &Round) -> Self {
         let answers = stretches(round).map(|_| Arc::default()).collect();
-        Self { answers, rests_until: Arc::new(Instant::now().into()), waiting: Quota::new(MAX_WAITING, MAX_WAITING_PER_ADDRESS) }
+        Self {
+            answers,
+            rests_until: Arc::new(Instant::now().into()),
+            waiting: Quota::new(MAX_WAITING, MAX_WAITING_PER_ADDRESS),
+        }
     }
 }
 

@@ -128,14 +128,6 @@ impl Point {
         Self { x, y, z, t }
     }
 
-    /// `self − other` in the lanes of `minus`, and `self + other` in the rest.
-    #[inline]
-    #[apply(vectorised)]
-    pub fn plus_signed(mut self, other: &Addend, minus: Mask) -> Self {
-        self.add_signed(other, minus);
-        self
-    }
-
     #[apply(vectorised)]
     pub fn add(&mut self, other: &Self) {
         let a = self.y.sub(&self.x).mul_difference(&other.y, &other.x);
