@@ -11,16 +11,22 @@ macro_rules! eprintln {
     ($($words:tt)*) => { eprint!("{}\n", format_args!($($words)*)) };
 }
 
+mod advice;
 mod chair;
+mod exit;
+mod issuer;
 mod member;
 mod observer;
 mod operator;
 mod organiser;
+mod output;
+mod source;
+mod terminal;
 
 use std::{io, path::PathBuf, process::ExitCode};
 
 use clap::{CommandFactory, Parser};
-use parmix_office::{board, exit, files, issuer, names, output, plan, source, table, terms, time};
+use parmix_office::{board, files, names, table, terms, time};
 
 /// A verifiable parallel mix network, for secret ballots and anonymous messages.
 #[derive(Parser)]

@@ -15,7 +15,7 @@ use parmix_protocol::{
     register::{Act, Register, SignedAct, Standing},
 };
 
-use crate::source::block_on;
+use crate::{Refusal, source::block_on};
 
 /// A person waits for each answer, and some nodes may be down.
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -113,19 +113,14 @@ impl Board {
     /// board can keep it from having two results.
     pub fn certain_standing(&self, id: Digest) -> Result<Option<Standing>> {
         let said = self.settled_standing(id)?;
-        ensure!(
-            said != Said::Unknown,
-            "too few nodes say what has become of {id:.12}, an earlier proposal of this vote; run this again when more \
-             of them are up"
-        );
+        ensure!(said != Said::Unknown, Refusal::FateUnknown { id });
         Ok(said.agreed().flatten())
     }
 
     pub fn refuse_if_withdrawn(&self, id: Digest) -> Result<()> {
         ensure!(
             self.standing(id)? != Said::Agreed(Some(Standing::Withdrawn)),
-            "a correction has replaced {id:.12}. Work in the folder that proposed the correction, or save its \
-             manifest.json and register.json here"
+            Refusal::Withdrawn { id }
         );
         Ok(())
     }
@@ -152,14 +147,8 @@ impl Board {
 /// Fails if a round that stands so has a result, or may yet get one whatever the organiser does.
 pub fn refuse_if_held(round: Digest, standing: Option<Standing>) -> Result<()> {
     match standing {
-        Some(Standing::Open) => bail!(
-            "round {round:.12} of this vote has opened, so it can be corrected only once the bodies have aborted it, with \
-             `parmix abort`. The letters and every change to the roll then stay valid"
-        ),
-        Some(Standing::Sealed | Standing::Retired) => bail!(
-            "round {round:.12} of this vote has been held, and a vote has one result. For another vote with the same \
-             letters, the organiser runs `parmix new FOLDER --after THIS_VOTE`"
-        ),
+        Some(Standing::Open) => bail!(Refusal::HasOpened { round }),
+        Some(Standing::Sealed | Standing::Retired) => bail!(Refusal::WasHeld { round }),
         _ => Ok(()),
     }
 }

@@ -1,21 +1,14 @@
-//! The work of a vote's organiser, issuers and chair.
+//! The work of a vote's organiser, issuers and chair. The commands and the console are two fronts on it.
+//!
+//! All work takes a [`Folder`], and reports through that folder's [`Progress`]. Nothing here prints or asks: where a
+//! person must agree, one call prepares the work and a second carries it out. Calls block, and exclude each other by
+//! locks on files, so threads and processes can share a folder. An error may hold a [`Refusal`].
 #![allow(missing_docs, reason = "only this workspace's fronts use the crate")]
+#![deny(clippy::print_stdout, clippy::print_stderr)]
 
-/// Takes the place of the standard library's macro in every module below. That one panics if it cannot write, as on a
-/// full disk, and the command would lose its exit code.
-macro_rules! eprint {
-    ($($words:tt)*) => {{ _ = std::io::Write::write_fmt(&mut std::io::stderr(), format_args!($($words)*)); }};
-}
-
-/// See [`eprint`].
-macro_rules! eprintln {
-    ($($words:tt)*) => { eprint!("{}\n", format_args!($($words)*)) };
-}
-
-pub mod advice;
 pub mod board;
+pub mod chair;
 pub mod csv_file;
-pub mod exit;
 pub mod files;
 mod folder;
 pub mod issuer;
@@ -27,7 +20,6 @@ mod refusal;
 pub mod result;
 pub mod source;
 pub mod table;
-pub mod terminal;
 pub mod terms;
 pub mod time;
 

@@ -4,11 +4,12 @@ use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::{Context, Result};
 use parmix_client::Error;
+use parmix_office::result::follow::forecast;
 use parmix_protocol::{Stage, chain::NodeId};
 use parmix_server::durable::move_durably;
 use serde_json::json;
 
-use super::progress::{ProgressDisplay, forecast};
+use super::progress::ProgressDisplay;
 use crate::{exit::Exit, files, output::Output, source::NamedRoundLocation};
 
 #[derive(clap::Args)]

@@ -1,40 +1,17 @@
 //! Telling people that a round is given up, so that they stop waiting.
 
-use std::{process::ExitCode, time::Duration};
+use std::process::ExitCode;
 
 use anyhow::Result;
-use parmix_api::Status;
-use parmix_client::{Client, GivenUp, NodeError, excerpt};
+use parmix_client::{GivenUp, excerpt};
+pub use parmix_office::result::follow::confirmed;
 use parmix_protocol::Round;
 use serde_json::json;
-use tokio::time::sleep;
 
 use crate::{
     exit::Exit,
     output::{Output, node_name, node_names},
 };
-
-const LOOK_EVERY: Duration = Duration::from_secs(20);
-const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(5);
-
-/// Returns once the round is given up.
-pub async fn wait_for(client: &Client) -> GivenUp {
-    loop {
-        if client.may_be_given_up().await
-            && let Some(given_up) = confirmed(client, &client.statuses().await).await
-        {
-            return given_up;
-        }
-        sleep(LOOK_EVERY).await;
-    }
-}
-
-/// Whether the round is given up by these `statuses`, and again a moment later. One lost answer must decide nothing.
-pub async fn confirmed(client: &Client, statuses: &[Result<Status, NodeError>]) -> Option<GivenUp> {
-    client.given_up(statuses).await?;
-    sleep(LOOK_AGAIN_AFTER).await;
-    client.given_up(&client.statuses().await).await
-}
 
 /// The exit code is not that of an abort, since a result may yet come, and nothing may be destroyed.
 pub fn report(round: &Round, given_up: &GivenUp, output: Output) -> Result<ExitCode> {

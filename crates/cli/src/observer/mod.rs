@@ -2,7 +2,7 @@
 
 mod fetch;
 mod given_up;
-mod progress;
+pub mod progress;
 pub mod report;
 pub mod result;
 mod status;

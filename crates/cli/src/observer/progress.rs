@@ -3,31 +3,13 @@
 use std::{collections::HashSet, sync::Arc};
 
 use anyhow::Result;
-use indicatif::{DecimalBytes, MultiProgress, ProgressBar, ProgressStyle};
+use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
 use parking_lot::Mutex;
 use parmix_client::{Fetched, NodeError, printable};
-use parmix_protocol::{Round, Stage, chain::Extent};
-use parmix_record::Size;
+use parmix_protocol::{Round, Stage};
 
 use super::{declare, status::stage_name, words::Words};
 use crate::output::utc;
-
-/// What a download will take. It rests on the roll, since no node's word about the turnout can be checked yet.
-pub fn forecast(round: &Round, answers_only: bool, keeps_record: bool) -> String {
-    let members = round.manifest().members;
-    let Size { record, scratch, index } = Size::of(round, members, answers_only);
-    let is_short = answers_only && round.answers_extent() != Extent::Whole;
-    let what = if is_short {
-        "the record of the answers, which has no comment"
-    } else {
-        "the whole record"
-    };
-    let disk = DecimalBytes(if keeps_record { record + index } else { scratch });
-    format!(
-        "Fetching {what}. If all {members} members take part, that is up to about {}, and needs {disk} of disk.",
-        DecimalBytes(record)
-    )
-}
 
 pub struct ProgressDisplay {
     round: Arc<Round>,

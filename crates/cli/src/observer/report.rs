@@ -5,14 +5,15 @@ use std::{fs, path::PathBuf, process::ExitCode};
 use anyhow::{Context, Result};
 use parmix_client::excerpt;
 use parmix_crypto::RoundId;
-pub use parmix_office::result::report::html;
+use parmix_office::result::{follow::verify_offline, report::html};
 use serde_json::json;
 
-use super::{added, verify::verify_offline};
+use super::added;
 use crate::{
     exit::Exit,
     files::{self, MANIFEST},
     output::Output,
+    terminal::here,
 };
 
 #[derive(clap::Args)]
@@ -58,7 +59,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     if let Ok(round) = files::read_round(&args.record.join(MANIFEST)) {
         added::read(args.add.as_deref(), round.id())?;
     }
-    let verified = match verify_offline(&args.record, args.round)? {
+    let verified = match verify_offline(&here(), &args.record, args.round)? {
         Ok(verified) => verified,
         Err(flaw) => {
             let words = format!(

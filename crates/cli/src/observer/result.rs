@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use parmix_office::organiser::finish::write_comments;
 use parmix_protocol::{
     Round, Stage, Track,
     result::{Outcome, RoundResult},
@@ -88,18 +89,6 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     ensure!(has_comments, "this record holds only the answers; fetch it without --answers");
     write_comments(&record, BufWriter::new(io::stdout()))?;
     Ok(ExitCode::SUCCESS)
-}
-
-/// Every comment of a published record, as CSV.
-pub fn write_comments(record: &Record, mut out: impl Write) -> Result<()> {
-    out.write_all(export::COMMENTS_HEADING.as_bytes())?;
-    for outputs in record.outputs() {
-        let ballots = outputs?.into_iter().filter_map(|output| output.ballot);
-        for ballot in ballots.filter(|ballot| !ballot.comment.is_empty()) {
-            out.write_all(export::comment_csv(&ballot.comment).as_bytes())?;
-        }
-    }
-    Ok(out.flush()?)
 }
 
 /// `items` counts the ranked questions, which can take minutes, so the exports do without it.

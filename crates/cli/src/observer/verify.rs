@@ -4,20 +4,14 @@ use std::{
     fmt,
     path::{Path, PathBuf},
     process::ExitCode,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
-    time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use indicatif::{ProgressBar, ProgressStyle};
-use parmix_client::{Fetched, Options, excerpt, printable};
+use parmix_client::{excerpt, printable};
 use parmix_crypto::RoundId;
-use parmix_protocol::{
-    Receipt, Round, Stage, anonymity::Figures, chain::Extent, result::RoundResult,
-};
-use parmix_record::{
-    Error, Flaw, Known, Mixed, NotMixed, Part, TrackAnonymity, Verified, folder::BOARD,
-};
+use parmix_office::result::follow::{self, Followed, Keep, Request, verify_offline};
+use parmix_protocol::{Receipt, Round, anonymity::Figures, chain::Extent, result::RoundResult};
+use parmix_record::{Flaw, Known, Mixed, NotMixed, TrackAnonymity, Verified, folder::BOARD};
 use parmix_server::memory::Budget;
 use parmix_stv::Count;
 use serde::Serialize;
@@ -26,7 +20,7 @@ use serde_json::{Value, json};
 use super::{
     declare::{self, Item},
     given_up,
-    progress::{ProgressDisplay, forecast},
+    progress::ProgressDisplay,
     words::Words,
 };
 use crate::{
@@ -34,6 +28,7 @@ use crate::{
     files,
     output::Output,
     source::{RoundLocation, block_on},
+    terminal::here,
     terms::Terms,
 };
 
@@ -95,30 +90,8 @@ pub struct Args {
     /// Do all curve arithmetic with the curve25519-dalek library alone, which takes longer
     #[arg(long)]
     reference: bool,
-    /// A file of totals that the caller will add, if it exists by then.
-    #[arg(skip)]
-    totals: Option<PathBuf>,
     #[command(flatten)]
     output: Output,
-}
-
-impl Args {
-    /// As `verify --follow RECORD --manifest MANIFEST`.
-    pub fn following(manifest: &str, record: &str, totals: &str, output: Output) -> Self {
-        Self {
-            record: Some(record.into()),
-            follow: true,
-            answers: false,
-            source: RoundLocation { manifest: Some(manifest.into()), url: Vec::new() },
-            cache: None,
-            round: None,
-            receipt: None,
-            known: None,
-            reference: false,
-            totals: Some(totals.into()),
-            output,
-        }
-    }
 }
 
 pub fn run(args: &Args) -> Result<ExitCode> {
@@ -162,7 +135,7 @@ pub enum Verdict {
     GivenUp(ExitCode),
 }
 
-pub fn check(args: &Args) -> Result<Verdict> {
+fn check(args: &Args) -> Result<Verdict> {
     let is_online =
         args.source.manifest.is_some() || !args.source.url.is_empty() || args.cache.is_some();
     ensure!(args.follow || !is_online, "--manifest, --url and --cache go with --follow");
@@ -170,13 +143,13 @@ pub fn check(args: &Args) -> Result<Verdict> {
     match &args.record {
         Some(dir) if !args.follow => {
             refuse_parent(dir)?;
-            match verify_offline(dir, args.round)? {
+            match verify_offline(&here(), dir, args.round)? {
                 Err(Flaw::Added(name)) if is_litter(&name) => bail!(
                     "a file manager has left {name:?} in {}, which says nothing against the record; remove it, and \
                      run this again",
                     dir.display()
                 ),
-                verdict => conclude(args, verdict),
+                verdict => conclude(verdict, true, args.output),
             }
         }
         _ => block_on(follow(args)),
@@ -203,7 +176,7 @@ fn is_litter(path: &str) -> bool {
         || [".ds_store", "thumbs.db", "desktop.ini", ".directory"].contains(&&*name)
 }
 
-fn conclude(args: &Args, verdict: Result<Verified, Flaw>) -> Result<Verdict> {
+fn conclude(verdict: Result<Verified, Flaw>, is_kept: bool, output: Output) -> Result<Verdict> {
     match verdict {
         Ok(verified) => Ok(Verdict::Right(Box::new(verified))),
         Err(flaw) => {
@@ -212,10 +185,10 @@ fn conclude(args: &Args, verdict: Result<Verified, Flaw>) -> Result<Verdict> {
                 "signers": flaw.signers(),
             });
             let mut words = format!("The record is WRONG: {}.", excerpt(&flaw.to_string()));
-            if args.record.is_none() {
+            if !is_kept {
                 words += "\nTo keep the evidence, run this again with a folder for the record.";
             }
-            args.output.print(json, words).map(|()| Verdict::Wrong)
+            output.print(json, words).map(|()| Verdict::Wrong)
         }
     }
 }
@@ -235,119 +208,33 @@ fn read_known(path: &Path) -> Result<Vec<Known>> {
 }
 
 async fn follow(args: &Args) -> Result<Verdict> {
-    let options =
-        Options { patience: Duration::MAX, answers_only: args.answers, ..Options::default() };
-    let client = args.source.connect(args.round, options).await?;
-    if let Some(dir) = args.record.as_deref().filter(|dir| parmix_record::is_complete(dir))
-        && let Some(verdict) = verify_or_reopen(dir, client.round(), args.answers)?
-    {
-        return conclude(args, verdict);
-    }
-    eprintln!("{}", forecast(client.round(), args.answers, args.record.is_some()));
-    let progress = ProgressDisplay::new(client.round().clone())?;
-    let (has_answers, has_ended) = (AtomicBool::new(false), AtomicBool::new(false));
-    let show = |news: Fetched<'_>| {
-        if let Fetched::Blocks { stage, .. } = news {
-            has_answers.fetch_or(stage >= Stage::AnswersPublished, Relaxed);
-            has_ended.fetch_or(stage >= Stage::Published, Relaxed);
-        }
-        // The early answers lack any totals, so their outcomes could be announced in error.
-        let has_totals = || args.totals.as_deref().is_some_and(Path::exists);
-        if !(matches!(news, Fetched::Answers(_)) && has_totals()) {
-            progress.show(news);
-        }
-    };
-    let cache = args.cache.as_deref();
-    let download = async {
-        Ok(match &args.record {
-            Some(dir) => client.follow_record(cache, dir, show).await,
-            None => {
-                // Many systems keep /tmp in memory.
-                let scratch = std::env::var_os("TMPDIR").map_or("/var/tmp".into(), PathBuf::from);
-                tokio::select! {
-                    verdict = client.stream_record(cache, &scratch, show) => verdict,
-                    // Unwinding removes the scratch files.
-                    _ = tokio::signal::ctrl_c() => bail!("stopped before the end; nothing was decided"),
-                }
-            }
-        })
-    };
-    let abandonment = async {
-        let mut given_up = given_up::wait_for(&client).await;
-        // A certified ending counts for more than anybody's word, and so do certified answers.
-        given_up.answers_stand |= has_answers.load(Relaxed);
-        if has_ended.load(Relaxed) || (given_up.answers_stand && args.answers) {
-            std::future::pending::<()>().await;
-        }
-        given_up
-    };
-    let ending = tokio::select! {
-        verdict = download => Ok(verdict?),
-        given_up = abandonment => Err(given_up),
+    let client = args.source.connect(args.round, follow::options(args.answers)).await?;
+    // Many systems keep /tmp in memory.
+    let scratch = std::env::var_os("TMPDIR").map_or("/var/tmp".into(), PathBuf::from);
+    let keep = args.record.as_deref().map_or(Keep::Nothing { scratch: &scratch }, Keep::In);
+    let request = Request { keep, cache: args.cache.as_deref(), answers_only: args.answers };
+    let (folder, progress) = (here(), ProgressDisplay::new(client.round().clone())?);
+    let followed = tokio::select! {
+        followed = follow::follow(&folder, &client, request, |news| progress.show(news)) => followed?,
+        // Unwinding removes the scratch files.
+        _ = tokio::signal::ctrl_c(), if args.record.is_none() => bail!("stopped before the end; nothing was decided"),
     };
     drop(progress);
-    match ending {
-        Err(given_up) => {
-            given_up::report(client.round(), &given_up, args.output).map(Verdict::GivenUp)
-        }
-        Ok(Ok(verified)) => conclude(args, Ok(verified)),
-        Ok(Err(parmix_client::Error::Record(Error::Flaw(flaw)))) => conclude(args, Err(flaw)),
-        Ok(Err(error)) => Err(error.into()),
-    }
+    conclude_following(client.round(), followed, args.record.is_some(), args.output)
 }
 
-/// The verdict on a record that an earlier run has completed, or `None` if it is damaged and must be fetched again.
-fn verify_or_reopen(
-    dir: &Path,
+pub fn conclude_following(
     round: &Round,
-    answers_only: bool,
-) -> Result<Option<Result<Verified, Flaw>>> {
-    let (held, path) = (parmix_record::extent_in(dir, round), dir.display());
-    let wanted = if answers_only { round.answers_extent() } else { Extent::Whole };
-    // Comments are not added to such a folder, since it may have been made so that it holds none.
-    ensure!(
-        held.is_none_or(|held| held == wanted || held == Extent::Whole),
-        "the folder {path} holds the answers alone, and not the whole round; move it away, and run this again"
-    );
-    match verify_offline(dir, Some(round.id()))? {
-        Err(Flaw::OtherRound { found, .. }) => bail!(
-            "the folder {path} holds the record of another round, {found:.12}; move it away, and run this again"
-        ),
-        Err(Flaw::Added(name)) => {
-            bail!(
-                "the folder {path} holds {name:?}, which is no part of the record; remove it, and run this again"
-            )
+    followed: Followed,
+    is_kept: bool,
+    output: Output,
+) -> Result<Verdict> {
+    match followed {
+        Followed::Right(verified) => Ok(Verdict::Right(verified)),
+        Followed::Wrong(flaw) => conclude(Err(flaw), is_kept, output),
+        Followed::GivenUp(given_up) => {
+            given_up::report(round, &given_up, output).map(Verdict::GivenUp)
         }
-        Err(flaw) if flaw.may_be_damage() => {
-            // Such a flaw is no verdict on the round.
-            ensure!(
-                held.is_none_or(|held| held == wanted) && parmix_record::reopen(dir, round)?,
-                "the folder {path} holds no sound record, and has other files than this command would write; move it \
-                 away, or name another"
-            );
-            eprintln!(
-                "The copy in {path} is damaged or partial ({}). Fetching it again.",
-                flaw.check()
-            );
-            Ok(None)
-        }
-        verdict => Ok(Some(verdict)),
-    }
-}
-
-pub fn verify_offline(dir: &Path, round: Option<RoundId>) -> Result<Result<Verified, Flaw>> {
-    let style = ProgressStyle::with_template("{msg:6} {wide_bar} {pos} of {len}")?;
-    let bar = ProgressBar::new(0).with_style(style);
-    let verdict = parmix_record::verify(dir, round, |stage, done, all| {
-        bar.set_message(if stage == Part::Board { "blocks" } else { "proofs" });
-        bar.set_length(all);
-        bar.set_position(done);
-    });
-    bar.finish_and_clear();
-    match verdict {
-        Ok(verified) => Ok(Ok(verified)),
-        Err(Error::Flaw(flaw)) => Ok(Err(flaw)),
-        Err(error) => Err(error.into()),
     }
 }
 

@@ -76,7 +76,7 @@ fn read_list(path: &Path, record: &Path, round: RoundId) -> Result<BTreeSet<Dige
         advice: "keep the first line of `parmix result --comments`",
         is_prose: true,
     };
-    let table = Table::read(&parmix_office::terminal::here(), path, key)?;
+    let table = Table::read(&crate::terminal::here(), path, key)?;
     let column = table.column(key.heading)?;
     let rows = table.rows().enumerate();
     let mut unmatched =

@@ -4,6 +4,7 @@ use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::{Context, Result, ensure};
 use parmix_crypto::Digest;
+use parmix_office::organiser::federation::describe;
 use parmix_protocol::federation::Federation;
 use parmix_server::{
     can_be_called,
@@ -12,7 +13,7 @@ use parmix_server::{
 use serde_json::json;
 
 use super::{backup, place::NodeDir, tls};
-use crate::{files, organiser::federation::describe, output::Output};
+use crate::{files, output::Output};
 
 #[derive(clap::Args)]
 pub struct Init {

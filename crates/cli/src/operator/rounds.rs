@@ -11,6 +11,7 @@ use futures::future::join_all;
 use parmix_api::standing;
 use parmix_client::{Client, Options};
 use parmix_crypto::RoundId;
+use parmix_office::result::follow::verify_offline;
 use parmix_protocol::{Stage, chain::Extent, federation::Kind, register::Standing};
 use parmix_server::{
     folder::{Folder, ItemFolder, RoundFolder, RoundState},
@@ -238,7 +239,9 @@ fn remove_other(args: &Retire, item: &ItemFolder) -> Result<ExitCode> {
 fn require_the_end(dir: &Path, round: RoundId) -> Result<()> {
     const NO_PROOF: &str = "the record does not show that the round ended";
     verify::limit_memory();
-    let verified = verify::verify_offline(dir, Some(round)).context(NO_PROOF)?.context(NO_PROOF)?;
+    let verified = verify_offline(&crate::terminal::here(), dir, Some(round))
+        .context(NO_PROOF)?
+        .context(NO_PROOF)?;
     let record = verified.record();
     ensure!(
         record.extent() == Extent::Whole || record.progress().stage() == Stage::Aborted,

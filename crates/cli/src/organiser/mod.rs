@@ -1,12 +1,15 @@
 //! The organiser's commands. All but the first two work in a round's folder, and can be run again at any time.
 
+pub mod explain;
+mod federation;
 pub mod finish;
+mod forget;
+mod invite;
+mod new;
+mod pages;
+mod propose;
 
 use std::process::ExitCode;
-
-pub use parmix_office::organiser::*;
-
-use crate::{issuer::forget, source::block_on};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -36,7 +39,7 @@ impl Command {
             Self::Propose(args) => propose::run(&args),
             Self::Invite(args) => invite::run(&args),
             Self::Finish(args) => finish::run(&args),
-            Self::Forget(args) => block_on(forget::run(&args)),
+            Self::Forget(args) => forget::run(&args),
             Self::Explain(args) => explain::run(&args),
             Self::Pages(args) => pages::run(&args),
         }

@@ -10,17 +10,16 @@ use parmix_api::{
 };
 use parmix_client::{Client, Options, Outcome, RegisterClient, Slot, printable};
 use parmix_crypto::{MemberId, RoundId};
-use parmix_desk::{Ask, Desk, Done, Heard, InRound, Job, Refusal, Request, Step};
+use parmix_desk::{Ask, Desk, Done, Heard, InRound, Job, Request, Step};
 use parmix_protocol::{constituency::ConstituencyId, register::Standing};
 use parmix_server::unix_ms;
 use tokio::time::{Instant, sleep};
 
 use super::{list::List, map::Map};
 use crate::{
-    Folder,
+    Folder, Refusal,
     board::Board,
     files::{self, MANIFEST},
-    output::{Output, utc},
     plan::Plan,
     terms::Terms,
 };
@@ -30,40 +29,26 @@ const AT_ONCE: usize = 64;
 /// The servers that answer a look-up may be a moment behind those that refused a change.
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(50);
 
-#[derive(clap::Args)]
-#[group(id = "desk")]
-pub struct Args {
-    /// The members' ids, as in the list of members
-    #[arg(required_unless_present = "list", conflicts_with = "list", value_name = "ID")]
-    ids: Vec<String>,
-    /// A CSV file of members, for many at once
-    #[arg(long, value_name = "FILE")]
-    list: Option<PathBuf>,
-    /// The manifest of a round on this register, for look-ups, paper and the dates in letters [default: this folder's
-    /// until it is over, and then the latest]
-    #[arg(long, value_name = "FILE")]
-    manifest: Option<PathBuf>,
-    /// How long to keep trying for each member
-    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
-    patience: u16,
-    #[command(flatten)]
-    pub output: Output,
+/// Whom a piece of work is about, and in which round.
+#[derive(Clone)]
+pub struct Visit {
+    pub members: Named,
+    /// A round of the register. Without it, the folder's own until that is over, and then the latest.
+    pub manifest: Option<PathBuf>,
+    /// How long to keep trying for each member.
+    pub patience: Duration,
 }
 
-/// The arguments of a command that changes the register.
-#[derive(clap::Args)]
-pub struct ChangeArgs {
-    #[command(flatten)]
-    pub members: Args,
-    /// Any name that is new for these members, such as a ticket's number, to do again what was done for them before.
-    /// With the same name, or none, a command is carried out once, however often and wherever it is run
-    #[arg(long, value_name = "NAME", default_value = "", hide_default_value = true)]
-    pub request: String,
+#[derive(Clone)]
+pub enum Named {
+    Ids(Vec<String>),
+    /// A table like the members' list.
+    InFile(PathBuf),
 }
 
 /// Why a request was not carried out, or is not known to have been.
 pub enum Setback {
-    Refused(Refusal),
+    Refused(parmix_desk::Refusal),
     /// With what the servers said instead.
     Unknown(String),
     /// The new code is on the board, and in no letter.
@@ -81,33 +66,32 @@ pub struct Counter {
     patience: Duration,
 }
 
-impl Args {
+impl Visit {
     pub fn list(&self, plan: &Plan) -> Result<List> {
         let folder = &plan.folder;
-        match &self.list {
-            Some(path) => List::read(folder, path, &plan.id_column),
-            None => List::of_ids(&self.ids, &plan.id_column),
+        match &self.members {
+            Named::InFile(path) => List::read(folder, path, &plan.id_column),
+            Named::Ids(ids) => List::of_ids(ids, &plan.id_column),
         }
     }
 
     pub fn options(&self) -> Options {
-        Options { patience: Duration::from_secs(self.patience.into()), ..Options::default() }
+        Options { patience: self.patience, ..Options::default() }
     }
 }
 
 impl Counter {
-    pub async fn open(args: &Args) -> Result<Self> {
-        let folder = &crate::terminal::here();
-        let (plan, options) = (Plan::read(folder)?, args.options());
+    pub async fn open(folder: &Folder, visit: &Visit) -> Result<Self> {
+        let (plan, options) = (Plan::read(folder)?, visit.options());
         ensure!(
             plan.register.is_none(),
             "the help desk works in {}, for all its votes",
             plan.home().display()
         );
-        let (list, register) = (args.list(&plan)?, Arc::new(folder.register()?));
+        let (list, register) = (visit.list(&plan)?, Arc::new(folder.register()?));
         let own = folder.has(MANIFEST)?.then(|| folder.path(MANIFEST));
         let mut round = None;
-        if let Some(path) = args.manifest.as_deref().or(own.as_deref()) {
+        if let Some(path) = visit.manifest.as_deref().or(own.as_deref()) {
             let read = files::read_round(path)?;
             register
                 .fits(read.manifest())
@@ -116,7 +100,7 @@ impl Counter {
         }
         let (map, patience) = (Map::open(folder, &register)?, options.patience);
         let register = RegisterClient::new(register, vec![], options)?;
-        if args.manifest.is_none() {
+        if visit.manifest.is_none() {
             let own = round.as_ref().map(|client| client.round().id());
             match Board::of(register.register())?.ask(|it| round_after(own, it)).await.agreed() {
                 Some(Some(id)) => {
@@ -136,21 +120,16 @@ impl Counter {
     }
 
     /// As [`Self::open`], for a command that changes the roll.
-    pub async fn open_to_change(args: &Args) -> Result<Self> {
-        let folder = &crate::terminal::here();
+    pub async fn open_to_change(folder: &Folder, visit: &Visit) -> Result<Self> {
         ensure!(
             !is_of_version_3(folder)?,
             "parmix 0.3.0 proposed this round, so change its roll with that version; nothing was changed"
         );
-        let counter = Self::open(args).await?;
+        let counter = Self::open(folder, visit).await?;
         // Until then a new list founds a new register, which would lack the change.
-        ensure!(
-            super::roll::has_given_letters(folder)?,
-            "this folder has made no letters, so nothing was changed. Until there are letters, edit the list of members \
-             and run `parmix propose`. If another copy of the folder made them, run `parmix invite` here too"
-        );
+        ensure!(super::roll::has_given_letters(folder)?, Refusal::NoLetters);
         let from_ms = counter.register.register().file().begin_by_ms;
-        let is_far = |now_ms: u64| now_ms + u64::from(args.patience) * 1000 / 2 < from_ms;
+        let is_far = |now_ms: u64| now_ms + visit.patience.as_millis() as u64 / 2 < from_ms;
         // This machine's clock may be slow, so the servers have the last word.
         if is_far(unix_ms()) {
             let status = match &counter.round {
@@ -159,9 +138,7 @@ impl Counter {
             };
             ensure!(
                 status.is_some_and(|status| !is_far(status.now_ms)),
-                "the roll can change from {}, the first round's approve_by; nothing was changed. Until then nodes that \
-                 were restored may begin the board again, which would lose the change. Run this again then",
-                utc(from_ms)
+                Refusal::TooEarly { from_ms }
             );
         }
         Ok(counter)

@@ -1,43 +1,53 @@
-//! `parmix issuer look-up`.
+//! Whether members have voted.
 
-use std::{iter::repeat, process::ExitCode, sync::Arc};
+use std::{
+    iter::repeat,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
 use anyhow::Result;
-use indicatif::{ProgressBar, ProgressFinish};
 use parmix_client::Client;
 use parmix_desk::{Ask, Done, InRound, Refusal, Turnout};
 
 use super::{
-    desk::{self, Counter, Setback, each, in_round, is_of_version_3},
+    desk::{Counter, Setback, Visit, each, in_round, is_of_version_3},
+    list::List,
+    map::Map,
     old_secret::OldMap,
-    report::Reporter,
 };
-use crate::{plan::Plan, terms::Terms};
+use crate::{Folder, plan::Plan, terms::Terms};
 
-pub async fn run(args: &desk::Args) -> Result<ExitCode> {
-    let folder = &crate::terminal::here();
+pub struct LookedUp {
+    pub map: Map,
+    pub list: List,
+    pub terms: Terms,
+    /// One for each member of the list.
+    pub outcomes: Vec<Result<Done, Setback>>,
+}
+
+pub async fn look_up(folder: &Folder, visit: &Visit) -> Result<LookedUp> {
     if is_of_version_3(folder)? {
-        return in_version_3(args).await;
+        return in_version_3(folder, visit).await;
     }
-    let counter = Counter::open(args).await?;
+    let counter = Counter::open(folder, visit).await?;
     let requests = counter.requests("", repeat(Ask::LookUp { in_round: counter.round.is_some() }));
-    // A whole roll takes most of an hour.
-    let bar = ProgressBar::new(requests.len() as u64).with_finish(ProgressFinish::AndClear);
+    let (done, total) = (AtomicU64::new(0), requests.len() as u64);
     let outcomes = each(requests, async |request| {
-        bar.inc(1);
+        folder.advance("members", done.fetch_add(1, Relaxed) + 1, total);
         counter.carry_out(request).await
     });
     let outcomes = outcomes.await;
-    drop(bar);
-    Reporter::of(&counter).show(args.output, outcomes)
+    Ok(LookedUp { terms: counter.terms(), map: counter.map, list: counter.list, outcomes })
 }
 
 /// That version's board has no pseudonyms, so its notes say which slot is a member's.
-async fn in_version_3(args: &desk::Args) -> Result<ExitCode> {
-    let folder = &crate::terminal::here();
-    let (list, round) = (args.list(&Plan::read(folder)?)?, Arc::new(folder.round()?));
+async fn in_version_3(folder: &Folder, visit: &Visit) -> Result<LookedUp> {
+    let (list, round) = (visit.list(&Plan::read(folder)?)?, Arc::new(folder.round()?));
     let (old, terms) = (OldMap::open(folder, &round)?, Terms::of(round.manifest()));
-    let client = Client::new(round, vec![], args.options())?;
+    let client = Client::new(round, vec![], visit.options())?;
     let outcomes = each(list.members(), async |member| {
         let slot = old.slots(&member.id).pop().ok_or(Setback::Refused(Refusal::Stranger))?;
         let found =
@@ -56,6 +66,5 @@ async fn in_version_3(args: &desk::Args) -> Result<ExitCode> {
         Ok(Done::Found { slot, turnout })
     });
     let outcomes = outcomes.await;
-    Reporter { desk: &old.map.0, list: &list, terms, round: None, news: "", hosts: None }
-        .show(args.output, outcomes)
+    Ok(LookedUp { map: old.map, list, terms, outcomes })
 }

@@ -7,23 +7,19 @@
 //! An issuer's secrets are drawn once for a folder. The roll follows from them and from the list, so making it
 //! again changes nothing unless the list has changed. Once there are letters, it is never made again.
 
-use std::process::ExitCode;
-
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use parmix_client::{Issuer, printable};
+use parmix_client::Issuer;
 use parmix_crypto::{Digest, RoundId, sign::VerifyingKey};
 use parmix_desk::{People, PseudonymKey};
 use parmix_protocol::{IssuerId, manifest::IssuerInfo, store::RollStore};
 use parmix_server::durable::write_secret;
-use serde_json::json;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 use super::{list::List, map};
 use crate::{
     Folder,
     files::{self, MANIFEST},
-    output::Output,
     plan::{Part, Plan, RollSummary},
 };
 
@@ -50,12 +46,6 @@ impl Handover {
         borsh::from_slice(&Zeroizing::new(folder.read(HANDOVER_FILE)?))
             .with_context(|| format!("{HANDOVER_FILE} is not from `parmix propose`"))
     }
-}
-
-#[derive(clap::Args)]
-pub struct SecondArgs {
-    #[command(flatten)]
-    output: Output,
 }
 
 /// Whether this folder's codes may be in members' hands.
@@ -127,10 +117,9 @@ pub fn list_has_changed(plan: &Plan) -> Result<bool> {
     }
 }
 
-/// `parmix issuer second`.
-pub fn make_as_second(args: &SecondArgs) -> Result<ExitCode> {
-    let folder = &crate::terminal::here();
-    let plan = Plan::read(folder)?;
+/// Checks the first issuer's members against the second's own list, and makes the roll. Returns how many it has.
+pub fn make_as_second(plan: &Plan) -> Result<u32> {
+    let folder = &plan.folder;
     let _lock = folder.lock()?;
     let name = plan.second_issuer.clone().context("round.toml names no second_issuer")?;
     ensure!(
@@ -140,7 +129,7 @@ pub fn make_as_second(args: &SecondArgs) -> Result<ExitCode> {
     );
     let first = Handover::read(folder)?;
     let order = PseudonymKey(first.order);
-    let people = map::sort(&order, &List::of_issuer(&plan, IssuerId(1))?, &plan)?;
+    let people = map::sort(&order, &List::of_issuer(plan, IssuerId(1))?, plan)?;
     let mut summary = summary_of(&people, Vec::new());
     ensure!(
         first.people == summary.people.0 && first.keys.len() == 32 * summary.members() as usize,
@@ -162,15 +151,7 @@ pub fn make_as_second(args: &SecondArgs) -> Result<ExitCode> {
     map::adopt_key(folder, &order)?;
     map::write_people(folder, &order, Digest::of(&roll), &people)?;
     write_roll(folder, &roll, &summary)?;
-    let words = format!(
-        "Both lists hold the same {} members. Keep the files that end in .secret to yourself.\n\
-         Your letters will lead to {}. Check that neither issuer controls that page.\n\
-         Next: give {ROLL_FILE} and {SUMMARY_FILE} to the first issuer. When it gives you register.json and \
-         {MANIFEST}, save them here, and run `parmix invite`.",
-        summary.members(),
-        printable(&plan.ballot_page),
-    );
-    args.output.done(json!({"members": summary.members()}), words)
+    Ok(summary.members())
 }
 
 fn summary_of(people: &People, issuers: Vec<IssuerInfo>) -> RollSummary {

@@ -13,7 +13,7 @@ use crate::{
 pub const FOLDER: &str = "chair";
 pub const KEY: &str = "chair.key";
 
-/// The key of the chair of the current folder's series. It is drawn only if the folder has none.
+/// The key of the chair of the folder's series. It is drawn only if the folder has none.
 pub fn own_key(folder: &Folder) -> Result<VerifyingKey> {
     let (dir, path) = (&folder.path(FOLDER), folder.path(FOLDER).join(KEY));
     if !files::exists(&path)? {

@@ -1,6 +1,6 @@
 //! From a folder's plan to the round or series that it proposes, and the register that this belongs to.
 
-use std::{path::Path, sync::Arc};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use parmix_crypto::{RoundId, sign::VerifyingKey};
@@ -18,6 +18,7 @@ use super::{
     office::{OfVote, Office, Proposed},
 };
 use crate::{
+    Folder, Refusal,
     board::{Board, Said},
     files::{self, REGISTER},
     issuer::roll::{ROLL_FILE, SUMMARY_FILE},
@@ -39,11 +40,10 @@ pub struct Unsent {
 }
 
 impl Draft {
-    /// What was last proposed from the current folder. A round of version 3 has no register, and counts as nothing.
-    pub fn own() -> Result<Option<Self>> {
-        let folder = &crate::terminal::here();
+    /// What was last proposed from the folder. A round of version 3 has no register, and counts as nothing.
+    pub fn own(folder: &Folder) -> Result<Option<Self>> {
         for kind in [Kind::Round, Kind::Series] {
-            let path = Path::new(kind.file_name());
+            let path = &folder.path(kind.file_name());
             if !files::exists(path)? {
                 continue;
             }
@@ -62,13 +62,13 @@ impl Draft {
         self.document.manifest().expect("a draft is a round or a series")
     }
 
-    /// Makes it the current folder's own.
-    pub fn write(&self) -> Result<()> {
-        files::replace(Path::new(REGISTER), &self.register.file().to_bytes())?;
+    /// Makes it the folder's own.
+    pub fn write(&self, folder: &Folder) -> Result<()> {
+        files::replace(&folder.path(REGISTER), &self.register.file().to_bytes())?;
         let kind = self.document.kind();
         let other = if kind == Kind::Round { Kind::Series } else { Kind::Round };
-        files::destroy(Path::new(other.file_name()))?;
-        files::replace(Path::new(kind.file_name()), &self.document.to_bytes())
+        files::destroy(&folder.path(other.file_name()))?;
+        files::replace(&folder.path(kind.file_name()), &self.document.to_bytes())
     }
 
     /// Whether the plan and the roll still give this draft, from the same keys and the same moment.
@@ -138,7 +138,7 @@ impl Unsent {
     }
 }
 
-/// The first issuer's key, if the current folder is that issuer's.
+/// The first issuer's key, if the folder is that issuer's.
 pub fn own_issuer(plan: &Plan) -> Option<VerifyingKey> {
     let summary = summary(plan).ok().filter(|_| plan.register.is_none())?;
     summary.issuers.first().map(|issuer| issuer.key)
@@ -177,9 +177,9 @@ fn register_to_keep(
     let Some(register) = home_register(plan)? else {
         anyhow::ensure!(
             !has_letters,
-            "{} has no {REGISTER}, so no further round can use its letters. If parmix 0.3.0 made them, only that \
-             version can send their round again. Begin a new vote with `parmix new FOLDER`",
-            plan.home().canonicalize()?.display()
+            Refusal::LettersOfNoRegister {
+                folder: plan.home().canonicalize()?.display().to_string()
+            }
         );
         return Ok(None);
     };
@@ -198,12 +198,9 @@ fn register_to_keep(
         outcome => outcome.map(|()| None)?,
     };
     match misfit {
-        Some(what) if has_letters => bail!(
-            "nothing was sent. The letters are for register {:.12}, which fixes {what}. Undo that change to {}. It \
-             would take a new vote with new letters, from `parmix new FOLDER`",
-            register.id(),
-            plan::FILE
-        ),
+        Some(what) if has_letters => {
+            bail!(Refusal::FixedByLetters { register: register.id(), what })
+        }
         Some(_) => Ok(None),
         None if has_letters || unix_ms() < file.begin_by_ms => Ok(Some(register)),
         None => {

@@ -1,15 +1,15 @@
-//! `parmix explain`: a manifest in words.
+//! A manifest in words.
 
-use std::{fmt, path::PathBuf, process::ExitCode, sync::Arc};
+use std::{fmt, sync::Arc};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use parmix_client::printable;
 use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{
     Round,
     ballot::Comments,
     chain::overlap_for,
-    federation::{Document, Kind},
+    federation::Document,
     manifest::{DEFAULT_MIN_CELL, IssuerInfo, Issuing, witnesses_fit},
     register::{Register, Series},
 };
@@ -21,8 +21,7 @@ use super::{
     wording::{self, Wording},
 };
 use crate::{
-    files,
-    output::{Output, count, node_name, utc},
+    output::{count, node_name, utc},
     plan::LEAST_PERIODS,
     terms::Terms,
 };
@@ -32,21 +31,12 @@ const SMALL_SHARE: u32 = 100;
 /// The memory that the operator's guide asks for.
 const SMALL_SERVER_MIB: u64 = 1024;
 
-#[derive(clap::Args)]
-pub struct Args {
-    /// The round's manifest, or a series.json
-    #[arg(default_value = files::MANIFEST)]
-    manifest: PathBuf,
-    #[command(flatten)]
-    output: Output,
-}
-
 #[derive(Serialize)]
-struct Explanation<'a> {
+pub struct Explanation {
     #[serde(skip)]
-    of: &'a Round,
+    of: Arc<Round>,
     #[serde(skip)]
-    rules: Option<&'a Series>,
+    rules: Option<Arc<Series>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     round: Option<RoundId>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -60,23 +50,7 @@ struct Explanation<'a> {
     unforkable_by: usize,
     /// Nodes of any kind that may be down.
     survives_down: usize,
-    warnings: Vec<String>,
-}
-
-pub fn run(args: &Args) -> Result<ExitCode> {
-    let document = match Document::parse(Kind::Series, &files::read(&args.manifest)?) {
-        Ok(series) => series,
-        Err(_) => Document::Round(files::read_round(&args.manifest)?.into()),
-    };
-    typical_round(&document)?.check_witnesses().context("no node will serve this round")?;
-    show(&document, args.output, "")
-}
-
-pub fn show(document: &Document, output: Output, postscript: &str) -> Result<ExitCode> {
-    let round = typical_round(document)?;
-    let rules = if let Document::Series(series) = document { Some(&**series) } else { None };
-    let explanation = Explanation::new(&round, rules);
-    output.done(&explanation, format!("{explanation}{postscript}"))
+    pub warnings: Vec<String>,
 }
 
 /// The round itself, or one that has all that a series' rounds have in common.
@@ -97,17 +71,23 @@ pub fn about_register(register: &Register) -> String {
     )
 }
 
-impl<'a> Explanation<'a> {
-    fn new(of: &'a Round, rules: Option<&'a Series>) -> Self {
+impl Explanation {
+    pub fn of(document: &Document) -> Result<Self> {
+        let rules =
+            if let Document::Series(series) = document { Some(series.clone()) } else { None };
+        Ok(Self::new(typical_round(document)?, rules))
+    }
+
+    fn new(of: Arc<Round>, rules: Option<Arc<Series>>) -> Self {
         let (nodes, quorum) = (of.manifest().node_count(), of.committee().quorum());
         let tolerate = usize::from(of.manifest().tolerate);
         let (overlap, witnesses) = (overlap_for(nodes), of.manifest().witnesses.len());
         let servers_needed = of.threshold().max(of.confirmations_needed());
         let mut explanation = Self {
-            of,
-            rules,
+            of: of.clone(),
             round: rules.is_none().then(|| of.id()),
-            series: rules.map(Series::id),
+            series: rules.as_deref().map(Series::id),
+            rules,
             quorum,
             secret_against: tolerate,
             unless_witnesses: Some(overlap - tolerate)
@@ -117,7 +97,7 @@ impl<'a> Explanation<'a> {
             warnings: vec![],
         };
         explanation.warnings =
-            [explanation.weaknesses(), crowds::warnings(of), wording::warnings(of.manifest())]
+            [explanation.weaknesses(), crowds::warnings(&of), wording::warnings(of.manifest())]
                 .concat();
         explanation
     }
@@ -186,7 +166,7 @@ impl<'a> Explanation<'a> {
                 "More must take part than are on the roll, so the round is sure to abort.".into(),
             ),
             (
-                Budget::new(Some(SMALL_SERVER_MIB)).expected_peak(self.of) > SMALL_SERVER_MIB << 20,
+                Budget::new(Some(SMALL_SERVER_MIB)).expected_peak(&self.of) > SMALL_SERVER_MIB << 20,
                 format!(
                     "Servers need more than {SMALL_SERVER_MIB} MiB of memory. If some have no more, leave \
                      batches out, or raise lowest_turnout if you can."
@@ -369,7 +349,7 @@ impl<'a> Explanation<'a> {
     }
 }
 
-impl fmt::Display for Explanation<'_> {
+impl fmt::Display for Explanation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let manifest = self.of.manifest();
         let (what, id) = self.series.map_or(("Round", self.of.id().0), |id| ("Series", id));
@@ -396,7 +376,7 @@ impl fmt::Display for Explanation<'_> {
             )?;
         }
         writeln!(f, "  Approve by      {}", utc(manifest.times.deal_by_ms))?;
-        match self.rules {
+        match &self.rules {
             Some(series) => self.write_rules(f, series)?,
             None => self.write_times_and_wording(f)?,
         }
@@ -404,7 +384,7 @@ impl fmt::Display for Explanation<'_> {
         writeln!(f, "\nThe nodes")?;
         for (id, node) in self.of.nodes().zip(manifest.nodes()) {
             let role = if node.box_key.is_some() { "server " } else { "witness" };
-            let (name, url) = (node_name(self.of, id), printable(&node.url));
+            let (name, url) = (node_name(&self.of, id), printable(&node.url));
             writeln!(f, "  {role}  key {:.16}  {name}  {url}", node.key)?;
         }
         writeln!(f, "\nWhat it tolerates")?;

@@ -1,10 +1,6 @@
-//! `parmix federation`, which makes the organiser's [office](super::office).
+//! Setting up a federation, which makes the organiser's [office](super::office).
 
-use std::{
-    collections::BTreeMap,
-    path::{Path, PathBuf},
-    process::ExitCode,
-};
+use std::{collections::BTreeMap, path::Path};
 
 use anyhow::{Context, Result, bail, ensure};
 use parmix_client::printable;
@@ -14,68 +10,40 @@ use parmix_protocol::{
     manifest::witnesses_fit,
 };
 use parmix_server::{can_be_called, durable::create_dir_durably, folder::PublicFile};
-use serde::Deserialize;
-use serde_json::json;
 
-use super::office::{BOX_KEYS, FEDERATION, KEY, write_json};
-use crate::{files, output::Output};
+pub use super::office::FEDERATION;
+use super::office::{BOX_KEYS, KEY, write_json};
+use crate::{Refusal, files};
 
-#[derive(clap::Args)]
-pub struct Args {
-    /// The organiser's TOML file; docs/organiser.md has an example
-    plan: PathBuf,
-    /// The folder to make
-    #[arg(long, value_name = "DIR", default_value = "federation")]
-    out: PathBuf,
-    #[command(flatten)]
-    output: Output,
-}
-
-/// The organiser's file. Paths start at its folder.
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Plan {
+/// Makes the folder `out`, with a new organiser's key.
+pub fn create(
+    out: &Path,
     name: String,
     tolerate: u16,
-    servers: Vec<PathBuf>,
-    #[serde(default)]
-    witnesses: Vec<PathBuf>,
-}
-
-pub fn run(args: &Args) -> Result<ExitCode> {
-    let cannot_use = || format!("cannot use {}", args.plan.display());
-    let plan: Plan = files::read_toml(&args.plan)?.with_context(cannot_use)?;
-    let dir = args.plan.parent().unwrap_or(Path::new("."));
-    let listed =
-        plan.servers.iter().map(|it| (it, false)).chain(plan.witnesses.iter().map(|it| (it, true)));
-    let read =
-        |(path, witness)| public_file(&dir.join(path), witness).map(|it| (it.node, it.box_keys));
-    let (nodes, box_keys): (Vec<_>, Vec<_>) = listed.map(read).collect::<Result<_>>()?;
+    mut bodies: Vec<PublicFile>,
+) -> Result<Federation> {
+    bodies.sort_by_key(|body| body.node.witness);
+    let (nodes, box_keys): (Vec<_>, Vec<_>) =
+        bodies.into_iter().map(|body| (body.node, body.box_keys)).unzip();
     refuse_shared_addresses(&nodes)?;
     let seed = files::random_seed()?;
     let organiser = SigningKey::from_seed(&seed).public();
     let federation = Federation {
         version: parmix_protocol::federation::VERSION,
-        name: plan.name,
+        name,
         organiser,
-        tolerate: plan.tolerate,
+        tolerate,
         nodes,
     };
-    Federation::parse(&federation.to_bytes()).with_context(cannot_use)?;
+    Federation::parse(&federation.to_bytes())
+        .map_err(|error| Refusal::BadFederation { why: error.to_string() })?;
 
-    files::must_be_new(&args.out)?;
-    create_dir_durably(&args.out).with_context(|| files::cannot_write(&args.out))?;
-    files::create_secret(&args.out.join(KEY), &*seed)?;
-    write_json(&args.out.join(BOX_KEYS), &box_keys)?;
-    files::create(&args.out.join(FEDERATION), &federation.to_bytes())?;
-    let words = format!(
-        "{}\nSend {} to every body, and announce the federation's id by another route.\n\
-         Keep the rest of that folder private, and back it up: only its key can propose a round.\n\
-         Next: `parmix new FOLDER`, for each round.",
-        describe(&federation),
-        args.out.join(FEDERATION).display(),
-    );
-    args.output.done(json!({"federation": federation.id()}), words)
+    files::must_be_new(out)?;
+    create_dir_durably(out).with_context(|| files::cannot_write(out))?;
+    files::create_secret(&out.join(KEY), &*seed)?;
+    write_json(&out.join(BOX_KEYS), &box_keys)?;
+    files::create(&out.join(FEDERATION), &federation.to_bytes())?;
+    Ok(federation)
 }
 
 /// One node would answer for both, and count twice where a client needs the word of several.
@@ -126,12 +94,10 @@ pub fn describe(federation: &Federation) -> String {
     words
 }
 
-fn public_file(path: &Path, is_witness: bool) -> Result<PublicFile> {
-    let name = path.display();
-    let public: PublicFile = serde_json::from_str(&files::read_text(path)?)
+/// A body's `public.json`. Messages call it `name`.
+pub fn parse_public(name: &str, text: &str) -> Result<PublicFile> {
+    let public: PublicFile = serde_json::from_str(text)
         .with_context(|| format!("{name} is not a public.json from `parmix init`"))?;
-    let role = if is_witness { "server" } else { "witness" };
-    ensure!(public.node.witness == is_witness, "{name} is that of a {role}; list it as one");
     for address in [&public.node.board, &public.node.blobs] {
         ensure!(
             can_be_called(address),

@@ -1,20 +1,19 @@
-//! `parmix invite`: the pages and the letters of an approved round.
+//! The pages and the letters of an approved round.
 //!
 //! Both follow from the folder's files alone, so a second run writes the same pages and the same codes.
 
 use std::{
-    process::ExitCode,
+    path::PathBuf,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use anyhow::{Result, bail, ensure};
 use parmix_api::Status;
-use parmix_client::{Client, Options, printable};
+use parmix_client::{Client, Options};
 use parmix_crypto::Digest;
 use parmix_protocol::{IssuerId, Round, Stage, federation::Document, register::Standing};
-use parmix_server::unix_ms;
-use serde_json::json;
+use serde::Serialize;
 
 use super::{
     draft::{self, Draft},
@@ -23,56 +22,73 @@ use super::{
     pages, propose,
 };
 use crate::{
+    Folder, Refusal,
     board::Board,
-    exit::Exit,
-    issuer::{
-        credentials::Credentials,
-        letters::{self, Occasion},
-        map::Map,
-        roll,
-    },
-    output::{Output, count, some_of, utc},
-    plan::{self, Plan},
+    issuer::{credentials::Credentials, letters::Occasion, map::Map, roll},
+    plan::Plan,
     source::block_on,
-    terms::Terms,
 };
 
 /// The servers make the key within moments of the last approval.
 const KEY_PATIENCE: Duration = Duration::from_secs(15);
 const KEY_PAUSE: Duration = Duration::from_millis(200);
 
-#[derive(clap::Args)]
-pub struct Args {
-    // Gets the letters to the printer before the bodies have approved. Off, since the round may
-    // never start, and a page without the key needs three connections in place of two. Use it when
-    // the post cannot wait. The time gained was not measured. See
-    // journal/the-page-on-the-network.md.
-    /// Do not wait for the bodies. The round may never start, and until you run this again without the
-    /// option, the pages lack its key and cost each member one more connection
-    #[arg(long)]
-    unapproved: bool,
-    #[command(flatten)]
-    output: Output,
+#[derive(Serialize)]
+#[serde(tag = "kind", rename_all = "kebab-case")]
+pub enum Invited {
+    /// The pages and the letters of this earlier vote serve.
+    NotNeeded {
+        home: PathBuf,
+    },
+    /// Nothing was written, since the series is not approved or has ended.
+    SeriesNotInForce,
+    /// Nothing was written, since the round has no key yet.
+    NotStarted {
+        /// Until then it waits for every server.
+        deal_by_ms: u64,
+        /// What one node says is wrong with the board. It may be lying.
+        trouble: Option<String>,
+    },
+    /// Nothing was written.
+    Aborted,
+    Written(Box<Written>),
 }
 
-pub fn run(args: &Args) -> Result<ExitCode> {
-    let folder = &crate::terminal::here();
-    let &Args { unapproved, output, .. } = args;
-    let plan = Plan::read(folder)?;
+#[derive(Serialize)]
+pub struct Written {
+    #[serde(skip)]
+    pub document: Document,
+    /// Only the first issuer writes them.
+    pub pages: Option<pages::Listing>,
+    pub letters: Letters,
+    /// When the help desk can begin to change the roll.
+    pub changes_from_ms: u64,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "kind", rename_all = "kebab-case")]
+pub enum Letters {
+    /// They were made before, and their secret is destroyed.
+    Forgotten,
+    /// The round has closed.
+    TooLate,
+    Written {
+        are_printable: bool,
+        /// The ids that get none, since a change has voided their first code.
+        left_out: Vec<String>,
+    },
+}
+
+/// With `unapproved`, it does not wait for the bodies, and the pages may lack the round's key.
+pub fn invite(folder: &Folder, unapproved: bool) -> Result<Invited> {
     let _lock = folder.lock()?;
-    if let Some(home) = &plan.register {
-        let words = format!(
-            "This needs no pages or letters: those of {} serve it too. Tell the members when it opens.",
-            home.display()
-        );
-        return output.done(json!({"pages": null}), words);
+    let plan = Plan::read(folder)?;
+    if let Some(home) = plan.register {
+        return Ok(Invited::NotNeeded { home });
     }
-    let Some(draft) = Draft::own()? else {
+    let Some(draft) = Draft::own(folder)? else {
         folder.round()?;
-        bail!(
-            "manifest.json is not of the register in this folder; run `parmix propose`, or get both files from the \
-             organiser. If parmix 0.3.0 made its letters, go on with that version"
-        );
+        bail!(Refusal::OtherRegister);
     };
     let (register, id) = (&draft.register, draft.document.id());
     let has_given_letters = roll::has_given_letters(folder)?;
@@ -81,29 +97,16 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     if is_organiser && !has_given_letters {
         let office = Office::open(&plan)?;
         if let Some(last) = office.vote(draft::own_issuer(&plan), None)?.last() {
-            ensure!(
-                last.id == id,
-                "round {:.12} replaces this one, so this one gets no letters. Work in the folder that proposed it. If that \
-                 correction was a mistake, run `parmix propose` here, which replaces it in turn",
-                last.id
-            );
+            ensure!(last.id == id, Refusal::Replaced { by: last.id });
         }
-        ensure!(
-            draft.is_unchanged(&plan, &office)?,
-            "{} or the members have changed since you proposed the round; run `parmix propose`",
-            plan::FILE
-        );
+        ensure!(draft.is_unchanged(&plan, &office)?, Refusal::ChangedSinceProposal);
     }
     let board = Board::of(register)?;
     board.refuse_if_withdrawn(id)?;
     let found = match &draft.document {
         Document::Series(series) => {
             if !unapproved && !block_on(async { Ok(is_approved(&board, id).await) })? {
-                eprintln!(
-                    "The series is not in force, so nothing was written.\n\
-                     `parmix propose` shows who has approved. Run `parmix invite` again later."
-                );
-                return Ok(Exit::Unavailable.into());
+                return Ok(Invited::SeriesNotInForce);
             }
             Found {
                 key_receipt: Vec::new(),
@@ -113,34 +116,36 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         }
         round => {
             match find_round(
+                folder,
                 &board,
                 &explain::typical_round(round)?,
                 unapproved,
                 has_given_letters,
             )? {
                 Ok(found) => found,
-                Err(exit) => return Ok(exit),
+                Err(nothing) => return Ok(nothing),
             }
         }
     };
 
-    let (mut words, mut listing) = (String::new(), None);
-    if is_organiser {
-        let built = pages::write(&plan, propose::basis(&draft), &hosts, found.key_receipt)?;
-        words += &format!("{built}\n");
-        listing = Some(built);
-    }
-
-    if roll::letters_are_forgotten(folder)? {
-        words += "The letters were made, and their secret is destroyed. To replace one, run `parmix issuer reissue`.";
+    let write_pages = || pages::write(&plan, propose::basis(&draft), &hosts, found.key_receipt);
+    let pages = is_organiser.then(write_pages).transpose()?;
+    let letters = if roll::letters_are_forgotten(folder)? {
+        Letters::Forgotten
     } else if found.is_closed {
-        words += "The round has closed, so no letters were written.\nNext: `parmix finish`.";
+        Letters::TooLate
     } else {
         let credentials = Credentials::checked(&plan, register, &map)?;
         let left_out = credentials.write_letters(&plan, &found.occasion, &hosts)?;
-        words += &about_letters(&plan, &draft, is_organiser, &left_out)?;
-    }
-    output.done(json!({draft.document.kind().noun(): id, "pages": listing}), words)
+        Letters::Written { are_printable: plan.printed_letters, left_out }
+    };
+    let changes_from_ms = register.file().begin_by_ms;
+    Ok(Invited::Written(Box::new(Written {
+        document: draft.document,
+        pages,
+        letters,
+        changes_from_ms,
+    })))
 }
 
 /// What the pages and the letters need to know from the nodes.
@@ -150,32 +155,29 @@ struct Found {
     is_closed: bool,
 }
 
-/// The inner error is how to exit, once this has said why.
+/// The inner error says why nothing is written.
 fn find_round(
+    folder: &Folder,
     board: &Board,
     round: &Arc<Round>,
     unapproved: bool,
     has_given_letters: bool,
-) -> Result<Result<Found, ExitCode>> {
+) -> Result<Result<Found, Invited>> {
     // The receipt for the key differs from node to node. Keeping the first keeps the pages' hashes.
-    let mut key_receipt = pages::key_receipt_in_use(round);
+    let mut key_receipt = pages::key_receipt_in_use(folder, round);
     if key_receipt.is_empty() && !unapproved {
-        eprintln!("Asking the nodes whether the round has started...");
+        folder.say("Asking the nodes whether the round has started...");
         let Some(receipt) = block_on(fetch_key_receipt(round))? else {
             if block_on(fetch_status(round, Duration::ZERO))
                 .is_ok_and(|it| it.stage == Stage::Aborted)
             {
-                return Ok(Err(aborted()));
+                return Ok(Err(Invited::Aborted));
             }
-            eprintln!("{}", waiting(round));
-            if let Some(trouble) = block_on(async { Ok(board.trouble().await) })? {
-                eprintln!(
-                    "A node says that {}.\nIf the board is lost for good, change a time in {}, and run `parmix propose`.",
-                    printable(&trouble),
-                    plan::FILE
-                );
-            }
-            return Ok(Err(Exit::Unavailable.into()));
+            let trouble = block_on(async { Ok(board.trouble().await) })?;
+            return Ok(Err(Invited::NotStarted {
+                deal_by_ms: round.manifest().times.deal_by_ms,
+                trouble,
+            }));
         };
         key_receipt = receipt;
     }
@@ -186,7 +188,7 @@ fn find_round(
         if has_given_letters { status.and_then(Result::ok) } else { status.transpose()? };
     let stage = status.as_ref().map(|status| status.stage);
     if stage == Some(Stage::Aborted) {
-        return Ok(Err(aborted()));
+        return Ok(Err(Invited::Aborted));
     }
     let is_closed = stage >= Some(Stage::Sealed);
     let cutoff_ms = status.map_or(round.manifest().times.cutoff_ms, |status| status.cutoff_ms);
@@ -227,70 +229,4 @@ async fn fetch_status(round: &Arc<Round>, patience: Duration) -> Result<Status> 
             status => return Ok(status?),
         }
     }
-}
-
-fn aborted() -> ExitCode {
-    eprintln!(
-        "The round was aborted, so nothing was written. To hold the vote again, run `parmix propose`."
-    );
-    Exit::Aborted.into()
-}
-
-fn waiting(round: &Round) -> String {
-    let deal_by_ms = round.manifest().times.deal_by_ms;
-    let who = if unix_ms() < deal_by_ms {
-        format!("It waits for every server until {}, and then for enough of them", utc(deal_by_ms))
-    } else {
-        "It waits for enough bodies to approve it".to_owned()
-    };
-    format!(
-        "The round has not started, so nothing was written. {who}.\n\
-         `parmix propose` shows who has approved. Run `parmix invite` again later."
-    )
-}
-
-fn about_letters(
-    plan: &Plan,
-    draft: &Draft,
-    is_organiser: bool,
-    left_out: &[String],
-) -> Result<String> {
-    let round = explain::typical_round(&draft.document)?;
-    let (dir, merge_file) = (letters::FOLDER, letters::MERGE_FILE);
-    let (members, vote) = (round.manifest().members, Terms::of(round.manifest()).vote);
-    let mut words = format!(
-        "Wrote the codes of {} to {dir}/{merge_file}, for a mail merge. Whoever has them can {vote}.\n",
-        count(members as usize - left_out.len(), "member")
-    );
-    if plan.printed_letters {
-        words += &format!("The same are in {dir}/*.html, as letters to print from a browser.\n");
-    }
-    if !left_out.is_empty() {
-        words += &format!(
-            "These get no letter, since you have revoked, moved, reissued or marked them: {}. Send a member who was \
-             moved or reissued the code that `parmix issuer` gave.\n",
-            some_of(left_out)
-        );
-    }
-    words += "The list of members is now fixed.";
-    let from_ms = draft.register.file().begin_by_ms;
-    if unix_ms() < from_ms {
-        words += &format!(" `parmix issuer` can change its roll from {}.", utc(from_ms));
-    }
-    words += "\n";
-    if round.issuer_count() == 2 {
-        if is_organiser {
-            words += &format!(
-                "Give {} and register.json to the second issuer, who runs `parmix invite` too.\n",
-                draft.document.kind().file_name()
-            );
-        }
-        words +=
-            "Send no letter until both issuers have run this, and share no printer or mailer.\n";
-    }
-    words += "Next: try one link on a phone, send the letters, and destroy them here with `parmix forget`.";
-    if plan.series.is_none() {
-        words += "\nAfter the cutoff: `parmix finish`.";
-    }
-    Ok(words)
 }

@@ -1,4 +1,4 @@
-//! The organiser's commands. All but the first two work in a round's folder, and can be run again at any time.
+//! The organiser's steps. Each can be taken again at any time.
 //!
 //! | file | written by | what |
 //! |---|---|---|
@@ -17,6 +17,7 @@ mod crowds;
 mod draft;
 pub mod explain;
 pub mod federation;
+pub mod finish;
 pub mod invite;
 pub mod new;
 mod office;

@@ -1,15 +1,12 @@
-//! `parmix new`: a round's folder, with the two files that an organiser may edit.
+//! A new vote's folder, with the two files that an organiser may edit.
 
-use std::{
-    path::{Path, PathBuf},
-    process::ExitCode,
-};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use parmix_server::durable::create_dir_durably;
-use serde_json::json;
+use serde::Serialize;
 
-use crate::{files, issuer::letters, output::Output, plan};
+use crate::{Folder, files, issuer::letters, plan};
 
 /// The settings that a register and its pages fix for all their votes.
 const INHERITED: [&str; 7] = [
@@ -34,21 +31,17 @@ const OF_THE_ROLL: [&str; 9] = [
     "words",
 ];
 
-#[derive(clap::Args)]
-pub struct Args {
-    /// The round's folder, best beside the folder `federation`. Files that are there already are kept
-    folder: PathBuf,
-    /// A meeting: a series of votes that the bodies approve once, and that a chair calls
-    #[arg(long)]
-    meeting: bool,
-    /// The folder of an earlier vote, whose members, letters and pages serve this one too
-    #[arg(long, value_name = "FOLDER")]
-    after: Option<PathBuf>,
-    #[command(flatten)]
-    output: Output,
+/// One of the folder's files.
+#[derive(Serialize)]
+pub struct Made {
+    pub path: PathBuf,
+    /// A file that was there already is kept.
+    pub is_new: bool,
 }
 
-pub fn run(Args { folder, meeting, after, output }: &Args) -> Result<ExitCode> {
+/// `after` is an earlier vote, whose members, letters and pages serve this one too.
+pub fn create(folder: &Folder, is_meeting: bool, after: Option<&Folder>) -> Result<Vec<Made>> {
+    let (folder, after) = (folder.dir(), after.map(Folder::dir));
     if let Some(earlier) = after {
         ensure!(
             files::exists(&earlier.join(files::REGISTER))?,
@@ -58,30 +51,24 @@ pub fn run(Args { folder, meeting, after, output }: &Args) -> Result<ExitCode> {
         );
     }
     create_dir_durably(folder).with_context(|| files::cannot_write(folder))?;
-    let mut words = String::new();
-    let template = if *meeting { plan::MEETING_TEMPLATE } else { plan::TEMPLATE };
+
+    let template = if is_meeting { plan::MEETING_TEMPLATE } else { plan::TEMPLATE };
     let texts = match after {
         Some(earlier) => vec![(plan::FILE, plan_after(earlier, folder, template)?)],
         None => {
             vec![(plan::FILE, template.into()), (letters::TEMPLATE_FILE, letters::TEMPLATE.into())]
         }
     };
+    let mut made = Vec::new();
     for (name, text) in texts {
         let path = folder.join(name);
-        if path.exists() {
-            words += &format!("Kept {}.\n", path.display());
-        } else {
+        let is_new = !files::exists(&path)?;
+        if is_new {
             files::create(&path, text.as_bytes())?;
-            words += &format!("Wrote {}.\n", path.display());
         }
+        made.push(Made { path, is_new });
     }
-    words += &format!(
-        "Next: go to {}, {}edit {}, and run `parmix propose`.",
-        folder.display(),
-        if after.is_some() { "" } else { "save your members there as members.csv, " },
-        plan::FILE
-    );
-    output.done(json!({"folder": folder}), words)
+    Ok(made)
 }
 
 /// The `template`, with the settings that it must share with the vote in the folder `earlier`.

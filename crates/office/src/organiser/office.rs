@@ -31,7 +31,7 @@ use parmix_protocol::{
 use parmix_server::durable::{create_dir_durably, write_durably};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{files, output::confirm, plan::Plan, source::block_on};
+use crate::{Folder, Refusal, files, plan::Plan, source::block_on};
 
 pub const FEDERATION: &str = "federation.json";
 pub const KEY: &str = "organiser.key";
@@ -64,15 +64,23 @@ type Offers = Vec<Vec<Vec<OneTimeKey>>>;
 pub struct Office {
     dir: PathBuf,
     pub federation: Federation,
+    /// The vote for which it was opened.
+    folder: Folder,
+    /// The organiser's answer to [`Refusal::KeysTaken`], once there is one.
+    pub tell_of_lost: Option<bool>,
 }
 
 impl Office {
     pub fn open(plan: &Plan) -> Result<Self> {
-        let bytes = files::read(&plan.federation.join(FEDERATION)).context(
-            "set federation in round.toml to the federation's folder; if there is none yet, `parmix federation` makes it",
-        )?;
-        let office = Self { dir: plan.federation.clone(), federation: Federation::parse(&bytes)? };
-        office.recover(Path::new("."))?;
+        let dir = plan.folder.path(&plan.federation);
+        let bytes = files::read(&dir.join(FEDERATION)).context(Refusal::NoFederation)?;
+        let office = Self {
+            dir,
+            folder: plan.folder.clone(),
+            tell_of_lost: None,
+            federation: Federation::parse(&bytes)?,
+        };
+        office.recover(plan.folder.dir())?;
         office.recover(&plan.home()).map(|()| office)
     }
 
@@ -123,11 +131,7 @@ impl Office {
         let ask = || block_on(async { Ok(client.offered_keys().await) });
         let answers = ask()?;
         let Some(terms) = self.holds_the_stock(&answers, others)? else { return Ok(answers) };
-        if !confirm(&format!(
-            "Proposals that reached no node have taken the nodes' one-time keys. The nodes offer new ones once they \
-             hear of one.\nShall they be told of proposal {:.12}? Nobody can approve it unless you propose it again.",
-            terms.id
-        ))? {
+        if !self.tell_of_lost.ok_or(Refusal::KeysTaken { by: terms.id })? {
             return Ok(answers);
         }
         let (key, began) = (self.key()?, Instant::now());
@@ -184,7 +188,7 @@ impl Office {
         Ok(Register::new(self.proposed(id.0)?.register.context("it is no register")?)?.into())
     }
 
-    /// The proposals of the current folder's vote, oldest first. `issuer` finds them if the folder is a copy from before
+    /// The proposals of the folder's vote, oldest first. `issuer` finds them if the folder is a copy from before
     /// the first. A new folder takes over the vote of the round that it `replaces`.
     pub fn vote(
         &self,
@@ -194,7 +198,7 @@ impl Office {
         let (mut proposals, mut own_votes) = (Vec::new(), BTreeSet::new());
         for Proposed { terms, issuer: owner, .. } in notes_in(&self.dir)? {
             let Some(on) = terms.on else { continue };
-            let is_own = files::exists(&Path::new(PROPOSED).join(terms.id.to_string()))?;
+            let is_own = files::exists(&self.folder.path(PROPOSED).join(terms.id.to_string()))?;
             if is_own || (issuer.is_some() && owner == issuer) {
                 own_votes.insert(on.vote);
             }
@@ -217,7 +221,7 @@ impl Office {
         Ok(proposals)
     }
 
-    /// From now on no other proposal gets these keys. The current folder keeps a copy, since this one may be put back
+    /// From now on no other proposal gets these keys. The vote's folder keeps a copy, since this one may be put back
     /// from an older backup.
     pub fn note(&self, proposed: &Proposed) -> Result<()> {
         let file = fs::File::open(&self.dir).and_then(|dir| dir.lock().map(|()| dir));
@@ -229,7 +233,7 @@ impl Office {
             "another round has since taken this one's one-time keys; run this again"
         );
         write_note(&self.dir, proposed)?;
-        write_note(Path::new("."), proposed)
+        write_note(self.folder.dir(), proposed)
     }
 
     /// Takes back from a vote's folder whatever this one has lost.

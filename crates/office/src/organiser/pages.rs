@@ -1,44 +1,21 @@
-//! A register's pages, the file that lists them, and `parmix pages`, with which anyone checks that file.
+//! A register's pages, the file that lists them, and how anyone checks that file.
 
-use std::{
-    fmt,
-    path::{Path, PathBuf},
-    process::ExitCode,
-};
+use std::{fmt, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use parmix_client::printable;
 use parmix_crypto::RoundId;
 use parmix_pages::{
-    Basis, Extras, Hosts, Page, Translations, check_translation, english, sha256, untranslated,
+    Basis, Extras, Hosts, Page, Translations, check_translation, sha256, untranslated,
 };
 use parmix_protocol::{Round, manifest::Manifest, register::Series};
 use parmix_server::{durable::create_dir_durably, gzip};
 use serde::{Deserialize, Serialize};
 
-use crate::{files, output::Output, plan::Plan};
+use crate::{Folder, files, plan::Plan};
 
-const FOLDER: &str = "pages";
+pub const FOLDER: &str = "pages";
 const LISTING: &str = "pages.json";
-
-#[derive(clap::Args)]
-pub struct Args {
-    /// The organiser's pages.json. The command fails unless it builds pages with the hashes in there
-    #[arg(long, value_name = "FILE", required_unless_present = "show_words")]
-    like: Option<PathBuf>,
-    /// Print the pages' English words for a translator, and do nothing else. Save the translation under its
-    /// language's name, such as de.json, and list it as `words` in round.toml
-    #[arg(long, conflicts_with = "like")]
-    show_words: bool,
-    /// The manifest of any round of the register, or its series.json
-    #[arg(long, value_name = "FILE", default_value = files::MANIFEST)]
-    manifest: PathBuf,
-    /// Where to write the pages
-    #[arg(long, value_name = "DIR", default_value = FOLDER)]
-    out: PathBuf,
-    #[command(flatten)]
-    output: Output,
-}
 
 /// The content of `pages.json`, which the organiser publishes.
 #[derive(Serialize, Deserialize)]
@@ -54,38 +31,33 @@ pub struct Listing {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Hosted {
-    url: String,
-    sha256: String,
+pub struct Hosted {
+    pub url: String,
+    pub sha256: String,
 }
 
-pub fn run(args: &Args) -> Result<ExitCode> {
-    let trusted = read_manifest(&args.manifest)?;
-    let Some(path) = &args.like else {
-        let words = english(&trusted);
-        return args.output.done(&words, serde_json::to_string_pretty(&words)?);
-    };
-    files::must_be_new(&args.out)?;
-    let listing = read_listing(path, trusted.manifest())?;
-    let mut words = format!("Wrote the same pages as the organiser's to {}.\n", args.out.display());
+/// Builds the pages that the listing `like` names into the new folder `out`. Fails unless they have its hashes.
+pub fn rebuild(trusted: &Basis, like: &Path, out: &Folder) -> Result<Listing> {
+    files::must_be_new(out.dir())?;
+    let listing = read_listing(like, trusted.manifest())?;
     for (page, _, hosted) in listing.pages() {
-        let url = printable(&hosted.url);
         ensure!(
             sha256(&page.build(&listing.basis, &listing.extras)) == hosted.sha256,
-            "the page for {url} is not the one that this version of parmix builds"
+            "the page for {} is not the one that this version of parmix builds",
+            printable(&hosted.url)
         );
-        words += &format!("  {url} must have SHA-256 {}\n", hosted.sha256);
     }
     for language in listing.extras.translations.keys() {
         let language = printable(language);
-        eprintln!("The organiser wrote the pages' words in {language}. Have someone read them.");
+        out.say(format!(
+            "The organiser wrote the pages' words in {language}. Have someone read them."
+        ));
     }
-    listing.write(&args.out)?;
-    args.output.done(&listing, words)
+    listing.write(out.dir()).map(|()| listing)
 }
 
 /// A round's manifest or a series, without its register.
-fn read_manifest(path: &Path) -> Result<Basis> {
+pub fn read_manifest(path: &Path) -> Result<Basis> {
     if let Ok(series) = Series::parse(&files::read(path)?) {
         return Ok(Basis::of_series(None, &series));
     }
@@ -103,8 +75,10 @@ pub fn write(
     mut key_receipt: Vec<u8>,
 ) -> Result<Listing> {
     let translations = read_translations(plan, &basis)?;
-    eprint!("{}", warnings(&translations, basis.manifest()));
-    if let Ok(earlier) = own_listing(basis.manifest())
+    if let Some(warnings) = warnings(&translations, basis.manifest()).strip_suffix('\n') {
+        plan.folder.say(warnings);
+    }
+    if let Ok(earlier) = own_listing(&plan.folder, basis.manifest())
         && earlier.basis.manifest() != basis.manifest()
     {
         (basis, key_receipt) = (earlier.basis, earlier.extras.key_receipt);
@@ -125,23 +99,25 @@ pub fn write(
         extras,
         basis,
     };
-    listing.write(Path::new(FOLDER))?;
+    listing.write(&plan.folder.path(FOLDER))?;
     Ok(listing)
 }
 
 /// The receipt for the key in this folder's pages. It is empty if there are none, or they have no key.
-pub fn key_receipt_in_use(round: &Round) -> Vec<u8> {
-    let listing = own_listing(round.manifest()).ok().filter(|it| it.round == Some(round.id()));
+pub fn key_receipt_in_use(folder: &Folder, round: &Round) -> Vec<u8> {
+    let listing =
+        own_listing(folder, round.manifest()).ok().filter(|it| it.round == Some(round.id()));
     listing.map(|listing| listing.extras.key_receipt).unwrap_or_default()
 }
 
-fn own_listing(manifest: &Manifest) -> Result<Listing> {
-    read_listing(&Path::new(FOLDER).join(LISTING), manifest)
+fn own_listing(folder: &Folder, manifest: &Manifest) -> Result<Listing> {
+    read_listing(&folder.path(FOLDER).join(LISTING), manifest)
 }
 
 pub fn read_translations(plan: &Plan, basis: &Basis) -> Result<Translations> {
     let mut translations = Translations::new();
-    for path in &plan.words {
+    for name in &plan.words {
+        let path = &plan.folder.path(name);
         let cannot_use = || format!("cannot use {}", path.display());
         let language = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
         let words = serde_json::from_str(&files::read_text(path)?).with_context(cannot_use)?;
@@ -183,7 +159,7 @@ fn read_listing(path: &Path, manifest: &Manifest) -> Result<Listing> {
 }
 
 impl Listing {
-    fn pages(&self) -> [(Page, &'static str, &Hosted); 3] {
+    pub fn pages(&self) -> [(Page, &'static str, &Hosted); 3] {
         [
             (Page::Ballot, "ballot.html", &self.ballot),
             (Page::Checker, "checker.html", &self.checker),

@@ -1,75 +1,152 @@
-//! `parmix propose`: makes the roll, the register and the round or series, shows them, and sends them to every node.
+//! Proposing: makes the roll, the register and the round or series, shows them, and sends them to every node.
 //!
 //! A second run builds the manifest again, from the same keys and the same moment. If that gives the same bytes,
 //! nothing has changed, and the same proposal is sent again. If not, the new round is a correction, which follows the old.
 
-use std::{path::Path, pin::pin, process::ExitCode};
+use std::{fs::File, pin::pin};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use futures::StreamExt;
 use parmix_api::RoundState;
-use parmix_client::{FederationClient, printable};
+use parmix_client::FederationClient;
 use parmix_crypto::{Digest, RoundId};
 use parmix_pages::Basis;
 use parmix_protocol::{
     IssuerId,
+    chain::NodeId,
     federation::{Document, Kind, SignedTerms},
-    register::Standing,
+    register::{Register, Standing},
 };
 use parmix_server::durable::write_secret;
-use serde_json::json;
+use serde::Serialize;
 
 use super::{
     chair_folder,
     draft::{self, Draft, Unsent},
-    explain,
-    office::{OfVote, Office},
+    explain::{self, Explanation},
+    office::{OfVote, Office, Proposed},
     pages,
 };
 use crate::{
+    Folder, Refusal,
     board::{Board, Said, refuse_if_held},
-    exit::Exit,
     files::{self, RECORD, RESULT, TOTALS},
     issuer::{
         letters,
         list::List,
         map::{self, Map},
         old_secret,
-        roll::{self, HANDOVER_FILE, ROLL_FILE, SUMMARY_FILE},
+        roll::{self},
     },
-    output::{Output, confirm, count, node_name, node_names, utc},
+    output::{node_name, node_names},
     plan::{self, Plan},
     source::block_on,
 };
 
-#[derive(clap::Args)]
-pub struct Args {
-    /// A round from another folder that this one corrects. Its letters, if it has any, stop working
-    #[arg(long, value_name = "ID")]
-    replaces: Option<Digest>,
-    #[command(flatten)]
-    output: Output,
+#[derive(Clone, Copy, Default)]
+pub struct Request {
+    /// A round from another folder that this one corrects.
+    pub replaces: Option<Digest>,
+    /// The answer to [`Refusal::KeysTaken`]: whether to tell the nodes of that proposal, so that they offer new keys.
+    pub tell_of_lost: Option<bool>,
 }
 
-pub fn run(args: &Args) -> Result<ExitCode> {
-    let folder = &crate::terminal::here();
-    let plan = Plan::read(folder)?;
-    let _lock = folder.lock()?;
-    // A changed list makes another map. If that is not proposed after all, the desks go on with the register's.
-    let (path, fits) = (Path::new(map::PEOPLE_FILE), || {
-        folder.register().is_ok_and(|it| Map::open(folder, &it).is_ok())
-    });
-    let in_use = fits().then(|| files::read(path)).transpose()?;
-    let outcome = propose(plan, args);
-    if let Some(bytes) = in_use.filter(|_| !fits()) {
-        write_secret(path, &bytes).with_context(|| files::cannot_write(path))?;
+pub enum Prepared {
+    /// The second issuer must get [`HANDOVER_FILE`](roll::HANDOVER_FILE), and give back the roll.
+    AwaitsSecondIssuer,
+    /// The list has changed since the letters were made, so nothing can be sent.
+    ListChanged,
+    /// It was proposed before, and can be sent again.
+    Unchanged(Box<Ready>),
+    New(Box<Proposal>),
+}
+
+/// A proposal that waits for the organiser's yes. Dropping it is a no.
+pub struct Proposal {
+    pub review: Review,
+    ready: Ready,
+    notes: Vec<Proposed>,
+    to_withdraw: Vec<(Board, Digest)>,
+}
+
+/// What the organiser must read before saying yes.
+#[derive(Serialize)]
+pub struct Review {
+    pub explanation: Explanation,
+    /// The explanation, followed by notes on the letters, the register and what this replaces.
+    pub words: String,
+    /// The number to compare with the organisation's register, if this makes the roll. A list that has lost or gained
+    /// rows may show it only by that.
+    pub members: Option<u32>,
+    /// Whether an earlier round may have had paper ballots, which must not be counted.
+    pub has_papers: bool,
+}
+
+/// The folder's own proposal.
+pub struct Ready {
+    plan: Plan,
+    office: Office,
+    draft: Draft,
+    _turn: Turn,
+}
+
+#[derive(Serialize)]
+pub struct NodeAnswer {
+    pub node: NodeId,
+    pub name: String,
+    pub state: Option<RoundState>,
+    /// The state or the failure, as words that follow the name.
+    pub said: String,
+}
+
+#[derive(Serialize)]
+pub struct Sent {
+    pub holders: usize,
+    /// Whether so many nodes hold it that an honest one passes it on to the rest.
+    pub is_spread: bool,
+    pub is_approved_by_all: bool,
+}
+
+/// The folder's lock. A changed list makes another map. If that is not proposed after all, this puts the register's
+/// back, so that the desks go on with it.
+struct Turn {
+    folder: Folder,
+    map_in_use: Option<Vec<u8>>,
+    _lock: File,
+}
+
+impl Turn {
+    fn take(folder: &Folder) -> Result<Self> {
+        let _lock = folder.lock()?;
+        let map_in_use = map_fits(folder).then(|| folder.read(map::PEOPLE_FILE)).transpose()?;
+        Ok(Self { folder: folder.clone(), map_in_use, _lock })
     }
-    outcome
 }
 
-fn propose(plan: Plan, &Args { replaces, output }: &Args) -> Result<ExitCode> {
-    let folder = &plan.folder.clone();
-    let office = Office::open(&plan)?;
+impl Drop for Turn {
+    fn drop(&mut self) {
+        let path = self.folder.path(map::PEOPLE_FILE);
+        if let Some(bytes) = self.map_in_use.take().filter(|_| !map_fits(&self.folder))
+            && let Err(error) = write_secret(&path, &bytes)
+        {
+            self.folder.say(format!(
+                "Warning: {}: {error}. Put back a backup of it.",
+                files::cannot_write(&path)
+            ));
+        }
+    }
+}
+
+fn map_fits(folder: &Folder) -> bool {
+    folder.register().is_ok_and(|register| Map::open(folder, &register).is_ok())
+}
+
+/// Makes the roll and the proposal, and sends neither. The folder is locked until the result is dropped.
+pub fn prepare(folder: &Folder, &Request { replaces, tell_of_lost }: &Request) -> Result<Prepared> {
+    let _turn = Turn::take(folder)?;
+    let plan = Plan::read(folder)?;
+    let mut office = Office::open(&plan)?;
+    office.tell_of_lost = tell_of_lost;
     ensure!(
         plan.register.is_none() || draft::home_register(&plan)?.is_some(),
         "register in {} must name the folder of an earlier vote, from which this version has proposed",
@@ -78,66 +155,47 @@ fn propose(plan: Plan, &Args { replaces, output }: &Args) -> Result<ExitCode> {
     let has_letters = plan.register.is_some() || roll::has_given_letters(folder)?;
     ensure!(
         has_letters || !old_secret::has_confirmed_a_change(folder)?,
-        "parmix 0.3.0 has changed the roll from this folder, and a correction would undo that. Go on with that \
-         version. Or have the bodies abort the round, put those changes in the list, and begin a new vote with \
-         `parmix new FOLDER`"
+        Refusal::ChangedByVersion3
     );
     let list = (!has_letters).then(|| List::of_issuer(&plan, IssuerId(0))).transpose()?;
     if let Some(list) = &list
         && !roll::make_as_first(&plan, list)?
     {
-        let words = format!(
-            "Next: give {HANDOVER_FILE} and {} to the second issuer, privately. It runs `parmix issuer second`.\n\
-             Save its {ROLL_FILE} and {SUMMARY_FILE} here, and run `parmix propose` again, with the same options.",
-            plan::FILE
-        );
-        return output.done(json!({"handover": HANDOVER_FILE}), words);
+        return Ok(Prepared::AwaitsSecondIssuer);
     }
     if has_letters && plan.register.is_none() && roll::list_has_changed(&plan)? {
-        eprintln!(
-            "Nothing was sent. The members' list has changed, but this round's letters are made, so its \
-             roll has not. Undo the change, and use `parmix issuer revoke` or `parmix issuer add`."
-        );
-        return Ok(Exit::Unavailable.into());
+        return Ok(Prepared::ListChanged);
     }
 
     let vote = office.vote(draft::own_issuer(&plan), replaces)?;
-    let draft = match Draft::own()? {
-        Some(own) if stands(&own, &plan, &office, &vote)? => {
-            let (title, id) = (printable(&own.manifest().title), own.document.id());
-            let what = if plan.series.is_some() { "Series" } else { "Round" };
-            let words = format!("{title}\n{what} {id}\n\nIt is unchanged since you proposed it.");
-            output.print(json!({"unchanged": id}), words)?;
-            own
-        }
-        _ => {
-            let unsent = Unsent::new(&plan, &office, &vote, has_letters)?;
-            let to_withdraw = check_earlier(&office, &vote, &unsent.draft)?;
-            for name in [RECORD, RESULT, TOTALS] {
-                ensure!(
-                    !files::exists(Path::new(name))?,
-                    "{name} is from before this round, and `parmix finish` would take it for this round's. Move it out \
-             of this folder, or begin with `parmix new FOLDER`"
-                );
-            }
-            let has_papers = may_have_papers(&office, &vote)?;
-            if !ask(&plan, list.as_ref(), &unsent, vote.last(), has_papers, output)? {
-                eprintln!("\nNothing was sent. Run `parmix propose` again when all is right.");
-                return Ok(Exit::Unavailable.into());
-            }
-            for (board, id) in to_withdraw {
-                board.withdraw(id, &office.key()?)?;
-            }
-            // The office comes first, so that whatever is in this folder can be sent.
-            unsent.notes.iter().try_for_each(|note| office.note(note))?;
-            unsent.draft.write()?;
-            unsent.draft
-        }
-    };
-    if let Document::Series(series) = &draft.document {
-        chair_folder::equip(folder, &draft.register, series)?;
+    if let Some(draft) = Draft::own(folder)?
+        && stands(&draft, &plan, &office, &vote)?
+    {
+        return Ok(Prepared::Unchanged(Box::new(Ready { plan, office, draft, _turn })));
     }
-    block_on(send(&plan, &office, &draft, output))
+    let unsent = Unsent::new(&plan, &office, &vote, has_letters)?;
+    let to_withdraw = check_earlier(&office, &vote, &unsent.draft)?;
+    for name in [RECORD, RESULT, TOTALS] {
+        ensure!(!folder.has(name)?, Refusal::LeftOver { name });
+    }
+    let has_papers = may_have_papers(&office, &vote)?;
+    let review = review(&plan, list.as_ref(), &unsent, vote.last(), has_papers)?;
+    let ready = Ready { plan, office, draft: unsent.draft, _turn };
+    Ok(Prepared::New(Box::new(Proposal { review, ready, notes: unsent.notes, to_withdraw })))
+}
+
+impl Proposal {
+    /// The organiser says yes. It withdraws what this replaces, and makes this the folder's own.
+    pub fn accept(self) -> Result<Ready> {
+        let Ready { plan, office, draft, .. } = &self.ready;
+        for (board, id) in self.to_withdraw {
+            board.withdraw(id, &office.key()?)?;
+        }
+        // The office comes first, so that whatever is in the vote's folder can be sent.
+        self.notes.iter().try_for_each(|note| office.note(note))?;
+        draft.write(&plan.folder)?;
+        Ok(self.ready)
+    }
 }
 
 /// Whether the folder's own proposal is still the one to send.
@@ -166,17 +224,11 @@ fn check_earlier(office: &Office, vote: &[OfVote], new: &Draft) -> Result<Vec<(B
         // If the board is silent now, the withdrawal travels with the new proposal, and `parmix approve` posts it.
         let standing = board.standing(id)?.agreed().flatten();
         refuse_if_held(id, standing)?;
-        ensure!(
-            is_round || standing != Some(Standing::Approved),
-            "the bodies have approved series {id:.12}; ask them to end it with `parmix end-series`, and run this again"
-        );
+        ensure!(is_round || standing != Some(Standing::Approved), Refusal::SeriesInForce { id });
         // This folder may be a copy from before the letters.
         ensure!(
             is_same_register || board.has_changes()? != Said::Agreed(true),
-            "register {:.12} has its letters, and its roll has been changed since. A new one would undo that, so undo \
-             your change to the list or to {}, and use `parmix issuer add` or `parmix issuer revoke`",
-            on.register,
-            plan::FILE
+            Refusal::RollHasChanged { register: on.register }
         );
         if matches!(standing, Some(Standing::Proposed | Standing::Approved)) {
             to_withdraw.push((board, id));
@@ -207,15 +259,13 @@ fn may_have_papers(office: &Office, vote: &[OfVote]) -> Result<bool> {
     Ok(false)
 }
 
-/// Shows a new proposal, and returns whether the organiser says yes.
-fn ask(
+fn review(
     plan: &Plan,
     list: Option<&List>,
     Unsent { draft, notes: terms }: &Unsent,
     last: Option<&OfVote>,
     has_papers: bool,
-    output: Output,
-) -> Result<bool> {
+) -> Result<Review> {
     let translations = pages::read_translations(plan, &basis(draft))?;
     let mut notes = pages::warnings(&translations, draft.manifest());
     if let Some(list) = list {
@@ -242,17 +292,10 @@ fn ask(
             "It takes a new register. If any copy of this folder has made letters, they stop working: say no.\n"
         };
     }
-    explain::show(&draft.document, output, &notes)?;
-    // A list that has lost or gained rows may show it only by their number.
-    let members = count(draft.manifest().members, "member");
-    confirm(&match list {
-        _ if has_papers => "THE DESKS MAY HAVE HANDED OUT PAPER BALLOTS. Those members' codes work again in the new round, so they \
-             must be marked again and get new papers.\nWill no earlier paper be counted, is all this right, and shall it go to the bodies?".into(),
-        Some(_) => format!(
-            "Does your register have exactly {members}, is all this right, and shall it go to the bodies?"
-        ),
-        None => "Is all this right, and shall it go to the bodies?".into(),
-    })
+    let explanation = Explanation::of(&draft.document)?;
+    let (words, members) =
+        (format!("{explanation}{notes}"), list.map(|_| draft.manifest().members));
+    Ok(Review { explanation, words, members, has_papers })
 }
 
 /// What the pages are built from.
@@ -264,7 +307,33 @@ pub fn basis(Draft { register, document }: &Draft) -> Basis {
     }
 }
 
-async fn send(plan: &Plan, office: &Office, draft: &Draft, output: Output) -> Result<ExitCode> {
+impl Ready {
+    pub fn document(&self) -> &Document {
+        &self.draft.document
+    }
+
+    pub fn register(&self) -> &Register {
+        &self.draft.register
+    }
+
+    /// A later vote on the same register uses the first one's.
+    pub fn needs_letters(&self) -> bool {
+        self.plan.register.is_none()
+    }
+
+    /// Sends it to every node. `heard` is told each one's answer as it comes.
+    pub fn send(&self, heard: impl FnMut(&NodeAnswer)) -> Result<Sent> {
+        if let Document::Series(series) = self.document() {
+            chair_folder::equip(&self.plan.folder, self.register(), series)?;
+        }
+        block_on(send(self, heard))
+    }
+}
+
+async fn send(
+    Ready { plan, office, draft, .. }: &Ready,
+    mut heard: impl FnMut(&NodeAnswer),
+) -> Result<Sent> {
     let Draft { register, document } = draft;
     let (id, key, round) = (document.id(), office.key()?, explain::typical_round(document)?);
     let (client, roll) =
@@ -285,36 +354,11 @@ async fn send(plan: &Plan, office: &Office, draft: &Draft, output: Output) -> Re
             Ok(RoundState::Retired | RoundState::Removed) => "has retired or removed it".into(),
             Err(error) => error.to_string(),
         };
-        let line = json!({"node": node, "state": answer.as_ref().ok(), "said": said});
-        output.print(line, format!("  {} {said}", node_name(&round, node)))?;
+        heard(&NodeAnswer { node, name: node_name(&round, node), state: answer.ok(), said });
     }
-    // An honest node passes it on to the rest.
-    let is_spread = holders >= register.threshold();
-    let mut next = if plan.register.is_some() {
-        "Next: tell the members, whose letters work for this too.".to_owned()
-    } else {
-        "Next: `parmix invite`.".to_owned()
-    };
-    if plan.series.is_some() {
-        next += &format!(" Give the folder {} to the chair, privately.", chair_folder::FOLDER);
-    }
-    let what = document.kind().noun();
-    let words = if approvals == round.manifest().node_count() {
-        format!("Every body has approved.\n{next}")
-    } else if is_spread {
-        format!(
-            "Proposed {what} {id}. Nodes that were not reached get it from the others.\n\
-             Announce that id, and ask every body to run `parmix approve` by {}.\n\
-             It starts once {} servers and {} nodes in all have approved. To see who has, run this again.\n\
-             {}",
-            utc(round.manifest().times.deal_by_ms),
-            register.approvals_needed(),
-            register.committee().quorum(),
-            next.replacen('.', ", once they have.", 1),
-        )
-    } else {
-        format!("Only {holders} nodes hold the proposal. Mend what they say, and run this again.")
-    };
-    output.print(json!({what: id, "register": register.id(), "holders": holders}), words)?;
-    Ok(if is_spread { ExitCode::SUCCESS } else { Exit::Unavailable.into() })
+    Ok(Sent {
+        holders,
+        is_spread: holders >= register.threshold(),
+        is_approved_by_all: approvals == round.manifest().node_count(),
+    })
 }

@@ -33,7 +33,7 @@ use self::{
     turnout::{Limits, Turnout},
 };
 pub use self::{roles::Role, series::Vote, times::LEAST_PERIODS};
-use crate::{Folder, files};
+use crate::{Folder, Refusal, files};
 
 pub const FILE: &str = "round.toml";
 pub const MEMBERS_FILE: &str = "members.csv";
@@ -196,10 +196,7 @@ pub fn cannot_use() -> String {
 impl Plan {
     pub fn read(folder: &Folder) -> Result<Self> {
         let path = &folder.path(FILE);
-        ensure!(
-            path.exists(),
-            "there is no {FILE} here; go to the round's folder, or make one with `parmix new FOLDER`"
-        );
+        ensure!(path.exists(), Refusal::NoPlan);
         let plan = files::read_toml(path)?.map_err(|error| {
             // TOML gives a line at the end of the file to the last table, which surprises everyone once.
             let said = error.to_string();

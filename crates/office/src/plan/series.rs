@@ -8,6 +8,7 @@ use parmix_protocol::{
     text::Text,
 };
 use serde::Deserialize;
+use serde_json::json;
 
 use super::{
     questions::{Asked, sorted},
@@ -95,6 +96,12 @@ pub struct Vote {
 }
 
 impl Vote {
+    /// One question, which is also the title.
+    pub fn motion(question: &str, options: &[String], carried_by: Option<&str>) -> Result<Self> {
+        let asked = json!({"title": question, "options": options, "carried_by": carried_by});
+        Ok(serde_json::from_value(json!({"title": question, "question": [asked]}))?)
+    }
+
     pub fn wording(&self, languages: &[String]) -> Result<Wording> {
         let mut questions = Vec::new();
         for (number, asked) in (1..).zip(&self.question) {

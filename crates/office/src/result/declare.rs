@@ -47,6 +47,9 @@ pub struct Decided {
     pub finding: Option<Finding>,
     /// For seats that are filled by single transferable vote, unless that count failed.
     pub transfers: Option<Count>,
+    /// Why that count failed.
+    #[serde(skip)]
+    failure: Option<String>,
 }
 
 /// An outcome for people: a few words, and then the numbers behind them.
@@ -175,14 +178,15 @@ impl Item<'_> {
             counts.turnout(),
             self.electorate,
         );
-        let mut transfers = None;
+        let (mut transfers, mut failure) = (None, None);
         if finding == Some(Finding::Transferable) {
             let count =
                 parmix_stv::count(self.number, self.question, &counts.tally, self.lot.clone());
-            transfers = count.inspect_err(|error| eprintln!("Warning: {error}.")).ok();
+            failure = count.as_ref().err().map(ToString::to_string);
+            transfers = count.ok();
         }
         let transfers = transfers.map(|count| Count { constituency: self.constituency, ..count });
-        Decided { counts, finding, transfers }
+        Decided { counts, finding, transfers, failure }
     }
 
     /// Checks the added totals against the record, and declares the outcome of the sum.
@@ -277,7 +281,13 @@ impl Item<'_> {
                 }
             }
             Finding::Transferable => match &decided.transfers {
-                None => ("Not counted".into(), "Give its BLT file to another program.".into()),
+                None => {
+                    let why = decided.failure.as_deref().unwrap_or_default();
+                    (
+                        "Not counted".into(),
+                        format!("Give its BLT file to another program. Here, {why}."),
+                    )
+                }
                 Some(count) => {
                     (elected(&count.winners), count.lot_in_words(self.question).unwrap_or_default())
                 }

@@ -2,5 +2,6 @@
 
 pub mod added;
 pub mod declare;
+pub mod follow;
 pub mod report;
 pub mod words;

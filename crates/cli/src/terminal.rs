@@ -5,7 +5,7 @@ use std::{collections::HashMap, sync::Arc};
 use indicatif::{MultiProgress, ProgressBar, ProgressFinish, ProgressStyle};
 use parking_lot::Mutex;
 
-use crate::{Folder, Progress};
+use parmix_office::{Folder, Progress};
 
 pub fn here() -> Folder {
     Folder::new("", Arc::new(Terminal::default()))

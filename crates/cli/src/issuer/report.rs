@@ -6,15 +6,15 @@ use anyhow::Result;
 use parmix_client::printable;
 use parmix_crypto::{MemberId, RoundId};
 use parmix_desk::{Desk, Done, Refusal, Turnout};
-use parmix_pages::Hosts;
-use parmix_protocol::{IssuerId, Reason, Stub};
-use serde_json::{Map, Value, json};
-
-use super::{
+use parmix_office::issuer::{
     desk::{Counter, Setback, place},
     list::List,
     merge,
 };
+use parmix_pages::Hosts;
+use parmix_protocol::{IssuerId, Reason, Stub};
+use serde_json::{Map, Value, json};
+
 use crate::{exit::Exit, output::Output, terms::Terms};
 
 /// Turns a command's outcomes into lines, for a person or a script.

@@ -1,0 +1,48 @@
+//! The arguments that the issuer's commands share.
+
+use std::{path::PathBuf, time::Duration};
+
+use parmix_office::issuer::desk::{Named, Visit};
+
+use crate::output::Output;
+
+#[derive(clap::Args)]
+#[group(id = "desk")]
+pub struct Args {
+    /// The members' ids, as in the list of members
+    #[arg(required_unless_present = "list", conflicts_with = "list", value_name = "ID")]
+    ids: Vec<String>,
+    /// A CSV file of members, for many at once
+    #[arg(long, value_name = "FILE")]
+    list: Option<PathBuf>,
+    /// The manifest of a round on this register, for look-ups, paper and the dates in letters [default: this folder's
+    /// until it is over, and then the latest]
+    #[arg(long, value_name = "FILE")]
+    manifest: Option<PathBuf>,
+    /// How long to keep trying for each member
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    patience: u16,
+    #[command(flatten)]
+    pub output: Output,
+}
+
+/// The arguments of a command that changes the register.
+#[derive(clap::Args)]
+pub struct ChangeArgs {
+    #[command(flatten)]
+    pub members: Args,
+    /// Any name that is new for these members, such as a ticket's number, to do again what was done for them before.
+    /// With the same name, or none, a command is carried out once, however often and wherever it is run
+    #[arg(long, value_name = "NAME", default_value = "", hide_default_value = true)]
+    pub request: String,
+}
+
+impl Args {
+    pub fn visit(&self) -> Visit {
+        Visit {
+            members: self.list.clone().map_or_else(|| Named::Ids(self.ids.clone()), Named::InFile),
+            manifest: self.manifest.clone(),
+            patience: Duration::from_secs(self.patience.into()),
+        }
+    }
+}

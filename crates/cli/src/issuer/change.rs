@@ -1,0 +1,112 @@
+//! The issuer's commands that change the roll, or mark a member for paper.
+
+use std::{path::PathBuf, process::ExitCode};
+
+use anyhow::{Context, Result};
+use parmix_office::issuer::{
+    add::Destination,
+    change::{Change, Order, carry_out},
+    desk::Counter,
+    paper::Pad,
+};
+
+use super::{
+    args::{Args, ChangeArgs},
+    report::{Reporter, news},
+};
+
+use crate::terminal::here;
+
+#[derive(clap::Args)]
+pub struct IssueArgs {
+    #[command(flatten)]
+    pub change: ChangeArgs,
+    /// Write letters to a new folder of this name, and do not print the links and codes
+    #[arg(long, value_name = "FOLDER")]
+    out: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub struct RevokeArgs {
+    #[command(flatten)]
+    change: ChangeArgs,
+    /// Move them to this constituency, as `parmix issuer move` does. Adding them there then gives their new codes
+    #[arg(long, value_name = "NAME")]
+    to: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct AddArgs {
+    #[command(flatten)]
+    issue: IssueArgs,
+    /// For the second issuer: refuse unless the first gave this voter number. A list has them in a column late_number
+    #[arg(long, conflicts_with = "list")]
+    number: Option<u32>,
+    /// The constituency in which they are to vote, if the roll has them. A list has it in the same column as the members' list
+    #[arg(long, visible_alias = "to", value_name = "NAME", conflicts_with = "list")]
+    constituency: Option<String>,
+    /// Add them though another member's id is the same number, as 01041 and 1041.0 are. You have checked that they are two people
+    #[arg(long)]
+    other_person: bool,
+}
+
+#[derive(clap::Args)]
+pub struct PaperArgs {
+    #[command(flatten)]
+    members: Args,
+    /// This desk's name, which no other desk has. It is public, so name a place and no person [default: one that is
+    /// made up for this folder on this machine]
+    #[arg(long = "desk", value_name = "NAME")]
+    name: Option<String>,
+    /// The number of the stub that you will sign off for this paper. Further members get the numbers after it
+    /// [default: a random one]
+    #[arg(long, value_name = "NUMBER")]
+    stub: Option<u32>,
+}
+
+pub async fn reissue(args: IssueArgs) -> Result<ExitCode> {
+    run(args.change, Change::Reissue, args.out).await
+}
+
+pub async fn revoke(RevokeArgs { change, to }: RevokeArgs) -> Result<ExitCode> {
+    run(change, Change::Revoke { to }, None).await
+}
+
+/// `change` is an addition or a move.
+pub async fn place(args: AddArgs, change: fn(Destination) -> Change) -> Result<ExitCode> {
+    let AddArgs { issue, number, constituency, other_person } = args;
+    run(issue.change, change(Destination { constituency, number, other_person }), issue.out).await
+}
+
+pub async fn paper(PaperArgs { members, name, stub }: PaperArgs) -> Result<ExitCode> {
+    run(ChangeArgs { members, request: String::new() }, Change::Paper(Pad { name, stub }), None)
+        .await
+}
+
+async fn run(
+    ChangeArgs { members, request }: ChangeArgs,
+    change: Change,
+    out: Option<PathBuf>,
+) -> Result<ExitCode> {
+    let mut counter = Counter::open_to_change(&here(), &members.visit()).await?;
+    let order = Order { change, name: request, out };
+    let carried = carry_out(&mut counter, &order).await?;
+    let news = match order.change {
+        Change::Reissue => "has a new credential, and the old one no longer works",
+        Change::Add(_) => news(&counter, "is added"),
+        Change::Move(_) => news(&counter, "is moved, and the old code no longer works"),
+        Change::Revoke { .. } => {
+            &format!("{}; `parmix issuer add` there gives the new code", news(&counter, "is moved"))
+        }
+        Change::Paper(_) => "",
+    };
+    if matches!(order.change, Change::Paper(_)) && carried.outcomes.iter().any(Result::is_err) {
+        eprintln!("Hand out paper only where a line below says HAND OUT.");
+    }
+    let reporter = Reporter { news, hosts: carried.hosts.as_ref(), ..Reporter::of(&counter) };
+    let exit = reporter.show(members.output, carried.outcomes)?;
+    carried.letters.context(
+        "the changes are made, but their letters are not written. Mend this, and run the same command again",
+    )?;
+    Ok(exit)
+}

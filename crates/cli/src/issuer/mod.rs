@@ -1,0 +1,62 @@
+//! The commands of whoever issues credentials: the organiser, and perhaps a second body.
+
+mod args;
+mod change;
+mod report;
+mod second;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use parmix_office::issuer::{
+    change::Change,
+    look_up::{self, LookedUp},
+};
+
+use self::report::Reporter;
+use crate::{output::Output, source::block_on, terminal::here};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Issuer: look up, reissue, revoke, add or move a member, or mark one for paper; or be the second issuer
+    #[command(subcommand)]
+    Issuer(Later),
+}
+
+#[derive(clap::Subcommand)]
+pub enum Later {
+    /// Say whether members have voted
+    LookUp(args::Args),
+    /// Replace the credentials of members who have not voted, as after a lost letter
+    Reissue(change::IssueArgs),
+    /// Take away for good the vote of members who have not voted
+    Revoke(change::RevokeArgs),
+    /// Void the codes of members who have not voted, so that they can be handed a paper ballot
+    Paper(change::PaperArgs),
+    /// Give a vote to members who were not on the roll
+    Add(change::AddArgs),
+    /// Move members who have not voted to another constituency, with a new credential
+    Move(change::AddArgs),
+    /// As the second issuer: check the first's members against your own list, and make the roll
+    Second(Output),
+}
+
+impl Command {
+    pub fn run(self) -> Result<ExitCode> {
+        match self {
+            Self::Issuer(Later::LookUp(args)) => block_on(look_up(&args)),
+            Self::Issuer(Later::Reissue(args)) => block_on(change::reissue(args)),
+            Self::Issuer(Later::Revoke(args)) => block_on(change::revoke(args)),
+            Self::Issuer(Later::Paper(args)) => block_on(change::paper(args)),
+            Self::Issuer(Later::Add(args)) => block_on(change::place(args, Change::Add)),
+            Self::Issuer(Later::Move(args)) => block_on(change::place(args, Change::Move)),
+            Self::Issuer(Later::Second(output)) => second::run(output),
+        }
+    }
+}
+
+async fn look_up(args: &args::Args) -> Result<ExitCode> {
+    let LookedUp { map, list, terms, outcomes } = look_up::look_up(&here(), &args.visit()).await?;
+    Reporter { desk: &map.0, list: &list, terms, round: None, news: "", hosts: None }
+        .show(args.output, outcomes)
+}

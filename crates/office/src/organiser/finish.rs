@@ -1,0 +1,184 @@
+//! Finishing: follows the round to its end, verifies it, and writes the result's files.
+//!
+//! Nothing is written to `result/` unless the whole record has verified.
+
+use std::io::Write;
+
+use anyhow::{Context, Result};
+use parmix_client::{Client, Fetched};
+use parmix_crypto::RoundId;
+use parmix_protocol::{Stage, result::Outcome};
+use parmix_record::{Record, Verified, export};
+use parmix_server::{durable::create_dir_durably, unix_ms};
+use serde::Serialize;
+
+use crate::{
+    Folder,
+    board::Board,
+    files::{self, RECORD, RESULT, TOTALS},
+    output::utc,
+    result::{
+        added::{self, Added},
+        declare::{self, Item},
+        follow::{self, Followed, Keep, Request},
+        report,
+        words::Words,
+    },
+    source::block_on,
+};
+
+pub const REPORT: &str = "report.html";
+
+#[derive(Serialize)]
+#[serde(tag = "kind", rename_all = "kebab-case")]
+pub enum Ending {
+    /// The record is right, and these `files` are in the folder `result`.
+    Written {
+        files: Vec<String>,
+        /// The whole result.
+        words: String,
+        /// A line for each question that has a rule.
+        outcomes: String,
+        is_aborted: bool,
+        /// Nothing may be announced until the paper ballots' totals are added.
+        awaits_paper: bool,
+    },
+    /// Nothing may be announced.
+    Wrong { flaw: String },
+    /// A majority of the servers expects no result. One may still come.
+    GivenUp { is_forked: bool },
+}
+
+/// A verified record, with the votes that were counted by hand.
+pub struct Declaration {
+    pub verified: Box<Verified>,
+    pub totals: Vec<Added>,
+}
+
+/// [`verify`], and then write the [`Declaration`].
+pub fn finish(folder: &Folder) -> Result<Ending> {
+    let show = |news: Fetched<'_>| match news {
+        Fetched::Blobs { done, total } => folder.advance("bytes", done, total),
+        Fetched::Proofs { done, total } => folder.advance("proofs", done, total),
+        _ => {}
+    };
+    let declaration = match verify(folder, show)? {
+        Followed::Right(verified) => Declaration::new(folder, verified)?,
+        Followed::Wrong(flaw) => return Ok(Ending::Wrong { flaw: flaw.to_string() }),
+        Followed::GivenUp(given_up) => {
+            return Ok(Ending::GivenUp { is_forked: given_up.is_forked });
+        }
+    };
+    let (verified, items) = (&declaration.verified, declaration.items()?);
+    let words = Words(verified.record().round(), verified.result(), &items);
+    Ok(Ending::Written {
+        files: declaration.write(folder)?,
+        outcomes: words.outcomes().to_string(),
+        words: words.to_string(),
+        is_aborted: declaration.is_aborted(),
+        awaits_paper: items.iter().any(Item::awaits_paper),
+    })
+}
+
+/// Waits for the folder's round to end, and keeps its record there.
+pub fn verify(folder: &Folder, show: impl Fn(Fetched<'_>) + Sync) -> Result<Followed> {
+    let round = folder.round()?;
+    let cutoff_ms = round.manifest().times.cutoff_ms;
+    let is_chaired = round.manifest().series.is_some();
+    if !is_chaired && let Ok(register) = folder.register() {
+        Board::of(&register.into())?.refuse_if_withdrawn(round.id().0)?;
+    }
+    if !is_chaired && unix_ms() < cutoff_ms {
+        folder.say(format!(
+            "The cutoff is at {}. This waits for the result. If you stop it, it goes on from there next time.",
+            utc(cutoff_ms)
+        ));
+    }
+    // A slip in this file should not cost a whole verification.
+    read_totals(folder, round.id())?;
+    let show = |news: Fetched<'_>| {
+        // The early answers lack any totals, so their outcomes could be announced in error.
+        if !(matches!(news, Fetched::Answers(_)) && folder.path(TOTALS).exists()) {
+            show(news);
+        }
+    };
+    let request =
+        Request { keep: Keep::In(&folder.path(RECORD)), cache: None, answers_only: false };
+    block_on(async {
+        let client = Client::new(round.into(), vec![], follow::options(false))?;
+        follow::follow(folder, &client, request, show).await
+    })
+}
+
+impl Declaration {
+    /// It reads the totals anew, since the meeting may have voted during an embargo.
+    pub fn new(folder: &Folder, verified: Box<Verified>) -> Result<Self> {
+        let totals = read_totals(folder, verified.record().round().id())?;
+        let mut declaration = Self { verified, totals };
+        if declaration.is_aborted() && !declaration.totals.is_empty() {
+            folder.say(format!("The round was aborted, so the votes in {TOTALS} are left out."));
+            declaration.totals.clear();
+        }
+        Ok(declaration)
+    }
+
+    pub fn is_aborted(&self) -> bool {
+        self.verified.record().progress().stage() == Stage::Aborted
+    }
+
+    pub fn items(&self) -> Result<Vec<Item<'_>>> {
+        let items = declare::items_with(
+            self.verified.record().progress(),
+            self.verified.result(),
+            &self.totals,
+        );
+        items.with_context(|| {
+            format!(
+                "the record is right, but announce nothing yet. Mend {TOTALS}, and run this again"
+            )
+        })
+    }
+
+    /// Writes the result's files, and returns their names.
+    pub fn write(&self, folder: &Folder) -> Result<Vec<String>> {
+        let (Self { verified, totals }, dir) = (self, &folder.path(RESULT));
+        create_dir_durably(dir).with_context(|| files::cannot_write(dir))?;
+        let mut names = Vec::new();
+        let mut write = |name: &str, bytes: &[u8]| {
+            names.push(name.to_owned());
+            files::replace(&dir.join(name), bytes)
+        };
+        let (record, result) = (verified.record(), verified.result());
+        let form = &record.round().manifest().form;
+        write(REPORT, report::html(verified, totals)?.as_bytes())?;
+        write("result.json", &result.to_bytes())?;
+        if let Outcome::Published { tally, by_track, .. } = &result.outcome {
+            if form.has_questions() {
+                write("counts.csv", export::counts_csv(form, tally, by_track).as_bytes())?;
+            }
+            if form.comment_bytes > 0 {
+                let mut comments = Vec::new();
+                write_comments(record, &mut comments)?;
+                let name = if form.has_questions() { "comments.csv" } else { "messages.csv" };
+                write(name, &comments)?;
+            }
+        }
+        Ok(names)
+    }
+}
+
+/// Every comment of a published record, as CSV.
+pub fn write_comments(record: &Record, mut out: impl Write) -> Result<()> {
+    out.write_all(export::COMMENTS_HEADING.as_bytes())?;
+    for outputs in record.outputs() {
+        let ballots = outputs?.into_iter().filter_map(|output| output.ballot);
+        for ballot in ballots.filter(|ballot| !ballot.comment.is_empty()) {
+            out.write_all(export::comment_csv(&ballot.comment).as_bytes())?;
+        }
+    }
+    Ok(out.flush()?)
+}
+
+fn read_totals(folder: &Folder, round: RoundId) -> Result<Vec<Added>> {
+    added::read(folder.has(TOTALS)?.then_some(&folder.path(TOTALS)), round)
+}
