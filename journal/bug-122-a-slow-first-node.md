@@ -1,6 +1,6 @@
 # Bug 122: `fetch` never left a slow first node
 
-2027-01-06. In force. Fixed.
+2027-01-06. Replaced by [one-downloader](one-downloader.md).
 
 **How it showed.** With node 0 at 64 kB/s and ten nodes at full speed, `fetch` and `verify --follow` took 50 s for a roll of 100,000 members. A tester of the clients found it.
 

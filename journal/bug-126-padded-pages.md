@@ -1,6 +1,6 @@
 # Bug 126: one liar captured the audit page's download of the board
 
-2027-01-06. In force. Fixed.
+2027-01-06. Replaced by [one-downloader](one-downloader.md).
 
 **How it showed.** A server answered with two true blocks and 16 MB of padding. The page took it for the quickest node, and downloaded 2,340 MB for a board of 64 MB. The verdict was right.
 A tester of the clients found it.

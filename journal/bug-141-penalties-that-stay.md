@@ -9,6 +9,6 @@ behind the liars for 512 s, as long as a proved lie does. That cost only time. A
 
 **The fix.** One failure is forgotten for each five minutes without another.
 
-**Test.** `a_node_that_fails_once_an_hour_is_never_passed_over_for_long` in `client/src/download/sources.rs` fails without the fix.
+**Test.** `a_node_that_fails_once_an_hour_is_never_passed_over_for_long` in `download/src/source.rs` fails without the fix.
 
 **The cost.** A node that is slow only now and then is tried again sooner. A lie still earns 512 s.

@@ -1,6 +1,6 @@
 # Bug 167: a liar's empty pages kept a download from the board
 
-2027-01-06. In force. Fixed.
+2027-01-06. Replaced by [one-downloader](one-downloader.md).
 
 **How it showed.** Three liars answered each request for blocks at once with an empty list, and honest nodes gave 2 Mbit/s. `fetch` exited 4, and `finish` and `verify --follow` still waited after 240 s.
 In a live round one liar was enough, if honest nodes took a second or two to answer. Found by a tester of the clients.
@@ -9,7 +9,7 @@ In a live round one liar was enough, if honest nodes took a second or two to ans
 A page of one block did the same.
 
 **The fix.** A page with few new entries is passed on, but ends no download that is still coming: for 10 s, and then while it keeps up 16 KiB/s.
-The others are asked for more meanwhile (`get_in_parts` in `client/src/download/sources.rs`).
+The others are asked for more meanwhile.
 
 A tester of the fix found two ways round it. At first only earlier downloads were spared, so a liar who was asked first could wait for the others to begin, and then answer. And a liar who dripped a page
 at 60 kB/s held `fetch` for 373 s, also before the fix, since nothing faster had been seen. Now another node is asked briefly whenever a page takes over 1.4 s.

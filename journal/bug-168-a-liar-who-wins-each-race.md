@@ -1,6 +1,6 @@
 # Bug 168: one liar stalled the audit page by winning each race
 
-2027-01-06. In force. Fixed.
+2027-01-06. Replaced by [one-downloader](one-downloader.md).
 
 **How it showed.** On a link of 8 Mbit/s, the audit page stayed at "0% done" for as long as a tester of the clients watched, which was seven minutes. A liar sent a byte every two seconds, and a burst whenever
 the page raced it against another node.

@@ -1,5 +1,6 @@
 """What the nodes told the public, held against the record and the ballots."""
 
+import re
 from collections import Counter
 from math import inf
 
@@ -11,6 +12,7 @@ from .tracks import attempts
 
 # An export has a space for each control character but the line feed.
 BLANKED = {code: " " for code in (*range(0x20), *range(0x7F, 0xA0)) if code != 0x0A}
+INDEX_FILE = r"record/index/(tip\.json|board\.[0-9]+|[0-9a-f]{64})"
 
 
 def answers(run, path):
@@ -95,6 +97,8 @@ def every_node_serves_the_same_record(run):
             wanted[f"record/{name}"] = blake3((folder / name).read_bytes()).hexdigest()
         # Honest copies may differ in these two (docs/spec.md, 4.1).
         wanted |= {name: files.get(name, "missing") for name in ("record/board.log", "record/result.json")}
+        # The index is no part of the record.
+        wanted |= {name: digest for name, digest in files.items() if re.fullmatch(INDEX_FILE, name)}
         if files != wanted:
             yield f"node {node} served a record with other files"
 

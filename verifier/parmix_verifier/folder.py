@@ -1,11 +1,13 @@
 """The files of a record (4.1)."""
 
 import os
+import re
 
 from .errors import Flaw
 from .hashing import digest
 
 FILES = {"manifest.json", "roll.bin", "board.log", "result.json"}
+INDEX = re.compile(r"tip\.json|board\.[0-9]+|[0-9a-f]{64}")
 LITTER = {".ds_store", "thumbs.db", "desktop.ini", ".directory"}
 
 
@@ -43,6 +45,9 @@ class Folder:
         found, wanted = set(self.names), FILES | papers | {f"blobs/{blob.digest.hex()}" for blob in blobs}
         if (self.path / "blobs").is_dir():
             found = found - {"blobs"} | {f"blobs/{name}" for name in os.listdir(self.path / "blobs")}
+        if (self.path / "index").is_dir():
+            strays = (name for name in os.listdir(self.path / "index") if not INDEX.fullmatch(name))
+            found = found - {"index"} | {f"index/{name}" for name in strays}
         if extra := found - wanted:
             if _is_litter(min(extra)):
                 raise FileExistsError(f"a file manager has left {min(extra)!a} in it; remove that, and run this again")

@@ -64,7 +64,7 @@ impl Command {
             Self::Result { number, output } => {
                 let (number, folder) = chair.vote_folder(number)?;
                 eprintln!("Vote {number} is kept in {}.", folder.dir().display());
-                finish::run_in(&folder, output)
+                finish::run_in(&folder, &[], output)
             }
         }
     }

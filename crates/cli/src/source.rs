@@ -34,6 +34,14 @@ pub struct NamedRoundLocation {
     round: Option<RoundId>,
 }
 
+/// Where else a command that downloads the record may get it.
+#[derive(clap::Args, Default)]
+pub struct Mirrors {
+    /// A web server's copy of the record's folder, to ask before the nodes. It need not be trusted; may be repeated
+    #[arg(long = "mirror", value_name = "URL")]
+    pub urls: Vec<String>,
+}
+
 impl RoundLocation {
     pub async fn connect(&self, id: Option<RoundId>, options: Options) -> Result<Client> {
         let here = Path::new("manifest.json");
@@ -42,6 +50,9 @@ impl RoundLocation {
             let round = files::read_round(path)?;
             expect(&round, id)?;
             return Ok(Client::new(Arc::new(round), vec![], options)?);
+        }
+        if self.url.is_empty() && !options.mirrors.is_empty() {
+            return Ok(Client::of_mirrors(id, options).await?);
         }
         if self.url.is_empty() {
             bail!("say where the round is, with --manifest FILE or --url URL");
@@ -65,7 +76,13 @@ impl NamedRoundLocation {
 
     /// A client for the whole round, or for its answers alone.
     pub async fn connect_for(&self, answers_only: bool) -> Result<Client> {
-        self.source.connect(self.round, Options { answers_only, ..Options::default() }).await
+        self.connect_with(answers_only, &Mirrors::default()).await
+    }
+
+    /// The same, with mirrors to read from.
+    pub async fn connect_with(&self, answers_only: bool, mirrors: &Mirrors) -> Result<Client> {
+        let options = Options { answers_only, mirrors: mirrors.urls.clone(), ..Options::default() };
+        self.source.connect(self.round, options).await
     }
 }
 

@@ -38,6 +38,7 @@ pub struct Client(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     pub round: Arc<Round>,
     pub nodes: Vec<Endpoint>,
+    pub mirrors: Vec<Endpoint>,
     pub options: Options,
     pub key: OnceCell<RoundKey>,
     /// The register, once the manifest is known to fit it.
@@ -61,6 +62,7 @@ impl Client {
         urls.extend(manifest.nodes().skip(urls.len()).map(|node| node.url.clone()));
         let receipt_limit = ReceiptLimit::new(round.server_count(), round.threshold());
         let nodes = Endpoint::sharing(&urls, &options, receipt_limit)?;
+        let mirrors = Endpoint::all(&options.mirrors, &options)?;
         let (key, told, certified) = Default::default();
         let under_way = Semaphore::new(options.submissions);
         let outbox =
@@ -69,6 +71,7 @@ impl Client {
         Ok(Self(Arc::new(Shared {
             round,
             nodes,
+            mirrors,
             options,
             key,
             register: OnceLock::new(),

@@ -57,6 +57,14 @@ impl Client {
         }
         Err(Error::WhichRound(rounds))
     }
+
+    /// Gets the manifest from any of the [mirrors](Options::mirrors). Without an id, this takes the first one's word.
+    pub async fn of_mirrors(id: Option<RoundId>, options: Options) -> Result<Self, Error> {
+        let mirrors = Endpoint::all(&options.mirrors, &options)?;
+        let ask = |mirror| manifest_at(mirror, "/manifest.json", id);
+        let round = first_good(&mirrors, options.hedge, 1, ask).await;
+        Self::new(round.map_err(|failures| failures.of("the manifest"))?.into(), vec![], options)
+    }
 }
 
 /// What an id or an address names.
@@ -88,7 +96,11 @@ async fn find(node: &Endpoint, id: Option<RoundId>) -> Result<Found<'_>, NodeErr
 async fn manifest_from(node: &Endpoint, id: Option<RoundId>) -> Result<Round, NodeError> {
     // A round's own address ignores the query. A host's needs it.
     let path = id.map_or("/v1/manifest".into(), |id| format!("/v1/manifest?round={id}"));
-    let bytes = node.get(&path, MAX_MANIFEST_BYTES).await?;
+    manifest_at(node, &path, id).await
+}
+
+async fn manifest_at(node: &Endpoint, path: &str, id: Option<RoundId>) -> Result<Round, NodeError> {
+    let bytes = node.get(path, MAX_MANIFEST_BYTES).await?;
     let round = Round::parse(&bytes).map_err(NodeError::lie)?;
     if id.is_some_and(|id| id != round.id()) {
         return Err(NodeError::lie(format_args!("it serves another round, {:.12}", round.id())));

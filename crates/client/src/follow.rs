@@ -50,7 +50,8 @@ impl Client {
             has_begun.store(true, Relaxed);
             1
         };
-        let bytes = self.endpoint(node)?.download("/v1/status", MAX_STATUS_BYTES, &count).await?;
+        let bytes =
+            self.endpoint(node)?.download("/v1/status", None, MAX_STATUS_BYTES, &count).await?;
         let status: Status = serde_json::from_slice(&bytes).map_err(NodeError::lie)?;
         if (status.round, status.node) != (self.round().id(), node) {
             return Err(NodeError::lie("it is another node, or serves another round"));

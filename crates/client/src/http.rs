@@ -1,6 +1,6 @@
 //! One request to one node, bounded in time and size whatever the node does.
 
-use std::{error::Error as _, sync::Arc, time::Duration};
+use std::{error::Error as _, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parmix_api::{Problem, shortage::Shortage};
@@ -60,6 +60,10 @@ impl Endpoint {
         options: &Options,
         receipt_limit: ReceiptLimit,
     ) -> Result<Vec<Self>, Error> {
+        if urls.is_empty() {
+            // Loading the system's certificates takes time.
+            return Ok(Vec::new());
+        }
         let receipt_limit = Arc::new(receipt_limit);
         let mut builder = reqwest::Client::builder()
             .no_proxy()
@@ -111,20 +115,31 @@ impl Endpoint {
     }
 
     pub async fn get(&self, path: &str, limit: usize) -> Result<Bytes, NodeError> {
-        self.download(path, limit, &|_| 1).await
+        self.download(path, None, limit, &|_| 1).await
     }
 
-    /// As [`get`](Self::get), and tells `count` of the bytes as they arrive.
+    /// As [`get`](Self::get), of a file or a `range` of it, and tells `count` of the bytes as they arrive.
     pub async fn download(
         &self,
         path: &str,
+        range: Option<Range<u64>>,
         limit: usize,
         count: Count<'_>,
     ) -> Result<Bytes, NodeError> {
         let _connection = self.connections.acquire().await;
         let request = || self.http.get(format!("{}{path}", self.url));
-        let mut response = self.begin(request()).await?;
-        if !response.status().is_success() || !response.headers().contains_key(ACCEPT_RANGES) {
+        let (first, last) =
+            range.as_ref().map(|it| (it.start, (it.end - 1).to_string())).unwrap_or_default();
+        let rest =
+            |had: usize| request().header(RANGE, format!("bytes={}-{last}", first + had as u64));
+        let mut response = self.begin(if range.is_some() { rest(0) } else { request() }).await?;
+        let is_whole = response.status() == StatusCode::OK;
+        if is_whole && range.is_some() && response.content_length() > Some(limit as u64) {
+            return Err(NodeError::lie("it ignores the header Range, which a mirror must obey"));
+        }
+        let can_go_on = response.status() == StatusCode::PARTIAL_CONTENT
+            || (is_whole && response.headers().contains_key(ACCEPT_RANGES));
+        if !can_go_on {
             return self.answer(response, limit, count).await?.accepted();
         }
         // A node that is under attack closes connections, and a large file might never come through in one.
@@ -142,8 +157,7 @@ impl Endpoint {
                 }
                 Err(error) => return Err(error),
             };
-            response =
-                self.begin(request().header(RANGE, format!("bytes={}-", body.len()))).await?;
+            response = self.begin(rest(body.len())).await?;
             if response.status() != StatusCode::PARTIAL_CONTENT {
                 return Err(broken);
             }

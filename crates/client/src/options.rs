@@ -27,6 +27,8 @@ pub struct Options {
     // See journal/a-smaller-record.md.
     /// With comments apart, get the result and the record of the answers alone, and no comment.
     pub answers_only: bool,
+    /// Addresses of copies of the record's folder, to ask for it before the nodes. They need not be trusted.
+    pub mirrors: Vec<String>,
     /// A root certificate, as PEM, to trust in place of the system's.
     pub authority: Option<String>,
 }
@@ -42,6 +44,7 @@ impl Default for Options {
             connections: 1024,
             submissions: 1 << 15,
             answers_only: false,
+            mirrors: Vec::new(),
             authority: None,
         }
     }

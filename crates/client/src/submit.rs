@@ -4,17 +4,12 @@ use std::pin::pin;
 
 use bytes::Bytes;
 use parmix_crypto::{Digest, MemberId, ServerId};
+use parmix_download::NodeError;
 use parmix_protocol::{Reason, Receipt, Refusal, Round, Signed, Submission, chain::Inclusion};
 use reqwest::StatusCode;
 use tokio::time::sleep;
 
-use crate::{
-    ask::millis,
-    client::Client,
-    error::{Failures, NodeError},
-    http::Answer,
-    schedule::Plan,
-};
+use crate::{ask::millis, client::Client, error::Failures, http::Answer, schedule::Plan};
 
 const MAX_CERTIFIED: usize = 1 << 14;
 

@@ -13,8 +13,8 @@ use parmix_protocol::{
     result::Outcome,
 };
 use parmix_record::{
-    Check, Error, Flaw, Known, KnownError, NotMixed, Page, Recognized, Record, Verified, Verifier,
-    Writer, verify, verify_in_memory,
+    Check, Error, Flaw, Known, KnownError, NotMixed, Page, Recognized, Record, Unfinished,
+    Verified, Verifier, Writer, verify, verify_in_memory,
 };
 use tempfile::{TempDir, tempdir};
 
@@ -33,7 +33,12 @@ fn verified(dir: &TempDir) -> Verified {
 }
 
 fn writer(dir: &TempDir, play: &Play) -> Result<Writer, Error> {
-    Writer::open(dir.path(), play.round(), &[], play.parties.roll.clone(), |state, _| state)
+    Writer::open(with_roll(dir, play)?, |state, _| state)
+}
+
+fn with_roll(dir: &TempDir, play: &Play) -> Result<Unfinished, Error> {
+    let record = Unfinished::open(dir.path(), play.round(), &[])?;
+    record.roll().write(0, &play.parties.roll.to_bytes()?).map(|()| record)
 }
 
 fn push(writer: &mut Writer, blocks: &[Block], finality: &Finality) -> Result<(), Error> {
@@ -77,7 +82,7 @@ fn a_streamed_record_verifies_and_leaves_out_the_blocks_after_the_end() {
     }
     assert_eq!((writer.ended(), writer.tip().height), (true, end));
     for held in writer.progress().record_blobs() {
-        writer.blobs().add(held.blob, &play.blobs[&held.blob.digest]).unwrap();
+        writer.blobs().arriving(held.blob).write(0, &play.blobs[&held.blob.digest]).unwrap();
     }
     writer.finish().unwrap();
     assert_eq!(*verified(&dir).result(), play.result());
@@ -92,7 +97,7 @@ fn a_record_is_not_complete_until_every_blob_is_on_the_disk() {
     push(&mut writer, &play.blocks, &finality).unwrap();
     let blobs = writer.progress().record_blobs();
     for held in &blobs {
-        writer.blobs().add(held.blob, &play.blobs[&held.blob.digest]).unwrap();
+        writer.blobs().arriving(held.blob).write(0, &play.blobs[&held.blob.digest]).unwrap();
     }
     let unsynced = dir.path().join(parmix_record::folder::blob_name(blobs[0].blob.digest));
     std::fs::remove_file(&unsynced).unwrap();
@@ -134,7 +139,7 @@ fn a_download_of_everything_starts_afresh_in_a_folder_with_short_blocks() {
     let (play, dir) = (finished(Plan::APART), tempdir().unwrap());
     let open = |answers_only: bool| {
         let new = |state: State, _| if answers_only { state.answers_only() } else { state };
-        Writer::open(dir.path(), play.round(), &[], play.parties.roll.clone(), new).unwrap()
+        Writer::open(with_roll(&dir, &play).unwrap(), new).unwrap()
     };
     let short = [play.blocks[0].shortened(play.round().answers_extent())];
     push(&mut open(true), &short, &play.parties.certify(short[0].header())).unwrap();
@@ -163,9 +168,8 @@ fn a_writer_keeps_nothing_of_what_a_lying_node_sends() {
         .map(|held| held.blob)
         .filter(|&blob| blob != first_shuffle)
     {
-        writer.blobs().add(blob, &play.blobs[&blob.digest]).unwrap();
+        writer.blobs().arriving(blob).write(0, &play.blobs[&blob.digest]).unwrap();
     }
-    assert_eq!(check(writer.blobs().add(first_shuffle, b"other bytes")), Some("files"));
     assert_eq!(check(writer.finish()), Some("files"));
 }
 

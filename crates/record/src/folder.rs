@@ -17,7 +17,12 @@ use parmix_protocol::{
 use parmix_store::{Alarm, DiskInputs, DiskRoll};
 
 pub use crate::papers::{REGISTER, SERIES};
-use crate::{Error, Flaw, Paper, error::at, log::LogReader};
+use crate::{
+    Error, Flaw, Paper,
+    error::at,
+    index::{self, INDEX},
+    log::LogReader,
+};
 
 /// The manifest's file.
 pub const MANIFEST: &str = "manifest.json";
@@ -36,6 +41,11 @@ const INDEX_CACHE_BYTES: usize = 128 << 20;
 /// A blob's path within a record.
 pub fn blob_name(digest: Digest) -> String {
     format!("{BLOBS}/{digest}")
+}
+
+/// The name and the length of a round's roll.
+pub fn roll_of(round: &Round) -> Blob {
+    Blob { digest: round.manifest().roll, len: Roll::file_len(round) }
 }
 
 /// Where a record's files are: in a folder on a disk, or among those that a browser was given.
@@ -167,7 +177,7 @@ impl<F: Files> Folder<F> {
         LogReader::new(self.open(BOARD)?, self.path(BOARD), round)
     }
 
-    /// Checks that the folder holds the record's files and nothing else.
+    /// Checks that the folder holds the record's files, and nothing else but an index.
     pub fn check_names(&self, progress: &Progress) -> Result<(), Error> {
         let blobs = progress.record_blobs().into_iter().map(|held| blob_name(held.blob.digest));
         let papers = Paper::of(progress.round()).map(Paper::file_name);
@@ -175,7 +185,8 @@ impl<F: Files> Folder<F> {
         let files: BTreeSet<_> = fixed.map(String::from).chain(blobs).collect();
         files.iter().try_for_each(|name| self.len(name).map(drop))?;
 
-        let found = self.0.names()?;
+        let mut found = self.0.names()?;
+        found.retain(|name| !index::is_own(name));
         found.difference(&files).next().map_or(Ok(()), |name| Err(Flaw::Added(name.clone()).into()))
     }
 
@@ -213,9 +224,9 @@ impl Files for PathBuf {
     fn names(&self) -> Result<BTreeSet<String>, Error> {
         let mut found = list(self, "")?;
         // Archives may leave out an empty folder.
-        if self.path(BLOBS).is_dir() {
-            found.remove(BLOBS);
-            found.extend(list(&self.path(BLOBS), &format!("{BLOBS}/"))?);
+        for inner in [BLOBS, INDEX].into_iter().filter(|inner| self.path(inner).is_dir()) {
+            found.remove(inner);
+            found.extend(list(&self.path(inner), &format!("{inner}/"))?);
         }
         Ok(found)
     }

@@ -8,6 +8,7 @@
 //! | `board.log` | every block up to the one that ends the round, and the proof that this one is final |
 //! | `blobs/<digest>` | the accepted shuffles and outputs, and the evidence against blamed servers |
 //! | `result.json` | the outcome, the tally and the anonymity report |
+//! | `index/` | no part of the record, but what makes a copy on a web server [a mirror](index) |
 //!
 //! [`Writer`] makes the folder. [`Record::open`] reads it and takes the board's word, and
 //! [`verify`] takes nobody's. It is built on [`Verifier`], which can also follow a round while it runs.
@@ -15,6 +16,7 @@
 mod error;
 pub mod export;
 pub mod folder;
+pub mod index;
 mod known;
 pub mod log;
 mod page;
@@ -22,6 +24,7 @@ mod papers;
 mod record;
 mod replay;
 mod size;
+mod unfinished;
 mod verify;
 mod writer;
 
@@ -32,9 +35,10 @@ pub use papers::Paper;
 pub use record::{Input, Output, Record};
 pub use replay::Replay;
 pub use size::Size;
+pub use unfinished::{Arriving, Blobs, Unfinished, is_complete, reopen};
 pub use verify::{
     Answers, Check, Checked, Helper, Job, Mixed, NoInputs, NotMixed, Outline, Part, Readers,
     RightResult, Share, Verified, Verifier, check_result_file, run_as_blobs_arrive, verify,
     verify_in_memory,
 };
-pub use writer::{Blobs, Writer, extent_in, is_complete, reopen};
+pub use writer::{Writer, extent_in};

@@ -11,7 +11,7 @@ const MOST_NAME_BYTES = 8192;
 const MOST_READ_BYTES = 1 << 20;
 const BOARD = "board.log";
 const RECORD_FILE =
-  /^((manifest|register|series)\.json|roll\.bin|board\.log|result\.json|blobs\/[^/]+)$/;
+  /^((manifest|register|series)\.json|roll\.bin|board\.log|result\.json|(blobs|index)\/[^/]+)$/;
 /** What file managers leave in a folder by themselves. Nobody reads a result from those. */
 const LITTER = /(^|\/)(\.DS_Store|\._[^/]*|Thumbs\.db|desktop\.ini|\.directory)$/i;
 const HARMLESS_KEYS =

@@ -10,7 +10,12 @@ use parmix_server::durable::move_durably;
 use serde_json::json;
 
 use super::progress::ProgressDisplay;
-use crate::{exit::Exit, files, output::Output, source::NamedRoundLocation};
+use crate::{
+    exit::Exit,
+    files,
+    output::Output,
+    source::{Mirrors, NamedRoundLocation},
+};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -18,6 +23,8 @@ pub struct Args {
     record: PathBuf,
     #[command(flatten)]
     source: NamedRoundLocation,
+    #[command(flatten)]
+    mirrors: Mirrors,
     /// The node to ask first [default: many at once]
     #[arg(long, value_name = "NODE")]
     from: Option<u16>,
@@ -33,10 +40,11 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<ExitCode> {
     files::must_be_new(&args.record)?;
-    let client = args.source.connect_for(args.answers).await?;
+    let client = args.source.connect_with(args.answers, &args.mirrors).await?;
     let statuses = client.statuses().await;
     let furthest = statuses.iter().flatten().map(|status| status.stage).max();
-    if furthest < Some(if args.answers { Stage::AnswersPublished } else { Stage::Published }) {
+    let needed = if args.answers { Stage::AnswersPublished } else { Stage::Published };
+    if furthest < Some(needed) && args.mirrors.urls.is_empty() {
         eprintln!("No node says that the round has ended; wait with `parmix status --watch`.");
         if furthest == Some(Stage::AnswersPublished) {
             eprintln!("The answers are published already. To fetch those, add --answers.");

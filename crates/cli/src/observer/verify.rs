@@ -27,7 +27,7 @@ use crate::{
     exit::Exit,
     files,
     output::Output,
-    source::{RoundLocation, block_on},
+    source::{Mirrors, RoundLocation, block_on},
     terminal::here,
     terms::Terms,
 };
@@ -72,6 +72,8 @@ pub struct Args {
     /// With --follow: an HTTP cache to ask for blobs before the nodes. It need not be trusted
     #[arg(long, value_name = "URL")]
     cache: Option<String>,
+    #[command(flatten)]
+    mirrors: Mirrors,
     /// The round's id, from a source that you trust. Anyone can make up a round that verifies
     #[arg(long, value_name = "ID")]
     round: Option<RoundId>,
@@ -136,9 +138,11 @@ pub enum Verdict {
 }
 
 fn check(args: &Args) -> Result<Verdict> {
-    let is_online =
-        args.source.manifest.is_some() || !args.source.url.is_empty() || args.cache.is_some();
-    ensure!(args.follow || !is_online, "--manifest, --url and --cache go with --follow");
+    let is_online = args.source.manifest.is_some()
+        || !args.source.url.is_empty()
+        || args.cache.is_some()
+        || !args.mirrors.urls.is_empty();
+    ensure!(args.follow || !is_online, "--manifest, --url, --cache and --mirror go with --follow");
     limit_memory();
     match &args.record {
         Some(dir) if !args.follow => {
@@ -208,7 +212,8 @@ fn read_known(path: &Path) -> Result<Vec<Known>> {
 }
 
 async fn follow(args: &Args) -> Result<Verdict> {
-    let client = args.source.connect(args.round, follow::options(args.answers)).await?;
+    let client =
+        args.source.connect(args.round, follow::options(args.answers, &args.mirrors.urls)).await?;
     // Many systems keep /tmp in memory.
     let scratch = std::env::var_os("TMPDIR").map_or("/var/tmp".into(), PathBuf::from);
     let keep = args.record.as_deref().map_or(Keep::Nothing { scratch: &scratch }, Keep::In);

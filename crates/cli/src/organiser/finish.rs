@@ -17,24 +17,27 @@ use crate::{
         verify::{self, Verdict},
     },
     output::Output,
+    source::Mirrors,
     terminal::here,
 };
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
+    mirrors: Mirrors,
+    #[command(flatten)]
     output: Output,
 }
 
 pub fn run(args: &Args) -> Result<ExitCode> {
-    run_in(&here(), args.output)
+    run_in(&here(), &args.mirrors.urls, args.output)
 }
 
-pub fn run_in(folder: &Folder, output: Output) -> Result<ExitCode> {
+pub fn run_in(folder: &Folder, mirrors: &[String], output: Output) -> Result<ExitCode> {
     let round = Arc::new(folder.round()?);
     verify::limit_memory();
     let progress = ProgressDisplay::new(round.clone())?;
-    let followed = finish::verify(folder, |news| progress.show(news))?;
+    let followed = finish::verify(folder, mirrors, |news| progress.show(news))?;
     drop(progress);
     let declaration = match verify::conclude_following(&round, followed, true, output)? {
         Verdict::Right(verified) => Declaration::new(folder, verified)?,

@@ -3,7 +3,7 @@
 
 mod parts;
 mod remixes;
-mod sources;
+mod transport;
 mod window;
 
 use std::{
@@ -25,23 +25,24 @@ use futures::{
 use parking_lot::Mutex;
 use parmix_protocol::{
     Blob, Progress, Roll, Stage, State,
-    chain::{Block, Extent, Finality, NodeId},
+    chain::{Block, Extent, Finality, NodeId, read_page},
     result::RoundResult,
 };
 use parmix_record::{
-    Answers, Blobs, Check, Checked, Flaw, Record, Replay, RightResult, Verified, Verifier, Writer,
-    run_as_blobs_arrive,
+    Answers, Blobs, Check, Checked, Flaw, Record, Replay, RightResult, Unfinished, Verified,
+    Verifier, Writer, run_as_blobs_arrive,
 };
-use parts::{MAX_PAGE_BYTES, Parts, blocks_path, off_thread, parse_blocks};
+use parts::{Parts, off_thread};
 use remixes::Wanted;
-use sources::Sources;
 use tokio::{sync::mpsc, time::timeout};
+use transport::Sources;
 use window::{Keep, Window};
 
 use crate::{Client, Error, NodeError, http::Endpoint};
 
 /// How long [`Client::follow_record`] waits, after verifying everything, to see what result the nodes serve.
 const RESULT_WAIT: Duration = Duration::from_secs(2);
+const MAX_PAGE_BYTES: usize = 32 << 20;
 
 /// News of a download.
 #[derive(Clone, Copy, Debug)]
@@ -68,8 +69,9 @@ impl Client {
         node: NodeId,
         from: u64,
     ) -> Result<Vec<(Block, Finality)>, NodeError> {
-        let path = blocks_path(from, Extent::Whole);
-        parse_blocks(&self.endpoint(node)?.get(&path, MAX_PAGE_BYTES).await?, Extent::Whole)
+        let path = format!("/v1/blocks?from={from}");
+        let page = self.endpoint(node)?.get(&path, MAX_PAGE_BYTES).await?;
+        read_page(&page, Extent::Whole).map_err(NodeError::lie)
     }
 
     /// Writes the record of a round that has ended into `dir`, which must be new or empty, or hold what an
@@ -99,12 +101,15 @@ impl Client {
         let dropped = |url: &str, why: &NodeError| tell(Fetched::Dropped { url, why });
         let parts = self.parts(first, &[], &dropped);
         let count = Count::new(&tell);
-        let writer = self.open(&parts, dir, wanted, |state, _| state).await?;
-        let writer = parts.board(writer, |writer| count.board(writer)).await?;
-        let (blobs, recorded) = (writer.blobs(), writer.progress().record_blobs());
-        let fetch = |held| parts.blob(held, &blobs, |blob| count.stored(blob));
-        try_join_all(recorded.into_iter().map(fetch)).await?;
-        Ok(writer)
+        let fetch_all = async {
+            let writer = self.open(&parts, dir, wanted, |state, _| state).await?;
+            let writer = parts.board(writer, |writer| count.board(writer)).await?;
+            let (blobs, recorded) = (writer.blobs(), writer.progress().record_blobs());
+            let fetch = |held| parts.blob(held, &blobs, |blob| count.stored(blob));
+            try_join_all(recorded.into_iter().map(fetch)).await?;
+            Ok(writer)
+        };
+        parts.serve(fetch_all).await
     }
 
     /// Follows the round to its end, from before its opening or from any later time, and verifies each
@@ -154,7 +159,18 @@ impl Client {
         let cache = Endpoint::all(&Vec::from_iter(cache.map(String::from)), &self.0.options)?;
         let dropped = |url: &str, why: &NodeError| tell(Fetched::Dropped { url, why });
         let parts = self.parts(None, &cache, &dropped);
-        let writer = self.open(&parts, dir, wanted, Verifier::with_state).await?;
+        parts.serve(self.check_all(&parts, wanted, dir, keep, &tell)).await
+    }
+
+    async fn check_all(
+        &self,
+        parts: &Parts<'_>,
+        wanted: Wanted,
+        dir: &Path,
+        keep: Keep,
+        tell: impl Fn(Fetched<'_>) + Sync,
+    ) -> Result<Followed, Error> {
+        let writer = self.open(parts, dir, wanted, Verifier::with_state).await?;
         let writer = if keep == Keep::Record { writer } else { writer.without_record() };
 
         let (blobs, count, early) = (writer.blobs(), &Count::new(&tell), &EarlyVerdict::default());
@@ -236,10 +252,8 @@ impl Client {
         cache: &'a [Endpoint],
         dropped: &'a (dyn Fn(&str, &NodeError) + Sync),
     ) -> Parts<'a> {
-        let (nodes, patience) = (&self.0.nodes, self.0.options.patience);
-        let sources = Sources::new(nodes.iter().chain(cache), patience, dropped);
-        let cache = cache.first().map(|_| nodes.len());
-        Parts::new(self.round(), sources, first.map(NodeId::index), cache, patience)
+        let sources = Sources::new(&self.0.nodes, cache, &self.0.mirrors, dropped);
+        Parts::new(self.round(), sources, first.map(NodeId::index), self.0.options.patience)
     }
 
     async fn open<R: Replay + Send + 'static>(
@@ -249,8 +263,7 @@ impl Client {
         wanted: Wanted,
         new_replay: fn(State, Roll) -> R,
     ) -> Result<Writer<R>, Error> {
-        let (dir, round, roll) = (dir.to_owned(), self.round().clone(), parts.roll().await?);
-        let papers = parts.papers().await?;
+        let (dir, round, papers) = (dir.to_owned(), self.round().clone(), parts.papers().await?);
         let answers_only = self.0.options.answers_only;
         let new_replay = move |state: State, roll| {
             let state = state.record_from(wanted.least_height());
@@ -261,9 +274,11 @@ impl Client {
         let turn = self.0.opening.clone().lock_owned().await;
         let open = move || {
             let _turn = turn;
-            Writer::open(&dir, &round, &papers, roll, new_replay)
+            Unfinished::open(&dir, &round, &papers)
         };
-        Ok(off_thread(open).await?)
+        let record = off_thread(open).await?;
+        parts.roll(record.roll()).await?;
+        Ok(off_thread(move || Writer::open(record, new_replay)).await?)
     }
 }
 

@@ -440,7 +440,7 @@ fn false_record(request: &Request) -> Option<axum::response::Response> {
     match request.node {
         0 if about("roll") => bytes[0] ^= 1,
         1 if about("blocks") => bytes = truth(&OTHER, request),
-        2 if request.path.ends_with("from=6") => {
+        2 if first_block(&request.path) == Some(6) => {
             let next = PLAY.blocks[5].header();
             let forged = Block::new(next.height, next.parent, next.time_ms, vec![]);
             bytes = borsh::to_vec(&vec![(forged, PLAY.parties.certify(next))]).unwrap();

@@ -116,10 +116,15 @@ pub fn untimed() -> Options {
     }
 }
 
+/// The height from which a request asks for blocks, if it does.
+pub fn first_block(path: &str) -> Option<usize> {
+    path.strip_prefix("/v1/blocks?from=")?.split('&').next()?.parse().ok()
+}
+
 /// What an honest node of `play` answers.
 pub fn truth(play: &Play, Request { path, body, .. }: &Request) -> Vec<u8> {
-    if let Some(from) = path.strip_prefix("/v1/blocks?from=") {
-        let blocks = play.blocks.iter().skip(from.parse::<usize>().unwrap() - 1).take(PAGE_BLOCKS);
+    if let Some(from) = first_block(path) {
+        let blocks = play.blocks.iter().skip(from - 1).take(PAGE_BLOCKS);
         let page = blocks.map(|block| (block, play.parties.certify(block.header())));
         return borsh::to_vec(&page.collect::<Vec<_>>()).unwrap();
     }

@@ -29,7 +29,6 @@ impl Front {
     /// Each worker is an nginx of its own on the same port, since a master's workers would outlive a rehearsal that
     /// is killed.
     pub fn start(dir: &Path, address: SocketAddr, node: SocketAddr, workers: u8) -> Result<Self> {
-        let connections = CONNECTIONS.min(parmix_server::make_room_for_files() / 2);
         let lines = SITE.lines().filter(|line| !line.contains("listen [::]"));
         let site = Vec::from_iter(lines)
             .join("\n")
@@ -38,6 +37,17 @@ impl Front {
             .replace("/etc/parmix/fullchain.pem", "../chain.pem")
             .replace("/etc/parmix/privkey.pem", "../chain.key")
             .replace("/var/cache/", "");
+        Self::with_site(dir, address, &site, workers)
+    }
+
+    /// Serves the files under `root`, with nothing else set, as a mirror of a record may.
+    pub fn of_files(dir: &Path, address: SocketAddr, root: &Path) -> Result<Self> {
+        let site = format!("access_log off; server {{ listen {address}; root {root:?}; }}");
+        Self::with_site(dir, address, &site, 1)
+    }
+
+    fn with_site(dir: &Path, address: SocketAddr, site: &str, workers: u8) -> Result<Self> {
+        let connections = CONNECTIONS.min(parmix_server::make_room_for_files() / 2);
         let temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
         let temporary = temporary.map(|kind| format!("{kind}_temp_path {kind};")).concat();
         let settings = format!(

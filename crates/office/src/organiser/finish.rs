@@ -62,7 +62,7 @@ pub fn finish(folder: &Folder) -> Result<Ending> {
         Fetched::Proofs { done, total } => folder.advance("proofs", done, total),
         _ => {}
     };
-    let declaration = match verify(folder, show)? {
+    let declaration = match verify(folder, &[], show)? {
         Followed::Right(verified) => Declaration::new(folder, verified)?,
         Followed::Wrong(flaw) => return Ok(Ending::Wrong { flaw: flaw.to_string() }),
         Followed::GivenUp(given_up) => {
@@ -81,7 +81,11 @@ pub fn finish(folder: &Folder) -> Result<Ending> {
 }
 
 /// Waits for the folder's round to end, and keeps its record there.
-pub fn verify(folder: &Folder, show: impl Fn(Fetched<'_>) + Sync) -> Result<Followed> {
+pub fn verify(
+    folder: &Folder,
+    mirrors: &[String],
+    show: impl Fn(Fetched<'_>) + Sync,
+) -> Result<Followed> {
     let round = folder.round()?;
     let cutoff_ms = round.manifest().times.cutoff_ms;
     let is_chaired = round.manifest().series.is_some();
@@ -105,7 +109,7 @@ pub fn verify(folder: &Folder, show: impl Fn(Fetched<'_>) + Sync) -> Result<Foll
     let request =
         Request { keep: Keep::In(&folder.path(RECORD)), cache: None, answers_only: false };
     block_on(async {
-        let client = Client::new(round.into(), vec![], follow::options(false))?;
+        let client = Client::new(round.into(), vec![], follow::options(false, mirrors))?;
         follow::follow(folder, &client, request, show).await
     })
 }

@@ -42,8 +42,13 @@ pub enum Followed {
 }
 
 /// For a client that waits however long the round takes.
-pub fn options(answers_only: bool) -> Options {
-    Options { patience: Duration::MAX, answers_only, ..Options::default() }
+pub fn options(answers_only: bool, mirrors: &[String]) -> Options {
+    Options {
+        patience: Duration::MAX,
+        answers_only,
+        mirrors: mirrors.to_vec(),
+        ..Options::default()
+    }
 }
 
 /// It goes on from whatever an earlier call has kept.

@@ -12,12 +12,13 @@ use axum::{
 };
 use bytes::Bytes;
 use futures::{
-    Stream, StreamExt,
+    Stream, StreamExt, TryFutureExt,
     stream::{self, BoxStream},
 };
-use parmix_protocol::{Held, Progress, Roll, chain::Extent};
+use parmix_protocol::{Blob, Held, Progress, Roll, chain::Extent};
 use parmix_record::{
-    folder::{BOARD, MANIFEST, REGISTER, RESULT, ROLL, SERIES, blob_name},
+    folder::{BOARD, MANIFEST, REGISTER, RESULT, ROLL, SERIES, blob_name, roll_of},
+    index::{self, TIP, Tiler, Tree, tree_name},
     log::LogWriter,
 };
 use tokio::{fs::File, sync::Mutex, time::timeout};
@@ -81,13 +82,20 @@ pub(super) async fn record(
     ];
     files.extend(node.register_file().map(|bytes| Entry::whole(REGISTER, bytes)));
     files.extend(node.series_file().await.map(|bytes| Entry::whole(SERIES, bytes)));
-    let lens = files.iter().map(|file| file.len).chain(layout.blobs.iter().map(|it| it.blob.len));
+    files.extend(layout.index.iter().map(|(name, bytes)| Entry::whole(name, bytes.clone())));
+    let (shared, roll) = (api.clone(), roll_of(node.round()));
+    files.extend(Entry::tree(roll, async move { shared.record.roll_tree(&shared.node).await }));
+    let with_tree = |held: &Held| Tree::len_for(held.blob).into_iter().chain([held.blob.len]);
+    let lens = files.iter().map(|file| file.len).chain(layout.blobs.iter().flat_map(with_tree));
     let len = lens.map(|len| SECTOR + len.next_multiple_of(SECTOR)).sum::<u64>() + 2 * SECTOR;
 
     // There may be thousands of blobs, so each gets its entry only when the archive reaches it.
     let shared = api.clone();
-    let blobs = (0..).map_while(move |number| layout.blobs.get(number).cloned()).map(move |held| {
-        Entry::new(&blob_name(held.blob.digest), held.blob.len, blob_content(shared.clone(), held))
+    let blobs = (0..).map_while(move |number| layout.blobs.get(number).cloned());
+    let blobs = blobs.flat_map(move |held| {
+        let (blob, content) = (held.blob, blob_content(shared.clone(), held.clone()));
+        let tree = Entry::tree(blob, open(shared.clone(), held).map_ok(|(_, tree)| tree));
+        tree.into_iter().chain([Entry::new(&blob_name(blob.digest), blob.len, content)])
     });
     let entries = stream::iter(files.into_iter().chain(blobs));
     let end = stream::iter([Ok(zeros(2 * SECTOR))]);
@@ -121,6 +129,14 @@ impl Entry {
         Self::new(name, bytes.len() as u64, in_chunks(bytes))
     }
 
+    /// The tree of `file`, if it has one.
+    fn tree(
+        file: Blob,
+        tree: impl Future<Output = io::Result<Bytes>> + Send + 'static,
+    ) -> Option<Self> {
+        Some(Self::new(&tree_name(file.digest), Tree::len_for(file)?, stream::once(tree)))
+    }
+
     fn packed(self) -> impl Stream<Item = io::Result<Bytes>> {
         let padding = zeros(self.len.next_multiple_of(SECTOR) - self.len);
         stream::iter([self.header()]).chain(self.content).chain(stream::iter([Ok(padding)]))
@@ -147,16 +163,25 @@ struct Layout {
     /// Kept, because the board may later hold another proof of finality, of another length.
     log_end: Bytes,
     blobs: Vec<Held>,
+    /// The tiles and the tip, by their paths.
+    index: Vec<(String, Bytes)>,
 }
 
 impl Layout {
     async fn measure(node: &Node, progress: &Progress, end_height: u64) -> io::Result<Self> {
         let mut log = LogWriter::new(Vec::new(), Extent::Whole)?;
         let (log_start, mut block_lens) = (log.drain(), Vec::new());
+        let mut tiler = Tiler::new(Extent::Whole);
+        let mut index = vec![(TIP.to_owned(), index::tip(progress).into())];
         for height in 1..=end_height {
             let block = node.chain.block(height).await.ok_or(io::ErrorKind::NotFound)?;
             log.push(&block)?;
             block_lens.push(log.drain().len());
+            if tiler.push(&block) || height == end_height {
+                let (_, finality) =
+                    node.chain.finalized(height).await.ok_or(io::ErrorKind::NotFound)?;
+                index.push((tiler.name(), tiler.tile(&finality).into()));
+            }
         }
         let (_, finality) =
             node.chain.finalized(end_height).await.ok_or(io::ErrorKind::NotFound)?;
@@ -165,7 +190,7 @@ impl Layout {
         blobs.sort_by_key(|held| held.blob);
         blobs.dedup_by_key(|held| held.blob);
         let manifest = node.round().manifest().to_bytes().into();
-        Ok(Self { manifest, log_start, block_lens, log_end: log.drain().into(), blobs })
+        Ok(Self { manifest, log_start, block_lens, log_end: log.drain().into(), blobs, index })
     }
 
     fn log_len(&self) -> u64 {
@@ -184,9 +209,13 @@ impl Layout {
     }
 }
 
+async fn open(api: Arc<Api>, held: Held) -> io::Result<(std::fs::File, Bytes)> {
+    timeout(FETCH_WAIT, api.record.open(&api.node, held)).await?
+}
+
 fn blob_content(api: Arc<Api>, held: Held) -> impl Stream<Item = io::Result<Bytes>> {
     try_stream! {
-        let file = timeout(FETCH_WAIT, api.record.open(&api.node, held)).await??;
+        let (file, _) = open(api, held).await?;
         for await chunk in ReaderStream::with_capacity(File::from_std(file), READ_BYTES) {
             yield chunk?;
         }

@@ -233,6 +233,8 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(record::answers))
         .routes(routes!(record::blocks))
         .routes(routes!(record::blob))
+        .routes(routes!(record::blob_tree))
+        .routes(routes!(record::roll_tree))
         .routes(routes!(record::fork))
         .routes(routes!(record::records))
         .routes(routes!(archive::record))

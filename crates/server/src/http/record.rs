@@ -26,9 +26,13 @@ use parmix_core::{
     peers::may_fetch_for_public,
 };
 use parmix_crypto::Digest;
-use parmix_protocol::{Held, Roll, Task, manifest::Manifest, result::RoundResult};
+use parmix_protocol::{Blob, Held, Progress, Roll, Task, manifest::Manifest, result::RoundResult};
+use parmix_record::{
+    folder::roll_of,
+    index::{PIECE_BYTES, Tree},
+};
 use serde::Deserialize;
-use tokio::{task::spawn_blocking, time::timeout};
+use tokio::{sync::OnceCell, task::spawn_blocking, time::timeout};
 
 use super::{
     Api, BUSY, Origin, Permit, Quota, Shared, Unavailable,
@@ -73,11 +77,17 @@ pub(super) struct Downloads {
     /// For each blob that has been asked for. The lock lets one request at a time check or fetch it.
     checks: Mutex<HashMap<Digest, Arc<tokio::sync::Mutex<Option<Check>>>>>,
     index: Mutex<BlobIndex>,
+    roll_tree: Arc<OnceCell<Bytes>>,
 }
 
-/// When a blob's file was found sound, and when it had then been changed last.
-#[derive(Clone, Copy)]
-struct Check(Instant, SystemTime);
+/// A blob's file was found sound.
+#[derive(Clone)]
+struct Check {
+    at: Instant,
+    modified: SystemTime,
+    /// Empty if the blob is too short to have one.
+    tree: Bytes,
+}
 
 impl Downloads {
     pub(super) fn new(node: &Arc<Node>) -> Self {
@@ -91,6 +101,7 @@ impl Downloads {
             parts: Arc::new(Parts::new(node.clone())),
             checks: Mutex::default(),
             index: Mutex::default(),
+            roll_tree: Arc::default(),
         }
     }
 
@@ -110,22 +121,68 @@ impl Downloads {
         self.parts.clone().send(Vec::new(), spans, origin)
     }
 
-    /// Opens a sound copy of a blob. A check or a fetch that has begun outlives the request.
-    pub(super) async fn open(&self, node: &Arc<Node>, held: Held) -> io::Result<fs::File> {
+    /// The roll's tree. It is made once, and that outlives the request.
+    pub(super) async fn roll_tree(&self, node: &Node) -> io::Result<Bytes> {
+        let (kept, roll) = (self.roll_tree.clone(), node.ledger.roll().clone());
+        let hash = move || {
+            let (mut tree, mut parts, mut piece) =
+                (Tree::default(), roll.pieces().peekable(), vec![]);
+            while let Some(part) = parts.next() {
+                piece.extend(part.map_err(io::Error::other)?);
+                if piece.len() as u64 == PIECE_BYTES || parts.peek().is_none() {
+                    tree.push(&piece);
+                    piece.clear();
+                }
+            }
+            Ok(Bytes::copy_from_slice(tree.as_bytes()))
+        };
+        let make = || async { spawn_blocking(hash).await? };
+        tokio::spawn(async move { kept.get_or_try_init(make).await.cloned() }).await?
+    }
+
+    /// Opens a sound copy of a blob, and gives its tree. A check or a fetch that has begun outlives the request.
+    pub(super) async fn open(&self, node: &Arc<Node>, held: Held) -> io::Result<(fs::File, Bytes)> {
         let lock = self.checks.lock().entry(held.blob.digest).or_default().clone();
         let (mut last, node) = (lock.lock_owned().await, node.clone());
         let opening = async move {
             let path = node.files.path(held.blob.digest);
             let modified = async || tokio::fs::metadata(&path).await?.modified();
-            let recent =
-                last.filter(|check| check.0.elapsed() < CHECK_LASTS && node.files.holds(held.blob));
-            if recent.is_none() || recent.map(|check| check.1) != modified().await.ok() {
-                obtain(&node, &held).await?;
-                *last = Some(Check(Instant::now(), modified().await?));
-            }
-            Ok(tokio::fs::File::open(&path).await?.into_std().await)
+            let now = modified().await.ok().filter(|_| node.files.holds(held.blob));
+            let tree = match &*last {
+                Some(it) if it.at.elapsed() < CHECK_LASTS && Some(it.modified) == now => {
+                    it.tree.clone()
+                }
+                _ => {
+                    let (tree, modified) = (obtain(&node, &held).await?, modified().await?);
+                    last.insert(Check { at: Instant::now(), modified, tree }).tree.clone()
+                }
+            };
+            Ok((tokio::fs::File::open(&path).await?.into_std().await, tree))
         };
         tokio::spawn(opening).await?
+    }
+
+    /// The blob of the record that has this hash.
+    fn find(&self, node: &Node, progress: &Arc<Progress>, digest: Digest) -> Option<Held> {
+        let indexed = self.index.lock().find(progress, digest);
+        indexed.or_else(|| progress.record_blob(digest)).or_else(|| {
+            // An earlier record is still served, but nobody is asked for its blobs: one of them is lost.
+            let mut replaced = progress.replaced_blobs().into_iter();
+            replaced.find(|held| held.blob.digest == digest && node.files.holds(held.blob))
+        })
+    }
+
+    async fn open_for_public(
+        &self,
+        node: &Arc<Node>,
+        progress: &Progress,
+        held: &Held,
+    ) -> Result<(fs::File, Bytes), Unavailable> {
+        if !node.files.holds(held.blob) && !may_fetch_for_public(progress, held.task) {
+            return Err(MIXING);
+        }
+        let opened = timeout(FETCH_WAIT, self.open(node, held.clone())).await;
+        opened.ok().and_then(Result::ok).ok_or(NOT_HERE)
     }
 }
 
@@ -190,6 +247,26 @@ pub(super) async fn roll(
     Ok(version.label(wanted.answer(Roll::file_len(api.node.round()), content)))
 }
 
+/// The hashes that prove the pieces of `roll.bin`, if it is longer than 2 MiB.
+#[utoipa::path(get, path = "/v1/roll/tree", tag = "record",
+    responses(
+        (status = OK, content_type = "application/octet-stream", body = Binary),
+        (status = NOT_FOUND),
+        Unavailable,
+    ),
+)]
+pub(super) async fn roll_tree(
+    State(api): Shared,
+    Extension(origin): Extension<Origin>,
+) -> Result<Response, Unavailable> {
+    if Tree::len_for(roll_of(api.node.round())).is_none() {
+        return Ok(StatusCode::NOT_FOUND.into_response());
+    }
+    let _permit = api.download(origin)?;
+    let tree = api.record.roll_tree(&api.node).await.map_err(|_| BUSY)?;
+    Ok((BINARY, Lifetime::Settled.header(), tree).into_response())
+}
+
 /// `result.json`.
 #[utoipa::path(get, path = "/v1/result", tag = "result",
     responses((status = OK, body = RoundResult), Unavailable),
@@ -251,6 +328,7 @@ pub(super) fn unrefuted<'a>(
 #[derive(Deserialize)]
 pub(super) struct Page {
     from: u64,
+    to: Option<u64>,
     #[serde(default)]
     short: bool,
 }
@@ -259,6 +337,7 @@ pub(super) struct Page {
 #[utoipa::path(get, path = "/v1/blocks", tag = "record",
     params(
         ("from" = u64, Query, description = "The first height."),
+        ("to" = Option<u64>, Query, description = "The last height. The answer then also stops after 1 MiB."),
         ("short" = Option<bool>, Query, description = "With comments apart, leave them out."),
     ),
     responses(
@@ -278,6 +357,8 @@ pub(super) async fn blocks(
     }
     let snapshot = node.ledger.snapshot();
     let last = snapshot.progress.end_height().unwrap_or(snapshot.height);
+    let (last, most_bytes) =
+        page.to.map_or((last, PAGE_BYTES), |to| (last.min(to), PIECE_BYTES as usize));
     let (parts, first) = (api.record.parts.clone(), page.from.max(1));
     let block = move |height| Part::Block { height, is_short: page.short };
     let (mut lens, mut len) = (Vec::new(), 0);
@@ -285,12 +366,13 @@ pub(super) async fn blocks(
         let block_len = parts.len(block(height), origin).await.map_err(|_| BUSY)?;
         lens.push(block_len);
         len += block_len;
-        if len >= PAGE_BYTES {
+        if len >= most_bytes {
             break;
         }
     }
     // A page that is not full will grow, and an auditor is waiting for that.
-    let is_full = len >= PAGE_BYTES || lens.len() == PAGE_BLOCKS;
+    let has_last = !lens.is_empty() && page.to == Some(first - 1 + lens.len() as u64);
+    let is_full = len >= most_bytes || lens.len() == PAGE_BLOCKS || has_last;
     let lifetime = if is_full { Lifetime::Settled.header() } else { NO_STORE };
     // A list begins with the number of its items.
     let head = (lens.len() as u32).to_le_bytes().to_vec();
@@ -344,15 +426,7 @@ pub(super) async fn blob(
 ) -> Result<Response, Unavailable> {
     let (node, permit) = (api.ready()?, api.download(origin)?);
     let progress = node.ledger.snapshot().progress;
-    // An earlier record is still served, but nobody is asked for its blobs: one of them is lost.
-    let replaced = progress.replaced_blobs().into_iter().filter(|held| node.files.holds(held.blob));
-    let indexed = api.record.index.lock().find(&progress, digest);
-    let Some(held) = indexed
-        .or_else(|| progress.record_blob(digest))
-        .into_iter()
-        .chain(replaced)
-        .find(|held| held.blob.digest == digest)
-    else {
+    let Some(held) = api.record.find(node, &progress, digest) else {
         // The blob may become part of the record a moment later, so no cache may keep this answer.
         return Ok((StatusCode::NOT_FOUND, NO_STORE).into_response());
     };
@@ -365,14 +439,33 @@ pub(super) async fn blob(
     if let Some(unchanged) = version.unchanged(&reader) {
         return Ok(unchanged);
     }
-    if !node.files.holds(held.blob) && !may_fetch_for_public(&progress, held.task) {
-        return Err(MIXING);
-    }
-    let Ok(Ok(file)) = timeout(FETCH_WAIT, api.record.open(node, held.clone())).await else {
-        return Err(NOT_HERE);
-    };
+    let (file, _) = api.record.open_for_public(node, &progress, &held).await?;
     let content = |range| holding(permit, blob_content(api.clone(), held.task, file, range));
     Ok(version.label(wanted.answer(held.blob.len, content)))
+}
+
+/// The hashes that prove the pieces of a blob, if it is longer than 2 MiB.
+#[utoipa::path(get, path = "/v1/blobs/{digest}/tree", tag = "record",
+    params(("digest" = String, Path, description = "The blob's hash, in hexadecimal.")),
+    responses(
+        (status = OK, content_type = "application/octet-stream", body = Binary),
+        (status = NOT_FOUND),
+        Unavailable,
+    ),
+)]
+pub(super) async fn blob_tree(
+    State(api): Shared,
+    Extension(origin): Extension<Origin>,
+    Path(digest): Path<Digest>,
+) -> Result<Response, Unavailable> {
+    let (node, _permit) = (api.ready()?, api.download(origin)?);
+    let progress = node.ledger.snapshot().progress;
+    let held = api.record.find(node, &progress, digest);
+    let Some(held) = held.filter(|held| Tree::len_for(held.blob).is_some()) else {
+        return Ok((StatusCode::NOT_FOUND, NO_STORE).into_response());
+    };
+    let (_, tree) = api.record.open_for_public(node, &progress, &held).await?;
+    Ok((BINARY, Lifetime::ForEver.header(), tree).into_response())
 }
 
 /// Reads each chunk of a blob once the reader has made room for it, and the link can spare it.
@@ -404,9 +497,24 @@ fn may_send(node: &Node, task: Task, bytes: u64) -> bool {
     node.peers.with(|peers, now_ms| peers.may_send_public(&progress, task, bytes, now_ms))
 }
 
-/// Makes sure that this node has a sound copy of a blob.
-async fn obtain(node: &Node, held: &Held) -> io::Result<()> {
+/// Makes sure that this node has a sound copy of a blob, and gives its tree. One reading most often does both.
+async fn obtain(node: &Node, held: &Held) -> io::Result<Bytes> {
+    if let Some(tree) = tree_of(node, held.blob).await {
+        return Ok(tree);
+    }
     let (files, digest) = (node.files.clone(), held.blob.digest);
-    tokio::task::spawn_blocking(move || files.scrub(digest)).await?;
-    node.fetch(held).await
+    spawn_blocking(move || files.scrub(digest)).await?;
+    node.fetch(held).await?;
+    match Tree::len_for(held.blob) {
+        Some(_) => Ok(tree_of(node, held.blob).await.ok_or(io::ErrorKind::InvalidData)?),
+        None => Ok(Bytes::new()),
+    }
+}
+
+/// The tree of a blob that has one, if this node's copy is sound.
+async fn tree_of(node: &Node, blob: Blob) -> Option<Bytes> {
+    Tree::len_for(blob).filter(|_| node.files.holds(blob))?;
+    let path = node.files.path(blob.digest);
+    let tree = spawn_blocking(|| Tree::of(fs::File::open(path)?)).await.ok()?.ok()?;
+    tree.is_of(blob).then(|| Bytes::copy_from_slice(tree.as_bytes()))
 }

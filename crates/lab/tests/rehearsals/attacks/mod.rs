@@ -8,6 +8,7 @@ mod early;
 mod embargo;
 mod host;
 mod meeting;
+mod mirrors;
 mod names;
 mod nodes;
 mod outage;
