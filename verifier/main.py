@@ -8,6 +8,7 @@ from pathlib import Path
 
 from parmix_verifier.checks import confirm, verify
 from parmix_verifier.errors import Flaw, OtherVersion, Refused
+from parmix_verifier.winners import draw_lot, winners
 
 RIGHT, UNCHECKED, WRONG, NOT_COUNTED = 0, 1, 3, 5
 
@@ -33,6 +34,7 @@ def parse(arguments):
     parser.add_argument("record", type=Path, metavar="RECORD", help="the record's folder")
     parser.add_argument("--round", type=round_id, metavar="ID", help="the round's id, from a source that you trust")
     parser.add_argument("--receipt", type=Path, metavar="FILE", help="also confirm that this submission was mixed")
+    parser.add_argument("--winners", action="store_true", help="also count each ranked election, which is slow if it is large")
     parser.add_argument("--json", action="store_true", help="print one line of JSON")
     return parser.parse_args(arguments)
 
@@ -89,13 +91,30 @@ def declaration_line(declared):
     if finding == "inquorate":
         detail = f"{declared['turnout']} took part, and {declared['needed']} were needed"
     elif finding == "transferable":
-        detail = "the winners follow from the rankings, and are not counted here"
+        detail = "the winners follow from the rankings, and --winners counts them"
     elif finding == "elected":
         detail = f"options {from_one(declared['elected'])}; tied: {from_one(declared['tied'])}"
     else:
         detail = f"{declared['votes']} of {declared['base']} are for it, and {declared['needed']} were needed"
+    if "withdrawn" in declared:
+        detail += f"; withdrawn: {from_one(declared['withdrawn'])}"
+    return f"Outcome of {question_name(declared)}: {finding} ({detail})."
+
+
+def count_winners(state, result, declared):
+    place = {field: declared[field] for field in ("constituency", "question") if field in declared}
+    columns, tally, number = state.manifest.form.common, result["tally"], declared["question"]
+    if (c := declared.get("constituency")) is not None:
+        columns = state.manifest.form.local[c]
+        tally = next(it["tally"] for it in result["by_track"] if (it["track"], it["constituencies"]) == ("local", [c]))
+    rule, counted = columns.form.questions[number].rule, tally["questions"][number]
+    lot = draw_lot(state.manifest.round, bytes.fromhex(result["coin"]), number, counted["counts"])
+    return place | {"winners": winners(rule, counted["rankings"], declared.get("withdrawn", []), lot)}
+
+
+def question_name(declared):
     place = f" of constituency {declared['constituency'] + 1}" if "constituency" in declared else ""
-    return f"Outcome of question {declared['question'] + 1}{place}: {finding} ({detail})."
+    return f"question {declared['question'] + 1}{place}"
 
 
 def from_one(numbers):
@@ -115,6 +134,10 @@ def judge(options):
 
     answer = {"valid": True, "result": result, "receipt": None}
     lines = summary(state, result, options.round is not None)
+    if options.winners:
+        ranked = [declared for declared in result.get("declarations", []) if declared["finding"] == "transferable"]
+        answer["winners"] = [count_winners(state, result, declared) for declared in ranked]
+        lines += [f"Winners of {question_name(it)}: options {from_one(it['winners'])}." for it in answer["winners"]]
     if receipt is None:
         return RIGHT, answer, lines
     code, answer["receipt"], fate = judge_receipt(state, result, receipt)

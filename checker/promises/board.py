@@ -26,7 +26,8 @@ Receipt = namedtuple("Receipt", "digest header finality")
 HEADER = struct.Struct("<QQ32sQI32s")
 DEAL, KEY, COIN, OFFER, VOUCH, ACCUSE, ABORT, CONFIRM, EXTEND, EXPOSE, REMIX, ARCHIVED, EARLY_COIN = range(13)
 # The first byte of each kind of entry but a submission.
-STATEMENT, PAPER_MARK, CHANGE, CLOSE, MARKER, OPENING = 1, 3, 5, 7, 9, 11
+STATEMENT, PAPER_MARK, CHANGE, ACT, MARKER, OPENING = 1, 3, 5, 7, 9, 11
+CLOSE = bytes([ACT, 8])
 ANCHORED = b"\xff" * 8
 
 
@@ -275,7 +276,7 @@ class Record:
                 raise Invalid(f"block {len(self.headers)} does not fit the chain")
             parent, time_ms = tagged("header", self.headers[-1]), max(time_ms, header.time_ms)
             for entry in entries:
-                if entry[0] not in (STATEMENT, CLOSE, OPENING):
+                if entry[0] not in (STATEMENT, ACT, OPENING):
                     self.members_entries.append((time_ms, entry))
                 if entry[0] % 2 == 0:
                     if not has_opened:
@@ -284,7 +285,7 @@ class Record:
                     self.inputs.append(Input(blake3(entry).hexdigest(), member, entry[5:37], time_ms))
                 elif entry[0] == OPENING:
                     has_opened = True
-                elif entry[0] == CLOSE:
+                elif entry[:2] == CLOSE:
                     self.planned_cutoff_ms += int.from_bytes(entry[34:42], "little") - self.manifest["times"]["close_ms"]
                 elif entry[0] == STATEMENT:
                     self._statement(Reader(entry[1:-64]), time_ms)

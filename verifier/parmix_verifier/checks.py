@@ -13,6 +13,7 @@ from .entries import (
     read_close,
     read_opening,
     read_statement,
+    read_withdrawal,
     receipted,
     submission_failure,
 )
@@ -127,6 +128,9 @@ def _replay(state):
             elif entry[:1] == b"\x0b":
                 with checking("entry", f"{place}, an opening"):
                     state.open(read_opening(entry))
+            elif entry[:2] == b"\x07\x0a":
+                with checking("entry", f"{place}, a withdrawal"):
+                    state.withdraw(*read_withdrawal(state.manifest, entry))
             elif entry[:1] == b"\x07":
                 with checking("entry", f"{place}, a close"):
                     state.bring_forward(read_close(state.manifest, entry))

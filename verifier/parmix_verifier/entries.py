@@ -113,14 +113,26 @@ def read_opening(entry: bytes) -> int:
 
 
 def read_close(manifest: Manifest, entry: bytes) -> int:
-    """The time of an authentic `Close` (5.5), which is the only act in a round's chain."""
+    """The time of an authentic `Close` (5.5)."""
     require(len(entry) == 106 and entry[1] == 8, "it is malformed")
     require(manifest.register is not None and manifest.series, "the round has no chair")
-    message = tagged("parmix v4 act", bytes.fromhex(manifest.fields["register"]) + entry[:-64])
-    chair = bytes.fromhex(manifest.series["chair"])
-    require(signatures.is_valid(chair, message, entry[-64:]), "the chair's signature is false")
-    require(entry[2:34] == manifest.round, "it is of another round")
+    _check_act(manifest, entry, "chair", manifest.series["chair"])
     return int.from_bytes(entry[34:42], "little")
+
+
+def read_withdrawal(manifest: Manifest, entry: bytes) -> tuple[int | None, int, int]:
+    """The constituency, question and option of an authentic `WithdrawCandidate` (5.4)."""
+    require(len(entry) in (105, 107) and entry[34] == (len(entry) == 107), "it is malformed")
+    require("withdrawals" in manifest.fields, "the round allows no withdrawal")
+    _check_act(manifest, entry, "organiser", manifest.fields["withdrawals"])
+    reader = Reader(entry, 35)
+    return reader.u16() if entry[34] else None, reader.u32(), reader.u16()
+
+
+def _check_act(manifest: Manifest, entry: bytes, author: str, key: str) -> None:
+    message = tagged("parmix v4 act", bytes.fromhex(manifest.fields["register"]) + entry[:-64])
+    require(signatures.is_valid(bytes.fromhex(key), message, entry[-64:]), f"the {author}'s signature is false")
+    require(entry[2:34] == manifest.round, "it is of another round")
 
 
 def receipted(manifest, receipt):

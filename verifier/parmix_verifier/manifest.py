@@ -75,6 +75,8 @@ def _shape(languages):
     rule = {
         "decides": _either({"motion": motion}, {"seats": u16}),
         "least_turnout": _Optional(_either({"members": u32}, {"share": share})),
+        "method": _Optional(_among("scottish")),
+        "reserved": _optional_unless_empty([{"category": line, "seats": u16, "options": [u16]}]),
     }
     question = {
         "title": line,
@@ -98,7 +100,7 @@ def _shape(languages):
         "nonce": _hex,
         **dict.fromkeys(["register", "line"], _Optional(_hex)),
         "series": _Optional({"id": _hex, "number": u32, "chair": _hex, "least_window_ms": u64, "notice_ms": u64}),
-        "follows": _Optional(_hex),
+        **dict.fromkeys(["follows", "withdrawals"], _Optional(_hex)),
         "tolerate": u16,
         "servers": [_node(_hex)],
         "witnesses": [_node(_among(None))],
@@ -244,7 +246,7 @@ class Manifest:
         if self.register:
             require(self.version >= 4, "version 3 has no register")
         else:
-            require(not m.keys() & {"line", "series", "follows"}, "a line, a series or a correction needs a register")
+            require(not m.keys() & {"line", "series", "follows", "withdrawals"}, "one of its fields needs a register")
         require(self.servers >= 2 * self.tolerate + 1, "it has fewer than 2T + 1 servers")
         require(len(keys) <= 128, "it has more than 128 nodes")
         require(2 * self.committee.quorum - len(keys) > self.tolerate, "two quorums need not share an honest node")
@@ -260,6 +262,9 @@ class Manifest:
         if self.version == 3:
             require("close_ms" not in times, "version 3 has no `close_ms`")
             require(not self.batch_rows and not self.one_batch_rows, "version 3 has no limits on a batch's rows")
+            parts = [m["form"], *m["form"].get("constituencies", [])]
+            rules = [question.get("rule", {}) for part in parts for question in part.get("questions", [])]
+            require(not any(rule.keys() & {"method", "reserved"} for rule in rules), "version 3 has no such rule")
         else:
             require("close_ms" in times and self.open <= times["close_ms"] < self.cutoff, "its close is out of order")
         if self.early_seal is not None:

@@ -31,6 +31,7 @@ def check_register(manifest: Manifest, data: bytes) -> None:
         **{field: (m[field], r[field]) for field in ("version", "tolerate", "members", "roll")},
         **{role: (_unboxed(m[role]), _in_round(r[role], m["nonce"])) for role in ("servers", "witnesses")},
         "line": (m.get("line"), r.get("previous", {}).get("first")),
+        "organiser": (m.get("withdrawals", r["organiser"]), r["organiser"]),
         "issuing": (issuing, r["issuing"]),
         "constituencies": (seats, r.get("constituencies", [])),
     }

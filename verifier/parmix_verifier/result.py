@@ -68,9 +68,9 @@ def _published(state, mixes, counts):
     if mixes[-1].track.kind == "comments":
         result["comments"] = reports[mixes[-1].track]
 
-    declarations = _declarations(form.common.form, result["tally"], sum(electorates))
+    declarations = _declarations(state, None, form.common.form, result["tally"], sum(electorates))
     for c, track in local.items():
-        of_track = _declarations(track.form, reports[track]["tally"], electorates[c])
+        of_track = _declarations(state, c, track.form, reports[track]["tally"], electorates[c])
         declarations += [{"constituency": c, **declaration} for declaration in of_track]
     if declarations:
         result["declarations"] = declarations
@@ -96,8 +96,9 @@ def _aborted_track(constituency, turnout):
     return named | {"outcome": "aborted", "reason": "too-few-inputs"}
 
 
-def _declarations(form, counted, electorate):
-    return [one.rule.declare(number, counted, electorate) for number, one in enumerate(form.questions) if one.rule]
+def _declarations(state, constituency, form, counted, electorate):
+    rules = {number: one.rule for number, one in enumerate(form.questions) if one.rule}
+    return [rule.declare(n, counted, electorate, state.withdrawn[constituency, n]) for n, rule in rules.items()]
 
 
 def check_agrees(stored, computed, place="result"):

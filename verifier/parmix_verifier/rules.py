@@ -4,6 +4,7 @@ from fractions import Fraction
 from math import ceil, floor
 
 from .errors import require
+from .seats import Seats
 
 
 def _share(share):
@@ -23,12 +24,23 @@ class Rule:
             require(self.share < 1 or self.motion["needs"] == "at_least", "a motion needs more than all")
         else:
             require(1 <= self.seats < options, "a rule's `seats` is out of range")
+        self.method, self.reserved = rule.get("method"), rule.get("reserved", [])
+        require(not self.method or (self.is_ranked and self.seats), "a rule has a method, but is of no ranked election")
+        self._check_reserved(options)
         least = rule.get("least_turnout", {})
         require(least.get("members") != 0, "a rule's least turnout is 0")
         self.least_members = least.get("members", 0)
         self.least_share = _share(least["share"]) if "share" in least else 0
 
-    def declare(self, number, tally, electorate):
+    def _check_reserved(self, options):
+        listed = [option for one in self.reserved for option in one["options"]]
+        require(len(set(listed) & set(range(options))) == len(listed), "a category's option is repeated, or does not exist")
+        require(sum(one["seats"] for one in self.reserved) <= (self.seats or 0), "more seats are reserved than there are")
+        for one in self.reserved:
+            require(1 <= one["seats"] <= len(one["options"]), "a category's `seats` is out of range")
+            require(one["options"] == sorted(one["options"]), "a category's options are out of order")
+
+    def declare(self, number, tally, electorate, withdrawn=()):
         """The declaration for question `number` of this tally."""
         counts, turnout = tally["questions"][number]["counts"], tally["ballots"] + tally["spoiled"]
         least = self.least_members or ceil(electorate * self.least_share)
@@ -40,7 +52,9 @@ class Rule:
         elif self.is_ranked:
             finding = {"finding": "transferable"}
         else:
-            finding = self._fill_seats(counts)
+            finding = self._fill_seats(counts, withdrawn)
+        if withdrawn:
+            finding["withdrawn"] = sorted(withdrawn)
         return {"question": number, "electorate": electorate, "turnout": turnout, **finding}
 
     def _decide_motion(self, votes, base):
@@ -48,10 +62,12 @@ class Rule:
         needed = floor(exactly) + 1 if self.motion["needs"] == "more_than" else max(1, ceil(exactly))
         return {"finding": "carried" if votes >= needed else "lost", "votes": votes, "base": base, "needed": needed}
 
-    def _fill_seats(self, counts):
-        order = sorted(range(len(counts)), key=lambda option: (-counts[option], option))
-        x = counts[order[self.seats]]
-        elected = [option for option in order if counts[option] > x]
-        is_tie = x > 0 and len(elected) < self.seats
-        tied = [option for option in order if counts[option] == x] if is_tie else []
+    def _fill_seats(self, counts, withdrawn):
+        able = {option for option, count in enumerate(counts) if count > 0 and option not in withdrawn}
+        seats, elected, tied = Seats(self.seats, self.reserved, able), [], []
+        for option in sorted(able, key=lambda option: (-counts[option], option)):
+            if seats.adds(option, {other for other in able if counts[other] >= counts[option]}):
+                elected.append(option)
+            elif seats.adds(option, {other for other in able if counts[other] > counts[option]}):
+                tied.append(option)
         return {"finding": "elected", "elected": elected, "tied": tied}

@@ -65,6 +65,7 @@ class State:
         self.early_seal, self.early_plan, self.early_shares = None, None, {}
         self.early_mixes, self.late_batches = [], None
         self.speeds_stated = set()
+        self.withdrawn = defaultdict(set)  # options, by constituency and question
         self.mixes, self.remixes = [], []  # `mixes` has the latest attempt at each track, once there is a coin
         self.confirmed, self.mixed, self.answered = defaultdict(set), False, False
         self.blamed, self.requests = {}, {}
@@ -145,6 +146,16 @@ class State:
         require(not self.is_brought_forward and not self.extensions, "the close has been moved already")
         require(self.opened + m.series["least_window_ms"] <= close < m.close, "it is too early, or no earlier")
         self.cutoff, self.is_brought_forward = close + m.cutoff - m.close, True
+
+    def withdraw(self, constituency: int | None, number: int, option: int) -> None:
+        form = self.manifest.form
+        columns = form.common if constituency is None else form.local.get(constituency)
+        require(columns and number < len(columns.form.questions), "there is no such question")
+        question = columns.form.questions[number]
+        require(question.rule and question.rule.seats and option < question.options, "there is no such candidate")
+        require(self.seal is None and self.ending is None, "the round is sealed, or has ended")
+        require(option not in self.withdrawn[constituency, number], "the candidate has withdrawn already")
+        self.withdrawn[constituency, number].add(option)
 
     def _check_open_to(self, member):
         require(self.ending is None, "the round has ended")

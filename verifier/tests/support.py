@@ -29,6 +29,7 @@ def vectors(name):
 def run(binary, *arguments):
     done = subprocess.run([BINARIES / binary, *map(str, arguments)], capture_output=True, text=True)
     assert done.returncode == 0, f"{binary} exited with {done.returncode}:\n{done.stdout}{done.stderr}"
+    return done.stdout
 
 
 def verdict(verifier, record, *options):

@@ -1,6 +1,7 @@
 """Both verifiers on the corpus of honest, tampered and forged records (4.4)."""
 
 import json
+import re
 import shutil
 from concurrent.futures import ProcessPoolExecutor
 from multiprocessing import get_context
@@ -50,6 +51,14 @@ class Corpus(BothVerifiers):
     def test_the_vectors_pin_the_small_record(self):
         self.assertEqual(digest((self.small / "board.log").read_bytes()).hex(), self.pinned["board_log_hash"])
         check_agrees(self.pinned["result"], verdict("python", self.small)[1]["result"])
+
+    def test_both_name_the_same_winners_of_a_ranked_election(self):
+        for name in "valid-withdrawals-and-reserved-seats", "valid-outcomes-of-local-questions":
+            counted = verdict("python", self.corpus / name, "--winners")[1]["winners"]
+            sheets = run("parmix", "result", self.corpus / name, "--count-sheet").split("Election: ")[1:]
+            elected = [list(map(int, re.findall(r"^Elect\b.*: Option (\d+)$", sheet, re.MULTILINE))) for sheet in sheets]
+            self.assertTrue(elected and all(elected))
+            self.assertEqual([one["winners"] for one in counted], elected)
 
     def test_a_record_of_another_round_is_wrong(self):
         self.assert_both(0, None, self.small, "--round", self.pinned["round"])

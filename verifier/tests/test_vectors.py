@@ -18,8 +18,10 @@ from parmix_verifier.manifest import Manifest
 from parmix_verifier.packing import unpack
 from parmix_verifier.register import check_register, check_series
 from parmix_verifier.roll import Roll
+from parmix_verifier.rules import Rule
 from parmix_verifier.tally import tally_blob
 from parmix_verifier.tracks import Turnout, pool_of, tracks_of
+from parmix_verifier.winners import winners
 
 from .forge import form, issuing, manifest_text
 from .making import as_point, deal, encrypt, pack, sign, signed_message
@@ -58,8 +60,8 @@ def encryption_failure(round_id, key, member, data):
 
 
 FIELDS = """name members late_members assumed_known min_inputs questions comment_bytes comments constituencies
-    by_constituency title options kind rule max decides least_turnout motion seats needs share of numerator denominator
-    up_to ranked""".split()
+    by_constituency title category seats options kind rule max decides least_turnout method reserved motion needs share of
+    numerator denominator up_to ranked""".split()
 
 
 def in_order(value):
@@ -386,10 +388,23 @@ class Vectors(unittest.TestCase):
 
         v = vectors("outcomes")
         for case in v["cases"]:
-            declared = rule_of(case["question"]).declare(0, case["tally"], case["electorate"])
+            withdrawn = case["declaration"].get("withdrawn", [])
+            declared = rule_of(case["question"]).declare(0, case["tally"], case["electorate"], withdrawn)
             self.assertEqual(declared, case["declaration"], case["name"])
         for case in v["invalid"]:
             self.assertIsNotNone(refusal(rule_of, case["question"]), case["name"])
+
+    def test_stv(self):
+        for v in vectors("stv"):
+            (options, seats), *piles = (list(map(int, line.split())) for line in v["blt"].split("\n0\n")[0].splitlines())
+            rankings = [([option - 1 for option in pile[1:-1]], pile[0]) for pile in piles]
+            rule = Rule({"decides": {"seats": seats}}, "ranked", options)
+            self.assertEqual(winners(rule, rankings, [], v["lot"]), v["winners"], v)
+
+    def test_rulebook(self):
+        for v in vectors("rulebook"):
+            rule = Rule(v["rule"], "ranked", len(v["lot"]))
+            self.assertEqual(winners(rule, v["rankings"], v["withdrawn"], v["lot"]), v["winners"], v)
 
     def test_tracks(self):
         for v in vectors("tracks"):

@@ -18,6 +18,7 @@ use crate::traffic::Received;
 use parmix_protocol::{
     Consent, Extension, ExtensionState, GiveUp, OfferId, Progress, Signed, Stage, Task, Track,
     chain::NodeId,
+    outcome::Candidate,
     result::{Blame, RemixReport, TalliesDiffer},
 };
 
@@ -227,6 +228,9 @@ pub struct Status {
     pub batches: Vec<BatchStatus>,
     /// The servers proved to have lied.
     pub blamed: Vec<Blame>,
+    /// The candidates who have withdrawn.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub withdrawn: Vec<Candidate>,
     /// The servers that have asked to abort.
     pub abort_requests: Vec<ServerId>,
     /// Notices of giving up that have not lapsed by its clock.

@@ -40,6 +40,7 @@ impl Views<'_> {
         status.remixing = self.agreed(|view| view.remixing.then_some(())).is_some();
         status.blamed = self.listed(|view| &view.blamed, round.server_count());
         status.abort_requests = self.listed(|view| &view.abort_requests, round.server_count());
+        status.withdrawn = self.listed(|view| &view.withdrawn, MAX_LISTED);
         status.missing = self.listed(|view| &view.missing, MAX_LISTED);
         status.remixes = self.listed(|view| &view.remixes, MAX_LISTED);
         status.tallies_differ = self.listed(|view| &view.tallies_differ, MAX_LISTED);

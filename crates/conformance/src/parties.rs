@@ -45,8 +45,8 @@ pub struct Plan {
     pub reissues: u32,
     pub paper: u32,
     /// The rules of the three questions.
-    pub rules: [Option<Rule>; 3],
-    pub local_rule: Option<Rule>,
+    pub rules: [Option<Ruling>; 3],
+    pub local_rule: Option<Ruling>,
     /// Whether the form has questions, or only a comment.
     pub questions: bool,
     /// The protocol version.
@@ -69,6 +69,13 @@ pub struct Region {
     pub min_inputs: u32,
     /// The options of its one local question, of which a member may choose any; or 0 if it has none.
     pub options: u16,
+}
+
+/// What a question decides, and its least turnout.
+type Ruling = (Decides, Option<Turnout>);
+
+fn rule_of((decides, least_turnout): Ruling) -> Rule {
+    Rule::new(decides, least_turnout)
 }
 
 impl Plan {
@@ -164,8 +171,8 @@ impl Plan {
 
     /// As [`Plan::REGIONS`], with paper and a rule for every question. A local one needs three quarters of its members.
     pub const MEETING: Self = {
-        const fn rule(decides: Decides, least_turnout: Option<Turnout>) -> Option<Rule> {
-            Some(Rule { decides, least_turnout })
+        const fn rule(decides: Decides, least_turnout: Option<Turnout>) -> Option<Ruling> {
+            Some((decides, least_turnout))
         }
         let half = Fraction { numerator: 1, denominator: 2 };
         let motion = Motion { needs: Comparison::MoreThan, share: half, of: Base::Votes };
@@ -194,12 +201,12 @@ impl Plan {
             question("Rank three", 5, Kind::Ranked { max: 3 }),
         ];
         for (question, rule) in questions.iter_mut().zip(self.rules) {
-            question.rule = rule;
+            question.rule = rule.map(rule_of);
         }
         questions.retain(|_| self.questions);
         let constituency = |(number, region): (u32, &Region)| {
             let local = question("Choose any", region.options, Kind::UpTo { max: region.options });
-            let local = Question { rule: self.local_rule, ..local };
+            let local = Question { rule: self.local_rule.map(rule_of), ..local };
             Constituency {
                 name: format!("Region {number}").into(),
                 members: region.members,
@@ -297,6 +304,7 @@ impl Parties {
             line: None,
             series: None,
             follows: None,
+            withdrawals: None,
             languages: vec![],
             title: plan.title.into(),
             description: None,

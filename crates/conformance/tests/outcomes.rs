@@ -8,7 +8,7 @@ use std::{env, fs, path::Path};
 
 use parmix_protocol::{
     ballot::{Form, Kind, Question},
-    outcome::{Decides, Declaration, Rule},
+    outcome::{Candidate, Decides, Declaration, Finding, Reserved, Rule},
     tally::{QuestionTally, Rankings, Tally},
 };
 use serde_json::{Value, json};
@@ -21,6 +21,7 @@ struct Case {
     blank: u64,
     spoiled: u64,
     electorate: u64,
+    withdrawn: Vec<u16>,
     finding: Value,
 }
 
@@ -29,7 +30,16 @@ impl Case {
         let options = (1..=counts.len()).map(|number| format!("Option {number}"));
         let question = Question { rule: Some(rule), ..Question::new("?", options, kind) };
         let counts = counts.to_vec();
-        Self { name, question, counts, blank: 0, spoiled: 0, electorate: 1000, finding }
+        Self {
+            name,
+            question,
+            counts,
+            blank: 0,
+            spoiled: 0,
+            electorate: 1000,
+            withdrawn: vec![],
+            finding,
+        }
     }
 
     fn with(self, blank: u64, spoiled: u64) -> Self {
@@ -45,9 +55,20 @@ impl Case {
         self
     }
 
+    fn without(mut self, withdrawn: &[u16]) -> Self {
+        self.finding["withdrawn"] = json!(withdrawn);
+        Self { withdrawn: withdrawn.into(), ..self }
+    }
+
+    fn reserving(mut self, seats: u16, options: &[u16]) -> Self {
+        let reserved = Reserved { category: "Some".into(), seats, options: options.into() };
+        self.question.rule.as_mut().unwrap().reserved.push(reserved);
+        self
+    }
+
     /// Checks the finding, and returns the vector.
     fn checked(self) -> Value {
-        let Self { name, question, counts, blank, spoiled, electorate, finding } = self;
+        let Self { name, question, counts, blank, spoiled, electorate, withdrawn, finding } = self;
         assert!(is_valid(&json!(question)), "{name}");
         let rankings = match question.kind {
             Kind::One | Kind::UpTo { .. } => None,
@@ -61,7 +82,18 @@ impl Case {
         let mut declaration =
             json!({"question": 0, "electorate": electorate, "turnout": ballots + spoiled});
         declaration.as_object_mut().unwrap().extend(finding.as_object().unwrap().clone());
-        let declared = Declaration::all(None, std::slice::from_ref(&question), &tally, electorate);
+        let withdrawn = withdrawn.into_iter().map(|option| Candidate {
+            constituency: None,
+            question: 0,
+            option,
+        });
+        let declared = Declaration::all(
+            None,
+            std::slice::from_ref(&question),
+            &tally,
+            electorate,
+            &withdrawn.collect(),
+        );
         assert_eq!(json!(declared), json!([declaration]), "{name}");
         json!({
             "name": name, "question": question, "tally": tally, "electorate": electorate,
@@ -77,7 +109,7 @@ fn is_valid(question: &Value) -> bool {
 
 fn motions() -> Vec<Case> {
     let case = |name, words: &str, counts: &[u64], finding| {
-        let rule = Rule { decides: Decides::Motion(words.parse().unwrap()), least_turnout: None };
+        let rule = Rule::new(Decides::Motion(words.parse().unwrap()), None);
         Case::new(name, Kind::One, rule, counts, finding)
     };
     let found = |finding, [votes, base, needed]: [u64; 3]| json!({"finding": finding, "votes": votes, "base": base, "needed": needed});
@@ -178,6 +210,20 @@ fn elections() -> Vec<Case> {
         case("all tied", 2, &[5, 5, 5], &[], &[0, 1, 2]),
         case("no vote fills no seat", 3, &[0, 9, 0, 0], &[1], &[]),
         case("all blank", 1, &[0, 0], &[], &[]).with(9, 0),
+        case("the winner withdrew", 1, &[4, 9, 5], &[2], &[]).without(&[1]),
+        case("a withdrawal ends a tie", 1, &[9, 4, 9], &[2], &[]).without(&[0]),
+        case("fewer are left than seats", 2, &[4, 9, 5], &[0], &[]).without(&[1, 2]),
+        case("a reserved seat", 2, &[9, 8, 2, 3], &[0, 3], &[]).reserving(1, &[2, 3]),
+        case("a category wins open seats too", 2, &[1, 2, 8, 9], &[3, 2], &[])
+            .reserving(1, &[2, 3]),
+        case("a reserved seat ends a tie", 2, &[9, 5, 5], &[0, 2], &[]).reserving(1, &[2]),
+        case("a tie for the open seat", 2, &[9, 9, 2], &[2], &[0, 1]).reserving(1, &[2]),
+        case("a tie for each seat", 2, &[9, 9, 2, 2], &[], &[0, 1, 2, 3]).reserving(1, &[2, 3]),
+        case("two categories", 3, &[9, 8, 7, 2, 1], &[0, 2, 4], &[])
+            .reserving(1, &[2, 3])
+            .reserving(1, &[4]),
+        case("a category without a vote", 2, &[9, 8, 0], &[0, 1], &[]).reserving(1, &[2]),
+        case("a category withdrew", 2, &[9, 8, 2], &[0, 1], &[]).reserving(1, &[2]).without(&[2]),
         ranked("ranked", json!({"finding": "transferable"})),
         ranked("ranked and inquorate", json!({"finding": "inquorate", "needed": 13}))
             .quorum("13 members"),
@@ -190,7 +236,23 @@ fn invalid() -> Vec<Value> {
     let seats = |seats: u16| json!({"decides": {"seats": seats}});
     let quorum = |least| json!({"decides": {"seats": 1}, "least_turnout": least});
     let (one, majority) = (json!("one"), motion("more_than", share(1, 2)));
+    let reserved = |categories: &[(u16, &[u16])]| {
+        let category = |(seats, options): &(u16, &[u16])| json!({"category": "Some", "seats": seats, "options": options});
+        json!({"decides": {"seats": 2}, "reserved": Vec::from_iter(categories.iter().map(category))})
+    };
     let cases = [
+        (
+            "a method with no ranking",
+            2,
+            one.clone(),
+            json!({"decides": {"seats": 1}, "method": "scottish"}),
+        ),
+        ("no reserved seat", 4, one.clone(), reserved(&[(0, &[0])])),
+        ("more reserved seats than seats", 4, one.clone(), reserved(&[(2, &[0, 1]), (1, &[2])])),
+        ("more reserved seats than their options", 4, one.clone(), reserved(&[(2, &[0])])),
+        ("an option in two categories", 4, one.clone(), reserved(&[(1, &[0, 1]), (1, &[1])])),
+        ("a category out of order", 4, one.clone(), reserved(&[(1, &[1, 0])])),
+        ("a category with no such option", 4, one.clone(), reserved(&[(1, &[4])])),
         ("a motion with one option", 1, one.clone(), majority.clone()),
         ("a motion with four options", 4, one.clone(), majority.clone()),
         ("a motion of several choices", 2, json!({"up_to": {"max": 1}}), majority.clone()),
@@ -224,4 +286,32 @@ fn each_edge_case_is_declared_as_the_vectors_say() {
         fs::write(&path, format!("{vectors:#}\n")).unwrap();
     }
     assert!(fs::read_to_string(path).unwrap().parse::<Value>().unwrap() == vectors);
+}
+
+/// Tries every council that the reserved seats allow, for all counts of up to three votes for six options.
+#[test]
+fn the_elected_are_in_every_council_with_the_most_votes_and_the_tied_in_some() {
+    let case = Case::new("", Kind::UpTo { max: 3 }, Rule::seats(3), &[0; 6], json!({}));
+    let question = case.reserving(1, &[0, 1]).reserving(1, &[2, 3]).question;
+    let is_allowed =
+        |council: &u32| council.count_ones() == 3 && council & 0b11 != 0 && council & 0b1100 != 0;
+    for number in 0..3u64.pow(6) {
+        let counts = Vec::from_iter((0..6).map(|option| 1 + number / 3u64.pow(option) % 3));
+        let votes = |council: &u32| {
+            (0..6).filter(|it| council >> it & 1 == 1).map(|it| counts[it]).sum::<u64>()
+        };
+        let mut best = Vec::from_iter((0..64).filter(is_allowed));
+        let most = best.iter().map(votes).max().unwrap();
+        best.retain(|council| votes(council) == most);
+        let (in_all, in_any) = best.iter().fold((63, 0), |(all, any), it| (all & it, any | it));
+
+        let counted = QuestionTally { blank: 0, counts, rankings: None };
+        let Some(Finding::Elected { elected, tied }) =
+            Finding::of(&question, &counted, &[], 9, 9, 9)
+        else {
+            unreachable!()
+        };
+        let as_bits = |options: Vec<u16>| options.iter().map(|it| 1 << it).sum::<u32>();
+        assert_eq!((as_bits(elected), as_bits(tied)), (in_all, in_any - in_all), "{counted:?}");
+    }
 }

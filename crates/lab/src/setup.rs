@@ -353,6 +353,7 @@ impl<'a> Organiser<'a> {
             line: None,
             series: None,
             follows: None,
+            withdrawals: None,
             languages: vec![],
             title: settings.wording.as_ref().map_or("A rehearsal", |it| &it.title).into(),
             description: None,

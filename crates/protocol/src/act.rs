@@ -12,6 +12,7 @@ use parmix_crypto::{
 use crate::{
     Reason, Round,
     encode::encode,
+    outcome::Candidate,
     register_id::RegisterId,
     series::{Call, Series},
 };
@@ -70,6 +71,8 @@ pub enum Act {
     Close { round: RoundId, close_ms: u64 },
     /// A leader notes what this block has done to a round.
     Fact { round: RoundId, fact: Fact },
+    /// The organiser says that a candidate has withdrawn. The round's chain repeats this entry.
+    WithdrawCandidate { round: RoundId, candidate: Candidate },
 }
 
 /// An act, with what claims to be its author's signature, if it is of a kind that has an author.
@@ -85,6 +88,14 @@ impl Act {
     pub fn sign(self, register: RegisterId, key: &SigningKey) -> SignedAct {
         let signature = self.is_signed().then(|| key.sign(&self.signed_digest(register).0));
         SignedAct { body: self, signature }
+    }
+
+    /// The round whose chain must repeat it, in the same block.
+    pub fn repeated_in(&self) -> Option<RoundId> {
+        match *self {
+            Self::Close { round, .. } | Self::WithdrawCandidate { round, .. } => Some(round),
+            _ => None,
+        }
     }
 
     fn is_signed(&self) -> bool {

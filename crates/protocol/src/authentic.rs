@@ -33,6 +33,12 @@ impl Entry {
                     manifest.register.zip(manifest.series).ok_or(Reason::OutsideSeries)?;
                 Ok(close.check(register, &series.chair)?)
             }
+            Self::Withdrawal(withdrawal) => {
+                let manifest = board.round().manifest();
+                let (register, organiser) =
+                    manifest.register.zip(manifest.withdrawals).ok_or(Reason::BadSignature)?;
+                Ok(withdrawal.check(register, &organiser)?)
+            }
         }
     }
 

@@ -33,6 +33,8 @@ pub enum Entry {
     Opening(u32),
     /// From a chair: an [`Act::Close`].
     Close(SignedAct),
+    /// From the organiser: an [`Act::WithdrawCandidate`].
+    Withdrawal(SignedAct),
 }
 
 /// What a server can say on the board.
@@ -139,6 +141,9 @@ impl Entry {
             }
             Some((&ACT_TAG, _)) => match SignedAct::parse(&bytes) {
                 Ok(act) if matches!(act.body, Act::Close { .. }) => Ok(Self::Close(act)),
+                Ok(act) if matches!(act.body, Act::WithdrawCandidate { .. }) => {
+                    Ok(Self::Withdrawal(act))
+                }
                 _ => Err(Invalid::Malformed),
             },
             _ => Err(Invalid::Malformed),

@@ -110,6 +110,9 @@ pub struct Manifest {
     /// The round that it corrects.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub follows: Option<RoundId>,
+    /// The register's organiser, if they may put on the board that a candidate has withdrawn.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub withdrawals: Option<VerifyingKey>,
     /// T, the number of dishonest servers tolerated.
     pub tolerate: u16,
     /// The nodes that mix and hold key shares.
@@ -305,7 +308,9 @@ pub enum ManifestError {
     Constituencies,
     #[error("batches must be from 1 to {MAX_BATCHES}, and min_cell at least 1")]
     Batches,
-    #[error("a series, a line or a correction needs a register, and a register needs version 4")]
+    #[error(
+        "a series, a line, a withdrawal or a correction needs a register, and a register needs version 4"
+    )]
     Register,
     #[error("the early seal must come after the opening and before the close")]
     EarlySeal,
@@ -428,8 +433,7 @@ impl Manifest {
     /// Every text that members read.
     pub fn texts(&self) -> impl Iterator<Item = (&Text, Lines)> {
         let constituencies = &self.form.constituencies;
-        let local = constituencies.iter().flat_map(|constituency| &constituency.questions);
-        let asked = self.form.questions.iter().chain(local).flat_map(|question| {
+        let asked = self.form.all_questions().flat_map(|question| {
             let options = question.options.iter().map(|it| (&it.title, &it.description));
             [(&question.title, &question.description)].into_iter().chain(options)
         });
@@ -438,7 +442,9 @@ impl Manifest {
             [(title, Lines::One)].into_iter().chain(description.iter().map(|it| (it, Lines::Many)))
         });
         let names = constituencies.iter().map(|constituency| (&constituency.name, Lines::One));
-        texts.chain(names).chain(self.help.iter().map(|it| (it, Lines::Many)))
+        let rules = self.form.all_questions().flat_map(|question| &question.rule);
+        let categories = rules.flat_map(|rule| &rule.reserved).map(|it| (&it.category, Lines::One));
+        texts.chain(names).chain(categories).chain(self.help.iter().map(|it| (it, Lines::Many)))
     }
 
     /// The constituencies that it lists, or else the one that holds everybody. It must have passed its check.
@@ -465,7 +471,10 @@ impl Manifest {
         if !(OLDEST_VERSION..=VERSION).contains(&self.version) {
             return Err(ManifestError::Version(self.version));
         }
-        let needs_register = self.line.is_some() || self.series.is_some() || self.follows.is_some();
+        let needs_register = self.line.is_some()
+            || self.series.is_some()
+            || self.follows.is_some()
+            || self.withdrawals.is_some();
         if if self.register.is_some() { self.version < 4 } else { needs_register } {
             return Err(ManifestError::Register);
         }
@@ -507,6 +516,12 @@ impl Manifest {
         }
         if self.version == 3 && (self.batch_rows, self.one_batch_rows) != (0, 0) {
             return Err(ManifestError::Syntax("version 3 has no limits on a batch's rows".into()));
+        }
+        let mut rules = self.form.all_questions().flat_map(|question| &question.rule);
+        if self.version == 3 && !rules.all(|rule| rule.is_of_version_3()) {
+            return Err(ManifestError::Syntax(
+                "version 3 has no reserved seats, and one method of counting".into(),
+            ));
         }
         let early_seals = times.open_ms + 1..times.close_ms;
         if times.early_seal_ms != 0 && !early_seals.contains(&times.early_seal_ms) {

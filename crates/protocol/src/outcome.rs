@@ -2,12 +2,16 @@
 //!
 //! All arithmetic is on integers. `vectors/outcomes.json` has the edge cases.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-pub use crate::ballot::rule::{
-    Base, Comparison, Decides, Fraction, MAX_DENOMINATOR, Motion, Rule, RuleError, Turnout,
+pub use crate::ballot::{
+    rule::{
+        Base, Comparison, Decides, Fraction, MAX_DENOMINATOR, Method, Motion, Reserved, Rule,
+        RuleError, Turnout,
+    },
+    seats::{Candidate, Seating},
 };
 use crate::{
     ballot::{Kind, Question},
@@ -27,6 +31,9 @@ pub struct Declaration {
     pub electorate: u64,
     /// Those who took part, with a blank or a spoiled ballot too.
     pub turnout: u64,
+    /// The options that withdrew, in ascending order. The tally still has their votes, but they fill no seat.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub withdrawn: Vec<u16>,
     /// What follows by its rule.
     #[serde(flatten)]
     pub finding: Finding,
@@ -74,12 +81,25 @@ impl Declaration {
         questions: &[Question],
         tally: &Tally,
         electorate: u64,
+        withdrawn: &BTreeSet<Candidate>,
     ) -> Vec<Self> {
         let turnout = tally.ballots + tally.spoiled;
         let mut declarations = Vec::new();
         for (question, (asked, counted)) in questions.iter().zip(&tally.questions).enumerate() {
-            if let Some(finding) = Finding::of(asked, counted, tally.ballots, turnout, electorate) {
-                declarations.push(Self { constituency, question, electorate, turnout, finding });
+            let candidate = |option| Candidate { constituency, question: question as u32, option };
+            let withdrawn = withdrawn.range(candidate(0)..=candidate(u16::MAX));
+            let withdrawn = Vec::from_iter(withdrawn.map(|candidate| candidate.option));
+            if let Some(finding) =
+                Finding::of(asked, counted, &withdrawn, tally.ballots, turnout, electorate)
+            {
+                declarations.push(Self {
+                    constituency,
+                    question,
+                    electorate,
+                    turnout,
+                    withdrawn,
+                    finding,
+                });
             }
         }
         declarations
@@ -91,19 +111,20 @@ impl Finding {
     pub fn of(
         question: &Question,
         counted: &QuestionTally,
+        withdrawn: &[u16],
         ballots: u64,
         turnout: u64,
         electorate: u64,
     ) -> Option<Self> {
-        let rule = question.rule?;
+        let rule = question.rule.as_ref()?;
         let needed = rule.least_turnout.map_or(0, |least| least.needed(electorate));
         if turnout < needed {
             return Some(Self::Inquorate { needed });
         }
         Some(match (rule.decides, question.kind) {
             (Decides::Motion(motion), _) => decide(motion, counted, ballots, electorate),
-            (Decides::Seats(seats), Kind::One | Kind::UpTo { .. }) => {
-                elect(seats.into(), &counted.counts)
+            (Decides::Seats(_), Kind::One | Kind::UpTo { .. }) => {
+                elect(question, &counted.counts, withdrawn)
             }
             (Decides::Seats(_), Kind::Ranked { .. }) => Self::Transferable,
         })
@@ -122,17 +143,21 @@ fn decide(motion: Motion, counted: &QuestionTally, ballots: u64, electorate: u64
     if votes >= majority.needed { Finding::Carried(majority) } else { Finding::Lost(majority) }
 }
 
-fn elect(seats: usize, counts: &[u64]) -> Finding {
-    let mut standing = Vec::from_iter((0..).zip(counts.iter().copied()));
-    standing.sort_by_key(|&(option, votes)| (Reverse(votes), option));
-    // An option is elected only if it beats the best of those that get no seat, or 0 if there are none.
-    let to_beat = standing.get(seats).map_or(0, |&(_, votes)| votes);
+/// Seats go by the most votes, to each option for which one is left. An option is elected if it gets one in every order
+/// of those with equal votes, and tied if it gets one only in some.
+fn elect(question: &Question, counts: &[u64], withdrawn: &[u16]) -> Finding {
+    let may_win =
+        |option: usize| counts.get(option) > Some(&0) && !withdrawn.contains(&(option as u16));
+    let mut standing = Vec::from_iter((0..counts.len()).filter(|&option| may_win(option)));
+    standing.sort_by_key(|&option| Reverse(counts.get(option)));
+    let mut seating = Seating::new(question, may_win);
     let (mut elected, mut tied) = (Vec::new(), Vec::new());
-    for (option, votes) in standing {
-        if votes > to_beat {
-            elected.push(option);
-        } else if votes == to_beat && votes > 0 && elected.len() < seats {
-            tied.push(option);
+    for level in standing.chunk_by(|&a, &b| counts.get(a) == counts.get(b)) {
+        let hopeful = Vec::from_iter(level.iter().copied().filter(|&it| seating.has_room_for(it)));
+        hopeful.iter().for_each(|&option| seating.add(option));
+        for option in hopeful {
+            let list = if seating.needs(option) { &mut elected } else { &mut tied };
+            list.push(option as u16);
         }
     }
     Finding::Elected { elected, tied }

@@ -302,6 +302,7 @@ impl Register {
             ("servers", manifest.servers == Vec::from_iter(servers)),
             ("witnesses", manifest.witnesses == self.witnesses_for(manifest.nonce)),
             ("roll", (manifest.members, manifest.roll) == (file.members, file.roll)),
+            ("organiser", manifest.withdrawals.is_none_or(|key| key == file.organiser)),
             ("issuers", Issuing { paper: 0, ..manifest.issuing.clone() } == file.issuing),
             ("constituencies", seats.eq(file.constituencies.iter().copied())),
             ("latest cutoff", manifest.times.latest_cutoff_ms <= file.ends_ms),

@@ -12,7 +12,7 @@ use crate::{
     anonymity::{self, Scenario},
     constituency::ConstituencyId,
     manifest::Manifest,
-    outcome::Declaration,
+    outcome::{Candidate, Declaration},
     partition::is_short,
     tally::Tally,
 };
@@ -431,12 +431,12 @@ impl RoundResult {
             changes: progress.credentials().changes(),
             remixes: RemixReport::all(progress),
         };
-        Ok(Some(result.declared(progress.round().manifest())))
+        Ok(Some(result.declared(progress.round().manifest(), progress.withdrawn())))
     }
 
     /// This result, with the declarations that follow from the rest of it.
     #[must_use]
-    pub fn declared(self, manifest: &Manifest) -> Self {
+    pub fn declared(self, manifest: &Manifest, withdrawn: &BTreeSet<Candidate>) -> Self {
         let mut declarations = Vec::new();
         for (constituency, entitled) in self.electorates(manifest) {
             if let Some(tally) = self.outcome.tally_of(constituency) {
@@ -446,10 +446,18 @@ impl RoundResult {
                     questions,
                     tally,
                     entitled.into(),
+                    withdrawn,
                 ));
             }
         }
         Self { declarations, ..self }
+    }
+
+    /// The options that withdrew from a common question, or from a constituency's own.
+    pub fn withdrawn(&self, constituency: Option<ConstituencyId>, question: usize) -> &[u16] {
+        let is_of_it =
+            |it: &&Declaration| (it.constituency, it.question) == (constituency, question);
+        self.declarations.iter().find(is_of_it).map_or(&[], |declared| &declared.withdrawn)
     }
 
     /// How many were entitled to answer the common questions, and then each constituency's own.

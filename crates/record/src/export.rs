@@ -74,7 +74,12 @@ pub fn blt_of(
 ) -> Option<impl Iterator<Item = String> + Send + use<>> {
     let counted = result.outcome.tally_of(constituency)?.questions.get(question)?;
     let asked = form.questions_of(constituency).get(question)?;
-    Some(blt_chunks(asked, counted.rankings.as_ref()?, seats))
+    Some(blt_chunks(
+        asked,
+        counted.rankings.as_ref()?,
+        result.withdrawn(constituency, question),
+        seats,
+    ))
 }
 
 /// One comment as a line of CSV.
@@ -88,21 +93,31 @@ pub fn comment_csv(comment: &str) -> String {
 /// the question's own, or one.
 pub fn blt(form: &Form, tally: &Tally, question: usize, seats: Option<usize>) -> Option<String> {
     let rankings = tally.questions.get(question)?.rankings.as_ref()?;
-    Some(blt_of_rankings(form.questions.get(question)?, rankings, seats))
+    Some(blt_of_rankings(form.questions.get(question)?, rankings, &[], seats))
 }
 
 /// [`blt`] for rankings that need not all be in a record.
-pub fn blt_of_rankings(question: &Question, rankings: &Rankings, seats: Option<usize>) -> String {
-    blt_chunks(question, rankings, seats).collect()
+pub fn blt_of_rankings(
+    question: &Question,
+    rankings: &Rankings,
+    withdrawn: &[u16],
+    seats: Option<usize>,
+) -> String {
+    blt_chunks(question, rankings, withdrawn, seats).collect()
 }
 
 fn blt_chunks(
     question: &Question,
     rankings: &Rankings,
+    withdrawn: &[u16],
     seats: Option<usize>,
 ) -> impl Iterator<Item = String> + Send + use<> {
     let seats = seats.or(question.seats()).unwrap_or(1);
-    let head = format!("{} {seats}\n", question.options.len());
+    let mut head = format!("{} {seats}\n", question.options.len());
+    if !withdrawn.is_empty() {
+        let negated = withdrawn.iter().map(|&option| format!("-{}", u32::from(option) + 1));
+        head += &(Vec::from_iter(negated).join(" ") + "\n");
+    }
     let mut tail = String::from("0\n");
     for name in question.options.iter().map(|option| &option.title).chain([&question.title]) {
         // The format has no escapes.

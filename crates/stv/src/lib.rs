@@ -1,24 +1,29 @@
 //! Names the winners of a ranked question by the single transferable vote (STV).
 //!
-//! The rule is Meek's method, as the reference rule that `docs/spec.md` names, and `meek.rs` counts
-//! it. Winners are not part of the record: they follow from its verified rankings, so any
-//! program for Meek's method can count them again from the BLT file.
+//! `meek.rs` and `scottish.rs` count by the two methods that `docs/spec.md` names, and `field.rs` applies withdrawals and
+//! reserved seats to both. Winners are not part of the record: they follow from its verified rankings, so another
+//! program can count them again from the BLT file.
 
+mod field;
 mod meek;
+mod scottish;
 mod stages;
 
 use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{
     ballot::{Form, Question},
     constituency::ConstituencyId,
-    outcome::Finding,
+    outcome::{Finding, Method},
     result::{Outcome, RoundResult},
-    tally::QuestionTally,
+    tally::{QuestionTally, Rankings},
 };
 use serde::Serialize;
 
 pub use crate::stages::{Fate, Stage, Standing, Step, WonByLot};
-use crate::{meek::Meek, stages::Sheet};
+use crate::{
+    field::Field,
+    stages::{ONE, Sheet},
+};
 
 /// The count of one question.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, utoipa::ToSchema)]
@@ -41,6 +46,9 @@ pub struct Count {
     /// The figures behind every stage.
     #[serde(skip)]
     pub standings: Vec<Standing>,
+    /// The options that took no part. The question's declaration lists them.
+    #[serde(skip)]
+    pub withdrawn: Vec<u16>,
 }
 
 /// The question has no seats, or the tally has no rankings that fit it. No verified result gives this.
@@ -57,7 +65,10 @@ pub fn count_all(form: &Form, result: &RoundResult) -> Result<Vec<Count>, Uncoun
         let question = form.questions_of(constituency).get(number);
         let (question, tally) = question.zip(tally).ok_or(Uncountable(number))?;
         let lot = lot_of(result, constituency, number).ok_or(Uncountable(number))?;
-        counts.push(Count { constituency, ..count(number, question, tally, lot)? });
+        counts.push(Count {
+            constituency,
+            ..count(number, question, tally, &declared.withdrawn, lot)?
+        });
     }
     Ok(counts)
 }
@@ -67,19 +78,34 @@ pub fn count(
     number: usize,
     question: &Question,
     tally: &QuestionTally,
+    withdrawn: &[u16],
     lot: Vec<u16>,
 ) -> Result<Count, Uncountable> {
-    let (seats, rankings) =
-        question.seats().zip(tally.rankings.as_ref()).ok_or(Uncountable(number))?;
-    let meek =
-        Meek::new(rankings, question.options.len(), seats, &lot).ok_or(Uncountable(number))?;
-    let standings = if rankings.is_empty() { Vec::new() } else { meek.count() };
-    let count = Count { question: number, lot, standings, ..Count::default() };
+    let rankings = tally.rankings.as_ref().filter(|rankings| fit(question, rankings));
+    let (rankings, field) =
+        rankings.zip(Field::new(question, withdrawn, &lot)).ok_or(Uncountable(number))?;
+    let mut ranked = rankings.iter().flat_map(|(ranking, _)| ranking);
+    let standings = match question.method() {
+        _ if ranked.all(|option| withdrawn.contains(&option)) => Vec::new(),
+        None => meek::count(rankings, field),
+        Some(Method::Scottish) => scottish::count(rankings, field),
+    };
+    let count =
+        Count { question: number, lot, standings, withdrawn: withdrawn.into(), ..Count::default() };
     let winners = Vec::from_iter(count.stages().filter_map(Stage::winner));
     let tied = count.stages().any(Stage::used_the_lot);
     let won_by_lot = WonByLot::all(&Vec::from_iter(count.stages()), &winners);
     let steps = Vec::from_iter(count.stages().map(Stage::step));
     Ok(Count { winners, tied, won_by_lot, steps, ..count })
+}
+
+/// Whether the rankings have only the question's options, and their votes can be added up.
+fn fit(question: &Question, rankings: &Rankings) -> bool {
+    let mut ranked = rankings.iter().flat_map(|(ranking, _)| ranking);
+    let ballots = rankings.iter().try_fold(0, |sum: u64, (_, more)| sum.checked_add(more));
+    // A candidate's votes and the surplus are added, and each may be nearly all.
+    ballots.and_then(|ballots| ballots.checked_mul(2 * ONE)).is_some()
+        && ranked.all(|option| usize::from(option) < question.options.len())
 }
 
 impl Count {
@@ -90,7 +116,7 @@ impl Count {
 
     /// Every option's votes at every stage, for people to read.
     pub fn sheet(&self, question: &Question) -> String {
-        Sheet(question, &self.standings).to_string()
+        Sheet { question, withdrawn: &self.withdrawn, standings: &self.standings }.to_string()
     }
 
     /// What the lot did, if it was needed.

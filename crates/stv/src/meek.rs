@@ -4,108 +4,69 @@
 
 use parmix_protocol::tally::{Rankings, RankingsBuilder};
 
-use crate::stages::{ONE, Stage, Standing};
+use crate::{
+    field::{Field, Status},
+    stages::{ONE, Stage, Standing},
+};
 
 /// Surpluses are passed on until less than 10⁻⁶ of a vote is left.
 const OMEGA: u64 = 1000;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Status {
-    Hopeful,
-    Elected,
-    Excluded,
-}
-
-#[derive(Clone, Copy)]
-struct Candidate {
-    status: Status,
-    /// The part that it keeps of whatever reaches it.
-    keep_factor: u64,
-    votes: u64,
-}
-
 /// A count in progress.
-pub(crate) struct Meek<'a> {
+struct Meek<'a> {
     rankings: &'a Rankings,
-    seats: usize,
-    lot: &'a [u16],
-    candidates: Vec<Candidate>,
+    field: Field,
+    /// The part that each option keeps of whatever reaches it.
+    keep_factors: Vec<u64>,
     quota: u64,
     surplus: u64,
     standings: Vec<Standing>,
 }
 
-impl<'a> Meek<'a> {
-    /// Step A. There is no count unless the lot has each option once, the rankings have no other, and the votes fit.
-    pub(crate) fn new(
-        rankings: &'a Rankings,
-        options: usize,
-        seats: usize,
-        lot: &'a [u16],
-    ) -> Option<Self> {
-        let mut drawn = Vec::from_iter(lot.iter().map(|&option| usize::from(option)));
-        drawn.sort_unstable();
-        let mut ranked = rankings.iter().flat_map(|(ranking, _)| ranking);
-        if !drawn.into_iter().eq(0..options) || ranked.any(|it| usize::from(it) >= options) {
-            return None;
+/// Counts to the end, and gives the standing at each decision.
+pub(crate) fn count(rankings: &Rankings, field: Field) -> Vec<Standing> {
+    // A
+    let keep_factors = vec![ONE; field.candidates.len()];
+    let mut meek =
+        Meek { rankings, field, keep_factors, quota: 0, surplus: 0, standings: Vec::new() };
+    // This decides nothing. It gives their first votes to options that are passed over at once.
+    meek.distribute(&meek.paths());
+    // B.1
+    while meek.field.is_contested() {
+        let mut stages = meek.field.pass_over();
+        if stages.is_empty() {
+            // B.2.c or B.3
+            stages =
+                if meek.iterate() { meek.field.elect(meek.quota) } else { meek.exclude_lowest() };
         }
-        let ballots = rankings.iter().try_fold(0, |sum: u64, (_, more)| sum.checked_add(more))?;
-        // A candidate's votes and the surplus are added, and each may be nearly all.
-        ballots.checked_mul(2 * ONE)?;
-        let hopeful = Candidate { status: Status::Hopeful, keep_factor: ONE, votes: 0 };
-        let candidates = vec![hopeful; options];
-        Some(Self { rankings, seats, lot, candidates, quota: 0, surplus: 0, standings: Vec::new() })
+        meek.note(stages);
     }
-
-    /// Counts to the end, and gives the standing at each decision.
-    pub(crate) fn count(mut self) -> Vec<Standing> {
-        // B.1
-        while self.open_seats() > 0 && self.hopefuls().count() > self.open_seats() {
-            let winners = self.iterate();
-            if winners.is_empty() {
-                self.exclude_lowest();
-            } else {
-                self.elect(&winners);
-            }
-        }
-        if self.open_seats() > 0 {
-            self.elect_remaining();
-        }
-        self.standings
+    // C.1
+    if meek.field.open_seats() > 0 {
+        // This decides nothing. It lets the sheet show where the last exclusion's votes went.
+        meek.distribute(&meek.paths());
+        let stages = meek.field.elect_remaining();
+        meek.note(stages);
     }
+    meek.standings
+}
 
-    fn open_seats(&self) -> usize {
-        self.seats.saturating_sub(self.elected().count())
-    }
-
-    fn elected(&self) -> impl Iterator<Item = &Candidate> {
-        self.candidates.iter().filter(|candidate| candidate.status == Status::Elected)
-    }
-
-    /// Each hopeful option, and its votes.
-    fn hopefuls(&self) -> impl Iterator<Item = (usize, u64)> {
-        let numbered = self.candidates.iter().enumerate();
-        numbered
-            .filter(|(_, it)| it.status == Status::Hopeful)
-            .map(|(option, it)| (option, it.votes))
-    }
-
-    /// B.2: passes surpluses on until some hopefuls reach the quota, and gives those. If it gives none, one must go.
-    fn iterate(&mut self) -> Vec<usize> {
+impl Meek<'_> {
+    /// B.2: passes surpluses on until some hopefuls reach the quota. If it returns false, one must go instead.
+    fn iterate(&mut self) -> bool {
         let paths = self.paths();
         let mut last_surplus = u64::MAX;
         loop {
             self.distribute(&paths);
-            let reached = self.hopefuls().filter(|&(_, votes)| votes >= self.quota);
-            let winners = Vec::from_iter(reached.map(|(option, _)| option));
+            let winners = self.field.reaching(self.quota).len();
             // Rounding can leave the elected a hair under the quota, and so bring one hopeful too many up to it.
             // Those are level but for that hair, so exclusions and the lot decide among them.
-            if winners.len() > self.open_seats() {
-                return Vec::new();
+            if winners > self.field.open_seats() {
+                return false;
             }
             // B.2.e
-            if !winners.is_empty() || self.surplus < OMEGA || self.surplus >= last_surplus {
-                return winners;
+            if winners > 0 || self.surplus < OMEGA || self.surplus >= last_surplus {
+                return winners > 0;
             }
             last_surplus = self.surplus;
             self.lower_keep_factors();
@@ -119,13 +80,13 @@ impl<'a> Meek<'a> {
         for (ranking, ballots) in self.rankings.iter() {
             path.clear();
             for option in ranking {
-                match self.candidates.get(usize::from(option)).map(|it| it.status) {
-                    Some(Status::Hopeful) => {
+                match self.field.status(option.into()) {
+                    Status::Hopeful => {
                         path.push(option);
                         break;
                     }
-                    Some(Status::Elected) => path.push(option),
-                    Some(Status::Excluded) | None => {}
+                    Status::Elected => path.push(option),
+                    Status::Excluded => {}
                 }
             }
             paths.add(&path, ballots);
@@ -135,78 +96,49 @@ impl<'a> Meek<'a> {
 
     /// B.2.a, B.2.b and B.2.d: the votes, the quota and the surplus.
     fn distribute(&mut self, paths: &Rankings) {
-        self.candidates.iter_mut().for_each(|candidate| candidate.votes = 0);
+        let candidates = &mut self.field.candidates;
+        candidates.iter_mut().for_each(|candidate| candidate.votes = 0);
         for (path, ballots) in paths.iter() {
             let mut weight = ONE;
-            for option in path {
-                let Some(candidate) = self.candidates.get_mut(usize::from(option)) else {
+            for option in path.map(usize::from) {
+                let Some((candidate, keep_factor)) =
+                    candidates.get_mut(option).zip(self.keep_factors.get(option))
+                else {
                     continue;
                 };
-                let kept = (weight * candidate.keep_factor).div_ceil(ONE);
+                let kept = (weight * keep_factor).div_ceil(ONE);
                 candidate.votes += kept * ballots;
                 weight -= kept;
             }
         }
-        let total: u64 = self.candidates.iter().map(|candidate| candidate.votes).sum();
-        self.quota = total / (self.seats as u64 + 1) + 1;
-        let held: u64 = self.elected().map(|candidate| candidate.votes).sum();
-        self.surplus = held.saturating_sub(self.quota * self.elected().count() as u64);
+        let total: u64 = candidates.iter().map(|candidate| candidate.votes).sum();
+        self.quota = total / (self.field.seats as u64 + 1) + 1;
+        let held: u64 = self.field.all(Status::Elected).map(|(_, votes)| votes).sum();
+        self.surplus =
+            held.saturating_sub(self.quota * self.field.all(Status::Elected).count() as u64);
     }
 
     /// B.2.f
     fn lower_keep_factors(&mut self) {
         let (one, quota) = (u128::from(ONE), u128::from(self.quota));
-        for candidate in self.candidates.iter_mut().filter(|it| it.status == Status::Elected) {
-            let product = (u128::from(candidate.keep_factor) * quota).div_ceil(one);
-            let quotient = (product * one).div_ceil(candidate.votes.max(1).into());
+        for (option, votes) in self.field.all(Status::Elected) {
+            let Some(keep_factor) = self.keep_factors.get_mut(option) else { continue };
+            let product = (u128::from(*keep_factor) * quota).div_ceil(one);
+            let quotient = (product * one).div_ceil(votes.max(1).into());
             // Rounding up must not let anyone keep more than a whole ballot.
-            candidate.keep_factor = quotient.min(one) as u64;
+            *keep_factor = quotient.min(one) as u64;
         }
-    }
-
-    /// B.2.c
-    fn elect(&mut self, winners: &[usize]) {
-        let quota = self.quota;
-        let stage = |&option| Stage::Elected { option, votes: self.votes_of(option), quota };
-        self.decide(Vec::from_iter(winners.iter().map(stage)));
     }
 
     /// B.3. Whoever is no further above the lowest than the surplus that is left is tied with it.
-    fn exclude_lowest(&mut self) {
-        let lowest = self.hopefuls().map(|(_, votes)| votes).min().unwrap_or(0);
-        let tied = self.hopefuls().filter(|&(_, votes)| votes <= lowest + self.surplus);
-        let mut tied_with = Vec::from_iter(tied.map(|(option, _)| option));
-        let mut by_lot = self.lot.iter().map(|&option| usize::from(option));
-        let Some(option) = by_lot.find(|it| tied_with.binary_search(it).is_ok()) else { return };
-        tied_with.retain(|&other| other != option);
-        self.decide(vec![Stage::Excluded { option, votes: self.votes_of(option), tied_with }]);
+    fn exclude_lowest(&mut self) -> Vec<Stage> {
+        let lowest = self.field.excludable().map(|(_, votes)| votes).min().unwrap_or(0);
+        let tied = self.field.excludable().filter(|&(_, votes)| votes <= lowest + self.surplus);
+        self.field.exclude_one_of(tied.map(|(option, _)| option).collect())
     }
 
-    /// C.1
-    fn elect_remaining(&mut self) {
-        // This decides nothing. It lets the sheet show where the last exclusion's votes went.
-        self.distribute(&self.paths());
-        let remaining = self.hopefuls().map(|(option, votes)| Stage::Remaining { option, votes });
-        self.decide(Vec::from_iter(remaining));
-    }
-
-    fn votes_of(&self, option: usize) -> u64 {
-        self.candidates.get(option).map_or(0, |candidate| candidate.votes)
-    }
-
-    fn decide(&mut self, stages: Vec<Stage>) {
-        for stage in &stages {
-            let (option, status) = match *stage {
-                Stage::Elected { option, .. } | Stage::Remaining { option, .. } => {
-                    (option, Status::Elected)
-                }
-                Stage::Excluded { option, .. } => (option, Status::Excluded),
-            };
-            if let Some(candidate) = self.candidates.get_mut(option) {
-                candidate.status = status;
-            }
-        }
-        let votes = Vec::from_iter(self.candidates.iter().map(|candidate| candidate.votes));
-        self.standings.push(Standing { votes, quota: self.quota, surplus: self.surplus, stages });
+    fn note(&mut self, stages: Vec<Stage>) {
+        let (votes, quota, surplus) = (self.field.votes(), self.quota, self.surplus);
+        self.standings.push(Standing { votes, quota, surplus, stages, transfer: None });
     }
 }

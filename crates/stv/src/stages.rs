@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, fmt};
 
-use parmix_protocol::ballot::Question;
+use parmix_protocol::{ballot::Question, outcome::Method};
 use serde::Serialize;
 
 /// One vote. Votes, weights and keep factors are whole numbers of billionths.
@@ -18,6 +18,8 @@ pub enum Stage {
     Elected { option: usize, votes: u64, quota: u64 },
     /// `tied_with` is empty unless the lot chose it.
     Excluded { option: usize, votes: u64, tied_with: Vec<usize> },
+    /// The seats that were left were reserved for others.
+    PassedOver { option: usize, votes: u64 },
     /// No more options were left than seats.
     Remaining { option: usize, votes: u64 },
 }
@@ -45,6 +47,8 @@ pub enum Fate {
     Excluded,
     /// It was tied for the fewest, and the lot chose it.
     ExcludedByLot,
+    /// The seats that were left were reserved for others.
+    PassedOver,
 }
 
 /// A tie in which the lot gave seats.
@@ -96,21 +100,48 @@ pub struct Standing {
     pub(crate) quota: u64,
     pub(crate) surplus: u64,
     pub(crate) stages: Vec<Stage>,
+    pub(crate) transfer: Option<Transfer>,
+}
+
+/// In the Scottish count, the option whose surplus is passed on next.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Transfer {
+    pub(crate) option: usize,
+    /// Whether the lot put it before an equal surplus.
+    pub(crate) by_lot: bool,
+}
+
+impl Standing {
+    /// Each option's votes, in billionths.
+    pub fn votes(&self) -> &[u64] {
+        &self.votes
+    }
 }
 
 /// Every standing of a count, to all nine decimal places.
-pub(crate) struct Sheet<'a>(pub(crate) &'a Question, pub(crate) &'a [Standing]);
+pub(crate) struct Sheet<'a> {
+    pub(crate) question: &'a Question,
+    pub(crate) withdrawn: &'a [u16],
+    pub(crate) standings: &'a [Standing],
+}
 
 impl fmt::Display for Sheet<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let &Self(question, standings) = self;
+        let &Self { question, withdrawn, standings } = self;
         writeln!(f, "Election: {}", &*question.title)?;
-        writeln!(
-            f,
-            "Rule: Meek's method, by the Proportional Representation Foundation's reference rule"
-        )?;
+        let rule = match question.method() {
+            None => "Meek's method, by the Proportional Representation Foundation's reference rule",
+            Some(Method::Scottish) => "the Scottish rules (weighted inclusive Gregory method)",
+        };
+        writeln!(f, "Rule: {rule}")?;
         writeln!(f, "Seats: {}", question.seats().unwrap_or(0))?;
-        let mut excluded = BTreeSet::new();
+        for reserved in question.rule.iter().flat_map(|rule| &rule.reserved) {
+            writeln!(f, "Reserved for {}: {}", &*reserved.category, reserved.seats)?;
+        }
+        let mut excluded = BTreeSet::from_iter(withdrawn.iter().map(|&it| usize::from(it)));
+        for &option in &excluded {
+            writeln!(f, "Withdrawn: {}", title(question, option))?;
+        }
         for (number, standing) in (1..).zip(standings) {
             writeln!(f, "\nCount {number}")?;
             for (option, &votes) in standing.votes.iter().enumerate() {
@@ -121,10 +152,14 @@ impl fmt::Display for Sheet<'_> {
             writeln!(f, "Quota: {}", exact(standing.quota))?;
             writeln!(f, "Surplus not passed on: {}", exact(standing.surplus))?;
             for stage in &standing.stages {
-                if let Stage::Excluded { option, .. } = stage {
+                if let Stage::Excluded { option, .. } | Stage::PassedOver { option, .. } = stage {
                     excluded.insert(*option);
                 }
                 stage.write(f, question)?;
+            }
+            if let Some(Transfer { option, by_lot }) = standing.transfer {
+                let how = if by_lot { ", chosen by lot" } else { "" };
+                writeln!(f, "Transfer surplus{how}: {}", title(question, option))?;
             }
         }
         writeln!(f)
@@ -135,18 +170,20 @@ impl Stage {
     pub(crate) fn winner(&self) -> Option<u16> {
         match *self {
             Self::Elected { option, .. } | Self::Remaining { option, .. } => Some(option as u16),
-            Self::Excluded { .. } => None,
+            Self::Excluded { .. } | Self::PassedOver { .. } => None,
         }
     }
 
     pub(crate) fn step(&self) -> Step {
         let (&Self::Elected { option, votes, .. }
         | &Self::Excluded { option, votes, .. }
+        | &Self::PassedOver { option, votes }
         | &Self::Remaining { option, votes }) = self;
         let fate = match self {
             Self::Elected { .. } | Self::Remaining { .. } => Fate::Elected,
             Self::Excluded { .. } if self.used_the_lot() => Fate::ExcludedByLot,
             Self::Excluded { .. } => Fate::Excluded,
+            Self::PassedOver { .. } => Fate::PassedOver,
         };
         Step {
             option: option as u16,
@@ -164,6 +201,9 @@ impl Stage {
             Self::Elected { option, .. } => writeln!(f, "Elect: {}", title(question, *option)),
             Self::Remaining { option, .. } => {
                 writeln!(f, "Elect remaining: {}", title(question, *option))
+            }
+            Self::PassedOver { option, .. } => {
+                writeln!(f, "Exclude for reserved seats: {}", title(question, *option))
             }
             Self::Excluded { option, tied_with, .. } => {
                 let title = title(question, *option);
@@ -196,6 +236,11 @@ impl Stage {
                     "{title} is excluded with {votes}, {why}. Those pass to the next preferences."
                 )
             }
+            Self::PassedOver { option, votes } => format!(
+                "{} is excluded with {}, since the seats that are left are reserved for others.",
+                title(question, *option),
+                as_votes(*votes)
+            ),
             Self::Remaining { option, votes } => format!(
                 "{} is elected with {}, since no more candidates are left than seats.",
                 title(question, *option),

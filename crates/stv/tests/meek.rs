@@ -92,6 +92,7 @@ impl Election {
                 question: 0,
                 electorate: 0,
                 turnout: 0,
+                withdrawn: vec![],
                 finding,
             }],
             blamed: vec![],
@@ -132,7 +133,7 @@ fn a_seat_that_the_lot_gave_is_told_as_such_and_no_other_is() {
             option.title = name.into();
         }
         let count =
-            parmix_stv::count(0, question, &election.tally.questions[0], lot.into()).unwrap();
+            parmix_stv::count(0, question, &election.tally.questions[0], &[], lot.into()).unwrap();
         (count.lot_in_words(question).unwrap(), serde_json::to_string(&count.steps).unwrap())
     };
     let (words, steps) = told(2, &[(5, &[0]), (5, &[1])], &[1, 0]);
@@ -150,7 +151,7 @@ fn an_exact_tie_for_the_last_seat_goes_to_the_lot() {
     let election = Election::tied_for_the_last_seat();
     let (question, tally) = (&election.form.questions[0], &election.tally.questions[0]);
     for (lot, winners) in [([4, 1, 3, 0, 5, 2], [0, 1, 2, 3]), ([2, 1, 3, 0, 5, 4], [0, 1, 3, 4])] {
-        let mut count = parmix_stv::count(0, question, tally, lot.into()).unwrap();
+        let mut count = parmix_stv::count(0, question, tally, &[], lot.into()).unwrap();
         count.winners.sort_unstable();
         assert_eq!((count.winners, count.tied), (winners.into(), true));
     }
@@ -197,7 +198,9 @@ fn nobody_wins_if_every_ballot_is_blank() {
 fn a_question_without_seats_is_not_counted() {
     let Election { mut form, tally } = Election::new(2, 1, &[(1, &[0])]);
     form.questions[0].rule = None;
-    assert!(parmix_stv::count(0, &form.questions[0], &tally.questions[0], vec![0, 1]).is_err());
+    assert!(
+        parmix_stv::count(0, &form.questions[0], &tally.questions[0], &[], vec![0, 1]).is_err()
+    );
 }
 
 #[test]
@@ -221,7 +224,7 @@ fn the_stages_elect_just_the_winners() {
         let count = election.count(0);
         let elected = count.stages().filter_map(|stage| match *stage {
             Stage::Elected { option, .. } | Stage::Remaining { option, .. } => Some(option as u16),
-            Stage::Excluded { .. } => None,
+            Stage::Excluded { .. } | Stage::PassedOver { .. } => None,
         });
         assert_eq!(Vec::from_iter(elected), count.winners);
         assert_eq!(count.tied, count.sheet(&election.form.questions[0]).contains("Break tie"));

@@ -114,8 +114,9 @@ fn show<'a>(
             Some(item) => {
                 lacks_paper = item.awaits_paper();
                 let rankings = item.last().and_then(|last| last.counts.tally.rankings.as_ref());
-                rankings
-                    .map(|rankings| export::blt_of_rankings(item.question, rankings, args.seats))
+                rankings.map(|rankings| {
+                    export::blt_of_rankings(item.question, rankings, &item.withdrawn, args.seats)
+                })
             }
             None => {
                 export::blt_of(form, result, place.0, place.1, args.seats).map(String::from_iter)

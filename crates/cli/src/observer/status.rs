@@ -331,6 +331,18 @@ impl fmt::Display for Words<'_> {
                 "  MISSING: blobs/{blob}. If no node serves it within ten minutes, its track is mixed again."
             )?;
         }
+        for candidate in &status.withdrawn {
+            if let Some(election) = candidate.election(&round.manifest().form)
+                && let Some(option) = election.options.get(usize::from(candidate.option))
+            {
+                writeln!(
+                    f,
+                    "{} has withdrawn from \"{}\".",
+                    printable(&option.title),
+                    printable(&election.title)
+                )?;
+            }
+        }
         for remix in &status.remixes {
             let signers = node_names(round, remix.servers.iter().copied());
             writeln!(

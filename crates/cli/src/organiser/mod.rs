@@ -8,6 +8,7 @@ mod invite;
 mod new;
 mod pages;
 mod propose;
+mod withdraw;
 
 use std::process::ExitCode;
 
@@ -25,6 +26,8 @@ pub enum Command {
     Finish(finish::Args),
     /// Organiser, step 5: destroy the letters once they are sent, and all other secrets after the round
     Forget(forget::Args),
+    /// Organiser: declare in public that a candidate has withdrawn
+    Withdraw(withdraw::Args),
     /// Anyone: say in words what a manifest asks and tolerates
     Explain(explain::Args),
     /// Anyone: build a round's ballot page and checker again, to compare them with those that are served
@@ -40,6 +43,7 @@ impl Command {
             Self::Invite(args) => invite::run(&args),
             Self::Finish(args) => finish::run(&args),
             Self::Forget(args) => forget::run(&args),
+            Self::Withdraw(args) => withdraw::run(args),
             Self::Explain(args) => explain::run(&args),
             Self::Pages(args) => pages::run(&args),
         }

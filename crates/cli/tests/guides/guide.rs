@@ -9,7 +9,8 @@ use std::{
 
 use rustix::process::{Pid, Signal, kill_process};
 
-const GUIDES: [&str; 5] = [
+const GUIDES: [&str; 6] = [
+    include_str!("../../../../docs/elections.md"),
     include_str!("../../../../docs/meeting.md"),
     include_str!("../../../../docs/help-desk.md"),
     include_str!("../../../../docs/operator.md"),

@@ -20,6 +20,7 @@ mod model;
 mod office;
 mod paper;
 mod reruns;
+mod rulebook;
 mod series;
 mod wording;
 
@@ -277,6 +278,7 @@ fn every_command_in_the_guides_is_followed_here_unless_it_needs_root() {
         include_str!("meeting.rs"),
         include_str!("paper.rs"),
         include_str!("reruns.rs"),
+        include_str!("rulebook.rs"),
         include_str!("series.rs"),
     ]
     .concat();

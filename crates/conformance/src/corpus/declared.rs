@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use parmix_protocol::{
     Action, Changes,
-    outcome::{Decides, Rule, Turnout},
+    outcome::{Decides, Turnout},
 };
 use parmix_record::folder;
 use serde_json::{Value, json};
@@ -15,8 +15,11 @@ const REVEAL_MS: u64 = Plan::EMBARGOED.reveal_ms;
 
 /// The small round's 11 inputs give its first question 4 for, 3 against, 2 abstentions, a blank and a spoiled ballot.
 fn ruled(motion: &str, least_turnout: Option<Turnout>) -> Plan {
-    let motion = Rule { decides: Decides::Motion(motion.parse().unwrap()), least_turnout };
-    Plan { rules: [Some(motion), Some(Rule::seats(3)), Some(Rule::seats(2))], ..Plan::PAPER }
+    let motion = (Decides::Motion(motion.parse().unwrap()), least_turnout);
+    Plan {
+        rules: [Some(motion), Some((Decides::Seats(3), None)), Some((Decides::Seats(2), None))],
+        ..Plan::PAPER
+    }
 }
 
 pub(super) fn honest() -> Vec<Case> {

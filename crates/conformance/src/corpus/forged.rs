@@ -34,6 +34,7 @@ pub fn cases() -> Vec<Case> {
         .chain(super::remixed::forged())
         .chain(super::archived::forged())
         .chain(super::registered::forged())
+        .chain(super::rulebook::forged())
         .chain(super::speeds::forged())
         .chain(super::divided::forged())
         .chain(super::early::forged())

@@ -83,6 +83,7 @@ pub fn cases() -> Vec<Case> {
     cases.extend(super::remixed::honest());
     cases.extend(super::archived::honest());
     cases.extend(super::registered::honest());
+    cases.extend(super::rulebook::honest());
     cases.extend(super::speeds::honest());
     cases.extend(super::divided::honest());
     cases.extend(super::early::honest());

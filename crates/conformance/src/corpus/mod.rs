@@ -9,6 +9,7 @@ mod forged;
 mod honest;
 mod registered;
 mod remixed;
+mod rulebook;
 mod short;
 mod speeds;
 mod tampered;

@@ -3,7 +3,10 @@
 mod mixing;
 mod record;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 pub use mixing::Attempt;
@@ -19,7 +22,9 @@ use parmix_protocol::{
     constituency::Turnout,
     early::EarlyPlan,
     manifest::Manifest,
+    outcome::Candidate,
     partition::{self, TrackPlan},
+    register::Act,
     result::RemixReport,
 };
 use rayon::prelude::*;
@@ -45,6 +50,8 @@ pub struct Play {
     pub changes: Option<Changes>,
     /// What those changes add to the electorate of a constituency, by its number.
     pub electorate_changes: BTreeMap<usize, i32>,
+    /// The withdrawals that the result will state.
+    pub withdrawn: BTreeSet<Candidate>,
     /// The remixes that the result will state.
     pub remixes: Vec<RemixReport>,
     /// The deals that the key will be made of.
@@ -85,6 +92,7 @@ impl Play {
             blamed: Blamed::new(),
             changes: None,
             electorate_changes: BTreeMap::new(),
+            withdrawn: BTreeSet::new(),
             remixes: Vec::new(),
             deals: BTreeMap::new(),
             divided_as: None,
@@ -201,6 +209,15 @@ impl Play {
     pub fn close(&mut self, close_ms: u64) -> &mut Self {
         self.close_ms = close_ms;
         self.post([self.parties.close(close_ms)])
+    }
+
+    /// Posts the organiser's word that a candidate has withdrawn, valid or not, and counts on it.
+    pub fn withdraw(&mut self, candidate: Candidate) -> &mut Self {
+        self.withdrawn.insert(candidate);
+        let (round, register) = (self.round().id(), self.round().manifest().register.unwrap());
+        self.post([Act::WithdrawCandidate { round, candidate }
+            .sign(register, &Parties::organiser_key())
+            .to_entry()])
     }
 
     /// Plays what is left of key generation, and sets the time to the opening of intake.

@@ -31,7 +31,7 @@ impl Play {
             changes: self.changes.clone(),
             remixes: self.remixes.clone(),
         };
-        result.declared(self.round().manifest())
+        result.declared(self.round().manifest(), &self.withdrawn)
     }
 
     fn constituency_reports(&self) -> Vec<ConstituencyReport> {

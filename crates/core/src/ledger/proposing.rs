@@ -9,6 +9,7 @@ use parmix_protocol::{
     chain::{
         Block, ENTRY_OVERHEAD, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_ENTRY_BYTES, Proposal, Work,
     },
+    register::SignedAct,
 };
 
 use super::{Ledger, Snapshot, above, draft_after, intake::Intake};
@@ -116,11 +117,17 @@ impl Ledger {
         self.draft_section(pending, now_ms, &alone).map_or(empty, |drafted| drafted.content)
     }
 
-    /// Whether the section after `pending` could bring the close forward to `close_ms`.
-    pub(crate) fn would_close(&self, pending: &[Arc<Block>], close_ms: u64) -> bool {
+    /// Whether the section after `pending` could repeat this act. At the cutoff it could not, since it may hold the seal.
+    pub(crate) fn would_repeat(
+        &self,
+        pending: &[Arc<Block>],
+        act: &SignedAct,
+        now_ms: u64,
+    ) -> bool {
         let state = self.state.read();
-        draft_after(&state, pending)
-            .is_some_and(|draft| draft.progress().allows_close(close_ms).is_ok())
+        let Some(mut draft) = draft_after(&state, pending) else { return false };
+        let entry = Entry::parse(&self.round, act.to_entry());
+        now_ms < draft.progress().cutoff_ms() && entry.and_then(|entry| draft.apply(&entry)).is_ok()
     }
 
     /// Keeps those of a register's new changes that the section after `pending` would take.

@@ -88,7 +88,7 @@ impl Ledger {
                 Entry::Submission(submission) => intake.pool.contains(submission),
                 Entry::Statement(signed) => statements.contains(signed),
                 Entry::Change(change) => intake.changes.contains(change),
-                Entry::Opening(_) | Entry::Close(_) => false,
+                Entry::Opening(_) | Entry::Close(_) | Entry::Withdrawal(_) => false,
             };
             entries.iter().filter(|entry| !seen(entry)).collect()
         };

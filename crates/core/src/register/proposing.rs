@@ -10,15 +10,13 @@ use parmix_protocol::{
         self, Block, ENTRY_OVERHEAD, Header, MARKER_BYTES, MAX_BLOCK_BYTES, MAX_ENTRY_BYTES,
         Proposal, Work,
     },
-    register::{Act, SignedAct},
+    register::SignedAct,
 };
 
 use super::{
     RegisterCore, UnsavedVote,
     acts::Deadline,
-    tip::{
-        RoundTip, Tip, closed_by, is_pending, live_rounds, note_facts, stage_to_open, takes_marks,
-    },
+    tip::{RoundTip, Tip, is_pending, live_rounds, note_facts, stage_to_open, takes_marks},
 };
 use crate::ledger::FromRegister;
 
@@ -28,14 +26,15 @@ const ACT_BYTES: usize = MAX_BLOCK_BYTES / 4;
 const MAX_BACKLOG: usize = 1024;
 /// The most copies of new changes in one block, over all pending rounds.
 const MAX_NEW_COPIES: usize = 1024;
-/// What a round's section needs besides its entries: its marker, a close, and its facts in the register's section.
+/// What a round's section needs besides its entries: its marker, an act, and its facts in the register's section.
 const SECTION_BYTES: usize = 3 * MARKER_BYTES;
 
 /// The register's section as far as its facts, and what the rounds must repeat of it.
 #[derive(Default)]
 struct Own {
     entries: Vec<Bytes>,
-    closes: BTreeMap<RoundId, Bytes>,
+    /// The one act that each round repeats.
+    repeated: BTreeMap<RoundId, Bytes>,
     has_changes: bool,
     /// Whether it passes `begin_by_ms`.
     begins: bool,
@@ -90,7 +89,7 @@ impl RegisterCore {
             let mut copies = copies.remove(&id).unwrap_or_default();
             let copied = round.copied() + copies.len();
             room += room_for(&copies);
-            copies.extend(own.closes.remove(&id));
+            copies.extend(own.repeated.remove(&id));
             // Only ballots come in bulk, and only for one round. So all later rounds together are left room for the
             // longest entry, or half of what there is.
             let is_last = busy.iter().all(|&other| other <= id);
@@ -126,8 +125,12 @@ impl RegisterCore {
         tip.state.begin_section(clock_ms);
         let mut own = Own { begins: tip.state.has_begun() != had_begun, ..Own::default() };
         for (act, entry) in acts {
-            if room_for(&own.entries) + entry.len() <= ACT_BYTES && tip.take_act(&act, clock_ms) {
-                own.closes.extend(closed_by(&act).map(|round| (round, entry.clone())));
+            let must_wait = act.body.repeated_in().is_some_and(|it| own.repeated.contains_key(&it));
+            if !must_wait
+                && room_for(&own.entries) + entry.len() <= ACT_BYTES
+                && tip.take_act(&act, clock_ms)
+            {
+                own.repeated.extend(act.body.repeated_in().map(|round| (round, entry.clone())));
                 own.entries.push(entry);
             }
         }
@@ -146,9 +149,9 @@ impl Tip {
         if Deadline::of(&self.state, act).is_some_and(|deadline| deadline.stops_leader(clock_ms)) {
             return false;
         }
-        if let Act::Close { round, close_ms } = act.body {
+        if let Some(round) = act.body.repeated_in() {
             let takes_it =
-                |round: &RoundTip| round.core.chain().would_close(&round.pending, close_ms);
+                |round: &RoundTip| round.core.chain().would_repeat(&round.pending, act, clock_ms);
             if !self.rounds.get(&round).is_some_and(takes_it) {
                 return false;
             }

@@ -11,7 +11,7 @@ use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{
     Progress, Stage,
     chain::{self, Block, ChainError, Section},
-    register::{Act, Fact, Kind, RegisterState, SignedAct, Standing},
+    register::{Fact, Kind, RegisterState, Standing},
 };
 
 use super::{Board, RegisterCore};
@@ -117,11 +117,6 @@ pub(super) fn stage_to_open(state: &RegisterState, round: RoundId, copied: usize
     let is_ready =
         state.standing(round.0) == Some(Standing::Approved) && copied == state.changes().len();
     (is_ready && state.may_open(round)).then_some(state.stage() + 1)
-}
-
-/// The round that an act closes, if it is a close.
-pub(super) fn closed_by(act: &SignedAct) -> Option<RoundId> {
-    if let Act::Close { round, .. } = act.body { Some(round) } else { None }
 }
 
 /// Tells the register's draft what a round's section has brought about, and returns those facts as entries.

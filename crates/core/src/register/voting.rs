@@ -13,7 +13,7 @@ use parmix_protocol::{
 use super::{
     Board, RegisterCore, UnsavedVote,
     acts::Deadline,
-    tip::{closed_by, is_pending, live_rounds, note_facts, stage_to_open, takes_marks},
+    tip::{is_pending, live_rounds, note_facts, stage_to_open, takes_marks},
 };
 use crate::closing::timers::LOOK_AGAIN_MS;
 
@@ -21,7 +21,8 @@ use crate::closing::timers::LOOK_AGAIN_MS;
 #[derive(Default)]
 struct Demands<'a> {
     has_changes: bool,
-    closes: Vec<(RoundId, &'a Bytes)>,
+    /// The one act that each round must repeat.
+    repeated: Vec<(RoundId, &'a Bytes)>,
     facts: &'a [Bytes],
 }
 
@@ -69,7 +70,7 @@ impl RegisterCore {
             let Some(section) = sections.next_if(|section| section.chain == id.0) else {
                 let lacks_changes = demands.has_changes && is_pending(&tip.state, id);
                 require(
-                    !lacks_changes && demands.close_of(id).is_none(),
+                    !lacks_changes && demands.act_of(id).is_none(),
                     "a round lacks its copies",
                 )?;
                 continue;
@@ -86,8 +87,8 @@ impl RegisterCore {
 }
 
 impl Demands<'_> {
-    fn close_of(&self, id: RoundId) -> Option<&Bytes> {
-        self.closes.iter().find(|(round, _)| *round == id).map(|(_, entry)| *entry)
+    fn act_of(&self, id: RoundId) -> Option<&Bytes> {
+        self.repeated.iter().find(|(round, _)| *round == id).map(|(_, entry)| *entry)
     }
 }
 
@@ -132,7 +133,13 @@ fn judge_entry<'a>(
     if Deadline::of(state, &act).is_some_and(|deadline| deadline.stops_voter(clock_ms)) {
         return Err(Reason::TooLate.into());
     }
-    demands.closes.extend(closed_by(&act).map(|round| (round, entry)));
+    if let Some(round) = act.body.repeated_in() {
+        // Or else a second withdrawal could get its receipt, and be left out of the round.
+        if demands.act_of(round).is_some() {
+            return Err(Invalid::OutOfTurn);
+        }
+        demands.repeated.push((round, entry));
+    }
     state.apply_act(&act)
 }
 
@@ -144,7 +151,7 @@ fn check_copies(
     section: &Block,
     demands: &Demands,
 ) -> Result<(), Verdict> {
-    let (mut lacking, mut close) = (state.changes_after(copied), demands.close_of(id));
+    let (mut lacking, mut act) = (state.changes_after(copied), demands.act_of(id));
     let all = state.changes().len();
     for entry in section.entries() {
         match Kind::of(entry) {
@@ -156,7 +163,7 @@ fn check_copies(
                 copied += 1;
             }
             Kind::Act => {
-                require(close.take() == Some(entry), "a round has a close that the register lacks")?
+                require(act.take() == Some(entry), "a round has an act that the register lacks")?
             }
             Kind::Mark => require(takes_marks(state, copied), "a round takes a mark too soon")?,
             Kind::Opening => {
@@ -170,5 +177,5 @@ fn check_copies(
         }
     }
     let lacks_changes = demands.has_changes && is_pending(state, id) && copied < all;
-    require(!lacks_changes && close.is_none(), "a round lacks some of its copies")
+    require(!lacks_changes && act.is_none(), "a round lacks some of its copies")
 }

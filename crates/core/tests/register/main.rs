@@ -18,3 +18,4 @@ mod sharing;
 mod successors;
 #[path = "../support/mod.rs"]
 mod support;
+mod withdrawals;

@@ -17,7 +17,10 @@ impl Lie for Censor {
         entries.retain(|bytes| {
             matches!(
                 Entry::parse(liar.round(), bytes.clone()),
-                Ok(Entry::Statement(_) | Entry::Opening(_) | Entry::Close(_))
+                Ok(Entry::Statement(_)
+                    | Entry::Opening(_)
+                    | Entry::Close(_)
+                    | Entry::Withdrawal(_))
             )
         });
         (entries.len() < honest.entries.len()).then_some(Proposal { entries, ..*honest })

@@ -142,6 +142,6 @@ fn crowd(constituency: &Constituency) -> u32 {
 }
 
 fn has_quorum_below(question: &Question, members: u32, min_inputs: u32) -> bool {
-    let quorum = question.rule.and_then(|rule| rule.least_turnout);
+    let quorum = question.rule.as_ref().and_then(|rule| rule.least_turnout);
     quorum.is_some_and(|quorum| quorum.needed(members.into()) < u64::from(min_inputs))
 }

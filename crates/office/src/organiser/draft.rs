@@ -235,7 +235,9 @@ fn placed(
     follows: Option<RoundId>,
 ) -> Result<Document> {
     let folder = &plan.folder;
-    let manifest = Manifest { follows, ..on(manifest, register) };
+    let has_election = manifest.form.all_questions().any(|question| question.seats().is_some());
+    let withdrawals = (plan.withdrawals && has_election).then_some(register.file().organiser);
+    let manifest = Manifest { follows, withdrawals, ..on(manifest, register) };
     let checked = || -> Result<Document> {
         let document = match &plan.series {
             Some(rules) => Document::Series(

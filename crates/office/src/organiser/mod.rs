@@ -23,4 +23,5 @@ pub mod new;
 mod office;
 pub mod pages;
 pub mod propose;
+pub mod withdraw;
 mod wording;

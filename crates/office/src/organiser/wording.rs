@@ -35,6 +35,12 @@ impl fmt::Display for Wording<'_> {
                 write_question(f, &format!("Local question {number}"), question)?;
             }
         }
+        if self.0.withdrawals.is_some() {
+            writeln!(
+                f,
+                "  Until the cutoff, the organiser can declare in public that a candidate has withdrawn."
+            )?;
+        }
         let (what, placed) = match form.comments {
             _ if !form.has_questions() => ("message", ""),
             Comments::Together => ("comment", ", beside its author's answers"),
@@ -72,7 +78,7 @@ fn write_question(f: &mut fmt::Formatter<'_>, name: &str, question: &Question) -
         write_titled(f, &label, &option.title, option.description.as_ref())?;
     }
     // The rule stands at the question's margin, where no title or description can imitate it.
-    if question.rule.is_some_and(|rule| matches!(rule.decides, Decides::Motion(_))) {
+    if question.rule.as_ref().is_some_and(|rule| matches!(rule.decides, Decides::Motion(_))) {
         let roles = question.options.iter().zip(Role::ALL);
         let roles = roles
             .map(|(option, role)| format!("\"{}\" is {}", visible(&option.title), role.in_words()));

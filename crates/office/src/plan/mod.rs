@@ -32,7 +32,7 @@ use self::{
     questions::Asked,
     turnout::{Limits, Turnout},
 };
-pub use self::{roles::Role, series::Vote, times::LEAST_PERIODS};
+pub use self::{questions::option_called, roles::Role, series::Vote, times::LEAST_PERIODS};
 use crate::{Folder, Refusal, files};
 
 pub const FILE: &str = "round.toml";
@@ -95,6 +95,9 @@ pub struct Plan {
     // journal/bug-60-all-but-one-of-a-track.md.
     #[serde(default)]
     paper_ballots: u32,
+    /// Whether the organiser may put on the board that a candidate has withdrawn.
+    #[serde(default = "yes")]
+    pub withdrawals: bool,
     pub ballot_page: String,
     checker_page: String,
     #[serde(default = "yes")]
@@ -253,6 +256,7 @@ impl Plan {
             line: None,
             series: None,
             follows: None,
+            withdrawals: None,
             title: self.text(&self.title),
             description: self.description.as_ref().map(|text| self.text(text)),
             help: self.help.as_ref().map(|text| self.text(text)),

@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use parmix_protocol::{
     ballot::{Choice, Kind, Question},
-    outcome::{Decides, Rule},
+    outcome::{Decides, Method, Reserved, Rule},
     text::Text,
 };
 use serde::Deserialize;
@@ -43,6 +43,46 @@ pub struct Asked {
     carried_by: Option<String>,
     roles: Option<Vec<Role>>,
     quorum: Option<String>,
+    method: Option<Counting>,
+    #[serde(default)]
+    reserved: Vec<Category>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Counting {
+    Meek,
+    Scottish,
+}
+
+/// Seats that are kept for some options, which it names by their titles.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Category {
+    category: Text,
+    seats: u16,
+    options: Vec<String>,
+}
+
+impl Category {
+    fn among(&self, choices: &[Choice], languages: &[String]) -> Result<Reserved> {
+        let options = self.options.iter().map(|title| option_called(choices, title));
+        let mut options = options.collect::<Result<Vec<_>>>()?;
+        options.sort_unstable();
+        Ok(Reserved { category: sorted(&self.category, languages), seats: self.seats, options })
+    }
+}
+
+/// The number of the one option that has this title, in any language.
+pub fn option_called(choices: &[Choice], title: &str) -> Result<u16> {
+    let is_called =
+        |choice: &Choice| choice.title.wordings().iter().any(|(_, it)| names::same(it, title));
+    let mut called = (0..).zip(choices).filter(|(_, choice)| is_called(choice));
+    let (option, _) = called
+        .next()
+        .with_context(|| format!("no option is called {title:?}; give its whole title"))?;
+    ensure!(called.next().is_none(), "several options are called {title:?}");
+    Ok(option)
 }
 
 impl Plan {
@@ -74,6 +114,10 @@ impl Plan {
             ensure!(
                 asked.options.is_empty() && asked.only_in.is_none(),
                 "options_from says where it is asked and with what options; leave out options and only_in"
+            );
+            ensure!(
+                asked.reserved.is_empty(),
+                "reserved names its options, so it cannot go with options_from; ask that constituency with only_in"
             );
             return self.read_options(path, asked, roll).map(Some);
         }
@@ -175,13 +219,18 @@ impl Asked {
             ensure!(self.roles.is_none(), "roles goes with carried_by");
         }
         let description = self.description.as_ref().map(sort);
-        let rule = self.rule()?;
+        let rule = self.rule(&options, languages)?;
         let (title, random_order) = (sort(&self.title), self.random_order);
         Ok(Question { title, description, options, kind, rule, random_order })
     }
 
     /// There is no default majority: only the organisation's own rules can say what carries a motion.
-    fn rule(&self) -> Result<Option<Rule>> {
+    fn rule(&self, options: &[Choice], languages: &[String]) -> Result<Option<Rule>> {
+        ensure!(self.reserved.is_empty() || self.seats.is_some(), "reserved goes with seats");
+        ensure!(
+            self.method.is_none() || self.seats.and(self.rank_up_to).is_some(),
+            "method goes with seats and rank_up_to"
+        );
         let decides = match (&self.carried_by, self.seats) {
             (Some(majority), None) => Decides::Motion(majority.parse()?),
             (None, Some(seats)) => Decides::Seats(seats),
@@ -194,7 +243,14 @@ impl Asked {
             }
         };
         let least_turnout = self.quorum.as_deref().map(str::parse).transpose()?;
-        Ok(Some(Rule { decides, least_turnout }))
+        let method = (self.method == Some(Counting::Scottish)).then_some(Method::Scottish);
+        let reserved = self.reserved.iter().map(|category| category.among(options, languages));
+        Ok(Some(Rule {
+            decides,
+            least_turnout,
+            method,
+            reserved: reserved.collect::<Result<_>>()?,
+        }))
     }
 }
 

@@ -26,6 +26,9 @@ pub struct Item<'a> {
     #[serde(skip)]
     pub question: &'a Question,
     pub electorate: u64,
+    /// The options that withdrew. Totals that were counted by hand give them no seat either.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub withdrawn: Vec<u16>,
     /// The members who were marked as voting on paper. Without a record, it is known only for the whole round.
     pub on_paper: Option<u64>,
     /// What the record proves. A local question that was aborted has nothing.
@@ -74,6 +77,7 @@ pub fn items<'a>(round: &'a Round, result: &RoundResult) -> Vec<Item<'a>> {
                 number,
                 question,
                 electorate: electorate.into(),
+                withdrawn: result.withdrawn(constituency, number).into(),
                 on_paper: (constituency.is_none() || on_paper == 0).then_some(on_paper.into()),
                 online: None,
                 added: BTreeMap::new(),
@@ -174,14 +178,20 @@ impl Item<'_> {
         let finding = Finding::of(
             self.question,
             &counts.tally,
+            &self.withdrawn,
             counts.ballots,
             counts.turnout(),
             self.electorate,
         );
         let (mut transfers, mut failure) = (None, None);
         if finding == Some(Finding::Transferable) {
-            let count =
-                parmix_stv::count(self.number, self.question, &counts.tally, self.lot.clone());
+            let count = parmix_stv::count(
+                self.number,
+                self.question,
+                &counts.tally,
+                &self.withdrawn,
+                self.lot.clone(),
+            );
             failure = count.as_ref().err().map(ToString::to_string);
             transfers = count.ok();
         }
@@ -255,7 +265,7 @@ impl Item<'_> {
                 percent(*votes, *base)
             )
         };
-        let (headline, reason) = match decided.finding.as_ref()? {
+        let (headline, mut reason) = match decided.finding.as_ref()? {
             Finding::Inquorate { needed } => {
                 let turnout = decided.counts.turnout();
                 (
@@ -293,6 +303,9 @@ impl Item<'_> {
                 }
             },
         };
+        if !self.withdrawn.is_empty() {
+            reason = format!("{reason} Withdrew: {}.", list(&self.withdrawn)).trim_start().into();
+        }
         Some(Sentence { headline, reason })
     }
 }

@@ -185,7 +185,7 @@ fn write_question(f: &mut fmt::Formatter<'_>, item: &Item<'_>) -> fmt::Result {
         None => write_counts(f, question, &online.counts)?,
         Some(total) => write_sum(f, item, &online.counts, &total.counts)?,
     }
-    let Some(rule) = question.rule else { return Ok(()) };
+    let Some(rule) = &question.rule else { return Ok(()) };
     writeln!(f, "Rule: {}", printable(&rule.in_words(question)))?;
     let mut say = |label, sentence: Option<Sentence>| {
         let Some(Sentence { headline, reason }) = sentence else { return Ok(()) };

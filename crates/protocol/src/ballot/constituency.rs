@@ -25,6 +25,8 @@ pub const MAX_CONSTITUENCIES: usize = 1000;
     PartialOrd,
     Ord,
     Hash,
+    borsh::BorshSerialize,
+    borsh::BorshDeserialize,
     Serialize,
     Deserialize,
     utoipa::ToSchema,

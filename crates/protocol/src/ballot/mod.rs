@@ -9,6 +9,7 @@ mod bits;
 mod choice;
 pub mod constituency;
 pub(crate) mod rule;
+pub(crate) mod seats;
 #[cfg(test)]
 mod tests;
 mod track;
@@ -19,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use self::{
     bits::{BitReader, BitWriter},
     constituency::{Constituency, ConstituencyId},
-    rule::{Decides, Rule, RuleError},
+    rule::{Decides, Method, Rule, RuleError},
 };
 pub use self::{
     choice::Choice,
@@ -384,10 +385,15 @@ impl Question {
 
     /// How many options it elects, if it is an election.
     pub fn seats(&self) -> Option<usize> {
-        match self.rule?.decides {
+        match self.rule.as_ref()?.decides {
             Decides::Seats(seats) => Some(seats.into()),
             Decides::Motion(_) => None,
         }
+    }
+
+    /// How it is counted, if it is a ranked election and that is not by Meek's method.
+    pub fn method(&self) -> Option<Method> {
+        self.rule.as_ref()?.method
     }
 
     /// A slot holds an option's number plus one, or zero when it is unused.

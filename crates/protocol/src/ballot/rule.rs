@@ -1,16 +1,17 @@
 //! The rule by which a question's outcome is declared. It is in the manifest, so nobody can choose it after the count.
 
-use std::{fmt, str::FromStr};
+use std::{collections::BTreeSet, fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
 use super::{Kind, Question};
+use crate::text::Text;
 
 /// The largest denominator. Any count times this is exact even in JavaScript's numbers.
 pub const MAX_DENOMINATOR: u32 = 1_000_000;
 
 /// What a question decides, and the turnout without which it decides nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Rule {
     /// A motion or an election.
@@ -18,6 +19,32 @@ pub struct Rule {
     /// The quorum. Blank and spoiled ballots count towards it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub least_turnout: Option<Turnout>,
+    /// How a ranked election is counted, if not by Meek's method.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub method: Option<Method>,
+    /// Those of an election's seats that only some options can fill.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub reserved: Vec<Reserved>,
+}
+
+/// A way to count the single transferable vote, other than Meek's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Method {
+    /// As in Scotland's council elections.
+    Scottish,
+}
+
+/// The least number of seats that go to a category. Its options can win the other seats too.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Reserved {
+    /// What the category is called.
+    pub category: Text,
+    /// Its seats. Any that it cannot fill are open to all.
+    pub seats: u16,
+    /// Its options, in ascending order. No option is in two categories.
+    pub options: Vec<u16>,
 }
 
 /// What a question decides.
@@ -91,6 +118,17 @@ pub enum RuleError {
     MotionOptions,
     #[error("there must be at least 1 seat, and fewer seats than options")]
     Seats,
+    #[error("a method of counting goes with a ranked question that has seats")]
+    Method,
+    #[error(
+        "each category needs at least 1 seat and as many candidates as seats, and together they may reserve no more \
+         seats than the election has"
+    )]
+    ReservedSeats,
+    #[error(
+        "a category lists options of its question, in order, and no option may be in two categories"
+    )]
+    ReservedOptions,
     #[error("a share must be above 0 and at most 1, with a denominator of a million at most")]
     Share,
     #[error("no motion can get more than all the votes; write \"at least\"")]
@@ -105,12 +143,47 @@ pub enum RuleError {
 }
 
 impl Rule {
+    /// A rule with the usual count, and no reserved seats.
+    pub fn new(decides: Decides, least_turnout: Option<Turnout>) -> Self {
+        Self { decides, least_turnout, method: None, reserved: Vec::new() }
+    }
+
     /// An election with no least turnout.
     pub fn seats(seats: u16) -> Self {
-        Self { decides: Decides::Seats(seats), least_turnout: None }
+        Self::new(Decides::Seats(seats), None)
+    }
+
+    /// Whether protocol version 3 has all that it uses.
+    pub(crate) fn is_of_version_3(&self) -> bool {
+        self.method.is_none() && self.reserved.is_empty()
+    }
+
+    fn check_reserved(&self, options: usize) -> Result<(), RuleError> {
+        let mut left = match self.decides {
+            Decides::Seats(seats) => seats,
+            Decides::Motion(_) => 0,
+        };
+        let mut seen = BTreeSet::new();
+        for category in &self.reserved {
+            if !(1..=category.options.len().min(left.into())).contains(&category.seats.into()) {
+                return Err(RuleError::ReservedSeats);
+            }
+            left -= category.seats;
+            let is_new = |&option: &u16| usize::from(option) < options && seen.insert(option);
+            if !(category.options.is_sorted() && category.options.iter().all(is_new)) {
+                return Err(RuleError::ReservedOptions);
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn check(&self, kind: Kind, options: usize) -> Result<(), RuleError> {
+        self.check_reserved(options)?;
+        let is_transferable =
+            matches!((self.decides, kind), (Decides::Seats(_), Kind::Ranked { .. }));
+        if self.method.is_some() && !is_transferable {
+            return Err(RuleError::Method);
+        }
         match self.least_turnout {
             Some(Turnout::Share(share)) => share.check()?,
             Some(Turnout::Members(0)) => return Err(RuleError::TurnoutSyntax),
@@ -140,11 +213,24 @@ impl Rule {
             Decides::Seats(seats) => {
                 let how = match question.kind {
                     Kind::One | Kind::UpTo { .. } => "by the most votes",
-                    Kind::Ranked { .. } => "by single transferable vote",
+                    Kind::Ranked { .. } => match self.method {
+                        None => "by single transferable vote",
+                        Some(Method::Scottish) => {
+                            "by single transferable vote, under the Scottish rules"
+                        }
+                    },
                 };
                 format!("Fills {seats} {} {how}.", if seats == 1 { "seat" } else { "seats" })
             }
         };
+        for Reserved { category, seats, options } in &self.reserved {
+            let names = options.iter().map(|&at| format!("\"{}\"", option(at.into())));
+            words += &format!(
+                " At least {seats} must go to \"{}\" ({}), or else be open to all if too few of those can win.",
+                &**category,
+                Vec::from_iter(names).join(", ")
+            );
+        }
         if let Some(turnout) = self.least_turnout {
             words += &format!(" It decides nothing unless at least {turnout} take part.");
         }
@@ -314,10 +400,8 @@ mod tests {
 
     #[test]
     fn a_rule_is_said_with_the_names_of_its_options() {
-        let rule = Rule {
-            decides: Decides::Motion("at least 2/3 of the votes".parse().unwrap()),
-            least_turnout: Some("12.5%".parse().unwrap()),
-        };
+        let motion = Decides::Motion("at least 2/3 of the votes".parse().unwrap());
+        let rule = Rule::new(motion, Some("12.5%".parse().unwrap()));
         assert_eq!(
             rule.in_words(&Question::new("Merge?", ["Yes", "No"], Kind::One)),
             "Carried if \"Yes\" gets at least two thirds of the votes for \"Yes\" and \"No\" together. \

@@ -108,6 +108,11 @@ impl Form {
         constituency.map_or(&self.questions, |id| self.local_questions(id))
     }
 
+    /// The common questions, and then each constituency's.
+    pub fn all_questions(&self) -> impl Iterator<Item = &Question> {
+        self.questions.iter().chain(self.constituencies.iter().flat_map(|it| &it.questions))
+    }
+
     /// The form of the outputs of a track that holds `constituency`.
     pub fn part(&self, track: Track, constituency: ConstituencyId) -> Self {
         let (questions, comment_bytes) = match track {

@@ -256,6 +256,7 @@ impl Draft<'_> {
             Entry::Statement(signed) => self.progress.apply(signed, self.next)?,
             Entry::Opening(stage) => self.progress.open(*stage, self.next, self.time_ms)?,
             Entry::Close(close) => self.progress.bring_close_forward(&close.body)?,
+            Entry::Withdrawal(withdrawal) => self.progress.withdraw(&withdrawal.body)?,
             Entry::Change(change) => {
                 let member = change.body.member;
                 let is_used = self.settled.has_member(member)? || self.added.has_member(member);

@@ -19,6 +19,7 @@ use crate::{
     ballot::Comments,
     constituency::Turnout,
     manifest::Times,
+    outcome::Candidate,
     partition::{self, TrackPlan},
     register::Act,
 };
@@ -100,6 +101,7 @@ pub struct Progress {
     keygen: Keygen,
     key_place: Option<Place>,
     extensions: Vec<Extension>,
+    withdrawn: Arc<BTreeSet<Candidate>>,
     credentials: Credentials,
     inputs: u32,
     turnout: Vec<Turnout>,
@@ -132,6 +134,7 @@ impl Progress {
             keygen: Keygen::default(),
             key_place: None,
             extensions: Vec::new(),
+            withdrawn: Arc::default(),
             inputs: 0,
             early_seal: None,
             seal: None,
@@ -519,6 +522,27 @@ impl Progress {
         self.times =
             Times { close_ms, cutoff_ms: close_ms + self.times.closing_ms(), ..self.times };
         Ok(())
+    }
+
+    /// The candidates who have withdrawn.
+    pub fn withdrawn(&self) -> &BTreeSet<Candidate> {
+        &self.withdrawn
+    }
+
+    pub(super) fn withdraw(&mut self, act: &Act) -> Result<(), Invalid> {
+        let &Act::WithdrawCandidate { round, candidate } = act else {
+            return Err(Invalid::Malformed);
+        };
+        if round != self.round.id() {
+            return Err(Reason::OtherRound.into());
+        }
+        candidate.election(&self.round.manifest().form).ok_or(Invalid::Malformed)?;
+        // Whoever had seen the counts could choose the winner, by choosing who withdraws.
+        if self.closed() {
+            return Err(Reason::Closed.into());
+        }
+        let is_new = Arc::make_mut(&mut self.withdrawn).insert(candidate);
+        if is_new { Ok(()) } else { Err(Reason::AlreadyDone.into()) }
     }
 
     pub(super) fn change(&mut self, change: &SignedChange, at: Place) {

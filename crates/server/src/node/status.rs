@@ -128,6 +128,7 @@ impl Node {
             absent: missing.absent,
             batches: batches.unwrap_or_default(),
             blamed: Blame::all(progress.blamed()),
+            withdrawn: progress.withdrawn().iter().copied().collect(),
             abort_requests: progress.abort_requests().keys().copied().collect(),
             gave_up: health.gave_up,
             forked_at: health.forked_at,

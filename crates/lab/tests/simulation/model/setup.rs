@@ -60,6 +60,7 @@ impl Setup {
             line: None,
             series: None,
             follows: None,
+            withdrawals: None,
             languages: vec![],
             title: "A simulated round".into(),
             description: None,

@@ -107,7 +107,11 @@ impl RegisterState {
             return Err(Invalid::OutOfTurn);
         }
         let id = round.id().0;
-        self.list(id, None, File::Round { round: Arc::new(round), has_close: false })?;
+        self.list(
+            id,
+            None,
+            File::Round { round: Arc::new(round), has_close: false, withdrawn: Arc::default() },
+        )?;
         self.set_standing(id, Standing::Approved);
         self.calls += 1;
         if let Some(File::Series { called, .. }) = self.file_mut(call.series) {
@@ -152,7 +156,7 @@ impl RegisterState {
         Ok(())
     }
 
-    fn file_mut(&mut self, id: Digest) -> Option<&mut File> {
+    pub(super) fn file_mut(&mut self, id: Digest) -> Option<&mut File> {
         self.live.get_mut(&id).map(|live| &mut live.file)
     }
 }

@@ -24,6 +24,7 @@ use rpds::{QueueSync, VectorSync};
 use super::{ACT_TAG, Act, Fact, Register, RegisterId, Series, SignedAct};
 use crate::{
     BadBlock, Change, Credentials, Invalid, Place, Reason, Round, SignedChange, chain::Block,
+    outcome::Candidate,
 };
 
 /// The places of so many of the latest acts are kept, so that whoever sends one again gets its receipt.
@@ -64,7 +65,7 @@ struct Live {
 #[derive(Clone)]
 enum File {
     Partial(Partial),
-    Round { round: Arc<Round>, has_close: bool },
+    Round { round: Arc<Round>, has_close: bool, withdrawn: Arc<BTreeSet<Candidate>> },
     Series { series: Arc<Series>, called: u32, enders: BTreeSet<ServerId> },
 }
 
@@ -213,6 +214,10 @@ impl RegisterState {
                 let series = self.round(*round).ok_or(self.absent(round.0))?.manifest().series;
                 series.ok_or(Reason::OutsideSeries)?.chair
             }
+            Act::WithdrawCandidate { round, .. } => {
+                let manifest = self.round(*round).ok_or(self.absent(round.0))?.manifest();
+                manifest.withdrawals.ok_or(Reason::BadSignature)?
+            }
         }))
     }
 
@@ -269,6 +274,9 @@ impl RegisterState {
             }
             Act::Close { round, .. } => self.close(*round),
             Act::Fact { round, fact } => self.note(*round, *fact),
+            Act::WithdrawCandidate { round, candidate } => {
+                self.withdraw_candidate(*round, *candidate)
+            }
         }?;
         self.recent.enqueue_mut((act.digest(), self.next));
         if self.recent.len() > RECENT_ACTS {

@@ -9,6 +9,7 @@ use super::{File, Listed, Live, RegisterState, Standing, in_turn, listing::name_
 use crate::{
     Invalid, Reason, Round,
     manifest::MAX_MANIFEST_BYTES,
+    outcome::Candidate,
     register::{Series, Subject, TEXT_PART_BYTES},
 };
 
@@ -131,7 +132,11 @@ impl RegisterState {
         let is_as_proposed =
             round.id().0 == id && manifest.follows == follows && manifest.series.is_none();
         let fits = self.register.fits(manifest).is_ok() && !self.is_name_taken(&round);
-        (is_as_proposed && fits).then_some(File::Round { round, has_close: false })
+        (is_as_proposed && fits).then_some(File::Round {
+            round,
+            has_close: false,
+            withdrawn: Arc::default(),
+        })
     }
 
     pub(super) fn withdraw(&mut self, id: Digest) -> Result<(), Invalid> {
@@ -144,6 +149,27 @@ impl RegisterState {
             _ => return Err(Reason::Settled.into()),
         }
         Ok(())
+    }
+
+    pub(super) fn withdraw_candidate(
+        &mut self,
+        id: RoundId,
+        candidate: Candidate,
+    ) -> Result<(), Invalid> {
+        // A board that may still begin again could forget the withdrawal after its receipt was given.
+        let standing = self.standing(id.0).filter(|_| self.has_begun);
+        match (standing, self.file_mut(id.0)) {
+            (
+                Some(Standing::Approved | Standing::Open),
+                Some(File::Round { round, withdrawn, .. }),
+            ) => {
+                candidate.election(&round.manifest().form).ok_or(Reason::Malformed)?;
+                let is_new = Arc::make_mut(withdrawn).insert(candidate);
+                if is_new { Ok(()) } else { Err(Reason::AlreadyDone.into()) }
+            }
+            (None | Some(Standing::Proposed), _) => Err(Invalid::NotOpen),
+            _ => Err(Reason::Closed.into()),
+        }
     }
 
     /// Whether a correction of this round could be approved now.

@@ -1,0 +1,111 @@
+//! Putting on the board that a candidate has withdrawn.
+
+use std::sync::Arc;
+
+use anyhow::{Result, bail, ensure};
+use parmix_client::{Outcome, printable};
+use parmix_protocol::{
+    Reason, Round,
+    constituency::ConstituencyId,
+    outcome::Candidate,
+    register::{Act, SignedAct},
+};
+use serde::Deserialize;
+
+use super::office::Office;
+use crate::{
+    Folder,
+    board::Board,
+    plan::{Plan, option_called},
+    result::declare::{constituency_called, names},
+    source::block_on,
+};
+
+/// Who withdraws. The title is enough, unless it stands in several elections.
+#[derive(Deserialize)]
+pub struct Request {
+    pub candidate: String,
+    /// From 1, among the common questions or among the constituency's own.
+    pub question: Option<u32>,
+    pub constituency: Option<String>,
+}
+
+/// A withdrawal that has not left this machine. It cannot be undone, so a front shows `words` and asks first.
+pub struct Withdrawal {
+    pub candidate: Candidate,
+    pub words: String,
+    act: SignedAct,
+    board: Board,
+}
+
+pub fn prepare(folder: &Folder, request: &Request) -> Result<Withdrawal> {
+    let (round, register) = (folder.round()?, Arc::new(folder.register()?));
+    ensure!(
+        round.manifest().withdrawals.is_some(),
+        "no candidate can withdraw from this round: it has no election, or was proposed with withdrawals = false"
+    );
+    let (candidate, words) = find(&round, request)?;
+    let key = Office::open(&Plan::read(folder)?)?.key()?;
+    let act = Act::WithdrawCandidate { round: round.id(), candidate }.sign(register.id(), &key);
+    let board = Board::of(&register)?;
+    board.refuse_if_withdrawn(round.id().0)?;
+    Ok(Withdrawal { candidate, words, act, board })
+}
+
+impl Withdrawal {
+    /// Returns once the board has it for good. It does no harm to post it again.
+    pub fn post(&self) -> Result<()> {
+        match block_on(async { Ok(self.board.0.post(&self.act).await) })? {
+            Outcome::Receipt(_) | Outcome::Refused(Reason::AlreadyDone) => Ok(()),
+            Outcome::Refused(Reason::Closed | Reason::Settled) => {
+                bail!(
+                    "voting is over, so the board takes no more withdrawals. The result lists any that it has"
+                )
+            }
+            Outcome::Refused(reason) => bail!("the board refuses the withdrawal: {reason}"),
+            Outcome::Unknown(failures) => Err(failures.of("an answer to the withdrawal").into()),
+        }
+    }
+}
+
+fn find(round: &Round, request: &Request) -> Result<(Candidate, String)> {
+    let form = &round.manifest().form;
+    let mut places = vec![
+        request.constituency.as_deref().map(|name| constituency_called(round, name)).transpose()?,
+    ];
+    if request.constituency.is_none() && request.question.is_none() {
+        places.extend((0..).map(ConstituencyId).map(Some).take(form.constituencies.len()));
+    }
+    let mut found = Vec::new();
+    for constituency in places {
+        for (question, asked) in (0..).zip(form.questions_of(constituency)) {
+            if asked.seats().is_some()
+                && request.question.is_none_or(|number| number == question + 1)
+                && let Ok(option) = option_called(&asked.options, &request.candidate)
+            {
+                let place = constituency
+                    .map(|id| format!(" in {}", names(round, &[id])))
+                    .unwrap_or_default();
+                let words = format!(
+                    "{} withdraws from question {}{place}, \"{}\", and can win no seat.",
+                    request.candidate,
+                    question + 1,
+                    &*asked.title
+                );
+                found.push((Candidate { constituency, question, option }, printable(&words)));
+            }
+        }
+    }
+    let (Some(only), []) = (found.pop(), found.as_slice()) else {
+        ensure!(
+            found.is_empty(),
+            "{:?} stands in several elections; name the question, and any constituency",
+            request.candidate
+        );
+        bail!(
+            "no such election has a candidate called {:?}; give the whole title",
+            request.candidate
+        );
+    };
+    Ok(only)
+}
