@@ -104,8 +104,15 @@ function scriptOf(root: string, name: Name): string {
   const define = { MEMBER_WORDS: JSON.stringify(words), WORKER_SCRIPT: JSON.stringify(worker) };
   if (name === "audit") return bundle(root, entry, define);
   // The audit page shares such names with its workers, and reports its errors. No other page does either.
-  return withoutErrorTexts(bundle(root, entry, define, { mangleProps: /[a-z]Ms$/ }));
+  const script = bundle(root, entry, define, { mangleProps: /[a-z]Ms$/ });
+  return withNumberedKeys(withoutErrorTexts(script), keys);
 }
+
+/** Names each string by its place in `keys`, which `member/text.ts` takes too, so that a page spells no key twice. */
+const withNumberedKeys = (code: string, keys: string[]) =>
+  code.replace(/(?<=[(?:])"(\w+\.[\w.]+)"(?=[,):])/g, (literal, key: string) =>
+    keys.includes(key) ? String(keys.indexOf(key)) : literal,
+  );
 
 /** Empties the literal with which an error's message begins. Those are mostly the libraries', and no member sees one. */
 const withoutErrorTexts = (code: string) =>

@@ -43,6 +43,8 @@ function room(text: string, mostBytes: number): string {
   if (bytes === characters && bytes <= mostBytes) {
     return t("comment.left", { count: mostBytes - bytes });
   }
-  const count = Math.floor(((mostBytes - bytes) * characters) / bytes);
+  // The first few letters say little about the rest.
+  const left = mostBytes - bytes;
+  const count = characters < 8 && left >= 0 ? left : Math.floor((left * characters) / bytes);
   return count >= 0 ? t("comment.about", { count }) : t("comment.over", { count: -count });
 }

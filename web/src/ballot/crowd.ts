@@ -8,11 +8,13 @@ import { words } from "../ui/wording.ts";
 /** Below this, an organiser has had to ask for the crowd explicitly. */
 const TINY_CROWD = 10;
 
-/** What stands above the questions that every member is asked. */
+/** What stands above the questions that every member is asked, unless they are hidden among all members' answers. */
 export function commonIntro(form: Form, own: Constituency): Child {
-  if (form.questions.length === 0) return;
-  const hidden = form.by_constituency ? among(own, "own") : h("p", {}, t("crowd.all"));
-  return h("div", { class: "crowd" }, h("h2", {}, t("crowd.common")), hidden);
+  return (
+    form.by_constituency &&
+    form.questions.length > 0 &&
+    h("div", { class: "crowd" }, among(own, "own"))
+  );
 }
 
 /** What stands above the constituency's own questions. */
@@ -25,10 +27,7 @@ export function localIntro(own: Constituency): Child {
 /** A comment that is mixed with the common answers comes out in their track. */
 export function commentCrowd(form: Form, own: Constituency): Child {
   const isNamed = form.by_constituency && form.comments === "together";
-  return note(
-    isNamed ? "warn" : "calm",
-    t(isNamed ? "crowd.commentOwn" : "crowd.commentAll", { name: words(own.name) }),
-  );
+  return isNamed && note("warn", t("crowd.commentOwn", { name: words(own.name) }));
 }
 
 function among(own: Constituency, kind: "own" | "local"): Child {

@@ -28,13 +28,10 @@ export class Notices {
     return this.#follow(h("div"), () => {
       const { cutoff, clock, round } = this.knowledge.servers;
       const plannedMs = closeOf(round.manifest);
-      const allowedMs = round.manifest.times.auto_extend_ms ?? 0;
       const lead = clock.nowMs() < cutoff.closeMs ? "choose.lead" : "choose.passed";
       const further =
-        cutoff.closeMs > plannedMs
-          ? note("calm", t("choose.extended", { cutoff: moment(plannedMs) }))
-          : allowedMs > 0 &&
-            h("p", {}, t("choose.mayExtend", { cutoff: moment(plannedMs + allowedMs) }));
+        cutoff.closeMs > plannedMs &&
+        note("calm", t("choose.extended", { cutoff: moment(plannedMs) }));
       return [h("p", { class: "lead" }, t(lead, { cutoff: moment(cutoff.closeMs) })), further];
     });
   }
@@ -77,12 +74,18 @@ export class Notices {
     });
   }
 
-  /** Both times, to the second. */
+  /** Both times, to the second, and how far the servers may still move them. */
   smallPrint(): HTMLElement {
     return this.#follow(h("p", { class: "hint" }), () => {
       const { closeMs, atMs } = this.knowledge.servers.cutoff;
       const times = { close: moment(closeMs, "2-digit"), cutoff: moment(atMs, "2-digit") };
-      return closeMs < atMs && t("choose.times", times);
+      const { manifest } = this.knowledge.servers.round;
+      const [plannedMs, allowedMs] = [closeOf(manifest), manifest.times.auto_extend_ms ?? 0];
+      const mayExtend = allowedMs > 0 && closeMs <= plannedMs;
+      return [
+        closeMs < atMs && t("choose.times", times),
+        mayExtend && [" ", t("choose.mayExtend", { cutoff: moment(plannedMs + allowedMs) })],
+      ];
     });
   }
 

@@ -12,7 +12,7 @@ import {
 } from "../protocol/api.ts";
 import { localQuestions } from "../protocol/form.ts";
 import { type Child, fill, h } from "../ui/dom.ts";
-import { majorityOf } from "../ui/outcome.ts";
+import { majorityOf, reservedOf } from "../ui/outcome.ts";
 import { optionTitle, prose, spoken, words } from "../ui/wording.ts";
 import { actions } from "../member/screen.ts";
 import { t } from "../member/text.ts";
@@ -20,6 +20,9 @@ import { commentField, fits } from "./comment.ts";
 import { commentCrowd, commonIntro, localIntro } from "./crowd.ts";
 import { inShownOrder } from "./order.ts";
 import type { Draft } from "./storage.ts";
+
+/** A longer statement folds away, so that a phone shows several candidates at once. */
+const LONG_DESCRIPTION = 140;
 
 export function ballotForm(
   form: Form,
@@ -56,10 +59,13 @@ function fieldset(question: Question, name: string, answer: number[], seed: stri
   const rule = majorityOf(t, question);
   const hint = [
     t(`choose.${kind}`, { max: mostChoices(question) }),
-    seats !== undefined && ` ${t("choose.seats", { seats })}`,
-    rule !== "" && ` ${t("choose.majority", { rule })}`,
-    question.random_order && ` ${t("choose.random")}`,
-  ];
+    seats && t("choose.seats", { seats }),
+    reservedOf(t, question),
+    rule && t("choose.majority", { rule }),
+    question.random_order && t("choose.random"),
+  ]
+    .filter(Boolean)
+    .join(" ");
   const [rows, last] = (kind === "one" ? radios : checkboxes)(question, name, answer);
   return h(
     "fieldset",
@@ -76,7 +82,11 @@ function optionRow(id: string, option: Choice, input: HTMLElement, more?: Child)
   const description = prose(partsOf(option).description, id);
   if (description) input.setAttribute("aria-describedby", id);
   const label = h("label", {}, input, optionTitle(option), more);
-  return h("div", { class: "option" }, label, description);
+  const isLong = words(partsOf(option).description ?? "").length > LONG_DESCRIPTION;
+  const shown = isLong
+    ? h("details", {}, h("summary", {}, t("choose.more")), description)
+    : description;
+  return h("div", { class: "option" }, label, shown);
 }
 
 /** A row for each option, and what follows them in any order. */

@@ -31,6 +31,7 @@ export function showReceipt(servers: Servers, receipt: Receipt, from: Source, fo
         servers,
         from !== "now" && servers.clock.nowMs() > servers.cutoff.atMs,
         receipt.member,
+        true,
       ),
       nextVote(round),
       actions(button("plain", t("receipt.forget"), forget)),

@@ -36,8 +36,13 @@ const TONES: Record<News, Tone> = {
   refuted: "bad",
 };
 
-/** With a `member`, their region's local questions follow the common ones. */
-export function newsCard(servers: Servers, askNow: boolean, member?: number): HTMLElement {
+/** With a `member`, their region's local questions follow the common ones. `hasReceipt` says that theirs is on the screen. */
+export function newsCard(
+  servers: Servers,
+  askNow: boolean,
+  member?: number,
+  hasReceipt = false,
+): HTMLElement {
   const { round } = servers;
   const [answer, counts] = [h("div", { role: "status" }), h("div")];
   const { reveal_ms } = round.manifest.times;
@@ -78,8 +83,14 @@ export function newsCard(servers: Servers, askNow: boolean, member?: number): HT
       return tell("givenUp", note("warn", t("trouble.givenUp")));
     }
     if (hasEnded) hint.remove();
+    let isCounted = false;
     if (news === "published" || news === "verified") {
-      const { gist, isComplete, draw } = await agreedCounts(servers, member);
+      const { gist, isComplete, draw, summary } = await agreedCounts(servers, member);
+      isCounted =
+        hasReceipt &&
+        news === "verified" &&
+        !!summary &&
+        !isOwnAborted(round.manifest, summary, member);
       // Drawing the same again would close what the reader has opened.
       if (gist ? gist !== drawn : !drawn) fill(counts, draw());
       drawn = gist || drawn;
@@ -91,8 +102,12 @@ export function newsCard(servers: Servers, askNow: boolean, member?: number): HT
     }
     const lacksComments = news === "published" && (await whatIsGivenUp()) === "comments";
     tell(
-      lacksComments ? "commentsGivenUp" : news,
-      note(TONES[news], t(`news.${news}`, { threshold: round.threshold })),
+      lacksComments ? "commentsGivenUp" : isCounted ? "counted" : news,
+      note(
+        TONES[news],
+        isCounted && [h("strong", {}, t("news.counted")), " "],
+        t(`news.${news}`, { threshold: round.threshold }),
+      ),
       lacksComments && note("warn", t("result.commentsGivenUp")),
     );
   };
@@ -129,7 +144,7 @@ function shown({ tally, declarations = [], changes, by_track = [] }: Published) 
 async function agreedCounts(
   servers: Servers,
   member?: number,
-): Promise<{ gist: string; isComplete: boolean; draw: () => Child }> {
+): Promise<{ gist: string; isComplete: boolean; draw: () => Child; summary?: Published }> {
   const { manifest } = servers.round;
   const questions = allQuestions(manifest.form);
   if (questions.length === 0) return { gist: "", isComplete: true, draw: () => undefined };
@@ -144,7 +159,12 @@ async function agreedCounts(
   // A ranked count can take minutes, or fail, and the other outcomes do not depend on it.
   const elected = winners ? winners.agreed : [];
   const draw = () => resultCards(manifest, summary, elected ?? [], member);
-  return { gist: JSON.stringify([shown(summary), elected]), isComplete: !!elected, draw };
+  return { gist: JSON.stringify([shown(summary), elected]), isComplete: !!elected, draw, summary };
+}
+
+function isOwnAborted(manifest: Manifest, summary: Published, member?: number): boolean {
+  const own = member === undefined ? undefined : constituencyOf(manifest, member);
+  return shown(summary).tallies.some(([region, tally]) => region === own && !tally);
 }
 
 export function resultCards(
@@ -156,9 +176,8 @@ export function resultCards(
   const { tally, declarations, onPaper, tallies } = shown(summary);
   const decided = { declarations, elected };
   const own = member === undefined ? undefined : constituencyOf(manifest, member);
-  const isOwnAborted = tallies.some(([region, tally]) => region === own && !tally);
   return [
-    isOwnAborted && note("warn", t("result.ownAborted")),
+    isOwnAborted(manifest, summary, member) && note("warn", t("result.ownAborted")),
     onPaper > 0 && note("warn", t("result.paper", { members: onPaper })),
     charts(t, manifest.form.questions, tally, decided),
     tallies.length > 0 && localQuestions(manifest.form, new Map(tallies), decided, own),

@@ -9,11 +9,16 @@ import { type Strings, translator } from "../ui/language.ts";
  */
 declare const MEMBER_WORDS: { keys: string; texts: string[][] };
 
+const { keys, texts } = MEMBER_WORDS;
+const names = keys.split("|");
+
 function byLanguage(wording: number): Strings {
-  const { keys, texts } = MEMBER_WORDS;
-  const names = keys.split("|");
   const inOne = (n: number) => texts[n]![wording]!.split("|").map((text, at) => [names[at], text]);
   return Object.fromEntries(LANGUAGES.map((tag, n) => [tag, Object.fromEntries(inOne(n))]));
 }
 
-export const t = translator<keyof typeof en>(byLanguage(0), byLanguage(1));
+const translate = translator(byLanguage(0), byLanguage(1));
+
+/** In a built page, most keys have become their places in `names`. */
+export const t = (key: keyof typeof en, values?: Record<string, string | number>) =>
+  translate(names[Number(key)] ?? key, values);

@@ -6,12 +6,15 @@ import {
   type Status,
   type TurnedAway,
   hasEnded,
+  partsOf,
   standsStill,
 } from "../protocol/api.ts";
+import { localQuestions } from "../protocol/form.ts";
 import { closeOf } from "../protocol/round.ts";
 import { bar } from "../ui/counts.ts";
 import { type Child, foreign, h, note } from "../ui/dom.ts";
 import { moment, number, percent, period, share } from "../ui/language.ts";
+import { words } from "../ui/wording.ts";
 import { figure, nameOf } from "./parts.ts";
 import { t } from "./text.ts";
 
@@ -137,7 +140,16 @@ export function troubles(manifest: Manifest, status: Status): Child {
   const awaited = (status.stalled ?? status.waiting)?.nodes ?? [];
   const planned = manifest.times.cutoff_ms;
   const asked = status.abort_requests;
+  const withdrawals = status.withdrawn?.map(({ constituency, question, option }) => {
+    const { form } = manifest;
+    const asked = (constituency == null ? form.questions : localQuestions(form, constituency))[
+      question
+    ]!;
+    const [name, title] = [words(partsOf(asked.options[option]!).title), words(asked.title)];
+    return note("calm", t("trouble.withdrawn", { name, title }));
+  });
   return [
+    going && withdrawals,
     status.cutoff_ms > planned &&
       note("calm", t("trouble.extended", { cutoff: moment(closeOf(manifest)) })),
     status.clock_error_ms !== null && note("warn", t("trouble.clock")),

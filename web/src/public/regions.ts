@@ -48,8 +48,10 @@ export function regions(manifest: Manifest, result: Regional): Child {
   };
   const search = h("input", { type: "search", id: "region" });
   search.addEventListener("input", () => {
-    const wanted = plain(search.value.trim());
-    show(wanted ? all.filter(({ name }) => plain(name).includes(wanted)) : all.slice(0, FIRST_FEW));
+    const wanted = plain(search.value);
+    show(
+      wanted ? all.filter(({ name }) => contains(plain(name), wanted)) : all.slice(0, FIRST_FEW),
+    );
   });
   const isLong = all.length > ALL_LISTED;
   show(isLong ? all.slice(0, FIRST_FEW) : all);
@@ -79,8 +81,14 @@ const isPooled = ({ common }: Region) => common !== undefined && common.constitu
 
 const isAborted = ({ local }: Region) => local?.outcome === "aborted";
 
-/** Without case or accents, as people type a name. */
-const plain = (text: string) => text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase();
+/** Without accents, spaces or punctuation, as people type a name. */
+const plain = (text: string) => text.normalize("NFD").replace(/[^\p{L}\p{N}]/gu, "");
+
+/** It takes "ø" for "o", and ignores case. */
+const LOOSELY = new Intl.Collator("en", { sensitivity: "base" });
+
+const contains = (name: string, wanted: string) =>
+  name.split("").some((_, at) => LOOSELY.compare(name.slice(at, at + wanted.length), wanted) === 0);
 
 /** Its counts are drawn only when it is opened. */
 function row(manifest: Manifest, decided: Decided, all: Region[], region: Region): HTMLElement {

@@ -9,7 +9,7 @@ import {
   mostChoices,
   seatsOf,
 } from "../protocol/api.ts";
-import { type Child, h, note } from "./dom.ts";
+import { type Child, h } from "./dom.ts";
 import { number, percent, share } from "./language.ts";
 import { type Outcome, type OutcomeKey, outcomeOf } from "./outcome.ts";
 import { optionTitle, spoken, words } from "./wording.ts";
@@ -64,26 +64,26 @@ export function charts(
               { class: "counts" },
               h("summary", {}, t("result.counts")),
               counts,
-              stages(outcome),
+              stages(outcome, ballots - tally.questions[n]!.blank),
             ),
           ]
         : counts,
     );
   };
   return [
-    found.some(Boolean) && note("calm", t("result.online")),
+    found.some(Boolean) && h("p", { class: "hint" }, t("result.online")),
     questions.map(card),
     h("p", { class: "hint" }, t("result.totals", { ballots, spoiled })),
   ];
 }
 
 /** First preferences alone can show a winner far behind a loser. */
-const stages = ({ stages }: Outcome) =>
+const stages = ({ stages }: Outcome, chose: number) =>
   stages &&
   h(
     "ol",
     { class: "hint" },
-    stages.map((stage) => h("li", {}, stage)),
+    stages.map(([stage, votes]) => h("li", {}, stage, bar(share(votes, chose)))),
   );
 
 /** Every bar starts at zero. Its number is always written beside it. */

@@ -28,6 +28,9 @@ export type OutcomeKey = `result.${
   | "tieRule"
   | "counting"
   | "transferable"
+  | "scottish"
+  | "withdrawn"
+  | "reserved"
   | "tied"
   | "wonByLot"
   | `step.${Count["steps"][number]["fate"]}`}`;
@@ -38,12 +41,39 @@ type Translate = (key: OutcomeKey, values?: Record<string, string | number>) => 
 export interface Outcome {
   headline: Child;
   reason?: string;
-  /** How a ranked count went, a sentence for each stage. */
-  stages?: string[];
+  /** How a ranked count went, a sentence and the votes for each stage. */
+  stages?: [string, number][];
 }
 
 /** `count` has the winners of a ranked question, once the node has counted them. */
 export function outcomeOf(
+  t: Translate,
+  question: Question,
+  declared: Declaration,
+  count?: Count,
+): Outcome {
+  const outcome = findingOf(t, question, declared, count);
+  const names = namesOf(question, declared.withdrawn ?? []);
+  const reasons = [
+    outcome.reason,
+    reservedOf(t, question),
+    names && t("result.withdrawn", { names }),
+  ];
+  return { ...outcome, reason: reasons.join(" ").trim() };
+}
+
+const namesOf = (question: Question, options: number[]) =>
+  listed(options.map((option) => words(partsOf(question.options[option]!).title)));
+
+/** Which of an election's seats are reserved, and for whom. */
+export const reservedOf = (t: Translate, question: Question) =>
+  question.rule?.reserved
+    ?.map(({ category, seats, options }) =>
+      t("result.reserved", { name: `${words(category)} (${namesOf(question, options)})`, seats }),
+    )
+    .join(" ");
+
+function findingOf(
   t: Translate,
   question: Question,
   declared: Declaration,
@@ -78,20 +108,23 @@ export function outcomeOf(
     }
     case "transferable": {
       if (!count) return { headline: t("result.counting") };
-      const name = (option: number) => words(partsOf(question.options[option]!).title);
       const lots = count.won_by_lot.map(({ tied, winners }) =>
-        t("result.wonByLot", { tied: listed(tied.map(name)), winners: listed(winners.map(name)) }),
-      );
-      const stages = count.steps.map(({ option, votes, fate }) =>
-        t(`result.step.${fate}`, {
-          name: name(option),
-          votes: number(votes, Number.isInteger(votes) ? 0 : 2),
+        t("result.wonByLot", {
+          tied: namesOf(question, tied),
+          winners: namesOf(question, winners),
         }),
       );
+      const stages = count.steps.map(({ option, votes, fate }): [string, number] => [
+        t(`result.step.${fate}`, {
+          name: namesOf(question, [option]),
+          votes: number(votes, Number.isInteger(votes) ? 0 : 2),
+        }),
+        votes,
+      ]);
       const tie = count.tied && lots.length === 0 ? t("result.tied") : "";
       return {
         headline: [winners(count.winners), lots.map((lot) => [h("br"), lot])],
-        reason: [t("result.transferable"), tie].join(" "),
+        reason: [t(`result.${question.rule?.method ?? "transferable"}`), tie].join(" "),
         stages,
       };
     }

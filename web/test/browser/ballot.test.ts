@@ -113,6 +113,8 @@ test("too many choices, or too many characters, are stopped and explained", asyn
   await inspect(page, "too-much");
   await fillIn(page, { choices: [], comment: "Да".repeat(10) });
   await page.getByText("Characters left: about 50.").waitFor();
+  await fillIn(page, { choices: [], comment: "é" });
+  await page.getByText("Characters left: about 138.").waitFor();
   await fillIn(page, { choices: [], comment: "Yes" });
   await page.getByText("Characters left: 137").waitFor();
   await review(page, { choices: [], comment: "é".repeat(70) });

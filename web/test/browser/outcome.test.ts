@@ -154,3 +154,20 @@ test("a seat that was won by lot is told as such, and the stages are shown", asy
     /is elected\. Votes: 15\.\n.+by lot.+7\.50\.\n/,
   );
 });
+
+test("a member reads the method, the reserved seats, and who withdrew", async (t) => {
+  const { manifest, summary, winners } = meeting(1);
+  const election = manifest.form.questions[1]!;
+  const reserved = [{ category: "<b>Youth</b>", seats: 1, options: [0] }];
+  election.rule = { ...election.rule!, method: "scottish", reserved };
+  summary.declarations![1]!.withdrawn = [1];
+  winners[0]!.steps = [{ option: 3, votes: 9, fate: "passedOver" }];
+  const status = { caught_up: true, phase: "published", mirror: { state: "verified" } };
+  const page = await visit(t, manifest, (path) => ({ summary, winners })[path] ?? status);
+  await press(page, "Look for the result");
+  const card = page.locator(".card", { hasText: "the Scottish method" }).last();
+  await card.getByText("for <b>Youth</b> (Candidate A): 1. Withdrew: Candidate B.").waitFor();
+  await card.getByText("The counts").click();
+  assert.match(await card.locator("ol").innerText(), /since the seats left are reserved/);
+  await inspect(page, "member-rulebook");
+});

@@ -327,6 +327,11 @@ test("the page says that a track is being mixed again, and numbers its new batch
   await inspect(page, "public-remixing");
 });
 
+test("the page says who has withdrawn, before there is a result", async (t) => {
+  const page = await visit(t, { status: { ...STATUS, withdrawn: [{ question: 1, option: 1 }] } });
+  await page.getByText("Candidate B has withdrawn from").waitFor();
+});
+
 const VERIFIED: Status = { ...STATUS, phase: "published", mirror: { state: "verified" } };
 
 test("the page opens with the outcomes, and then each region has a line", async (t) => {
@@ -391,4 +396,19 @@ test("the least crowd of any local question is told before that of the common on
     /local questions .* about 25, in Région 13[^]*common questions alone[^]*about 128/,
   );
   await inspect(page, "public-local-crowd");
+});
+
+test("a region is found without its accents or its hyphen", async (t) => {
+  const round = meeting(200);
+  const [first, second] = round.manifest.form.constituencies!.slice(100);
+  [first!.name, second!.name] = ["Tromsø", "Saint-Étienne"];
+  const page = await visit(t, { status: VERIFIED, ...round });
+  for (const [typed, name] of Object.entries({
+    tromso: "Tromsø",
+    "saint etienne": "Saint-Étienne",
+  })) {
+    await page.locator("#region").fill(typed);
+    await page.locator(".region", { hasText: name }).waitFor();
+    assert.equal(await page.locator(".region").count(), 1);
+  }
 });

@@ -223,6 +223,7 @@ test("after the result, a second device says that the member has voted", async (
   await page.goto(receipts[0]!.url);
   await heading(page, "Your ballot is in");
   await page.getByText("At least 4 servers report that the result is out").waitFor();
+  await page.getByText("Your ballot was counted.").waitFor();
 });
 
 test("the checker's address shows the result, whatever T servers say that it is", async (t) => {
@@ -238,5 +239,6 @@ test("the checker's address shows the result, whatever T servers say that it is"
   await page.getByText("At least 4 servers report that the result is out").waitFor();
   const drawn = await page.locator(".chart").first().locator("strong").allInnerTexts();
   assert.deepEqual(drawn.map(Number), tally.questions[0]!.counts);
+  assert.equal(await page.getByText("Your ballot was counted.").count(), 0);
   await inspect(page, "checker-result");
 });

@@ -190,3 +190,13 @@ test("the ballot says beforehand that the cutoff may move, if it may", async (t)
     assert.equal(await page.getByText("may stay open longer, up to").count(), notices);
   }
 });
+
+test("the first question is on a phone's first screen, and a long statement is folded", async (t) => {
+  const page = await visit(t, cluster.link(cluster.credential()));
+  const question = (await page.locator("legend").first().boundingBox())!;
+  assert.ok(question.y + question.height < PHONE.viewport.height, `it is ${question.y} px down`);
+  const statement = page.getByText("I will stand up for every branch.");
+  assert.equal(await statement.isVisible(), false);
+  await page.getByText("Read more").click();
+  await statement.waitFor();
+});

@@ -17,7 +17,7 @@ title = { nb = "Hvem skal sitte i styret?", en = "Who should sit on the council?
 options = [
     { title = "Candidate A", description = "A nurse, and a steward for nine years." },
     { title = "Candidate B", description = "<b>Bold</b> plans: javascript:alert(1)" },
-    "Candidate C",
+    { title = "Candidate C", description = "I will stand up for every branch. In twelve years as a steward I have settled two disputes over pay, and doubled the number of members on my site." },
 ]
 rank_up_to = 3
 seats = 2`;
