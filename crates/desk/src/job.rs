@@ -114,7 +114,10 @@ impl Job {
     }
 
     fn inquire(&self, desk: &Desk) -> Step {
-        Step::Inquire { inquiry: desk.inquiry(&self.request), least_height: self.height }
+        match desk.inquiry(&self.request) {
+            Ok(inquiry) => Step::Inquire { inquiry, least_height: self.height },
+            Err(damage) => Step::End(Err(damage.into())),
+        }
     }
 
     fn follow(&mut self, desk: &Desk, findings: &Findings) -> Result<Step, Refusal> {

@@ -19,7 +19,7 @@ pub use job::{Heard, InRound, Job, Step};
 use parmix_client::Issuer;
 use parmix_crypto::{MemberId, RoundId};
 use parmix_protocol::constituency::ConstituencyId;
-pub use people::People;
+pub use people::{DamagedMap, People, PeopleHasher, Rank, Slots};
 pub use pseudonyms::PseudonymKey;
 pub use request::{Ask, Done, Placing, Refusal, Request, Turnout};
 
@@ -67,11 +67,16 @@ impl Desk {
         part.map_or("", |(name, _)| name)
     }
 
+    /// Each constituency's slots on the roll, and its late ones.
+    pub fn slots_by_constituency(&self) -> impl Iterator<Item = [Range<u32>; 2]> {
+        self.people.ranges().zip(&self.late).map(|(roll, late)| [roll, late.clone()])
+    }
+
     /// The constituency of a slot, on the roll or late.
     pub fn constituency_of(&self, slot: MemberId) -> Option<ConstituencyId> {
-        let mut ranges = self.people.ranges().zip(&self.late);
-        let position =
-            ranges.position(|(roll, late)| roll.contains(&slot.0) || late.contains(&slot.0));
+        let position = self
+            .slots_by_constituency()
+            .position(|[roll, late]| roll.contains(&slot.0) || late.contains(&slot.0));
         Some(ConstituencyId(position?.try_into().ok()?))
     }
 }

@@ -10,7 +10,7 @@ use parmix_api::{
 use parmix_crypto::MemberId;
 use parmix_protocol::{IssuerId, SignedChange, Stamp};
 
-use crate::{Ask, Desk, Done, Placing, Refusal, Request, pseudonyms::Person};
+use crate::{Ask, DamagedMap, Desk, Done, Placing, Refusal, Request, pseudonyms::Person};
 
 /// What the register's facts call for.
 pub(crate) enum Plan {
@@ -22,7 +22,7 @@ pub(crate) enum Plan {
 
 impl Desk {
     /// What the servers must say before a request can go on.
-    pub fn inquiry(&self, request: &Request) -> Inquiry {
+    pub fn inquiry(&self, request: &Request) -> Result<Inquiry, DamagedMap> {
         let id = self.request_id(request);
         let late = match request.ask {
             Ask::Add(placing) | Ask::Move(placing) if self.is_first() => {
@@ -35,13 +35,13 @@ impl Desk {
             let offset = u128::from_le_bytes(id).checked_rem(late.len() as u128)? as u32;
             Some(Vacancy { start: late.start, from: late.start + offset, end: late.end })
         });
-        Inquiry {
+        Ok(Inquiry {
             issuer: self.issuer.id().0,
             request: Hex16(id),
-            on_roll: self.people.slot(&self.key, &request.id),
+            on_roll: self.people.slot(&self.key, &request.id)?,
             pseudonyms: self.pseudonyms(&request.id).map(Hex16),
             vacancy,
-        }
+        })
     }
 
     /// Whether carrying out a request would now take a change.
@@ -50,7 +50,7 @@ impl Desk {
     }
 
     pub(crate) fn plan(&self, request: &Request, facts: &Facts) -> Result<Plan, Refusal> {
-        let person = self.person(&request.id, facts);
+        let person = self.person(&request.id, facts)?;
         if person.slots().next().is_none() {
             match (request.ask, &person.namesake) {
                 (Ask::Add(Placing { other_person: true, .. }), _) | (Ask::Add(_), None) => {}

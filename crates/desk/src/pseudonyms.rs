@@ -6,7 +6,7 @@ use parmix_crypto::Digest;
 use parmix_protocol::{Pseudonym, RequestId};
 use zeroize::ZeroizeOnDrop;
 
-use crate::{Ask, Desk, Request, ids};
+use crate::{Ask, DamagedMap, Desk, Rank, Request, ids};
 
 /// The key under which ids are hashed. Two issuers share it, so that each gives a person the same slot.
 #[derive(Clone, BorshSerialize, BorshDeserialize, ZeroizeOnDrop)]
@@ -14,7 +14,7 @@ pub struct PseudonymKey(pub [u8; 32]);
 
 impl PseudonymKey {
     /// What orders a member on the roll. It never goes on the board.
-    pub fn rank(&self, id: &[u8]) -> [u8; 16] {
+    pub fn rank(&self, id: &[u8]) -> Rank {
         shortened(Digest::tagged("parmix v3 issuer order", &[&self.0, id]))
     }
 
@@ -54,14 +54,18 @@ impl Desk {
 
     /// The first spelling to be added takes the shared pseudonym, so the board refuses a second one that another desk
     /// adds at the same moment. The roll and that first addition never change, so neither does anybody's pseudonym.
-    pub(crate) fn person<'a>(&self, id: &[u8], facts: &'a Facts) -> Person<'a> {
+    pub(crate) fn person<'a>(&self, id: &[u8], facts: &'a Facts) -> Result<Person<'a>, DamagedMap> {
         let ([shared, exact], [under_shared, under_exact]) = (self.pseudonyms(id), &facts.late);
         let on_roll = facts.on_roll.as_ref();
-        let apart = |namesake| Person { pseudonym: exact, on_roll, late: under_exact, namesake };
+        let apart =
+            |namesake| Ok(Person { pseudonym: exact, on_roll, late: under_exact, namesake });
         if on_roll.is_some() {
             return apart(None);
         }
-        let listed = ids::spellings(id).find(|other| self.people.slot(&self.key, other).is_some());
+        let mut listed = None;
+        for other in ids::spellings(id) {
+            listed = listed.or(self.people.slot(&self.key, &other)?.map(|_| other));
+        }
         match under_shared.first().and_then(|first| first.added_by) {
             Some(request) if self.is_about(request.0, id) => {}
             Some(request) => {
@@ -71,7 +75,7 @@ impl Desk {
             None if listed.is_some() => return apart(listed),
             None => {}
         }
-        Person { pseudonym: shared, on_roll, late: under_shared, namesake: None }
+        Ok(Person { pseudonym: shared, on_roll, late: under_shared, namesake: None })
     }
 
     /// The first half names the request. The second lets a desk test whom it was about, and looks random to others.

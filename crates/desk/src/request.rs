@@ -126,4 +126,12 @@ pub enum Refusal {
     AwaitsOtherIssuer,
     /// The board has refused the change for another reason, such as an allowance that is spent.
     Board(Reason),
+    /// The desk cannot tell who the member is.
+    DamagedMap,
+}
+
+impl From<crate::DamagedMap> for Refusal {
+    fn from(_: crate::DamagedMap) -> Self {
+        Self::DamagedMap
+    }
 }

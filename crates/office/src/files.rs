@@ -96,6 +96,10 @@ pub fn must_be_new(path: &Path) -> Result<()> {
     Ok(())
 }
 
+pub fn cannot_read(path: &Path) -> String {
+    format!("cannot read {}", path.display())
+}
+
 pub fn cannot_write(path: &Path) -> String {
     format!("cannot write {}", path.display())
 }

@@ -1,30 +1,69 @@
 //! The text of a file that a person has saved.
 
+use memchr::{memchr, memchr_iter};
 use serde::de::DeserializeOwned;
 
 /// A file is in no encoding that can be told for certain.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "line {line}: it cannot be read as text; save the file as UTF-8 (in a spreadsheet, as \"CSV UTF-8\")"
-)]
+#[error("line {line}: {}", Self::ADVICE)]
 pub struct NotText {
     /// The first line that cannot be read. The first of all is 1.
     pub line: usize,
 }
 
+impl NotText {
+    /// What is wrong with the line, and what to do.
+    pub const ADVICE: &str =
+        "it cannot be read as text; save the file as UTF-8 (in a spreadsheet, as \"CSV UTF-8\")";
+}
+
 /// Reads UTF-8, or whatever a byte order mark names. Every line of the result ends in LF, whatever it ended in.
 pub fn decode(bytes: &[u8]) -> Result<String, NotText> {
-    let (text, _, is_malformed) = encoding_rs::UTF_8.decode(bytes);
-    let mut text = text.replace("\r\n", "\n");
-    if text.contains('\r') {
-        text = text.replace('\r', "\n");
-    }
-    let malformed = is_malformed.then(|| text.find(char::REPLACEMENT_CHARACTER)).flatten();
-    match malformed.or_else(|| text.find('\0')) {
-        Some(at) => {
-            Err(NotText { line: 1 + text.bytes().take(at).filter(|&it| it == b'\n').count() })
+    let mut text = String::new();
+    Decoder::default().push(bytes, true, &mut text).map(|()| text)
+}
+
+/// As [`decode`], for a file that is read in pieces, which may be cut anywhere.
+pub struct Decoder {
+    inner: encoding_rs::Decoder,
+    piece: String,
+    line_ends: usize,
+    follows_cr: bool,
+}
+
+impl Default for Decoder {
+    fn default() -> Self {
+        Self {
+            inner: encoding_rs::UTF_8.new_decoder(),
+            piece: String::new(),
+            line_ends: 0,
+            follows_cr: false,
         }
-        None => Ok(text),
+    }
+}
+
+impl Decoder {
+    /// Adds the text of the next bytes to `text`.
+    pub fn push(&mut self, bytes: &[u8], is_last: bool, text: &mut String) -> Result<(), NotText> {
+        let room = self.inner.max_utf8_buffer_length_without_replacement(bytes.len());
+        self.piece.clear();
+        self.piece.reserve(room.expect("the bytes are in memory"));
+        let (outcome, _) =
+            self.inner.decode_to_string_without_replacement(bytes, &mut self.piece, is_last);
+        let nul = memchr(0, self.piece.as_bytes());
+        let (start, mut rest) =
+            (text.len(), self.piece.split_at(nul.unwrap_or(self.piece.len())).0);
+        while !rest.is_empty() {
+            rest = rest.strip_prefix('\n').filter(|_| self.follows_cr).unwrap_or(rest);
+            let (line, later) = rest.split_at(memchr(b'\r', rest.as_bytes()).unwrap_or(rest.len()));
+            self.follows_cr = !later.is_empty();
+            text.push_str(line);
+            text.extend(self.follows_cr.then_some('\n'));
+            rest = later.get(1..).unwrap_or_default();
+        }
+        self.line_ends += memchr_iter(b'\n', text.split_at(start).1.as_bytes()).count();
+        let is_text = outcome == encoding_rs::DecoderResult::InputEmpty && nul.is_none();
+        if is_text { Ok(()) } else { Err(NotText { line: 1 + self.line_ends }) }
     }
 }
 

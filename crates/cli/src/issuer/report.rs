@@ -191,6 +191,7 @@ impl<'a> Reporter<'a> {
             Refusal::Superseded => {
                 "this was carried out, and a later change has undone it. To do it again, add --request and a new name".into()
             }
+            Refusal::DamagedMap => parmix_desk::DamagedMap.to_string(),
             Refusal::Full => "there is no place left for a late member here".into(),
             Refusal::AwaitsOtherIssuer => format!(
                 "the first issuer must add or move this member, and then the second must do the same, with the same \

@@ -1,6 +1,9 @@
 //! A paper desk can always ask again, and no two stubs ever stand for one member's paper.
 
-use crate::office::{await_all_servers, invited_vote, invited_vote_with_two_issuers, issuer};
+use crate::office::{
+    await_all_servers, invited_vote, invited_vote_with_two_issuers, issuer, link, links, open,
+    votes,
+};
 
 #[test]
 fn a_desk_whose_answer_was_lost_is_told_its_stub_and_hands_out_only_when_it_names_that() {
@@ -67,4 +70,38 @@ fn a_member_who_gets_another_s_stub_is_still_owed_a_paper() {
     issuer(&organiser, 0, "paper 3 --stub 1");
     let said = organiser.expect(0, "parmix issuer paper 4 --stub 1");
     assert!(said.contains("stub 1 ") && said.contains("signed off for this member"), "{said}");
+}
+
+#[test]
+fn a_whole_list_is_told_what_each_of_its_members_is_told_alone() {
+    let (federation, organiser) = invited_vote(toml::Table::new());
+    let late = issuer(&organiser, 0, "add eve --constituency North");
+    issuer(&organiser, 0, "add fay --constituency North");
+    issuer(&organiser, 0, "move fay --constituency Isles");
+    issuer(&organiser, 0, "revoke 2");
+    open(&federation);
+    issuer(&organiser, 0, "paper 3");
+    assert!(
+        votes(&organiser, &[&links(&organiser, "letters")["1"]])
+            && votes(&organiser, &[link(&late)])
+    );
+
+    let compare = |of_abstainers: &str| {
+        await_all_servers(&federation);
+        let ids = "1 2 3 4 05 eve fay nobody";
+        let alone = organiser.expect(3, &format!("parmix issuer look-up {ids}"));
+        let listed = format!(
+            "printf '%s\\n' id {ids} > asked.csv && parmix issuer look-up --list asked.csv"
+        );
+        assert_eq!(organiser.expect(3, &listed), alone);
+        for said in ["1 has voted", "2 is revoked", "3 is marked", "eve has voted", of_abstainers] {
+            assert!(alone.contains(said), "{alone}");
+        }
+    };
+    compare("fay has not voted");
+    federation.skip_an_hour();
+    for body in &federation.bodies[..4] {
+        body.wait_for(r#"curl "$AT/v1/members/4294967295" | grep '"closed"'"#);
+    }
+    compare("fay did not vote");
 }

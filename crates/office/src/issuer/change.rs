@@ -10,7 +10,7 @@ use parmix_protocol::Reason;
 use super::{
     add::Destination,
     desk::{Counter, Setback, each},
-    list::List,
+    members,
     out::{self, Out},
     paper::Pad,
 };
@@ -108,8 +108,8 @@ fn asks(counter: &Counter, change: &Change) -> Result<Vec<Ask>> {
 /// A letter may use any column of the members' list, and should go to the address on file.
 fn add_rows_on_file(counter: &mut Counter) -> Result<()> {
     if counter.list.table().headings().len() == 1 {
-        match List::of_issuer(&counter.plan, counter.map.id()) {
-            Ok(whole) => counter.list = counter.list.with_rows_of(&whole)?,
+        match members::with_rows(&counter.plan, counter.map.id(), &counter.list) {
+            Ok(list) => counter.list = list,
             Err(error) => counter
                 .plan
                 .folder
@@ -126,9 +126,10 @@ async fn fits_allowance(counter: &Counter, requests: &[Request]) -> Result<bool>
         return Ok(true);
     }
     let desk = counter.desk();
-    let found =
-        each(requests, async |request| counter.register.inquire(&desk.inquiry(request), 0).await)
-            .await;
+    let found = each(requests, async |request| {
+        anyhow::Ok(counter.register.inquire(&desk.inquiry(request)?, 0).await?)
+    })
+    .await;
     let (mut wanted, mut left) = (0, u32::MAX);
     for (request, findings) in requests.iter().zip(found) {
         let findings = findings?;

@@ -3,6 +3,8 @@
 
 use std::{
     collections::{HashMap, HashSet},
+    fs::File,
+    io::Read,
     sync::Arc,
     time::Duration,
 };
@@ -16,11 +18,13 @@ use rayon::prelude::*;
 
 use super::{
     letters::{self, Occasion},
-    list::{List, Member},
+    list::{Chunks, List, Member},
     map::Map,
+    members::Members,
+    order,
     roll::{self, ROLL_FILE},
 };
-use crate::{Folder, plan::Plan, source::block_on};
+use crate::{Folder, files, plan::Plan, source::block_on, table::Problems};
 
 /// Letters can be written again while the nodes are out of reach, so they are not waited for long.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -28,7 +32,7 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// A list that holds the roll's members, and a secret that gives the roll's keys.
 pub struct Credentials {
     register: Arc<Register>,
-    list: List,
+    list: Members,
     slots: Vec<MemberId>,
     issuer: Issuer,
 }
@@ -36,7 +40,7 @@ pub struct Credentials {
 impl Credentials {
     pub fn checked(plan: &Plan, register: &Arc<Register>, map: &Map) -> Result<Self> {
         let folder = &plan.folder;
-        let list = List::of_issuer(plan, map.id())?;
+        let list = Members::of_issuer(plan, map.id())?;
         let slots = slots(map, &list, plan)?;
         Ok(Self {
             register: register.clone(),
@@ -74,8 +78,27 @@ impl Credentials {
             &self.list,
             credential,
         )?;
-        let left_out = self.slots.iter().enumerate().filter(|(_, slot)| void.contains(slot));
-        Ok(left_out.map(|(row, _)| printable(self.list.given_id(row))).collect())
+        let mut left_out = Vec::new();
+        if !void.is_empty() {
+            self.for_each_chunk("Naming those who get no letter", |chunk, slots| {
+                let rows = slots.iter().enumerate().filter(|(_, slot)| void.contains(slot));
+                left_out.extend(rows.map(|(row, _)| printable(chunk.given_id(row))));
+                Ok(())
+            })?;
+        }
+        Ok(left_out)
+    }
+
+    /// Gives `visit` the list a chunk at a time, with each row's slot.
+    pub fn for_each_chunk(
+        &self,
+        task: &str,
+        mut visit: impl FnMut(&List, &[MemberId]) -> Result<()>,
+    ) -> Result<()> {
+        self.list.for_each_chunk(task, |chunk| {
+            let rows = chunk.first_row()..chunk.first_row() + chunk.row_count();
+            visit(chunk, self.slots.get(rows).context("a row has no slot")?)
+        })
     }
 
     /// The slots in which this issuer has replaced the first code, or which every issuer has revoked.
@@ -106,16 +129,28 @@ impl Credentials {
 /// Makes this issuer's part of the roll again, and compares every key. That catches letters from the wrong
 /// secret, and another issuer who has put keys of its own in this one's place.
 fn checked_issuer(folder: &Folder, register: &Register, map: &Map) -> Result<Issuer> {
-    let whole = folder.read(ROLL_FILE)?;
+    let (path, members) = (&folder.path(ROLL_FILE), register.file().members);
+    let issuer = roll::letters_issuer(folder, map.id(), map.0.people().digest())?;
+    let (mut hasher, mut is_own, mut found) = (blake3::Hasher::new(), true, Vec::new());
+    let mut compare = || {
+        let file = &File::open(path)?;
+        hasher.update_reader(file.take(32 * u64::from(members) * u64::from(map.id().0)))?;
+        roll::each_stretch(folder, &issuer, members, |keys| {
+            found.clear();
+            file.take(keys.len() as u64).read_to_end(&mut found)?;
+            hasher.update(&found);
+            is_own &= found == keys;
+            Ok(())
+        })?;
+        anyhow::Ok(Digest(hasher.update_reader(file)?.finalize().into()))
+    };
     ensure!(
-        Digest::of(&whole) == register.file().roll,
+        compare().with_context(|| files::cannot_read(path))? == register.file().roll,
         "the round was proposed with another roll than {ROLL_FILE}. If that is the newest, someone has changed your \
          keys: send no letters, and tell the bodies"
     );
-    let issuer = roll::letters_issuer(folder, map.id(), map.0.people().digest())?;
-    let own_part = issuer.roll(register.file().members);
     ensure!(
-        whole.chunks(own_part.len().max(1)).nth(map.id().index()).unwrap_or_default() == own_part,
+        is_own,
         "your part of this round's roll was not made from this folder's list and secrets. Unless the list has \
          changed since, someone has changed your keys: send no letters, and tell the bodies"
     );
@@ -123,32 +158,49 @@ fn checked_issuer(folder: &Folder, register: &Register, map: &Map) -> Result<Iss
 }
 
 /// Each row's slot. The list must hold exactly the roll's members.
-fn slots(map: &Map, list: &List, plan: &Plan) -> Result<Vec<MemberId>> {
+fn slots(map: &Map, list: &Members, plan: &Plan) -> Result<Vec<MemberId>> {
+    let mut slots = vec![MemberId(0); list.row_count()];
+    let people = order::seat(list, map.0.key(), |seat| {
+        *slots.get_mut(seat.row as usize).context("a row has no slot")? = seat.slot;
+        Ok(())
+    })?;
+    if people != map.0.people().digest() {
+        slots.clear();
+        look_each_up(map, list, plan, &mut slots)?;
+    }
+    Ok(slots)
+}
+
+/// Finds what a list that gives another roll differs in. It passes if that is only the spelling of a constituency.
+fn look_each_up(map: &Map, list: &Members, plan: &Plan, slots: &mut Vec<MemberId>) -> Result<()> {
     let (people, key) = (map.0.people(), map.0.key());
-    let members = people.count();
-    let mut homes = vec![None; list.members().len()];
-    for (name, rows) in list.by_constituency(plan.constituency_column.as_deref())? {
-        let id = map.constituency(&name);
-        for row in rows {
-            if let Some(home) = homes.get_mut(row) {
-                *home = id;
+    let on_roll = Vec::from_iter(map.0.slots_by_constituency().map(|[on_roll, _]| on_roll));
+    let range_of = |(name, _): &(String, u32)| on_roll.get(map.constituency(name)?.index());
+    let ranges = Vec::from_iter(list.parts().iter().map(range_of));
+    let place = if plan.constituency_column.is_some() { " in this constituency" } else { "" };
+    let mut strangers = Problems::default();
+    list.for_each_chunk("Comparing the list with the roll", |chunk| {
+        let rows = chunk.members().par_iter().zip(list.homes(chunk)?);
+        let found = rows.map(|(Member { id }, home)| {
+            let range = ranges.get(home.index()).copied().flatten();
+            Ok(people.slot(key, id)?.filter(|slot| range.is_some_and(|it| it.contains(&slot.0))))
+        });
+        for (row, slot) in found.collect::<Result<Vec<_>>>()?.into_iter().enumerate() {
+            match slot {
+                Some(slot) => slots.push(slot),
+                None => strangers.add(|| {
+                    chunk.table().problem(row, format!("this id is not on the roll{place}"))
+                }),
             }
         }
+        Ok(())
+    })?;
+    let (members, mut problems) = (people.count(), Problems::default());
+    if let missing @ 1.. = members as usize - slots.len() {
+        problems.add(|| format!("it lacks {missing} of the roll's {members} members").into());
     }
-    let find = |(member, home): (&Member, Option<_>)| people.slot_in(key, home?, &member.id);
-    let found: Vec<_> = list.members().par_iter().zip(homes).map(find).collect();
-    let place = if plan.constituency_column.is_some() { " in this constituency" } else { "" };
-    let strangers = found.iter().enumerate().filter(|(_, slot)| slot.is_none());
-    let mut problems =
-        Vec::from_iter(strangers.map(|(row, _)| {
-            format!("{}: this id is not on the roll{place}", list.table().place(row))
-        }));
-    let slots = Vec::from_iter(found.into_iter().flatten());
-    let missing = members as usize - slots.len();
-    if missing > 0 {
-        problems.insert(0, format!("it lacks {missing} of the roll's {members} members"));
-    }
-    list.table().refuse(&problems).map(|()| slots).context(
+    problems.append(strangers);
+    problems.refuse(list.head().name()).context(
         "the members have changed since the round was proposed. Until there are letters, `parmix propose` takes \
          the new list. Afterwards use `parmix issuer add` and `revoke`",
     )

@@ -15,15 +15,23 @@ use minijinja::{Environment, UndefinedBehavior, Value, context};
 use parmix_client::{Credential, printable};
 use parmix_pages::Hosts;
 use parmix_protocol::{Round, constituency::Constituencies, manifest::Manifest, register::Series};
-use parmix_server::durable::{UNFINISHED, move_durably};
+use parmix_server::{
+    disk::free_bytes,
+    durable::{UNFINISHED, move_durably},
+};
 use rayon::prelude::*;
 
 use super::{
     address::{self, Address},
-    list::{ADDED_COLUMNS, List},
-    map, merge,
+    list::{ADDED_COLUMNS, Chunks, List},
+    map,
+    merge::{self, MergeFile},
 };
-use crate::{Folder, files, names, output::some_of, plan::Plan, table::is_blank};
+use crate::{
+    Folder, files, names,
+    plan::Plan,
+    table::{Row, Table, is_blank},
+};
 
 pub const FOLDER: &str = "letters";
 /// Where the letters of `parmix issuer` are written, until they are whole. Only the holder of [`lock`] may use it.
@@ -86,56 +94,98 @@ pub fn write(
     plan: &Plan,
     occasion: &Occasion,
     hosts: &Hosts,
-    list: &List,
+    list: &impl Chunks,
     credential: impl Fn(usize) -> Option<Credential> + Sync,
 ) -> Result<()> {
     let folder = &plan.folder;
     let made = DirBuilder::new().recursive(true).mode(0o700).create(dir);
     made.with_context(|| files::cannot_write(dir))?;
     destroy(dir)?;
-    let rows = merge::write(&dir.join(MERGE_FILE), list, hosts, &credential)?;
-    if plan.printed_letters {
-        let printer = Printer {
-            layout: Layout::new(plan, list)?,
-            occasion,
-            constituencies: occasion.manifest.constituencies(),
-            zone: plan.zone(),
-            hosts,
-        };
-        // The letters of a large round do not fit in memory together.
-        rows.par_chunks(LETTERS_PER_FILE).enumerate().try_for_each(|(number, rows)| {
-            let html =
-                printer.render(rows.iter().filter_map(|&row| Some((row, credential(row)?))))?;
-            files::create_secret(
-                &dir.join(format!("{FILE_PREFIX}{:05}.html", number + 1)),
-                html.as_bytes(),
-            )
-        })?;
-    }
+    let layout = plan.printed_letters.then(|| Layout::new(plan, list.head())).transpose()?;
+    let printer = layout.map(|layout| Printer {
+        layout,
+        occasion,
+        constituencies: occasion.manifest.constituencies(),
+        zone: plan.zone(),
+        hosts,
+    });
+    let path = &dir.join(MERGE_FILE);
+    let mut merged =
+        MergeFile::begin(dir, list.head()).with_context(|| files::cannot_write(path))?;
+    let (mut printed_files, mut bytes) = (0, 0);
+    list.for_each_chunk("Writing the letters", |chunk| {
+        let rows = (0..chunk.row_count()).into_par_iter();
+        let rows: Vec<_> =
+            rows.filter_map(|at| Some((at, credential(chunk.first_row() + at)?))).collect();
+        bytes += merged.add(chunk, &rows, hosts).with_context(|| files::cannot_write(path))?;
+        if let Some(printer) = &printer {
+            let print = |(number, rows)| {
+                let (html, number) = (printer.render(chunk, rows)?, printed_files + number + 1);
+                let name = format!("{FILE_PREFIX}{number:05}.html");
+                files::create_secret(&dir.join(name), html.as_bytes()).map(|()| html.len())
+            };
+            bytes +=
+                rows.par_chunks(LETTERS_PER_FILE).enumerate().map(print).sum::<Result<usize>>()?;
+            printed_files += rows.len().div_ceil(LETTERS_PER_FILE);
+        }
+        let done = chunk.first_row() + chunk.row_count();
+        require_room(dir, bytes / done.max(1) * (list.row_count() - done), plan)
+    })?;
+    merged.finish(path).with_context(|| files::cannot_write(path))?;
     files::sync_folder(dir)?;
     files::sync_folder(folder.dir())
 }
 
+/// A long list's letters would fill a small disk only after many minutes.
+fn require_room(dir: &Path, bytes: usize, plan: &Plan) -> Result<()> {
+    let (free, gb) = (free_bytes(dir).unwrap_or(u64::MAX), |bytes| bytes as f64 / 1e9);
+    ensure!(
+        bytes as u64 <= free,
+        "the letters need about {:.1} GB, and this disk has {:.1} GB free; make room{}, and run this again",
+        gb(bytes as u64),
+        gb(free),
+        if plan.printed_letters { " or set printed_letters = false" } else { "" }
+    );
+    Ok(())
+}
+
+/// The first few lines of the rows that are `wanted`, and how many more there are. It is empty if there are none.
+fn places(
+    list: &impl Chunks,
+    wanted: impl Fn(Row<'_>) -> bool + Sync,
+    mut also: impl FnMut(&List),
+) -> Result<String> {
+    const SHOWN: usize = 8;
+    let (mut shown, mut count) = (Vec::new(), 0);
+    list.for_each_chunk("Checking the addresses", |chunk| {
+        let rows: Vec<_> = chunk.table().par_rows().positions(&wanted).collect();
+        shown.extend(rows.iter().take(SHOWN - shown.len()).map(|&row| chunk.table().place(row)));
+        count += rows.len();
+        also(chunk);
+        Ok(())
+    })?;
+    let more = (count > SHOWN).then(|| format!(" and {} more", count - SHOWN));
+    Ok(shown.join(", ") + &more.unwrap_or_default())
+}
+
 /// Refuses a list from which the letters could go astray, and warns of addresses that may not show in full.
-pub fn check_addresses(plan: &Plan, list: &List) -> Result<()> {
+pub fn check_addresses(plan: &Plan, list: &impl Chunks) -> Result<()> {
     let folder = &plan.folder;
     if !plan.printed_letters {
         return Ok(());
     }
-    let (layout, table) = (Layout::new(plan, list)?, list.table());
+    let (layout, table) = (Layout::new(plan, list.head())?, list.head());
     if address::prints(&layout.template, "name") && table.position("name")?.is_none() {
         folder.say(
             "Warning: the list has no column \"name\", so the printed letters show only each member's id."
         );
     }
-    let rows = table.rows().enumerate();
-    let long = rows.filter(|&(_, row)| layout.address.lines(row).lines().count() > ADDRESS_LINES);
-    let long = Vec::from_iter(long.map(|(at, _)| table.place(at)));
+    let long =
+        places(list, |row| layout.address.lines(row).lines().count() > ADDRESS_LINES, |_| ())?;
     if !long.is_empty() {
         folder.say(format!(
             "Warning: an address of more than {ADDRESS_LINES} lines is printed whole, but its end may not show in an \
-             envelope's window. See the list: {}.",
-            some_of(&long)
+             envelope's window. See the list: {long}."
         ));
     }
     Ok(())
@@ -143,31 +193,37 @@ pub fn check_addresses(plan: &Plan, list: &List) -> Result<()> {
 
 /// How the first letter will be addressed, and which columns it leaves out. Only the organiser can tell whether one
 /// of those belongs to the address.
-pub fn preview(plan: &Plan, list: &List) -> Result<String> {
-    let Some(row) = list.table().row(0).filter(|_| plan.printed_letters) else {
+pub fn preview(plan: &Plan, list: &impl Chunks) -> Result<String> {
+    if !plan.printed_letters {
         return Ok(String::new());
+    }
+    let Layout { template, address, .. } = Layout::new(plan, list.head())?;
+    let mut first = list.head().without_rows();
+    let keep_first = |chunk: &List| {
+        chunk
+            .table()
+            .row(0)
+            .filter(|_| chunk.first_row() == 0)
+            .into_iter()
+            .for_each(|row| first.push(row))
     };
-    let Layout { template, address, .. } = Layout::new(plan, list)?;
+    // Merged cells and a formula that failed leave a letter with nowhere to go.
+    let faulty = places(list, |row| address.is_faulty(row), keep_first)?;
+    let Some(row) = first.row(0) else { return Ok(String::new()) };
     let mut left_out = Vec::new();
-    for (at, heading) in list.table().headings().iter().enumerate() {
+    for (at, heading) in first.headings().iter().enumerate() {
         let is_used = address.has(at)
             || address::prints(&template, heading)
             || names::same(heading, &plan.id_column);
         left_out.extend((!is_used && !is_blank(heading)).then(|| format!("{heading:?}")));
     }
-    let name = list.table().position("name")?.map_or("", |at| row.cell(at));
+    let name = first.position("name")?.map_or("", |at| row.cell(at));
     let lines = format!("{name}\n{}", address.lines(row));
     let lines = Vec::from_iter(lines.lines().filter(|line| !is_blank(line)).map(printable));
     let to = if lines.is_empty() { "no name or address".to_owned() } else { lines.join(" / ") };
     let mut words = format!("\nThe first printed letter goes to: {to}\n");
-    // Merged cells and a formula that failed leave a letter with nowhere to go.
-    let rows = list.table().rows().enumerate();
-    let faulty =
-        rows.filter(|&(_, row)| address.is_faulty(row)).map(|(at, _)| list.table().place(at));
-    let faulty = Vec::from_iter(faulty);
     if !faulty.is_empty() {
-        let places = crate::output::some_of(&faulty);
-        words += &format!("The address is empty, or holds a spreadsheet's error, on {places}.\n");
+        words += &format!("The address is empty, or holds a spreadsheet's error, on {faulty}.\n");
     }
     if !left_out.is_empty() {
         words += &format!(
@@ -223,8 +279,7 @@ pub fn is_unfinished(file: &Path) -> bool {
 }
 
 /// The letter's template, and where it finds its cells in a list.
-struct Layout<'a> {
-    list: &'a List,
+struct Layout {
     template: String,
     templates: Environment<'static>,
     /// What the template calls each column.
@@ -232,10 +287,10 @@ struct Layout<'a> {
     address: Address,
 }
 
-impl<'a> Layout<'a> {
-    fn new(plan: &Plan, list: &'a List) -> Result<Self> {
+impl Layout {
+    fn new(plan: &Plan, table: &Table) -> Result<Self> {
         let folder = &plan.folder;
-        let (own, table) = (&folder.path(TEMPLATE_FILE), list.table());
+        let own = &folder.path(TEMPLATE_FILE);
         let template = if own.exists() { files::read_text(own)? } else { TEMPLATE.into() };
         let mut words = template.split(|it: char| !it.is_alphanumeric());
         ensure!(
@@ -251,18 +306,12 @@ impl<'a> Layout<'a> {
         templates.set_undefined_behavior(UndefinedBehavior::SemiStrict);
         templates.add_template_owned(TEMPLATE_FILE, template.clone())?;
         let variables = Vec::from_iter(table.headings().iter().map(|it| address::variable(it)));
-        Ok(Self {
-            list,
-            address: Address::of(plan, table, &template)?,
-            template,
-            templates,
-            variables,
-        })
+        Ok(Self { address: Address::of(plan, table, &template)?, template, templates, variables })
     }
 }
 
 struct Printer<'a> {
-    layout: Layout<'a>,
+    layout: Layout,
     occasion: &'a Occasion,
     constituencies: Constituencies,
     zone: TimeZone,
@@ -271,10 +320,12 @@ struct Printer<'a> {
 
 impl Printer<'_> {
     /// One file, with the letters of the members at these positions.
-    fn render(&self, members: impl Iterator<Item = (usize, Credential)>) -> Result<String> {
+    fn render(&self, list: &List, members: &[(usize, Credential)]) -> Result<String> {
         let manifest = &self.occasion.manifest;
-        let letters: Vec<_> =
-            members.map(|(at, credential)| self.letter(at, &credential)).collect::<Result<_>>()?;
+        let letters: Vec<_> = members
+            .iter()
+            .map(|(at, credential)| self.letter(list, *at, credential))
+            .collect::<Result<_>>()?;
         let values = context! {
             letters,
             title => &*manifest.title,
@@ -323,8 +374,13 @@ impl Printer<'_> {
     }
 
     /// A row's cells by their headings, and what follows from its credential.
-    fn letter(&self, at: usize, credential: &Credential) -> Result<BTreeMap<String, Value>> {
-        let Layout { list, variables, address, .. } = &self.layout;
+    fn letter(
+        &self,
+        list: &List,
+        at: usize,
+        credential: &Credential,
+    ) -> Result<BTreeMap<String, Value>> {
+        let Layout { variables, address, .. } = &self.layout;
         let row = list.table().row(at).context("a letter has no row")?;
         let merged = merge::cells(credential, self.hosts);
         let [link, ..] = &merged;

@@ -1,35 +1,37 @@
-//! An issuer's list of members: a table in which one column holds each member's id.
+//! Some members in memory: a table in which one column holds each member's id. It is a desk's whole list, or a chunk of
+//! the roll's [`Members`](super::members::Members).
 
-use std::{
-    collections::{BTreeMap, HashMap},
-    hash::{BuildHasher, RandomState},
-    path::{Path, PathBuf},
-};
+use std::{collections::HashMap, path::Path};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use parmix_desk::ids;
-use parmix_protocol::IssuerId;
 use rayon::prelude::*;
 
-use super::strays::Pattern;
+use super::{
+    repeats::{Repeats, Twins},
+    strays::Pattern,
+};
 use crate::{
     Folder,
     names::{self, normalised},
-    plan::{MEMBERS_FILE, Members, Plan},
-    table::{Key, Table, WORKBOOK_EXTENSIONS},
+    table::{Key, Problems, Row, Table},
 };
 
 /// The columns that the mail-merge file adds.
 pub const ADDED_COLUMNS: [&str; 5] = ["link", "code", "voter_number", "checker", "audit"];
-const STATE_THE_COUNT: &str = "set member_count in round.toml to the number in your register";
+pub(super) const STATE_THE_COUNT: &str =
+    "set member_count in round.toml to the number in your register";
 
 /// A list in which every row is a member, with an id of its own.
 pub struct List {
     table: Table,
     id_column: usize,
     members: Vec<Member>,
+    first_row: usize,
     /// The rows that look like a note or a total.
     doubtful: Vec<usize>,
+    /// The rows that are no members, in a list that is still being checked.
+    refused: Vec<usize>,
 }
 
 /// One row.
@@ -38,101 +40,175 @@ pub struct Member {
     pub id: Vec<u8>,
 }
 
-/// What becomes of two ids that are spellings of one number.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Twins {
-    /// Each would get a vote, if this list made the roll.
-    Refused,
-    /// The register's count will refuse the list if it has a row too many.
-    Counted,
-    /// A desk's list names members who may well be two, and `parmix issuer add` judges each new one by itself.
-    Allowed,
+/// A list that can be gone through, however long it is.
+pub trait Chunks {
+    /// A table with its headings, its name and its dialect.
+    fn head(&self) -> &Table;
+
+    fn row_count(&self) -> usize;
+
+    /// Gives `visit` all rows in order, as many at a time as fit in memory. `task` names the work in its progress.
+    fn for_each_chunk(&self, task: &str, visit: impl FnMut(&List) -> Result<()>) -> Result<()>;
+}
+
+impl Chunks for List {
+    fn head(&self) -> &Table {
+        &self.table
+    }
+
+    fn row_count(&self) -> usize {
+        self.members.len()
+    }
+
+    fn for_each_chunk(&self, _: &str, mut visit: impl FnMut(&List) -> Result<()>) -> Result<()> {
+        visit(self)
+    }
+}
+
+/// How the headings of a list are recognised.
+pub(super) fn key(id_column: &str) -> Key<'_> {
+    let advice = "name the one that tells members apart, such as a membership number, as id_column in round.toml";
+    Key { heading: id_column, advice, is_prose: false }
+}
+
+/// The position of the id, in a table whose headings suit a list.
+pub(super) fn id_column(table: &Table, heading: &str) -> Result<usize> {
+    let is_taken = |added: &&str| table.headings().iter().any(|it| names::same(it, added));
+    if let Some(taken) = ADDED_COLUMNS.into_iter().find(is_taken) {
+        bail!(
+            "{} has a column {taken:?}, which the letters need; remove or rename it",
+            table.name()
+        );
+    }
+    table.column(heading)
 }
 
 impl List {
-    pub fn read(folder: &Folder, path: &Path, id_column: &str) -> Result<Self> {
-        Self::read_all(folder, &[path.to_owned()], id_column, Twins::Allowed)
+    pub fn read(folder: &Folder, path: &Path, heading: &str) -> Result<Self> {
+        let (table, mut pattern) = (Table::read(folder, path, key(heading))?, Pattern::default());
+        pattern.observe(&table, id_column(&table, heading)?);
+        pattern.observe_neighbours(&table);
+        Self::whole(table, heading, Some(&pattern), folder.dir())
     }
 
-    /// One list from several files.
-    fn read_all(folder: &Folder, paths: &[PathBuf], id_column: &str, twins: Twins) -> Result<Self> {
-        let advice = "name the one that tells members apart, such as a membership number, as id_column in round.toml";
-        let read = |path| {
-            Self::new(
-                Table::read(folder, path, Key { heading: id_column, advice, is_prose: false })?,
-                id_column,
-                true,
-            )
+    /// Ids that a person typed one by one, which hold no totals or footers.
+    pub fn of_ids(ids: impl IntoIterator<Item: AsRef<str>>, heading: &str) -> Result<Self> {
+        Self::whole(
+            Table::of_column("the list of ids", heading, ids)?,
+            heading,
+            None,
+            &std::env::temp_dir(),
+        )
+    }
+
+    fn whole(
+        table: Table,
+        heading: &str,
+        pattern: Option<&Pattern>,
+        scratch: &Path,
+    ) -> Result<Self> {
+        let (list, mut problems) = Self::judged(table, heading, pattern, 0)?;
+        let pick = |rows: &[u32]| {
+            let rows = rows.iter().map(|&row| Ok(row as usize));
+            Self::chunk(list.table.select(list.id_column, rows)?, heading, 0)
         };
-        let (first, others) = paths.split_first().context("members names no file")?;
-        let mut list = read(first)?;
-        for path in others {
-            let other = read(path)?;
-            list.table.append(&other.table)?;
-            list.doubtful.extend(other.doubtful.iter().map(|row| row + list.members.len()));
-            list.members.extend(other.members);
-        }
-        list.refuse_repeats(twins).map(|()| list)
+        let mut repeats = Repeats::new(scratch);
+        repeats.add(&list, 0)?;
+        problems.append(repeats.problems(Twins::Allowed, pick)?);
+        problems.refuse(list.table.name())?;
+        ensure!(!list.members.is_empty(), "{} lists no members", list.table.name());
+        Ok(list)
     }
 
-    /// The members that `round.toml` names. The first issuer wrote that file, so it has no say in the second's list.
-    pub fn of_issuer(plan: &Plan, issuer: IssuerId) -> Result<Self> {
-        let folder = &plan.folder;
-        let twins = if plan.member_count.is_some() { Twins::Counted } else { Twins::Refused };
-        let read = |paths: &[PathBuf]| Self::read_all(folder, paths, &plan.id_column, twins);
-        let list = match plan.members.as_ref().filter(|_| issuer == IssuerId(0)) {
-            None => read(&[usual_file(folder)?]),
-            Some(Members::List(path)) => read(std::slice::from_ref(path)),
-            Some(Members::Lists(paths)) => read(paths),
-            Some(&Members::Numbered(count)) => {
-                Self::of_ids((1..=count).map(|id| id.to_string()), &plan.id_column)
+    /// Rows of a list from `first_row` on, as they are.
+    pub(super) fn chunk(table: Table, heading: &str, first_row: usize) -> Result<Self> {
+        let id_column = id_column(&table, heading)?;
+        let member = |row: Row<'_>| Member { id: normalised(row.cell(id_column)).into_bytes() };
+        let members = table.par_rows().map(member).collect();
+        Ok(Self { table, id_column, members, first_row, doubtful: Vec::new(), refused: Vec::new() })
+    }
+
+    /// Rows of a file from position `first` on, and what is wrong with each by itself.
+    pub(super) fn judged(
+        table: Table,
+        heading: &str,
+        pattern: Option<&Pattern>,
+        first: usize,
+    ) -> Result<(Self, Problems)> {
+        let mut list = Self::chunk(table, heading, 0)?;
+        let rows = list.table.par_rows().zip(&list.members).enumerate();
+        let odd = rows.filter_map(|(at, (row, member))| {
+            let id = &String::from_utf8_lossy(&member.id);
+            let objection = list.objection(row, id, heading, pattern);
+            let is_odd = objection.is_some()
+                || pattern.is_some_and(|it| it.is_doubtful(first + at, row, id));
+            is_odd.then_some((at, objection))
+        });
+        let mut problems = Problems::default();
+        for (at, objection) in odd.collect::<Vec<_>>() {
+            if let Some(what) = objection {
+                list.refused.push(at);
+                problems.add(|| list.table.problem(at, what));
+            } else {
+                list.doubtful.push(at);
             }
-        }?;
-        if let Some(expected) = plan.member_count {
-            ensure!(
-                list.members.len() == expected,
-                "{} has {} members, and member_count says {expected}; find those that are missing or too many, or \
-                 correct member_count",
-                list.table.name(),
-                list.members.len()
-            );
-        } else {
-            list.refuse_doubtful(STATE_THE_COUNT)?;
         }
-        Ok(list)
+        Ok((list, problems))
+    }
+
+    fn objection(
+        &self,
+        row: Row<'_>,
+        id: &str,
+        heading: &str,
+        pattern: Option<&Pattern>,
+    ) -> Option<String> {
+        if id.is_empty() {
+            Some(format!(
+                "its {heading} is empty; give it one, or take the row out if it is no member"
+            ))
+        } else if ids::is_destroyed(id) {
+            Some(format!(
+                "a spreadsheet has turned its {heading} into {:?}; export the list again, with that column as text",
+                row.cell(self.id_column)
+            ))
+        } else {
+            pattern.and_then(|it| it.objection(row, id)).or_else(|| {
+                id.contains(|it: char| it.is_ascii_control() || it == '"').then(|| {
+                    format!("its {heading} has several lines, a quote or a control character")
+                })
+            })
+        }
+    }
+
+    pub(super) fn is_refused(&self, row: usize) -> bool {
+        self.refused.binary_search(&row).is_ok()
     }
 
     /// For a list whose rows will each get a vote. `way_out` says what to do about one that is a member after all.
     pub fn refuse_doubtful(&self, way_out: &str) -> Result<()> {
-        let problems = self.doubtful.iter().map(|&row| {
-            format!(
-                "{}: {:?} looks like a note or a total, and not a member; take the row out. If it is a member, {way_out}",
-                self.table.place(row),
+        self.doubts(way_out).refuse(self.table.name())
+    }
+
+    pub(super) fn doubts(&self, way_out: &str) -> Problems {
+        let doubt = |&row: &usize| {
+            let what = format!(
+                "{:?} looks like a note or a total, and not a member; take the row out. If it is a member, {way_out}",
                 self.given_id(row)
-            )
-        });
-        self.table.refuse(&Vec::from_iter(problems))
+            );
+            self.table.problem(row, what)
+        };
+        self.doubtful.iter().map(doubt).collect()
     }
 
-    pub fn of_ids(ids: impl IntoIterator<Item: AsRef<str>>, id_column: &str) -> Result<Self> {
-        let list =
-            Self::new(Table::of_column("the list of ids", id_column, ids)?, id_column, false)?;
-        list.refuse_repeats(Twins::Allowed).map(|()| list)
-    }
-
-    /// These members, with the rows that `whole` has for them. One whom it lacks has only an id.
-    pub fn with_rows_of(&self, whole: &Self) -> Result<Self> {
-        let rows = HashMap::<_, _>::from_iter(whole.members.iter().map(|it| &it.id).zip(0..));
+    /// These members, with the rows that `known` has for them. One whom it lacks has only an id.
+    pub(super) fn with_rows_of(&self, known: &Self) -> Result<Self> {
+        let rows = HashMap::<_, _>::from_iter(known.members.iter().map(|it| &it.id).zip(0..));
         let picks = self.members.iter().enumerate();
         let picks =
             picks.map(|(at, member)| rows.get(&member.id).copied().ok_or(self.given_id(at)));
-        let members = self.members.iter().map(|it| Member { id: it.id.clone() }).collect();
-        Ok(Self {
-            table: whole.table.select(whole.id_column, picks)?,
-            id_column: whole.id_column,
-            members,
-            doubtful: Vec::new(),
-        })
+        let heading = known.table.headings().get(known.id_column).map_or("", String::as_str);
+        Self::chunk(known.table.select(known.id_column, picks)?, heading, 0)
     }
 
     /// Each member's cell under a heading, if the list has that heading.
@@ -141,46 +217,17 @@ impl List {
         Ok(self.table.position(name)?.map(cells))
     }
 
-    /// The rows of each constituency, by its name, as positions in [`Self::members`]. Without a column, all are in
-    /// one whose name is empty.
-    pub fn by_constituency(&self, column: Option<&str>) -> Result<BTreeMap<String, Vec<usize>>> {
-        let Some(column) = column else {
-            return Ok([(String::new(), Vec::from_iter(0..self.members.len()))].into());
-        };
-        let at = self.table.column(column)?;
-        let mut by_cell = HashMap::<&str, Vec<usize>>::new();
-        for (position, row) in self.table.rows().enumerate() {
-            by_cell.entry(row.cell(at)).or_default().push(position);
-        }
-        let mut by_cell = Vec::from_iter(by_cell);
-        by_cell.sort_by_key(|(_, rows)| rows.first().copied());
-
-        let (mut by_name, mut problems) = (BTreeMap::<String, Vec<usize>>::new(), Vec::new());
-        let mut spellings = HashMap::new();
-        for (cell, rows) in by_cell {
-            let name = names::tidy(cell);
-            let place = |&row| self.table.place(row);
-            if name.is_empty() {
-                problems.extend(
-                    rows.iter().map(|row| format!("{}: its {column} is empty", place(row))),
-                );
-                continue;
-            }
-            // A slip would make a constituency of one, with nobody to hide among.
-            let other = spellings.entry(normalised(&name)).or_insert_with(|| name.clone());
-            if *other != name {
-                problems.extend(
-                    rows.first()
-                        .map(|row| format!("{}: {name:?} is spelled {other:?} above", place(row))),
-                );
-            }
-            by_name.entry(name).or_default().extend(rows);
-        }
-        self.table.refuse(&problems).map(|()| by_name)
-    }
-
     pub fn members(&self) -> &[Member] {
         &self.members
+    }
+
+    /// How many rows of the whole list come before this chunk of it.
+    pub fn first_row(&self) -> usize {
+        self.first_row
+    }
+
+    pub fn id_column(&self) -> usize {
+        self.id_column
     }
 
     /// The id of the member at this position, as the list spells it.
@@ -192,122 +239,4 @@ impl List {
     pub fn table(&self) -> &Table {
         &self.table
     }
-
-    /// Ids that a person typed one by one are not `from_file`, and so hold no totals or footers.
-    fn new(table: Table, heading: &str, from_file: bool) -> Result<Self> {
-        let is_taken = |added: &&str| table.headings().iter().any(|it| names::same(it, added));
-        if let Some(taken) = ADDED_COLUMNS.into_iter().find(is_taken) {
-            bail!(
-                "{} has a column {taken:?}, which the letters need; remove or rename it",
-                table.name()
-            );
-        }
-        let id_column = table.column(heading)?;
-        let pattern = from_file.then(|| Pattern::of(&table, id_column));
-        let (mut members, mut problems) = (Vec::with_capacity(table.rows().len()), Vec::new());
-        let mut doubtful = Vec::new();
-        for (at, row) in table.rows().enumerate() {
-            let id = normalised(row.cell(id_column));
-            let problem = if id.is_empty() {
-                Some(format!(
-                    "its {heading} is empty; give it one, or take the row out if it is no member"
-                ))
-            } else if ids::is_destroyed(&id) {
-                Some(format!(
-                    "a spreadsheet has turned its {heading} into {:?}; export the list again, with that column as text",
-                    row.cell(id_column)
-                ))
-            } else {
-                pattern.as_ref().and_then(|it| it.objection(row, &id)).or_else(|| {
-                    id.contains(|it: char| it.is_ascii_control() || it == '"').then(|| {
-                        format!("its {heading} has several lines, a quote or a control character")
-                    })
-                })
-            };
-            problems.extend(problem.map(|problem| format!("{}: {problem}", table.place(at))));
-            doubtful.extend(pattern.iter().filter(|it| it.is_doubtful(at, row, &id)).map(|_| at));
-            members.push(Member { id: id.into_bytes() });
-        }
-        table.refuse(&problems)?;
-        ensure!(!members.is_empty(), "{} lists no members", table.name());
-        Ok(Self { table, id_column, members, doubtful })
-    }
-
-    /// Refuses an id that comes twice, also as a spreadsheet may have spelled it.
-    fn refuse_repeats(&self, twins: Twins) -> Result<()> {
-        let heading =
-            self.table.headings().get(self.id_column).map(|it| normalised(it)).unwrap_or_default();
-        let id = |row: usize| self.members.get(row).map_or(&[][..], |member| &member.id);
-        // Sorting hashes takes half the memory of a map, and uses every core.
-        let hasher = RandomState::new();
-        let hashed = |row| (hasher.hash_one(ids::bare(id(row))), row);
-        let mut rows: Vec<_> = (0..self.members.len()).into_par_iter().map(hashed).collect();
-        rows.par_sort_unstable();
-        let mut problems = Vec::new();
-        for alike in rows.chunk_by(|one, other| one.0 == other.0).filter(|alike| alike.len() > 1) {
-            let mut spellings = Vec::new();
-            for &(_, row) in alike {
-                let is_twin = |&&first: &&usize| {
-                    let are_two = match twins {
-                        Twins::Refused => false,
-                        Twins::Counted => self.may_be_two_people(first, row),
-                        Twins::Allowed => true,
-                    };
-                    !are_two && ids::bare(id(first)) == ids::bare(id(row))
-                };
-                if let Some(&first) = spellings.iter().find(|&&first| id(first) == id(row)) {
-                    problems.push((
-                        row,
-                        format!("it has the same {heading} as {}", self.table.place(first)),
-                    ));
-                } else if let Some(&first) = spellings.iter().find(is_twin) {
-                    let [own, other] = [row, first].map(|row| self.given_id(row));
-                    problems.push((row, format!(
-                        "{own:?} is the same number as {other:?} on {}; take one out. If they are two people, \
-                         list them in one file, with their names, and {STATE_THE_COUNT}",
-                        self.table.place(first)
-                    )));
-                } else {
-                    spellings.push(row);
-                }
-            }
-        }
-        problems.sort();
-        let problems =
-            problems.iter().map(|(row, problem)| format!("{}: {problem}", self.table.place(*row)));
-        self.table.refuse(&Vec::from_iter(problems))
-    }
-
-    /// Whether two rows whose ids are the same number may be different members. One export spells all
-    /// its ids one way, so there `01` and `1` can be two.
-    fn may_be_two_people(&self, one: usize, other: usize) -> bool {
-        let (Some(own), Some(theirs)) = (self.table.row(one), self.table.row(other)) else {
-            return false;
-        };
-        let mut cells = own.cells().zip(theirs.cells()).enumerate();
-        self.table.file_of(one) == self.table.file_of(other)
-            && cells.any(|(at, (own, theirs))| at != self.id_column && !names::same(own, theirs))
-    }
-}
-
-/// `members.csv`, or the workbook of that name.
-fn usual_file(folder: &Folder) -> Result<PathBuf> {
-    let usual = Path::new(MEMBERS_FILE);
-    if !folder.has(usual)? {
-        // The first kinds are those that can be read, so a workbook that was saved again as one of them wins.
-        for kinds in WORKBOOK_EXTENSIONS {
-            let mut workbooks = kinds
-                .iter()
-                .map(|it| usual.with_extension(it))
-                .filter(|it| folder.path(it).exists());
-            match (workbooks.next(), workbooks.next()) {
-                (Some(only), None) => return Ok(only),
-                (Some(one), Some(other)) => {
-                    bail!("name {} or {} as members in round.toml", one.display(), other.display())
-                }
-                _ => {}
-            }
-        }
-    }
-    Ok(usual.to_owned())
 }

@@ -11,9 +11,11 @@ use std::{
 use anyhow::Result;
 use parmix_client::Client;
 use parmix_desk::{Ask, Done, InRound, Refusal, Turnout};
+use rayon::prelude::*;
 
 use super::{
-    desk::{Counter, Setback, Visit, each, in_round, is_of_version_3},
+    attendance::Attendance,
+    desk::{Counter, Named, Setback, Visit, each, in_round, is_of_version_3},
     list::List,
     map::Map,
     old_secret::OldMap,
@@ -33,14 +35,40 @@ pub async fn look_up(folder: &Folder, visit: &Visit) -> Result<LookedUp> {
         return in_version_3(folder, visit).await;
     }
     let counter = Counter::open(folder, visit).await?;
+    let outcomes = match (&visit.members, &counter.round) {
+        (Named::InFile(_), Some(round)) => all_at_once(folder, &counter, round).await?,
+        _ => one_by_one(folder, &counter).await,
+    };
+    Ok(LookedUp { terms: counter.terms(), map: counter.map, list: counter.list, outcomes })
+}
+
+/// The servers learn nothing of who is on the list.
+async fn all_at_once(
+    folder: &Folder,
+    counter: &Counter,
+    round: &Client,
+) -> Result<Vec<Result<Done, Setback>>> {
+    let attendance = Attendance::fetch(folder, &counter.register, round).await?;
+    let (desk, members) = (counter.desk(), counter.list.members());
+    let mut outcomes = Vec::with_capacity(members.len());
+    for some in members.chunks(1 << 16) {
+        outcomes.par_extend(some.par_iter().map(|member| {
+            let (slot, turnout) = attendance.of(desk, &member.id).map_err(Setback::Refused)?;
+            Ok(Done::Found { slot, turnout })
+        }));
+        folder.advance("members", outcomes.len() as u64, members.len() as u64);
+    }
+    Ok(outcomes)
+}
+
+async fn one_by_one(folder: &Folder, counter: &Counter) -> Vec<Result<Done, Setback>> {
     let requests = counter.requests("", repeat(Ask::LookUp { in_round: counter.round.is_some() }));
     let (done, total) = (AtomicU64::new(0), requests.len() as u64);
     let outcomes = each(requests, async |request| {
         folder.advance("members", done.fetch_add(1, Relaxed) + 1, total);
         counter.carry_out(request).await
     });
-    let outcomes = outcomes.await;
-    Ok(LookedUp { terms: counter.terms(), map: counter.map, list: counter.list, outcomes })
+    outcomes.await
 }
 
 /// That version's board has no pseudonyms, so its notes say which slot is a member's.

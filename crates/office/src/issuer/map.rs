@@ -4,7 +4,12 @@
 //! |---|---|
 //! | `issuer.secret` | the seed that signs changes and gives new codes |
 //! | `pseudonyms.secret` | the key under which ids are hashed. Without it nothing on the board leads to a person |
-//! | `roll.map` | the roll's digest, and the hashed ids in the roll's order |
+//! | `roll.map` | the roll's digest, and each hashed id's slot |
+
+use std::{
+    fs::File,
+    io::{self, Write},
+};
 
 use anyhow::{Context, Result, ensure};
 use parmix_client::Issuer;
@@ -16,11 +21,16 @@ use parmix_protocol::{
     manifest::Issuing,
     register::{Register, Seats},
 };
-use parmix_server::durable::write_secret;
 use zeroize::Zeroizing;
 
-use super::list::List;
-use crate::{Folder, files, names, plan::Plan};
+use super::{
+    long_file::{Draft, SECRET},
+    members::Members,
+    order,
+    people_file::{self, ENTRY_LEN, Head},
+    spool::{Spool, record},
+};
+use crate::{Folder, files, names};
 
 pub const FILE: &str = "issuer.secret";
 pub const KEY_FILE: &str = "pseudonyms.secret";
@@ -95,13 +105,61 @@ impl Map {
     }
 }
 
-pub fn sort(key: &PseudonymKey, list: &List, plan: &Plan) -> Result<People> {
-    let members = list.members();
-    u32::try_from(members.len()).context("the list is too long")?;
-    let ids =
-        |rows: Vec<usize>| rows.iter().filter_map(|&row| Some(&members.get(row)?.id[..])).collect();
-    let parts = list.by_constituency(plan.constituency_column.as_deref())?;
-    Ok(People::sort(key, parts.into_iter().map(|(name, rows)| (name, ids(rows)))))
+/// Everybody's slot, which is yet to be written.
+pub struct Unwritten {
+    /// See [`People::digest`].
+    pub people: Digest,
+    pub parts: Vec<(String, u32)>,
+    entries: Spool<ENTRY_LEN>,
+}
+
+impl Unwritten {
+    pub fn of(members: &Members, key: &PseudonymKey) -> Result<Self> {
+        let mut entries = Spool::new(members.folder().dir());
+        let people = order::seat(members, key, |seat| {
+            entries.push(record(&[&seat.rank, &seat.slot.0.to_le_bytes()]))
+        })?;
+        Ok(Self { people, parts: members.parts().to_vec(), entries })
+    }
+
+    /// Makes it the folder's map, for the roll with this digest.
+    pub fn write(self, folder: &Folder, key: &PseudonymKey, roll: Digest) -> Result<()> {
+        let Self { people, parts, entries } = self;
+        let total = parts.iter().map(|&(_, members)| u64::from(members)).sum();
+        let entries = entries.sorted()?.zip(1..).map(|(entry, done): (_, u64)| {
+            if done.is_multiple_of(1 << 20) || done == total {
+                folder.advance("Writing the map", done, total);
+            }
+            entry
+        });
+        let fill = |out: &mut dyn Write| {
+            people_file::write(out, key, &Head { roll, people, parts }, entries)
+        };
+        Draft::write(folder, PEOPLE_FILE, SECRET, fill)?.publish()
+    }
+}
+
+/// The map of the folder's register, held open. A changed list makes another, and if that is not proposed after all, the
+/// desks go on with this one.
+pub struct InUse(Option<File>);
+
+impl InUse {
+    pub fn keep(folder: &Folder) -> Result<Self> {
+        let path = folder.path(PEOPLE_FILE);
+        let file = Self::fits(folder).then(|| File::open(&path)).transpose();
+        file.map(Self).with_context(|| files::cannot_read(&path))
+    }
+
+    /// Puts it back, unless the folder's map fits its register.
+    pub fn restore(&mut self, folder: &Folder) -> Result<()> {
+        let Some(mut kept) = self.0.take().filter(|_| !Self::fits(folder)) else { return Ok(()) };
+        Draft::write(folder, PEOPLE_FILE, SECRET, |out| Ok(io::copy(&mut kept, out).map(drop)?))?
+            .publish()
+    }
+
+    fn fits(folder: &Folder) -> bool {
+        folder.register().is_ok_and(|register| Map::open(folder, &register).is_ok())
+    }
 }
 
 /// The first 32 bytes of a file. In the files of parmix 0.3.0, more follows.
@@ -143,27 +201,8 @@ pub fn adopt_key(folder: &Folder, key: &PseudonymKey) -> Result<()> {
     files::create_secret(&folder.path(KEY_FILE), &key.0)
 }
 
-/// Writes who is on the roll with this digest.
-pub fn write_people(
-    folder: &Folder,
-    key: &PseudonymKey,
-    roll: Digest,
-    people: &People,
-) -> Result<()> {
-    let (path, body) = (&folder.path(PEOPLE_FILE), borsh::to_vec(&(roll, people))?);
-    write_secret(path, &[&checksum(key, &body).0, &body[..]].concat())
-        .with_context(|| files::cannot_write(path))
-}
-
 fn read_people(folder: &Folder, key: &PseudonymKey) -> Result<(Digest, People)> {
-    let bytes = folder.read(PEOPLE_FILE)?;
-    let whole = bytes.split_first_chunk().filter(|&(sum, body)| *sum == checksum(key, body).0);
-    whole.and_then(|(_, body)| borsh::from_slice(body).ok()).with_context(|| {
+    people_file::open(&folder.path(PEOPLE_FILE), key)?.with_context(|| {
         format!("{PEOPLE_FILE} or {KEY_FILE} is damaged, or is another roll's; put back any backup of both")
     })
-}
-
-/// With a wrong key or a damaged map, members would pass for strangers and could be added a second time.
-fn checksum(key: &PseudonymKey, body: &[u8]) -> Digest {
-    Digest::tagged("parmix v4 roll map", &[&key.0, body])
 }

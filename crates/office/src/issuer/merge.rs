@@ -1,18 +1,23 @@
 //! The mail-merge file: a list of members, with each one's credential added.
 
-use std::path::Path;
+use std::{io::Write, path::Path};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use parmix_client::Credential;
 use parmix_pages::Hosts;
 use parmix_server::durable::UNFINISHED;
 use rayon::prelude::*;
+use tempfile::NamedTempFile;
 use zeroize::Zeroizing;
 
 use super::list::{ADDED_COLUMNS, List};
-use crate::{csv_file::Writer, files};
+use crate::{
+    csv_file::{Dialect, Writer},
+    table::Table,
+};
 
-const ROWS_AT_ONCE: usize = 1 << 14;
+/// So many rows are one thread's work.
+const ROWS_AT_ONCE: usize = 512;
 
 /// The cells of [`ADDED_COLUMNS`].
 pub fn cells(credential: &Credential, hosts: &Hosts) -> [Zeroizing<String>; 5] {
@@ -27,37 +32,46 @@ pub fn cells(credential: &Credential, hosts: &Hosts) -> [Zeroizing<String>; 5] {
     ]
 }
 
-/// Writes the rows for which `credential` gives one. It is told each row's position in the list.
-/// Returns the positions of those rows.
-pub fn write(
-    path: &Path,
-    list: &List,
-    hosts: &Hosts,
-    credential: impl Fn(usize) -> Option<Credential> + Sync,
-) -> Result<Vec<usize>> {
-    // The file can take 500 MB, so it is streamed. As a temporary file, only its owner can read it.
-    let write = || -> Result<Vec<usize>> {
-        let file = tempfile::Builder::new()
-            .prefix(UNFINISHED)
-            .tempfile_in(path.parent().unwrap_or(Path::new(".")))?;
-        let table = list.table();
-        let mut csv = Writer::new(file.as_file(), table.dialect())?;
-        csv.row(table.headings().iter().map(String::as_str).chain(ADDED_COLUMNS))?;
-        let (mut rows, count, mut written) =
-            (table.rows().enumerate(), list.members().len(), Vec::new());
-        for start in (0..count).step_by(ROWS_AT_ONCE) {
-            let positions = (start..count.min(start + ROWS_AT_ONCE)).into_par_iter();
-            let added: Vec<_> = positions.map(|at| Some(cells(&credential(at)?, hosts))).collect();
-            for (added, (at, row)) in added.iter().zip(&mut rows) {
-                if let Some(added) = added {
-                    csv.row(row.cells().chain(added.iter().map(|it| it.as_str())))?;
-                    written.push(at);
-                }
+/// A file that is being written. As a temporary one, only its owner can read it.
+pub struct MergeFile(NamedTempFile);
+
+impl MergeFile {
+    /// One in the folder `dir`, for a list with these headings.
+    pub fn begin(dir: &Path, head: &Table) -> Result<Self> {
+        let file = tempfile::Builder::new().prefix(UNFINISHED).tempfile_in(dir)?;
+        let mut csv = Writer::new(file, head.dialect())?;
+        csv.row(head.headings().iter().map(String::as_str).chain(ADDED_COLUMNS))?;
+        csv.finish().map(Self)
+    }
+
+    /// Adds the rows at these positions of a chunk, each with its credential. Returns how many bytes they take.
+    pub fn add(
+        &mut self,
+        chunk: &List,
+        rows: &[(usize, Credential)],
+        hosts: &Hosts,
+    ) -> Result<usize> {
+        let table = chunk.table();
+        let texts = rows.par_chunks(ROWS_AT_ONCE).map(|rows| {
+            let mut text = Zeroizing::new(Vec::with_capacity(rows.len() * 512));
+            let mut csv = Writer::new(&mut *text, Dialect { is_marked: false, ..table.dialect() })?;
+            for (at, credential) in rows {
+                let added = cells(credential, hosts);
+                let given = table.row(*at).into_iter().flat_map(|row| row.cells());
+                csv.row(given.chain(added.iter().map(|it| it.as_str())))?;
             }
-        }
-        csv.finish()?.sync_all()?;
-        file.persist_noclobber(path)?;
-        Ok(written)
-    };
-    write().with_context(|| files::cannot_write(path))
+            csv.finish()?;
+            Ok(text)
+        });
+        let texts = texts.collect::<Result<Vec<_>>>()?;
+        texts.iter().try_for_each(|text| self.0.write_all(text))?;
+        // Wiping them is work too.
+        Ok(texts.into_par_iter().map(|text| text.len()).sum())
+    }
+
+    pub fn finish(self, path: &Path) -> Result<()> {
+        self.0.as_file().sync_all()?;
+        self.0.persist_noclobber(path)?;
+        Ok(())
+    }
 }

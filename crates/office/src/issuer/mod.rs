@@ -5,17 +5,25 @@
 
 pub mod add;
 mod address;
+pub mod attendance;
+mod census;
 pub mod change;
 pub mod credentials;
 pub mod desk;
 pub mod forget;
 pub mod letters;
 pub mod list;
+mod long_file;
 pub mod look_up;
 pub mod map;
+pub mod members;
 pub mod merge;
 pub mod old_secret;
+mod order;
 mod out;
 pub mod paper;
+mod people_file;
+mod repeats;
 pub mod roll;
+mod spool;
 mod strays;

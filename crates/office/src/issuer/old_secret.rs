@@ -84,7 +84,12 @@ impl OldMap {
     pub fn slots(&self, id: &[u8]) -> Vec<MemberId> {
         let (desk, rank) = (&self.map.0, self.map.0.key().rank(id));
         let late = self.late.iter().filter(|(who, _)| *who == rank).map(|&(_, slot)| slot);
-        desk.people().slot(desk.key(), id).into_iter().chain(late).collect()
+        desk.people()
+            .slot(desk.key(), id)
+            .expect("these people are in memory")
+            .into_iter()
+            .chain(late)
+            .collect()
     }
 
     fn parse(round: &Round, bytes: &[u8]) -> Result<Self> {

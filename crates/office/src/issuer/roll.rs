@@ -7,16 +7,24 @@
 //! An issuer's secrets are drawn once for a folder. The roll follows from them and from the list, so making it
 //! again changes nothing unless the list has changed. Once there are letters, it is never made again.
 
+use std::{
+    fs::File,
+    io::{self, Read},
+};
+
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parmix_client::Issuer;
 use parmix_crypto::{Digest, RoundId, sign::VerifyingKey};
-use parmix_desk::{People, PseudonymKey};
+use parmix_desk::PseudonymKey;
 use parmix_protocol::{IssuerId, manifest::IssuerInfo, store::RollStore};
-use parmix_server::durable::write_secret;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
-use super::{list::List, map};
+use super::{
+    long_file::{Draft, PUBLIC, SECRET},
+    map::{self, Unwritten},
+    members::Members,
+};
 use crate::{
     Folder,
     files::{self, MANIFEST},
@@ -29,22 +37,32 @@ pub const HANDOVER_FILE: &str = "for-second-issuer.secret";
 /// The seed of the letters' codes. Parmix 0.3.0 added a note to it when it gave letters.
 pub const LETTERS_SECRET: &str = "letters.secret";
 const SEED_LEN: usize = 32;
+const KEY_LEN: u64 = 32;
+const KEYS_AT_ONCE: u32 = 1 << 20;
 /// The id that this folder's letters name. It is written before the first of them.
 pub const LETTERS_NOTE: &str = "letters.for";
 
-/// What the first issuer gives the second. It holds nothing with which to vote.
+/// What the first issuer gives the second. Its public keys follow it in the file, which holds nothing with which to vote.
 #[derive(BorshSerialize, BorshDeserialize, ZeroizeOnDrop)]
 struct Handover {
     order: [u8; 32],
     people: [u8; 32],
     key: [u8; 32],
-    keys: Vec<u8>,
+    /// The low 32 bits of the length of the keys.
+    keys_len: u32,
 }
 
 impl Handover {
-    fn read(folder: &Folder) -> Result<Self> {
-        borsh::from_slice(&Zeroizing::new(folder.read(HANDOVER_FILE)?))
-            .with_context(|| format!("{HANDOVER_FILE} is not from `parmix propose`"))
+    /// With the keys, which are yet to be read.
+    fn read(folder: &Folder) -> Result<(Self, io::Take<File>)> {
+        let path = &folder.path(HANDOVER_FILE);
+        let mut file = File::open(path).with_context(|| files::cannot_read(path))?;
+        let len = file.metadata().with_context(|| files::cannot_read(path))?.len();
+        let keys_len = len.saturating_sub(size_of::<Self>() as u64);
+        let head =
+            Self::deserialize_reader(&mut file).ok().filter(|it| it.keys_len == keys_len as u32);
+        let head = head.with_context(|| format!("{HANDOVER_FILE} is not from `parmix propose`"))?;
+        Ok((head, file.take(keys_len)))
     }
 }
 
@@ -71,10 +89,10 @@ pub fn summary(folder: &Folder) -> Result<RollSummary> {
 }
 
 /// Brings the roll up to date with the list. Returns false if it waits for the second issuer.
-pub fn make_as_first(plan: &Plan, list: &List) -> Result<bool> {
+pub fn make_as_first(plan: &Plan, members: &Members) -> Result<bool> {
     let folder = &plan.folder;
     let (seed, order) = (seed(folder)?, map::key(folder)?);
-    let people = map::sort(&order, list, plan)?;
+    let people = Unwritten::of(members, &order)?;
     let own = IssuerInfo { name: plan.issuer.clone(), key: Issuer::new(&seed).key().public() };
     let mut wanted = summary_of(&people, vec![own.clone()]);
 
@@ -87,20 +105,24 @@ pub fn make_as_first(plan: &Plan, list: &List) -> Result<bool> {
         wanted.issuers.push(IssuerInfo { name: name.clone(), key });
     }
     if found.as_ref() == Some(&wanted) {
-        return map::write_people(folder, &order, roll_digest(folder)?, &people).map(|()| true);
+        return people.write(folder, &order, roll_digest(folder)?).map(|()| true);
     }
 
-    let keys = letters_issuer(folder, IssuerId(0), wanted.people)?.roll(wanted.members());
+    let (issuer, count) = (letters_issuer(folder, IssuerId(0), wanted.people)?, wanted.members());
     if plan.second_issuer.is_none() {
-        write_roll(folder, &keys, &wanted)?;
-        return map::write_people(folder, &order, roll_digest(folder)?, &people).map(|()| true);
+        let (roll, digest) = draft_roll(folder, io::empty(), &issuer, count)?;
+        write_roll(folder, roll, &wanted)?;
+        return people.write(folder, &order, digest).map(|()| true);
     }
-    let handover = Handover { order: order.0, people: wanted.people.0, key: own.key.0, keys };
-    let path = &folder.path(HANDOVER_FILE);
+    let keys_len = (KEY_LEN * u64::from(count)) as u32;
+    let handover = Handover { order: order.0, people: wanted.people.0, key: own.key.0, keys_len };
     // The old file holds the order too, so its blocks must not be left on the disk.
-    files::destroy(path)?;
-    write_secret(path, &Zeroizing::new(borsh::to_vec(&handover)?))
-        .with_context(|| files::cannot_write(path))?;
+    files::destroy(&folder.path(HANDOVER_FILE))?;
+    let draft = Draft::write(folder, HANDOVER_FILE, SECRET, |out| {
+        out.write_all(&Zeroizing::new(borsh::to_vec(&handover)?))?;
+        each_stretch(folder, &issuer, count, |keys| out.write_all(keys))
+    });
+    draft?.publish()?;
     Ok(false)
 }
 
@@ -111,8 +133,10 @@ pub fn list_has_changed(plan: &Plan) -> Result<bool> {
         return Ok(false);
     }
     let order = map::key(folder)?;
-    match List::of_issuer(plan, IssuerId(0)).and_then(|list| map::sort(&order, &list, plan)) {
-        Ok(people) => Ok(people.digest() != summary(folder)?.people),
+    match Members::of_issuer(plan, IssuerId(0)) {
+        Ok(members) => {
+            Ok(super::order::seat(&members, &order, |_| Ok(()))? != summary(folder)?.people)
+        }
         Err(_) => Ok(false),
     }
 }
@@ -127,16 +151,17 @@ pub fn make_as_second(plan: &Plan) -> Result<u32> {
         "this folder has given letters already, so its roll cannot be made again. Use `parmix issuer add` and \
          `revoke`. For another register, work in a new folder"
     );
-    let first = Handover::read(folder)?;
+    let (first, mut first_keys) = Handover::read(folder)?;
     let order = PseudonymKey(first.order);
-    let people = map::sort(&order, &List::of_issuer(plan, IssuerId(1))?, plan)?;
+    let people = Unwritten::of(&Members::of_issuer(plan, IssuerId(1))?, &order)?;
     let mut summary = summary_of(&people, Vec::new());
     ensure!(
-        first.people == summary.people.0 && first.keys.len() == 32 * summary.members() as usize,
+        first.people == summary.people.0
+            && first_keys.limit() == KEY_LEN * u64::from(summary.members()),
         "your list and the first issuer's do not hold the same ids in the same constituencies (you have {}, and it has {}); agree on \
          the members, and have it run `parmix propose` again",
         summary.members(),
-        first.keys.len() / 32
+        first_keys.limit() / KEY_LEN
     );
 
     let key = Issuer::new(&*seed(folder)?).key().public();
@@ -145,18 +170,22 @@ pub fn make_as_second(plan: &Plan) -> Result<u32> {
         IssuerInfo { name: plan.issuer.clone(), key: VerifyingKey(first.key) },
         IssuerInfo { name, key },
     ];
-    let keys = letters_issuer(folder, IssuerId(1), summary.people)?.roll(summary.members());
-    let roll = [&first.keys[..], &keys].concat();
+    let issuer = letters_issuer(folder, IssuerId(1), summary.people)?;
+    let (roll, digest) = draft_roll(folder, &mut first_keys, &issuer, summary.members())?;
+    ensure!(
+        first_keys.limit() == 0,
+        "{HANDOVER_FILE} was changed while it was being read; run this again"
+    );
     // The map comes first, so that no roll can be handed on that this folder could not use.
     map::adopt_key(folder, &order)?;
-    map::write_people(folder, &order, Digest::of(&roll), &people)?;
-    write_roll(folder, &roll, &summary)?;
+    people.write(folder, &order, digest)?;
+    write_roll(folder, roll, &summary)?;
     Ok(summary.members())
 }
 
-fn summary_of(people: &People, issuers: Vec<IssuerInfo>) -> RollSummary {
-    let parts = people.parts().iter().cloned().map(|(name, members)| Part { name, members });
-    RollSummary { issuers, parts: parts.collect(), people: people.digest() }
+fn summary_of(people: &Unwritten, issuers: Vec<IssuerInfo>) -> RollSummary {
+    let parts = people.parts.iter().cloned().map(|(name, members)| Part { name, members });
+    RollSummary { issuers, parts: parts.collect(), people: people.people }
 }
 
 fn roll_digest(folder: &Folder) -> Result<Digest> {
@@ -169,6 +198,46 @@ pub fn letters_issuer(folder: &Folder, id: IssuerId, people: Digest) -> Result<I
     let seed = map::read_secret(folder, LETTERS_SECRET)?;
     let seed = Zeroizing::new(Digest::tagged("parmix v3 issuer letters", &[&*seed, &people.0]).0);
     Ok(Issuer::at(id, &seed))
+}
+
+/// Gives `take` an issuer's part of the roll, a stretch at a time. The next is made meanwhile.
+pub(super) fn each_stretch(
+    folder: &Folder,
+    issuer: &Issuer,
+    members: u32,
+    mut take: impl FnMut(&[u8]) -> io::Result<()>,
+) -> Result<()> {
+    let mut made = Vec::new();
+    for first in (0..members).step_by(KEYS_AT_ONCE as usize) {
+        let (end, earlier) =
+            (members.min(first.saturating_add(KEYS_AT_ONCE)), std::mem::take(&mut made));
+        rayon::in_place_scope(|scope| {
+            scope.spawn(|_| made = issuer.keys(first..end));
+            take(&earlier)
+        })?;
+        folder.advance("Making the members' keys", end.into(), members.into());
+    }
+    Ok(take(&made)?)
+}
+
+/// A roll of the `earlier` keys and then this issuer's, and its digest.
+fn draft_roll(
+    folder: &Folder,
+    mut earlier: impl Read,
+    issuer: &Issuer,
+    members: u32,
+) -> Result<(Draft, Digest)> {
+    let mut hasher = blake3::Hasher::new();
+    let draft = Draft::write(folder, ROLL_FILE, PUBLIC, |out| {
+        let mut take = |keys: &[u8]| out.write_all(keys).map(|()| _ = hasher.update(keys));
+        let mut piece = Vec::new();
+        while earlier.by_ref().take(1 << 20).read_to_end(&mut piece)? > 0 {
+            take(&piece)?;
+            piece.clear();
+        }
+        each_stretch(folder, issuer, members, take)
+    })?;
+    Ok((draft, Digest(hasher.finalize().into())))
 }
 
 /// A roll's keys are the same in every register, so it gives letters for one `line` of them only.
@@ -197,9 +266,9 @@ fn seed(folder: &Folder) -> Result<Zeroizing<[u8; 32]>> {
 }
 
 /// The summary vouches for the roll, so it is absent while the roll is being replaced.
-fn write_roll(folder: &Folder, roll: &[u8], summary: &RollSummary) -> Result<()> {
+fn write_roll(folder: &Folder, roll: Draft, summary: &RollSummary) -> Result<()> {
     files::destroy(&folder.path(SUMMARY_FILE))?;
-    files::replace(&folder.path(ROLL_FILE), roll)?;
+    roll.publish()?;
     files::replace(
         &folder.path(SUMMARY_FILE),
         (serde_json::to_string_pretty(summary)? + "\n").as_bytes(),

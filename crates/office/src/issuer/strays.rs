@@ -4,6 +4,7 @@
 //! the way out, and never dropped. Looks are only a guess, so a `member_count` that agrees with the list overrules them.
 
 use parmix_desk::ids;
+use rayon::prelude::*;
 
 use crate::{
     names::normalised,
@@ -39,20 +40,57 @@ const MAX_FOOTER_ROWS: usize = 3;
 /// Fewer rows than this show no pattern that a further one could break.
 const MIN_PATTERN_ROWS: usize = 3;
 
-/// What the rows of one file have in common.
-pub struct Pattern<'a> {
-    table: &'a Table,
+/// What the rows of one file have in common. It can judge a row once it has observed them all.
+#[derive(Default)]
+pub struct Pattern {
     id_column: usize,
     headings: Vec<String>,
-    /// Whether most ids are numbers, codes or email addresses, as against words.
-    has_codes: bool,
+    rows: usize,
+    /// The ids that are numbers, codes or email addresses, as against words.
+    codes: usize,
+    /// The rows without words, and those whose id is no number. Counting stops once there are two.
+    wordless: usize,
+    unnumbered: usize,
+    /// The last position that equals its row's id.
+    last_count: Option<usize>,
+    /// The ids that are within one of a position in the footer.
+    near_the_end: Vec<usize>,
 }
 
-impl<'a> Pattern<'a> {
-    pub fn of(table: &'a Table, id_column: usize) -> Self {
-        let codes = table.rows().filter(|row| is_code(row.cell(id_column))).count();
-        let headings = Vec::from_iter(table.headings().iter().map(|it| normalised(it)));
-        Self { table, id_column, headings, has_codes: 2 * codes > table.rows().len() }
+impl Pattern {
+    /// Takes the file's next rows.
+    pub fn observe(&mut self, table: &Table, id_column: usize) {
+        self.id_column = id_column;
+        self.headings = Vec::from_iter(table.headings().iter().map(|it| normalised(it)));
+        self.codes += table.par_rows().filter(|row| is_code(row.cell(id_column))).count();
+        if self.wordless < 2 {
+            self.wordless += table.par_rows().filter(|row| !self.has_words(*row)).count();
+        }
+        if self.unnumbered < 2 {
+            self.unnumbered +=
+                table.par_rows().filter(|row| self.number_of(*row).is_none()).count();
+        }
+        let len = table.rows().len();
+        for at in len.saturating_sub(MAX_FOOTER_ROWS)..len {
+            let id = table.row(at).and_then(|row| self.number_of(row));
+            self.last_count = id.filter(|&id| id == self.rows + at).or(self.last_count);
+        }
+        self.rows += len;
+    }
+
+    /// Whether one of the last rows has the number of those above it for its id. Only then must all rows be shown a
+    /// second time, to [`Self::observe_neighbours`].
+    pub fn may_count_its_rows(&self) -> bool {
+        self.last_count.is_some_and(|at| self.rows - at <= MAX_FOOTER_ROWS)
+    }
+
+    pub fn observe_neighbours(&mut self, table: &Table) {
+        let near = self.rows.saturating_sub(MAX_FOOTER_ROWS + 1)..=self.rows;
+        let ids =
+            table.par_rows().filter_map(|row| self.number_of(row)).filter(|id| near.contains(id));
+        for id in ids.collect::<Vec<_>>() {
+            self.near_the_end.extend((!self.near_the_end.contains(&id)).then_some(id));
+        }
     }
 
     /// Why the row with this normalised id cannot be a member.
@@ -81,8 +119,7 @@ impl<'a> Pattern<'a> {
 
     /// Whether the row at this position looks like a note or a total, as a member's may too.
     pub fn is_doubtful(&self, at: usize, row: Row<'_>, id: &str) -> bool {
-        let (rows_left, above) = (self.table.rows().len() - at, self.table.rows().take(at));
-        let id_of = |row: Row<'_>| number(&normalised(row.cell(self.id_column)));
+        let rows_left = self.rows - at;
         let count = number(id).filter(|&count| count <= at);
 
         let is_note = self.is_odd(id) && (is_phrase(id) || !self.has_words(row));
@@ -90,16 +127,12 @@ impl<'a> Pattern<'a> {
             || self.has_only_a_label(row) && row.cells().any(|cell| is_label(&normalised(cell)));
         // Among consecutive numbers, an id may well equal its position.
         let counts_the_rows = || {
-            let is_neighbour = |row| id_of(row).is_some_and(|other| other.abs_diff(at) == 1);
-            at >= MIN_PATTERN_ROWS && count == Some(at) && !self.table.rows().any(is_neighbour)
+            let has_neighbour = self.near_the_end.iter().any(|other| other.abs_diff(at) == 1);
+            at >= MIN_PATTERN_ROWS && count == Some(at) && !has_neighbour
         };
-        let lacks_words =
-            || at > 1 && !self.has_words(row) && above.clone().all(|it| self.has_words(it));
-        let lacks_a_number = || {
-            at >= MIN_PATTERN_ROWS
-                && number(id).is_none()
-                && above.clone().all(|it| id_of(it).is_some())
-        };
+        let lacks_words = || at > 1 && !self.has_words(row) && self.wordless == 1;
+        let lacks_a_number =
+            || at >= MIN_PATTERN_ROWS && number(id).is_none() && self.unnumbered == 1;
         is_note
             || ((rows_left == 1 || count.is_some()) && is_labelled())
             || (rows_left <= MAX_FOOTER_ROWS && counts_the_rows())
@@ -107,7 +140,11 @@ impl<'a> Pattern<'a> {
     }
 
     fn is_odd(&self, id: &str) -> bool {
-        self.has_codes && !is_code(id)
+        2 * self.codes > self.rows && !is_code(id)
+    }
+
+    fn number_of(&self, row: Row<'_>) -> Option<usize> {
+        number(&normalised(row.cell(self.id_column)))
     }
 
     /// The cells besides the id that have a letter, as a name or an address has.
@@ -122,7 +159,7 @@ impl<'a> Pattern<'a> {
     }
 
     fn has_only_a_label(&self, row: Row<'_>) -> bool {
-        self.words(row).count() == 1
+        self.words(row).take(2).count() == 1
     }
 
     /// Whether this row is the first of a second list, which was joined to this one.

@@ -5,7 +5,7 @@
 
 use std::{fs::File, pin::pin};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use parmix_api::RoundState;
 use parmix_client::FederationClient;
@@ -17,7 +17,7 @@ use parmix_protocol::{
     federation::{Document, Kind, SignedTerms},
     register::{Register, Standing},
 };
-use parmix_server::durable::write_secret;
+use parmix_server::unix_ms;
 use serde::Serialize;
 
 use super::{
@@ -32,9 +32,8 @@ use crate::{
     board::{Board, Said, refuse_if_held},
     files::{self, RECORD, RESULT, TOTALS},
     issuer::{
-        letters,
-        list::List,
-        map::{self, Map},
+        letters, map,
+        members::Members,
         old_secret,
         roll::{self},
     },
@@ -111,34 +110,24 @@ pub struct Sent {
 /// back, so that the desks go on with it.
 struct Turn {
     folder: Folder,
-    map_in_use: Option<Vec<u8>>,
+    map_in_use: map::InUse,
     _lock: File,
 }
 
 impl Turn {
     fn take(folder: &Folder) -> Result<Self> {
         let _lock = folder.lock()?;
-        let map_in_use = map_fits(folder).then(|| folder.read(map::PEOPLE_FILE)).transpose()?;
+        let map_in_use = map::InUse::keep(folder)?;
         Ok(Self { folder: folder.clone(), map_in_use, _lock })
     }
 }
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        let path = self.folder.path(map::PEOPLE_FILE);
-        if let Some(bytes) = self.map_in_use.take().filter(|_| !map_fits(&self.folder))
-            && let Err(error) = write_secret(&path, &bytes)
-        {
-            self.folder.say(format!(
-                "Warning: {}: {error}. Put back a backup of it.",
-                files::cannot_write(&path)
-            ));
+        if let Err(error) = self.map_in_use.restore(&self.folder) {
+            self.folder.say(format!("Warning: {error:#}. Put back a backup of it."));
         }
     }
-}
-
-fn map_fits(folder: &Folder) -> bool {
-    folder.register().is_ok_and(|register| Map::open(folder, &register).is_ok())
 }
 
 /// Makes the roll and the proposal, and sends neither. The folder is locked until the result is dropped.
@@ -157,7 +146,11 @@ pub fn prepare(folder: &Folder, &Request { replaces, tell_of_lost }: &Request) -
         has_letters || !old_secret::has_confirmed_a_change(folder)?,
         Refusal::ChangedByVersion3
     );
-    let list = (!has_letters).then(|| List::of_issuer(&plan, IssuerId(0))).transpose()?;
+    // A long list takes minutes to read. What was proposed already is judged by the time of that proposal.
+    if Draft::own(folder)?.is_none() {
+        plan.times(unix_ms()).with_context(plan::cannot_use)?;
+    }
+    let list = (!has_letters).then(|| Members::of_issuer(&plan, IssuerId(0))).transpose()?;
     if let Some(list) = &list
         && !roll::make_as_first(&plan, list)?
     {
@@ -261,7 +254,7 @@ fn may_have_papers(office: &Office, vote: &[OfVote]) -> Result<bool> {
 
 fn review(
     plan: &Plan,
-    list: Option<&List>,
+    list: Option<&Members>,
     Unsent { draft, notes: terms }: &Unsent,
     last: Option<&OfVote>,
     has_papers: bool,

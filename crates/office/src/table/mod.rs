@@ -1,28 +1,34 @@
 //! The one reader of tables that people save: text with separators, or a workbook. Its complaints name lines.
 
+mod problems;
+mod source;
 mod text;
 mod workbook;
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use parmix_crypto::Digest;
+use rayon::prelude::*;
 
 use crate::{Folder, csv_file::Dialect, names};
 
-pub use self::workbook::EXTENSIONS as WORKBOOK_EXTENSIONS;
+pub use self::{
+    problems::{Problem, Problems},
+    source::Source,
+    workbook::EXTENSIONS as WORKBOOK_EXTENSIONS,
+};
 
-const MOST_PROBLEMS_SHOWN: usize = 20;
 /// The headings are looked for among so many rows, not counting empty ones.
 const MOST_ROWS_ABOVE: usize = 30;
 /// Parts two cells in [`Rows::text`]. No file that is read can hold it.
 const CELL_BREAK: char = '\0';
 
-/// The rows below the headings. None is empty, and each has one cell for each heading.
+/// The rows below the headings, or a chunk of them. None is empty, and each has one cell for each heading.
 pub struct Table {
     headings: Vec<String>,
     rows: Rows,
-    /// Each file, and the position of its first row.
-    files: Vec<(PathBuf, usize)>,
+    files: Vec<PathBuf>,
     dialect: Dialect,
 }
 
@@ -49,15 +55,31 @@ struct Span {
     len: u32,
     /// Where the row starts, as an editor or a spreadsheet counts.
     line: u32,
+    /// Its position in [`Table::files`].
+    file: usize,
 }
 
 #[derive(Clone, Copy)]
 pub struct Row<'a> {
     text: &'a str,
     line: u32,
+    file: usize,
 }
 
 impl<'a> Row<'a> {
+    pub fn line(self) -> u32 {
+        self.line
+    }
+
+    /// Which of its table's files it is from.
+    pub fn file(self) -> usize {
+        self.file
+    }
+
+    fn width(self) -> usize {
+        1 + memchr::memchr_iter(CELL_BREAK as u8, self.text.as_bytes()).count()
+    }
+
     pub fn cells(self) -> impl Iterator<Item = &'a str> + Clone {
         self.text.split(CELL_BREAK)
     }
@@ -102,12 +124,31 @@ impl Rows {
         }
         self.text.pop();
         let len = (self.text.len() - start).try_into().context("a row is too long")?;
-        self.spans.push(Span { start, len, line });
+        self.spans.push(Span { start, len, line, file: 0 });
         Ok(())
     }
 
-    fn row(&self, &Span { start, len, line }: &Span) -> Row<'_> {
-        Row { text: self.text.get(start..start + len as usize).unwrap_or_default(), line }
+    fn copy(&mut self, Row { text, line, file }: Row<'_>) {
+        self.spans.push(Span { start: self.text.len(), len: text.len() as u32, line, file });
+        self.text.push_str(text);
+    }
+
+    fn joined(parts: &[Self]) -> Self {
+        let mut all = Self::default();
+        all.text.reserve_exact(parts.iter().map(|part| part.text.len()).sum());
+        all.spans.reserve_exact(parts.iter().map(|part| part.spans.len()).sum());
+        parts.iter().for_each(|part| all.append(part));
+        all
+    }
+
+    fn append(&mut self, other: &Self) {
+        let shifted = |span: &Span| Span { start: span.start + self.text.len(), ..*span };
+        self.spans.extend(other.spans.iter().map(shifted));
+        self.text.push_str(&other.text);
+    }
+
+    fn row(&self, &Span { start, len, line, file }: &Span) -> Row<'_> {
+        Row { text: self.text.get(start..start + len as usize).unwrap_or_default(), line, file }
     }
 
     fn iter(&self) -> impl ExactSizeIterator<Item = Row<'_>> + Clone {
@@ -130,13 +171,12 @@ impl Rows {
 impl Table {
     /// A workbook is known by its name's extension.
     pub fn read(folder: &Folder, path: &Path, key: Key<'_>) -> Result<Self> {
-        let path = &folder.path(path);
-        let (rows, dialect) = if workbook::is_named(path) {
-            workbook::read(folder, path, key)
-        } else {
-            text::read(path, key)
-        }?;
-        Self::new(folder, path, rows, dialect, key)
+        let path = folder.path(path);
+        let (mut source, mut whole) = (Source::file(&path), Self::of_files(vec![path]));
+        let scanned = source
+            .scan(key, |chunk| whole.admit(&chunk).map(|()| whole.rows.append(&chunk.rows)))?;
+        scanned.notes.iter().for_each(|note| folder.say(note));
+        scanned.problems.refuse(whole.name()).map(|()| whole)
     }
 
     /// A table of one column, from no file. Its rows are numbered from 1.
@@ -152,91 +192,52 @@ impl Table {
         }
         let dialect =
             Dialect { delimiter: b',', is_marked: !(rows.text.is_ascii() && heading.is_ascii()) };
-        Ok(Self {
-            headings: vec![heading.to_owned()],
-            rows,
-            files: vec![(name.into(), 0)],
-            dialect,
-        })
+        Ok(Self { headings: vec![heading.to_owned()], rows, files: vec![name.into()], dialect })
     }
 
-    fn new(
-        folder: &Folder,
-        path: &Path,
-        mut rows: Rows,
-        mut dialect: Dialect,
-        key: Key<'_>,
-    ) -> Result<Self> {
-        let Key { heading, advice, .. } = key;
-        let Some((above, headings)) = rows.find_headings(key) else {
-            let row =
-                rows.likely_headings().with_context(|| format!("{} is empty", path.display()))?;
-            let (path, headings) = (path.display(), Vec::from_iter(row.cells()));
-            bail!(
-                "{path} has no column {heading:?} on line {}; {advice}. Its headings are {headings:?}",
-                row.line
-            );
-        };
-        // A list that was sorted together with its headings has members above them.
-        // Under a lone heading every row is a single cell, so a title must also differ from those below.
-        let has_space = |row: Row<'_>| row.cell(0).trim().contains(' ');
-        let is_title = |row: &Row<'_>| {
-            let stands_out = || has_space(*row) && !rows.iter().skip(above + 1).any(has_space);
-            row.text.starts_with("sep=")
-                || (row.is_title() && (headings.filled_width() > 1 || stands_out()))
-        };
-        if let Some(row) = rows.iter().take(above).find(|row| !is_title(row)) {
-            return Err(refusal(
-                path,
-                &[format!(
-                    "line {}: it stands above the headings, on line {}; take it out, or move it below them. If it has \
-                 the headings itself, it lacks {heading:?}: {advice}",
-                    row.line, headings.line
-                )],
-            ));
-        }
-        for title in rows.iter().take(above) {
-            let text = String::from_iter(title.cells());
-            folder.say(format!(
-                "Line {} of {} is taken for a title: {:?}.",
-                title.line,
-                path.display(),
-                text.trim()
-            ));
-        }
-        let (width, named) = (headings.cells().count(), headings.filled_width());
-        let mut headings = Vec::from_iter(headings.cells().map(str::to_owned));
-        rows.spans.drain(..=above);
-        dialect.is_marked |= !rows.text.is_ascii();
-
-        let widths = Vec::from_iter(rows.iter().map(|row| row.cells().count()));
-        // Some programs end every row with a separator, and not the headings, or the other way round. In a single
-        // row, a cell too many means that a separator has shifted the others.
-        let shared = widths.first().copied().filter(|&first| {
-            first >= named
-                && widths.iter().all(|&it| it == first)
-                && (first <= width || rows.iter().all(|row| row.filled_width() <= width))
-        });
-        let width = shared.unwrap_or(width);
-        let mut problems = Vec::new();
-        for (row, found) in rows.iter().zip(widths).filter(|&(_, found)| found != width) {
-            let fix = if found > width {
-                "put a cell that holds a separator in quotes"
-            } else {
-                "fill it up, or take it out if it is a note or a total"
-            };
-            problems.push(format!(
-                "line {}: it has {found} cells, under {width} headings; {fix}",
-                row.line
-            ));
-        }
-        headings.resize(width, String::new());
-        let table = Self { headings, rows, files: vec![(path.to_owned(), 0)], dialect };
-        table.refuse(&problems).map(|()| table)
+    /// A table that has neither rows nor headings yet.
+    pub fn of_files(files: Vec<PathBuf>) -> Self {
+        let dialect = Dialect { delimiter: b',', is_marked: false };
+        Self { headings: Vec::new(), rows: Rows::default(), files, dialect }
     }
 
-    /// Adds the rows of another file, which must have the same columns, in any order.
-    pub fn append(&mut self, other: &Self) -> Result<()> {
+    /// Takes the headings of the first chunk of its files. Any later one must have the same columns, in any order.
+    pub fn admit(&mut self, chunk: &Self) -> Result<()> {
+        if self.headings.is_empty() {
+            (self.headings, self.dialect) = (chunk.headings.clone(), chunk.dialect);
+        }
+        self.dialect.is_marked |= chunk.dialect.is_marked;
+        self.columns_in(chunk).map(drop)
+    }
+
+    /// A chunk of one of its files, as a part of this table.
+    pub fn adopt(&self, chunk: Self, file: usize) -> Result<Self> {
+        let (columns, mut part) = (self.columns_in(&chunk)?, self.without_rows());
+        if columns.is_sorted() {
+            part.rows = chunk.rows;
+        } else {
+            for row in chunk.rows() {
+                part.rows.push(row.line, columns.iter().map(|&at| row.cell(at)))?;
+            }
+        }
+        part.rows.spans.iter_mut().for_each(|span| span.file = file);
+        Ok(part)
+    }
+
+    pub fn without_rows(&self) -> Self {
+        Self {
+            headings: self.headings.clone(),
+            dialect: self.dialect,
+            ..Self::of_files(self.files.clone())
+        }
+    }
+
+    /// Adds a row of an [adopted](Self::adopt) chunk.
+    pub fn push(&mut self, row: Row<'_>) {
+        self.rows.copy(row);
+    }
+
+    fn columns_in(&self, other: &Self) -> Result<Vec<usize>> {
         let mut theirs = Vec::from_iter(other.headings.iter().enumerate());
         let mut columns = Vec::new();
         for heading in &self.headings {
@@ -248,16 +249,10 @@ impl Table {
             "{} has the headings {:?}, and {} has {:?}; give them the same",
             other.name(),
             other.headings,
-            self.name(),
+            self.files.first().map_or(Path::new(""), PathBuf::as_path).display(),
             self.headings
         );
-        self.files.extend(
-            other.files.iter().map(|(path, first)| (path.clone(), first + self.rows.spans.len())),
-        );
-        self.dialect.is_marked |= other.dialect.is_marked;
-        other
-            .rows()
-            .try_for_each(|row| self.rows.push(row.line, columns.iter().map(|&at| row.cell(at))))
+        Ok(columns)
     }
 
     /// A table with these headings, and a row for each of `picks`: one of this table's, or else one that is empty but
@@ -277,12 +272,7 @@ impl Table {
         }
         let dialect =
             Dialect { is_marked: self.dialect.is_marked || !rows.text.is_ascii(), ..self.dialect };
-        Ok(Self {
-            headings: self.headings.clone(),
-            rows,
-            files: vec![(self.name().into(), 0)],
-            dialect,
-        })
+        Ok(Self { headings: self.headings.clone(), rows, files: vec![self.name().into()], dialect })
     }
 
     pub fn headings(&self) -> &[String] {
@@ -291,6 +281,23 @@ impl Table {
 
     pub fn rows(&self) -> impl ExactSizeIterator<Item = Row<'_>> + Clone {
         self.rows.iter()
+    }
+
+    pub fn par_rows(&self) -> impl IndexedParallelIterator<Item = Row<'_>> {
+        self.rows.spans.par_iter().map(|span| self.rows.row(span))
+    }
+
+    /// About how many bytes its rows take in a file.
+    pub fn text_len(&self) -> usize {
+        self.rows.text.len() + self.rows.spans.len()
+    }
+
+    /// It differs if any cell does.
+    pub fn fingerprint(&self) -> Digest {
+        let lengths = Vec::from_iter(self.rows.spans.iter().map(|span| span.len.to_le_bytes()));
+        let mut hasher = blake3::Hasher::new();
+        hasher.update_rayon(self.rows.text.as_bytes()).update(lengths.as_flattened());
+        Digest(hasher.finalize().into())
     }
 
     pub fn row(&self, at: usize) -> Option<Row<'_>> {
@@ -328,39 +335,44 @@ impl Table {
 
     /// Its file, or its files.
     pub fn name(&self) -> String {
-        Vec::from_iter(self.files.iter().map(|(path, _)| path.display().to_string())).join(" with ")
+        Vec::from_iter(self.files.iter().map(|path| path.display().to_string())).join(" with ")
     }
 
-    /// Which of its files a row is from.
-    pub fn file_of(&self, row: usize) -> usize {
-        self.files.partition_point(|&(_, first)| first <= row).saturating_sub(1)
+    /// The name of one of its files, if it has several.
+    pub fn file_name(&self, file: usize) -> Option<String> {
+        self.files.get(file).filter(|_| self.files.len() > 1).map(|path| path.display().to_string())
     }
 
     /// "line 4", or "line 4 of north.csv" if there are several files.
     pub fn place(&self, row: usize) -> String {
-        let line = self.row(row).map_or(0, |row| row.line);
-        match self.files.get(self.file_of(row)).filter(|_| self.files.len() > 1) {
-            Some((path, _)) => format!("line {line} of {}", path.display()),
-            None => format!("line {line}"),
+        let Problem { file, line, .. } = self.problem(row, String::new());
+        format!(
+            "line {}{}",
+            line.unwrap_or(0),
+            file.map(|file| format!(" of {file}")).unwrap_or_default()
+        )
+    }
+
+    /// A problem of the row at this position.
+    pub fn problem(&self, row: usize, what: String) -> Problem {
+        let row = self.row(row);
+        Problem {
+            file: row.and_then(|row| self.file_name(row.file)),
+            line: row.map(Row::line),
+            what,
         }
     }
 
-    /// Fails with the first of the `problems`, if there are any.
+    /// Fails with the `problems`, if there are any.
     pub fn refuse(&self, problems: &[String]) -> Result<()> {
-        if problems.is_empty() { Ok(()) } else { Err(refusal(Path::new(&self.name()), problems)) }
+        Problems::from_iter(problems.iter().cloned().map(Problem::from)).refuse(self.name())
     }
 }
 
-fn refusal(path: &Path, problems: &[String]) -> anyhow::Error {
-    let mut shown = Vec::from_iter(problems.iter().take(MOST_PROBLEMS_SHOWN).cloned());
-    if problems.len() > shown.len() {
-        shown.push(format!("and {} more", problems.len() - shown.len()));
-    }
-    anyhow::anyhow!(
-        "{} cannot be used; nothing was written:\n  {}",
-        path.display(),
-        shown.join("\n  ")
-    )
+/// A problem after which no more of a file can be read.
+fn refusal(path: &Path, line: u32, what: &str) -> anyhow::Error {
+    let problem = Problem { file: None, line: Some(line), what: what.into() };
+    Problems { file: path.display().to_string(), ..Problems::from_iter([problem]) }.into()
 }
 
 #[test]

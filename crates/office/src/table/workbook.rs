@@ -6,7 +6,6 @@ use anyhow::{Context, Result, bail, ensure};
 use calamine::{Data, DataRef, Reader, SheetType, SheetVisible, Xlsx, open_workbook};
 
 use super::{CELL_BREAK, Key, MOST_ROWS_ABOVE, Rows};
-use crate::{Folder, csv_file::Dialect};
 
 pub const EXTENSIONS: [&[&str]; 2] = [&READABLE, &["xlsb", "xls", "ods"]];
 /// Of the other kinds, the library gives no formats, and holds every cell of a sheet in memory, empty ones too.
@@ -28,14 +27,14 @@ pub fn is_named(path: &Path) -> bool {
     EXTENSIONS.iter().any(|kinds| has_extension(path, kinds))
 }
 
-pub fn read(folder: &Folder, path: &Path, key: Key<'_>) -> Result<(Rows, Dialect)> {
-    let rows = read_sheet(folder, path, key)
-        .with_context(|| format!("cannot read {} as a workbook", path.display()))?;
-    Ok((rows, Dialect { delimiter: b',', is_marked: false }))
+/// The sheets that it leaves out are named in `notes`.
+pub fn read(path: &Path, key: Key<'_>, notes: &mut Vec<String>) -> Result<Rows> {
+    read_sheet(path, key, notes)
+        .with_context(|| format!("cannot read {} as a workbook", path.display()))
 }
 
 /// Reads the one visible sheet that has the key among its headings, or else the first that has anything.
-fn read_sheet(folder: &Folder, path: &Path, key: Key<'_>) -> Result<Rows> {
+fn read_sheet(path: &Path, key: Key<'_>, notes: &mut Vec<String>) -> Result<Rows> {
     ensure!(has_extension(path, &READABLE), "save it as .xlsx, or as \"CSV UTF-8\"");
     refuse_too_large(path)?;
     let mut workbook: Workbook = open_workbook(path)?;
@@ -61,7 +60,7 @@ fn read_sheet(folder: &Folder, path: &Path, key: Key<'_>) -> Result<Rows> {
     let Some(name) = names.next() else { return Ok(Rows::default()) };
     for other in names {
         let (path, heading) = (path.display(), key.heading);
-        folder.say(format!(
+        notes.push(format!(
             "The sheet {other:?} of {path} is left out, since it has no column {heading:?}."
         ));
     }

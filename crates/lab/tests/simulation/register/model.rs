@@ -105,7 +105,7 @@ impl Model {
         let (desks, line, mut people) =
             (&founding.desks, founding.register.line().as_round(), BTreeMap::new());
         for id in LISTED.concat() {
-            let slot = desks[0].people().slot(desks[0].key(), id.as_bytes()).unwrap();
+            let slot = desks[0].people().slot(desks[0].key(), id.as_bytes()).unwrap().unwrap();
             let history = vec![vec![Seat { slot, grants: vec![Grant::Given(None); desks.len()] }]];
             let codes =
                 desks.iter().map(|desk| (None, desk.issuer().credential(line, slot))).collect();

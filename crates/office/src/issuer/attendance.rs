@@ -1,0 +1,103 @@
+//! Who has voted, for all members at once.
+//!
+//! The servers are asked for every slot and every change, so they learn nothing of whom the issuer has in mind. Each
+//! member's answer then comes from the same [`Job`] as a single look-up's.
+
+use std::ops::Range;
+
+use anyhow::Result;
+use parmix_api::{
+    HalfState,
+    turnout::{STRETCH_SLOTS, Stretch},
+};
+use parmix_client::{Client, RegisterClient};
+use parmix_crypto::MemberId;
+use parmix_desk::{Ask, Desk, Done, Heard, InRound, Job, Refusal, Request, Step, Turnout};
+use parmix_protocol::{Credentials, Place};
+use serde::Serialize;
+
+use crate::Folder;
+
+/// What a round and its register hold about every slot. T + 1 servers vouch for each fact.
+pub struct Attendance {
+    stretches: Vec<Stretch>,
+    changes: Credentials,
+}
+
+/// The turnout of one constituency.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Attended {
+    /// As in the members' list. It is empty if there are no constituencies.
+    pub name: String,
+    /// Those who may vote: the roll's and the late ones, less those who are revoked.
+    pub members: u32,
+    pub voted: u32,
+    pub on_paper: u32,
+}
+
+impl Attendance {
+    pub async fn fetch(folder: &Folder, register: &RegisterClient, round: &Client) -> Result<Self> {
+        let file = register.register().file();
+        let slots = u64::from(file.members + file.issuing.late_members);
+        let stretches = round
+            .turnout(|done| folder.advance("Asking who has voted", done.into(), slots))
+            .await?;
+        // The changes come second, so that they hold the addition of every late member who has voted.
+        let mut changes = Credentials::of_register(file.members, &file.issuing);
+        for (index, change) in (0..).zip(register.changes().await?) {
+            changes.apply(&change, Place { height: 0, index });
+        }
+        Ok(Self { stretches, changes })
+    }
+
+    /// The slot of the member with this normalised id, and what has become of it.
+    pub fn of(&self, desk: &Desk, id: &[u8]) -> Result<(MemberId, Turnout), Refusal> {
+        let request =
+            Request { id: id.to_vec(), name: String::new(), ask: Ask::LookUp { in_round: true } };
+        let (mut job, mut step) = Job::begin(desk, request);
+        loop {
+            let heard = match step {
+                Step::Inquire { inquiry, .. } => {
+                    Heard::Findings(inquiry.answer(&self.changes, 0, 0))
+                }
+                Step::LookUp(slot) => Heard::Slot(self.in_round(slot)),
+                Step::End(Ok(Done::Found { slot, turnout })) => return Ok((slot, turnout)),
+                Step::End(Err(refusal)) => return Err(refusal),
+                Step::LookUpMark(_) | Step::Send(_) | Step::End(Ok(_)) => {
+                    unreachable!("a look-up changes nothing")
+                }
+            };
+            step = job.hear(desk, heard);
+        }
+    }
+
+    pub fn by_constituency(&self, desk: &Desk) -> Vec<Attended> {
+        let count = |((name, _), slots): (&(String, u32), [Range<u32>; 2])| {
+            let members = self.changes.electorate_in(&slots).entitled;
+            let (mut voted, mut on_paper) = (0, 0);
+            for (stretch, slot) in slots.into_iter().flatten().filter_map(|slot| self.find(slot)) {
+                voted += u32::from(stretch.has_ballot(slot));
+                on_paper += u32::from(stretch.marks.contains_key(&slot));
+            }
+            Attended { name: name.clone(), members, voted, on_paper }
+        };
+        desk.people().parts().iter().zip(desk.slots_by_constituency()).map(count).collect()
+    }
+
+    fn find(&self, slot: u32) -> Option<(&Stretch, u32)> {
+        Some((self.stretches.get((slot / STRETCH_SLOTS) as usize)?, slot % STRETCH_SLOTS))
+    }
+
+    fn in_round(&self, slot: MemberId) -> InRound {
+        let (stretch, slot) = self.find(slot.0).expect("a round has all its register's slots");
+        if stretch.has_ballot(slot) {
+            return InRound::Used;
+        }
+        let marked = stretch.marks.get(&slot).map(|&stub| HalfState {
+            paper: true,
+            stub,
+            ..HalfState::default()
+        });
+        InRound::Unused { is_closed: stretch.is_closed, halves: Vec::from_iter(marked) }
+    }
+}

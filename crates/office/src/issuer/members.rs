@@ -1,0 +1,308 @@
+//! The list from which a roll is made. It may be far larger than the memory, so it stays in its files, and is read
+//! a chunk at a time for each purpose.
+
+#[cfg(test)]
+mod tests;
+
+use std::{
+    collections::HashSet,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use parking_lot::Mutex;
+use parmix_crypto::Digest;
+use parmix_protocol::{IssuerId, constituency::ConstituencyId};
+
+use super::{
+    census::Census,
+    list::{self, Chunks, List, STATE_THE_COUNT},
+    repeats::{Repeats, Twins},
+    strays::Pattern,
+};
+use crate::{
+    Folder,
+    plan::{self, MEMBERS_FILE, Plan},
+    table::{Problem, Problems, Source, Table, WORKBOOK_EXTENSIONS},
+};
+
+/// A slot's number has 32 bits.
+const MAX_MEMBERS: usize = u32::MAX as usize;
+/// Workbooks stay unpacked between readings, up to so many bytes in all.
+const KEPT_BYTES: usize = 256 << 20;
+
+/// A checked list: every row is a member, with an id of its own and a constituency.
+pub struct Members {
+    folder: Folder,
+    id_heading: String,
+    files: Mutex<Vec<File>>,
+    /// The headings, the files and the dialect of the whole list. It has no rows.
+    head: Table,
+    count: usize,
+    census: Census,
+    parts: Vec<(String, u32)>,
+}
+
+struct File {
+    source: Source,
+    /// The fingerprint of each chunk at the first reading. A file that changed later could send a code to the wrong
+    /// person.
+    chunks: Vec<Digest>,
+    pattern: Option<Pattern>,
+}
+
+impl Members {
+    /// Reads and checks the list that `round.toml` names. If rows are at fault, the error is [`Problems`].
+    pub fn of_issuer(plan: &Plan, issuer: IssuerId) -> Result<Self> {
+        let (mut members, mut problems) = Self::survey(plan, issuer)?;
+        let (mut repeats, mut doubts) = (Repeats::new(plan.folder.dir()), Problems::default());
+        members.read("Checking the list", |table, pattern, place| {
+            let (list, own) = List::judged(table, &plan.id_column, pattern, place.in_file)?;
+            problems.append(members.of_file(place.file, own));
+            doubts.append(members.of_file(place.file, list.doubts(STATE_THE_COUNT)));
+            problems.append(members.of_file(place.file, members.census.homeless(&list)?));
+            repeats.add(&list, place.in_list)
+        })?;
+        if plan.member_count.is_none() {
+            problems.append(doubts);
+        }
+        let twins = if plan.member_count.is_some() { Twins::Counted } else { Twins::Refused };
+        problems.append(repeats.problems(twins, |rows| members.pick(rows))?);
+        problems.append(members.census.misspellings());
+        problems.refuse(members.head.name())?;
+        if let Some(expected) = plan.member_count {
+            ensure!(
+                members.count == expected,
+                "{} has {} members, and member_count says {expected}; find those that are missing or too many, or \
+                 correct member_count",
+                members.head.name(),
+                members.count
+            );
+        }
+        members.parts = members.census.parts();
+        Ok(members)
+    }
+
+    /// The first reading, for what the rows have in common. It stops as soon as the list is past a limit.
+    fn survey(plan: &Plan, issuer: IssuerId) -> Result<(Self, Problems)> {
+        let (folder, sources) = (&plan.folder, sources(plan, issuer)?);
+        let names = Vec::from_iter(sources.iter().map(|source| source.name().to_owned()));
+        let bytes = sources.iter().map(Source::rough_bytes).sum::<Result<u64>>()?.max(1);
+        let mut members = Self {
+            folder: folder.clone(),
+            id_heading: plan.id_column.clone(),
+            files: Mutex::default(),
+            head: Table::of_files(names),
+            count: 0,
+            census: Census::new(plan.constituency_column.clone()),
+            parts: Vec::new(),
+        };
+        let (mut files, mut problems, mut done) = (Vec::new(), Problems::default(), 0);
+        for (number, mut source) in sources.into_iter().enumerate() {
+            let (mut chunks, mut pattern, before) = (Vec::new(), Pattern::default(), members.count);
+            let (key, file) = (list::key(&plan.id_column), members.head.file_name(number));
+            let scanned = source.scan(key, |table| {
+                members.head.admit(&table)?;
+                members.count += table.rows().len();
+                refuse_too_many(members.count)?;
+                pattern.observe(&table, list::id_column(&table, &plan.id_column)?);
+                members.census.observe(&table, file.as_deref())?;
+                chunks.push(table.fingerprint());
+                done += table.text_len() as u64;
+                folder.advance("Reading the list", done.min(bytes - 1), bytes);
+                Ok(())
+            })?;
+            scanned.notes.iter().for_each(|note| folder.say(note));
+            let has_rows = members.count > before || !scanned.problems.is_empty();
+            ensure!(has_rows, "{} lists no members", source.name().display());
+            problems.append(members.of_file(number, scanned.problems));
+            if pattern.may_count_its_rows() {
+                source.scan(key, |table| {
+                    pattern.observe_neighbours(&table);
+                    Ok(())
+                })?;
+            }
+            let pattern = source.is_file().then_some(pattern);
+            files.push(File { source, chunks, pattern });
+            let mut room = KEPT_BYTES;
+            files.iter_mut().for_each(|file| file.source.keep_within(&mut room));
+        }
+        folder.advance("Reading the list", bytes, bytes);
+        Ok((Self { files: files.into(), ..members }, problems))
+    }
+
+    fn read(
+        &self,
+        task: &str,
+        mut visit: impl FnMut(Table, Option<&Pattern>, Place) -> Result<()>,
+    ) -> Result<()> {
+        let mut files = self.files.lock();
+        let (mut in_list, mut room) = (0, KEPT_BYTES);
+        for (file, File { source, chunks, pattern }) in files.iter_mut().enumerate() {
+            let changed = format!(
+                "{} was changed while it was being read; run this again",
+                source.name().display()
+            );
+            let (mut chunks, mut in_file) = (chunks.iter(), 0);
+            source.scan(list::key(&self.id_heading), |table| {
+                ensure!(chunks.next() == Some(&table.fingerprint()), changed.clone());
+                let rows = table.rows().len();
+                visit(table, pattern.as_ref(), Place { file, in_file, in_list })?;
+                (in_file, in_list) = (in_file + rows, in_list + rows);
+                self.folder.advance(task, in_list as u64, self.count as u64);
+                Ok(())
+            })?;
+            ensure!(chunks.next().is_none(), changed);
+            source.keep_within(&mut room);
+        }
+        Ok(())
+    }
+
+    /// The rows at these positions, which ascend.
+    fn pick(&self, rows: &[u32]) -> Result<List> {
+        let (mut picked, mut rows) =
+            (self.head.without_rows(), rows.iter().map(|&row| row as usize).peekable());
+        self.read("Comparing ids that look alike", |table, _, place| {
+            let table = self.head.adopt(table, place.file)?;
+            while let Some(row) = rows.peek().and_then(|row| table.row(row - place.in_list)) {
+                picked.push(row);
+                rows.next();
+            }
+            Ok(())
+        })?;
+        List::chunk(picked, &self.id_heading, 0)
+    }
+
+    fn of_file(&self, number: usize, mut problems: Problems) -> Problems {
+        for Problem { file, .. } in &mut problems.shown {
+            *file = self.head.file_name(number);
+        }
+        problems
+    }
+
+    pub fn folder(&self) -> &Folder {
+        &self.folder
+    }
+
+    pub fn count(&self) -> u32 {
+        self.count as u32
+    }
+
+    /// Each constituency's name and size, in the order of the roll. Without a column, all are in one with no name.
+    pub fn parts(&self) -> &[(String, u32)] {
+        &self.parts
+    }
+
+    /// The constituency of each row of a chunk.
+    pub fn homes(&self, chunk: &List) -> Result<Vec<ConstituencyId>> {
+        self.census.homes(chunk.table(), &self.parts)
+    }
+}
+
+impl Chunks for Members {
+    fn head(&self) -> &Table {
+        &self.head
+    }
+
+    fn row_count(&self) -> usize {
+        self.count
+    }
+
+    fn for_each_chunk(&self, task: &str, mut visit: impl FnMut(&List) -> Result<()>) -> Result<()> {
+        self.read(task, |table, _, place| {
+            visit(&List::chunk(
+                self.head.adopt(table, place.file)?,
+                &self.id_heading,
+                place.in_list,
+            )?)
+        })
+    }
+}
+
+/// Where a chunk begins.
+#[derive(Clone, Copy)]
+struct Place {
+    file: usize,
+    in_file: usize,
+    in_list: usize,
+}
+
+/// The `wanted` members, with the rows that the issuer's list has for them. One whom it lacks has only an id.
+///
+/// It checks nobody else's row, and stops once it has them all.
+pub fn with_rows(plan: &Plan, issuer: IssuerId, wanted: &List) -> Result<List> {
+    #[derive(Debug, thiserror::Error)]
+    #[error("every row is found")]
+    struct AllFound;
+
+    let sources = sources(plan, issuer)?;
+    let mut found = Table::of_files(sources.iter().map(|it| it.name().to_owned()).collect());
+    let mut missing = HashSet::<_>::from_iter(wanted.members().iter().map(|it| &it.id[..]));
+    for (file, mut source) in sources.into_iter().enumerate() {
+        let scanned = source.scan(list::key(&plan.id_column), |table| {
+            found.admit(&table)?;
+            let chunk = List::chunk(found.adopt(table, file)?, &plan.id_column, 0)?;
+            for (member, row) in chunk.members().iter().zip(chunk.table().rows()) {
+                if missing.remove(&member.id[..]) {
+                    found.push(row);
+                }
+            }
+            ensure!(!missing.is_empty(), AllFound);
+            Ok(())
+        });
+        match scanned {
+            Err(error) if error.is::<AllFound>() => break,
+            // A row of the wrong width may be a missing member's.
+            scanned => scanned?.problems.refuse(source.name().display().to_string())?,
+        }
+    }
+    wanted.with_rows_of(&List::chunk(found, &plan.id_column, 0)?)
+}
+
+/// The first issuer wrote `round.toml`, so that has no say in the second's list.
+fn sources(plan: &Plan, issuer: IssuerId) -> Result<Vec<Source>> {
+    refuse_too_many(plan.member_count.unwrap_or(0))?;
+    let file = |name: &PathBuf| Source::file(&plan.folder.path(name));
+    Ok(match plan.members.as_ref().filter(|_| issuer == IssuerId(0)) {
+        None => vec![file(&usual_file(&plan.folder)?)],
+        Some(plan::Members::List(name)) => vec![file(name)],
+        Some(plan::Members::Lists(names)) => {
+            names.first().context("members names no file")?;
+            names.iter().map(file).collect()
+        }
+        Some(&plan::Members::Numbered(count)) => {
+            refuse_too_many(count as usize)?;
+            vec![Source::numbered(count)]
+        }
+    })
+}
+
+fn refuse_too_many(members: usize) -> Result<()> {
+    ensure!(
+        members < MAX_MEMBERS,
+        "a roll must have fewer than {MAX_MEMBERS} members; hold several votes"
+    );
+    Ok(())
+}
+
+/// `members.csv`, or the workbook of that name.
+fn usual_file(folder: &Folder) -> Result<PathBuf> {
+    let usual = Path::new(MEMBERS_FILE);
+    if !folder.has(usual)? {
+        // The first kinds are those that can be read, so a workbook that was saved again as one of them wins.
+        for kinds in WORKBOOK_EXTENSIONS {
+            let mut workbooks = kinds
+                .iter()
+                .map(|it| usual.with_extension(it))
+                .filter(|it| folder.path(it).exists());
+            match (workbooks.next(), workbooks.next()) {
+                (Some(only), None) => return Ok(only),
+                (Some(one), Some(other)) => {
+                    bail!("name {} or {} as members in round.toml", one.display(), other.display())
+                }
+                _ => {}
+            }
+        }
+    }
+    Ok(usual.to_owned())
+}

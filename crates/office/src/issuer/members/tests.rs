@@ -1,0 +1,199 @@
+//! Under test a chunk is a few rows and a sorted run a few dozen, so these short lists cross every kind of border.
+
+#![allow(clippy::unwrap_used, clippy::indexing_slicing, reason = "these are tests")]
+
+use std::{collections::BTreeMap, fs};
+
+use parmix_desk::{People, PseudonymKey};
+use tempfile::TempDir;
+
+use super::*;
+use crate::issuer::{map, order, people_file};
+
+const HEADINGS: &str = "id,name,region\n";
+
+fn rows(ids: impl IntoIterator<Item = u32>) -> String {
+    ids.into_iter().map(|id| format!("{id},Ann Lee,Ward {}\n", id % 7)).collect()
+}
+
+fn vote(settings: &str, files: &[(&str, &[u8])]) -> (TempDir, Plan) {
+    let dir = tempfile::tempdir().unwrap();
+    let usual = "title = 'T'\nballot_page = ''\nchecker_page = ''\nopen = 'in 1h'\nconstituency_column = 'region'";
+    fs::write(dir.path().join(plan::FILE), format!("{usual}\n{settings}")).unwrap();
+    files.iter().for_each(|(name, bytes)| fs::write(dir.path().join(name), bytes).unwrap());
+    let plan = Plan::read(&Folder::silent(dir.path())).unwrap();
+    (dir, plan)
+}
+
+fn refusal(text: &str) -> anyhow::Error {
+    let (_dir, plan) = vote("", &[(MEMBERS_FILE, text.as_bytes())]);
+    Members::of_issuer(&plan, IssuerId(0)).err().unwrap()
+}
+
+#[test]
+fn every_cell_and_line_is_read_alike_wherever_a_chunk_ends() {
+    let names = ["Zoë \"Z\" Ås", "Lee, Ann", "12 Mill Lane\n\nFlat 2", "\u{feff}Bo", "李 🙂"];
+    for shift in 0..70 {
+        let (mut text, mut expected, mut line) =
+            (format!("name{},id,region\n", " ".repeat(shift)), Vec::new(), 2);
+        for id in 100..180 {
+            let name = names[id % names.len()];
+            let cell = if name.contains(['"', ',', '\n']) {
+                format!("\"{}\"", name.replace('"', "\"\""))
+            } else {
+                name.into()
+            };
+            let row = format!("{cell},{id},\"North\"\n{}", "\n".repeat(id % 3));
+            expected.push((line, format!("{name}|{id}|North")));
+            line += row.matches('\n').count() as u32;
+            text += &row;
+        }
+        let wide =
+            Vec::from_iter(format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes));
+        for bytes in
+            [text.replace('\n', "\r\n").into(), text.trim_end().replace('\n', "\r").into(), wide]
+        {
+            let (_dir, plan) = vote("", &[(MEMBERS_FILE, &bytes)]);
+            let mut read = Vec::new();
+            let visit = |chunk: &List| {
+                assert_eq!(chunk.first_row(), read.len());
+                read.extend(
+                    chunk
+                        .table()
+                        .rows()
+                        .map(|row| (row.line(), Vec::from_iter(row.cells()).join("|"))),
+                );
+                Ok(())
+            };
+            Members::of_issuer(&plan, IssuerId(0)).unwrap().for_each_chunk("", visit).unwrap();
+            assert_eq!(read, expected);
+        }
+    }
+}
+
+#[test]
+fn sorting_on_disk_gives_the_slots_and_the_digest_that_sorting_in_memory_does() {
+    let turned: String = (1400..1700).map(|id| format!("Ward {};{id};Bo Berg\n", id % 7)).collect();
+    let files = [format!("{HEADINGS}{}", rows(1000..1400)), format!("Region;ID;Name\n{turned}")];
+    let (dir, plan) = vote(
+        "members = ['a.csv', 'b.csv']",
+        &[("a.csv", files[0].as_bytes()), ("b.csv", files[1].as_bytes())],
+    );
+    let (members, key) = (Members::of_issuer(&plan, IssuerId(0)).unwrap(), PseudonymKey([5; 32]));
+
+    let (ids, mut wards) =
+        (Vec::from_iter((1000..1700).map(|id| id.to_string())), BTreeMap::<_, Vec<_>>::new());
+    for (id, number) in ids.iter().zip(1000..) {
+        wards.entry(format!("Ward {}", number % 7)).or_default().push(id.as_bytes());
+    }
+    let expected = People::sort(&key, wards);
+    let digest = order::seat(&members, &key, |seat| {
+        assert_eq!(expected.slot(&key, ids[seat.row as usize].as_bytes()), Ok(Some(seat.slot)));
+        Ok(())
+    });
+    assert_eq!(digest.unwrap(), expected.digest());
+
+    map::Unwritten::of(&members, &key).unwrap().write(&plan.folder, &key, Digest([1; 32])).unwrap();
+    let (_, kept) = people_file::open(&dir.path().join(map::PEOPLE_FILE), &key).unwrap().unwrap();
+    assert_eq!((kept.digest(), kept.parts()), (expected.digest(), expected.parts()));
+    for id in (900..1800).map(|id| id.to_string()) {
+        assert_eq!(kept.slot(&key, id.as_bytes()), expected.slot(&key, id.as_bytes()));
+    }
+}
+
+#[test]
+fn problems_of_every_kind_are_reported_at_once_in_the_order_of_their_lines() {
+    let faults = [
+        ("1000,Bo Berg,Ward 1\n", "same id as line 2"),
+        ("7,Bo,Berg,Ward 1\n", "4 cells"),
+        ("01001,Bo Berg,Ward 1\n", "same number"),
+        (",Bo Berg,Ward 1\n", "id is empty"),
+        ("8,Bo Berg,\n", "region is empty"),
+        ("9,Bo Berg,WARD 1\n", "is spelled"),
+        ("1.04E+15,Bo Berg,Ward 1\n", "a spreadsheet"),
+        ("Total,,\n", "a total"),
+        ("Printed on Monday,By Bo,Ward 1\n", "a note"),
+    ];
+    let parts = faults
+        .iter()
+        .zip(10..)
+        .map(|((row, _), hundreds)| rows(hundreds * 100..hundreds * 100 + 99) + row);
+    let problems: Problems =
+        refusal(&format!("{HEADINGS}{}", String::from_iter(parts))).downcast().unwrap();
+    assert_eq!(problems.total, faults.len(), "{problems}");
+    for ((problem, (_, words)), line) in problems.shown.iter().zip(faults).zip((101..).step_by(100))
+    {
+        assert!(problem.line == Some(line) && problem.what.contains(words), "{problem}");
+    }
+}
+
+#[test]
+fn a_repeat_is_found_among_more_lawful_twins_than_are_compared_at_once() {
+    let twins: String = (1000..1100).map(|id| format!("0{id},Bo Berg,Ward 1\n")).collect();
+    let lawful = format!("{HEADINGS}{}{twins}", rows(1000..1100));
+    let (_dir, plan) = vote("member_count = 200", &[(MEMBERS_FILE, lawful.as_bytes())]);
+    assert_eq!(Members::of_issuer(&plan, IssuerId(0)).unwrap().count(), 200);
+    for id in 1000..1100 {
+        let (_dir, plan) = vote(
+            "member_count = 201",
+            &[(MEMBERS_FILE, (lawful.clone() + &rows([id])).as_bytes())],
+        );
+        let error = Members::of_issuer(&plan, IssuerId(0)).err().unwrap().to_string();
+        assert!(
+            error.ends_with(&format!("line 202: it has the same id as line {}", id - 998)),
+            "{error}"
+        );
+    }
+    let one_id: Problems =
+        refusal(&format!("{HEADINGS}{}", rows([5000; 3000]))).downcast().unwrap();
+    assert!(one_id.is_partial && one_id.total > 0);
+}
+
+#[test]
+fn a_last_row_that_counts_the_others_is_refused_unless_its_neighbour_is_anywhere_above() {
+    let counted = format!("{HEADINGS}{}{}", rows(1000..1200), rows([200]));
+    assert!(
+        refusal(&counted).to_string().contains("line 202: \"200\" looks like a note or a total")
+    );
+    let (_dir, plan) = vote("", &[(MEMBERS_FILE, counted.replace("1000,", "199,").as_bytes())]);
+    assert!(Members::of_issuer(&plan, IssuerId(0)).is_ok());
+}
+
+#[test]
+fn a_list_that_changes_between_two_readings_gives_no_changed_row() {
+    let text = format!("{HEADINGS}{}", rows(1000..1200));
+    let (dir, plan) = vote("", &[(MEMBERS_FILE, text.as_bytes())]);
+    let members = Members::of_issuer(&plan, IssuerId(0)).unwrap();
+    for changed in [
+        text.replace("1100,", "9999,"),
+        text.clone() + &rows([9999]),
+        format!("{HEADINGS}{}", rows(1000..1100)),
+    ] {
+        fs::write(dir.path().join(MEMBERS_FILE), changed).unwrap();
+        let outcome = members.for_each_chunk("", |chunk| {
+            assert!(chunk.members().iter().all(|member| member.id != b"9999"));
+            Ok(())
+        });
+        assert!(outcome.unwrap_err().to_string().contains("was changed while"));
+    }
+}
+
+#[test]
+fn a_list_past_a_limit_is_refused_before_its_end_is_read() {
+    let wards: String = (0..1100).map(|id| format!("{id},Ann Lee,Ward {id}\n")).collect();
+    let error = refusal(&format!("{HEADINGS}{wards}\0")).to_string();
+    assert!(
+        error.contains("line 1002") && error.contains("more than 1000 constituencies"),
+        "{error}"
+    );
+
+    let error =
+        refusal(&format!("{HEADINGS}{}1,\"Bo,Ward 1\n{}\0", rows(100..200), rows(1000..2000)))
+            .to_string();
+    assert!(error.contains("line 102: a cell begins with a quote"), "{error}");
+
+    let (_dir, plan) = vote("member_count = 5000000000", &[]);
+    assert!(
+        Members::of_issuer(&plan, IssuerId(0)).err().unwrap().to_string().contains("4294967295")
+    );
+}
