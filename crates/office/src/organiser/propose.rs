@@ -30,7 +30,7 @@ use super::{
 use crate::{
     Folder, Refusal,
     board::{Board, Said, refuse_if_held},
-    files::{self, RECORD, RESULT, TOTALS},
+    files::{RECORD, RESULT, TOTALS},
     issuer::{
         letters, map,
         members::Members,

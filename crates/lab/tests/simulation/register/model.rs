@@ -314,6 +314,7 @@ impl Model {
         let from = if is_fresh { run.told } else { 0 };
         let vote = asked.round.and_then(|round| person.votes.get(&round)).copied();
         let holds = |seats: &[Seat]| match outcome {
+            Err(Refusal::DamagedMap) => unreachable!("the map is in memory"),
             Ok(Done::Code { credential, .. }) => held(seats, issuer).is_some_and(|at| {
                 seats[at].slot == credential.member()
                     && seats[at].grants[issuer] == Grant::Given(Some(essence(asked)))
@@ -423,6 +424,7 @@ impl Person {
 
 fn describe(outcome: &Result<Done, Refusal>) -> &'static str {
     match outcome {
+        Err(Refusal::DamagedMap) => unreachable!("the map is in memory"),
         Ok(Done::Code { is_repeat: false, .. }) => "new code",
         Ok(Done::Code { .. }) => "same code",
         Ok(Done::Revoked { can_still_vote: false, .. }) => "revoked",
