@@ -19,6 +19,7 @@ use parmix_crypto::{
     hazmat::LocalKeys,
     permutation,
     shuffle::{self, Slot},
+    sign::public_keys,
 };
 use parmix_simd::{Backend, taint};
 
@@ -36,10 +37,11 @@ struct Case {
     report: Option<&'static str>,
 }
 
-const CASES: [Case; 7] = [
+const CASES: [Case; 8] = [
     Case { name: "a shuffle", run: shuffle, report: None },
     Case { name: "a small shuffle", run: small_shuffle, report: None },
     Case { name: "shares and an endorsement", run: shares, report: None },
+    Case { name: "members' keys", run: members_keys, report: None },
     Case { name: "control: Fisher and Yates's shuffle", run: leaky_order, report: Some(ADDRESS) },
     Case { name: "control: a variable-time sum", run: leaky_sum, report: Some(BRANCH) },
     Case { name: "control: a branch on a masked point", run: leaky_mask, report: Some(BRANCH) },
@@ -84,6 +86,10 @@ fn shuffle_of(rows: usize, width: usize) {
     });
     let mixed = mixed.expect("the batch is valid");
     assert_eq!(shuffle::verify(&SLOT, key, &input, &mixed.output, &mixed.proof), Ok(()));
+}
+
+fn members_keys() {
+    assert_eq!(watching_frees(|| public_keys(&[secret_bytes(); 19])).len(), 19);
 }
 
 fn shares() {
