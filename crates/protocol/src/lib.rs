@@ -68,9 +68,9 @@ pub use roll::{Roll, WrongRoll};
 pub use round::Round;
 pub use signed::{Forged, Signable, Signed};
 pub use state::{
-    AcceptedMix, Attempt, Blamed, Changes, Credentials, Draft, Electorate, Ending, Evidence, Half,
-    Inputs, Keygen, Mix, MixTrack, Offered, Opened, Progress, Remixed, Seal, Stage, State,
-    ToConfirm,
+    AcceptedMix, Attempt, Blamed, Bookmark, Changes, Credentials, Draft, Electorate, Ending,
+    Evidence, Half, Inputs, Keygen, Mix, MixTrack, Offered, Opened, Progress, Remixed, Seal, Stage,
+    State, ToConfirm, milestone,
 };
 pub use submission::{MAX_VERSION, Submission};
 pub use task::{Blob, Held, Offer, OfferId, Task, TaskInput, TwoOffers, concat};

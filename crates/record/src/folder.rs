@@ -35,9 +35,6 @@ pub const RESULT: &str = "result.json";
 /// The blobs' folder.
 pub const BLOBS: &str = "blobs";
 
-/// Enough for the indexes of ten million inputs. A smaller round takes less.
-const INDEX_CACHE_BYTES: usize = 128 << 20;
-
 /// A blob's path within a record.
 pub fn blob_name(digest: Digest) -> String {
     format!("{BLOBS}/{digest}")
@@ -85,7 +82,7 @@ impl Folder {
     /// A state before the first block. It keeps the inputs in nameless files beside the record, or among the
     /// system's temporary files if the record's folder cannot have such files.
     pub(crate) fn new_state(&self, round: &Arc<Round>) -> Result<State, Error> {
-        let scratch_in = |dir: &Path| DiskInputs::scratch(dir, round, INDEX_CACHE_BYTES);
+        let scratch_in = |dir: &Path| DiskInputs::scratch(dir, round);
         let beside = can_have_nameless_files(&self.0).then(|| scratch_in(&self.0).ok()).flatten();
         let inputs = beside.map_or_else(|| scratch_in(&std::env::temp_dir()), Ok)?;
         Ok(State::with_store(round.clone(), inputs))

@@ -24,7 +24,8 @@ impl Size {
     pub fn of(round: &Round, inputs: u32, answers_only: bool) -> Self {
         let steps = (Self::phases(round, inputs) * round.threshold()) as u64;
         let (form, inputs) = (&round.manifest().form, u64::from(inputs));
-        let (roll, index) = (Roll::file_len(round), parmix_store::DiskInputs::disk_bytes(round));
+        let (roll, index) =
+            (Roll::file_len(round), parmix_store::DiskInputs::disk_bytes(round, inputs as u32));
         let extent = if answers_only { round.answers_extent() } else { Extent::Whole };
         let mut size = Self {
             record: roll + inputs * (4 + Submission::len_in(round, extent) as u64),

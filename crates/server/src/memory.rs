@@ -64,23 +64,18 @@ impl Budget {
         let caches = (self.roots() + self.blobs() + 2 * self.downloads() + self.receipts()) as u64;
         let all_batches =
             batch * u64::from(manifest.batches_wanted(slots(manifest), manifest.batches));
-        let indexes = DiskInputs::index_bytes(round).min(self.indexes() as u64);
+        let indexes = DiskInputs::memory_bytes(round, slots(manifest));
         let assignment = 4 * u64::from(slots(manifest)) * manifest.form.tracks().len() as u64;
         let changes = Credentials::most_bytes_per_issuer(manifest) * round.issuer_count() as u64;
-        // The node's own verifier has indexes, an assignment and the changes too.
+        // The node's own verifier has an assignment and the changes too.
         let in_register = Credentials::most_bytes_per_issuer_in_register(manifest);
         let growing =
-            2 * (indexes + assignment + changes) + in_register * round.issuer_count() as u64;
+            indexes + 2 * (assignment + changes) + in_register * round.issuer_count() as u64;
         // The answers are added up while the comments are mixed, and the sum is held beside its parts. The last result
         // is added up beside the first, but no job runs then.
         let rankings = Tally::most_ranking_bytes(manifest);
         let at_work = 2 * rankings + rankings.max(BATCHES_IN_JOBS * batch);
         FIXED_BYTES + at_work + caches.min(4 * all_batches) + growing + block_bytes(manifest)
-    }
-
-    /// For the pages of the indexes of inputs. A round uses no more of it than 12 bytes a member.
-    pub fn indexes(self) -> usize {
-        (self.bytes / 16) as usize
     }
 
     /// For the square roots that make decoding a batch cheaper the second time.

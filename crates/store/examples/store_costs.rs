@@ -1,4 +1,4 @@
-//! What a store costs a node: `store_costs KIND INPUTS CACHE_MIB DIR`, where KIND is `files` or `memory`.
+//! What a store costs a node: `store_costs KIND INPUTS DIR`, where KIND is `files` or `memory`.
 //!
 //! It asks what a node asks: six times whether each new submission is admitted, and once for its place.
 
@@ -21,17 +21,16 @@ use parmix_store::DiskInputs;
 const BLOCK: usize = 1000;
 
 fn main() {
-    let [_, kind, inputs, cache_mib, dir] = &Vec::from_iter(std::env::args())[..] else {
-        return eprintln!("usage: store_costs KIND INPUTS CACHE_MIB DIR");
+    let [_, kind, inputs, dir] = &Vec::from_iter(std::env::args())[..] else {
+        return eprintln!("usage: store_costs KIND INPUTS DIR");
     };
-    let (inputs, cache_bytes) =
-        (inputs.parse().unwrap(), cache_mib.parse::<usize>().unwrap() << 20);
+    let inputs = inputs.parse().unwrap();
     let mut manifest = Parties::new(Plan::APART).round.manifest().clone();
     manifest.members = inputs;
     let (round, dir) = (Round::new(manifest).unwrap(), Path::new(dir));
     let store: Box<dyn InputStore> = match kind.as_str() {
         "memory" => Box::new(MemoryInputs::new(&round)),
-        _ => Box::new(DiskInputs::scratch(dir, &round, cache_bytes).unwrap()),
+        _ => Box::new(DiskInputs::scratch(dir, &round).unwrap()),
     };
 
     let members = permutation::from_seed(&Digest::of(b"members"), inputs as usize);

@@ -1,18 +1,17 @@
-//! The inputs, in four kinds of file.
+//! The inputs, in files that only grow.
 //!
-//! | file | numbered by | record |
+//! | file | a record for each | which holds |
 //! |---|---|---|
-//! | `members` | member | the number of the member's input, plus one; or zero |
-//! | `randomness` | slot of a hash table | the number of an input, plus one, and two bytes of its randomness's hash; or zeros |
+//! | `keys` | input | its member, and eight bytes of its randomness's hash |
 //! | `places` | input | its digest, and its place on the board |
 //! | one for each track | input | its row in that track, which begins with its randomness |
+//! | `notes` | byte | what else the owner needs to resume |
 //!
-//! The first two are written at random, and take 12 bytes a member, so they get nearly all of the cache. The others
-//! only grow at their ends.
+//! The indexes by member and by randomness are in memory. A store that is resumed builds them from `keys`.
 
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
-    hash::{BuildHasher, RandomState},
     io,
     ops::Range,
     path::{Path, PathBuf},
@@ -22,7 +21,8 @@ use std::{
     },
 };
 
-use parking_lot::Mutex;
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::{Mutex, RwLock};
 use parmix_crypto::{BatchId, Digest, MemberId, ciphertext_len};
 use parmix_protocol::{
     Place, Round, Submission, Track,
@@ -31,31 +31,36 @@ use parmix_protocol::{
 
 use crate::{
     Alarm,
-    pages::{NamedFile, Pages, Shape, io_error},
+    index::{Index, Key, SLOTS_PER_BUCKET},
+    pages::{Content, NamedFile, Pages, Shape, io_error},
     sorted::{self, Sorted},
 };
 
-const MEMBER_LEN: usize = 4;
-const SLOT_LEN: usize = 4 + 2;
+const KEY_LEN: usize = 4 + 8;
 const PLACE_LEN: usize = 32 + 8 + 4;
-/// A look-up reads one page, so those pages are small. A batch is gathered from all of a track's pages.
-const INDEX_PAGE_BYTES: usize = 4 << 10;
-const ROWS_PAGE_BYTES: usize = 32 << 10;
-/// Members ask for the places of the latest blocks, for their receipts.
-const MOST_PLACES_CACHE: usize = 2 << 20;
+/// A receipt takes one read of a page of `places`.
+const PLACES_PAGE_BYTES: usize = 4 << 10;
+/// A small batch takes one read of a page for each of its rows.
+const PAGE_BYTES: usize = 8 << 10;
 
 /// An [`InputStore`] in files.
 pub struct DiskInputs {
     slots: u32,
     count: AtomicU32,
-    members: Pages,
-    randomness: Pages,
-    /// Members choose their randomness, so only a secret hash keeps them from crowding one part of the table.
-    hasher: RandomState,
+    /// Members choose their randomness, so only a secret hash keeps them from crowding one bucket.
+    hash_key: [u8; 32],
+    indexes: RwLock<Indexes>,
+    keys: Pages,
     places: Pages,
     tracks: Vec<TrackRows>,
+    notes: Pages,
     alarm: Alarm,
     dir: PathBuf,
+}
+
+struct Indexes {
+    members: Index,
+    randomness: Index,
 }
 
 struct TrackRows {
@@ -66,111 +71,233 @@ struct TrackRows {
     sorted: Mutex<Vec<(BatchId, Arc<Sorted>)>>,
 }
 
-/// What a search of the table of randomness ends at.
-enum Probe {
-    Found,
-    Vacant { slot: u64, tag: [u8; 2] },
+/// A store as it stood at one time. It vouches for every byte that the files had then, so keep it under a checksum.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Inventory {
+    hash_key: [u8; 32],
+    files: BTreeMap<String, Content>,
+}
+
+impl Inventory {
+    fn empty() -> Self {
+        use std::hash::{BuildHasher, RandomState};
+        // The standard library keys this from the system's randomness, for the same purpose.
+        let secret = RandomState::new();
+        Self {
+            hash_key: std::array::from_fn(|at| secret.hash_one(at) as u8),
+            files: BTreeMap::new(),
+        }
+    }
 }
 
 impl DiskInputs {
     /// An empty store in the folder `dir`. Whatever was there is deleted, and never read.
-    pub fn create(
-        dir: &Path,
-        round: &Round,
-        cache_bytes: usize,
-        alarm: Alarm,
-    ) -> Result<Self, StoreError> {
+    pub fn create(dir: &Path, round: &Round, alarm: Alarm) -> Result<Self, StoreError> {
         if dir.exists() {
             fs::remove_dir_all(dir).map_err(io_error(dir))?;
         }
         fs::create_dir_all(dir).map_err(io_error(dir))?;
-        Self::with_files(dir, round, cache_bytes, alarm, File::create_new)
+        Self::with_files(dir, round, Inventory::empty(), alarm, File::create_new)
     }
 
     /// An empty store in nameless files on the disk of the folder `dir`. They go when it is dropped, or the process
     /// ends in any way.
-    pub fn scratch(dir: &Path, round: &Round, cache_bytes: usize) -> Result<Self, StoreError> {
-        Self::with_files(dir, round, cache_bytes, Alarm::default(), |_| tempfile::tempfile_in(dir))
+    pub fn scratch(dir: &Path, round: &Round) -> Result<Self, StoreError> {
+        let create = |_| tempfile::tempfile_in(dir);
+        Self::with_files(dir, round, Inventory::empty(), Alarm::default(), create)
     }
 
-    /// The disk space that a store takes once every member has voted.
-    pub fn disk_bytes(round: &Round) -> u64 {
+    /// The store in `dir`, as it was when it gave `inventory`. Whatever it wrote afterwards is never read.
+    ///
+    /// It reads 12 bytes for each input. Damage elsewhere shows when that page is wanted.
+    pub fn resume(
+        dir: &Path,
+        round: &Round,
+        inventory: Inventory,
+        alarm: Alarm,
+    ) -> Result<Self, StoreError> {
+        let open = |path| File::options().read(true).write(true).open(path);
+        let store = Self::with_files(dir, round, inventory, alarm, open)?;
+        store.files().try_for_each(|(_, pages)| pages.check_last_page())?;
+        let mut indexes = store.indexes.write();
+        store.keys.visit(store.keys.count(), |number, keys| {
+            store.index(&mut indexes, number as u32, keys);
+            Ok(())
+        })?;
+        drop(indexes);
+        Ok(store)
+    }
+
+    /// What it holds now. No input may be on its way in.
+    pub fn inventory(&self) -> Inventory {
+        let files = self.files().map(|(name, pages)| (name, pages.content()));
+        Inventory { hash_key: self.hash_key, files: files.collect() }
+    }
+
+    /// Makes the files of every earlier inventory outlast a power cut.
+    pub fn sync(&self) -> io::Result<()> {
+        self.files().try_for_each(|(_, pages)| pages.sync())
+    }
+
+    /// Adds to the owner's notes.
+    pub fn note(&self, bytes: &[u8]) -> Result<(), StoreError> {
+        self.alarm.check()?;
+        self.notes.append(bytes)
+    }
+
+    /// All that the owner has noted.
+    pub fn notes(&self) -> Result<Vec<u8>, StoreError> {
+        let mut notes = Vec::with_capacity(self.notes.count());
+        self.notes.visit(self.notes.count(), |_, byte| {
+            notes.extend_from_slice(byte);
+            Ok(())
+        })?;
+        Ok(notes)
+    }
+
+    /// The most disk space that a store of so many inputs takes.
+    pub fn disk_bytes(round: &Round, inputs: u32) -> u64 {
         let form = &round.manifest().form;
         let rows = form.tracks().iter().map(|&track| ciphertext_len(form.columns(track).len()));
-        let batches = round.manifest().batches_wanted(slots(round), round.manifest().batches);
+        let batches = round.manifest().batches_wanted(inputs, round.manifest().batches);
         // There is a sorted copy for the early batches, and a whole one more if those are dropped.
         let copies = if usize::from(batches) < sorted::LEAST_BATCHES { 1 } else { 3 };
-        let each = PLACE_LEN + copies * rows.sum::<usize>();
-        u64::from(slots(round)) * each as u64 + Self::index_bytes(round)
+        u64::from(inputs) * (KEY_LEN + PLACE_LEN + copies * rows.sum::<usize>()) as u64
     }
 
-    /// The cache beyond which a store has no use for more.
-    pub fn index_bytes(round: &Round) -> u64 {
-        u64::from(slots(round)) * MEMBER_LEN as u64 + table_len(slots(round)) * SLOT_LEN as u64
+    /// The memory that the indexes of so many inputs take.
+    pub fn memory_bytes(round: &Round, inputs: u32) -> u64 {
+        2 * Index::bytes(slots(round), inputs)
     }
 
     fn with_files(
         dir: &Path,
         round: &Round,
-        cache_bytes: usize,
+        Inventory { hash_key, mut files }: Inventory,
         alarm: Alarm,
-        create: impl Fn(PathBuf) -> io::Result<File>,
+        open: impl Fn(PathBuf) -> io::Result<File>,
     ) -> Result<Self, StoreError> {
-        let pages = |name: &str, record_len, page_bytes, cache_bytes| {
+        let mut pages = |name: &str, record_len, page_bytes| {
             let path = dir.join(name);
-            let file = create(path.clone()).map_err(io_error(&path))?;
+            let file = open(path.clone()).map_err(io_error(&path))?;
             let file = NamedFile { file, name: path.display().to_string(), alarm: alarm.clone() };
-            Ok::<_, StoreError>(Pages::new(file, Shape { record_len, page_bytes, cache_bytes }))
+            let content = files.remove(name).unwrap_or_default();
+            Ok::<_, StoreError>(Pages::new(
+                file.into(),
+                0,
+                Shape { record_len, page_bytes },
+                content,
+            ))
         };
         let (form, mut tracks) = (&round.manifest().form, Vec::new());
         for &track in form.tracks() {
             let columns = form.columns(track);
-            let rows =
-                pages(&track.to_string(), ciphertext_len(columns.len()), ROWS_PAGE_BYTES, 0)?;
+            let rows = pages(&track.to_string(), ciphertext_len(columns.len()), PAGE_BYTES)?;
             tracks.push(TrackRows { track, columns, rows, sorted: Mutex::default() });
         }
-        let for_places = MOST_PLACES_CACHE.min(cache_bytes / 16);
-        let third = (cache_bytes - for_places) / 3;
+        let (slots, keys) = (slots(round), pages("keys", KEY_LEN, PAGE_BYTES)?);
         Ok(Self {
-            slots: slots(round),
-            count: AtomicU32::new(0),
-            members: pages("members", MEMBER_LEN, INDEX_PAGE_BYTES, third)?,
-            randomness: pages("randomness", SLOT_LEN, INDEX_PAGE_BYTES, 2 * third)?,
-            hasher: RandomState::new(),
-            places: pages("places", PLACE_LEN, INDEX_PAGE_BYTES, for_places)?,
+            slots,
+            count: AtomicU32::new(keys.count() as u32),
+            hash_key,
+            indexes: RwLock::new(Indexes {
+                members: Index::new(slots),
+                randomness: Index::new(slots),
+            }),
+            keys,
+            places: pages("places", PLACE_LEN, PLACES_PAGE_BYTES)?,
             tracks,
+            notes: pages("notes", 1, PAGE_BYTES)?,
             alarm,
             dir: dir.to_owned(),
         })
     }
 
-    /// Linear probing. The table has more slots than the round can have inputs, so a search ends.
-    fn probe(&self, randomness: &[u8; 32]) -> Result<Probe, StoreError> {
-        let (hash, len) = (self.hasher.hash_one(randomness), table_len(self.slots));
-        let (mut slot, tag) = ((hash >> 16) % len, (hash as u16).to_le_bytes());
-        loop {
-            let (passed, stop) = self.randomness.scan(slot, |slots| {
-                let in_table = slots.as_chunks::<SLOT_LEN>().0.iter().take((len - slot) as usize);
-                let mut passed = 0;
-                for &[number @ .., a, b] in in_table {
-                    if number == [0; 4] || [a, b] == tag {
-                        return (passed, Some(u32::from_le_bytes(number)));
-                    }
-                    passed += 1;
-                }
-                (passed, None)
-            })?;
-            slot += passed;
-            match stop {
-                Some(0) => return Ok(Probe::Vacant { slot, tag }),
-                // The tags of different inputs can be equal, so the input itself decides.
-                Some(stored) if self.randomness_of(stored - 1)? == *randomness => {
-                    return Ok(Probe::Found);
-                }
-                Some(_) => slot = (slot + 1) % len,
-                None => slot %= len,
+    fn files(&self) -> impl Iterator<Item = (String, &Pages)> {
+        let fixed = [("keys", &self.keys), ("places", &self.places), ("notes", &self.notes)];
+        let tracks = self.tracks.iter().map(|file| (file.track.to_string(), &file.rows));
+        fixed.into_iter().map(|(name, pages)| (name.to_owned(), pages)).chain(tracks)
+    }
+
+    /// Gives `take` each file of inputs, with the records that these inputs have in it. Returns those of `keys`.
+    fn encode(
+        &self,
+        inputs: &[(Submission, Place)],
+        take: impl Fn(&Pages, &[u8]) -> Result<(), StoreError>,
+    ) -> Result<Vec<u8>, StoreError> {
+        let mut records = Vec::new();
+        for (submission, place) in inputs {
+            records.extend(submission.digest().0);
+            records.extend(place.height.to_le_bytes());
+            records.extend(place.index.to_le_bytes());
+        }
+        take(&self.places, &records)?;
+        for TrackRows { columns, rows, .. } in &self.tracks {
+            records.clear();
+            for (submission, _) in inputs {
+                submission.push_row(columns, &mut records);
+            }
+            take(rows, &records)?;
+        }
+        records.clear();
+        for (submission, _) in inputs {
+            records.extend(submission.member().0.to_le_bytes());
+            records.extend(self.hash(&submission.randomness()));
+        }
+        take(&self.keys, &records).map(|()| records)
+    }
+
+    fn index(&self, indexes: &mut Indexes, number: u32, keys: &[u8]) {
+        let [a, b, c, d, hash @ ..] = <[u8; KEY_LEN]>::try_from(keys).expect("it is one record");
+        indexes.members.insert(member_key(MemberId(u32::from_le_bytes([a, b, c, d]))), number);
+        indexes.randomness.insert(self.randomness_key(hash), number);
+    }
+
+    fn hash(&self, randomness: &[u8; 32]) -> [u8; 8] {
+        let hash = blake3::keyed_hash(&self.hash_key, randomness);
+        *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
+    }
+
+    fn randomness_key(&self, hash: [u8; 8]) -> Key {
+        let hash = u64::from_le_bytes(hash);
+        Key {
+            bucket: ((hash >> 16) % Index::buckets(self.slots) as u64) as usize,
+            tag: hash as u16,
+        }
+    }
+
+    /// The number of the input that has this randomness.
+    pub(crate) fn number_with(&self, randomness: &[u8; 32]) -> Result<Option<u32>, StoreError> {
+        self.alarm.check()?;
+        let key = self.randomness_key(self.hash(randomness));
+        let candidates = self.indexes.read().randomness.find(key);
+        for number in candidates {
+            // The keys of different inputs can be equal, so the input itself decides.
+            let file = self.tracks.first().ok_or(StoreError::NoSuchInput(number))?;
+            if file.rows.read(number)? == *randomness {
+                return Ok(Some(number));
             }
         }
+        Ok(None)
+    }
+
+    /// Raises the alarm unless the files and both indexes have exactly these inputs, from number `first` on.
+    pub(crate) fn confirm(
+        &self,
+        first: u32,
+        inputs: &[(Submission, Place)],
+    ) -> Result<(), StoreError> {
+        self.encode(inputs, |pages, records| {
+            let is_same = pages.range(first, inputs.len())? == records;
+            if is_same { Ok(()) } else { Err(pages.damaged()) }
+        })?;
+        for (number, (submission, _)) in (first..).zip(inputs) {
+            let by_member = self.number_of(submission.member())?;
+            if [by_member, self.number_with(&submission.randomness())?] != [Some(number); 2] {
+                return Err(self.keys.damaged());
+            }
+        }
+        Ok(())
     }
 
     fn sorted(
@@ -197,10 +324,6 @@ impl DiskInputs {
         Ok(copy)
     }
 
-    fn randomness_of(&self, number: u32) -> Result<[u8; 32], StoreError> {
-        self.tracks.first().ok_or(StoreError::NoSuchInput(number))?.rows.read(number.into())
-    }
-
     fn require(&self, number: u32) -> Result<(), StoreError> {
         let exists = number < self.count.load(Ordering::Acquire);
         if exists { Ok(()) } else { Err(StoreError::NoSuchInput(number)) }
@@ -210,52 +333,29 @@ impl DiskInputs {
 impl InputStore for DiskInputs {
     fn append(&self, inputs: &[(Submission, Place)]) -> Result<(), StoreError> {
         self.alarm.check()?;
-        let (first, mut records) = (self.count.load(Ordering::Acquire), Vec::new());
-        for (submission, place) in inputs {
-            records.extend(submission.digest().0);
-            records.extend(place.height.to_le_bytes());
-            records.extend(place.index.to_le_bytes());
-        }
-        self.places.write(first.into(), &records)?;
-        for TrackRows { columns, rows, .. } in &self.tracks {
-            records.clear();
-            records.reserve(inputs.len() * rows.record_len());
-            for (submission, _) in inputs {
-                submission.push_row(columns, &mut records);
-            }
-            rows.write(first.into(), &records)?;
-        }
+        let keys = self.encode(inputs, Pages::append)?;
         // The indexes come last, so that whoever finds a number in them can read that input.
-        self.count.store(first + inputs.len() as u32, Ordering::Release);
-        for (number, (submission, _)) in (first..).zip(inputs) {
-            let stored = (number + 1).to_le_bytes();
-            self.members.write(submission.member().0.into(), &stored)?;
-            if let Probe::Vacant { slot, tag: [e, f] } = self.probe(&submission.randomness())? {
-                let [a, b, c, d] = stored;
-                self.randomness.write(slot, &[a, b, c, d, e, f])?;
-            }
+        let first = self.count.fetch_add(inputs.len() as u32, Ordering::AcqRel);
+        let mut indexes = self.indexes.write();
+        for (number, keys) in (first..).zip(keys.chunks(KEY_LEN)) {
+            self.index(&mut indexes, number, keys);
         }
         Ok(())
     }
 
     fn number_of(&self, member: MemberId) -> Result<Option<u32>, StoreError> {
         self.alarm.check()?;
-        // Anyone can ask about any number, and that must not push real pages out of the cache.
-        if member.0 >= self.slots {
-            return Ok(None);
-        }
-        Ok(u32::from_le_bytes(self.members.read(member.0.into())?).checked_sub(1))
+        Ok(self.indexes.read().members.find(member_key(member)).pop())
     }
 
     fn has_randomness(&self, randomness: &[u8; 32]) -> Result<bool, StoreError> {
-        self.alarm.check()?;
-        Ok(matches!(self.probe(randomness)?, Probe::Found))
+        Ok(self.number_with(randomness)?.is_some())
     }
 
     fn get(&self, number: u32) -> Result<(Digest, Place), StoreError> {
         self.alarm.check()?;
         self.require(number)?;
-        let [rest @ .., a, b, c, d] = self.places.read::<PLACE_LEN>(number.into())?;
+        let [rest @ .., a, b, c, d] = self.places.read::<PLACE_LEN>(number)?;
         let index = u32::from_le_bytes([a, b, c, d]);
         let [digest @ .., a, b, c, d, e, f, g, h] = rest;
         let height = u64::from_le_bytes([a, b, c, d, e, f, g, h]);
@@ -291,7 +391,6 @@ fn slots(round: &Round) -> u32 {
     round.manifest().members + round.manifest().issuing.late_members
 }
 
-/// The table of randomness is at most three quarters full.
-fn table_len(slots: u32) -> u64 {
-    u64::from(slots) * 4 / 3 + 1
+fn member_key(MemberId(member): MemberId) -> Key {
+    Key { bucket: (member / SLOTS_PER_BUCKET) as usize, tag: (member % SLOTS_PER_BUCKET) as u16 }
 }

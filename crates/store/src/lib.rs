@@ -1,18 +1,21 @@
 //! The inputs and the roll of a round, in files that are checked as they are read.
 //!
 //! Every file is cut into pages, and each page's checksum is kept *in memory*. So a page that is torn, flipped,
-//! lost or out of date fails its check, which a checksum beside the page could not promise. The checksums end with
-//! the process, so no file of inputs is ever opened again, or synced: a node builds new ones from its board at each
-//! start. A roll's file is hashed in full when it is opened.
+//! lost or out of date fails its check, which a checksum beside the page could not promise. An [`Inventory`]
+//! takes the inputs' checksums from one run to the next.
+//! A roll's file is hashed in full when it is opened.
 //!
 //! After one failure, all that share an [`Alarm`] fail for good. The remedy is to start again.
 
 mod alarm;
+mod index;
 mod inputs;
 mod pages;
+mod recheck;
 mod roll;
 mod sorted;
 
 pub use alarm::Alarm;
-pub use inputs::DiskInputs;
+pub use inputs::{DiskInputs, Inventory};
+pub use recheck::Recheck;
 pub use roll::DiskRoll;

@@ -1,23 +1,24 @@
-//! A file of records of one length, with a checksum in memory for each page, and a write-back cache.
+//! A file of records of one length that only grows, with a checksum in memory for each page.
+//!
+//! A page is written once, when it is full. So nothing that happens later, a crash included, changes what a
+//! [`Content`] describes.
 
 #[cfg(unix)]
 use std::os::unix::fs::FileExt;
 use std::{
-    collections::{HashMap, VecDeque},
     fs::File,
     io::{self, ErrorKind},
     path::Path,
+    sync::Arc,
 };
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use parmix_protocol::store::StoreError;
 use rayon::prelude::*;
 use twox_hash::XxHash3_64;
 
 use crate::Alarm;
-
-/// The checksum of a page that was never written. It holds zeros, whatever the file says.
-const BLANK: u64 = 0;
 
 /// A browser can open no file. These let the verifier, which names this crate's types, be built for one.
 #[cfg(not(unix))]
@@ -34,13 +35,12 @@ trait FileExt {
 #[cfg(not(unix))]
 impl FileExt for File {}
 
-/// How a file is cut, and how much of it may stay in memory.
+/// How a file is cut.
 #[derive(Clone, Copy)]
 pub(crate) struct Shape {
     pub record_len: usize,
     /// A page is as many whole records as fit in this, and at least one.
     pub page_bytes: usize,
-    pub cache_bytes: usize,
 }
 
 /// A file, and the name by which errors call it.
@@ -50,32 +50,27 @@ pub(crate) struct NamedFile {
     pub alarm: Alarm,
 }
 
-/// Records that are numbered from 0. One that was never written holds zeros.
+/// Records that are numbered from 0.
 pub(crate) struct Pages {
-    file: NamedFile,
+    file: Arc<NamedFile>,
+    /// Where in the file the first page is.
+    start: u64,
     record_len: usize,
     records_per_page: usize,
-    most_cached: usize,
-    memory: Mutex<Memory>,
+    content: Mutex<Content>,
 }
 
-#[derive(Default)]
-struct Memory {
-    /// The checksum of each page as it was last written to the file.
+/// All that it takes to read some [`Pages`] without trusting their file.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Content {
     checksums: Vec<u64>,
-    cached: HashMap<usize, Page>,
-    /// The numbers of the cached pages, oldest first.
-    order: VecDeque<usize>,
-}
-
-struct Page {
-    bytes: Vec<u8>,
-    is_dirty: bool,
+    /// The records after the last full page.
+    tail: Vec<u8>,
 }
 
 /// The checksum guards against a failing disk, and not against an attacker, who cannot write to this node's files.
 pub(crate) fn checksum(page: &[u8]) -> u64 {
-    XxHash3_64::oneshot(page).max(BLANK + 1)
+    XxHash3_64::oneshot(page)
 }
 
 pub(crate) fn io_error(path: &Path) -> impl FnOnce(io::Error) -> StoreError {
@@ -98,78 +93,97 @@ impl NamedFile {
 }
 
 impl Pages {
-    pub fn new(file: NamedFile, shape: Shape) -> Self {
-        let Shape { record_len, page_bytes, cache_bytes } = shape;
+    pub fn new(file: Arc<NamedFile>, start: u64, shape: Shape, content: Content) -> Self {
+        let Shape { record_len, page_bytes } = shape;
         let records_per_page = (page_bytes / record_len).max(1);
-        let most_cached = (cache_bytes / (records_per_page * record_len)).max(1);
-        Self { file, record_len, records_per_page, most_cached, memory: Mutex::default() }
+        Self { file, start, record_len, records_per_page, content: Mutex::new(content) }
     }
 
     pub fn record_len(&self) -> usize {
         self.record_len
     }
 
-    /// Gives `visit` the records from `first` to the end of its page, through the cache.
-    pub fn scan<T>(&self, first: u64, visit: impl FnOnce(&[u8]) -> T) -> Result<T, StoreError> {
-        let (number, start) = self.locate(first);
-        let mut memory = self.memory.lock();
-        let page = self.load(&mut memory, number)?;
-        Ok(visit(page.bytes.get(start..).unwrap_or_default()))
+    pub fn count(&self) -> usize {
+        let content = self.content.lock();
+        content.checksums.len() * self.records_per_page + content.tail.len() / self.record_len
     }
 
-    /// The first `N` bytes of a record, through the cache.
-    pub fn read<const N: usize>(&self, record: u64) -> Result<[u8; N], StoreError> {
-        self.scan(record, |records| *records.first_chunk().expect("a record has N bytes"))
+    pub fn content(&self) -> Content {
+        self.content.lock().clone()
     }
 
-    /// Replaces the records from `first` on.
-    pub fn write(&self, mut first: u64, mut records: &[u8]) -> Result<(), StoreError> {
-        let mut memory = self.memory.lock();
-        while !records.is_empty() {
-            let (number, start) = self.locate(first);
-            let (now, later) = records.split_at(records.len().min(self.page_len() - start));
-            let page = self.load(&mut memory, number)?;
-            page.bytes.split_at_mut(start).1.split_at_mut(now.len()).0.copy_from_slice(now);
-            page.is_dirty = true;
-            (first, records) = (first + (now.len() / self.record_len) as u64, later);
+    pub fn sync(&self) -> io::Result<()> {
+        self.file.file.sync_data()
+    }
+
+    /// Raises the alarm for records that have passed their check, and are wrong all the same.
+    pub fn damaged(&self) -> StoreError {
+        self.file.alarm.raise(StoreError::Damaged { file: self.file.name.clone() })
+    }
+
+    pub fn append(&self, mut records: &[u8]) -> Result<(), StoreError> {
+        let Content { checksums, tail } = &mut *self.content.lock();
+        while let Some(rest_of_page) = records.split_off(..self.page_len() - tail.len()) {
+            tail.extend_from_slice(rest_of_page);
+            let written = self.file.file.write_all_at(tail, self.offset(checksums.len()));
+            written.map_err(|error| self.file.failed(error))?;
+            checksums.push(checksum(tail));
+            tail.clear();
         }
+        tail.extend_from_slice(records);
         Ok(())
     }
 
+    /// The first `N` bytes of a record.
+    pub fn read<const N: usize>(&self, number: u32) -> Result<[u8; N], StoreError> {
+        let record = self.range(number, 1)?;
+        record.first_chunk().copied().ok_or(StoreError::NoSuchInput(number))
+    }
+
+    /// So many records from `first` on.
+    pub fn range(&self, first: u32, count: usize) -> Result<Vec<u8>, StoreError> {
+        let mut records = vec![0; count * self.record_len];
+        let mut wanted = Vec::from_iter((first..).zip(records.chunks_mut(self.record_len)));
+        let mut page = Vec::new();
+        for wanted in wanted.chunk_by_mut(|a, b| self.page_of(a.0) == self.page_of(b.0)) {
+            self.gather_from_page(&mut page, wanted)?;
+        }
+        Ok(records)
+    }
+
     /// These records, in the order given. It reads each page that has one of them once, in the file's order, on the
-    /// current rayon pool, and leaves the cache as it is.
+    /// current rayon pool.
     pub fn gather(&self, numbers: &[u32]) -> Result<Vec<u8>, StoreError> {
         let mut records = vec![0; numbers.len() * self.record_len];
         let places = records.chunks_mut(self.record_len);
-        let mut wanted = Vec::from_iter(numbers.iter().map(|&it| u64::from(it)).zip(places));
-        wanted.par_sort_unstable_by_key(|(record, _)| *record);
-        let by_page = wanted.par_chunk_by_mut(|a, b| self.locate(a.0).0 == self.locate(b.0).0);
-        let new_page = || vec![0; self.page_len()];
-        by_page.try_for_each_init(new_page, |page, wanted| self.gather_from_page(page, wanted))?;
+        let mut wanted = Vec::from_iter(numbers.iter().copied().zip(places));
+        wanted.par_sort_unstable_by_key(|(number, _)| *number);
+        let by_page = wanted.par_chunk_by_mut(|a, b| self.page_of(a.0) == self.page_of(b.0));
+        by_page.try_for_each_init(Vec::new, |page, wanted| self.gather_from_page(page, wanted))?;
         Ok(records)
     }
 
     fn gather_from_page(
         &self,
-        page: &mut [u8],
-        wanted: &mut [(u64, &mut [u8])],
+        page: &mut Vec<u8>,
+        wanted: &mut [(u32, &mut [u8])],
     ) -> Result<(), StoreError> {
         let Some(&(first, _)) = wanted.first() else { return Ok(()) };
-        self.copy_page(self.locate(first).0, page)?;
-        for (record, place) in wanted {
-            let (_, start) = self.locate(*record);
-            place.copy_from_slice(page.split_at(start).1.split_at(self.record_len).0);
+        self.copy_page(self.page_of(first), page)?;
+        for (number, place) in wanted {
+            let record = page.chunks(self.record_len).nth(*number as usize % self.records_per_page);
+            place.copy_from_slice(record.ok_or(StoreError::NoSuchInput(*number))?);
         }
         Ok(())
     }
 
-    /// Gives `visit` each of the first `count` records with its number, on this thread, and leaves the cache as it is.
+    /// Gives `visit` each of the first `count` records with its number, on this thread.
     pub fn visit(
         &self,
         count: usize,
         mut visit: impl FnMut(usize, &[u8]) -> Result<(), StoreError>,
     ) -> Result<(), StoreError> {
-        let mut page = vec![0; self.page_len()];
+        let mut page = Vec::new();
         for (number, first) in (0..count).step_by(self.records_per_page).enumerate() {
             self.copy_page(number, &mut page)?;
             for (record, bytes) in (first..count).zip(page.chunks(self.record_len)) {
@@ -179,67 +193,29 @@ impl Pages {
         Ok(())
     }
 
-    fn copy_page(&self, number: usize, page: &mut [u8]) -> Result<(), StoreError> {
-        let memory = self.memory.lock();
-        if let Some(cached) = memory.cached.get(&number) {
-            page.copy_from_slice(&cached.bytes);
-            return Ok(());
-        }
-        let sum = memory.checksum(number);
-        // Other threads need not wait for the disk, but they may then write this very page.
-        drop(memory);
-        if self.file.file.read_exact_at(page, self.offset(number)).is_ok() && checksum(page) == sum
-        {
-            return Ok(());
-        }
-        // Only a read under the lock can tell damage from such a write.
-        let memory = self.memory.lock();
-        match memory.cached.get(&number) {
-            Some(cached) => page.copy_from_slice(&cached.bytes),
-            None => self.read_page(number, page, memory.checksum(number))?,
-        }
-        Ok(())
+    /// Finds out cheaply whether the file was cut short, or is an older one.
+    pub fn check_last_page(&self) -> Result<(), StoreError> {
+        let last = self.content.lock().checksums.len().saturating_sub(1);
+        self.copy_page(last, &mut Vec::new())
     }
 
-    fn load<'a>(&self, memory: &'a mut Memory, number: usize) -> Result<&'a mut Page, StoreError> {
-        if !memory.cached.contains_key(&number) {
-            let mut bytes = self.make_room(memory)?;
-            self.read_page(number, &mut bytes, memory.checksum(number))?;
-            memory.cached.insert(number, Page { bytes, is_dirty: false });
-            memory.order.push_back(number);
-        }
-        Ok(memory.cached.get_mut(&number).expect("it was there, or has just been added"))
-    }
-
-    /// Returns the memory for one more page. If the cache is full, that is the memory of its oldest page.
-    fn make_room(&self, memory: &mut Memory) -> Result<Vec<u8>, StoreError> {
-        let is_full = memory.order.len() >= self.most_cached;
-        let Some(&oldest) = memory.order.front().filter(|_| is_full) else {
-            return Ok(vec![0; self.page_len()]);
+    /// A page past the end is empty.
+    fn copy_page(&self, number: usize, page: &mut Vec<u8>) -> Result<(), StoreError> {
+        let content = self.content.lock();
+        let Some(&sum) = content.checksums.get(number) else {
+            page.clear();
+            if number == content.checksums.len() {
+                page.extend_from_slice(&content.tail);
+            }
+            return Ok(());
         };
-        // The page leaves the cache only once it is written, so a failed write cannot bring back its old content.
-        if let Some(page) = memory.cached.get(&oldest).filter(|page| page.is_dirty) {
-            let written = self.file.file.write_all_at(&page.bytes, self.offset(oldest));
-            written.map_err(|error| self.file.failed(error))?;
-            let sum = checksum(&page.bytes);
-            memory.set_checksum(oldest, sum);
-        }
-        memory.order.pop_front();
-        Ok(memory.cached.remove(&oldest).expect("`order` lists the cached pages").bytes)
-    }
-
-    fn read_page(&self, number: usize, page: &mut [u8], sum: u64) -> Result<(), StoreError> {
-        if sum == BLANK {
-            page.fill(0);
-            return Ok(());
-        }
+        drop(content);
+        page.resize(self.page_len(), 0);
         self.file.read_checked(self.offset(number), page, sum)
     }
 
-    /// A record's page, and where in that page it starts.
-    fn locate(&self, record: u64) -> (usize, usize) {
-        let per_page = self.records_per_page as u64;
-        ((record / per_page) as usize, (record % per_page) as usize * self.record_len)
+    fn page_of(&self, record: u32) -> usize {
+        record as usize / self.records_per_page
     }
 
     fn page_len(&self) -> usize {
@@ -247,21 +223,6 @@ impl Pages {
     }
 
     fn offset(&self, page: usize) -> u64 {
-        page as u64 * self.page_len() as u64
-    }
-}
-
-impl Memory {
-    fn checksum(&self, page: usize) -> u64 {
-        self.checksums.get(page).copied().unwrap_or(BLANK)
-    }
-
-    fn set_checksum(&mut self, page: usize, sum: u64) {
-        if let Some(known) = self.checksums.get_mut(page) {
-            *known = sum;
-        } else {
-            self.checksums.resize(page, BLANK);
-            self.checksums.push(sum);
-        }
+        self.start + page as u64 * self.page_len() as u64
     }
 }

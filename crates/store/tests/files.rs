@@ -2,7 +2,7 @@
 
 #![allow(clippy::unwrap_used, clippy::indexing_slicing, reason = "this is test code")]
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, sync::Arc};
 
 use parmix_conformance::{Parties, Plan};
 use parmix_crypto::{BatchId, Digest, MemberId};
@@ -10,10 +10,11 @@ use parmix_protocol::{
     IssuerId, Place, Roll, Round, Submission, Track,
     store::{InputStore, MemoryInputs, StoreError},
 };
-use parmix_store::{Alarm, DiskInputs, DiskRoll};
+use parmix_store::{Alarm, DiskInputs, DiskRoll, Recheck};
 
 const MEMBERS: u32 = 3000;
-const FILES: [&str; 5] = ["members", "randomness", "places", "answers", "comments"];
+/// The files that a running store reads.
+const FILES: [&str; 3] = ["places", "answers", "comments"];
 
 fn round() -> Round {
     let mut manifest = Parties::new(Plan::APART).round.manifest().clone();
@@ -35,7 +36,7 @@ fn inputs(round: &Round) -> Vec<(Submission, Place)> {
 
 /// Asks both stores all that can be asked. Panics at a wrong answer, and returns the first error.
 fn compare(
-    disk: &DiskInputs,
+    disk: &dyn InputStore,
     memory: &MemoryInputs,
     all: &[(Submission, Place)],
 ) -> Result<(), StoreError> {
@@ -63,24 +64,88 @@ fn compare(
 }
 
 #[test]
-fn files_answer_as_memory_does_with_any_cache_until_every_slot_is_used() {
+fn files_answer_as_memory_does_until_every_slot_is_used() {
     let (round, dir) = (round(), tempfile::tempdir().unwrap());
     let all = inputs(&round);
-    for cache_bytes in [0, 20_000, 1 << 20] {
-        let disk = DiskInputs::scratch(dir.path(), &round, cache_bytes).unwrap();
-        let memory = MemoryInputs::new(&round);
-        for block in all.chunks(777) {
-            disk.append(block).unwrap();
-            memory.append(block).unwrap();
-            compare(&disk, &memory, &all).unwrap();
-        }
-        assert_eq!(disk.number_of(MemberId(u32::MAX)), Ok(None));
-        assert_eq!(disk.get(MEMBERS + 2), Err(StoreError::NoSuchInput(MEMBERS + 2)));
-        // So many that some share a tag with an input.
-        for stranger in 0..20_000u32 {
-            assert_eq!(disk.has_randomness(&Digest::of(&stranger.to_be_bytes()[1..]).0), Ok(false));
+    let (disk, memory) =
+        (DiskInputs::scratch(dir.path(), &round).unwrap(), MemoryInputs::new(&round));
+    for block in all.chunks(777) {
+        disk.append(block).unwrap();
+        memory.append(block).unwrap();
+        compare(&disk, &memory, &all).unwrap();
+    }
+    assert_eq!(disk.number_of(MemberId(u32::MAX)), Ok(None));
+    assert_eq!(disk.get(MEMBERS + 2), Err(StoreError::NoSuchInput(MEMBERS + 2)));
+    // So many that some share a tag with an input.
+    for stranger in 0..20_000u32 {
+        assert_eq!(disk.has_randomness(&Digest::of(&stranger.to_be_bytes()[1..]).0), Ok(false));
+    }
+}
+
+#[test]
+fn a_resumed_store_knows_nothing_of_what_came_after_its_inventory() {
+    let (round, dir) = (round(), tempfile::tempdir().unwrap());
+    let (all, memory) = (inputs(&round), MemoryInputs::new(&round));
+    let (mut disk, mut notes) =
+        (DiskInputs::create(dir.path(), &round, Alarm::default()).unwrap(), vec![]);
+    let (kept, lost) = all.split_at(2000);
+    for (number, block) in (0..).zip(kept.chunks(333)) {
+        disk.append(block).and(memory.append(block)).and(disk.note(&[number; 5000])).unwrap();
+        notes.extend([number; 5000]);
+        let inventory = disk.inventory();
+        disk.append(lost).and(disk.note(&[99; 20_000])).unwrap();
+        disk = DiskInputs::resume(dir.path(), &round, inventory, Alarm::default()).unwrap();
+        compare(&disk, &memory, &all).unwrap();
+        assert_eq!(disk.notes().unwrap(), notes);
+    }
+}
+
+#[test]
+fn a_file_that_was_damaged_between_two_runs_is_never_believed_and_voids_the_checkpoint() {
+    let (round, dir) = (round(), tempfile::tempdir().unwrap());
+    let (all, memory) = (inputs(&round), MemoryInputs::new(&round));
+    memory.append(&all).unwrap();
+    let checkpoint = dir.path().join("checkpoint");
+    for name in FILES.into_iter().chain(["keys", "notes"]) {
+        for (what, harm) in HARMS {
+            let path = dir.path().join(name);
+            let disk = DiskInputs::create(dir.path(), &round, Alarm::default()).unwrap();
+            disk.append(&all[..1500]).and(disk.note(&[1; 20_000])).unwrap();
+            let earlier = fs::read(&path).unwrap();
+            disk.append(&all[1500..]).and(disk.note(&[2; 20_000])).unwrap();
+            fs::write(&checkpoint, "").unwrap();
+            damage(&path, harm, earlier);
+            let alarm = Alarm::deleting(checkpoint.clone());
+            let outcome = DiskInputs::resume(dir.path(), &round, disk.inventory(), alarm)
+                .and_then(|disk| disk.notes().and_then(|_| compare(&disk, &memory, &all)));
+            assert_eq!(
+                outcome,
+                Err(StoreError::Damaged { file: path.display().to_string() }),
+                "{what}"
+            );
+            assert!(!checkpoint.exists());
         }
     }
+}
+
+#[test]
+fn a_recheck_answers_as_a_store_of_its_own_would_and_refuses_other_inputs() {
+    let (round, dir) = (round(), tempfile::tempdir().unwrap());
+    let (mut all, memory) = (inputs(&round), MemoryInputs::new(&round));
+    let disk = Arc::new(DiskInputs::scratch(dir.path(), &round).unwrap());
+    disk.append(&all).unwrap();
+    let recheck = Recheck::new(disk.clone());
+    for block in all[..3000].chunks(1000) {
+        recheck.append(block).and(memory.append(block)).unwrap();
+        compare(&recheck, &memory, &all).unwrap();
+    }
+    assert_eq!(recheck.rows(Track::Answers, &[3000]), Err(StoreError::NoSuchInput(3000)));
+    // The same member and the same randomness, with another last point.
+    let mut other = all[3000].0.bytes().to_vec();
+    other[4 + all[3000].0.ciphertext().len()] ^= 1;
+    all[3000].0 = Submission::parse(&round, other.into()).unwrap();
+    assert!(matches!(recheck.append(&all[3000..]), Err(StoreError::Damaged { .. })));
+    assert!(disk.number_of(MemberId(0)).is_err());
 }
 
 /// What is done to a file, given its content at an earlier time.
@@ -102,7 +167,7 @@ fn a_damaged_file_of_inputs_is_never_believed_and_nothing_is_answered_after_it()
         for (what, harm) in HARMS {
             let (path, alarm) = (dir.path().join(name), Alarm::default());
             // Each store is made on top of the last one's files.
-            let disk = DiskInputs::create(dir.path(), &round, 0, alarm.clone()).unwrap();
+            let disk = DiskInputs::create(dir.path(), &round, alarm.clone()).unwrap();
             disk.append(&all[..1500]).unwrap();
             let earlier = fs::read(&path).unwrap();
             disk.append(&all[1500..]).unwrap();

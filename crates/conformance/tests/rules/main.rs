@@ -12,6 +12,7 @@ mod keygen;
 mod manifest;
 mod mixing;
 mod remix;
+mod resuming;
 mod retiring;
 mod tracks;
 

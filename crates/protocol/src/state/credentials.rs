@@ -51,7 +51,7 @@ pub struct Credentials {
     altered: [u32; MAX_ISSUERS],
     added: u32,
     revoked: u32,
-    inputs: u32,
+    pub(super) inputs: u32,
 }
 
 /// A change that is on the board, or one [part](Change::parts) of a move.

@@ -13,6 +13,7 @@ mod mix;
 mod offered;
 mod progress;
 mod requests;
+mod resume;
 mod speeds;
 
 use std::sync::Arc;
@@ -26,6 +27,7 @@ pub use mix::{AcceptedMix, Attempt, Mix, MixTrack, Remixed, ToConfirm};
 pub use offered::Offered;
 use parmix_crypto::Digest;
 pub use progress::{Ending, Opened, Progress, Seal, Stage};
+pub use resume::{Bookmark, milestone};
 
 use crate::{
     BadBlock, Change, Entry, Invalid, Place, Reason, Round, Submission,
@@ -52,12 +54,17 @@ impl State {
 
     /// The state before the first block, which keeps its inputs in an empty `store`.
     pub fn with_store(round: Arc<Round>, store: impl InputStore + 'static) -> Self {
+        Self::with_shared_store(round, Arc::new(store))
+    }
+
+    /// The same, with a store that the caller may read too.
+    pub fn with_shared_store(round: Arc<Round>, store: Arc<dyn InputStore>) -> Self {
         let tip = round.committee().genesis();
         Self {
             height: 0,
             tip,
             progress: Progress::new(round),
-            inputs: Inputs(Arc::new(store)),
+            inputs: Inputs(store),
             answers_only: false,
             record_from: 0,
         }
@@ -250,19 +257,17 @@ impl Draft<'_> {
                 self.progress.credentials().admits(submission)?;
                 self.settled.admits(submission)?;
                 self.added.admits(submission)?;
-                self.progress.count_input(submission)?;
-                self.added.push(submission, self.next);
             }
-            Entry::Statement(signed) => self.progress.apply(signed, self.next)?,
-            Entry::Opening(stage) => self.progress.open(*stage, self.next, self.time_ms)?,
-            Entry::Close(close) => self.progress.bring_close_forward(&close.body)?,
-            Entry::Withdrawal(withdrawal) => self.progress.withdraw(&withdrawal.body)?,
             Entry::Change(change) => {
                 let member = change.body.member;
                 let is_used = self.settled.has_member(member)? || self.added.has_member(member);
                 allows(&self.progress, &change.body, is_used)?;
-                self.progress.change(change, self.next);
             }
+            Entry::Statement(_) | Entry::Opening(_) | Entry::Close(_) | Entry::Withdrawal(_) => {}
+        }
+        self.progress.take(entry, self.next, self.time_ms)?;
+        if let Some(submission) = entry.submission() {
+            self.added.push(submission, self.next);
         }
         self.next.index += 1;
         Ok(())

@@ -12,10 +12,13 @@ use parmix_crypto::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Blamed, Credentials, Keygen, Mix, Offered, Place, early::EarlySeal, speeds::Speeds};
+use super::{
+    Blamed, Credentials, Keygen, Mix, Offered, Place, early::EarlySeal, resume::Counts,
+    speeds::Speeds,
+};
 use crate::{
-    BadExtension, Extension, Held, Invalid, Loss, MAX_REASON_BYTES, Reason, Remix, Round, Signed,
-    SignedChange, Statement, Submission,
+    BadExtension, Entry, Extension, Held, Invalid, Loss, MAX_REASON_BYTES, Reason, Remix, Round,
+    Signed, Statement, Submission,
     ballot::Comments,
     constituency::Turnout,
     manifest::Times,
@@ -97,6 +100,7 @@ pub struct Progress {
     round: Arc<Round>,
     times: Times,
     opening: Option<Opened>,
+    close_place: Option<Place>,
     passed_ms: u64,
     keygen: Keygen,
     key_place: Option<Place>,
@@ -129,6 +133,7 @@ impl Progress {
             turnout: vec![Turnout::default(); round.constituencies().count()],
             times: round.manifest().times,
             opening: None,
+            close_place: None,
             round,
             passed_ms: 0,
             keygen: Keygen::default(),
@@ -218,6 +223,11 @@ impl Progress {
     /// Its opening. A round of version 3 has none.
     pub fn opening(&self) -> Option<Opened> {
         self.opening
+    }
+
+    /// Where the chair's close is.
+    pub fn close_place(&self) -> Option<Place> {
+        self.close_place
     }
 
     /// How many of the register's changes its chain has repeated.
@@ -447,7 +457,37 @@ impl Progress {
         }
     }
 
-    pub(super) fn count_input(&mut self, submission: &Submission) -> Result<(), Invalid> {
+    /// Applies an entry that the inputs and the credentials allow, in a block of this time.
+    pub(super) fn take(&mut self, entry: &Entry, at: Place, time_ms: u64) -> Result<(), Invalid> {
+        match entry {
+            Entry::Submission(submission) => self.count_input(submission)?,
+            Entry::Statement(signed) => self.apply(signed, at)?,
+            Entry::Opening(stage) => self.open(*stage, at, time_ms)?,
+            Entry::Close(close) => self.bring_close_forward(&close.body, at)?,
+            Entry::Withdrawal(withdrawal) => self.withdraw(&withdrawal.body)?,
+            Entry::Change(change) => self.credentials.apply(change, at),
+        }
+        Ok(())
+    }
+
+    pub(super) fn counts(&self) -> Counts {
+        Counts {
+            inputs: self.inputs,
+            with_changed_keys: self.credentials.inputs,
+            turnout: self.turnout.iter().map(|it| (it.inputs, it.late_inputs)).collect(),
+        }
+    }
+
+    pub(super) fn set_counts(&mut self, Counts { inputs, with_changed_keys, turnout }: Counts) {
+        (self.inputs, self.credentials.inputs) = (inputs, with_changed_keys);
+        self.turnout = turnout
+            .into_iter()
+            .map(|(inputs, late_inputs)| Turnout { inputs, late_inputs })
+            .collect();
+    }
+
+    /// Whatever this changes must be among the [`Counts`].
+    fn count_input(&mut self, submission: &Submission) -> Result<(), Invalid> {
         match self.stage() {
             Stage::KeyGeneration | Stage::Ready => return Err(Invalid::NotOpen),
             Stage::Intake => self.inputs += 1,
@@ -483,7 +523,7 @@ impl Progress {
             && manifest.series.is_none_or(|series| leaves_window(series.least_window_ms))
     }
 
-    pub(super) fn open(&mut self, stage: u32, place: Place, time_ms: u64) -> Result<(), Invalid> {
+    fn open(&mut self, stage: u32, place: Place, time_ms: u64) -> Result<(), Invalid> {
         if stage.is_multiple_of(2) || !self.may_open(time_ms) {
             return Err(Invalid::OutOfTurn);
         }
@@ -513,7 +553,7 @@ impl Progress {
         Ok(())
     }
 
-    pub(super) fn bring_close_forward(&mut self, act: &Act) -> Result<(), Invalid> {
+    fn bring_close_forward(&mut self, act: &Act, at: Place) -> Result<(), Invalid> {
         let &Act::Close { round, close_ms } = act else { return Err(Invalid::Malformed) };
         if round != self.round.id() {
             return Err(Reason::OtherRound.into());
@@ -521,6 +561,7 @@ impl Progress {
         self.allows_close(close_ms)?;
         self.times =
             Times { close_ms, cutoff_ms: close_ms + self.times.closing_ms(), ..self.times };
+        self.close_place = Some(at);
         Ok(())
     }
 
@@ -529,7 +570,7 @@ impl Progress {
         &self.withdrawn
     }
 
-    pub(super) fn withdraw(&mut self, act: &Act) -> Result<(), Invalid> {
+    fn withdraw(&mut self, act: &Act) -> Result<(), Invalid> {
         let &Act::WithdrawCandidate { round, candidate } = act else {
             return Err(Invalid::Malformed);
         };
@@ -545,11 +586,7 @@ impl Progress {
         if is_new { Ok(()) } else { Err(Reason::AlreadyDone.into()) }
     }
 
-    pub(super) fn change(&mut self, change: &SignedChange, at: Place) {
-        self.credentials.apply(change, at);
-    }
-
-    pub(super) fn apply(&mut self, signed: &Signed<Statement>, at: Place) -> Result<(), Invalid> {
+    fn apply(&mut self, signed: &Signed<Statement>, at: Place) -> Result<(), Invalid> {
         let may_follow_a_result =
             matches!(signed.body, Statement::Remix(_) | Statement::Archived { .. });
         if self.ending.is_some() && !may_follow_a_result {

@@ -36,7 +36,7 @@ const OVERDUE_AFTER_MS: u64 = 24 * 3_600_000;
 /// | `secrets/round.secret` | the one-time key that the round took, and the source of all its secrets | restore a backup |
 /// | `journal/` | released shuffles, and other notes | the node does without |
 /// | `data/` | blobs; in version 3, the board too | fetched again |
-/// | `data/inputs/` | the inputs' indexes and ciphertexts | built anew at every start |
+/// | `data/inputs/` | the inputs, and a checkpoint of the round | built anew from the board |
 /// | `begun` | marks that the board has approved it | marked again |
 /// | `key-retired` | marks that the board has retired the round's key | a node that was away asks the others |
 /// | `moderation.json` | which comments its page shows | it shows none |

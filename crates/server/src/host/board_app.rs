@@ -3,6 +3,7 @@
 use std::{
     io,
     sync::{Arc, OnceLock},
+    thread::{self, JoinHandle},
     time::Duration,
 };
 
@@ -23,8 +24,9 @@ use parmix_protocol::{
 use tokio::sync::{mpsc, watch};
 
 use super::{
-    checkpoint::{Checkpoint, Checkpoints},
+    checkpoint::{Checkpoint, Checkpoints, runs},
     followed::{Common, Followed},
+    kept_inputs::RoundCheckpoint,
     live_rounds::LiveRounds,
 };
 use crate::{
@@ -55,6 +57,8 @@ pub(super) struct BoardApp {
     pub rounds: Arc<LiveRounds>,
     pub finished: Mutex<Vec<RoundId>>,
     pub checkpoints: Checkpoints,
+    /// The thread that has last written rounds' checkpoints. No block waits for it.
+    pub saver: Mutex<Option<JoinHandle<()>>>,
     /// Those of the register's own chain.
     pub heights: Heights,
     /// For gossip about the register's own chain, by sender.
@@ -91,16 +95,24 @@ impl BoardApp {
         let Checkpoint { height, live, finished, .. } =
             self.sound_checkpoint(stored)?.unwrap_or_default();
         let (id, mut state) = (self.register.id().0, self.first_state.clone());
-        for &height in live.get(&id).into_iter().flatten() {
+        let heights_of = move |chain: Digest| {
+            Vec::from_iter(live.get(&chain).into_iter().flatten().cloned().flatten())
+        };
+        for height in heights_of(id) {
             self.heights.push(height);
             state.apply(&stored_section(stored, height, id)?)?;
         }
         let (rounds, stored) = (self.rounds.clone(), stored.clone());
         let begin = move |round: &Arc<Round>| {
-            let followed = rounds.begin(round)?;
-            for &height in live.get(&round.id().0).into_iter().flatten() {
-                followed.heights.push(height);
-                followed.replay(&stored_section(&stored, height, round.id().0)?)?;
+            let (id, heights) = (round.id().0, heights_of(round.id().0));
+            let parent_of = |number| {
+                let section = stored_section(&stored, *heights.get(number as usize - 1)?, id);
+                Some(section.ok()?.header().parent)
+            };
+            let followed = rounds.begin(round, &parent_of)?;
+            heights.iter().for_each(|&height| followed.heights.push(height));
+            for &height in heights.iter().skip(followed.ledger.snapshot().height as usize) {
+                followed.replay(&stored_section(&stored, height, id)?)?;
             }
             Ok::<_, Error>(followed.core.clone())
         };
@@ -119,19 +131,25 @@ impl BoardApp {
 
     fn apply(&self, core: &RegisterCore, block: &Block) -> Result<(), Error> {
         // A receipt may be asked for as soon as a core has applied its section.
-        let height = block.header().height;
+        let (height, mut due) = (block.header().height, Vec::new());
+        let may_save = self.saver.lock().as_ref().is_none_or(JoinHandle::is_finished);
         for chain in chains_in(block) {
             if chain == self.register.id().0 {
                 self.heights.push(height);
             } else if let Some(round) = self.rounds.get(chain) {
                 round.heights.push(height);
+                if may_save {
+                    due.extend(round.inputs.checkpoint_if_due(&round.ledger.snapshot()));
+                }
             }
         }
         let now_in =
             |id: RoundId| self.rounds.get(id.0).map(|it| it.clock.now()).unwrap_or_default();
         let finalized = core.finalize(block, now_in)?;
         for (section, entries) in &finalized.sections {
-            self.rounds.get(section.chain).inspect(|round| round.announce(entries));
+            if let Some(round) = self.rounds.get(section.chain) {
+                round.announce(&section.block, entries)?;
+            }
         }
         let age = Duration::from_millis(self.clock.now_ms().saturating_sub(block.header().time_ms));
         for round in self.rounds.all() {
@@ -154,7 +172,24 @@ impl BoardApp {
         if !finalized.left.is_empty() {
             self.checkpoints.save(&self.checkpoint_at(block)).map_err(JobError::Disk)?;
         }
+        if !due.is_empty() {
+            self.save_in_background(self.checkpoint_at(block), due);
+        }
         Ok(())
+    }
+
+    fn save_in_background(&self, board: Checkpoint, rounds: Vec<RoundCheckpoint>) {
+        let checkpoints = self.checkpoints.clone();
+        let save = move || {
+            // A round's checkpoint is of use only with a later one of the board.
+            let saved = checkpoints.save(&board);
+            if let Err(error) =
+                saved.and_then(|()| rounds.iter().try_for_each(RoundCheckpoint::save))
+            {
+                tracing::warn!(%error, "cannot save a checkpoint, so a restart would take longer");
+            }
+        };
+        *self.saver.lock() = thread::Builder::new().name("checkpoint".into()).spawn(save).ok();
     }
 
     fn keep_series(&self, core: &RegisterCore, round: &Round) -> io::Result<()> {
@@ -169,11 +204,12 @@ impl BoardApp {
 
     fn checkpoint_at(&self, block: &Block) -> Checkpoint {
         let rounds = self.rounds.all();
-        let of_rounds = rounds.iter().map(|round| (round.folder.id().0, round.heights.to_vec()));
+        let of_rounds =
+            rounds.iter().map(|round| (round.folder.id().0, runs(&round.heights.to_vec())));
         Checkpoint {
             height: block.header().height,
             block: block.digest(),
-            live: of_rounds.chain([(self.register.id().0, self.heights.to_vec())]).collect(),
+            live: of_rounds.chain([(self.register.id().0, runs(&self.heights.to_vec()))]).collect(),
             finished: self.finished.lock().clone(),
         }
     }

@@ -10,6 +10,7 @@ use parmix_board::Stored;
 use parmix_core::{disk::Disk, job::JobError};
 use parmix_crypto::sign::SigningKey;
 use tokio::{
+    runtime::Handle,
     sync::{Mutex, MutexGuard, Notify, Semaphore, SemaphorePermit},
     task::{block_in_place, spawn_blocking},
     time::{sleep, timeout},
@@ -27,7 +28,7 @@ use crate::{
     durable::write_durably,
     folder::{Opened, RoundFolder, RoundState},
     http::OnDisk,
-    node::{Chain, RegisterNode},
+    node::{Chain, RegisterNode, section_of},
 };
 
 /// The most finished rounds that are in memory at once. A meeting has readers of its last two.
@@ -214,7 +215,12 @@ impl Finished {
             Source::Register { common, register, checkpoints } => {
                 let (id, manifest) = (folder.id(), Arc::new(folder.manifest()?));
                 let all = checkpoints.heights_of(id).ok_or(Error::MissingSection)?;
-                let round = Followed::open(common, folder, &manifest, purpose)?;
+                let parent_of = |number| {
+                    let block = register.board.block(*all.get(number as usize - 1)?);
+                    let block = Handle::current().block_on(block)?;
+                    Some(section_of(&block, id.0)?.block.header().parent)
+                };
+                let round = Followed::open(common, folder, &manifest, purpose, &parent_of)?;
                 all.iter().for_each(|&height| round.heights.push(height));
                 let (board, heights) = (register.board.clone(), round.heights.clone());
                 let chain = Chain::Sections { id: id.0, board, heights };
@@ -232,14 +238,14 @@ impl Finished {
                     resources: self.resources.clone(),
                     wiring: Box::new(Plain),
                 });
-                let round = Followed::open(&common, folder, &joined.round, purpose)?;
+                let round = Followed::open(&common, folder, &joined.round, purpose, &|_| None)?;
                 let sections = stored.height();
                 Ok((common, round, Chain::Stored(stored), sections, None))
             }
         })?;
 
         let (round, threads) = (Arc::new(round), self.resources.threads.clone());
-        for number in 1..=sections {
+        for number in round.ledger.snapshot().height + 1..=sections {
             let section = chain.block(number).await.ok_or(Error::MissingSection)?;
             let (round, threads) = (round.clone(), threads.clone());
             spawn_blocking(move || threads.spare.install(|| round.replay(&section))).await??;

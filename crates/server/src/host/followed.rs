@@ -6,13 +6,17 @@ use parking_lot::Mutex;
 use parmix_core::{Core, Event, Setup, job::JobError};
 use parmix_crypto::sign::SigningKey;
 use parmix_protocol::{
-    Entry, Roll, Round, State,
+    Entry, Roll, Round,
     chain::{Block, Fork, NodeId},
 };
-use parmix_store::{Alarm, DiskInputs};
+use parmix_store::Alarm;
 use tokio::sync::watch;
 
-use super::{Resources, wiring::Wiring};
+use super::{
+    Resources,
+    kept_inputs::{KeptInputs, ParentOf},
+    wiring::Wiring,
+};
 use crate::{
     Error,
     clock::RoundClock,
@@ -43,8 +47,7 @@ pub(super) struct Followed {
     pub events: Arc<Events>,
     pub inboxes: Inboxes,
     pub unread: Mutex<Option<Unread>>,
-    /// Goes off if the inputs' files fail.
-    pub alarm: Alarm,
+    pub inputs: KeptInputs,
     pub heights: Heights,
     /// Whether its chain takes nothing more.
     pub is_finished: watch::Sender<bool>,
@@ -63,12 +66,13 @@ pub(super) enum Purpose {
 }
 
 impl Followed {
-    /// The round before its first section.
+    /// The round at its checkpoint, or else before its first section.
     pub(super) fn open(
         common: &Common,
         folder: RoundFolder,
         round: &Arc<Round>,
         purpose: Purpose,
+        parent_of: ParentOf,
     ) -> Result<Self, Error> {
         let (resources, is_live) = (&common.resources, purpose == Purpose::TakePart);
         for dir in [folder.journal_dir(), folder.inputs_dir()] {
@@ -77,15 +81,9 @@ impl Followed {
         let files =
             Files::open(&folder.data_dir(), &folder.journal_dir()).map_err(JobError::Disk)?;
         let files = Arc::new(files.with_cache(resources.budget.blobs()));
-        let (alarm, cache_bytes) = (Alarm::default(), resources.budget.indexes());
-        // A slow download may still hold an earlier copy of a finished round, so those share no files.
-        let inputs = if is_live {
-            DiskInputs::create(&folder.inputs_dir(), round, cache_bytes, alarm.clone())?
-        } else {
-            DiskInputs::scratch(&folder.inputs_dir(), round, cache_bytes)?
-        };
+        let (inputs, state) = KeptInputs::open(&folder.inputs_dir(), round, is_live, parent_of)?;
         let setup = Setup {
-            state: State::with_store(round.clone(), inputs),
+            state,
             roll: common.roll.clone(),
             me: common.me,
             key: common.key.clone(),
@@ -106,7 +104,7 @@ impl Followed {
             events: Arc::new(Events::new(round.id(), print_events)),
             inboxes,
             unread: Mutex::new(is_live.then_some(unread)),
-            alarm,
+            inputs,
             heights: Heights::default(),
             is_finished: watch::Sender::new(!is_live),
             span: tracing::error_span!(parent: None, "round", id = %format_args!("{:.12}", round.id())),
@@ -133,15 +131,16 @@ impl Followed {
     /// Applies a stored section, which the register's core does not see.
     pub(super) fn replay(&self, section: &Block) -> Result<(), Error> {
         let entries = self.core.finalize(section, self.clock.now())?;
-        self.announce(&entries);
-        Ok(())
+        self.announce(section, &entries)
     }
 
     /// Tells the round's tasks, and the log, that the core has applied a section with these entries.
-    pub(super) fn announce(&self, entries: &[Entry]) {
-        let before = self.ledger.announce_block(entries).progress;
+    pub(super) fn announce(&self, section: &Block, entries: &[Entry]) -> Result<(), Error> {
+        let (before, after) =
+            (self.ledger.announce_block().progress, self.ledger.snapshot().progress);
+        self.inputs.note((section, entries), &before, &after)?;
         if *self.is_finished.borrow() {
-            return;
+            return Ok(());
         }
         let _within = self.span.enter();
         for entry in entries {
@@ -149,6 +148,7 @@ impl Followed {
                 self.events.saw(signed);
             }
         }
-        self.events.changed(&before, &self.ledger.snapshot().progress);
+        self.events.changed(&before, &after);
+        Ok(())
     }
 }

@@ -19,7 +19,10 @@ use parmix_protocol::{
     chain::{Fork, NodeId},
 };
 
-use super::followed::{Common, Followed, Purpose};
+use super::{
+    followed::{Common, Followed, Purpose},
+    kept_inputs::ParentOf,
+};
 use crate::{Error, disk::note_path, durable::write_durably, folder::RegisterFolder};
 
 /// A peer may apply the block that begins a round a moment sooner, and send its deal at once. So many of its small
@@ -55,9 +58,14 @@ impl LiveRounds {
         self.tables.lock().live.values().cloned().collect()
     }
 
-    pub(super) fn begin(&self, round: &Arc<Round>) -> Result<Arc<Followed>, Error> {
+    pub(super) fn begin(
+        &self,
+        round: &Arc<Round>,
+        parent_of: ParentOf,
+    ) -> Result<Arc<Followed>, Error> {
         let (id, folder) = (round.id().0, self.folder.begin_round(round)?);
-        let followed = Arc::new(Followed::open(&self.common, folder, round, Purpose::TakePart)?);
+        let followed =
+            Arc::new(Followed::open(&self.common, folder, round, Purpose::TakePart, parent_of)?);
         let mut early = Vec::new();
         {
             let tables = &mut *self.tables.lock();

@@ -8,6 +8,7 @@ mod board_app;
 mod checkpoint;
 mod finished;
 mod followed;
+mod kept_inputs;
 mod live_rounds;
 mod register;
 mod retiring;

@@ -81,6 +81,7 @@ pub(super) async fn run(
         rounds: Arc::new(LiveRounds::new(common.clone(), folder.clone())),
         finished: Default::default(),
         checkpoints: Checkpoints::open(&folder.data_dir()).map_err(JobError::Disk)?,
+        saver: Default::default(),
         heights: Default::default(),
         inboxes,
         blocks: watch::Sender::new(0),

@@ -72,7 +72,7 @@ impl RunningRound {
                 }
             }
             node.driver.start(unread, &mut tasks);
-            tasks.spawn(watch_stores([followed.alarm.clone(), common.roll_alarm.clone()]));
+            tasks.spawn(watch_stores([followed.inputs.alarm.clone(), common.roll_alarm.clone()]));
             tasks.spawn(watch_consents(followed.clone()));
             followed.span.in_scope(|| tracing::info!(node = %node.me, "running"));
         }
@@ -117,7 +117,7 @@ fn assemble(
     let name = round_name(round.manifest().nonce);
     let addresses = settings.addresses(round);
     let addresses = addresses.into_iter().map(|peer| format!("{}/rounds/{name}", peer.blobs));
-    let arriving = Arriving::new(budget.downloads(), scratch.clone());
+    let arriving = Arriving::new(budget.downloads(), scratch);
     let fetcher = Fetcher::new(round, *me, key, addresses, peers.clone(), files.clone(), arriving);
     let (fetcher, threads) = (Arc::new(fetcher.map_err(Error::Start)?), &resources.threads);
     let gossip_received = followed.inboxes.received.clone();
@@ -139,7 +139,7 @@ fn assemble(
             fetcher.clone(),
             threads.clone(),
             peers.clone(),
-            (scratch, budget, wiring.remix_after_ms()),
+            (followed.inputs.store.clone(), budget, wiring.remix_after_ms()),
         ),
     });
     let driver = Arc::new(Driver {

@@ -78,7 +78,7 @@ async fn report(api: &RegisterApi, site: &Site, stage: u32, round: RoundId) -> O
         close: None,
     };
     loop {
-        if let Some(place) = node.ledger.close_place() {
+        if let Some(place) = node.ledger.snapshot().progress.close_place() {
             (opening.news, opening.close) =
                 (Opening::CLOSED, Some(receipt_in_hex(&node, place).await?));
         }
@@ -89,7 +89,8 @@ async fn report(api: &RegisterApi, site: &Site, stage: u32, round: RoundId) -> O
         if opening.news == Opening::ENDED {
             return Some(());
         }
-        let closed = async { drop(blocks.wait_for(|_| node.ledger.close_place().is_some()).await) };
+        let closed =
+            async { drop(blocks.wait_for(|now| now.progress.close_place().is_some()).await) };
         tokio::select! {
             () = closed, if opening.close.is_none() => {}
             () = node.results.first() => {}

@@ -2,32 +2,24 @@
 
 use std::{
     ops::Deref,
-    sync::OnceLock,
     time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
 use parmix_core::ledger::{LedgerView, Snapshot};
-use parmix_protocol::{Entry, Place};
 use tokio::sync::watch;
 
 /// A [`LedgerView`] that can be waited on.
 pub struct WatchedLedger {
     view: LedgerView,
     snapshots: watch::Sender<Snapshot>,
-    close: OnceLock<Place>,
     /// When the board's last block with no section of this round was made.
     passed_by: Mutex<Option<Instant>>,
 }
 
 impl WatchedLedger {
     pub(crate) fn new(view: LedgerView) -> Self {
-        Self {
-            snapshots: watch::Sender::new(view.snapshot()),
-            view,
-            close: OnceLock::new(),
-            passed_by: Mutex::default(),
-        }
+        Self { snapshots: watch::Sender::new(view.snapshot()), view, passed_by: Mutex::default() }
     }
 
     /// Wakes for each final block.
@@ -35,13 +27,9 @@ impl WatchedLedger {
         self.snapshots.subscribe()
     }
 
-    /// Wakes the subscribers, because the core has applied a block with these entries. Returns what they saw until now.
-    pub(crate) fn announce_block(&self, entries: &[Entry]) -> Snapshot {
-        let snapshot = self.view.snapshot();
-        if let Some(index) = entries.iter().position(|entry| matches!(entry, Entry::Close(_))) {
-            self.close.get_or_init(|| Place { height: snapshot.height, index: index as u32 });
-        }
-        self.snapshots.send_replace(snapshot)
+    /// Wakes the subscribers, because the core has applied a block. Returns what they saw until now.
+    pub(crate) fn announce_block(&self) -> Snapshot {
+        self.snapshots.send_replace(self.view.snapshot())
     }
 
     /// Notes a final block, made `age` ago, that has nothing for this round. A board that is busy with other chains never
@@ -53,11 +41,6 @@ impl WatchedLedger {
 
     pub(crate) fn last_other_block(&self) -> Option<Duration> {
         self.passed_by.lock().map(|made| made.elapsed())
-    }
-
-    /// Where the chair's close is in the round's chain.
-    pub(crate) fn close_place(&self) -> Option<Place> {
-        self.close.get().copied()
     }
 }
 

@@ -1,8 +1,6 @@
 //! A node's own copy of the record, and its verdict on it. It runs the verifier that outsiders run.
 
-use std::{
-    collections::BTreeSet, io, ops::RangeInclusive, path::PathBuf, sync::Arc, time::Duration,
-};
+use std::{collections::BTreeSet, io, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use parmix_api::Mirror as Status;
@@ -11,7 +9,7 @@ use parmix_protocol::{Attempt, Held, Offered, Progress, State, store::StoreError
 use parmix_record::{
     Check, Checked, Error as RecordError, Replay, Size, Verifier, run_as_blobs_arrive,
 };
-use parmix_store::DiskInputs;
+use parmix_store::{DiskInputs, Recheck};
 use tokio::{
     runtime::Handle,
     sync::{Semaphore, mpsc, watch},
@@ -46,8 +44,8 @@ pub(crate) struct Mirror {
     fetcher: Arc<Fetcher>,
     threads: Arc<Threads>,
     peers: Arc<SharedPeers>,
-    /// Where the verifier keeps its own copy of the inputs, so that it takes nothing on the ledger's word.
-    scratch: PathBuf,
+    /// The ledger's inputs, which the verifier compares with the blocks.
+    inputs: Arc<DiskInputs>,
     budget: Budget,
     fetches: Turns,
     status: Mutex<Status>,
@@ -84,7 +82,7 @@ impl Mirror {
         fetcher: Arc<Fetcher>,
         threads: Arc<Threads>,
         peers: Arc<SharedPeers>,
-        (scratch, budget, remix_after_ms): (PathBuf, Budget, u64),
+        (inputs, budget, remix_after_ms): (Arc<DiskInputs>, Budget, u64),
     ) -> Self {
         let (fetches, status) =
             (Turns::new(FETCHES_AT_ONCE, remix_after_ms), Mutex::new(Status::Partial));
@@ -96,7 +94,7 @@ impl Mirror {
             fetcher,
             threads,
             peers,
-            scratch,
+            inputs,
             budget,
             fetches,
             status,
@@ -234,7 +232,7 @@ impl Mirror {
     }
 
     async fn verify_until_closed(&self) -> Result<Verification, Stop> {
-        let Verification { mut verifier, mut checked, .. } = self.begin()?;
+        let Verification { mut verifier, mut checked, .. } = self.begin();
         let (mut snapshots, end) = (self.ledger.subscribe(), self.ledger.snapshot().height);
         while verifier.state().height() < end && !self.ledger.snapshot().progress.closed() {
             let height = verifier.state().height();
@@ -263,22 +261,21 @@ impl Mirror {
         Ok(Verification { verifier, checked, pending })
     }
 
-    fn begin(&self) -> Result<Verification, Stop> {
+    fn begin(&self) -> Verification {
         let roll = Clone::clone(self.ledger.roll().as_ref());
-        let round = self.ledger.round();
-        let inputs = DiskInputs::scratch(&self.scratch, round, self.budget.indexes())?;
-        let state = State::with_store(round.clone(), inputs).record_from(u64::MAX);
-        Ok(Verification {
+        let inputs = Recheck::new(self.inputs.clone());
+        let state = State::with_store(self.ledger.round().clone(), inputs).record_from(u64::MAX);
+        Verification {
             verifier: Verifier::with_state(state, roll),
             checked: vec![],
             pending: vec![],
-        })
+        }
     }
 
     /// Returns the last block of the record that it has verified.
     async fn verify(&self) -> Result<Option<u64>, Stop> {
         let head_start = self.head_start.lock().await.take();
-        let mut so_far = head_start.map_or_else(|| self.begin(), Ok)?;
+        let mut so_far = head_start.unwrap_or_else(|| self.begin());
         if let Some(answers) = self.ledger.snapshot().progress.answers() {
             so_far = self.check(so_far, answers).await?;
             if let Some(answers) = so_far.verifier.answers() {

@@ -15,9 +15,11 @@ use super::nodes::{Nodes, WITNESS, eventually};
 
 /// Enough to fill more than a page of each file.
 const BALLOTS: usize = 200;
+/// Enough for a checkpoint.
+const MANY_BALLOTS: usize = 1100;
 const LAST_MEMBER: u32 = 2999;
 
-/// An open round whose nodes have so little memory that they keep only one page of each file.
+/// An open round whose nodes have no memory for caches.
 fn on_small_machines() -> Nodes {
     let mut nodes = Nodes::with(json!({"members": LAST_MEMBER + 1}));
     for node in 0..=WITNESS {
@@ -89,41 +91,75 @@ fn assert_member_0_cannot_vote_again(nodes: &Nodes) {
     assert!(is_refused, "{outcome:?}");
 }
 
+/// Has members vote until every node has a checkpoint, and kills them all.
+fn stop_with_checkpoints(nodes: &mut Nodes) {
+    eventually("every node has a checkpoint", || {
+        nodes.vote(2);
+        let is_saved = |node| nodes.in_round(node, "data/inputs/checkpoint").exists();
+        (0..=WITNESS).all(is_saved).then_some(())
+    });
+    (0..=WITNESS).for_each(|node| nodes.kill(node));
+}
+
 #[test]
 fn an_index_that_is_damaged_on_every_node_at_once_lets_nobody_vote_twice() {
     let mut nodes = on_small_machines();
-    let indexes = ["members", "places", "randomness"]
-        .map(|name| Victims::note(&nodes, 0..=WITNESS, &format!("data/inputs/{name}")));
+    let note =
+        |nodes: &Nodes, name| Victims::note(nodes, 0..=WITNESS, &format!("data/inputs/{name}"));
+    let [places, keys, notes] = ["places", "keys", "notes"].map(|name| note(&nodes, name));
     nodes.vote(BALLOTS);
-    for victims in indexes {
+    for node in 0..=WITNESS {
+        nodes.until_status(node, |status| status.inputs as usize >= BALLOTS);
+    }
+    let assert_member_0_has_voted = |nodes: &Nodes| {
         for node in 0..=WITNESS {
-            nodes.until_status(node, |status| status.inputs as usize >= BALLOTS);
-            // That pushes member 0's page out of the cache.
-            assert_eq!(look_up(&nodes, node, LAST_MEMBER), Some(404));
+            assert_ne!(look_up(nodes, node, 0), Some(404));
         }
-        victims.harm();
-        eventually("every node noticed the damage", || {
-            for node in 0..=WITNESS {
-                assert_ne!(look_up(&nodes, node, 0), Some(404), "member 0 has voted");
-            }
-            assert_member_0_cannot_vote_again(&nodes);
-            nodes.vote(2);
-            // A late copy of a ballot can bring a page back into the cache before the harm, and a cached page is never
-            // read from its file. So push it out and do the harm again, wherever a node has answered and not noticed.
-            victims.harm_those(|node, path| {
-                look_up(&nodes, node, LAST_MEMBER) == Some(404) && !has_noticed(&nodes, node, path)
-            });
-            victims.have_noticed(&nodes).then_some(())
-        });
+        assert_member_0_cannot_vote_again(nodes);
+    };
+    // A running node reads neither of the other files.
+    places.harm();
+    eventually("every node noticed the damage", || {
+        assert_member_0_has_voted(&nodes);
+        nodes.vote(2);
+        places.have_noticed(&nodes).then_some(())
+    });
 
-        // What a stopped node leaves is never read again, so the same harm then goes unnoticed and does none.
+    (0..MANY_BALLOTS / 100).for_each(|_| drop(nodes.vote(100)));
+    for victims in [places, keys, notes] {
         (0..=WITNESS).for_each(|node| _ = nodes.until_status(node, |_| true));
-        (0..=WITNESS).for_each(|node| nodes.kill(node));
+        stop_with_checkpoints(&mut nodes);
         victims.harm();
         (0..=WITNESS).for_each(|node| nodes.start(node));
-        assert_member_0_cannot_vote_again(&nodes);
+        assert_member_0_has_voted(&nodes);
     }
     nodes.finish(0);
+}
+
+#[test]
+fn nodes_come_back_right_from_a_sound_a_stale_a_torn_and_an_orphaned_checkpoint() {
+    let mut nodes = on_small_machines();
+    (0..MANY_BALLOTS / 100).for_each(|_| drop(nodes.vote(100)));
+    stop_with_checkpoints(&mut nodes);
+    // Node 0's is flipped, node 1's torn, and node 2's rolled back.
+    let checkpoints = Victims::note(&nodes, 0..3, "data/inputs/checkpoint");
+    let blocks = nodes.in_register(3, "data/board/blocks");
+    let has_resumed = |nodes: &mut Nodes| {
+        (0..=WITNESS).for_each(|node| nodes.start(node));
+        assert_member_0_cannot_vote_again(nodes);
+        [0, 1, 2, 3, WITNESS].map(|node| {
+            nodes.until_status(node, |status| status.inputs as usize >= MANY_BALLOTS);
+            nodes.log(node).contains("resumes from a checkpoint")
+        })
+    };
+    assert_eq!(has_resumed(&mut nodes), [true; 5]);
+
+    (0..MANY_BALLOTS / 100).for_each(|_| drop(nodes.vote(100)));
+    stop_with_checkpoints(&mut nodes);
+    checkpoints.harm();
+    fs::File::options().write(true).open(blocks).unwrap().set_len(100_000).unwrap();
+    assert_eq!(has_resumed(&mut nodes), [false, false, true, false, true]);
+    nodes.finish(WITNESS);
 }
 
 #[test]
