@@ -17,6 +17,7 @@ use crate::{
     history,
     links::{Channel, Links},
     message::{Control, encode},
+    read_ahead::ReadAhead,
     store::Store,
     tasks::Tasks,
     watched::Watched,
@@ -44,6 +45,7 @@ pub(crate) struct Arrivals {
     blocks: BTreeMap<NodeId, VecDeque<Arrival>>,
     /// The peers that have been asked for history, and whose answers have not been read.
     history: BTreeMap<NodeId, Reply>,
+    ahead: Option<ReadAhead>,
 }
 
 enum Reply {
@@ -68,10 +70,20 @@ impl Arrivals {
     }
 
     fn add_history(&mut self, from: NodeId, bytes: Bytes) {
-        self.history.entry(from).and_modify(|reply| *reply = Reply::Arrived(bytes));
+        match self.ahead_with(from) {
+            Some(ahead) => ahead.add(bytes),
+            None => _ = self.history.entry(from).and_modify(|reply| *reply = Reply::Arrived(bytes)),
+        }
+    }
+
+    fn ahead_with(&mut self, peer: NodeId) -> Option<&mut ReadAhead> {
+        self.ahead.as_mut().filter(|ahead| ahead.peer == peer)
     }
 
     fn take_history(&mut self) -> Option<(NodeId, Bytes)> {
+        if let Some(answer) = self.ahead.as_mut().and_then(|it| Some((it.peer, it.take()?))) {
+            return Some(answer);
+        }
         let (peer, answer) = self.history.iter().find_map(|(peer, reply)| match reply {
             Reply::Arrived(answer) => Some((*peer, answer.clone())),
             Reply::Awaited | Reply::Follows => None,
@@ -101,6 +113,7 @@ impl Blocks {
 
     pub fn receive_history(&self, from: NodeId, bytes: Bytes) {
         self.received.update(|received| received.add_history(from, bytes));
+        self.ask_ahead();
     }
 
     /// The block named `digest`, if it is stored or has arrived.
@@ -192,22 +205,56 @@ impl Blocks {
         self.links.send_control(peer, &Control::WantHistory { first, last });
     }
 
-    pub fn note_history_follows(&self, from: NodeId) {
+    /// Asks for history from `first` on, unless that was done ahead of time, and goes on asking.
+    pub fn read_ahead(&self, peer: NodeId, first: u64) {
         self.received.with(|received| {
-            if let Some(reply @ Reply::Awaited) = received.history.get_mut(&from) {
-                *reply = Reply::Follows;
+            if !received.ahead_with(peer).is_some_and(|ahead| ahead.is_at(first)) {
+                received.ahead = Some(ReadAhead::new(peer, first));
+            }
+        });
+        self.ask_ahead();
+    }
+
+    pub fn stop_reading_ahead(&self) {
+        self.received.with(|received| {
+            // A late answer may still be of use.
+            if let Some(ahead) = received.ahead.take().filter(|ahead| ahead.awaited() > 0) {
+                received.history.insert(ahead.peer, Reply::Awaited);
             }
         });
     }
 
+    fn ask_ahead(&self) {
+        let next = |it: &mut ReadAhead| Some((it.peer, it.next_request()?));
+        if let Some((peer, first)) = self.received.with(|it| it.ahead.as_mut().and_then(next)) {
+            self.links.send_control(peer, &Control::WantHistory { first, last: u64::MAX });
+        }
+    }
+
+    pub fn note_history_follows(&self, from: NodeId, more: Option<u64>) {
+        self.received.with(|received| {
+            if let Some(ahead) = received.ahead_with(from) {
+                ahead.note_more(more);
+            } else if let Some(reply @ Reply::Awaited) = received.history.get_mut(&from) {
+                *reply = Reply::Follows;
+            }
+        });
+        self.ask_ahead();
+    }
+
     /// Whether `peer` has said that its answer is on the way.
     pub fn history_follows(&self, peer: NodeId) -> bool {
-        self.received.with(|received| matches!(received.history.get(&peer), Some(Reply::Follows)))
+        self.received.with(|received| {
+            received.ahead_with(peer).is_some()
+                || matches!(received.history.get(&peer), Some(Reply::Follows))
+        })
     }
 
     /// Waits for an answer of any peer that was asked, however long ago. It is unchecked.
     pub async fn next_history(&self) -> (NodeId, Bytes) {
-        self.received.until(Arrivals::take_history).await
+        let answer = self.received.until(Arrivals::take_history).await;
+        self.ask_ahead();
+        answer
     }
 
     /// How long to wait for a block that is probably on its way.
@@ -231,9 +278,9 @@ impl Blocks {
     pub fn serve_history(self: &Arc<Self>, peer: NodeId, first: u64, last: u64) {
         let links = self.links.clone();
         self.serve(peer, Channel::History, move |store| {
-            let answer = encode(&history::read(store, first, last)?);
-            links.send_control(peer, &Control::HistoryFollows);
-            Ok(Some(answer))
+            let (answer, more) = history::read(store, first, last)?;
+            links.send_control(peer, &Control::HistoryFollows { more });
+            Ok(Some(encode(&answer)))
         });
     }
 

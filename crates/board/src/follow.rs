@@ -177,10 +177,16 @@ impl BlockFollower {
                 return Ok(Outcome::Advanced);
             }
         }
-        let peer = last.good_peer.take().unwrap_or_else(|| blocks.next_peer());
+        let good_peer = last.good_peer.take();
+        if good_peer.is_none() {
+            blocks.stop_reading_ahead();
+        }
+        let peer = good_peer.unwrap_or_else(|| blocks.next_peer());
         // If no peer is heard, earlier answers may be filling every link.
         let is_heard = blocks.links.heard_within(peer, self.backoff.current());
-        if is_heard {
+        if is_heard && good_peer.is_some() {
+            blocks.read_ahead(peer, first);
+        } else if is_heard {
             blocks.request_history(
                 peer,
                 first,

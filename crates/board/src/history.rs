@@ -21,8 +21,8 @@ const MAX_BLOCKS: usize = 256;
 /// A block that is known to be final, and its certificate if it has one of its own.
 pub(crate) type Checked = (Arc<Block>, Option<Certificate>);
 
-/// The answer to a peer that lacks the blocks `first..=last`.
-pub(crate) fn read(store: &Store, first: u64, last: u64) -> Result<History, Error> {
+/// The answer to a peer that lacks the blocks `first..=last`, and the height to ask for next if whole runs filled it.
+pub(crate) fn read(store: &Store, first: u64, last: u64) -> Result<(History, Option<u64>), Error> {
     let (mut history, mut len, mut next) = (History::new(), 0, first);
     while let Some(end) = store.end_of_run(next) {
         let mut run = History::new();
@@ -37,15 +37,16 @@ pub(crate) fn read(store: &Store, first: u64, last: u64) -> Result<History, Erro
             }
             run.push((block.into(), certificate));
         }
-        if is_whole || history.is_empty() {
-            history.extend(run.into_iter().rev());
+        if !is_whole && !history.is_empty() {
+            return Ok((history, Some(next)));
         }
+        history.extend(run.into_iter().rev());
         if !is_whole {
             break;
         }
         next = end + 1;
     }
-    Ok(history)
+    Ok((history, None))
 }
 
 /// The blocks of `answer` above height `tip`, oldest first, or none if any of them is not proved final.

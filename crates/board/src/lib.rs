@@ -74,6 +74,7 @@ mod names;
 mod pacemaker;
 mod port;
 mod probe;
+mod read_ahead;
 mod replica;
 mod reputation;
 mod rivals;

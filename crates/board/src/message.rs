@@ -26,7 +26,10 @@ pub(crate) enum Control {
     /// The sender's last final block, for a peer whose heartbeat named another in the same view.
     Rival(FinalHeader),
     /// Goes ahead of a [`History`], which may take long on a poor line.
-    HistoryFollows,
+    HistoryFollows {
+        /// The height after that history, if the sender has more.
+        more: Option<u64>,
+    },
     /// Asks for a [`Control::Pong`] with this number.
     Ping(u64),
     Pong(u64, DiskPace),

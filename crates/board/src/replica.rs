@@ -234,7 +234,9 @@ impl Replica {
                 Ok(Control::WantHistory { first, last }) => {
                     self.blocks.serve_history(from, first, last)
                 }
-                Ok(Control::HistoryFollows) => self.blocks.note_history_follows(from),
+                Ok(Control::HistoryFollows { more }) => {
+                    self.blocks.note_history_follows(from, more)
+                }
                 Ok(Control::Heartbeat(heartbeat)) => {
                     // The stored block counts. A node that lost its journal has its certificates from its peers.
                     let tip = self.blocks.store.tip();

@@ -21,6 +21,7 @@ use crate::{
     guard::Guard,
     links::Channel,
     message::encode,
+    store::simulated::Folder,
     votes::{AnyCertificate, EPOCH, Keys, Payload, Scheme, payload},
 };
 
@@ -208,5 +209,34 @@ fn a_node_catches_up_across_a_run_of_fifteen_thousand_blocks_with_one_certificat
         let (block, finality) = store.final_block(run[0].header().height).unwrap().unwrap();
         assert_eq!(finality.descendants.len(), run.len() - 1);
         finality.verify(&world.machines[0].config.committee, block.header()).unwrap();
+    });
+}
+
+#[test]
+fn a_node_with_an_empty_disk_catches_up_at_four_fifths_of_its_line() {
+    const BYTES_A_SECOND: f64 = 12.5e6;
+    simulate(0, 5, async |world| {
+        world.start_all();
+        for _ in 0..200 {
+            world.finalize(500, A_WHILE).await;
+        }
+        world.replace(0, Some(Folder::empty()), None);
+        world.network.delay = Duration::from_millis(20);
+        world.network.link_bytes_a_second = BYTES_A_SECOND;
+        world.start(0);
+        let (mut reached, offered) = (Vec::new(), world.offered());
+        for goal in [1, offered] {
+            let entries = |world: &World| world.running().next().unwrap().app.entries();
+            while entries(world) < goal {
+                world.offer(1);
+                world.pass(Duration::from_millis(10)).await;
+            }
+            reached.push((entries(world) as f64, world.now().as_secs_f64()));
+        }
+        let entries_a_second = (reached[1].0 - reached[0].0) / (reached[1].1 - reached[0].1);
+        let share = entries_a_second * entry(0).len() as f64 / BYTES_A_SECOND;
+        println!("{share:.3} of the line");
+        assert!(share > 0.8, "{share}");
+        world.finalize(1, A_WHILE).await;
     });
 }
