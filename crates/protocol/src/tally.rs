@@ -130,10 +130,15 @@ impl Tally {
 
     /// The most memory that the rankings in a round's result take, at any turnout.
     pub fn most_ranking_bytes(manifest: &Manifest) -> u64 {
+        Self::ranking_bytes_up_to(manifest, u32::MAX)
+    }
+
+    /// The same, at any turnout up to so many inputs.
+    pub fn ranking_bytes_up_to(manifest: &Manifest, inputs: u32) -> u64 {
         let (form, late) = (&manifest.form, manifest.issuing.late_members);
         let bytes = |questions: &[Question], members: u32| -> u64 {
             let ranked = questions.iter().filter(|it| matches!(it.kind, Kind::Ranked { .. }));
-            let ballots = u64::from(members);
+            let ballots = u64::from(members.min(inputs));
             ranked.map(|it| Rankings::most_bytes(it.options.len(), it.kind.max(), ballots)).sum()
         };
         let slots = manifest.members.saturating_add(late);

@@ -4,6 +4,7 @@ use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque},
     fs, io,
     path::{Path, PathBuf},
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
 use bytes::Bytes;
@@ -30,7 +31,7 @@ pub struct Files {
     unreadable: Mutex<HashSet<Blob>>,
     /// Copies of stored blobs, newest first.
     cache: Mutex<VecDeque<(Blob, Bytes)>>,
-    cache_bytes: u64,
+    cache_bytes: AtomicUsize,
     notes: RwLock<BTreeMap<Note, Bytes>>,
 }
 
@@ -71,15 +72,14 @@ impl Files {
             held: RwLock::new(held),
             unreadable: Mutex::default(),
             cache: Mutex::default(),
-            cache_bytes: 0,
+            cache_bytes: AtomicUsize::new(0),
             notes,
         })
     }
 
     /// Gives it memory for [`Files::cache`].
-    #[must_use]
-    pub fn with_cache(self, bytes: usize) -> Self {
-        Self { cache_bytes: bytes as u64, ..self }
+    pub fn set_cache_bytes(&self, bytes: usize) {
+        self.cache_bytes.store(bytes, Relaxed);
     }
 
     /// Where a blob is, or would be.
@@ -98,7 +98,7 @@ impl Files {
         cache.push_front((blob, bytes));
         cache.retain(|(blob, _)| {
             total += blob.len;
-            total <= self.cache_bytes
+            total <= self.cache_bytes.load(Relaxed) as u64
         });
     }
 

@@ -27,6 +27,7 @@ mod exchange;
 mod host;
 mod http;
 pub mod memory;
+pub mod needs;
 mod net;
 mod node;
 mod open_files;

@@ -1,31 +1,36 @@
 //! A node's memory budget, and how it is shared out.
 //!
 //! Two jobs of the mix, the board, the pools and the connections need what they need: the manifest bounds the first,
-//! and quotas the others. Caches and buffers share what is left. Each stops at the size beyond which a round of
-//! 2.4 million gains nothing, and all have reached that in 4 GiB.
+//! and quotas the others. So do the indexes, the assignment and the rankings, which grow with the turnout. Caches and
+//! buffers share what is left. Unless the operator says otherwise, they leave a round within 2 GiB on any machine.
 
 use std::{fs, path::Path};
 
 use parmix_protocol::{
     Credentials, Round,
+    ballot::Comments,
     manifest::{Manifest, batch_bytes},
     tally::Tally,
 };
 use parmix_store::DiskInputs;
+
+use crate::needs::blocks;
 
 const MIB: u64 = 1 << 20;
 /// What is assumed where the system does not say.
 const REFERENCE_BYTES: u64 = 1024 * MIB;
 /// What is set aside before the caches get their shares.
 const NEEDED_BYTES: u64 = 768 * MIB;
+/// The most that is shared out by default. The caches take half of what is left of it, so a node stays within 2 GiB.
+const DEFAULT_MOST_BYTES: u64 = 2688 * MIB;
+/// A round that has grown by this much leaves no room for the allocator's waste.
+const LARGE_ROUND_BYTES: u64 = 256 * MIB;
 /// What the program, the board and the pools were measured to take under load, with some slack.
 const FIXED_BYTES: u64 = 160 * MIB;
 /// What a server's two jobs were measured to take, in units of [`batch_bytes`], with some slack.
 const BATCHES_IN_JOBS: u64 = 8;
 /// What a node was measured to keep for each final block.
 const BYTES_PER_BLOCK: u64 = 64;
-/// A block needs three messages and two syncs in a row, so blocks do not follow each other faster than this for long.
-const LEAST_BLOCK_MS: u64 = 10;
 /// With less than this, the allocator is told to save memory rather than time.
 const AMPLE_BYTES: u64 = 4096 * MIB;
 
@@ -33,13 +38,21 @@ const AMPLE_BYTES: u64 = 4096 * MIB;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Budget {
     bytes: u64,
+    /// The part from which caches and buffers get their shares.
+    shared: u64,
 }
 
 impl Budget {
     /// The operator's setting if there is one, and otherwise what the machine and the cgroup allow.
     pub fn new(setting_mib: Option<u64>) -> Self {
-        let found = || available(Path::new("/")).unwrap_or(REFERENCE_BYTES);
-        Self { bytes: setting_mib.map_or_else(found, |mib| mib.saturating_mul(MIB)) }
+        if let Some(bytes) = setting_mib.map(|mib| mib.saturating_mul(MIB)) {
+            return Self { bytes, shared: bytes };
+        }
+        Self::of_machine(available(Path::new("/")).unwrap_or(REFERENCE_BYTES))
+    }
+
+    fn of_machine(bytes: u64) -> Self {
+        Self { bytes, shared: bytes.min(DEFAULT_MOST_BYTES) }
     }
 
     /// All of it.
@@ -49,74 +62,96 @@ impl Budget {
 
     /// Fits the allocator and the process-wide caches to it. Call this before any thread is started.
     pub fn apply(self) {
-        parmix_crypto::set_root_cache_bytes(self.roots());
+        parmix_crypto::set_root_cache_bytes(self.roots(0));
         if self.bytes < AMPLE_BYTES {
             restrain_malloc();
         }
     }
 
+    /// Has the caches make way for a live round's `inputs`. Returns the bytes for blobs that jobs are about to read.
+    pub(crate) fn make_way(self, round: &Round, inputs: u32) -> usize {
+        let grown = growing_bytes(round, inputs) + ranking_bytes(round, inputs);
+        parmix_crypto::set_root_cache_bytes(self.roots(grown));
+        if self.shared < AMPLE_BYTES && grown > LARGE_ROUND_BYTES {
+            restrain_malloc();
+        }
+        self.blobs(grown)
+    }
+
     /// The most that a server with this budget is expected to hold in a round, at any turnout. Members' connections
     /// come on top of it during intake.
     pub fn expected_peak(self, round: &Round) -> u64 {
+        self.peak_up_to(round, slots(round.manifest())) + most_bytes_of_changes(round)
+    }
+
+    /// The same, at any turnout up to so many inputs, and with no change to the roll.
+    pub fn peak_up_to(self, round: &Round, inputs: u32) -> u64 {
         let manifest = round.manifest();
-        let batch = batch_bytes(&manifest.form, largest_batch(manifest).into());
+        let batch = batch_bytes(&manifest.form, largest_batch(manifest).min(inputs).into());
+        let (growing, rankings) = (growing_bytes(round, inputs), ranking_bytes(round, inputs));
+        let grown = growing + rankings;
         // Blobs that are being stored take as much again as those that are arriving.
-        let caches = (self.roots() + self.blobs() + 2 * self.downloads() + self.receipts()) as u64;
-        let all_batches =
-            batch * u64::from(manifest.batches_wanted(slots(manifest), manifest.batches));
-        let indexes = DiskInputs::memory_bytes(round, slots(manifest));
-        let assignment = 4 * u64::from(slots(manifest)) * manifest.form.tracks().len() as u64;
-        let changes = Credentials::most_bytes_per_issuer(manifest) * round.issuer_count() as u64;
-        // The node's own verifier has an assignment and the changes too.
-        let in_register = Credentials::most_bytes_per_issuer_in_register(manifest);
-        let growing =
-            indexes + 2 * (assignment + changes) + in_register * round.issuer_count() as u64;
-        // The answers are added up while the comments are mixed, and the sum is held beside its parts. The last result
-        // is added up beside the first, but no job runs then.
-        let rankings = Tally::most_ranking_bytes(manifest);
-        let at_work = 2 * rankings + rankings.max(BATCHES_IN_JOBS * batch);
-        FIXED_BYTES + at_work + caches.min(4 * all_batches) + growing + block_bytes(manifest)
+        let caches = self.roots(grown) + self.blobs(grown) + 2 * self.downloads() + self.receipts();
+        let all_batches = batch * u64::from(manifest.batches_wanted(inputs, manifest.batches));
+        // A sum of rankings is held beside its parts, and beside the result when that is verified. Only with comments
+        // apart is one added up while jobs run.
+        let beside_jobs = if manifest.form.comments == Comments::Apart { 2 } else { 1 };
+        let at_work = (3 * rankings).max(beside_jobs * rankings + BATCHES_IN_JOBS * batch);
+        FIXED_BYTES + at_work + (caches as u64).min(4 * all_batches) + growing
     }
 
     /// For the square roots that make decoding a batch cheaper the second time.
-    fn roots(self) -> usize {
-        self.share(3, 640 * MIB)
+    fn roots(self, grown: u64) -> usize {
+        self.share(grown, 3, 640 * MIB)
     }
 
-    /// For blobs that jobs are about to read.
-    pub(crate) fn blobs(self) -> usize {
-        self.share(6, 512 * MIB)
+    fn blobs(self, grown: u64) -> usize {
+        self.share(grown, 6, 512 * MIB)
     }
 
     /// For the pieces of blobs that are arriving.
     pub(crate) fn downloads(self) -> usize {
-        self.share(6, 512 * MIB)
+        self.share(0, 6, (self.shared / 24).min(512 * MIB))
     }
 
     /// For the newest blocks, from which receipts are made.
     pub(crate) fn receipts(self) -> usize {
-        self.share(12, 64 * MIB)
+        self.share(0, 12, 64 * MIB)
     }
 
     /// For the checks of the node's own verification. They run when the mix is over or stalled, in its memory.
     pub(crate) fn checks(self) -> usize {
-        (self.bytes / 4).min(1536 * MIB) as usize
+        (self.shared / 4).min(1536 * MIB) as usize
     }
 
-    fn share(self, divisor: u64, most: u64) -> usize {
-        let spare = self.bytes.saturating_sub(NEEDED_BYTES).max(self.bytes / 4);
+    fn share(self, grown: u64, divisor: u64, most: u64) -> usize {
+        let spare = self.shared.saturating_sub(NEEDED_BYTES + grown).max(self.shared / 4);
         (spare / divisor).min(most) as usize
     }
+}
+
+/// What a node holds if the issuers use all their allowances. Its own verifier has the changes too.
+pub fn most_bytes_of_changes(round: &Round) -> u64 {
+    let in_round = Credentials::most_bytes_per_issuer(round.manifest());
+    let in_register = Credentials::most_bytes_per_issuer_in_register(round.manifest());
+    (2 * in_round + in_register) * round.issuer_count() as u64
 }
 
 fn slots(manifest: &Manifest) -> u32 {
     manifest.members + manifest.issuing.late_members
 }
 
-/// In a long window, nearly every ballot has a block of its own.
-fn block_bytes(manifest: &Manifest) -> u64 {
-    let window_ms = manifest.times.latest_cutoff_ms.saturating_sub(manifest.times.open_ms);
-    BYTES_PER_BLOCK * u64::from(slots(manifest)).min(window_ms / LEAST_BLOCK_MS)
+/// The indexes of inputs and of blocks, and the assignment, which the node's own verifier has too.
+fn growing_bytes(round: &Round, inputs: u32) -> u64 {
+    let assignment = 4 * u64::from(inputs) * round.manifest().form.tracks().len() as u64;
+    DiskInputs::memory_bytes(round, inputs)
+        + 2 * assignment
+        + BYTES_PER_BLOCK * blocks(round, inputs)
+}
+
+/// The most that the rankings of so many inputs take.
+fn ranking_bytes(round: &Round, inputs: u32) -> u64 {
+    Tally::ranking_bytes_up_to(round.manifest(), inputs)
 }
 
 /// The most rows that a batch can have. That need not be at a full turnout: with few more inputs than
@@ -251,9 +286,9 @@ mod tests {
 
     #[test]
     fn a_long_windows_blocks_and_a_second_issuers_changes_are_counted() {
-        assert!(full_size_mib(1, 24) >= full_size_mib(1, 0) + 140);
+        assert!(full_size_mib(1, 7 * 24) >= full_size_mib(1, 0) + 140);
         assert!(full_size_mib(2, 0) >= full_size_mib(1, 0) + 90);
-        assert!(full_size_mib(1, 24) <= 1024, "{} MiB", full_size_mib(1, 24));
+        assert!(full_size_mib(1, 7 * 24) <= 1024, "{} MiB", full_size_mib(1, 7 * 24));
     }
 
     #[test]
@@ -269,6 +304,16 @@ mod tests {
             Budget::new(Some(1024)).expected_peak(&Round::new(manifest).unwrap()) <= 1024 * MIB
         };
         assert_eq!([1, 10].map(fits), [true, false]);
+    }
+
+    #[test]
+    fn by_default_the_caches_leave_twelve_million_ballots_within_two_gibibytes_on_any_machine() {
+        let round = federation(52_000_000, 0, 20_000_000);
+        for machine_mib in [1536, 4096, 1 << 20] {
+            let peak_mib =
+                Budget::of_machine(machine_mib * MIB).peak_up_to(&round, 12_000_000) / MIB;
+            assert!(peak_mib <= machine_mib.min(2048), "{peak_mib} of {machine_mib} MiB");
+        }
     }
 
     fn available_with(files: &[(&str, &str)]) -> u64 {

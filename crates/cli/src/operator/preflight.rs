@@ -4,6 +4,7 @@
 use std::{
     fs,
     io::ErrorKind,
+    num::NonZeroU32,
     os::unix::fs::MetadataExt,
     path::Path,
     process::ExitCode,
@@ -16,9 +17,9 @@ use futures::future::join_all;
 use indicatif::HumanBytes;
 use parmix_client::{Client, FederationClient, Options, printable};
 use parmix_crypto::{
-    BatchId, MemberId, PublicKey, RoundSecret, ServerId, Step, ciphertext_len, shuffle, submission,
+    BatchId, MemberId, PublicKey, RoundSecret, ServerId, Step, shuffle, submission,
 };
-use parmix_protocol::{Round, Stage, Submission};
+use parmix_protocol::{Roll, Round, Stage, Submission};
 use parmix_record::Size;
 use parmix_server::{
     MOST_IO_THREADS,
@@ -28,7 +29,8 @@ use parmix_server::{
     durable::write_durably,
     folder::{Folder, FolderError, Joined, Listen, Membership, RoundFolder, RoundState, Settings},
     is_trial,
-    memory::Budget,
+    memory::{Budget, most_bytes_of_changes},
+    needs::{Needs, with_slack},
     tls::{Certificate, Validity},
     unix_ms,
 };
@@ -53,12 +55,17 @@ const SLOW_SYNC: Duration = Duration::from_millis(50);
 const SLOW_MIX_S: f64 = 600.0;
 /// 2.4 million members peak at about 500 a second, and one of nine servers should be able to take half of that.
 const ENOUGH_MEMBERS_PER_SECOND: f64 = 250.0;
+/// For the logs, the changes to the roll, and whatever else does not follow the turnout.
+const SPARE_BYTES: u64 = 1 << 30;
 const ENOUGH_FILES: u64 = 16_384;
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     node: NodeDir,
+    /// The most ballots that you expect in a round [default: the whole roll]
+    #[arg(long, value_name = "BALLOTS")]
+    turnout: Option<NonZeroU32>,
     #[command(flatten)]
     output: Output,
 }
@@ -69,6 +76,21 @@ enum Grade {
     Ok,
     Warn,
     Fail,
+}
+
+/// The turnout that the operator plans for.
+#[derive(Clone, Copy)]
+struct Turnout(Option<NonZeroU32>);
+
+impl Turnout {
+    fn of(self, round: &Round) -> u32 {
+        let slots = round.manifest().members + round.manifest().issuing.late_members;
+        self.0.map_or(slots, |ballots| slots.min(ballots.get()))
+    }
+
+    fn in_words(self, round: &Round) -> String {
+        self.0.map_or("a full turnout".into(), |_| format!("a turnout of {}", self.of(round)))
+    }
 }
 
 type Finding = (Grade, String);
@@ -98,7 +120,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     ];
     for round in folder.rounds()? {
         if matches!(round.state(), RoundState::Proposed | RoundState::Approved) {
-            match of_round(&folder, &round).await {
+            match of_round(&folder, &round, Turnout(args.turnout)).await {
                 Ok(more) => findings.extend(more),
                 Err(error) => findings.push(("round", Err(error))),
             }
@@ -129,6 +151,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
 async fn of_round(
     host: &Folder,
     folder: &RoundFolder,
+    turnout: Turnout,
 ) -> Result<[(&'static str, Result<Finding>); 8]> {
     let node = folder.read()?;
     let client = Client::new(node.round.clone(), vec![], Options::default())?;
@@ -137,10 +160,10 @@ async fn of_round(
         ("secrets", Ok(secrets(folder, &node))),
         ("journal", journal(folder, &node, &client).await),
         ("clock", Ok(clock(&node, &client).await)),
-        ("space", space(host, folder).await),
-        ("memory", Ok(memory(&node))),
-        ("link", Ok(link(&node.round))),
-        ("speed", speed(&node)),
+        ("space", space(host, folder, &node, turnout).await),
+        ("memory", Ok(memory(&node, turnout))),
+        ("link", Ok(link(&node.round, turnout))),
+        ("speed", speed(&node, turnout)),
     ])
 }
 
@@ -351,34 +374,87 @@ async fn clock(node: &Joined, client: &Client) -> Finding {
 }
 
 /// All rounds share one disk, so it must also have room for each other round that is approved and has not ended.
-async fn space(host: &Folder, folder: &RoundFolder) -> Result<Finding> {
-    let mut beside = 0;
+async fn space(
+    host: &Folder,
+    folder: &RoundFolder,
+    node: &Joined,
+    turnout: Turnout,
+) -> Result<Finding> {
+    let mut beside = Space::default();
     for other in host.rounds()? {
         let is_corrected = host.is_corrected(other.digest())?;
         if other.id() != folder.id() && other.state() == RoundState::Approved && !is_corrected {
             // A round that cannot be read fails its own check.
-            beside += still_needed(&other).await.map_or(0, |(bytes, _)| bytes);
+            let more = still_needed(&other, turnout).await.unwrap_or_default();
+            beside.least += more.least;
+            beside.ample += more.ample;
         }
     }
-    let (free, (needed, what)) = (free_bytes(folder.path())?, still_needed(folder).await?);
-    let mut fact = format!("{} free; {what} needs {}", HumanBytes(free), HumanBytes(needed));
-    if beside > 0 {
-        fact += &format!(", and the other rounds {}", HumanBytes(beside));
+    let (free, Space { least, with_record, ample, what }) =
+        (free_bytes(folder.path())?, still_needed(folder, turnout).await?);
+    let [has, needs, copying, safe] = [free, least, with_record, ample].map(HumanBytes);
+    if least == 0 {
+        let fact = format!("{has} free; {what} needs {copying}");
+        return Ok(grade(free >= with_record + beside.least, Grade::Warn, fact, "make room"));
     }
-    Ok(grade(free >= needed + beside, Grade::Fail, fact, "make room"))
+    let mut fact = format!(
+        "{has} free; {what} needs {needs} more, {copying} with a copy of the record, and {safe} if servers fail or lie"
+    );
+    if beside.least > 0 {
+        fact += &format!("; the other rounds need {}", HumanBytes(beside.least));
+    }
+    if free < least + beside.least {
+        return Ok((
+            Grade::Fail,
+            format!("{fact}; make room, or give the `--turnout` that you expect"),
+        ));
+    }
+    let advice = if node.settings.mirror && free < with_record + beside.least {
+        "this node will neither copy nor verify the record until it has room"
+    } else {
+        "make room if you can"
+    };
+    Ok(grade(free >= ample + beside.ample, Grade::Warn, fact, advice))
 }
 
-/// What a round may yet add to the disk, and for what.
-async fn still_needed(folder: &RoundFolder) -> Result<(u64, &'static str)> {
+/// What a round may yet add to the disk.
+#[derive(Default)]
+struct Space {
+    least: u64,
+    with_record: u64,
+    ample: u64,
+    what: String,
+}
+
+async fn still_needed(folder: &RoundFolder, turnout: Turnout) -> Result<Space> {
     let round = Arc::new(folder.manifest()?);
     let client = Client::new(round.clone(), vec![], Options::default())?;
     let status = timeout(WAIT, client.overview()).await.ok().and_then(Result::ok);
-    let (all, what) = match status.filter(|status| status.stage >= Stage::Published) {
+    if let Some(ended) = status.as_ref().filter(|status| status.stage >= Stage::Published) {
         // The node may still be copying the record.
-        Some(ended) => (Size::of(&round, ended.inputs, false).record, "the rest of the record"),
-        None => (disk_needed(&round), "a full turnout"),
-    };
-    Ok((all.saturating_sub(bytes_in(&folder.data_dir())), what))
+        let held = bytes_in(&folder.data_dir().join("blobs"));
+        let rest = Needs::of(&round, ended.inputs).record_blobs.saturating_sub(held);
+        let rest = with_slack(rest);
+        return Ok(Space {
+            least: 0,
+            with_record: rest,
+            ample: rest,
+            what: "the rest of the record".into(),
+        });
+    }
+    // The roll and the ballots so far are in the register's folder, among those of its other rounds.
+    let ballots =
+        status.map_or(0, |status| u64::from(status.inputs)) * Submission::len(&round) as u64;
+    let stored = Roll::file_len(&round) + ballots + bytes_in(&folder.data_dir());
+    let more = |all: u64| all.saturating_sub(stored) + SPARE_BYTES;
+    let needs = Needs::of(&round, turnout.of(&round));
+    Ok(Space {
+        least: more(needs.common + needs.own_blobs),
+        with_record: more(needs.with_record()),
+        // Takeovers, a remix, or what liars offer can make as many shuffles again.
+        ample: more(needs.with_record() + needs.own_blobs + needs.record_blobs),
+        what: turnout.in_words(&round),
+    })
 }
 
 /// A file that goes while a running node's folder is read counts as empty.
@@ -392,55 +468,48 @@ fn bytes_in(dir: &Path) -> u64 {
     bytes
 }
 
-/// The disk space needed for the record, blocks that never became final and the shares, with half as much again
-/// for takeovers, and as many shuffles again for what liars offer.
-fn disk_needed(round: &Round) -> u64 {
-    let manifest = round.manifest();
-    let size = Size::of(round, manifest.members, false);
-    let beside = Submission::len(round) + round.threshold() * manifest.form.row_len();
-    let all = size.record + u64::from(manifest.members) * beside as u64;
-    let junk = (2 * round.threshold() * step_bytes(round)) as u64;
-    // An idle board still makes a block or two a second, each under a kilobyte with its certificate.
-    let idle = 2 * round.manifest().times.cutoff_ms.saturating_sub(unix_ms());
-    // The node's own verifier keeps a second store of the inputs while it runs.
-    all * 3 / 2 + junk + 2 * size.index + idle + (1 << 30)
-}
-
-/// The bytes of one step's shuffles, of all tracks, at a full turnout.
-fn step_bytes(round: &Round) -> usize {
-    let (members, form) = (round.manifest().members as usize, &round.manifest().form);
-    let blocks = round.manifest().proof_blocks();
-    let shuffled = |width| members * ciphertext_len(width) + blocks.proof_len(members, width);
-    form.tracks().iter().map(|&track| shuffled(form.columns(track).len())).sum()
-}
-
-fn memory(node: &Joined) -> Finding {
-    let budget = Budget::new(node.settings.memory_mib);
-    let (has, needs) = (budget.bytes(), budget.expected_peak(&node.round));
-    let fact = format!(
-        "the node may use {}; the round needs up to {}",
-        HumanBytes(has),
-        HumanBytes(needs)
+fn memory(node: &Joined, turnout: Turnout) -> Finding {
+    let (budget, round) = (Budget::new(node.settings.memory_mib), &node.round);
+    let (has, needs) = (budget.bytes(), budget.peak_up_to(round, turnout.of(round)));
+    let (what, for_changes) = (turnout.in_words(round), most_bytes_of_changes(round));
+    let mut fact =
+        format!("the node may use {}; {what} needs up to {}", HumanBytes(has), HumanBytes(needs));
+    if has < needs {
+        let advice = "add memory, ask the organiser for smaller batches, or give the `--turnout` that you expect";
+        return (Grade::Fail, format!("{fact}; {advice}"));
+    }
+    fact += &format!(
+        ", and {} more if the roll is changed as often as it may be",
+        HumanBytes(for_changes)
     );
-    let advice = "add memory, or ask the organiser for smaller batches";
-    grade(has >= needs, Grade::Fail, fact, advice)
+    grade(
+        has >= needs + for_changes,
+        Grade::Warn,
+        fact,
+        "add memory, or ask the organiser to allow fewer changes",
+    )
 }
 
-/// What a server receives for the mix: T shuffles to check for each one that it makes, the second phase's inputs for
-/// all of those, and T shares and T outputs for each batch that it decrypts.
-fn link(round: &Round) -> Finding {
-    let (threshold, manifest) = (round.threshold(), round.manifest());
-    let shuffles = (2 * threshold * (threshold - 1) + threshold) * step_bytes(round);
-    let form = &manifest.form;
-    let output: usize = form.tracks().iter().map(|&track| form.packed_len(track)).sum();
-    let decrypted = (threshold - 1) * manifest.members as usize * (form.row_len() + output);
-    let bytes = ((shuffles + decrypted) / round.server_count()) as u64;
+fn link(round: &Round, turnout: Turnout) -> Finding {
+    let Needs { board_received, mix_received: [first, rest], .. } =
+        Needs::of(round, turnout.of(round));
+    let late = rest + (first as f64 * late_share(round)) as u64;
+    let [ballots, mix] = [board_received, first + rest].map(HumanBytes);
     let fact = format!(
-        "at a full turnout a server receives about {} in the mix, which takes {} s at 100 Mbit/s",
-        HumanBytes(bytes),
-        bytes.div_ceil(100_000_000 / 8)
+        "at {} a server receives {ballots} of ballots, and {mix} for an equal part of the mix; \
+         at 100 Mbit/s that takes {} s after the cutoff",
+        turnout.in_words(round),
+        late.div_ceil(100_000_000 / 8)
     );
     (Grade::Ok, fact)
+}
+
+/// The share of phase one that waits for the cutoff, if ballots come evenly.
+fn late_share(round: &Round) -> f64 {
+    let times = round.manifest().times;
+    let early_ms = times.early_seal_ms.saturating_sub(times.open_ms) as f64;
+    // One early ballot in sixteen is held back.
+    1.0 - early_ms / times.close_ms.saturating_sub(times.open_ms).max(1) as f64 * 15.0 / 16.0
 }
 
 fn sync(folder: &Folder) -> Result<Finding> {
@@ -480,7 +549,7 @@ async fn members(folder: &Folder, settings: &Settings) -> Result<Finding> {
 }
 
 /// Times a small shuffle under a throwaway key, and scales it to this server's part of the mix.
-fn speed(node: &Joined) -> Result<Finding> {
+fn speed(node: &Joined, turnout: Turnout) -> Result<Finding> {
     let round = &node.round;
     if round.as_server(node.me).is_none() {
         return Ok((Grade::Ok, "a witness mixes nothing".into()));
@@ -504,14 +573,16 @@ fn speed(node: &Joined) -> Result<Finding> {
         shuffle::verify(&slot, key, &input, &shuffled.output, &shuffled.proof)?;
         Ok((proved, start.elapsed()))
     })?;
-    let samples =
-        (2 * round.threshold()) as f64 * f64::from(round.manifest().members) / SAMPLE_ROWS as f64;
+    let (inputs, what) = (turnout.of(round), turnout.in_words(round));
+    let steps = Size::phases(round, inputs) * round.threshold();
+    let samples = steps as f64 * f64::from(inputs) / SAMPLE_ROWS as f64;
     let own_work = proving + checking * round.manifest().tolerate.into();
     let seconds = own_work.as_secs_f64() * samples / round.server_count() as f64;
+    let late = seconds * (1.0 + late_share(round)) / 2.0;
     let (verifying, threads) = (checking.as_secs_f64() * samples, pool.current_num_threads());
     let fact = format!(
-        "its shuffles and checks of a full turnout take about {seconds:.1} s on {threads} threads, \
-         and checking everyone's afterwards {verifying:.0} s"
+        "at {what} an equal part of the shuffles and checks takes about {seconds:.1} s on {threads} threads, \
+         {late:.1} s of it after the cutoff, and checking everyone's {verifying:.0} s"
     );
-    Ok(grade(seconds < SLOW_MIX_S, Grade::Warn, fact, "more cores would bring the result sooner"))
+    Ok(grade(late < SLOW_MIX_S, Grade::Warn, fact, "more cores would bring the result sooner"))
 }

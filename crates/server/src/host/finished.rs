@@ -25,6 +25,7 @@ use super::{
 };
 use crate::{
     Error,
+    disk::free_bytes,
     durable::write_durably,
     folder::{Opened, RoundFolder, RoundState},
     http::OnDisk,
@@ -83,12 +84,15 @@ pub(super) enum Source {
     OwnBoard,
 }
 
-/// What a node notes once it has done all that its settings ask for a round's record.
+/// What a node notes once it has done all that its settings ask and its disk allows for a round's record.
 #[derive(serde::Serialize, serde::Deserialize)]
 struct OwnCopy {
     verdict: Verdict,
     /// How many of the record's blobs it held.
     blobs: usize,
+    /// The free space that it would take to go on, if there was too little.
+    #[serde(default)]
+    awaited_bytes: u64,
 }
 
 pub(super) struct Finished {
@@ -111,7 +115,7 @@ impl Finished {
             let _turn = tokio::select! {
                 () = async {}, if running.is_some() => None,
                 () = listing.wanted() => None,
-                turn = self.turn_to_complete(), if self.verdict().is_none() => Some(turn),
+                turn = self.turn_to_complete() => Some(turn),
             };
             let place = self.resources.room.take_place().await;
             let outcome = self.hold(running.take(), &listing).await;
@@ -140,8 +144,15 @@ impl Finished {
         self.folder.state() == RoundState::Removed
     }
 
-    /// Waits until no live round needs this node's link and cores.
+    /// Waits until there is more to do for the record, and no live round needs this node's link and cores.
     async fn turn_to_complete(&self) -> MutexGuard<'_, ()> {
+        while let Some(verdict) = self.verdict() {
+            if self.is_final(&verdict) || self.is_withdrawn() {
+                std::future::pending::<()>().await;
+            }
+            // The operator may make room.
+            sleep(TRY_AGAIN_AFTER).await;
+        }
         let is_behind =
             || matches!(&self.source, Source::Register { register, .. } if !register.caught_up());
         while is_behind() {
@@ -170,17 +181,21 @@ impl Finished {
             if self.verdict().is_some() {
                 return Ok(());
             }
+            let mirror = &node.results.mirror;
             // A round that was withdrawn has no record.
             while progress.ending().is_some()
                 && !(node.results.published.get().is_some()
-                    && self.is_final(&node.results.mirror.status()))
+                    && (self.is_final(&mirror.status()) || mirror.room.awaited_bytes() > 0))
             {
                 sleep(LOOK_EVERY / 5).await;
             }
             let record = progress.record_blobs().into_iter().map(|held| held.blob);
             let blobs = BTreeSet::from_iter(record.filter(|&blob| node.files.holds(blob))).len();
-            let verdict =
-                serde_json::to_vec(&OwnCopy { verdict: node.results.mirror.status(), blobs })?;
+            let verdict = serde_json::to_vec(&OwnCopy {
+                verdict: mirror.status(),
+                blobs,
+                awaited_bytes: mirror.room.awaited_bytes(),
+            })?;
             block_in_place(|| write_durably(&self.verdict_file(), &verdict))
         };
         let needed = async {
@@ -268,12 +283,14 @@ impl Finished {
         if matches!(self.source, Source::OwnBoard) {
             return Some(Verdict::Partial);
         }
-        let OwnCopy { verdict, blobs } =
+        let OwnCopy { verdict, blobs, awaited_bytes } =
             serde_json::from_slice(&fs::read(self.verdict_file()).ok()?).ok()?;
         let files = fs::read_dir(self.folder.data_dir().join("blobs")).map_or(0, Iterator::count);
         // A refutation stands, whatever has become of the copy.
         let is_whole = files >= blobs || matches!(verdict, Verdict::Refuted(_));
-        (is_whole && (self.is_final(&verdict) || self.is_withdrawn())).then_some(verdict)
+        let lacks_room = free_bytes(self.folder.path()).is_ok_and(|free| free < awaited_bytes);
+        (is_whole && (self.is_final(&verdict) || lacks_room || self.is_withdrawn()))
+            .then_some(verdict)
     }
 
     fn is_withdrawn(&self) -> bool {

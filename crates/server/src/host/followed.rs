@@ -23,6 +23,7 @@ use crate::{
     disk::Files,
     durable::create_dir_durably,
     folder::{RoundFolder, Settings},
+    memory::Budget,
     node::{Events, Heights, Inboxes, Unread, WatchedLedger},
 };
 
@@ -48,6 +49,7 @@ pub(super) struct Followed {
     pub inboxes: Inboxes,
     pub unread: Mutex<Option<Unread>>,
     pub inputs: KeptInputs,
+    budget: Budget,
     pub heights: Heights,
     /// Whether its chain takes nothing more.
     pub is_finished: watch::Sender<bool>,
@@ -80,8 +82,11 @@ impl Followed {
         }
         let files =
             Files::open(&folder.data_dir(), &folder.journal_dir()).map_err(JobError::Disk)?;
-        let files = Arc::new(files.with_cache(resources.budget.blobs()));
+        let files = Arc::new(files);
         let (inputs, state) = KeptInputs::open(&folder.inputs_dir(), round, is_live, parent_of)?;
+        if is_live {
+            files.set_cache_bytes(resources.budget.make_way(round, state.progress().inputs()));
+        }
         let setup = Setup {
             state,
             roll: common.roll.clone(),
@@ -105,6 +110,7 @@ impl Followed {
             inboxes,
             unread: Mutex::new(is_live.then_some(unread)),
             inputs,
+            budget: resources.budget,
             heights: Heights::default(),
             is_finished: watch::Sender::new(!is_live),
             span: tracing::error_span!(parent: None, "round", id = %format_args!("{:.12}", round.id())),
@@ -141,6 +147,10 @@ impl Followed {
         self.inputs.note((section, entries), &before, &after)?;
         if *self.is_finished.borrow() {
             return Ok(());
+        }
+        // The caches fill only after a seal.
+        if before.passed_ms() != after.passed_ms() {
+            self.files.set_cache_bytes(self.budget.make_way(after.round(), after.inputs()));
         }
         let _within = self.span.enter();
         for entry in entries {

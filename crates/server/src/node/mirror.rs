@@ -19,6 +19,7 @@ use tokio::{
 
 use super::{
     Chain,
+    disk_room::DiskRoom,
     ledger::WatchedLedger,
     turns::{Turns, track_of},
 };
@@ -48,6 +49,7 @@ pub(crate) struct Mirror {
     inputs: Arc<DiskInputs>,
     budget: Budget,
     fetches: Turns,
+    pub room: DiskRoom,
     status: Mutex<Status>,
     verified_to: watch::Sender<Option<u64>>,
     /// Locked while it is being made.
@@ -88,6 +90,7 @@ impl Mirror {
             (Turns::new(FETCHES_AT_ONCE, remix_after_ms), Mutex::new(Status::Partial));
         let verified_to = watch::Sender::new(None);
         Self {
+            room: DiskRoom::new(files.clone()),
             ledger,
             chain,
             files,
@@ -147,6 +150,7 @@ impl Mirror {
     /// Fetches the record of a round that has ended.
     pub async fn copy(&self, ended: &Progress) -> Result<(), Error> {
         let record = ended.record_blobs();
+        self.room.wait_for(&record).await;
         futures::future::try_join_all(record.into_iter().map(|it| self.obtain(it))).await?;
         let mut status = self.status.lock();
         if *status == Status::Partial {
@@ -216,7 +220,8 @@ impl Mirror {
             .subscribe()
             .wait_for(|now| now.progress.closed() || is_mixed(&now.progress))
             .await;
-        if self.ledger.snapshot().progress.closed() {
+        let progress = self.ledger.snapshot().progress;
+        if progress.closed() || !self.room.allows_head_start(&progress) {
             return Ok(());
         }
         match self.verify_until_closed().await {
@@ -294,6 +299,7 @@ impl Mirror {
 
     /// Checks the blocks up to the one in which `ended` ends, and then the blobs that they call for.
     async fn check(&self, so_far: Verification, ended: &Progress) -> Result<Verification, Stop> {
+        self.room.wait_for(&ended.record_blobs()).await;
         let Verification { verifier, mut checked, mut pending } = so_far;
         let heights = verifier.state().height() + 1..=ended.end_height().unwrap_or(0);
         let mut verifier = self.extend(verifier, heights).await?;

@@ -1,0 +1,69 @@
+//! Whether a node's disk has room for its own copy of a record.
+//!
+//! The board and the mix need that disk more than the copy does. So a node with too little room keeps what it has signed
+//! for and the outputs, and leaves the whole record to the others.
+
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use parmix_core::disk::Disk;
+use parmix_protocol::{Held, Progress};
+
+use crate::{
+    disk::Files,
+    needs::{Needs, with_slack},
+};
+
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+
+pub(crate) struct DiskRoom {
+    files: Arc<Files>,
+    awaited_bytes: AtomicU64,
+}
+
+impl DiskRoom {
+    pub fn new(files: Arc<Files>) -> Self {
+        Self { files, awaited_bytes: AtomicU64::new(0) }
+    }
+
+    /// The free space that the copy is waiting for, or 0.
+    pub fn awaited_bytes(&self) -> u64 {
+        self.awaited_bytes.load(Relaxed)
+    }
+
+    /// Whether to copy the early work. Up to half as many inputs again may follow it.
+    pub fn allows_head_start(&self, progress: &Progress) -> bool {
+        let needs = Needs::of(progress.round(), progress.inputs());
+        self.has(with_slack(needs.record_blobs * 3 / 2))
+    }
+
+    /// Returns once there is room for the blobs of `record` that this node lacks.
+    pub async fn wait_for(&self, record: &[Held]) {
+        let blobs = BTreeSet::from_iter(record.iter().map(|held| held.blob));
+        loop {
+            let lacking = blobs.iter().filter(|&&blob| !self.files.holds(blob));
+            let bytes = with_slack(lacking.map(|blob| blob.len).sum());
+            if self.has(bytes) {
+                return self.awaited_bytes.store(0, Relaxed);
+            }
+            if self.awaited_bytes.swap(bytes, Relaxed) == 0 {
+                let mib = bytes.div_ceil(1 << 20);
+                tracing::warn!(
+                    "this node will copy and verify the record once its disk has {mib} MiB free"
+                );
+            }
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// If the disk does not say, the writes will.
+    fn has(&self, bytes: u64) -> bool {
+        self.files.free_bytes().unwrap_or(u64::MAX) >= bytes
+    }
+}

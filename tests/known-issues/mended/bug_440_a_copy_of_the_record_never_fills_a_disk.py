@@ -1,0 +1,26 @@
+"""A witness has room for the outputs, and not for the shuffles. It serves the result, and verifies once it has room."""
+
+import subprocess
+
+from rig import promise, until
+from rig.cluster import Cluster
+
+with Cluster() as cluster:
+    round, links = cluster.open_round("vote")
+    cluster.cast("vote", links.values())
+    blobs = until("the witness to run the round", lambda: next((cluster.dir / "n4").glob("rounds/*/data/blobs"), None))
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=8k", "tmpfs", blobs], check=True)
+    cluster.close("vote")
+
+    is_full = lambda: "No space left" in cluster.log("n4")
+    until("the witness to settle", lambda: is_full() or (blobs.parent / "verdict.json").exists())
+    promise(not is_full(), "a node fills its disk with a copy of the record")
+    until("the others to retire the key", lambda: not cluster.secret("n0", round).exists())
+    cluster.stop("n4")
+    cluster.start("n4")
+    until("the witness to serve the result", lambda: cluster.get("n4", cluster.path("vote") + "/v1/result"))
+    mirror = lambda: cluster.status("n4", "vote").get("mirror", {}).get("state")
+    assert mirror() == "partial"
+
+    subprocess.run(["mount", "-o", "remount,size=1m", blobs], check=True)
+    until("the witness to verify the record", lambda: "verified" in (blobs.parent / "verdict.json").read_text())
