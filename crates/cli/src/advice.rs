@@ -25,9 +25,13 @@ fn next_step(refusal: &Refusal) -> &'static str {
         Refusal::WasHeld { .. } => {
             ". For another vote with the same letters, the organiser runs `parmix new FOLDER --after THIS_VOTE`"
         }
-        Refusal::BadFederation { .. } => "",
+        Refusal::BadFederation { .. }
+        | Refusal::KeysTaken { .. }
+        | Refusal::SamePerson
+        | Refusal::Settled
+        | Refusal::NotOnFile => "",
         Refusal::NoFederation => "; if there is none yet, `parmix federation` makes it",
-        Refusal::KeysTaken { .. } => "",
+
         Refusal::FixedByLetters { .. } => {
             ". Undo that change to round.toml. It would take a new vote with new letters, from `parmix new \
              FOLDER`"

@@ -2,6 +2,8 @@
 
 #![allow(clippy::indexing_slicing, clippy::unwrap_used, reason = "this is a test")]
 
+#[path = "organiser/library.rs"]
+mod library;
 #[path = "organiser/lists.rs"]
 mod lists;
 

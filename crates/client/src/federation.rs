@@ -60,9 +60,14 @@ impl<'a> FederationClient<'a> {
     }
 
     /// Sends a proposal without its files. That is enough for a node to spend the one-time key that it takes.
-    pub async fn mention(&self, proposal: &SignedTerms, organiser: &SigningKey) {
+    /// Returns how it stands at each node.
+    pub async fn mention(
+        &self,
+        proposal: &SignedTerms,
+        organiser: &SigningKey,
+    ) -> Vec<Result<RoundState, NodeError>> {
         let nodes = self.federation.numbered();
-        join_all(nodes.map(|(id, _)| self.upload(id, proposal, &[], None, organiser))).await;
+        join_all(nodes.map(|(id, _)| self.upload(id, proposal, &[], None, organiser))).await
     }
 
     /// Sends every node a round or a series with its file, after its register and the roll if the node lacks those.

@@ -44,20 +44,20 @@ impl Desk {
         })
     }
 
+    /// A name for the reissue that voids the code which a member has now. Desks that ask at the same time get the same
+    /// name, and so the same new code.
+    pub fn name_for_reissue(&self, request: &Request, facts: &Facts) -> Result<String, Refusal> {
+        let held = self.held(&self.subject(request, facts)?)?;
+        Ok(u128::from_le_bytes(self.key.hash("parmix v4 reissue of", held)).to_string())
+    }
+
     /// Whether carrying out a request would now take a change.
     pub fn needs_change(&self, request: &Request, facts: &Facts) -> bool {
         matches!(self.plan(request, facts), Ok(Plan::Send(_)))
     }
 
     pub(crate) fn plan(&self, request: &Request, facts: &Facts) -> Result<Plan, Refusal> {
-        let person = self.person(&request.id, facts)?;
-        if person.slots().next().is_none() {
-            match (request.ask, &person.namesake) {
-                (Ask::Add(Placing { other_person: true, .. }), _) | (Ask::Add(_), None) => {}
-                (_, Some(other)) => return Err(Refusal::OtherSpelling(other.clone())),
-                (_, None) => return Err(Refusal::Stranger),
-            }
-        }
+        let person = self.subject(request, facts)?;
         let stamp = Stamp { stage: facts.stage, request: self.request_id(request) };
         let held = self.held(&person);
         let change = match (request.ask, facts.done) {
@@ -87,6 +87,19 @@ impl Desk {
             },
         };
         Ok(Plan::Send(change))
+    }
+
+    /// Whom a request is about. Only an addition can be about someone who never had a slot.
+    fn subject<'a>(&self, request: &Request, facts: &'a Facts) -> Result<Person<'a>, Refusal> {
+        let person = self.person(&request.id, facts)?;
+        if person.slots().next().is_none() {
+            match (request.ask, &person.namesake) {
+                (Ask::Add(Placing { other_person: true, .. }), _) | (Ask::Add(_), None) => {}
+                (_, Some(other)) => return Err(Refusal::OtherSpelling(other.clone())),
+                (_, None) => return Err(Refusal::Stranger),
+            }
+        }
+        Ok(person)
     }
 
     /// The one slot in which this issuer's half is a person's, and that half's version.

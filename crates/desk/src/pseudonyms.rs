@@ -18,7 +18,11 @@ impl PseudonymKey {
         shortened(Digest::tagged("parmix v3 issuer order", &[&self.0, id]))
     }
 
-    fn hash<const N: usize>(&self, tag: &'static str, value: impl BorshSerialize) -> [u8; N] {
+    pub(crate) fn hash<const N: usize>(
+        &self,
+        tag: &'static str,
+        value: impl BorshSerialize,
+    ) -> [u8; N] {
         let value = borsh::to_vec(&value).expect("no id has 2³² bytes");
         shortened(Digest::tagged(tag, &[&self.0, &value]))
     }

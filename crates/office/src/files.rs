@@ -24,6 +24,9 @@ pub const TOTALS: &str = "totals.toml";
 /// The folder that `parmix finish` writes, once the record has verified.
 pub const RESULT: &str = "result";
 
+/// The folder of the help desk's requests that wait for a second person.
+pub const REQUESTS: &str = "requests";
+
 pub fn read(path: &Path) -> Result<Vec<u8>> {
     fs::read(path).with_context(|| format!("cannot read {}", path.display()))
 }

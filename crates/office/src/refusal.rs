@@ -65,6 +65,12 @@ pub enum Refusal {
     ChangedSinceProposal,
     #[error("there is no chair.key here")]
     NoChair,
+    #[error("a request must be confirmed by someone else than the person who made it")]
+    SamePerson,
+    #[error("someone has confirmed or declined this request already")]
+    Settled,
+    #[error("no member with this id is on file")]
+    NotOnFile,
     #[error("{title:?} opens at {}, and this vote must be over by then", utc(*open_ms))]
     NoRoom { title: String, open_ms: u64 },
     #[error("vote {number}, {title:?}, has not ended")]

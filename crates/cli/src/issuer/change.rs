@@ -8,7 +8,9 @@ use parmix_office::issuer::{
     change::{Change, Order, carry_out},
     desk::Counter,
     paper::Pad,
+    unfinished::Note,
 };
+use parmix_office::log::Authors;
 
 use super::{
     args::{Args, ChangeArgs},
@@ -89,7 +91,13 @@ async fn run(
     out: Option<PathBuf>,
 ) -> Result<ExitCode> {
     let mut counter = Counter::open_to_change(&here(), &members.visit()).await?;
-    let order = Order { change, name: request, out };
+    let user = std::env::var("USER").unwrap_or_else(|_| "someone".into());
+    let order = Order {
+        change,
+        name: request,
+        out,
+        authors: Authors::alone(&format!("{user}, by command")),
+    };
     let carried = carry_out(&mut counter, &order).await?;
     let news = match order.change {
         Change::Reissue => "has a new credential, and the old one no longer works",
@@ -108,5 +116,6 @@ async fn run(
     carried.letters.context(
         "the changes are made, but their letters are not written. Mend this, and run the same command again",
     )?;
+    carried.note.map(Note::finish).transpose()?;
     Ok(exit)
 }

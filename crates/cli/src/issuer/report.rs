@@ -85,6 +85,9 @@ impl<'a> Reporter<'a> {
                          run `parmix issuer reissue` with --request and a new name. This was done BEFORE: the member {words}"
                     );
                     fields.insert("left_over".into(), json!(true));
+                } else if credential.version() > 1 + u8::from(slot.0 >= self.desk.people().count())
+                {
+                    words += ". The old one was itself a replacement, from this desk or another";
                 }
                 if let Some(hosts) = self.hosts {
                     let [link, code, ..] = merge::cells(&credential, hosts);

@@ -5,6 +5,7 @@ use std::{fs, path::PathBuf, process::ExitCode};
 use anyhow::{Context, Result};
 use parmix_client::excerpt;
 use parmix_crypto::RoundId;
+use parmix_office::log::Log;
 use parmix_office::result::{follow::verify_offline, report::html};
 use serde_json::json;
 
@@ -47,6 +48,9 @@ pub struct Args {
     /// Add the totals in this file, which were counted on paper or in a meeting
     #[arg(long, value_name = "FILE")]
     add: Option<PathBuf>,
+    /// A help desk's acts.log, to hold against the board's changes to the roll; may be repeated
+    #[arg(long, value_name = "FILE")]
+    log: Vec<PathBuf>,
     /// Where to write the report
     #[arg(long, value_name = "FILE", default_value = "report.html")]
     out: PathBuf,
@@ -59,6 +63,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     if let Ok(round) = files::read_round(&args.record.join(MANIFEST)) {
         added::read(args.add.as_deref(), round.id())?;
     }
+    let log = Log::read(&args.log)?;
     let verified = match verify_offline(&here(), &args.record, args.round)? {
         Ok(verified) => verified,
         Err(flaw) => {
@@ -72,7 +77,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     };
     let added = added::read(args.add.as_deref(), verified.record().round().id())?;
     let out = args.out.display();
-    fs::write(&args.out, html(&verified, &added)?)
+    fs::write(&args.out, html(&verified, &added, &log)?)
         .with_context(|| format!("cannot write {out}"))?;
     let words = format!("The record is right. Open {out} in a browser, and print it.");
     args.output.done(json!({"valid": true, "report": args.out}), words)

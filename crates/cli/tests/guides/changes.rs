@@ -42,19 +42,22 @@ fn a_desk_is_told_to_wait_while_the_board_could_begin_again() {
 }
 
 #[test]
-fn no_desk_voids_another_s_new_code_unless_it_is_told_to() {
+fn a_named_reissue_is_carried_out_once_at_any_desk_and_a_desk_is_told_of_another_s() {
     let (federation, organiser) = invited_vote(toml::toml! { reissues = 3 });
     organiser.expect(0, "cp -r . ../other");
     let other = |command: &str| organiser.expect(0, &format!("cd ../other && {command}"));
-    let (kept, lost) = (issuer(&organiser, 0, "reissue 1"), issuer(&organiser, 0, "reissue 2"));
+    let (kept, lost) = (
+        issuer(&organiser, 0, "reissue 1 --request a"),
+        issuer(&organiser, 0, "reissue 2 --request a"),
+    );
     let again = block("step=reissue-again").replace("0315", "2");
-    other(&again);
+    assert!(other(&again).contains("was itself a replacement"));
     // The opening begins a new stage, and the three reissues are spent.
     open(&federation);
-    let said = other("parmix issuer reissue 1");
+    let said = other("parmix issuer reissue 1 --request a");
     assert!(said.contains(link(&kept)) && said.contains("THE SAME"), "{said}");
     assert!(other(&again).contains("THE SAME"));
-    let undone = issuer(&organiser, 3, "reissue 2");
+    let undone = issuer(&organiser, 3, "reissue 2 --request a");
     assert!(undone["state"] == "superseded" && undone["link"].is_null(), "{undone}");
     assert!(votes(&organiser, &[link(&kept)]) && !votes(&organiser, &[link(&lost)]));
 }
@@ -70,7 +73,7 @@ fn adding_a_member_again_gives_the_same_code_at_any_desk_and_says_so() {
             .expect(0, &format!("cd {folder} && parmix issuer add eve --constituency North"));
         assert!(said.contains(link(&added)) && said.contains("done BEFORE"), "{said}");
     }
-    organiser.expect(0, "diff -r . ../other");
+    organiser.expect(0, "diff -r -x acts.log . ../other");
     open(&federation);
     assert!(votes(&organiser, &[link(&added)]));
 }

@@ -5,6 +5,7 @@
 
 mod casting;
 mod changes;
+mod clerks;
 mod corrections;
 mod desks;
 mod ending;

@@ -2,19 +2,25 @@
 
 use std::{iter::repeat_n, path::PathBuf};
 
-use anyhow::Result;
-use parmix_desk::{Ask, Done, Placing, Refusal, Request};
+use anyhow::{Context, Result};
+use parmix_desk::{Ask, Desk, Done, Placing, Refusal, Request};
 use parmix_pages::Hosts;
 use parmix_protocol::Reason;
 
 use super::{
     add::Destination,
+    amendments::Amendments,
     desk::{Counter, Setback, each},
     members,
     out::{self, Out},
     paper::Pad,
+    unfinished::{self, Note},
 };
-use crate::output::count;
+use crate::{
+    log::{self, Act, Authors, Entry, Step, Subject},
+    names::normalised,
+    output::count,
+};
 
 pub enum Change {
     Reissue,
@@ -30,10 +36,12 @@ pub enum Change {
 /// One change, for each member at a [`Counter`].
 pub struct Order {
     pub change: Change,
-    /// An order with the same name is carried out once, however often and wherever it is given.
+    /// An order with the same name is carried out once, however often and wherever it is given. A reissue with no name
+    /// is a new one, unless the last for these members was left [`unfinished`].
     pub name: String,
     /// A new folder for letters with the new codes.
     pub out: Option<PathBuf>,
+    pub authors: Authors,
 }
 
 pub struct Carried {
@@ -43,6 +51,8 @@ pub struct Carried {
     pub hosts: Option<Hosts>,
     /// If this is an error, the changes stand, and the same order writes the letters.
     pub letters: Result<()>,
+    /// To be finished once the front has handed the codes over.
+    pub note: Option<Note>,
 }
 
 /// Fails before anything is changed, if the letters could not be written afterwards.
@@ -56,6 +66,7 @@ pub async fn carry_out(counter: &mut Counter, order: &Order) -> Result<Carried> 
             outcomes: requests.iter().map(refused).collect(),
             hosts: None,
             letters: Ok(()),
+            note: None,
         });
     }
     let (mut hosts, mut out) = (None, None);
@@ -70,7 +81,17 @@ pub async fn carry_out(counter: &mut Counter, order: &Order) -> Result<Carried> 
         }
     }
 
-    let mut outcomes = counter.carry_out_all(requests).await;
+    let (note, requests) =
+        if matches!(order.change, Change::Reissue) && order.name.trim().is_empty() {
+            let (note, named) = unfinished::name(counter, requests).await?;
+            (Some(note), named)
+        } else {
+            (None, requests.into_iter().map(Ok).collect())
+        };
+    let mut outcomes = send(counter, &order.authors, requests).await?;
+    if matches!(order.change, Change::Add(_)) {
+        file_rows(counter, &outcomes)?;
+    }
     let credential = |row: usize| match outcomes.get(row)? {
         Ok(Done::Code { credential, .. }) => Some(credential.clone()),
         _ => None,
@@ -82,7 +103,80 @@ pub async fn carry_out(counter: &mut Counter, order: &Order) -> Result<Carried> 
     if letters.is_err() {
         outcomes = outcomes.into_iter().map(|it| it.and(Err(Setback::Unwritten))).collect();
     }
-    Ok(Carried { outcomes, hosts, letters })
+    let note = note.filter(|_| !unfinished::calls_for_a_repeat(&outcomes));
+    Ok(Carried { outcomes, hosts, letters, note })
+}
+
+/// No change is sent before the log has it.
+async fn send(
+    counter: &Counter,
+    authors: &Authors,
+    requests: Vec<Result<Request, Setback>>,
+) -> Result<Vec<Result<Done, Setback>>> {
+    let (folder, desk, mut jobs) = (&counter.plan.folder, counter.desk(), Vec::new());
+    for (row, request) in requests.into_iter().enumerate() {
+        jobs.push(match request {
+            Ok(request) => {
+                Ok((beginning(desk, authors, counter.list.given_id(row), &request)?, request))
+            }
+            Err(setback) => Err(setback),
+        });
+    }
+    log::append(folder, &Vec::from_iter(jobs.iter().flatten().map(|(begun, _)| begun.clone())))?;
+    let work = each(jobs, async |job| {
+        let (begun, request) = match job {
+            Ok(job) => job,
+            Err(setback) => return (Err(setback), None),
+        };
+        let mut has_receipt = false;
+        let outcome = counter.carry(request, &mut has_receipt).await;
+        let step = match outcome {
+            _ if has_receipt => Step::Done,
+            Ok(_) => Step::Repeated,
+            Err(Setback::Refused(_)) => Step::Refused,
+            Err(_) => Step::Uncertain,
+        };
+        (outcome, Some(begun.then(step)))
+    });
+    let (outcomes, ends): (Vec<_>, Vec<_>) = work.await.into_iter().unzip();
+    log::append_outcomes(folder, &Vec::from_iter(ends.into_iter().flatten()));
+    Ok(outcomes)
+}
+
+fn beginning(desk: &Desk, authors: &Authors, id: &str, request: &Request) -> Result<Entry> {
+    let name = log::name_of_request(desk.inquiry(request)?.request.0);
+    let (act, name) = match request.ask {
+        Ask::LookUp { .. } => (Act::LookUp, name),
+        Ask::Reissue => (Act::Reissue, name),
+        Ask::Revoke => (Act::Revoke, name),
+        Ask::Add(_) => (Act::Add, name),
+        Ask::Move(_) => (Act::Move, name),
+        Ask::Paper { round, stub } => (Act::Paper, log::name_of_mark(round, stub)),
+    };
+    let mut entry = Entry::new(desk.key(), authors, act, Step::Begun, &Subject::member(id))?;
+    entry.change = Some(name);
+    Ok(entry)
+}
+
+/// Puts late members on file, for the help desk to find. A repeat must not undo a change of address.
+fn file_rows(counter: &Counter, outcomes: &[Result<Done, Setback>]) -> Result<()> {
+    let (list, table) = (&counter.list, counter.list.table());
+    Amendments::update(&counter.plan.folder, |amendments| {
+        for ((at, row), _) in
+            table.rows().enumerate().zip(outcomes).filter(|(_, outcome)| outcome.is_ok())
+        {
+            let cells = table
+                .headings()
+                .iter()
+                .cloned()
+                .zip(row.cells().map(|cell| cell.trim().to_owned()));
+            amendments
+                .0
+                .entry(normalised(list.given_id(at)))
+                .or_insert(cells.filter(|(_, cell)| !cell.is_empty()).collect());
+        }
+    })
+    .context("the members may be added, but are not on file. Mend this, and do the same again")
 }
 
 fn asks(counter: &Counter, change: &Change) -> Result<Vec<Ask>> {

@@ -170,7 +170,17 @@ impl Counter {
             .collect()
     }
 
-    pub async fn carry_out(&self, request: Request) -> Result<Done, Setback> {
+    /// For look-ups. Changes go through [`change::carry_out`](super::change::carry_out), which logs them.
+    pub(crate) async fn carry_out(&self, request: Request) -> Result<Done, Setback> {
+        self.carry(request, &mut false).await
+    }
+
+    /// Sets `has_receipt` once this very call has had a change put on the board.
+    pub(super) async fn carry(
+        &self,
+        request: Request,
+        has_receipt: &mut bool,
+    ) -> Result<Done, Setback> {
         let (give_up, (mut job, mut step)) =
             (Instant::now() + self.patience, Job::begin(self.desk(), request));
         let round =
@@ -204,6 +214,7 @@ impl Counter {
                     }
                 }
             };
+            *has_receipt |= matches!(heard, Heard::Receipt(_));
             let was_refused = matches!(heard, Heard::Refused(_));
             step = job.hear(self.desk(), heard);
             if was_refused && !matches!(step, Step::End(_)) {
@@ -215,10 +226,6 @@ impl Counter {
                 sleep(PAUSE_AFTER_REFUSAL).await;
             }
         }
-    }
-
-    pub async fn carry_out_all(&self, requests: Vec<Request>) -> Vec<Result<Done, Setback>> {
-        each(requests, async |request| self.carry_out(request).await).await
     }
 }
 

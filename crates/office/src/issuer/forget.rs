@@ -20,6 +20,7 @@ use parmix_server::unix_ms;
 use serde::Serialize;
 
 use super::{
+    amendments,
     desk::is_of_version_3,
     letters, map,
     roll::{self, HANDOVER_FILE, LETTERS_SECRET},
@@ -59,7 +60,15 @@ pub fn prepare(folder: &Folder, files: &[PathBuf], everything: bool) -> Result<F
     let is_there = |path: &PathBuf| folder.has(path).unwrap_or(true);
     letters.retain(is_there);
     // The key goes first, since the rest leads to nobody without it.
-    let desk = [map::KEY_FILE, map::PEOPLE_FILE, map::FILE, roll::LETTERS_NOTE].map(PathBuf::from);
+    let desk = [
+        map::KEY_FILE,
+        map::PEOPLE_FILE,
+        map::FILE,
+        roll::LETTERS_NOTE,
+        amendments::FILE,
+        files::REQUESTS,
+    ]
+    .map(PathBuf::from);
     let desk = Vec::from_iter(desk.into_iter().filter(|path| is_over && is_there(path)));
     let term_ends_ms = folder.register().map_or(0, |register| register.file().ends_ms);
     Ok(Forgetting { letters, desk, is_over, term_ends_ms, folder: folder.clone(), _locks })
@@ -146,6 +155,11 @@ fn letters_and_drafts(folder: &Folder) -> Result<Vec<PathBuf>> {
 fn destroy(folder: &Folder, path: &Path) -> Result<()> {
     if !path.is_dir() {
         return files::destroy(path);
+    }
+    if path == folder.path(files::REQUESTS) {
+        for request in fs::read_dir(path)? {
+            files::destroy(&request?.path())?;
+        }
     }
     letters::destroy(path)?;
     if fs::remove_dir(path).is_err() {

@@ -15,6 +15,7 @@ use parmix_crypto::Digest;
 use parmix_protocol::{IssuerId, constituency::ConstituencyId};
 
 use super::{
+    amendments::Amendments,
     census::Census,
     list::{self, Chunks, List, STATE_THE_COUNT},
     repeats::{Repeats, Twins},
@@ -227,7 +228,7 @@ struct Place {
     in_list: usize,
 }
 
-/// The `wanted` members, with the rows that the issuer's list has for them. One whom it lacks has only an id.
+/// The `wanted` members, with their rows from the issuer's list and its amendments. One whom both lack has only an id.
 ///
 /// It checks nobody else's row, and stops once it has them all.
 pub fn with_rows(plan: &Plan, issuer: IssuerId, wanted: &List) -> Result<List> {
@@ -256,7 +257,8 @@ pub fn with_rows(plan: &Plan, issuer: IssuerId, wanted: &List) -> Result<List> {
             scanned => scanned?.problems.refuse(source.name().display().to_string())?,
         }
     }
-    wanted.with_rows_of(&List::chunk(found, &plan.id_column, 0)?)
+    let listed = wanted.with_rows_of(&List::chunk(found, &plan.id_column, 0)?)?;
+    Amendments::read(&plan.folder)?.apply(&listed)
 }
 
 /// The first issuer wrote `round.toml`, so that has no say in the second's list.

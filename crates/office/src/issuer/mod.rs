@@ -5,6 +5,7 @@
 
 pub mod add;
 mod address;
+pub mod amendments;
 pub mod attendance;
 mod census;
 pub mod change;
@@ -27,3 +28,4 @@ mod repeats;
 pub mod roll;
 mod spool;
 mod strays;
+pub mod unfinished;

@@ -19,8 +19,8 @@ use super::{
 use crate::files;
 
 /// The folders that other commands replace, or take as a sign that the round is over.
-const RESERVED: [&str; 5] =
-    [letters::FOLDER, letters::DRAFT, "pages", files::RECORD, files::RESULT];
+const RESERVED: [&str; 6] =
+    [letters::FOLDER, letters::DRAFT, "pages", files::RECORD, files::RESULT, files::REQUESTS];
 
 /// A name that is free. It stays so while this holds its lock.
 pub struct Out {

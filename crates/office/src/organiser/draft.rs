@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
-use parmix_crypto::{RoundId, sign::VerifyingKey};
+use parmix_crypto::{
+    RoundId,
+    sign::{SigningKey, VerifyingKey},
+};
 use parmix_protocol::{
     Roll, Round,
     federation::{Document, Kind, OnRegister, RoundKeys, Terms},
@@ -58,6 +61,27 @@ impl Draft {
         Ok(None)
     }
 
+    /// What the plan would propose on a new register, with a chair whose key nobody keeps.
+    pub fn trial(plan: &Plan, ingredients: &Ingredients<'_>) -> Result<Self> {
+        let (federation, manifest) = (ingredients.federation, plan.manifest(ingredients)?);
+        let keys = RoundKeys {
+            salt: files::random_digest()?,
+            of_nodes: vec![None; federation.nodes.len()],
+        };
+        let begin_by_ms = manifest.times.deal_by_ms;
+        let ends_ms = plan.term_end(begin_by_ms, ingredients.now_ms)?;
+        let register = Arc::new(Register::new(federation.register_for(
+            &manifest,
+            &keys,
+            begin_by_ms,
+            ends_ms,
+        ))?);
+        let chair = |_: &Folder| Ok(SigningKey::from_seed(&*files::random_seed()?).public());
+        let draft = Self { document: placed(plan, manifest, &register, None, chair)?, register };
+        draft.register.fits(draft.manifest())?;
+        Ok(draft)
+    }
+
     pub fn manifest(&self) -> &Manifest {
         self.document.manifest().expect("a draft is a round or a series")
     }
@@ -84,7 +108,8 @@ impl Draft {
         }
         let register = home_register(plan)?.unwrap_or_else(|| self.register.clone());
         let manifest = unplaced(plan, office, &terms.keys, at_ms)?;
-        Ok(placed(plan, manifest, &register, self.manifest().follows)?.id() == self.document.id())
+        Ok(placed(plan, manifest, &register, self.manifest().follows, chair_folder::own_key)?.id()
+            == self.document.id())
     }
 }
 
@@ -127,7 +152,13 @@ impl Unsent {
                 followed = Some(earlier);
             }
         }
-        let document = placed(plan, manifest, &register, followed.map(|it| RoundId(it.id)))?;
+        let document = placed(
+            plan,
+            manifest,
+            &register,
+            followed.map(|it| RoundId(it.id)),
+            chair_folder::own_key,
+        )?;
         let earlier = followed.or(last).map(|it| &it.on);
         let on = OnRegister::new(&document, earlier, at_ms, &office.key()?);
         let terms = checked_terms(office, keys, &document, on)?;
@@ -148,7 +179,7 @@ pub fn open_roll(plan: &Plan, register: &Register) -> Result<Roll> {
     Ok(Roll::of_register(register, files::open_roll(&plan.home().join(ROLL_FILE))?)?)
 }
 
-fn summary(plan: &Plan) -> Result<RollSummary> {
+pub fn summary(plan: &Plan) -> Result<RollSummary> {
     serde_json::from_slice(&files::read(&plan.home().join(SUMMARY_FILE))?)
         .with_context(|| format!("{SUMMARY_FILE} is damaged"))
 }
@@ -233,16 +264,16 @@ fn placed(
     manifest: Manifest,
     register: &Register,
     follows: Option<RoundId>,
+    chair: fn(&Folder) -> Result<VerifyingKey>,
 ) -> Result<Document> {
-    let folder = &plan.folder;
     let has_election = manifest.form.all_questions().any(|question| question.seats().is_some());
     let withdrawals = (plan.withdrawals && has_election).then_some(register.file().organiser);
     let manifest = Manifest { follows, withdrawals, ..on(manifest, register) };
     let checked = || -> Result<Document> {
         let document = match &plan.series {
-            Some(rules) => Document::Series(
-                Series::new(rules.file(manifest, chair_folder::own_key(folder)?)?)?.into(),
-            ),
+            Some(rules) => {
+                Document::Series(Series::new(rules.file(manifest, chair(&plan.folder)?)?)?.into())
+            }
             None => Document::Round(Round::new(manifest)?.into()),
         };
         super::explain::typical_round(&document)?.check_witnesses()?;

@@ -16,7 +16,9 @@ use crate::{
     Folder,
     board::Board,
     files::{self, RECORD, RESULT, TOTALS},
+    log::Log,
     output::utc,
+    plan::Plan,
     result::{
         added::{self, Added},
         declare::{self, Item},
@@ -154,7 +156,12 @@ impl Declaration {
         };
         let (record, result) = (verified.record(), verified.result());
         let form = &record.round().manifest().form;
-        write(REPORT, report::html(verified, totals)?.as_bytes())?;
+        // A later vote on a register has its help desk in the first one's folder.
+        let home =
+            Plan::read(folder).ok().and_then(|plan| plan.register).map(|home| folder.within(home));
+        let log =
+            Log::of_folder(home.as_ref().filter(|home| home.dir().is_dir()).unwrap_or(folder))?;
+        write(REPORT, report::html(verified, totals, &log)?.as_bytes())?;
         write("result.json", &result.to_bytes())?;
         if let Outcome::Published { tally, by_track, .. } = &result.outcome {
             if form.has_questions() {

@@ -13,6 +13,7 @@
 //! A later vote on the same register has a folder of its own, with no roll, secrets, pages or letters.
 
 pub mod chair_folder;
+pub mod check;
 mod crowds;
 mod draft;
 pub mod explain;
@@ -23,5 +24,7 @@ pub mod new;
 mod office;
 pub mod pages;
 pub mod propose;
+pub mod votes;
+pub mod watch;
 pub mod withdraw;
 mod wording;

@@ -73,12 +73,11 @@ pub struct Office {
 impl Office {
     pub fn open(plan: &Plan) -> Result<Self> {
         let dir = plan.folder.path(&plan.federation);
-        let bytes = files::read(&dir.join(FEDERATION)).context(Refusal::NoFederation)?;
         let office = Self {
             dir,
             folder: plan.folder.clone(),
             tell_of_lost: None,
-            federation: Federation::parse(&bytes)?,
+            federation: read_federation(plan)?,
         };
         office.recover(plan.folder.dir())?;
         office.recover(&plan.home()).map(|()| office)
@@ -251,6 +250,12 @@ impl Office {
         let notes = notes_in(&self.dir)?.into_iter();
         Ok(notes.flat_map(|proposed| proposed.terms.keys.of_nodes).flatten().collect())
     }
+}
+
+pub fn read_federation(plan: &Plan) -> Result<Federation> {
+    let bytes =
+        plan.folder.read(plan.federation.join(FEDERATION)).context(Refusal::NoFederation)?;
+    Ok(Federation::parse(&bytes)?)
 }
 
 fn notes_in(folder: &Path) -> Result<Vec<Proposed>> {

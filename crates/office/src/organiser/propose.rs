@@ -8,11 +8,11 @@ use std::{fs::File, pin::pin};
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use parmix_api::RoundState;
-use parmix_client::FederationClient;
+use parmix_client::{FederationClient, NodeError};
 use parmix_crypto::{Digest, RoundId};
 use parmix_pages::Basis;
 use parmix_protocol::{
-    IssuerId,
+    IssuerId, Round,
     chain::NodeId,
     federation::{Document, Kind, SignedTerms},
     register::{Register, Standing},
@@ -340,6 +340,17 @@ async fn send(
     while let Some((node, answer)) = answers.next().await {
         holders += usize::from(matches!(answer, Ok(RoundState::Proposed | RoundState::Approved)));
         approvals += usize::from(matches!(answer, Ok(RoundState::Approved)));
+        heard(&NodeAnswer::new(&round, node, answer));
+    }
+    Ok(Sent {
+        holders,
+        is_spread: holders >= register.threshold(),
+        is_approved_by_all: approvals == round.manifest().node_count(),
+    })
+}
+
+impl NodeAnswer {
+    pub(super) fn new(round: &Round, node: NodeId, answer: Result<RoundState, NodeError>) -> Self {
         let said = match &answer {
             Ok(RoundState::Fetching) => "has yet to get the roll".into(),
             Ok(RoundState::Proposed) => "has it, and waits for its operator".into(),
@@ -347,11 +358,6 @@ async fn send(
             Ok(RoundState::Retired | RoundState::Removed) => "has retired or removed it".into(),
             Err(error) => error.to_string(),
         };
-        heard(&NodeAnswer { node, name: node_name(&round, node), state: answer.ok(), said });
+        Self { node, name: node_name(round, node), state: answer.ok(), said }
     }
-    Ok(Sent {
-        holders,
-        is_spread: holders >= register.threshold(),
-        is_approved_by_all: approvals == round.manifest().node_count(),
-    })
 }

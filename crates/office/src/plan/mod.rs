@@ -1,6 +1,7 @@
 //! `round.toml`: the one file that an organiser writes, and the manifest that follows from it.
 
 mod constituencies;
+mod faults;
 mod questions;
 mod roles;
 mod series;
@@ -32,7 +33,7 @@ use self::{
     questions::Asked,
     turnout::{Limits, Turnout},
 };
-pub use self::{questions::option_called, roles::Role, series::Vote, times::LEAST_PERIODS};
+pub use self::{faults::About, questions::option_called, roles::Role, series::Vote, times::LEAST_PERIODS};
 use crate::{Folder, Refusal, files};
 
 pub const FILE: &str = "round.toml";
@@ -54,7 +55,7 @@ pub struct Plan {
     pub folder: Folder,
     #[serde(default)]
     languages: Vec<String>,
-    title: Text,
+    pub title: Text,
     description: Option<Text>,
     help: Option<Text>,
     #[serde(default)]
@@ -168,7 +169,9 @@ pub struct RollSummary {
 }
 
 /// A constituency's stretch of the roll. A roll without constituencies is one part, with an empty name.
-#[derive(Clone, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize, utoipa::ToSchema,
+)]
 #[serde(deny_unknown_fields)]
 pub struct Part {
     /// As in the members' list.
@@ -221,7 +224,7 @@ impl Plan {
 
     pub fn manifest(&self, ingredients: &Ingredients<'_>) -> Result<Manifest> {
         let &Ingredients { federation, keys, roll, roll_digest, now_ms } = ingredients;
-        let (members, (questions, local)) = (roll.members(), self.questions(roll)?);
+        let (members, (questions, local)) = (roll.members(), self.questions(&self.question, roll)?);
         let Division { constituencies, limits, expected, late_members } =
             self.divide(roll, local)?;
         let Limits { min_inputs, assumed_known } = match &self.series {

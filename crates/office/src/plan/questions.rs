@@ -89,10 +89,11 @@ impl Plan {
     /// The common questions, and the local ones of each part of the roll.
     pub(super) fn questions(
         &self,
+        all: &[Asked],
         roll: &RollSummary,
     ) -> Result<(Vec<Question>, Vec<Vec<Question>>)> {
         let (mut common, mut local) = (Vec::new(), vec![Vec::new(); roll.parts.len()]);
-        for asked in &self.question {
+        for asked in all {
             let context = || format!("in the question {:?}", &*asked.title);
             let Some(options) = self.local_options(asked, roll).with_context(context)? else {
                 common.push(asked.question(&asked.options, &self.languages).with_context(context)?);
@@ -182,10 +183,14 @@ impl Plan {
 }
 
 impl Asked {
+    pub(super) fn is_local(&self) -> bool {
+        self.options_from.is_some() || self.only_in.is_some()
+    }
+
     /// The question, which must be one that every member is asked.
     pub(super) fn for_all(&self, languages: &[String]) -> Result<Question> {
         ensure!(
-            self.options_from.is_none() && self.only_in.is_none(),
+            !self.is_local(),
             "a chair asks every member the same; leave out options_from and only_in"
         );
         self.question(&self.options, languages)

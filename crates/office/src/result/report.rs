@@ -16,14 +16,16 @@ use parmix_record::Verified;
 use serde_json::{Value, json};
 
 use super::{
+    accounts::Accounts,
     added::{Added, Counted, Counts},
     declare::{self, Item, names, percent},
 };
+use crate::log::Log;
 
 const TEMPLATE: &str = include_str!("report.html");
 
 /// The report on a record. Only one that has been verified can have it.
-pub fn html(verified: &Verified, added: &[Added]) -> Result<String> {
+pub fn html(verified: &Verified, added: &[Added], log: &Log) -> Result<String> {
     let (progress, result) = (verified.record().progress(), verified.result());
     let (round, manifest) = (progress.round(), progress.round().manifest());
     let items = declare::items_with(progress, result, added)?;
@@ -47,6 +49,7 @@ pub fn html(verified: &Verified, added: &[Added]) -> Result<String> {
         "witnesses": Vec::from_iter(manifest.witnesses.iter().map(|it| &it.name)),
         "tolerate": manifest.tolerate,
         "changes": result.changes,
+        "accounts": (!log.entries.is_empty() || log.unreadable > 0).then(|| Accounts::of(verified, log)).transpose()?,
         "ending": ending(round, result),
         "has_added": !added.is_empty(),
         "awaits_paper": items.iter().any(Item::awaits_paper),
@@ -59,6 +62,7 @@ pub fn html(verified: &Verified, added: &[Added]) -> Result<String> {
     let mut templates = Environment::new();
     templates.set_undefined_behavior(UndefinedBehavior::SemiStrict);
     templates.add_filter("n", grouped);
+    templates.add_filter("time", time);
     templates.add_template("report.html", TEMPLATE)?;
     Ok(templates.get_template("report.html")?.render(context)?)
 }

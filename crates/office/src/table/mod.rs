@@ -1,10 +1,12 @@
 //! The one reader of tables that people save: text with separators, or a workbook. Its complaints name lines.
 
+mod outline;
 mod problems;
 mod source;
 mod text;
 mod workbook;
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -14,6 +16,7 @@ use rayon::prelude::*;
 use crate::{Folder, csv_file::Dialect, names};
 
 pub use self::{
+    outline::{Sheet, outline},
     problems::{Problem, Problems},
     source::Source,
     workbook::EXTENSIONS as WORKBOOK_EXTENSIONS,
@@ -105,6 +108,17 @@ impl<'a> Row<'a> {
         };
         filled.next().is_some_and(|cell| !is_like_id(cell)) && filled.next().is_none()
     }
+}
+
+/// A row's cells, of which `amendment` replaces some by their headings.
+pub fn amended_cells<'a>(
+    headings: &'a [String],
+    cells: impl Iterator<Item = &'a str>,
+    amendment: &'a BTreeMap<String, String>,
+) -> impl Iterator<Item = &'a str> {
+    headings.iter().zip(cells).map(|(heading, cell)| {
+        amendment.iter().find(|(own, _)| names::same(own, heading)).map_or(cell, |(_, new)| new)
+    })
 }
 
 pub fn is_blank(cell: &str) -> bool {
@@ -273,6 +287,22 @@ impl Table {
         let dialect =
             Dialect { is_marked: self.dialect.is_marked || !rows.text.is_ascii(), ..self.dialect };
         Ok(Self { headings: self.headings.clone(), rows, files: vec![self.name().into()], dialect })
+    }
+
+    /// This table, with the cells that `amendment` gives for a row, by their headings.
+    pub fn amended<'a>(
+        &'a self,
+        amendment: impl Fn(usize) -> Option<&'a BTreeMap<String, String>>,
+    ) -> Self {
+        let mut table = self.without_rows();
+        for (at, row) in self.rows().enumerate() {
+            let cells =
+                amendment(at).map(|cells| amended_cells(&self.headings, row.cells(), cells));
+            let text = cells.map(|cells| Vec::from_iter(cells).join(&CELL_BREAK.to_string()));
+            table.dialect.is_marked |= text.as_ref().is_some_and(|text| !text.is_ascii());
+            table.push(Row { text: text.as_deref().unwrap_or(row.text), ..row });
+        }
+        table
     }
 
     pub fn headings(&self) -> &[String] {

@@ -35,18 +35,12 @@ pub fn read(path: &Path, key: Key<'_>, notes: &mut Vec<String>) -> Result<Rows> 
 
 /// Reads the one visible sheet that has the key among its headings, or else the first that has anything.
 fn read_sheet(path: &Path, key: Key<'_>, notes: &mut Vec<String>) -> Result<Rows> {
-    ensure!(has_extension(path, &READABLE), "save it as .xlsx, or as \"CSV UTF-8\"");
-    refuse_too_large(path)?;
-    let mut workbook: Workbook = open_workbook(path)?;
-    let (mut keyed, mut others) = (Vec::new(), Vec::new());
-    for sheet in workbook.sheets_metadata().to_vec() {
-        if sheet.typ == SheetType::WorkSheet && sheet.visible == SheetVisible::Visible {
-            let start = rows_of(&mut workbook, &sheet.name, MOST_ROWS_ABOVE)?;
-            if start.find_headings(key).is_some() {
-                keyed.push(sheet.name);
-            } else if !start.spans.is_empty() {
-                others.push(sheet.name);
-            }
+    let (mut workbook, mut keyed, mut others) = (open(path)?, Vec::new(), Vec::new());
+    for (name, top) in tops(&mut workbook)? {
+        if top.find_headings(key).is_some() {
+            keyed.push(name);
+        } else if !top.spans.is_empty() {
+            others.push(name);
         }
     }
     if let [first, second, ..] = &keyed[..] {
@@ -72,6 +66,24 @@ fn read_sheet(path: &Path, key: Key<'_>, notes: &mut Vec<String>) -> Result<Rows
         rows.push(row.line, row.cells().chain(std::iter::repeat("")).take(width))?;
     }
     Ok(rows)
+}
+
+pub fn open(path: &Path) -> Result<Workbook> {
+    ensure!(has_extension(path, &READABLE), "save it as .xlsx, or as \"CSV UTF-8\"");
+    refuse_too_large(path)?;
+    Ok(open_workbook(path)?)
+}
+
+/// Each visible sheet's name, and the rows among which its headings must be.
+pub fn tops(workbook: &mut Workbook) -> Result<Vec<(String, Rows)>> {
+    let mut tops = Vec::new();
+    for sheet in workbook.sheets_metadata().to_vec() {
+        if sheet.typ == SheetType::WorkSheet && sheet.visible == SheetVisible::Visible {
+            let top = rows_of(workbook, &sheet.name, MOST_ROWS_ABOVE)?;
+            tops.push((sheet.name, top));
+        }
+    }
+    Ok(tops)
 }
 
 fn refuse_too_large(path: &Path) -> Result<()> {

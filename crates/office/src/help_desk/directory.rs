@@ -1,0 +1,306 @@
+//! Finding a member by anything in their row.
+//!
+//! Every row is held twice: as it is, and folded to bare letters and digits. A search scans the folded text on all
+//! cores. That needs no index, and finds any part of a word.
+
+use std::{
+    collections::HashSet,
+    hash::{BuildHasher, RandomState},
+};
+
+use anyhow::{Result, ensure};
+use icu_normalizer::DecomposingNormalizerBorrowed;
+use memchr::memmem::Finder;
+use parmix_protocol::IssuerId;
+use rayon::prelude::*;
+use serde::Serialize;
+
+use crate::{
+    Folder,
+    issuer::{
+        amendments::{Amendments, Cells},
+        list::{Chunks, List},
+        map::Map,
+        members::Members,
+    },
+    names::normalised,
+    plan::Plan,
+    table::amended_cells,
+};
+
+const BLOCK_ROWS: usize = 4096;
+const MAX_QUERY_BYTES: usize = 256;
+/// No cell can hold it.
+const CELL_BREAK: char = '\0';
+
+/// The members' list, as it was when this was loaded. Each search reads the amendments anew.
+pub struct Directory {
+    headings: Vec<String>,
+    id_column: usize,
+    blocks: Vec<Block>,
+    /// The hash of each normalised id, sorted.
+    ids: Vec<(u64, Place)>,
+    hasher: RandomState,
+}
+
+/// A block, and a row in it.
+type Place = (u32, u32);
+
+#[derive(Default)]
+struct Block {
+    text: String,
+    /// Each cell stands between two [`CELL_BREAK`]s.
+    folded: String,
+    /// Where each row ends in the two.
+    ends: Vec<(usize, usize)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, utoipa::ToSchema)]
+pub struct Found {
+    pub id: String,
+    /// One for each of the [headings](Directory::headings).
+    pub cells: Vec<String>,
+}
+
+/// How well a row matches, best first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Fit {
+    WholeCell,
+    Phrase,
+    Words,
+}
+
+struct Query {
+    cell: Finder<'static>,
+    phrase: Finder<'static>,
+    /// Longest first.
+    words: Vec<Finder<'static>>,
+}
+
+impl Directory {
+    pub fn load(folder: &Folder) -> Result<Self> {
+        let plan = Plan::read(folder)?;
+        // Before a proposal there is no map, and the folder can only be the first issuer's.
+        let issuer = folder
+            .register()
+            .and_then(|register| Map::open(folder, &register))
+            .map_or(IssuerId(0), |map| map.id());
+        let members = Members::of_issuer(&plan, issuer)?;
+        let mut directory = Self {
+            headings: members.head().headings().to_vec(),
+            id_column: members.head().column(&plan.id_column)?,
+            blocks: Vec::new(),
+            ids: Vec::with_capacity(members.row_count()),
+            hasher: RandomState::new(),
+        };
+        members.for_each_chunk("Loading the members", |chunk| {
+            directory.add(chunk);
+            Ok(())
+        })?;
+        directory.ids.par_sort_unstable();
+        Ok(directory)
+    }
+
+    fn add(&mut self, chunk: &List) {
+        for (at, member) in chunk.members().iter().enumerate() {
+            let place = ((self.blocks.len() + at / BLOCK_ROWS) as u32, (at % BLOCK_ROWS) as u32);
+            self.ids.push((self.hasher.hash_one(&member.id[..]), place));
+        }
+        let rows = Vec::from_iter(chunk.table().rows());
+        self.blocks.par_extend(
+            rows.par_chunks(BLOCK_ROWS).map(|rows| Block::of(rows.iter().map(|row| row.cells()))),
+        );
+    }
+
+    pub fn headings(&self) -> &[String] {
+        &self.headings
+    }
+
+    /// The row that is on file for this very id.
+    pub fn member(&self, folder: &Folder, id: &str) -> Result<Option<Found>> {
+        let id = normalised(id);
+        Ok(self.on_file(&id, Amendments::read(folder)?.0.get(&id)))
+    }
+
+    /// Up to `most` members whose rows have all the `words`, whatever their accents, case or punctuation. The member
+    /// with that id comes first, and then the closest matches.
+    pub fn search(&self, folder: &Folder, words: &str, most: usize) -> Result<Vec<Found>> {
+        ensure!(
+            words.len() <= MAX_QUERY_BYTES,
+            "search for fewer words, such as a name and a town"
+        );
+        let (amendments, query, id) =
+            (Amendments::read(folder)?.0, Query::new(words), normalised(words));
+        let outdated =
+            HashSet::<_>::from_iter(amendments.keys().filter_map(|id| self.place_of(id)));
+        let amended = Vec::from_iter(
+            amendments.iter().filter_map(|(id, cells)| self.on_file(id, Some(cells))),
+        );
+        let amended = Block::of(amended.iter().map(|found| found.cells.iter().map(String::as_str)));
+
+        let blocks = self.blocks.par_iter().chain([&amended]).enumerate();
+        let best_of = |(number, block): (usize, &Block)| {
+            let mut hits = block.hits(&query);
+            hits.sort_unstable();
+            let hits = hits.into_iter().map(|(fit, row)| (fit, (number as u32, row as u32)));
+            Vec::from_iter(hits.filter(|(_, place)| !outdated.contains(place)).take(most))
+        };
+        let mut hits: Vec<_> = blocks.flat_map_iter(best_of).collect();
+        hits.sort_unstable();
+
+        let exact = self.on_file(&id, amendments.get(&id));
+        let others = hits.into_iter().map(|(_, (block, row))| {
+            self.found(self.blocks.get(block as usize).unwrap_or(&amended).cells(row as usize))
+        });
+        Ok(exact
+            .clone()
+            .into_iter()
+            .chain(others.filter(|found| Some(found) != exact.as_ref()))
+            .take(most)
+            .collect())
+    }
+
+    fn on_file(&self, id: &str, amendment: Option<&Cells>) -> Option<Found> {
+        let listed = self.place_of(id).and_then(|(block, row)| {
+            Some(Vec::from_iter(self.blocks.get(block as usize)?.cells(row as usize)))
+        });
+        let bare = || {
+            (0..self.headings.len()).map(|at| if at == self.id_column { id } else { "" }).collect()
+        };
+        let cells = listed.or_else(|| amendment.map(|_| bare()))?;
+        Some(self.found(amended_cells(
+            &self.headings,
+            cells.into_iter(),
+            amendment.unwrap_or(&Cells::new()),
+        )))
+    }
+
+    fn place_of(&self, id: &str) -> Option<Place> {
+        let hash = self.hasher.hash_one(id.as_bytes());
+        let alike = self
+            .ids
+            .iter()
+            .skip(self.ids.partition_point(|entry| entry.0 < hash))
+            .take_while(|entry| entry.0 == hash);
+        alike.map(|entry| entry.1).find(|&(block, row)| {
+            let cell = self
+                .blocks
+                .get(block as usize)
+                .and_then(|block| block.cells(row as usize).nth(self.id_column));
+            cell.is_some_and(|cell| normalised(cell) == id)
+        })
+    }
+
+    fn found<'a>(&self, cells: impl Iterator<Item = &'a str>) -> Found {
+        let cells = Vec::from_iter(cells.map(|cell| cell.trim().to_owned()));
+        Found { id: cells.get(self.id_column).cloned().unwrap_or_default(), cells }
+    }
+}
+
+impl Block {
+    fn of<'a>(rows: impl Iterator<Item = impl Iterator<Item = &'a str>>) -> Self {
+        let mut block = Self::default();
+        for cells in rows {
+            block.folded.push(CELL_BREAK);
+            for cell in cells {
+                block.text.push_str(cell);
+                block.text.push(CELL_BREAK);
+                fold(cell, &mut block.folded);
+                block.folded.push(CELL_BREAK);
+            }
+            block.ends.push((block.text.len(), block.folded.len()));
+        }
+        block.text.shrink_to_fit();
+        block.folded.shrink_to_fit();
+        block
+    }
+
+    /// A row's text, and the same folded.
+    fn row(&self, at: usize) -> (&str, &str) {
+        let end_of = |row: Option<usize>| {
+            row.and_then(|row| self.ends.get(row)).copied().unwrap_or_default()
+        };
+        let (start, end) = (end_of(at.checked_sub(1)), end_of(Some(at)));
+        (
+            self.text.get(start.0..end.0).unwrap_or_default(),
+            self.folded.get(start.1..end.1).unwrap_or_default(),
+        )
+    }
+
+    fn cells(&self, row: usize) -> impl Iterator<Item = &str> {
+        self.row(row).0.split_terminator(CELL_BREAK)
+    }
+
+    fn hits(&self, query: &Query) -> Vec<(Fit, usize)> {
+        let (mut hits, mut from) = (Vec::new(), 0);
+        let Some(longest) = query.words.first() else { return hits };
+        while let Some(offset) =
+            self.folded.as_bytes().get(from..).and_then(|rest| longest.find(rest))
+        {
+            let row = self.ends.partition_point(|end| end.1 <= from + offset);
+            hits.extend(query.fit(self.row(row).1).map(|fit| (fit, row)));
+            from = self.ends.get(row).map_or(self.folded.len(), |end| end.1);
+        }
+        hits
+    }
+}
+
+impl Query {
+    fn new(words: &str) -> Self {
+        let folded = |word: &str| {
+            let mut folded = String::new();
+            fold(word, &mut folded);
+            folded
+        };
+        let finder = |text: &String| Finder::new(text).into_owned();
+        let parts = words.split(|it: char| it.is_whitespace() || it == ',').map(folded);
+        let mut words = Vec::from_iter(parts.filter(|word| !word.is_empty()));
+        let phrase = words.concat();
+        words.sort_by(|one, other| (other.len(), other).cmp(&(one.len(), one)));
+        words.dedup();
+        Self {
+            cell: finder(&format!("{CELL_BREAK}{phrase}{CELL_BREAK}")),
+            phrase: finder(&phrase),
+            words: words.iter().map(finder).collect(),
+        }
+    }
+
+    fn fit(&self, folded: &str) -> Option<Fit> {
+        let has = |part: &Finder<'_>| part.find(folded.as_bytes()).is_some();
+        self.words.iter().all(has).then(|| match has(&self.phrase) {
+            true if has(&self.cell) => Fit::WholeCell,
+            true => Fit::Phrase,
+            false => Fit::Words,
+        })
+    }
+}
+
+/// Adds a text's letters and digits to `out`, in lower case and without accents. Unlike a
+/// [skeleton](crate::names::skeleton), it folds a part of a word as it folds the whole.
+fn fold(text: &str, out: &mut String) {
+    if text.is_ascii() {
+        return out.extend(
+            text.chars().filter(char::is_ascii_alphanumeric).map(|it| it.to_ascii_lowercase()),
+        );
+    }
+    for letter in DecomposingNormalizerBorrowed::new_nfkd()
+        .normalize_iter(text.chars())
+        .flat_map(char::to_lowercase)
+    {
+        // Unicode does not take these apart.
+        match letter {
+            'ø' => out.push('o'),
+            'ł' => out.push('l'),
+            'đ' | 'ð' => out.push('d'),
+            'ħ' => out.push('h'),
+            'ı' => out.push('i'),
+            'ς' => out.push('σ'),
+            'æ' => out.push_str("ae"),
+            'œ' => out.push_str("oe"),
+            'ß' => out.push_str("ss"),
+            'þ' => out.push_str("th"),
+            'ʼ' | 'ʻ' => {}
+            _ => out.extend(letter.is_alphanumeric().then_some(letter)),
+        }
+    }
+}

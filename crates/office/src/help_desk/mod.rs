@@ -1,0 +1,154 @@
+//! What a clerk may do. Nothing here returns a code, and every act goes into the [log](crate::log).
+//!
+//! The front says who is acting, as `by`. It must have made sure of that, since the rule of two people rests on it.
+
+mod directory;
+mod requests;
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use parmix_desk::{Done, PseudonymKey, Refusal, Turnout};
+use parmix_protocol::Reason;
+use serde::Serialize;
+
+pub use self::{
+    directory::{Directory, Found},
+    requests::{Change, Ticket, confirm, decline, pending, request},
+};
+use crate::{
+    Folder,
+    issuer::{
+        self,
+        desk::{Named, Setback, Visit},
+        map,
+    },
+    log::{self, Act, Authors, Entry, Log, Step, Subject},
+    source::block_on,
+};
+
+/// A member is waiting on the telephone.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// What came of an act.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, utoipa::ToSchema)]
+#[serde(tag = "kind", rename_all = "kebab-case")]
+#[schema(as = DeskOutcome)]
+pub enum Outcome {
+    /// With two issuers, an addition or a revocation takes effect once the other has made it too.
+    Done,
+    /// The answer to a look-up.
+    Found { standing: Standing },
+    /// `why` is a clause for the clerk to read.
+    Refused { why: String },
+    /// The servers gave no certain answer, and a change may yet be made. Trying again is safe.
+    Uncertain,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, utoipa::ToSchema)]
+#[serde(rename_all = "kebab-case")]
+#[schema(as = MemberStanding)]
+pub enum Standing {
+    Voted,
+    OnPaper,
+    NotVoted,
+    /// No vote has been called yet.
+    OnRoll,
+    /// The second issuer has yet to add them.
+    HalfAdded,
+    Revoked,
+}
+
+/// A line of the log.
+#[derive(Serialize, utoipa::ToSchema)]
+pub struct Logged {
+    #[serde(flatten)]
+    pub entry: Entry,
+    /// `None` once the key for pseudonyms is destroyed.
+    pub subject: Option<Subject>,
+}
+
+/// Whether a member has voted.
+pub fn look_up(folder: &Folder, by: &str, id: &str) -> Result<Outcome> {
+    let mut found = block_on(issuer::look_up::look_up(folder, &visit(id)))?;
+    log::append(
+        folder,
+        &[Entry::new(
+            &key(folder)?,
+            &Authors::alone(by),
+            Act::LookUp,
+            Step::Done,
+            &Subject::member(id),
+        )?],
+    )?;
+    Ok(Outcome::of(found.outcomes.pop().context("a look-up had no outcome")?))
+}
+
+/// The folder's log, oldest first, with whom each line is about.
+pub fn history(folder: &Folder) -> Result<Vec<Logged>> {
+    let key = folder.has(map::KEY_FILE)?.then(|| key(folder)).transpose()?;
+    let opened = |entry: Entry| Logged {
+        subject: key.as_ref().and_then(|key| entry.subject(key)),
+        // Beside an id, this would lead to the member's slot on the public board.
+        entry: entry.without_change(),
+    };
+    Ok(Log::of_folder(folder)?.entries.into_iter().map(opened).collect())
+}
+
+fn key(folder: &Folder) -> Result<PseudonymKey> {
+    Ok(PseudonymKey(*map::read_secret(folder, map::KEY_FILE)?))
+}
+
+fn visit(id: &str) -> Visit {
+    Visit { members: Named::Ids(vec![id.to_owned()]), manifest: None, patience: PATIENCE }
+}
+
+impl Outcome {
+    fn of(outcome: Result<Done, Setback>) -> Self {
+        match outcome {
+            Ok(Done::Found { turnout, .. }) => Self::Found { standing: turnout.into() },
+            Ok(_) => Self::Done,
+            Err(Setback::Refused(refusal)) => Self::Refused { why: in_words(refusal) },
+            Err(_) => Self::Uncertain,
+        }
+    }
+}
+
+impl From<Turnout> for Standing {
+    fn from(turnout: Turnout) -> Self {
+        match turnout {
+            Turnout::Voted => Self::Voted,
+            Turnout::OnPaper(_) => Self::OnPaper,
+            Turnout::NotYet | Turnout::Abstained => Self::NotVoted,
+            Turnout::Entitled => Self::OnRoll,
+            Turnout::HalfAdded => Self::HalfAdded,
+            Turnout::Revoked => Self::Revoked,
+        }
+    }
+}
+
+fn in_words(refusal: Refusal) -> String {
+    match refusal {
+        Refusal::Stranger => "there is no such member".into(),
+        Refusal::OtherSpelling(other) => format!(
+            "there is a member {}, who may be the same person",
+            String::from_utf8_lossy(&other)
+        ),
+        Refusal::HasSlot(_) => "this member is on the roll already".into(),
+        Refusal::Revoked => "this member has been revoked".into(),
+        Refusal::Voted => {
+            "this member has voted, so nothing can be changed while the vote is open".into()
+        }
+        Refusal::OnPaper(_) => {
+            "this member votes on paper, so nothing can be changed until the vote closes".into()
+        }
+        Refusal::Superseded => "this was carried out, and a later change has undone it".into(),
+        Refusal::DamagedMap => {
+            format!("{} is damaged; an officer must put back a backup of it", map::PEOPLE_FILE)
+        }
+        Refusal::Full => "there is no place left for a late member here".into(),
+        Refusal::AwaitsOtherIssuer => "the first issuer must add this member first".into(),
+        Refusal::Board(Reason::Closed) => "the register's term has ended".into(),
+        Refusal::Board(reason) => reason.to_string(),
+    }
+}

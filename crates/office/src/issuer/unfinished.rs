@@ -1,0 +1,93 @@
+//! What tells a reissue that is run again from one for a new loss: whether the last run handed its codes over.
+//!
+//! A reissue that the clerk does not name is named after the code that it voids, and a note keeps that name until the
+//! new code is handed over. The note decides only whether a code is shown again or replaced. Losing it costs one
+//! reissue, and never leaves a lost code valid.
+
+use std::{collections::BTreeMap, io::ErrorKind, path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result};
+use parmix_crypto::Digest;
+use parmix_desk::{Done, Refusal, Request};
+use parmix_server::durable::{UNFINISHED, remove_durably, write_secret};
+
+use super::desk::{Counter, Setback, each};
+use crate::files;
+
+/// After this, a reissue for one member is taken for a new loss, since another desk may have finished the last one. A
+/// list's note does not lapse: some of its codes may be in the post.
+const LAPSES_AFTER: Duration = Duration::from_secs(3600);
+
+pub struct Note {
+    path: PathBuf,
+}
+
+/// Names each reissue, and notes the names on the disk. One that cannot be named must not be sent.
+///
+/// The note is for exactly these members, so a list that was left unfinished has no say in a later reissue for one of them.
+pub(super) async fn name(
+    counter: &Counter,
+    requests: Vec<Request>,
+) -> Result<(Note, Vec<Result<Request, Setback>>)> {
+    let desk = counter.desk();
+    let hashed =
+        |bytes: &[u8]| Digest::tagged("parmix v4 unfinished reissue", &[&desk.key().0, bytes]);
+    let mut ids = Vec::from_iter(requests.iter().map(|request| &request.id));
+    ids.sort_unstable();
+    let path = counter
+        .plan
+        .folder
+        .path(format!("{UNFINISHED}reissue-{:.32}", hashed(&borsh::to_vec(&ids)?)));
+    let mut names: BTreeMap<Digest, String> = match std::fs::read(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => BTreeMap::new(),
+        bytes => borsh::from_slice(&bytes?).with_context(|| {
+            format!(
+                "{} is damaged; remove it, and send only the codes of the next run",
+                path.display()
+            )
+        })?,
+    };
+
+    let age =
+        path.metadata().and_then(|file| file.modified()).ok().and_then(|time| time.elapsed().ok());
+    if requests.len() == 1 && age.is_some_and(|age| age > LAPSES_AFTER) {
+        names.clear();
+    }
+
+    let named = each(requests, async |request| {
+        if let Some(name) = names.get(&hashed(&request.id)) {
+            return Ok(Request { name: name.clone(), ..request });
+        }
+        let inquiry = desk.inquiry(&request).map_err(|damage| Setback::Refused(damage.into()))?;
+        let findings = counter.register.inquire(&inquiry, 0).await;
+        let facts = findings.map_err(|error| Setback::Unknown(format!(" ({error})")))?.facts;
+        Ok(Request {
+            name: desk.name_for_reissue(&request, &facts).map_err(Setback::Refused)?,
+            ..request
+        })
+    });
+    let named = named.await;
+    names.extend(named.iter().flatten().map(|request| (hashed(&request.id), request.name.clone())));
+    write_secret(&path, &borsh::to_vec(&names)?).with_context(|| files::cannot_write(&path))?;
+    Ok((Note { path }, named))
+}
+
+impl Note {
+    /// The codes have reached the clerk, so the next reissue for these members is for a new loss.
+    pub fn finish(self) -> Result<()> {
+        match remove_durably(&self.path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            removed => removed.with_context(|| format!("cannot remove {}", self.path.display())),
+        }
+    }
+}
+
+/// Whether the clerk has cause to run the same reissue again, which then must not void the codes that it has given.
+pub(super) fn calls_for_a_repeat(outcomes: &[Result<Done, Setback>]) -> bool {
+    let has_codes = outcomes.iter().any(Result::is_ok);
+    outcomes.iter().any(|outcome| match outcome {
+        Ok(_) | Err(Setback::Refused(Refusal::Superseded)) => false,
+        Err(Setback::Refused(_)) => has_codes,
+        Err(_) => true,
+    })
+}

@@ -1,0 +1,114 @@
+//! The help desks' logs, held against the changes that a record has.
+
+use std::collections::{HashMap, HashSet};
+
+use anyhow::Result;
+use parmix_crypto::MemberId;
+use parmix_protocol::{Action, Change, Entry as BoardEntry, Stage};
+use parmix_record::Verified;
+use serde::Serialize;
+
+use crate::log::{self, Act, Entry, Log, Step};
+
+#[derive(Default, Serialize)]
+pub struct Accounts {
+    /// The record's changes that one person asked for and another confirmed.
+    pub by_two: usize,
+    pub by_one: usize,
+    pub unlogged: Vec<Unlogged>,
+    /// Changes that a log calls done before the cutoff, and that the record lacks.
+    pub unrecorded: Vec<Unrecorded>,
+    /// These two kinds of act leave nothing on the board.
+    pub resends: usize,
+    pub addresses: usize,
+    pub unreadable: usize,
+}
+
+#[derive(Serialize)]
+pub struct Unlogged {
+    pub issuer: usize,
+    pub act: Act,
+    pub voter_number: MemberId,
+}
+
+#[derive(Serialize)]
+pub struct Unrecorded {
+    pub act: Act,
+    pub at_ms: u64,
+}
+
+impl Accounts {
+    pub fn of(verified: &Verified, log: &Log) -> Result<Self> {
+        let (progress, round) = (verified.record().progress(), verified.record().round().id());
+        let at = |step| log.entries.iter().filter(move |entry| entry.step == step);
+        let mut accounts = Self {
+            resends: at(Step::Done).filter(|entry| entry.act == Act::Resend).count(),
+            addresses: at(Step::Done).filter(|entry| entry.act == Act::Address).count(),
+            unreadable: log.unreadable,
+            ..Self::default()
+        };
+        let (mut begun, mut recorded) = (HashMap::<_, Vec<&Entry>>::new(), HashSet::new());
+        for entry in at(Step::Begun) {
+            begun.entry(entry.change.clone()).or_default().push(entry);
+        }
+
+        for change in changes(verified)? {
+            let name = match (change.stamp, change.action) {
+                (Some(stamp), _) => log::name_of_request(stamp.request),
+                (None, Action::Mark(stub)) => log::name_of_mark(round, stub),
+                (None, _) => String::new(),
+            };
+            // One act accounts for one change, though two members' marks may name one stub.
+            match begun.get_mut(&Some(name.clone())).and_then(Vec::pop) {
+                Some(entry) if entry.authors.second.is_some() => accounts.by_two += 1,
+                Some(_) => accounts.by_one += 1,
+                None => accounts.unlogged.push(Unlogged {
+                    issuer: change.issuer.index(),
+                    act: act_of(change.action),
+                    voter_number: change.member,
+                }),
+            }
+            recorded.insert(name);
+        }
+
+        // An aborted round may have ended before it had copied the register's changes.
+        let until_ms = if progress.stage() == Stage::Aborted { 0 } else { progress.cutoff_ms() };
+        for &Entry { act, at_ms, ref change, .. } in
+            at(Step::Done).filter(|entry| entry.at_ms < until_ms)
+        {
+            let Some(name) = change else { continue };
+            let is_of_another_round = act == Act::Paper && !name.starts_with(&round.to_string());
+            if !recorded.contains(name) && !is_of_another_round {
+                accounts.unrecorded.push(Unrecorded { act, at_ms });
+            }
+        }
+        Ok(accounts)
+    }
+}
+
+fn changes(verified: &Verified) -> Result<Vec<Change>> {
+    let (record, mut changes) = (verified.record(), Vec::new());
+    // The board has every ballot too, so it is read only if need be.
+    if verified.result().changes.is_some() {
+        for block in record.blocks()? {
+            for bytes in block?.entries() {
+                if let Ok(BoardEntry::Change(change)) =
+                    BoardEntry::parse_in(record.round(), record.extent(), bytes.clone())
+                {
+                    changes.push(change.body);
+                }
+            }
+        }
+    }
+    Ok(changes)
+}
+
+fn act_of(action: Action) -> Act {
+    match action {
+        Action::Issue(_) => Act::Reissue,
+        Action::Revoke => Act::Revoke,
+        Action::Mark(_) | Action::MarkWithoutStub => Act::Paper,
+        Action::Add { .. } => Act::Add,
+        Action::Move { .. } => Act::Move,
+    }
+}
