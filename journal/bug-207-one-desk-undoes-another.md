@@ -1,6 +1,6 @@
 # Bug 207: one desk undid another's work, and said nothing
 
-2027-01-08. Replaced by [a desk with no memory](a-desk-with-no-memory.md).
+2027-01-08. Replaced by [a desk with no memory](a-desk-with-no-memory.md) and [the help desk's log](the-help-desks-log.md).
 
 **How it showed.** A member asked two desks about one lost letter. The second reissue voided the code that the first had just sent. Running `issuer add` again printed a late member's live code to whoever ran it.
 The report told the scrutineer to compare the changes with the issuers' logs, which do not exist.

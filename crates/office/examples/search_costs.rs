@@ -1,4 +1,4 @@
-//! Times the help desk's search in a vote's folder.
+//! Times the help desk's search in a vote's folder. `awk -v N=2400000 -f long_list.awk` prints a list for it.
 //!
 //!     cargo run --release --example search_costs -- FOLDER "ann lee" 1041
 
