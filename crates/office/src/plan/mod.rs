@@ -33,7 +33,9 @@ use self::{
     questions::Asked,
     turnout::{Limits, Turnout},
 };
-pub use self::{faults::About, questions::option_called, roles::Role, series::Vote, times::LEAST_PERIODS};
+pub use self::{
+    faults::About, questions::option_called, roles::Role, series::Vote, times::LEAST_PERIODS,
+};
 use crate::{Folder, Refusal, files};
 
 pub const FILE: &str = "round.toml";
