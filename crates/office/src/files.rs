@@ -16,6 +16,7 @@ use zeroize::Zeroizing;
 
 pub const MANIFEST: &str = "manifest.json";
 pub const REGISTER: &str = "register.json";
+pub const SUCCESSOR: &str = "successor.json";
 pub const SERIES: &str = "series.json";
 /// The folder to which `parmix finish` fetches the record.
 pub const RECORD: &str = "record";

@@ -15,7 +15,7 @@ use parmix_protocol::{
 
 use crate::{
     Refusal,
-    files::{self, MANIFEST, REGISTER, SERIES},
+    files::{self, MANIFEST, REGISTER, SERIES, SUCCESSOR},
 };
 
 /// Where work reports while it runs. Any thread may call it.
@@ -94,6 +94,21 @@ impl Folder {
     pub fn register(&self) -> Result<Register> {
         ensure!(self.has(REGISTER)?, Refusal::NotProposed { file: REGISTER });
         Register::parse(&self.read(REGISTER)?).with_context(|| format!("cannot use {REGISTER}"))
+    }
+
+    /// The register that has the folder's roll now, as far as the folder has been told.
+    pub fn latest_register(&self) -> Result<Register> {
+        let first = self.register()?;
+        if !self.has(SUCCESSOR)? {
+            return Ok(first);
+        }
+        let successor = Register::parse(&self.read(SUCCESSOR)?)
+            .with_context(|| format!("cannot use {SUCCESSOR}"))?;
+        ensure!(
+            successor.line() == first.line(),
+            "{SUCCESSOR} is of another roll than {REGISTER}; ask the organiser for the right one"
+        );
+        Ok(successor)
     }
 
     /// The series that was proposed from here.

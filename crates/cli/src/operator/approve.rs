@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use parmix_crypto::{Digest, RoundId};
+use parmix_office::organiser::line;
 use parmix_protocol::{
     Round,
     federation::{Document, Kind, OnRegister, Terms},
@@ -17,7 +18,7 @@ use parmix_server::{
 use serde_json::{Value, json};
 
 use super::{
-    backup, hand_over,
+    backup,
     place::{ALL_KINDS, NodeRound},
     rounds::{is_over, on_the_board, stage},
 };
@@ -135,7 +136,7 @@ fn about_register(folder: &Folder, register: &Register) -> Result<String> {
     if folder.register(register.id()).awaits_succession()
         && let Some(old) = folder.predecessor_of(register)?
     {
-        words += &hand_over::differences(&old.read()?, register);
+        words += &line::differences(&old.read()?, register);
     }
     Ok(words)
 }

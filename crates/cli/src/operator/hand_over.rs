@@ -3,7 +3,7 @@
 use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::{Context, Result, ensure};
-use parmix_client::printable;
+use parmix_office::organiser::line::differences;
 use parmix_protocol::register::Register;
 use serde_json::json;
 
@@ -42,25 +42,4 @@ pub fn run(Args { node, to, output }: &Args) -> Result<ExitCode> {
     let words =
         "Agreed. Keep the node running until the organiser says that the new register has started.";
     output.done(json!({"successor": id}), words)
-}
-
-/// What passing the roll on changes, for the operator who is asked to agree.
-pub fn differences(old: &Register, successor: &Register) -> String {
-    let mut words = format!(
-        "\nThe handover\n  THE ROLL PASSES FOR GOOD from register {:.12} to register {:.12}, once {} of the old servers agree.\n  \
-         Members keep their codes. Any {} of the {} new servers together can then read every new ballot.\n",
-        old.id(),
-        successor.id(),
-        old.approvals_needed(),
-        successor.threshold(),
-        successor.server_count(),
-    );
-    for (verb, these, others) in [("Leaves", old, successor), ("Joins ", successor, old)] {
-        for node in these.file().nodes().filter(|&node| others.file().nodes().all(|it| it != node))
-        {
-            let (name, url) = (printable(&node.name), printable(&node.url));
-            words += &format!("  {verb}  key {:.16}  {name}  {url}\n", node.key);
-        }
-    }
-    words
 }

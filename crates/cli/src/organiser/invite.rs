@@ -74,6 +74,9 @@ pub fn run(&Args { unapproved, output }: &Args) -> Result<ExitCode> {
             let Written { document, pages, letters, .. } = &*written;
             let mut words = pages.as_ref().map(|pages| format!("{pages}\n")).unwrap_or_default();
             match letters {
+                Letters::OfEarlierVote => {
+                    words += "The members keep their letters. The nodes have changed, so these pages must replace those of the first vote before this one opens.";
+                }
                 Letters::Forgotten => {
                     words += "The letters were made, and their secret is destroyed. To replace one, run `parmix issuer reissue`.";
                 }

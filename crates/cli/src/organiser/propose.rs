@@ -101,7 +101,7 @@ fn send(ready: &Ready, output: Output) -> Result<ExitCode> {
     };
     let Sent { holders, is_spread, is_approved_by_all } = ready.send(show)?;
     let (register, document, id) = (ready.register(), ready.document(), ready.document().id());
-    let mut next = if !ready.needs_letters() {
+    let mut next = if !ready.needs_pages() {
         "Next: tell the members, whose letters work for this too.".to_owned()
     } else {
         "Next: `parmix invite`.".to_owned()

@@ -14,7 +14,7 @@ pub struct Federation {
     pub nodes: Vec<Option<Running>>,
     pub bodies: Vec<Desk>,
     temp: TempDir,
-    _ports: Ports,
+    ports: Ports,
 }
 
 impl Federation {
@@ -57,7 +57,39 @@ impl Federation {
             nodes.push(Some(body.start("serve")));
         }
         bodies.iter().for_each(|body| body.wait_for(r#"curl -f "$URL/healthz""#));
-        Self { nodes, bodies, temp, _ports: ports }
+        Self { nodes, bodies, temp, ports }
+    }
+
+    /// Makes a second federation, in which these bodies have new nodes at new addresses. Returns their old ones.
+    pub fn replace_bodies<const N: usize>(
+        &mut self,
+        moved: [usize; N],
+    ) -> [(Desk, Option<Running>); N] {
+        let organiser = self.desk("organiser");
+        let leavers = moved.map(|number| {
+            let (old, mut new) = (self.bodies[number].clone(), self.bodies[number].clone());
+            new.dir = self.desk(&format!("new-{number}")).dir;
+            ["fullchain.pem", "privkey.pem"]
+                .into_iter()
+                .for_each(|file| old.send(file, &new, file));
+            new.set("PORT", self.ports.reserve_run(2).unwrap().port());
+            new.set("URL", format!("https://{}", self.ports.reserve().unwrap()));
+            new.follow("init");
+            new.send("node/public.json", &organiser, &format!("{}.json", BODIES[number]));
+            self.bodies[number] = new;
+            (old, self.nodes[number].take())
+        });
+        let said = organiser.follow("second-federation");
+        for (body, node) in self.bodies.iter_mut().zip(&mut self.nodes) {
+            body.wait_for("test ! -e node/rounds/*/approved -o -e node/rounds/*/retired");
+            *node = None;
+            organiser.send("federation-2/federation.json", body, "federation.json");
+            body.set("FEDERATION", announced(&said, "Federation "));
+            body.follow("join");
+            *node = Some(body.start("serve"));
+            body.wait_for(r#"curl -f "$URL/healthz""#);
+        }
+        leavers
     }
 
     /// Proposes a round from a new folder of the organiser's, and returns that.

@@ -9,8 +9,9 @@ use std::{
 
 use rustix::process::{Pid, Signal, kill_process};
 
-const GUIDES: [&str; 6] = [
+const GUIDES: [&str; 7] = [
     include_str!("../../../../docs/elections.md"),
+    include_str!("../../../../docs/changing-bodies.md"),
     include_str!("../../../../docs/meeting.md"),
     include_str!("../../../../docs/help-desk.md"),
     include_str!("../../../../docs/operator.md"),
@@ -54,7 +55,7 @@ pub struct Running(Child);
 impl Desk {
     /// `authority` is the only certificate that this person trusts.
     pub fn new(dir: PathBuf, authority: &Path) -> Self {
-        fs::create_dir(&dir).unwrap();
+        fs::create_dir_all(&dir).unwrap();
         let programs = Path::new(env!("CARGO_BIN_EXE_parmix")).parent().unwrap();
         let variables = [
             ("PATH", format!("{}:{}", programs.display(), std::env::var("PATH").unwrap())),

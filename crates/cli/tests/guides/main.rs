@@ -23,6 +23,7 @@ mod paper;
 mod reruns;
 mod rulebook;
 mod series;
+mod successors;
 mod wording;
 
 use std::fs;

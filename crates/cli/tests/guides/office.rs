@@ -109,7 +109,10 @@ pub fn open(federation: &Federation) {
 /// Casts a ballot with one link, or one of each issuer. Returns whether it got a receipt, and was not refused.
 #[track_caller]
 pub fn votes(desk: &Desk, links: &[&str]) -> bool {
-    let submit = format!("parmix submit {} --answer Yes --patience 500", links.join(" --and "));
+    let submit = format!(
+        "parmix submit {} --answer Yes --patience 500 ${{OPTIONS:-}}",
+        links.join(" --and ")
+    );
     let receipt = r#"--receipt "$(mktemp -u -p .)""#;
     desk.expect(0, &format!("{submit} {receipt} && echo COUNTED || test $? = 3"))
         .contains("COUNTED")

@@ -88,8 +88,9 @@ impl Counter {
             "the help desk works in {}, for all its votes",
             plan.home().display()
         );
-        let (list, register) = (visit.list(&plan)?, Arc::new(folder.register()?));
-        let own = folder.has(MANIFEST)?.then(|| folder.path(MANIFEST));
+        let (list, register) = (visit.list(&plan)?, Arc::new(folder.latest_register()?));
+        let is_own_register = folder.register()?.id() == register.id();
+        let own = (is_own_register && folder.has(MANIFEST)?).then(|| folder.path(MANIFEST));
         let mut round = None;
         if let Some(path) = visit.manifest.as_deref().or(own.as_deref()) {
             let read = files::read_round(path)?;

@@ -96,7 +96,7 @@ async fn are_all_votes_over(folder: &Folder) -> Result<bool> {
     if is_of_version_3(folder)? {
         return Ok(true);
     }
-    let register = Arc::new(folder.register()?);
+    let register = Arc::new(folder.latest_register()?);
     if unix_ms() >= register.file().ends_ms {
         return Ok(true);
     }

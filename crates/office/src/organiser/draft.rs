@@ -11,13 +11,14 @@ use parmix_protocol::{
     Roll, Round,
     federation::{Document, Kind, OnRegister, RoundKeys, Terms},
     manifest::Manifest,
-    register::{Register, RegisterError, Series},
+    register::{Previous, Register, RegisterError, RegisterFile, Series},
     store::RollStore,
 };
 use parmix_server::unix_ms;
 
 use super::{
     chair_folder,
+    line::Line,
     office::{OfVote, Office, Proposed},
 };
 use crate::{
@@ -106,17 +107,23 @@ impl Draft {
         if !has_issuers(plan, &self.register) || plan.times(at_ms).is_err() {
             return Ok(false);
         }
-        let register = home_register(plan)?.unwrap_or_else(|| self.register.clone());
         let manifest = unplaced(plan, office, &terms.keys, at_ms)?;
-        Ok(placed(plan, manifest, &register, self.manifest().follows, chair_folder::own_key)?.id()
+        Ok(placed(plan, manifest, &self.register, self.manifest().follows, chair_folder::own_key)?
+            .id()
             == self.document.id())
     }
 }
 
 impl Unsent {
     /// The plan's proposal, after the others of its `vote`. It stays on the folder's register if it can, and must once
-    /// that `has_letters`.
-    pub fn new(plan: &Plan, office: &Office, vote: &[OfVote], has_letters: bool) -> Result<Self> {
+    /// that `has_letters`. A later vote goes where its `line` says.
+    pub(super) fn new(
+        plan: &Plan,
+        office: &Office,
+        vote: &[OfVote],
+        has_letters: bool,
+        line: Option<&Line>,
+    ) -> Result<Self> {
         let last = vote.last();
         // The order of a vote's proposals must not hang on this machine's clock.
         let at_ms = unix_ms().max(last.map_or(0, |last| last.on.at_ms + 1));
@@ -126,20 +133,40 @@ impl Unsent {
             keys = office.choose_keys(times.latest_cutoff_ms, &keys)?;
         }
         let (manifest, mut notes) = (unplaced(plan, office, &keys, at_ms)?, Vec::new());
-        let register = match register_to_keep(plan, office, &manifest, has_letters)? {
-            Some(register) => register,
-            None => {
-                let (federation, begin_by_ms) = (&office.federation, times.deal_by_ms);
-                let founding_keys = office.choose_keys(begin_by_ms.max(at_ms), &keys)?;
-                let ends_ms = plan.term_end(begin_by_ms, at_ms)?;
-                let file = federation.register_for(&manifest, &founding_keys, begin_by_ms, ends_ms);
-                let register =
-                    Arc::new(Register::new(file.clone()).with_context(plan::cannot_use)?);
-                let document = Document::Register(register.clone());
-                let terms = checked_terms(office, founding_keys, &document, None)?;
-                notes.push(Proposed { terms, issuer: None, register: Some(file) });
-                register
+        let mut found = |succeeds: Option<(&Register, Previous)>| {
+            let (federation, begin_by_ms) = (&office.federation, times.deal_by_ms);
+            let founding_keys = office.choose_keys(begin_by_ms.max(at_ms), &keys)?;
+            let ends_ms = plan.term_end(begin_by_ms, at_ms)?;
+            let mut file = federation.register_for(&manifest, &founding_keys, begin_by_ms, ends_ms);
+            if let Some((old, previous)) = succeeds {
+                let RegisterFile { members, roll, issuing, constituencies, ends_ms, .. } =
+                    old.file().clone();
+                file = RegisterFile {
+                    members,
+                    roll,
+                    issuing,
+                    constituencies,
+                    ends_ms,
+                    previous: Some(previous),
+                    ..file
+                };
             }
+            let register = Arc::new(Register::new(file.clone()).with_context(plan::cannot_use)?);
+            let document = Document::Register(register.clone());
+            let terms = checked_terms(office, founding_keys, &document, None)?;
+            notes.push(Proposed { terms, issuer: None, register: Some(file) });
+            anyhow::Ok(register)
+        };
+        let present = match line {
+            Some(&Line { ref register, to_succeed: Some(previous) }) => {
+                Some(found(Some((register, previous)))?)
+            }
+            Some(Line { register, .. }) => Some(register.clone()),
+            None => home_register(plan)?,
+        };
+        let register = match register_to_keep(present, plan, office, &manifest, has_letters)? {
+            Some(register) => register,
+            None => found(None)?,
         };
         // Mistakes in these would otherwise show only after every body has approved.
         open_roll(plan, &register)?;
@@ -200,12 +227,13 @@ fn has_issuers(plan: &Plan, register: &Register) -> bool {
 }
 
 fn register_to_keep(
+    present: Option<Arc<Register>>,
     plan: &Plan,
     office: &Office,
     manifest: &Manifest,
     has_letters: bool,
 ) -> Result<Option<Arc<Register>>> {
-    let Some(register) = home_register(plan)? else {
+    let Some(register) = present else {
         anyhow::ensure!(
             !has_letters,
             Refusal::LettersOfNoRegister {

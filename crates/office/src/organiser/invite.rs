@@ -68,6 +68,8 @@ pub struct Written {
 #[derive(Serialize)]
 #[serde(tag = "kind", rename_all = "kebab-case")]
 pub enum Letters {
+    /// Those of an earlier vote serve.
+    OfEarlierVote,
     /// They were made before, and their secret is destroyed.
     Forgotten,
     /// The round has closed.
@@ -83,7 +85,8 @@ pub enum Letters {
 pub fn invite(folder: &Folder, unapproved: bool) -> Result<Invited> {
     let _lock = folder.lock()?;
     let plan = Plan::read(folder)?;
-    if let Some(home) = plan.register {
+    let is_on_successor = folder.register().is_ok_and(|it| it.file().previous.is_some());
+    if let Some(home) = plan.register.clone().filter(|_| !is_on_successor) {
         return Ok(Invited::NotNeeded { home });
     }
     let Some(draft) = Draft::own(folder)? else {
@@ -92,8 +95,9 @@ pub fn invite(folder: &Folder, unapproved: bool) -> Result<Invited> {
     };
     let (register, id) = (&draft.register, draft.document.id());
     let has_given_letters = roll::has_given_letters(folder)?;
-    let (map, hosts) = (Map::open(folder, register)?, plan.hosts(draft.manifest())?);
-    let is_organiser = map.id() == IssuerId(0);
+    let map = plan.register.is_none().then(|| Map::open(folder, register)).transpose()?;
+    let hosts = plan.hosts(draft.manifest())?;
+    let is_organiser = map.as_ref().is_none_or(|map| map.id() == IssuerId(0));
     if is_organiser && !has_given_letters {
         let office = Office::open(&plan)?;
         if let Some(last) = office.vote(draft::own_issuer(&plan), None)?.last() {
@@ -130,14 +134,15 @@ pub fn invite(folder: &Folder, unapproved: bool) -> Result<Invited> {
 
     let write_pages = || pages::write(&plan, propose::basis(&draft), &hosts, found.key_receipt);
     let pages = is_organiser.then(write_pages).transpose()?;
-    let letters = if roll::letters_are_forgotten(folder)? {
-        Letters::Forgotten
-    } else if found.is_closed {
-        Letters::TooLate
-    } else {
-        let credentials = Credentials::checked(&plan, register, &map)?;
-        let left_out = credentials.write_letters(&plan, &found.occasion, &hosts)?;
-        Letters::Written { are_printable: plan.printed_letters, left_out }
+    let letters = match &map {
+        None => Letters::OfEarlierVote,
+        Some(_) if roll::letters_are_forgotten(folder)? => Letters::Forgotten,
+        Some(_) if found.is_closed => Letters::TooLate,
+        Some(map) => {
+            let credentials = Credentials::checked(&plan, register, map)?;
+            let left_out = credentials.write_letters(&plan, &found.occasion, &hosts)?;
+            Letters::Written { are_printable: plan.printed_letters, left_out }
+        }
     };
     let changes_from_ms = register.file().begin_by_ms;
     Ok(Invited::Written(Box::new(Written {

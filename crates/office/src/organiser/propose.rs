@@ -24,6 +24,7 @@ use super::{
     chair_folder,
     draft::{self, Draft, Unsent},
     explain::{self, Explanation},
+    line::{self, Line},
     office::{OfVote, Office, Proposed},
     pages,
 };
@@ -161,18 +162,27 @@ pub fn prepare(folder: &Folder, &Request { replaces, tell_of_lost }: &Request) -
     }
 
     let vote = office.vote(draft::own_issuer(&plan), replaces)?;
-    if let Some(draft) = Draft::own(folder)?
-        && stands(&draft, &plan, &office, &vote)?
-    {
-        return Ok(Prepared::Unchanged(Box::new(Ready { plan, office, draft, _turn })));
+    let home = plan.register.as_ref().map(|_| Folder::silent(plan.home()));
+    let line = home.map(|home| Line::find(&home, &office)).transpose()?;
+    if let Some(draft) = Draft::own(folder)? {
+        if line.as_ref().is_some_and(|line| !line.keeps(&draft.register)) {
+            // Another federation's notes know nothing of this folder's vote.
+            let id = draft.document.id();
+            refuse_if_held(id, Board::of(&draft.register)?.certain_standing(id)?)?;
+        } else if stands(&draft, &plan, &office, &vote)? {
+            return Ok(Prepared::Unchanged(Box::new(Ready { plan, office, draft, _turn })));
+        }
     }
-    let unsent = Unsent::new(&plan, &office, &vote, has_letters)?;
+    let unsent = Unsent::new(&plan, &office, &vote, has_letters, line.as_ref())?;
     let to_withdraw = check_earlier(&office, &vote, &unsent.draft)?;
     for name in [RECORD, RESULT, TOTALS] {
         ensure!(!folder.has(name)?, Refusal::LeftOver { name });
     }
     let has_papers = may_have_papers(&office, &vote)?;
-    let review = review(&plan, list.as_ref(), &unsent, vote.last(), has_papers)?;
+    let mut review = review(&plan, list.as_ref(), &unsent, vote.last(), has_papers)?;
+    if let Some(Line { register, to_succeed: Some(_) }) = &line {
+        review.words += &line::differences(register, &unsent.draft.register);
+    }
     let ready = Ready { plan, office, draft: unsent.draft, _turn };
     Ok(Prepared::New(Box::new(Proposal { review, ready, notes: unsent.notes, to_withdraw })))
 }
@@ -279,7 +289,7 @@ fn review(
     if let Some(OfVote { id, on }) = last {
         let what = draft.document.kind().noun();
         notes += &format!("\nThis replaces {what} {id:.12}. Every body must approve again.\n");
-        notes += if on.register == draft.register.id() {
+        notes += if on.register == draft.register.id() || plan.register.is_some() {
             "Any letters stay valid, and so does every change to the roll. Any paper ballots that were handed out become void.\n"
         } else {
             "It takes a new register. If any copy of this folder has made letters, they stop working: say no.\n"
@@ -314,10 +324,18 @@ impl Ready {
         self.plan.register.is_none()
     }
 
+    /// Pages know the nodes of one register, so a successor needs its own.
+    pub fn needs_pages(&self) -> bool {
+        self.needs_letters() || self.register().file().previous.is_some()
+    }
+
     /// Sends it to every node. `heard` is told each one's answer as it comes.
     pub fn send(&self, heard: impl FnMut(&NodeAnswer)) -> Result<Sent> {
         if let Document::Series(series) = self.document() {
             chair_folder::equip(&self.plan.folder, self.register(), series)?;
+        }
+        if self.plan.register.is_some() {
+            line::note(&Folder::silent(self.plan.home()), self.register())?;
         }
         block_on(send(self, heard))
     }

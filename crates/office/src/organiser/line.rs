@@ -1,0 +1,155 @@
+//! Which register of a line a later vote belongs on, and when it needs a successor (spec 5.8).
+//!
+//! The folder with the roll keeps each successor that was proposed in `successors/`, and the latest as `successor.json`,
+//! which the desks use. Those files only say where to ask: an old board alone says who has its roll.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use parmix_client::printable;
+use parmix_crypto::Digest;
+use parmix_protocol::register::{Previous, Register, RegisterId};
+use parmix_server::durable::create_dir_durably;
+
+use super::office::Office;
+use crate::{
+    Folder,
+    board::Board,
+    files::{self, SUCCESSOR},
+    source::block_on,
+};
+
+const SUCCESSORS: &str = "successors";
+
+/// Where a vote that uses an earlier one's letters goes.
+pub(super) struct Line {
+    pub register: Arc<Register>,
+    /// If the federation has changed, the vote goes on a new successor of that register, which names this.
+    pub to_succeed: Option<Previous>,
+}
+
+/// What a board says of its roll.
+#[derive(Clone, Copy, PartialEq)]
+struct Fate {
+    handover: Option<Digest>,
+    successor: Option<RegisterId>,
+}
+
+impl Line {
+    /// `home` is the folder with the roll.
+    pub fn find(home: &Folder, office: &Office) -> Result<Self> {
+        let is_ours =
+            |register: &Register| register.file().organiser == office.federation.organiser;
+        let noted = Arc::new(home.latest_register()?);
+        if is_ours(&noted) && !home.has(SUCCESSORS)? {
+            return Ok(Self { register: noted, to_succeed: None });
+        }
+        let mut register = noted.clone();
+        // A board that has handed over may be gone, so its silence leaves the noted successor in force.
+        if let Some(previous) = noted.file().previous {
+            let old = load(home, office, previous.register)?;
+            if fate_of(&old)?.is_some() {
+                register = old;
+            }
+        }
+        let mut fate = fate_of(&register)?;
+        while let Some(successor) = fate.and_then(|fate| fate.successor) {
+            register = load(home, office, successor)?;
+            fate = fate_of(&register)?;
+        }
+        if is_ours(&register) {
+            return Ok(Self { register, to_succeed: None });
+        }
+        let previous = handover(&register, fate, office)?;
+        if is_ours(&noted) && noted.file().previous == Some(previous) {
+            return Ok(Self { register: noted, to_succeed: None });
+        }
+        Ok(Self { register, to_succeed: Some(previous) })
+    }
+
+    /// Whether a proposal on `register` is still where it belongs.
+    pub fn keeps(&self, register: &Register) -> bool {
+        self.to_succeed.is_none() && self.register.id() == register.id()
+    }
+}
+
+fn fate_of(register: &Arc<Register>) -> Result<Option<Fate>> {
+    let board = Board::of(register)?;
+    let fate = board.ask(|status| Fate { handover: status.handover, successor: status.successor });
+    block_on(async { Ok(fate.await.agreed()) })
+}
+
+fn handover(old: &Register, fate: Option<Fate>, office: &Office) -> Result<Previous> {
+    let (register, first) = (old.id(), old.line());
+    // New nodes get the proof of the handover from those that stay.
+    let staying = old.file().nodes().filter(|node| office.federation.number_of(node.key).is_some());
+    ensure!(
+        staying.count() >= old.threshold(),
+        "nothing was sent. For the members to keep their codes, {} of the nodes of register {register:.12} must stay in the \
+         new federation. Change the bodies in two steps, or begin a vote with new letters",
+        old.threshold()
+    );
+    match fate {
+        Some(Fate { handover: Some(handover), .. }) => Ok(Previous { register, first, handover }),
+        Some(_) => bail!(
+            "nothing was sent. Register {register:.12} cannot pass its roll to another federation before its first vote, or \
+             while one is approved or open. Wait for that vote's cutoff, or have the bodies abort it"
+        ),
+        None => bail!(
+            "nothing was sent. Register {register:.12} is of another federation, and too few of its servers answer. They \
+             must run until the roll has passed to the new one"
+        ),
+    }
+}
+
+fn load(home: &Folder, office: &Office, id: RegisterId) -> Result<Arc<Register>> {
+    let (first, name) = (home.register()?, format!("{SUCCESSORS}/{id}.json"));
+    if first.id() == id {
+        return Ok(first.into());
+    }
+    if home.has(&name)? {
+        let register = Register::parse(&home.read(&name)?).ok().filter(|it| it.id() == id);
+        return Ok(register
+            .with_context(|| format!("{} is damaged", home.path(&name).display()))?
+            .into());
+    }
+    office.register(id).with_context(|| {
+        format!(
+            "the roll has been on register {id:.12}, which this folder does not know. Save the register.json of a vote \
+             on it as {}",
+            home.path(name).display()
+        )
+    })
+}
+
+/// Has the desks of `home` use this register from now on.
+pub(super) fn note(home: &Folder, register: &Register) -> Result<()> {
+    if register.file().previous.is_none() {
+        return files::destroy(&home.path(SUCCESSOR)).map(drop);
+    }
+    let (dir, bytes) = (home.path(SUCCESSORS), register.file().to_bytes());
+    create_dir_durably(&dir).with_context(|| files::cannot_write(&dir))?;
+    files::replace(&dir.join(format!("{}.json", register.id())), &bytes)?;
+    files::replace(&home.path(SUCCESSOR), &bytes)
+}
+
+/// What passing the roll on changes, for whoever is asked to agree.
+pub fn differences(old: &Register, successor: &Register) -> String {
+    let mut words = format!(
+        "\nThe handover\n  THE ROLL PASSES FOR GOOD from register {:.12} to register {:.12}, once {} of the old servers agree.\n  \
+         Members keep their codes. Any {} of the {} new servers together can then read every new ballot.\n",
+        old.id(),
+        successor.id(),
+        old.approvals_needed(),
+        successor.threshold(),
+        successor.server_count(),
+    );
+    for (verb, these, others) in [("Leaves", old, successor), ("Joins ", successor, old)] {
+        for node in these.file().nodes().filter(|&node| others.file().nodes().all(|it| it != node))
+        {
+            let (name, url) = (printable(&node.name), printable(&node.url));
+            words += &format!("  {verb}  key {:.16}  {name}  {url}\n", node.key);
+        }
+    }
+    words
+}
