@@ -1,7 +1,6 @@
 //! Making a mail of a letter, and offering it at the agreed rate.
 
 use std::{
-    ops::ControlFlow,
     thread,
     time::{Duration, Instant, SystemTime},
 };
@@ -16,7 +15,7 @@ use lettre::{
 use parking_lot::Mutex;
 
 use crate::{
-    Error, Fate, Letter, Outbox, Settings, Summary, Template, run,
+    Error, Fate, Letter, Settings, Template,
     session::{Answer, Server, Session},
     template::header_text,
 };
@@ -70,20 +69,6 @@ impl Mailer {
             Answer::AddressRefused(why) => Fate::ForPost(why),
             Answer::AddressDeferred(why) | Answer::TextRefused(why) => Fate::Deferred(why),
         })
-    }
-
-    /// Sends the letters that the outbox has not seen go.
-    ///
-    /// If this succeeds, `report` has heard of each letter once. It can stop the run, which then ends in [`Error::Stopped`].
-    pub fn send_all(
-        &self,
-        template: &Template,
-        outbox: Outbox,
-        letters: impl Iterator<Item = Letter> + Send,
-        report: impl FnMut(&Letter, &Fate) -> ControlFlow<()> + Send,
-    ) -> Result<Summary, Error> {
-        self.check()?;
-        run::send_all(self, template, &outbox, letters, report)
     }
 
     /// Offers a letter in this session, or in a new one. After an error there is no session.

@@ -30,37 +30,43 @@ struct Progress<Report> {
     failure: Option<Error>,
 }
 
-pub fn send_all(
-    mailer: &Mailer,
-    template: &Template,
-    outbox: &Outbox,
-    letters: impl Iterator<Item = Letter> + Send,
-    report: impl FnMut(&Letter, &Fate) -> ControlFlow<()> + Send,
-) -> Result<Summary, Error> {
-    let progress = Mutex::new(Progress {
-        report,
-        summary: Summary::default(),
-        to_retry: Vec::new(),
-        refused_texts_in_a_row: 0,
-        failure: None,
-    });
-    let mut run = Run { mailer, template, outbox, progress };
-    run.pass(letters)?;
-    for &pause in &mailer.pauses {
-        let progress = run.progress.get_mut();
-        if progress.to_retry.is_empty() {
-            break;
+impl Mailer {
+    /// Sends the letters that the outbox has not seen go.
+    ///
+    /// If this succeeds, `report` has heard of each letter once. It can stop the run, which then ends in [`Error::Stopped`].
+    pub fn send_all(
+        &self,
+        template: &Template,
+        outbox: &Outbox,
+        letters: impl Iterator<Item = Letter> + Send,
+        report: impl FnMut(&Letter, &Fate) -> ControlFlow<()> + Send,
+    ) -> Result<Summary, Error> {
+        self.check()?;
+        let progress = Mutex::new(Progress {
+            report,
+            summary: Summary::default(),
+            to_retry: Vec::new(),
+            refused_texts_in_a_row: 0,
+            failure: None,
+        });
+        let mut run = Run { mailer: self, template, outbox, progress };
+        run.pass(letters)?;
+        for &pause in &self.pauses {
+            let progress = run.progress.get_mut();
+            if progress.to_retry.is_empty() {
+                break;
+            }
+            progress.refused_texts_in_a_row = 0;
+            let deferred = std::mem::take(&mut progress.to_retry);
+            thread::sleep(pause);
+            run.pass(deferred.into_iter().map(|(letter, _)| letter))?;
         }
-        progress.refused_texts_in_a_row = 0;
-        let deferred = std::mem::take(&mut progress.to_retry);
-        thread::sleep(pause);
-        run.pass(deferred.into_iter().map(|(letter, _)| letter))?;
+        let mut progress = run.progress.into_inner();
+        for (letter, why) in std::mem::take(&mut progress.to_retry) {
+            progress.settle(&letter, &Fate::Deferred(why))?;
+        }
+        Ok(progress.summary)
     }
-    let mut progress = run.progress.into_inner();
-    for (letter, why) in std::mem::take(&mut progress.to_retry) {
-        progress.settle(&letter, &Fate::Deferred(why))?;
-    }
-    Ok(progress.summary)
 }
 
 impl<Report: FnMut(&Letter, &Fate) -> ControlFlow<()> + Send> Run<'_, Report> {

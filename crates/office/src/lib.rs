@@ -14,6 +14,7 @@ mod folder;
 pub mod help_desk;
 pub mod issuer;
 pub mod log;
+pub mod mail;
 pub mod names;
 pub mod organiser;
 pub mod output;

@@ -5,6 +5,7 @@ mod federation;
 pub mod finish;
 mod forget;
 mod invite;
+mod mail;
 mod new;
 mod pages;
 mod propose;
@@ -22,6 +23,8 @@ pub enum Command {
     Propose(propose::Args),
     /// Organiser, step 3: make the pages to host, and each member's letter
     Invite(invite::Args),
+    /// Issuer: send the codes, or a reminder, by email
+    Mail(mail::Args),
     /// Organiser, step 4: wait for the result, verify it, and write it out
     Finish(finish::Args),
     /// Organiser, step 5: destroy the letters once they are sent, and all other secrets after the round
@@ -41,6 +44,7 @@ impl Command {
             Self::New(args) => new::run(&args),
             Self::Propose(args) => propose::run(&args),
             Self::Invite(args) => invite::run(&args),
+            Self::Mail(args) => mail::run(args),
             Self::Finish(args) => finish::run(&args),
             Self::Forget(args) => forget::run(&args),
             Self::Withdraw(args) => withdraw::run(args),

@@ -15,6 +15,7 @@ mod guide;
 mod interruptions;
 mod issuers;
 mod lagging;
+mod mail;
 mod meeting;
 mod migration;
 mod model;
@@ -277,6 +278,7 @@ fn every_command_in_the_guides_is_followed_here_unless_it_needs_root() {
         include_str!("changes.rs"),
         include_str!("federation.rs"),
         include_str!("issuers.rs"),
+        include_str!("mail.rs"),
         include_str!("meeting.rs"),
         include_str!("paper.rs"),
         include_str!("reruns.rs"),

@@ -66,7 +66,7 @@ fn send(
 ) -> (Result<Summary, Error>, BTreeSet<String>) {
     let (mut for_post, mut settled) = (BTreeSet::new(), 0);
     let summary =
-        mailer.send_all(&template(), outbox(exim), letters.into_iter(), |letter, fate| {
+        mailer.send_all(&template(), &outbox(exim), letters.into_iter(), |letter, fate| {
             for_post.extend(matches!(fate, Fate::ForPost(_)).then(|| letter.address.clone()));
             settled += 1;
             after_each(settled);
@@ -211,7 +211,7 @@ fn after_a_kill_nobody_is_missed_and_only_mails_in_flight_go_twice() {
             None
         }));
         let outbox = Outbox::open(Path::new("outbox")).unwrap();
-        panic!("{:?}", mailer.send_all(&template(), outbox, letters, |_, _| Continue(())));
+        panic!("{:?}", mailer.send_all(&template(), &outbox, letters, |_, _| Continue(())));
     }
     let exim = Exim::start(&[]);
     let kills = [20, 70, 120];
@@ -232,7 +232,7 @@ fn after_a_kill_nobody_is_missed_and_only_mails_in_flight_go_twice() {
 fn a_stopped_run_goes_on_and_a_torn_outbox_costs_one_mail() {
     let exim = Exim::start(&[]);
     let mailer = mailer(&settings(&exim));
-    let stopped = mailer.send_all(&template(), outbox(&exim), members(20), |_, _| {
+    let stopped = mailer.send_all(&template(), &outbox(&exim), members(20), |_, _| {
         assert!(matches!(Outbox::open(&exim.path("outbox")), Err(Error::Busy)));
         Break(())
     });

@@ -128,7 +128,7 @@ impl Credentials {
 
 /// Makes this issuer's part of the roll again, and compares every key. That catches letters from the wrong
 /// secret, and another issuer who has put keys of its own in this one's place.
-fn checked_issuer(folder: &Folder, register: &Register, map: &Map) -> Result<Issuer> {
+pub(super) fn checked_issuer(folder: &Folder, register: &Register, map: &Map) -> Result<Issuer> {
     let (path, members) = (&folder.path(ROLL_FILE), register.file().members);
     let issuer = roll::letters_issuer(folder, map.id(), map.0.people().digest())?;
     let (mut hasher, mut is_own, mut found) = (blake3::Hasher::new(), true, Vec::new());

@@ -21,6 +21,7 @@ use crate::{
     board::Board,
     files::{self, MANIFEST},
     plan::Plan,
+    table::Table,
     terms::Terms,
 };
 
@@ -44,6 +45,8 @@ pub enum Named {
     Ids(Vec<String>),
     /// A table like the members' list.
     InFile(PathBuf),
+    /// For work that goes through the whole list by itself.
+    Nobody,
 }
 
 /// Why a request was not carried out, or is not known to have been.
@@ -71,6 +74,11 @@ impl Visit {
         let folder = &plan.folder;
         match &self.members {
             Named::InFile(path) => List::read(folder, path, &plan.id_column),
+            Named::Nobody => List::chunk(
+                Table::of_column("nobody", &plan.id_column, [""; 0])?,
+                &plan.id_column,
+                0,
+            ),
             Named::Ids(ids) => List::of_ids(ids, &plan.id_column),
         }
     }

@@ -65,6 +65,7 @@ pub fn prepare(folder: &Folder, files: &[PathBuf], everything: bool) -> Result<F
         map::PEOPLE_FILE,
         map::FILE,
         roll::LETTERS_NOTE,
+        files::NOT_MAILED,
         amendments::FILE,
         files::REQUESTS,
     ]

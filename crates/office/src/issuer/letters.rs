@@ -10,22 +10,22 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use base64::{Engine, engine::general_purpose::STANDARD};
 use fast_qr::{ECL, QRBuilder};
-use jiff::{Timestamp, tz::TimeZone};
 use minijinja::{Environment, UndefinedBehavior, Value, context};
 use parmix_client::{Credential, printable};
 use parmix_pages::Hosts;
-use parmix_protocol::{Round, constituency::Constituencies, manifest::Manifest, register::Series};
 use parmix_server::{
     disk::free_bytes,
     durable::{UNFINISHED, move_durably},
 };
 use rayon::prelude::*;
 
+pub use super::values::Occasion;
 use super::{
     address::{self, Address},
-    list::{ADDED_COLUMNS, Chunks, List},
+    list::{Chunks, List},
     map,
-    merge::{self, MergeFile},
+    merge::MergeFile,
+    values::Values,
 };
 use crate::{
     Folder, files, names,
@@ -45,32 +45,8 @@ const FILE_PREFIX: &str = "letters-";
 const LETTERS_PER_FILE: usize = 1000;
 /// So many lines of an address fit in an envelope's window, below the name.
 const ADDRESS_LINES: usize = 5;
-const MINUTE_MS: u64 = 60_000;
 /// The white border that a scanner needs, in modules.
 const QUIET_ZONE: usize = 4;
-
-/// What a letter invites its member to.
-pub struct Occasion {
-    pub manifest: Manifest,
-    is_of_messages: bool,
-    /// The cutoff in force, which may be later than the manifest's. Without it the letter gives no dates.
-    pub cutoff_ms: Option<u64>,
-}
-
-impl Occasion {
-    pub fn of_round(round: &Round, cutoff_ms: impl Into<Option<u64>>) -> Self {
-        let manifest = round.manifest().clone();
-        Self {
-            is_of_messages: !manifest.form.has_questions(),
-            manifest,
-            cutoff_ms: cutoff_ms.into(),
-        }
-    }
-
-    pub fn of_series(series: &Series) -> Self {
-        Self { manifest: series.file().template.clone(), is_of_messages: false, cutoff_ms: None }
-    }
-}
 
 /// Waits until no other command of `parmix issuer` is writing letters in this folder, and keeps the next one waiting.
 pub fn lock(folder: &Folder) -> Result<Option<File>> {
@@ -102,13 +78,8 @@ pub fn write(
     made.with_context(|| files::cannot_write(dir))?;
     destroy(dir)?;
     let layout = plan.printed_letters.then(|| Layout::new(plan, list.head())).transpose()?;
-    let printer = layout.map(|layout| Printer {
-        layout,
-        occasion,
-        constituencies: occasion.manifest.constituencies(),
-        zone: plan.zone(),
-        hosts,
-    });
+    let values = Values::new(plan, occasion, hosts)?;
+    let printer = layout.map(|layout| Printer { layout, values });
     let path = &dir.join(MERGE_FILE);
     let mut merged =
         MergeFile::begin(dir, list.head()).with_context(|| files::cannot_write(path))?;
@@ -312,68 +283,22 @@ impl Layout {
 
 struct Printer<'a> {
     layout: Layout,
-    occasion: &'a Occasion,
-    constituencies: Constituencies,
-    zone: TimeZone,
-    hosts: &'a Hosts,
+    values: Values<'a>,
 }
 
 impl Printer<'_> {
     /// One file, with the letters of the members at these positions.
     fn render(&self, list: &List, members: &[(usize, Credential)]) -> Result<String> {
-        let manifest = &self.occasion.manifest;
         let letters: Vec<_> = members
             .iter()
             .map(|(at, credential)| self.letter(list, *at, credential))
             .collect::<Result<_>>()?;
-        let values = context! {
-            letters,
-            title => &*manifest.title,
-            help => manifest.help.as_deref(),
-            messages => self.occasion.is_of_messages,
-            round => manifest.line.or(manifest.register).map(|line| line.to_string()),
-            ..self.dates()?
-        };
+        let values = context! { letters, ..self.values.of_round() };
         let html = self.layout.templates.get_template(TEMPLATE_FILE)?.render(values);
         html.context("letter.html cannot be filled in; is a column missing?")
     }
 
-    fn dates(&self) -> Result<Value> {
-        let Some(cutoff_ms) = self.occasion.cutoff_ms else {
-            return Ok(
-                context! { opens => "the opening of each round", closes => "its close", due => (), latest => () },
-            );
-        };
-        let times = &self.occasion.manifest.times;
-        let latest_ms = times.cutoff_ms + times.auto_extend_ms;
-        Ok(context! {
-            opens => self.time(times.open_ms)?,
-            due => Some(times.reveal_ms).filter(|&ms| ms > 0).map(|ms| self.time(ms)).transpose()?,
-            closes => self.close(cutoff_ms)?,
-            latest => Some(latest_ms).filter(|&ms| ms > cutoff_ms).map(|ms| self.time(ms)).transpose()?,
-        })
-    }
-
-    /// The close. If the organiser chose the cutoff and not the close, the letter keeps the hour that was chosen.
-    fn close(&self, cutoff_ms: u64) -> Result<String> {
-        let period_ms = self.occasion.manifest.times.closing_ms();
-        if cutoff_ms.is_multiple_of(MINUTE_MS) && !period_ms.is_multiple_of(MINUTE_MS) {
-            let seconds = period_ms.div_ceil(1000);
-            return Ok(format!("{seconds} seconds before {}", self.time(cutoff_ms)?));
-        }
-        self.time(cutoff_ms.saturating_sub(period_ms))
-    }
-
-    /// A time, rounded down to the minute.
-    fn time(&self, ms: u64) -> Result<String> {
-        let time = Timestamp::from_millisecond(ms.try_into()?)?.to_zoned(self.zone.clone());
-        let zone = time.strftime("%Z").to_string();
-        let zone =
-            if zone.starts_with(['+', '-']) { time.strftime("UTC%:z").to_string() } else { zone };
-        Ok(format!("{} {zone}", time.strftime("%A %-d %B %Y, %H:%M")))
-    }
-
-    /// A row's cells by their headings, and what follows from its credential.
+    /// A member's values, with the two that only paper needs.
     fn letter(
         &self,
         list: &List,
@@ -381,32 +306,12 @@ impl Printer<'_> {
         credential: &Credential,
     ) -> Result<BTreeMap<String, Value>> {
         let Layout { variables, address, .. } = &self.layout;
-        let row = list.table().row(at).context("a letter has no row")?;
-        let merged = merge::cells(credential, self.hosts);
-        let [link, ..] = &merged;
-
-        let issuers = self.occasion.manifest.issuing.issuers.iter().enumerate();
-        let (own, other): (Vec<_>, Vec<_>) =
-            issuers.partition(|&(at, _)| at == credential.issuer().index());
-        let [own, other] =
-            [own, other].map(|it| Value::from(it.first().map(|(_, it)| it.name.as_str())));
-        let is_late = credential.member().0 >= self.occasion.manifest.members;
-        let home = self.constituencies.of(credential.member());
-        let home = home.and_then(|id| self.occasion.manifest.form.constituencies.get(id.index()));
-        let added = [
-            ("member_id", list.given_id(at).into()),
-            ("address", address.lines(row).into()),
-            ("votes_in", home.map(|constituency| &*constituency.name).into()),
-            ("qr", Value::from_safe_string(qr_image(link)?)),
-            ("page", link.split('#').next().into()),
-            ("issuer", own),
-            ("other_issuer", other),
-            ("replaces", (credential.version() > is_late.into()).into()),
-        ];
-        let given = variables.iter().map(String::as_str).zip(row.cells().map(str::trim));
-        let merged = ADDED_COLUMNS.into_iter().zip(merged.iter().map(|cell| cell.as_str()));
-        let cells = given.chain(merged).map(|(name, cell)| (name, Value::from(cell)));
-        Ok(cells.chain(added).map(|(name, value)| (name.to_owned(), value)).collect())
+        let half = (credential.issuer(), credential.member());
+        let mut values = self.values.of_member((list, at), variables, half, Some(credential))?;
+        let qr = qr_image(&credential.link(self.values.hosts.ballot()))?;
+        values.insert("qr".into(), Value::from_safe_string(qr));
+        values.insert("address".into(), list.table().row(at).map(|row| address.lines(row)).into());
+        Ok(values)
     }
 }
 

@@ -121,7 +121,7 @@ impl List {
     }
 
     /// Rows of a list from `first_row` on, as they are.
-    pub(super) fn chunk(table: Table, heading: &str, first_row: usize) -> Result<Self> {
+    pub(crate) fn chunk(table: Table, heading: &str, first_row: usize) -> Result<Self> {
         let id_column = id_column(&table, heading)?;
         let member = |row: Row<'_>| Member { id: normalised(row.cell(id_column)).into_bytes() };
         let members = table.par_rows().map(member).collect();

@@ -4,11 +4,12 @@
 //! servers, and write the letters.
 
 pub mod add;
-mod address;
+pub(crate) mod address;
 pub mod amendments;
 pub mod attendance;
 mod census;
 pub mod change;
+pub mod codes;
 pub mod credentials;
 pub mod desk;
 pub mod forget;
@@ -29,3 +30,4 @@ pub mod roll;
 mod spool;
 mod strays;
 pub mod unfinished;
+pub mod values;

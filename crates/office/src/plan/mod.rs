@@ -74,6 +74,8 @@ pub struct Plan {
     pub address_columns: Option<Vec<String>>,
     #[serde(default = "usual_id_column")]
     pub id_column: String,
+    #[serde(default = "usual_email_column")]
+    pub email_column: String,
     pub constituency_column: Option<String>,
     // Gains a count of every question in each constituency. Off, since a member is then hidden only
     // among their constituency's voters. Turn it on if the rules demand such counts, and each
@@ -311,6 +313,10 @@ fn unread() -> Folder {
 
 fn usual_federation() -> PathBuf {
     "../federation".into()
+}
+
+fn usual_email_column() -> String {
+    "email".into()
 }
 
 fn usual_id_column() -> String {

@@ -1,0 +1,69 @@
+//! `parmix mail`.
+
+use std::{env, process::ExitCode};
+
+use anyhow::Result;
+use parmix_office::mail::{self, Kind, POST_FOLDER, Request, Summary, UNREACHED_FILE};
+use serde_json::json;
+
+use crate::{
+    exit::Exit,
+    output::{Output, count},
+    terminal,
+};
+
+#[derive(clap::Args)]
+#[command(
+    group = clap::ArgGroup::new("kind").args(["sample", "reminder", "again", "show_template"]),
+    after_help = "mail.toml names the server. The password goes in the variable PARMIX_MAIL_PASSWORD."
+)]
+pub struct Args {
+    /// Send only the first member's mail, with a code that does not work, to this address
+    #[arg(long, value_name = "ADDRESS")]
+    sample: Option<String>,
+    /// Remind those who have not voted. The same number goes on with that reminder, and a new one begins another
+    #[arg(long, value_name = "NUMBER")]
+    reminder: Option<u32>,
+    /// Send these members their codes again, at the address on file
+    #[arg(long, value_name = "ID", num_args = 1..)]
+    again: Option<Vec<String>>,
+    /// Print the usual words. Save them as mail.txt to change them
+    #[arg(long)]
+    show_template: bool,
+    #[command(flatten)]
+    output: Output,
+}
+
+pub fn run(Args { sample, reminder, again, show_template, output }: Args) -> Result<ExitCode> {
+    if show_template {
+        return output.done(json!({"template": mail::TEMPLATE}), mail::TEMPLATE.trim_end());
+    }
+    let kind = match (sample, reminder, again) {
+        (Some(to), ..) => Kind::Sample { to },
+        (_, Some(number), _) => Kind::Reminder(number),
+        (.., Some(ids)) => Kind::Again { ids },
+        (None, None, None) => Kind::Codes,
+    };
+    let password = env::var("PARMIX_MAIL_PASSWORD").ok();
+    let request = Request { kind, password: password.as_deref(), should_stop: &|| false };
+    let summary @ Summary { sent, sent_before, for_post, deferred } =
+        mail::send(&terminal::here(), &request)?;
+    let mut words = format!("The mail server took {}.", count(sent, "mail"));
+    if sent_before > 0 {
+        words += &format!(" It had taken {sent_before} before.");
+    }
+    if for_post + deferred > 0 {
+        words += &format!(
+            "\nNo mail went to {}: {UNREACHED_FILE} says why.",
+            count(for_post + deferred, "member")
+        );
+    }
+    if for_post > 0 && request.kind == Kind::Codes {
+        words += &format!("\n{POST_FOLDER}/ has {} to print and post.", count(for_post, "letter"));
+    }
+    if deferred > 0 {
+        words += &format!("\nThe server may take {deferred} of them later, so run this again.");
+    }
+    output.print(summary, words)?;
+    Ok(if deferred > 0 { Exit::Unavailable.into() } else { ExitCode::SUCCESS })
+}

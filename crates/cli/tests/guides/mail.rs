@@ -1,0 +1,98 @@
+//! Codes and reminders go through a real mail server, and members vote with what it delivered.
+
+#[allow(dead_code, reason = "the mail crate's own tests use the rest")]
+#[path = "../../../mail/tests/sending/exim.rs"]
+mod exim;
+
+use std::{collections::BTreeMap, fs};
+
+use exim::{Exim, PASSWORD};
+
+use crate::{
+    guide::block,
+    office::{await_all_servers, issuer, link, links, open, started_vote, votes},
+};
+
+/// Takes the mails that have come since the last call, by the part of their address before the @.
+fn collect(exim: &Exim) -> BTreeMap<String, String> {
+    let mut bodies = BTreeMap::new();
+    for (to, mail) in exim.delivered() {
+        let name = to.split('@').next().unwrap().to_owned();
+        assert!(
+            bodies.insert(name, mail.body_text(0).unwrap().into()).is_none(),
+            "two went to {to}"
+        );
+    }
+    fs::remove_dir_all(exim.path("delivered")).ok();
+    bodies
+}
+
+#[test]
+fn codes_and_reminders_reach_just_those_who_need_them_and_void_no_letter() {
+    let (exim, (federation, mut organiser)) = (Exim::start(&[]), started_vote(toml::Table::new()));
+    let list = organiser.read("members.csv");
+    let rows = list.lines().map(|row| match row.split(',').next().unwrap() {
+        "id" => format!("{row},email\n"),
+        "9" => format!("{row},gone@members.test\n"),
+        "10" => format!("{row},=A1\n"),
+        id => format!("{row},{id}@members.test\n"),
+    });
+    organiser.write("members.csv", &String::from_iter(rows));
+    organiser.follow("invite");
+    let mut settings: toml::Table = block("file=mail.toml").parse().unwrap();
+    let (port, authority) = (exim.port, exim.path("authority.pem").display().to_string());
+    settings.extend(toml::toml! { server = "localhost" port = port certificates = authority });
+    organiser.write("mail.toml", &settings.to_string());
+
+    organiser.set("PARMIX_MAIL_PASSWORD", "wrong");
+    assert!(organiser.expect(1, "parmix mail").contains("refused the user or the password"));
+    organiser.set("PARMIX_MAIL_PASSWORD", PASSWORD);
+    organiser.write("mail.txt", "Subject: Vote\n\nDear {{ name }}, please vote.");
+    assert!(organiser.expect(1, "parmix mail").contains("nobody could vote by it"));
+    organiser.expect(0, "parmix mail --show-template > mail.txt");
+
+    organiser.follow("mail");
+    let (mails, letters) = (collect(&exim), links(&organiser, "letters"));
+    assert!(mails.keys().eq(["1", "2", "3", "4", "5", "6", "7", "8", "you"]));
+    for (to, body) in &mails {
+        assert!(letters.iter().all(|(id, link)| body.contains(link) == (id == to)), "{body}");
+    }
+    let by_post = links(&organiser, "letters-by-post");
+    assert!(
+        by_post.keys().eq(["10", "9"]) && by_post.iter().all(|(id, link)| letters[id] == *link)
+    );
+    assert!(
+        organiser.read("not-mailed.csv").contains("10,Member 10,'=A1,post,not an email address")
+    );
+    organiser.write("members.csv", &organiser.read("members.csv").replace("gone@", "9@"));
+    organiser.expect(0, "parmix mail");
+    assert!(collect(&exim).keys().eq(["9"]));
+
+    open(&federation);
+    assert!(votes(&organiser, &[&letters["1"]]));
+    issuer(&organiser, 0, "revoke 2");
+    issuer(&organiser, 0, "paper 3");
+    let reissued = issuer(&organiser, 0, "reissue 4");
+    let moved = issuer(&organiser, 0, "move 5 --to Isles");
+    await_all_servers(&federation);
+    organiser.follow("remind");
+    organiser.follow("remind");
+    let reminders = collect(&exim);
+    assert!(reminders.keys().eq(["4", "5", "6", "7", "8", "9"]));
+    for (id, link) in [("4", link(&reissued)), ("5", link(&moved)), ("6", &letters["6"])] {
+        assert!(reminders[id].contains(link), "{}", reminders[id]);
+    }
+    assert!(votes(&organiser, &[&letters["6"]]));
+
+    assert!(organiser.expect(1, "parmix mail --again 7 2").contains("has no vote"));
+    assert!(!organiser.expect(0, "parmix mail --again 7").contains(&letters["7"]));
+    assert!(collect(&exim)["7"].contains(&letters["7"]));
+
+    organiser.answer(0, "forget", "yes");
+    organiser.expect(0, "test ! -e letters-by-post && parmix mail --reminder 2");
+    let reminders = collect(&exim);
+    assert!(reminders.keys().eq(["4", "5", "7", "8", "9"]));
+    assert!(
+        reminders["4"].contains(link(&reissued)) && reminders["7"].contains("sent you earlier")
+    );
+}

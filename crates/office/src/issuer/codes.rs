@@ -1,0 +1,98 @@
+//! The code that each member holds now, worked out again from the issuer's secrets and the register's changes.
+
+use std::collections::HashMap;
+
+use anyhow::{Result, bail};
+use parmix_client::{Credential, Issuer};
+use parmix_crypto::{MemberId, RoundId};
+use parmix_desk::{Ask, Desk, Done, Heard, Job, Refusal, Request, Step, Turnout};
+use parmix_protocol::{Change, Credentials, Place};
+
+use super::{credentials::checked_issuer, desk::Counter, map, roll};
+
+/// The codes as they stood when the servers were asked. Finding one changes nothing, so it voids no letter.
+pub struct Codes<'a> {
+    desk: &'a Desk,
+    line: RoundId,
+    /// The source of the first codes, until it is forgotten.
+    first: Option<Issuer>,
+    changes: Credentials,
+    /// This issuer's last change to each slot that has one.
+    last_changes: HashMap<MemberId, Change>,
+}
+
+/// A member's right to vote, as far as this issuer gives it.
+pub struct Held {
+    pub slot: MemberId,
+    /// There is none if it is a first code, and the letters' secret is forgotten.
+    pub code: Option<Credential>,
+}
+
+impl<'a> Codes<'a> {
+    pub async fn fetch(counter: &'a Counter) -> Result<Self> {
+        let (folder, desk, register) =
+            (&counter.plan.folder, counter.desk(), counter.register.register());
+        let mut first = None;
+        if !roll::letters_are_forgotten(folder)? {
+            first = Some(roll::letters_issuer(folder, counter.map.id(), desk.people().digest())?);
+        }
+        let mut changes =
+            Credentials::of_register(register.file().members, &register.file().issuing);
+        let mut last_changes = HashMap::new();
+        for (index, change) in (0..).zip(counter.register.changes().await?) {
+            changes.apply(&change, Place { height: 0, index });
+            let own = change.body.parts().filter(|part| part.issuer == counter.map.id());
+            last_changes.extend(own.map(|part| (part.member, part)));
+        }
+        Ok(Self { desk, line: register.line().as_round(), first, changes, last_changes })
+    }
+
+    /// Checks every first code against the roll, which is worth its time before all members are written to.
+    pub fn check(&self, counter: &Counter) -> Result<()> {
+        if self.first.is_some() {
+            checked_issuer(&counter.plan.folder, counter.register.register(), &counter.map)?;
+        }
+        Ok(())
+    }
+
+    /// How many members hold a code of this issuer's.
+    pub fn holders(&self) -> u64 {
+        let on_roll = self.desk.people().count();
+        let changed = self.last_changes.keys().filter(|slot| slot.0 < on_roll).count();
+        let issued =
+            self.last_changes.values().filter(|change| change.action.key().is_some()).count();
+        (on_roll as usize - changed + issued) as u64
+    }
+
+    /// What the member with this normalised id holds. One who is revoked, or unknown, holds nothing.
+    pub fn of(&self, id: &[u8]) -> Result<Option<Held>> {
+        let request =
+            Request { id: id.to_vec(), name: String::new(), ask: Ask::LookUp { in_round: false } };
+        let (mut job, mut step) = Job::begin(self.desk, request);
+        if let Step::Inquire { inquiry, .. } = step {
+            step = job.hear(self.desk, Heard::Findings(inquiry.answer(&self.changes, 0, 0)));
+        }
+        Ok(match step {
+            Step::End(Ok(Done::Found {
+                slot,
+                turnout: Turnout::Entitled | Turnout::HalfAdded,
+            })) => self.in_slot(slot),
+            Step::End(Err(Refusal::DamagedMap)) => {
+                bail!("{} is damaged; put back its backup", map::PEOPLE_FILE)
+            }
+            _ => None,
+        })
+    }
+
+    fn in_slot(&self, slot: MemberId) -> Option<Held> {
+        let Some(change) = self.last_changes.get(&slot) else {
+            return Some(Held {
+                slot,
+                code: self.first.as_ref().map(|first| first.credential(self.line, slot)),
+            });
+        };
+        let stamp = change.action.key().and(change.stamp)?;
+        let (code, _) = self.desk.issuer().issue(self.line, stamp, slot, change.version);
+        Some(Held { slot, code: Some(code) })
+    }
+}

@@ -1,0 +1,224 @@
+//! Sending codes and reminders by email. The folder's `mail.toml` names the server, and `mail.txt` may have its own words.
+
+mod everyone;
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use minijinja::{Value, context};
+use parmix_client::{Issuer, printable};
+use parmix_crypto::{Digest, MemberId};
+use parmix_mail::{Fate, Letter, Mailer, Template};
+pub use parmix_mail::{Security, Settings, Summary};
+use parmix_protocol::Stage;
+
+use crate::{
+    Folder, Refusal, files,
+    issuer::{
+        address,
+        codes::{Codes, Held},
+        desk::{Counter, Named, Visit},
+        letters::Occasion,
+        list::{Chunks, List},
+        members::{self, Members},
+        roll,
+        values::Values,
+    },
+};
+
+pub const SETTINGS_FILE: &str = "mail.toml";
+pub const TEMPLATE_FILE: &str = "mail.txt";
+/// The words of a folder that has no [`TEMPLATE_FILE`].
+pub const TEMPLATE: &str = include_str!("mail.txt");
+/// Whom the last mailing to everyone did not reach, and why.
+pub const UNREACHED_FILE: &str = files::NOT_MAILED;
+/// A folder of letters, for those whose codes could not go by email.
+pub const POST_FOLDER: &str = "letters-by-post";
+
+const PATIENCE: Duration = Duration::from_secs(30);
+
+pub struct Request<'a> {
+    pub kind: Kind,
+    pub password: Option<&'a str>,
+    /// Asked after each mail to everyone. A stopped run ends in [`parmix_mail::Error::Stopped`].
+    pub should_stop: &'a (dyn Fn() -> bool + Sync),
+}
+
+/// No kind changes the roll, so none voids a letter. Each carries the code that is in force.
+#[derive(Clone, PartialEq, Eq)]
+pub enum Kind {
+    /// To each member who has not been sent that code at their present address.
+    Codes,
+    /// To each member who has not voted, and has not been sent this round's reminder of this number.
+    Reminder(u32),
+    /// To these members, at the address on file, whatever they were sent before. It fails if one cannot be reached.
+    Again { ids: Vec<String> },
+    /// The first member's mail, with a code that does not work, to any address.
+    Sample { to: String },
+}
+
+pub fn settings(folder: &Folder) -> Result<Settings> {
+    ensure!(
+        folder.has(SETTINGS_FILE)?,
+        "there is no {SETTINGS_FILE}; write one with the lines server = \"smtp.example.org\", user = \"...\" and \
+         from = \"Returning Officer <vote@example.org>\""
+    );
+    let settings = files::read_toml(&folder.path(SETTINGS_FILE))?;
+    settings.with_context(|| format!("cannot use {SETTINGS_FILE}"))
+}
+
+pub fn send(
+    folder: &Folder,
+    &Request { ref kind, password, should_stop }: &Request<'_>,
+) -> Result<Summary> {
+    let mut settings = settings(folder)?;
+    settings.certificates = settings.certificates.map(|name| folder.path(name));
+    let mailer = Mailer::new(&settings, password)?;
+    mailer.check()?;
+
+    let members =
+        if let Kind::Again { ids } = kind { Named::Ids(ids.clone()) } else { Named::Nobody };
+    let visit = Visit { members, manifest: None, patience: PATIENCE };
+    let runtime = tokio::runtime::Runtime::new()?;
+    let counter = runtime.block_on(Counter::open(folder, &visit))?;
+    ensure!(roll::has_given_letters(folder)?, Refusal::NoLetters);
+    let occasion = runtime.block_on(occasion(&counter, kind))?;
+    let hosts = counter.plan.hosts(&occasion.manifest)?;
+    let values = Values::new(&counter.plan, &occasion, &hosts)?;
+    let mailing = Mailing {
+        mailer,
+        template: template(folder)?,
+        counter: &counter,
+        values,
+        kind,
+        should_stop,
+    };
+    match kind {
+        Kind::Sample { to } => mailing.sample(to),
+        Kind::Again { .. } => mailing.again(&runtime.block_on(Codes::fetch(&counter))?),
+        Kind::Codes | Kind::Reminder(_) => {
+            runtime.block_on(everyone::Run::begin(&mailing))?.finish()
+        }
+    }
+}
+
+fn template(folder: &Folder) -> Result<Template> {
+    if !folder.has(TEMPLATE_FILE)? {
+        return Ok(Template::parse(TEMPLATE)?);
+    }
+    let parsed = Template::parse(&files::read_text(&folder.path(TEMPLATE_FILE))?);
+    parsed.with_context(|| format!("cannot use {TEMPLATE_FILE}"))
+}
+
+/// The round with the cutoff in force. A meeting's codes serve all its votes, so they name none.
+async fn occasion(counter: &Counter, kind: &Kind) -> Result<Occasion> {
+    if counter.plan.series.is_some() && !matches!(kind, Kind::Reminder(_)) {
+        return Ok(Occasion::of_series(&counter.plan.folder.series()?));
+    }
+    let round = counter.round.as_ref().context("no vote has been called, so nothing was sent")?;
+    let status = round.overview().await?;
+    ensure!(status.stage < Stage::Sealed, "voting is over, so nothing was sent");
+    Ok(Occasion::of_round(round.round(), status.cutoff_ms))
+}
+
+struct Mailing<'a> {
+    mailer: Mailer,
+    template: Template,
+    counter: &'a Counter,
+    values: Values<'a>,
+    kind: &'a Kind,
+    should_stop: &'a (dyn Fn() -> bool + Sync),
+}
+
+impl Mailing<'_> {
+    fn letter(&self, list: &List, row: usize, held: &Held) -> Result<Letter> {
+        let (table, counter) = (list.table(), self.counter);
+        let (cells, member) =
+            table.row(row).zip(list.members().get(row)).context("a mail has no row")?;
+        let address =
+            table.column(&counter.plan.email_column).context("set email_column in round.toml")?;
+        let name = table.position("name")?.map_or("", |at| cells.cell(at));
+        let reminder = if let Kind::Reminder(number) = self.kind { Some(number) } else { None };
+        let variables = Vec::from_iter(table.headings().iter().map(|it| address::variable(it)));
+        let own = self.values.of_member(
+            (list, row),
+            &variables,
+            (counter.map.id(), held.slot),
+            held.code.as_ref(),
+        )?;
+
+        // The rank is a keyed hash. Once its key is forgotten, the outbox cannot show who was reminded.
+        let who = Digest::of(&counter.desk().key().rank(&member.id));
+        let version = held.code.as_ref().map_or(0, |code| code.version());
+        let round = self.values.occasion.manifest.nonce;
+        let what = reminder.map_or("code".into(), |number| format!("reminder {number} of {round}"));
+        Ok(Letter {
+            key: format!("{who} {} {version} {what}", held.slot),
+            address: cells.cell(address).into(),
+            name: name.into(),
+            values: context! { ..context! { reminder => reminder.is_some() }, ..self.values.of_round(), ..Value::from(own) },
+        })
+    }
+
+    /// The mail of a list's first row, with a useless code. It fails if nobody could vote by such a mail.
+    fn tried_out(&self, list: &List) -> Result<Letter> {
+        let (line, slot) = (self.counter.register.register().line().as_round(), MemberId(0));
+        let code = Issuer::at(self.counter.map.id(), &[0; 32]).credential(line, slot);
+        let secrets = [code.code(), code.link(self.values.hosts.ballot())];
+        let letter = self.letter(list, 0, &Held { slot, code: Some(code) })?;
+        let (_, body) = self.template.render(&letter.values)?;
+        ensure!(
+            matches!(self.kind, Kind::Reminder(_))
+                || secrets.iter().any(|secret| body.contains(secret.as_str())),
+            "{TEMPLATE_FILE} prints neither {{{{ link }}}} nor {{{{ code }}}}, so nobody could vote by it"
+        );
+        Ok(letter)
+    }
+
+    fn sample(&self, to: &str) -> Result<Summary> {
+        let mut first = None;
+        Members::of_issuer(&self.counter.plan, self.counter.map.id())?.for_each_chunk(
+            "Reading the list",
+            |chunk| {
+                if first.is_none() && chunk.row_count() > 0 {
+                    first = Some(self.tried_out(chunk)?);
+                }
+                Ok(())
+            },
+        )?;
+        self.send_now(
+            &Letter { address: to.into(), ..first.context("the list has no member")? },
+            to,
+        )?;
+        Ok(Summary { sent: 1, ..Summary::default() })
+    }
+
+    fn again(&self, codes: &Codes<'_>) -> Result<Summary> {
+        let Counter { plan, map, list, .. } = self.counter;
+        let list = members::with_rows(plan, map.id(), list)?;
+        self.tried_out(&list)?;
+        let mut letters = Vec::new();
+        for (row, member) in list.members().iter().enumerate() {
+            let id = list.given_id(row);
+            let held = codes
+                .of(&member.id)?
+                .with_context(|| format!("{id:?} has no vote, so nothing was sent"))?;
+            ensure!(
+                held.code.is_some(),
+                "the first codes are forgotten, so {id:?} needs a reissue; nothing was sent"
+            );
+            letters.push((self.letter(&list, row, &held)?, id));
+        }
+        letters.iter().try_for_each(|(letter, id)| self.send_now(letter, id))?;
+        Ok(Summary { sent: letters.len() as u64, ..Summary::default() })
+    }
+
+    fn send_now(&self, letter: &Letter, whom: &str) -> Result<()> {
+        match self.mailer.send_one(&self.template, letter)? {
+            Fate::Sent | Fate::SentBefore => Ok(()),
+            Fate::ForPost(why) | Fate::Deferred(why) => {
+                bail!("no mail went to {whom:?}: {}", printable(&why))
+            }
+        }
+    }
+}
