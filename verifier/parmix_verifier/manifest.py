@@ -193,6 +193,7 @@ def parse_series(data: bytes) -> dict[str, Any]:
         like = _shape(value.get("languages") if type(value) is dict else None)
         return bool(_fits(value, {**like, "servers": like["witnesses"]}))
 
+    (question,) = _shape(None)["form"]["questions"]
     shape = {
         "version": _unsigned(32),
         "chair": _hex,
@@ -200,6 +201,7 @@ def parse_series(data: bytes) -> dict[str, Any]:
         **dict.fromkeys(["least_window_ms", "notice_ms", "announce_ms"], _unsigned(64)),
         "width": _unsigned(16),
         "most_rounds": _unsigned(32),
+        "sorts": [{field: question[field] for field in ("kind", "rule")}],
         "template": is_template,
     }
     series: dict[str, Any] = parse_json(data)

@@ -61,6 +61,7 @@ def check_series(manifest: Manifest, data: bytes) -> None:
     require(any(start <= opens and closes <= end for start, end in s["hours"]), "the round is outside its hours")
     require(closes - opens >= s["least_window_ms"], "the round's window is too short")
     require(m["form"]["questions"] and len(wording) <= MAX_WORDING_BYTES, "the round has no question, or too many words")
+    require(all(_sort(it) in s["sorts"] for it in m["form"]["questions"]), "a question's kind or rule is not approved")
     require(manifest.form.width <= s["width"], "the round's ballot is too wide")
 
     series, template = tagged("parmix v4 series", data), s["template"]
@@ -79,6 +80,15 @@ def check_series(manifest: Manifest, data: bytes) -> None:
         "times": {**lengths, **moved, "deal_by_ms": 0, "open_ms": opens},
     }
     require(called == m, "the round differs from it in more than its wording and times")
+
+
+def _sort(question: Json) -> Json:
+    """A question's kind and rule, with the numbers that go with its options as 0."""
+    kind, rule = question["kind"], question.get("rule")
+    sort: Json = {"kind": kind if kind == "one" else {name: {"max": 0} for name in kind}}
+    if rule:
+        sort["rule"] = {**rule, "decides": {"seats": 0}} if "seats" in rule["decides"] else rule
+    return sort
 
 
 def _check_terms(s: Json) -> None:

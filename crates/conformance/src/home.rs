@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parmix_crypto::{Digest, sign::SigningKey};
 use parmix_protocol::{
     manifest::{Issuing, Manifest, NodeInfo, Times},
-    register::{Call, Register, RegisterFile, Seats, Series, SeriesFile, Wording},
+    register::{Call, Register, RegisterFile, Seats, Series, SeriesFile, Sort, Wording},
 };
 
 const START_MS: u64 = 1_800_000_000_000;
@@ -86,6 +86,7 @@ pub fn series_like(manifest: &Manifest) -> SeriesFile {
         announce_ms: 60_000,
         width: manifest.form.width() as u16,
         most_rounds: 100,
+        sorts: manifest.form.questions.iter().map(Sort::of).collect(),
         template,
     }
 }

@@ -18,7 +18,7 @@ use parmix_protocol::{
     constituency::Constituency,
     federation::{Document, Federation, OnRegister, RoundKeys, SignedTerms, Terms},
     manifest::{self, Issuing, Manifest, Times},
-    register::{LEAST_LENGTH_MS, Register, Series, SeriesFile},
+    register::{LEAST_LENGTH_MS, Register, Series, SeriesFile, Sort},
 };
 use parmix_server::{
     Access,
@@ -294,7 +294,7 @@ impl<'a> Organiser<'a> {
         };
         let mut template = self.manifest(&bodies.federation, &no_keys, times);
         let width = template.form.width().try_into()?;
-        template.form.questions.clear();
+        let sorts = template.form.questions.drain(..).map(|it| Sort::of(&it)).collect();
         template.times.early_seal_ms = 0;
         template.servers.iter_mut().for_each(|server| server.box_key = None);
         // With a smaller least crowd, each round would have to be announced a minute ahead.
@@ -311,6 +311,7 @@ impl<'a> Organiser<'a> {
             announce_ms: 0,
             width,
             most_rounds: self.settings.repeat,
+            sorts,
             template,
         })?);
         let no_keys = RoundKeys { of_nodes: Vec::new(), ..no_keys };

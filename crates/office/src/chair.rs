@@ -128,7 +128,7 @@ impl Chair {
 
     async fn post_call(&self, vote: &Vote, length_ms: u64) -> Result<Called> {
         let rules = self.series.file();
-        let wording = vote.wording(&rules.template.languages)?;
+        let wording = vote.wording(rules)?;
         ensure!(
             length_ms >= rules.least_window_ms,
             "in this series a vote is open for {} s at least",

@@ -12,6 +12,7 @@ use crate::{
     ballot::{Kind, Question},
     encode::{canonical_json, encode},
     manifest::{InSeries, Manifest, Times, VERSION},
+    outcome::{Decides, Rule},
     register_file::{Register, RegisterError, parse_canonical},
     register_id::RegisterId,
     text::Text,
@@ -44,9 +45,39 @@ pub struct SeriesFile {
     pub width: u16,
     /// The most rounds that the chair may call.
     pub most_rounds: u32,
+    /// Each of the chair's questions is of one of these sorts.
+    pub sorts: Vec<Sort>,
     /// The manifest of every round, with no questions and no box keys. Its title names the series. Of its times only
     /// the lengths from the close on count.
     pub template: Manifest,
+}
+
+/// How a question is answered, and what decides it. How many options may be chosen or elected goes with the options, so
+/// each of those numbers is 0 here.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Sort {
+    /// How it is answered.
+    pub kind: Kind,
+    /// How its outcome is declared.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rule: Option<Rule>,
+}
+
+impl Sort {
+    /// The sort of a question.
+    pub fn of(question: &Question) -> Self {
+        let kind = match question.kind {
+            Kind::One => Kind::One,
+            Kind::UpTo { .. } => Kind::UpTo { max: 0 },
+            Kind::Ranked { .. } => Kind::Ranked { max: 0 },
+        };
+        let rule = question.rule.clone().map(|rule| match rule.decides {
+            Decides::Motion(_) => rule,
+            Decides::Seats(_) => Rule { decides: Decides::Seats(0), ..rule },
+        });
+        Self { kind, rule }
+    }
 }
 
 /// What a chair asks.
@@ -213,6 +244,11 @@ impl Series {
         // The board shows who took part in each round, so free text by itself could name a regular writer.
         if questions.is_empty() {
             return Err(RegisterError::Call("it needs a question"));
+        }
+        if !questions.iter().all(|question| self.file.sorts.contains(&Sort::of(question))) {
+            return Err(RegisterError::Call(
+                "the bodies have not approved that majority, quorum or kind of question for it",
+            ));
         }
         let (mut manifest, nonce) = (self.file.template.clone(), call.nonce());
         manifest.form.questions = questions;

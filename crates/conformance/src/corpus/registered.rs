@@ -2,7 +2,11 @@
 
 use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{
-    Changes, Entry, SignedChange, chain::Finality, manifest::Manifest, register::Act,
+    Changes, Entry, SignedChange,
+    chain::Finality,
+    manifest::Manifest,
+    outcome::{Decides, Rule, Turnout},
+    register::Act,
 };
 use parmix_record::folder::{REGISTER, SERIES};
 
@@ -97,6 +101,10 @@ fn papers() -> Vec<Case> {
         }),
         shaped(CALLED, "later-limit-than-the-series", "differs", |manifest| {
             manifest.times.latest_cutoff_ms += 1
+        }),
+        shaped(CALLED, "rule-that-the-series-lacks", "not approved", |manifest| {
+            manifest.form.questions[0].rule =
+                Some(Rule::new(Decides::Seats(1), Some(Turnout::Members(1))))
         }),
         shaped(CALLED, "outside-the-hours", "hours", |manifest| manifest.times.open_ms = 1),
     ]

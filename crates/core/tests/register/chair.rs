@@ -7,7 +7,9 @@ use parmix_core::ledger::{Admission, Retry};
 use parmix_crypto::{BoxKey, ServerId};
 use parmix_protocol::{
     Entry, Reason, Stage,
-    register::{Act, Call, Fact, Series, SeriesFile, Standing, Wording},
+    ballot::Kind,
+    outcome::{Decides, Rule},
+    register::{Act, Call, Fact, Series, SeriesFile, Sort, Standing, Wording},
 };
 
 use crate::{
@@ -85,6 +87,29 @@ fn a_round_for_a_victim_and_some_accomplices_is_never_decrypted_or_else_is_annou
     let backdated = net.forge(now_ms - 60_000, vec![(own, vec![call(58_000).to_entry()])]);
     assert_eq!(net.votes_for(&backdated), 0);
     assert_eq!(net.admit(&call(0)), refused(Reason::TooLate));
+}
+
+#[test]
+fn a_chair_cannot_choose_a_majority_that_the_bodies_have_not_approved() {
+    let mut net = Net::new(FOUR);
+    let motion = |majority: &str| {
+        let mut wording = net.wording();
+        wording.questions.truncate(1);
+        let question = &mut wording.questions[0];
+        (question.kind, question.options) = (Kind::One, vec!["For".into(), "Against".into()]);
+        question.rule = Some(Rule::new(Decides::Motion(majority.parse().unwrap()), None));
+        wording
+    };
+    let (approved, easier) =
+        (motion("at least 2/3 of the votes"), motion("at least 1/3 of the votes"));
+    let series =
+        net.sit(SeriesFile { sorts: vec![Sort::of(&approved.questions[0])], ..net.series_file() });
+    let call = |wording| {
+        net.by_chair(Act::Call(Call::new(series, 1, net.now_ms, net.now_ms + 60_000, wording)))
+    };
+    assert_eq!(net.admit(&call(&easier)), refused(Reason::OutsideSeries));
+    assert!(!net.takes(vec![(net.register.id().0, vec![call(&easier).to_entry()])]));
+    assert_eq!(net.admit(&call(&approved)), Admission::Accepted);
 }
 
 #[test]

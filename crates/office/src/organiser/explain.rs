@@ -8,10 +8,12 @@ use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{
     Round,
     ballot::Comments,
+    ballot::Kind,
     chain::overlap_for,
     federation::Document,
     manifest::{DEFAULT_MIN_CELL, IssuerInfo, Issuing, witnesses_fit},
-    register::{Register, Series},
+    outcome::{Decides, Method},
+    register::{Register, Series, Sort},
 };
 use parmix_server::memory::Budget;
 use serde::Serialize;
@@ -245,10 +247,29 @@ impl Explanation {
         writeln!(
             f,
             "\nWhat the chair may do\n  The chair, whose key begins {:.16}, may call up to {}, WITH ANY WORDING AND WITH \
-             NO FURTHER APPROVAL. The chair chooses only the questions and the times.",
+             NO FURTHER APPROVAL. The chair chooses only the wording, the options and the times, and one of the rules below or none.",
             rules.chair,
             count(rules.most_rounds, "vote")
         )?;
+        for Sort { kind, rule } in &rules.sorts {
+            let Some(rule) = rule else { continue };
+            let how = match (kind, rule.method) {
+                (Kind::One, _) => "one choice",
+                (Kind::UpTo { .. }, _) => "several choices",
+                (Kind::Ranked { .. }, None) => "a ranking, counted by Meek's method",
+                (Kind::Ranked { .. }, Some(Method::Scottish)) => {
+                    "a ranking, counted by the Scottish rules"
+                }
+            };
+            let quorum =
+                rule.least_turnout.map(|it| format!(", with a quorum of {it}")).unwrap_or_default();
+            match rule.decides {
+                Decides::Motion(motion) => {
+                    writeln!(f, "  A motion        carried by {motion}{quorum}")?
+                }
+                Decides::Seats(_) => writeln!(f, "  An election     by {how}{quorum}")?,
+            }
+        }
         for &[from_ms, to_ms] in &rules.hours {
             writeln!(f, "  Hours           {} to {}", utc(from_ms), utc(to_ms))?;
         }

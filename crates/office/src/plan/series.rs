@@ -3,8 +3,10 @@
 use anyhow::{Context, Result, ensure};
 use parmix_crypto::sign::VerifyingKey;
 use parmix_protocol::{
+    ballot::Kind,
     manifest::Manifest,
-    register::{LEAST_ANNOUNCE_MS, SeriesFile, Wording},
+    outcome::{Decides, Method, Rule},
+    register::{LEAST_ANNOUNCE_MS, SeriesFile, Sort, Wording},
     text::Text,
 };
 use serde::Deserialize;
@@ -18,6 +20,7 @@ use crate::time::{absolute, duration};
 
 /// Room for a few questions, or for a ranking of some thirty candidates, beside any comment.
 const SPARE_POINTS: u16 = 1;
+const USUAL_MAJORITY: &str = "more than half of the votes";
 
 /// What the chair may do. `meeting.toml` says what each setting means.
 #[derive(Deserialize)]
@@ -29,6 +32,19 @@ pub struct Rules {
     most_votes: Option<u32>,
     #[serde(default)]
     breaks: Vec<[String; 2]>,
+    majorities: Option<Vec<String>>,
+    elections: Option<Vec<Election>>,
+    quorum: Option<String>,
+}
+
+/// How members answer in an election, and for a ranking how it is counted.
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Election {
+    One,
+    Several,
+    Meek,
+    Scottish,
 }
 
 impl Rules {
@@ -72,6 +88,7 @@ impl Rules {
             announce_ms: 0,
             width: 0,
             most_rounds: self.most_votes.unwrap_or(100),
+            sorts: self.sorts()?,
             template,
         };
         let least_ms = if file.needs_a_crowd() { 0 } else { LEAST_ANNOUNCE_MS };
@@ -83,6 +100,31 @@ impl Rules {
         let smallest = parmix_protocol::Round::new(file.smallest_round())?;
         file.width = u16::try_from(smallest.width())? + SPARE_POINTS;
         Ok(file)
+    }
+
+    fn sorts(&self) -> Result<Vec<Sort>> {
+        let quorum = self.quorum.as_deref().map(str::parse).transpose()?;
+        let mut sorts = vec![Sort { kind: Kind::One, rule: None }];
+        for majority in self.majorities.as_deref().unwrap_or(&[USUAL_MAJORITY.into()]) {
+            let rule = Rule::new(Decides::Motion(majority.parse()?), quorum);
+            sorts.push(Sort { kind: Kind::One, rule: Some(rule) });
+        }
+        for election in self.elections.as_deref().unwrap_or(&[Election::One, Election::Several]) {
+            let (kind, method) = match election {
+                Election::One => (Kind::One, None),
+                Election::Several => (Kind::UpTo { max: 0 }, None),
+                Election::Meek => (Kind::Ranked { max: 0 }, None),
+                Election::Scottish => (Kind::Ranked { max: 0 }, Some(Method::Scottish)),
+            };
+            // A question that only counts decides nothing, so it needs no approval of its own.
+            for rule in [None, Some(Rule { method, ..Rule::new(Decides::Seats(0), quorum) })] {
+                let sort = Sort { kind, rule };
+                if !sorts.contains(&sort) {
+                    sorts.push(sort);
+                }
+            }
+        }
+        Ok(sorts)
     }
 }
 
@@ -102,11 +144,16 @@ impl Vote {
         Ok(serde_json::from_value(json!({"title": question, "question": [asked]}))?)
     }
 
-    pub fn wording(&self, languages: &[String]) -> Result<Wording> {
-        let mut questions = Vec::new();
+    pub fn wording(&self, series: &SeriesFile) -> Result<Wording> {
+        let (languages, mut questions) = (&series.template.languages, Vec::new());
+        let quorum = series.sorts.iter().find_map(|sort| sort.rule.as_ref()?.least_turnout);
         for (number, asked) in (1..).zip(&self.question) {
-            questions
-                .push(asked.for_all(languages).with_context(|| format!("in question {number}"))?);
+            let mut question =
+                asked.for_all(languages).with_context(|| format!("in question {number}"))?;
+            if let Some(rule) = &mut question.rule {
+                rule.least_turnout = rule.least_turnout.or(quorum);
+            }
+            questions.push(question);
         }
         let description = self.description.as_ref().map(|text| sorted(text, languages));
         Ok(Wording { title: sorted(&self.title, languages), description, questions })

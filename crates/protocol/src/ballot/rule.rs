@@ -306,6 +306,18 @@ impl Fraction {
     }
 }
 
+impl fmt::Display for Motion {
+    /// In the form in which it is read.
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let of = match self.of {
+            Base::Votes => "votes",
+            Base::Ballots => "ballots",
+            Base::Roll => "roll",
+        };
+        write!(f, "{} {} of the {of}", self.needs, self.share)
+    }
+}
+
 impl FromStr for Motion {
     type Err = RuleError;
 

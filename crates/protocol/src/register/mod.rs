@@ -16,7 +16,7 @@ pub use crate::act::{
 };
 pub use crate::register_file::{Previous, Register, RegisterError, RegisterFile, Seats};
 pub use crate::series::{
-    Call, LEAST_ANNOUNCE_MS, LEAST_LENGTH_MS, MAX_WORDING_BYTES, Series, SeriesFile, Wording,
+    Call, LEAST_ANNOUNCE_MS, LEAST_LENGTH_MS, MAX_WORDING_BYTES, Series, SeriesFile, Sort, Wording,
 };
 pub use crate::{manifest::InSeries, register_id::RegisterId};
 pub use kind::Kind;
