@@ -10,7 +10,7 @@ never arrived. A tester of the clients suspected it, and tests confirmed both.
 **The fix.** The download that is furthest stays open while it is silent. If the roll or a blob breaks off, the page asks the same node for the rest, for as long as each try brings 16 KB.
 One node still answers for all of a file's bytes.
 
-**Tests.** "a download outlasts pauses of the reader's own connection" and "a blob that breaks off goes on where it was" in `web/test/unit/sources.test.ts` fail without the fix.
+**Tests.** `a_thin_or_pausing_link_is_kept_full_and_little_comes_twice` in `crates/download`, and "a blob that breaks off goes on where it was" in `web/test/unit/transfers.test.ts` fail without the fix.
 
 **Firefox** reports no error when a connection is closed in the middle of an answer, so there the page took the part for the whole and never asked for the rest. A tester of the fix found it.
 An answer that is shorter than its `Content-Range` or `Content-Length` now counts as broken off. The two tests of "a blob that ends with no error" failed before that.

@@ -10,6 +10,6 @@ the page raced it against another node.
 **The fix.** A winner is held to its pace. Once it has taken twice as long as that promised, it wins no more races, and another node is asked at once. It stays open if it is the furthest,
 since the reader's own link may have slowed.
 
-**Tests.** The two named "a node that trickles…" in `web/test/unit/sources.test.ts` fail without the fix. The tester's case now ends with the right verdict in three minutes, where it takes one without the liar's bursts.
+**Tests.** The two named "a node that trickles…" failed without the fix. The tester's case now ends with the right verdict in three minutes, where it takes one without the liar's bursts.
 
 **The cost.** A liar can still cost a file about twice the time that its longest allowed length would take. When the reader's link slows to less than half, part of a file is fetched twice.

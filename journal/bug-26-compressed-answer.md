@@ -26,7 +26,7 @@ that `Range` is safe makes a preflight. In Firefox each such answer still keeps 
 
 **Later.** The audit's downloads and the reader's presses of "Look for the result" had no such limit, because an honest node's long answers are cancelled too. Since
 [bug 125](bug-125-the-page-stops-sending.md) a page knows an honest answer to be plain, so all its requests now share the limit. "a waiting audit takes fewer endless answers from liars than Firefox can unpack"
-in `web/test/unit/sources.test.ts` failed before that.
+in `web/test/unit/transfers.test.ts` failed before that.
 
 **Reloads.** A reload started the count again, while Firefox went on unpacking, so three liars passed what it bears at the second reload. The count is now in the browser's storage, by round and node,
 and every tab shares it. The next user of the device inherits it, as they inherit the unpacking. Nothing is stored unless an answer that may be compressed is unfinished.

@@ -35,3 +35,6 @@ which is 1.7 GB for 52 million members, and the board came one page at a time.
 
 **What is left.** A source that the user has chosen (`--mirror`, `--cache`, `--from`) is kept for as long as it is never late. One that gives a block at a time made the 600 blocks take 48 s.
 Nodes still fetch from each other with `core/peers`, which also announces pieces, passes on a blob that is still arriving, and puts the mix first.
+
+**The audit page** runs the same crate in its leading worker. Its script only makes the requests, on the page's own thread, with the guards against compressed answers that it had.
+The module grew from 2.07 to 2.24 MB, together with other changes of that day.

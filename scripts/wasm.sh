@@ -45,7 +45,7 @@ build() {
     flags="$flags -Zlocation-detail=none"
     set -- lto='"fat"' codegen-units=1 panic='"abort"' debug=false opt-level='"s"' package.parmix-audit.opt-level=2
     for crate in blake3 curve25519-dalek fiat-crypto parmix-crypto parmix-simd sha2; do set -- "$@" "package.$crate.opt-level=3"; done
-    for crate in audit protocol record; do set -- "$@" "package.parmix-$crate.overflow-checks=true"; done
+    for crate in audit download protocol record; do set -- "$@" "package.parmix-$crate.overflow-checks=true"; done
     RUSTC="$RUST/rustc" RUSTC_BOOTSTRAP=1 "$RUST/cargo" fetch --locked --target wasm32-wasip1 -Zbuild-std=std,panic_abort
     env -i PATH=/usr/bin:/bin CARGO_HOME="${CARGO_HOME:-$HOME/.cargo}" RUSTC="$RUST/rustc" RUSTC_BOOTSTRAP=1 RUSTFLAGS="$flags" \
         "$RUST/cargo" rustc --frozen --release --package parmix-audit --crate-type cdylib --target wasm32-wasip1 \

@@ -1,18 +1,20 @@
 """What the nodes told the public, held against the record and the ballots."""
 
+import json
 import re
+import struct
 from collections import Counter
 from math import inf
 
 from blake3 import blake3
 
-from .board import fields
+from .board import fields, is_signed, tagged
 from .checks import check
 from .tracks import attempts
 
 # An export has a space for each control character but the line feed.
 BLANKED = {code: " " for code in (*range(0x20), *range(0x7F, 0xA0)) if code != 0x0A}
-INDEX_FILE = r"record/index/(tip\.json|board\.[0-9]+|[0-9a-f]{64})"
+INDEX_FILE = r"record/index/((tip|signatures)\.json|board\.[0-9]+|[0-9a-f]{64})"
 
 
 def answers(run, path):
@@ -37,6 +39,22 @@ def every_node_serves_the_records_result(run):
         is_earlier = is_from_before_a_remix(run, result)
         if totals(result) != totals(run.record.result) or (result != run.record.result and not is_earlier):
             yield f"node {node} served another result than the record has"
+
+
+@check("2")
+def signatures_beside_a_record_are_on_its_result(run):
+    """A follower that is quicker than the servers keeps none."""
+    if not run.record or not (path := run.record.folder / "index/signatures.json").exists():
+        return
+    text, signers = (run.record.folder / "result.json").read_bytes(), set()
+    body = struct.pack("<?I32sQ", False, len(run.record.remixes), blake3(text).digest(), len(text))
+    for signed in json.loads(path.read_bytes()):
+        server = signed["server"]
+        message = tagged("result", run.record.round + struct.pack("<H", server) + body, version=4)
+        if is_signed(run.record.keys[server], message, bytes.fromhex(signed["signature"])):
+            signers.add(server)
+    if len(signers & set(range(len(run.record.manifest["servers"])))) <= run.record.manifest["tolerate"]:
+        yield "fewer than T + 1 of the signatures beside the record are on its result"
 
 
 @check("2")

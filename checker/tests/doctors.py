@@ -1,6 +1,9 @@
 """Ways to falsify a good history. Each names the check that must notice."""
 
 import json
+import shutil
+import tempfile
+from pathlib import Path
 
 from blake3 import blake3
 from promises import answers, cutoff, embargo, faults, intake, mixing, opening, outcomes, outputs, regions, remixes
@@ -718,6 +721,14 @@ def a_remix_kept_quiet(run):
 def other_totals_before_the_remix(run):
     earlier = run.record.result | {"remixes": [], "tally": {}}
     run.served.append({"node": 0, "path": "result", "answer": earlier})
+
+
+@caught_by(serving.signatures_beside_a_record_are_on_its_result, "small-remix")
+def signatures_that_no_server_made(run):
+    folder = run.scratch = tempfile.TemporaryDirectory()
+    run.record.folder = shutil.copytree(run.record.folder, Path(folder.name) / "record")
+    forged = [{"server": server, "signature": "00" * 64} for server in range(len(run.record.manifest["servers"]))]
+    (run.record.folder / "index/signatures.json").write_text(json.dumps(forged))
 
 
 @caught_by(serving.every_node_serves_the_same_record, "small-remix")

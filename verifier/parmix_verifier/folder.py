@@ -7,7 +7,7 @@ from .errors import Flaw
 from .hashing import digest
 
 FILES = {"manifest.json", "roll.bin", "board.log", "result.json"}
-INDEX = re.compile(r"tip\.json|board\.[0-9]+|[0-9a-f]{64}")
+INDEX = re.compile(r"(tip|signatures)\.json|board\.[0-9]+|[0-9a-f]{64}")
 LITTER = {".ds_store", "thumbs.db", "desktop.ini", ".directory"}
 
 

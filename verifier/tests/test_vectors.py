@@ -316,6 +316,10 @@ class Vectors(unittest.TestCase):
         text = case["body"]["reason"].encode()
         body = u32(len(text)) + text + case["body"]["time_ms"].to_bytes(8, "little")
         entries.check_signed(manifest, "parmix v3 give up", case["server"], body, x(case["signature"]))
+        case = v["result_signature"]
+        name = case["body"]
+        body = bytes([name["answers"]]) + u32(name["remixes"]) + x(name["digest"]) + name["len"].to_bytes(8, "little")
+        entries.check_signed(manifest, "parmix v4 result", case["server"], body, x(case["signature"]))
         for case in v["statements"]:
             statement = entries.read_statement(manifest, x(case["entry"]))
             self.assertEqual((statement.server, statement.kind), (case["server"], case["name"].split()[0]))

@@ -11,6 +11,7 @@ use std::{
     io::{self, Read, Seek, SeekFrom},
     path::PathBuf,
     sync::Arc,
+    time::Instant,
 };
 
 use bytes::Bytes;
@@ -22,13 +23,12 @@ use futures::{
     task::LocalSpawnExt,
 };
 use parmix_crypto::MemberId;
+use parmix_download::{Get, NodeError};
 use parmix_protocol::Round;
 use parmix_record::{Error, folder::Files};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{
-    Audit, Download, Estimate, FromNodes, HelperWorker, Host, News, Passed, Verdict, sample_work,
-};
+use crate::{Audit, Estimate, FromNodes, HelperWorker, Host, News, Passed, Verdict, sample_work};
 
 /// A helper reads one batch's roots while it writes those of the next. This holds both, for the answers of 2.4
 /// million ballots. Less can only cost time.
@@ -47,6 +47,8 @@ unsafe extern "C" {
 thread_local! {
     static TASKS: RefCell<LocalPool> = RefCell::default();
     static LAST_NUMBER: Cell<u32> = const { Cell::new(0) };
+    static LAST_TRANSFER: Cell<u32> = const { Cell::new(0) };
+    static STARTED: Instant = Instant::now();
     static UNANSWERED: RefCell<BTreeMap<u32, oneshot::Sender<Vec<Bytes>>>> = RefCell::default();
     static INCOMING: RefCell<Vec<Vec<u8>>> = RefCell::default();
 }
@@ -56,7 +58,18 @@ thread_local! {
 enum Request<'a> {
     /// Answered with an [`Order`] and the manifest.
     Order,
-    Download(&'a Download),
+    /// Begins a transfer, or asks after it again. Answered with a [`Transferred`], and with its bytes once it is whole.
+    Transfer {
+        id: u32,
+        node: usize,
+        path: &'a str,
+        range: Option<(u64, u64)>,
+        limit: u64,
+    },
+    /// Ends the transfer with this id.
+    Close(u32),
+    /// Answered after so many milliseconds.
+    Sleep(u64),
     /// With the message for this helper.
     Call(usize),
     /// With a helper's answer to its last message, if any. Answered with its next.
@@ -85,6 +98,31 @@ enum Question {
     /// With its bytes.
     Receipt,
     Member(MemberId),
+}
+
+#[derive(Deserialize)]
+struct Transferred {
+    length: u64,
+    state: TransferState,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "kebab-case")]
+enum TransferState {
+    Coming,
+    Whole,
+    TooLong,
+    Declined,
+    Broken,
+}
+
+/// Closes a transfer when it is dropped.
+struct OpenTransfer(u32);
+
+impl Drop for OpenTransfer {
+    fn drop(&mut self) {
+        drop(ask(&Request::Close(self.0), &[]));
+    }
 }
 
 /// Asks for this worker's order.
@@ -208,12 +246,46 @@ impl Host for Browser {
         ask(&Request::Call(helper), message).map(|parts| parts.into_iter().next()).boxed_local()
     }
 
-    fn download(&self, wanted: &Download) -> LocalBoxFuture<'_, Option<(usize, Bytes)>> {
-        ask(&Request::Download(wanted), &[]).map(read).boxed_local()
+    fn get<'a>(
+        &'a self,
+        node: usize,
+        get: Get,
+        count: &'a dyn Fn(u64),
+    ) -> LocalBoxFuture<'a, Result<Bytes, NodeError>> {
+        transfer(node, get, count).boxed_local()
+    }
+
+    fn now_ms(&self) -> u64 {
+        STARTED.with(|started| started.elapsed().as_millis() as u64)
+    }
+
+    fn sleep(&self, ms: u64) -> LocalBoxFuture<'_, ()> {
+        ask(&Request::Sleep(ms), &[]).map(drop).boxed_local()
     }
 
     fn tell(&self, news: News) {
         drop(ask(&Request::Tell(news), &[]));
+    }
+}
+
+async fn transfer(node: usize, get: Get, count: &dyn Fn(u64)) -> Result<Bytes, NodeError> {
+    LAST_TRANSFER.set(LAST_TRANSFER.get() + 1);
+    let (open, range) = (OpenTransfer(LAST_TRANSFER.get()), get.range.map(|it| (it.start, it.end)));
+    let request = Request::Transfer { id: open.0, node, path: &get.path, range, limit: get.limit };
+    let mut counted = 0;
+    loop {
+        let (Transferred { length, state }, bytes) =
+            read(ask(&request, &[]).await).expect("the page says how a transfer stands");
+        count(length - std::mem::replace(&mut counted, length));
+        return match state {
+            TransferState::Coming => continue,
+            TransferState::Whole => Ok(bytes),
+            TransferState::TooLong => Err(NodeError::lie("it is too long")),
+            TransferState::Declined => {
+                Err(NodeError::Declined { status: 503, message: String::new() })
+            }
+            TransferState::Broken => Err(NodeError::Unreachable(String::new())),
+        };
     }
 }
 

@@ -2,9 +2,10 @@
 
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
+use parmix_download::{Get, NodeError, Transport};
 use serde::Serialize;
 
-/// The browser, or a test's stand-in. Each call takes effect at once, whether or not its answer is awaited yet.
+/// The browser, or a test's stand-in. A call to a helper takes effect at once, whether or not its answer is awaited yet.
 pub trait Host {
     /// How many helpers there are.
     fn helpers(&self) -> usize;
@@ -12,27 +13,45 @@ pub trait Host {
     /// Gives `message` to a [helper](crate::HelperWorker), which takes its messages in order. `None` if it crashed.
     fn call(&self, helper: usize, message: &[&[u8]]) -> LocalBoxFuture<'_, Option<Bytes>>;
 
-    /// What some node sent, and which node that was. Nothing about the bytes is trusted.
-    fn download(&self, wanted: &Download) -> LocalBoxFuture<'_, Option<(usize, Bytes)>>;
+    /// Makes one request, as [`Transport::get`] does. The only false answer that it knows is one that is too long.
+    fn get<'a>(
+        &'a self,
+        node: usize,
+        get: Get,
+        count: &'a dyn Fn(u64),
+    ) -> LocalBoxFuture<'a, Result<Bytes, NodeError>>;
+
+    /// Milliseconds on a clock that never goes back.
+    fn now_ms(&self) -> u64;
+
+    /// Returns after so long.
+    fn sleep(&self, ms: u64) -> LocalBoxFuture<'_, ()>;
 
     /// Passes on news.
     fn tell(&self, news: News);
 }
 
-/// A file to get from the nodes.
-#[derive(Clone, Debug, Serialize)]
-pub struct Download {
-    /// Its address within a round.
-    pub path: String,
-    /// The most bytes that it can rightly have.
-    pub limit: u64,
-    /// The nodes that may be asked.
-    pub nodes: Vec<usize>,
-    /// Those to ask before the others, since they signed for holding it.
-    pub holders: Vec<usize>,
-    /// Whether to keep trying. Otherwise there is one try, of a few seconds, and an answer that passes
-    /// `limit` is handed over as far as it came.
-    pub is_needed: bool,
+pub(crate) struct Network<'a>(pub &'a dyn Host);
+
+impl Transport for Network<'_> {
+    fn now_ms(&self) -> u64 {
+        self.0.now_ms()
+    }
+
+    fn sleep(&self, ms: u64) -> impl Future<Output = ()> {
+        self.0.sleep(ms)
+    }
+
+    async fn get(&self, node: usize, get: Get, count: impl Fn(u64)) -> Result<Bytes, NodeError> {
+        self.0.get(node, get, &count).await
+    }
+
+    fn passed_over(&self, node: usize, why: &NodeError) {
+        // The reader's own connection may be the cause of any other fault.
+        if matches!(why, NodeError::False(_)) {
+            self.0.tell(News::PassedOver { node });
+        }
+    }
 }
 
 /// News of an audit under way.
@@ -44,8 +63,11 @@ pub enum News {
     Board { done: f64 },
     /// This fraction of the work on the proofs is done.
     Proofs { done: f64 },
-    /// A node sent something false, or said that the board goes no further. It is best asked last.
+    /// A node sent something false, and is asked last.
     PassedOver { node: usize },
-    /// A node sent far more bytes than its blocks need, so its speed says nothing. It too is best asked last.
-    Padded { node: usize },
+    /// Whether there is some part that no node is sending.
+    Waiting {
+        #[serde(rename = "isWaiting")]
+        is_waiting: bool,
+    },
 }

@@ -105,15 +105,25 @@ impl<'a> Audit<'a> {
     pub async fn served(
         host: &'a dyn Host,
         round: Arc<Round>,
+        from: FromNodes,
+    ) -> Result<Passed, Failure> {
+        let nodes = Nodes::new(host, &round);
+        nodes.serve(Self::from_nodes(host, &round, &nodes, from)).await
+    }
+
+    async fn from_nodes(
+        host: &'a dyn Host,
+        round: &Arc<Round>,
+        nodes: &Nodes<'_>,
         FromNodes { answers_only, least_height, inputs }: FromNodes,
     ) -> Result<Passed, Failure> {
-        let (nodes, scope) = (Nodes { host, round: &round }, Scope { answers_only, least_height });
+        let scope = Scope { answers_only, least_height };
         nodes.check_papers().await?;
-        let mut audit =
-            Self::begin(host, &round, nodes.roll().await?, scope, inputs.into()).await?;
+        let mut audit = Self::begin(host, round, nodes.roll().await?, scope, inputs.into()).await?;
 
+        let board = nodes.board(audit.verifier.state());
         while audit.verifier.state().record_end().is_none() {
-            let page = match nodes.page(audit.verifier.state()).await {
+            let page = match nodes.page(&board).await {
                 Ok(page) => page,
                 Err(failure) => return audit.await_helpers(0).await.and(Err(failure)),
             };
@@ -128,6 +138,7 @@ impl<'a> Audit<'a> {
             let done = f64::from(so_far) / f64::from(inputs.max(so_far).max(1));
             audit.expect(answer, done).await?;
         }
+        drop(board);
         audit.await_helpers(0).await?;
 
         let passed = audit.conclude(&Blobs::Served { nodes, kept: Default::default() }).await?;

@@ -17,6 +17,6 @@ mod verdict;
 
 pub use estimate::{Estimate, sample_work};
 pub use helpers::HelperWorker;
-pub use host::{Download, Host, News};
+pub use host::{Host, News};
 pub use lead::{Audit, FromNodes, Passed};
 pub use verdict::{Failure, Found, Verdict};

@@ -1,90 +1,110 @@
-//! Getting the parts of a record from nodes that may lie. The host deals with those that are slow or silent.
+//! Getting the parts of a record from nodes that may lie.
 
-use std::collections::BTreeMap;
+use std::{cell::Cell, collections::BTreeMap, pin::pin, sync::Arc};
 
 use bytes::Bytes;
-use futures::{StreamExt, stream::FuturesUnordered};
-use parmix_protocol::{
-    Blob, Held, Roll, Round, State,
-    chain::{Extent, read_page},
-    manifest::MAX_MANIFEST_BYTES,
-    result::RoundResult,
+use futures::{
+    StreamExt,
+    future::{Either, select},
+    stream::FuturesUnordered,
 };
-use parmix_record::{Flaw, Page, Paper, RightResult, Tip};
+use parmix_download::{
+    Board, Download, Downloader, File, Get, Kind, NodeError, Order, Piece, Reader, Small,
+};
+use parmix_protocol::{Held, Roll, Round, State, result::RoundResult};
+use parmix_record::{
+    Flaw, Page, Paper, RightResult, Tip,
+    folder::{BOARD, ROLL, blob_name},
+};
 
-use crate::{Download, Failure, Host, News};
+use crate::{Failure, Host, News, host::Network};
 
-const MAX_PAGE_BYTES: u64 = 32 << 20;
-/// Room for a usual finality. Only the last of a page is checked, so a liar could make the others any length.
-const FINALITY_BYTES: usize = 2000;
 /// The host holds each answer whole, so a liar's may be only this much longer than an honest one.
 const SPARE_RESULT_BYTES: u64 = 16 << 20;
+const RESULT_WAIT_MS: u64 = 10_000;
+/// How often a download is looked at, to see whether it stands still.
+const LOOK_EVERY_MS: u64 = 4000;
 
-#[derive(Clone, Copy)]
 pub(crate) struct Nodes<'a> {
-    pub host: &'a dyn Host,
-    pub round: &'a Round,
+    host: &'a dyn Host,
+    round: &'a Arc<Round>,
+    reader: Reader,
+    /// How many downloads stand still.
+    waiting: Cell<usize>,
 }
 
-impl Nodes<'_> {
+impl<'a> Nodes<'a> {
+    pub fn new(host: &'a dyn Host, round: &'a Arc<Round>) -> Self {
+        // A connection may come back, and the reader can stop at any time.
+        let downloader = Downloader::new(round.nodes().map(|_| Kind::Node), u64::MAX);
+        Self { host, round, reader: Reader::new(downloader), waiting: Cell::new(0) }
+    }
+
+    /// Runs `work`, and makes the requests that it needs.
+    pub async fn serve<T>(&self, work: impl Future<Output = T>) -> T {
+        let network = Network(self.host);
+        match select(pin!(work), pin!(self.reader.run(&network))).await {
+            Either::Left((done, _)) => done,
+        }
+    }
+
     /// Fails unless the round fits its register and its series.
-    pub async fn check_papers(self) -> Result<(), Failure> {
+    pub async fn check_papers(&self) -> Result<(), Failure> {
         let mut files = BTreeMap::new();
         for paper in Paper::of(self.round) {
-            let accept = |_, bytes: Bytes| paper.check(&bytes).is_ok().then_some(bytes);
-            let bytes =
-                self.get(paper.path().into(), MAX_MANIFEST_BYTES as u64, Vec::new(), accept);
-            files.insert(paper.file_name(), bytes.await?);
+            let (file, name) =
+                (self.reader.download(Small::paper(paper), Order::default()), paper.file_name());
+            files.insert(name, self.watch(name, &file, file.whole(0)).await?);
         }
         let read = |paper: Paper| Ok(files.remove(paper.file_name()).unwrap_or_default());
         Ok(Paper::check_fit(self.round, read)?)
     }
 
-    pub async fn roll(self) -> Result<Bytes, Failure> {
-        let accept = |_, bytes: Bytes| Roll::new(self.round, bytes.clone()).ok().map(|_| bytes);
-        self.get("/v1/roll".into(), Roll::file_len(self.round), Vec::new(), accept).await
+    pub async fn roll(&self) -> Result<Bytes, Failure> {
+        let file = self.reader.download(File::roll(self.round), Order::default());
+        self.watch(ROLL, &file, file.whole(Roll::file_len(self.round) as usize)).await
     }
 
-    /// One or more final blocks that follow those of `state`.
-    pub async fn page(self, state: &State) -> Result<Page, Failure> {
-        let accept = |node, bytes: Bytes| {
-            let page = read_page(&bytes, state.extent()).ok()?;
-            let (blocks, mut finalities): (Vec<_>, Vec<_>) = page.into_iter().unzip();
-            let needed: usize =
-                blocks.iter().map(|block| block.encoded_len() + FINALITY_BYTES).sum();
-            if bytes.len() > 2 * needed {
-                self.host.tell(News::Padded { node });
-            }
-            Page::certify(self.round.committee(), Tip::of(state), blocks, finalities.pop()?).ok()
-        };
-        let short = if state.extent() == Extent::Whole { "" } else { "&short=true" };
-        let path = format!("/v1/blocks?from={}{short}", state.height() + 1);
-        self.get(path, MAX_PAGE_BYTES, Vec::new(), accept).await
+    /// Begins to download the blocks that follow those of `state`.
+    pub fn board(&self, state: &State) -> Download<'_> {
+        let board = Board::after(self.round.clone(), Tip::of(state), state.extent());
+        self.reader.download(board, Order::default())
     }
 
-    pub async fn blob(self, Held { blob, holders, .. }: Held) -> Result<Bytes, Failure> {
+    /// The next of those blocks.
+    pub async fn page(&self, board: &Download<'_>) -> Result<Page, Failure> {
+        match self.watch(BOARD, board, board.next()).await? {
+            Some(Piece::Page(page)) => Ok(page),
+            _ => Err(Failure::Unavailable(BOARD.into())),
+        }
+    }
+
+    pub async fn blob(&self, Held { blob, holders, .. }: Held) -> Result<Bytes, Failure> {
         let holders = holders.iter().map(|server| server.index()).collect();
-        let accept = |_, bytes: Bytes| (Blob::of(&bytes) == blob).then_some(bytes);
-        self.get(format!("/v1/blobs/{}", blob.digest), blob.len, holders, accept).await
+        let file = self.reader.download(File::blob(blob), Order { first: Vec::new(), holders });
+        self.watch(&blob_name(blob.digest), &file, file.whole(blob.len as usize)).await
     }
 
     /// Fails if more than T servers serve a result other than the `right` one, as `parmix verify --follow` does.
     /// Witnesses may lie beside T servers, so they are not asked.
-    pub async fn check_served(self, path: &str, right: &RoundResult) -> Result<(), Flaw> {
+    pub async fn check_served(&self, path: &str, right: &RoundResult) -> Result<(), Flaw> {
         let right = RightResult::new(right);
         let limit = right.max_len().min(right.text_len() + SPARE_RESULT_BYTES);
-        let check = |(_, bytes): (usize, Bytes)| {
-            // Otherwise white space could push a false result out of sight.
-            if bytes.len() as u64 > limit {
-                return Err(Flaw::Result(" is far longer than it should be".into()));
+        let ask = async |node| {
+            let answer =
+                self.host.get(node, Get { path: path.into(), range: None, limit }, &|_| ());
+            match select(answer, self.host.sleep(RESULT_WAIT_MS)).await {
+                Either::Left((Ok(bytes), _)) => {
+                    let mut served = right.empty_outline();
+                    served.read(&bytes);
+                    right.check_served(&served)
+                }
+                // Otherwise white space could push a false result out of sight.
+                Either::Left((Err(NodeError::False(_)), _)) => {
+                    Err(Flaw::Result(" is far longer than it should be".into()))
+                }
+                _ => Ok(()),
             }
-            let mut served = right.empty_outline();
-            served.read(&bytes);
-            right.check_served(&served)
-        };
-        let ask = |node| {
-            let (path, nodes, holders) = (path.to_owned(), vec![node], Vec::new());
-            self.host.download(&Download { path, limit, nodes, holders, is_needed: false })
         };
         let mut answers: FuturesUnordered<_> = (0..self.round.server_count()).map(ask).collect();
         let mut false_ones = 0;
@@ -92,7 +112,7 @@ impl Nodes<'_> {
         while false_ones + answers.len() >= self.round.threshold()
             && let Some(answer) = answers.next().await
         {
-            if let Some(Err(flaw)) = answer.map(check) {
+            if let Err(flaw) = answer {
                 false_ones += 1;
                 if false_ones >= self.round.threshold() {
                     return Err(flaw);
@@ -102,28 +122,36 @@ impl Nodes<'_> {
         Ok(())
     }
 
-    /// Asks until `accept` takes an answer. A node whose answer it refuses is not asked for this file again.
-    async fn get<T>(
-        self,
-        path: String,
-        limit: u64,
-        holders: Vec<usize>,
-        accept: impl Fn(usize, Bytes) -> Option<T>,
+    /// Waits for a `step` of a download, and tells the reader while it stands still. Fails once every node has lied.
+    async fn watch<T, E>(
+        &self,
+        name: &str,
+        download: &Download<'_>,
+        step: impl Future<Output = Result<T, E>>,
     ) -> Result<T, Failure> {
-        let mut wanted = Download { path, limit, nodes: self.all(), holders, is_needed: true };
-        while !wanted.nodes.is_empty()
-            && let Some((node, bytes)) = self.host.download(&wanted).await
-        {
-            if let Some(accepted) = accept(node, bytes) {
-                return Ok(accepted);
+        let (mut step, mut was_still) = (pin!(step), false);
+        let mut note = |is_still: bool| {
+            if is_still != was_still {
+                self.waiting
+                    .set(self.waiting.get() + usize::from(is_still) - usize::from(was_still));
+                self.host.tell(News::Waiting { is_waiting: self.waiting.get() > 0 });
+                was_still = is_still;
             }
-            self.host.tell(News::PassedOver { node });
-            wanted.nodes.retain(|&other| other != node);
+        };
+        loop {
+            if let Either::Left((outcome, _)) =
+                select(&mut step, self.host.sleep(LOOK_EVERY_MS)).await
+            {
+                note(false);
+                return outcome.map_err(|_| Failure::Unavailable(name.into()));
+            }
+            let standstill = download.standstill();
+            let faults = standstill.iter().flat_map(|faults| &faults.0);
+            let liars = faults.filter(|(_, why)| matches!(why, NodeError::False(_)));
+            if liars.count() == self.round.nodes().count() {
+                return Err(Failure::Unavailable(name.into()));
+            }
+            note(standstill.is_some());
         }
-        Err(Failure::Unavailable(wanted.path))
-    }
-
-    fn all(self) -> Vec<usize> {
-        self.round.nodes().map(|node| node.index()).collect()
     }
 }

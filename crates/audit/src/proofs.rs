@@ -24,7 +24,7 @@ const CHECKS_A_HELPER: usize = 2;
 /// Where a record's blobs come from.
 pub(crate) enum Blobs<'a> {
     Saved(&'a dyn Fn(Blob) -> Result<Bytes, Error>),
-    Served { nodes: Nodes<'a>, kept: RefCell<HashMap<Blob, Bytes>> },
+    Served { nodes: &'a Nodes<'a>, kept: RefCell<HashMap<Blob, Bytes>> },
 }
 
 impl Blobs<'_> {

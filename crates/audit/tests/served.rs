@@ -2,7 +2,12 @@
 
 #![allow(clippy::indexing_slicing, clippy::panic, clippy::unwrap_used, reason = "this is a test")]
 
-use std::{cell::RefCell, sync::Arc};
+use std::{
+    cell::{Cell, RefCell},
+    future::poll_fn,
+    sync::Arc,
+    task::Poll,
+};
 
 use bytes::Bytes;
 use futures::{
@@ -10,13 +15,14 @@ use futures::{
     executor::block_on,
     future::{LocalBoxFuture, pending, ready},
 };
-use parmix_audit::{Audit, Download, Failure, Found, FromNodes, HelperWorker, Host, News, Passed};
+use parmix_audit::{Audit, Failure, Found, FromNodes, HelperWorker, Host, News, Passed};
 use parmix_conformance::{Plan, Play};
 use parmix_crypto::{Digest, MemberId, ServerId};
+use parmix_download::{Get, NodeError};
 use parmix_protocol::{Round, Submission, ballot::Comments, chain::Extent};
 use parmix_record::{
     Flaw, Signer, Verifier,
-    folder::{REGISTER, RESULT, ROLL, SERIES},
+    folder::{BOARD, REGISTER, RESULT, ROLL, SERIES},
 };
 
 const HELPERS: usize = 3;
@@ -36,12 +42,21 @@ struct World<'a> {
     /// The helpers crash at this message, counted over all of them.
     messages_left: RefCell<usize>,
     news: RefCell<Vec<News>>,
+    now_ms: Cell<u64>,
 }
 
 impl<'a> World<'a> {
     fn new(play: &'a Play, conduct: Conduct<'a>) -> Self {
-        let (helpers, news) = Default::default();
-        Self { play, files: play.files(), conduct, helpers, messages_left: usize::MAX.into(), news }
+        let (helpers, news, now_ms) = Default::default();
+        Self {
+            play,
+            files: play.files(),
+            conduct,
+            helpers,
+            messages_left: usize::MAX.into(),
+            news,
+            now_ms,
+        }
     }
 
     fn round(&self) -> Arc<Round> {
@@ -52,7 +67,10 @@ impl<'a> World<'a> {
     fn audit(&self, from: FromNodes) -> Option<Result<Passed, Failure>> {
         let mut audit = Audit::served(self, self.round(), from).boxed_local();
         // Only a node can keep it waiting for longer than this many turns.
-        (0..1000).find_map(|_| (&mut audit).now_or_never())
+        (0..1000).find_map(|turn| {
+            self.now_ms.set(100 * turn);
+            (&mut audit).now_or_never()
+        })
     }
 
     fn flaw(&self) -> Flaw {
@@ -99,16 +117,30 @@ impl Host for World<'_> {
         ready(answer.map(Bytes::from)).boxed_local()
     }
 
-    /// The lowest node that answers is the quickest.
-    fn download(&self, wanted: &Download) -> LocalBoxFuture<'_, Option<(usize, Bytes)>> {
-        let answer = wanted.nodes.iter().find_map(|&node| {
-            Some((node, (self.conduct)(node, &wanted.path, self.truth(&wanted.path))?.into()))
+    fn get(
+        &self,
+        node: usize,
+        get: Get,
+        _: &dyn Fn(u64),
+    ) -> LocalBoxFuture<'_, Result<Bytes, NodeError>> {
+        let Some(bytes) = (self.conduct)(node, &get.path, self.truth(&get.path)) else {
+            return pending().boxed_local();
+        };
+        let fits = bytes.len() as u64 <= get.limit;
+        ready(if fits { Ok(bytes.into()) } else { Err(NodeError::lie("too long")) }).boxed_local()
+    }
+
+    fn now_ms(&self) -> u64 {
+        self.now_ms.get()
+    }
+
+    fn sleep(&self, ms: u64) -> LocalBoxFuture<'_, ()> {
+        let until_ms = self.now_ms() + ms;
+        let poll = poll_fn(move |context| {
+            context.waker().wake_by_ref();
+            if self.now_ms() >= until_ms { Poll::Ready(()) } else { Poll::Pending }
         });
-        if answer.is_none() && wanted.is_needed {
-            pending().boxed_local()
-        } else {
-            ready(answer).boxed_local()
-        }
+        poll.boxed_local()
     }
 
     fn tell(&self, news: News) {
@@ -159,15 +191,22 @@ fn one_honest_node_is_enough_and_each_liar_is_passed_over() {
 #[test]
 fn nothing_passes_while_any_part_is_withheld_or_false_everywhere() {
     let play = honest();
-    let last_page =
-        format!("/v1/blocks?from={}", (play.blocks.len() - 1) / PAGE_BLOCKS * PAGE_BLOCKS + 1);
+    // The part of the board is every page with the last block.
+    let is_of = |path: &str, part: &str| match path.strip_prefix("/v1/blocks?from=") {
+        Some(query) => {
+            let from: usize = query.split('&').next().unwrap().parse().unwrap();
+            part == BOARD && from + PAGE_BLOCKS > play.blocks.len()
+        }
+        None => path == part,
+    };
     let blob = format!("/v1/blobs/{}", play.blobs.keys().next().unwrap());
-    for part in ["/v1/roll", &last_page, &blob] {
-        let withheld: Conduct = &|_, path, bytes| (path != part).then_some(bytes);
+    for (part, name) in [("/v1/roll", ROLL), (BOARD, BOARD), (&blob, &blob[4..])] {
+        let withheld: Conduct = &|_, path, bytes| (!is_of(path, part)).then_some(bytes);
         assert!(World::new(&play, withheld).audit(FromNodes::default()).is_none(), "{part}");
-        let false_one: Conduct = &|_, path, it| Some(if path == part { spoiled(it) } else { it });
+        let false_one: Conduct =
+            &|_, path, it| Some(if is_of(path, part) { spoiled(it) } else { it });
         let outcome = World::new(&play, false_one).audit(FromNodes::default()).unwrap();
-        assert!(matches!(outcome, Err(Failure::Unavailable(path)) if path == part), "{part}");
+        assert!(matches!(outcome, Err(Failure::Unavailable(file)) if file == name), "{part}");
     }
 }
 
@@ -295,8 +334,8 @@ fn a_node_that_pads_true_blocks_is_asked_last() {
     let play = honest();
     let extent = play.round().answers_extent();
     for padding in [0, 10_000] {
-        let conduct: Conduct = &|_, path, bytes| {
-            if !path.starts_with("/v1/blocks") {
+        let conduct: Conduct = &|node, path, bytes| {
+            if node != 1 || !path.starts_with("/v1/blocks") {
                 return Some(bytes);
             }
             let extent = if path.ends_with("&short=true") { extent } else { Extent::Whole };
@@ -308,6 +347,6 @@ fn a_node_that_pads_true_blocks_is_asked_last() {
         };
         let world = World::new(&play, conduct);
         world.audit(FromNodes::default()).unwrap().unwrap();
-        assert_eq!(world.news.borrow().contains(&News::Padded { node: 0 }), padding > 0);
+        assert_eq!(world.news.borrow().contains(&News::PassedOver { node: 1 }), padding > 0);
     }
 }

@@ -71,15 +71,10 @@ impl RoundLocation {
 
 impl NamedRoundLocation {
     pub async fn connect(&self) -> Result<Client> {
-        self.connect_for(false).await
+        self.connect_with(false, &Mirrors::default()).await
     }
 
     /// A client for the whole round, or for its answers alone.
-    pub async fn connect_for(&self, answers_only: bool) -> Result<Client> {
-        self.connect_with(answers_only, &Mirrors::default()).await
-    }
-
-    /// The same, with mirrors to read from.
     pub async fn connect_with(&self, answers_only: bool, mirrors: &Mirrors) -> Result<Client> {
         let options = Options { answers_only, mirrors: mirrors.urls.clone(), ..Options::default() };
         self.source.connect(self.round, options).await

@@ -1,27 +1,22 @@
 //! Asking nodes how the round stands.
 
 use std::{
-    collections::HashMap,
     pin::pin,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::Duration,
 };
 
 use bytes::Bytes;
-use futures::{
-    Stream, StreamExt,
-    future::join_all,
-    stream::{self, FuturesUnordered},
-};
+use futures::{Stream, future::join_all, stream};
 use parmix_api::Status;
 use parmix_protocol::{
     chain::{Fork, NodeId},
     tally::Tally,
 };
 use parmix_record::{Outline, RightResult};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
-use crate::{Client, Error, Failures, NodeError, http::Endpoint, overview::Views};
+use crate::{Client, Error, Failures, NodeError, overview::Views};
 
 const ANSWERS_PATH: &str = "/v1/answers";
 const MAX_STATUS_BYTES: usize = 16 << 20;
@@ -32,8 +27,6 @@ const MAX_FORK_BYTES: usize = 4 << 20;
 const MAX_RESULT_BYTES: u64 = 256 << 20;
 /// The text of rankings is at most so many times as long as they are in memory.
 const TEXT_PER_RANKING_BYTE: u64 = 5;
-/// Every server is asked for the result at once, so no more of an answer is kept until T+1 agree on its hash.
-const MAX_UNCONFIRMED_BYTES: usize = 8 << 20;
 
 impl Client {
     /// One node's status. It is unsigned, and that node may be lying.
@@ -137,77 +130,6 @@ impl Client {
         self.endpoint(node)?.get(ANSWERS_PATH, self.max_result_bytes()).await
     }
 
-    /// `result.json`, once T+1 servers serve the same bytes.
-    ///
-    /// This trusts the connections to be authentic. Only verifying the record needs no trust.
-    pub async fn result(&self) -> Result<Bytes, Error> {
-        let mut answers: FuturesUnordered<_> = self
-            .servers()
-            .map(|node| async move { (node, self.skim_result(node).await) })
-            .collect();
-        let began = Instant::now();
-        let (mut agreeing, mut failures) = (HashMap::<_, Vec<_>>::new(), Failures::default());
-        while let Some((node, answer)) = answers.next().await {
-            match answer {
-                Ok(Skimmed { hash, len, start }) => {
-                    let servers = agreeing.entry(hash).or_default();
-                    servers.push(node);
-                    if servers.len() < self.round().threshold() {
-                        continue;
-                    }
-                    if start.len() == len {
-                        return Ok(start.into());
-                    }
-                    drop(answers);
-                    // A liar that was quick to agree must not be able to take its time now.
-                    let patience = 2 * began.elapsed() + self.0.options.timeout;
-                    return self.confirmed_result(servers, hash, len, patience).await;
-                }
-                Err(fault) => failures.note(&node.url, fault),
-            }
-        }
-        Err(failures.of("a result that enough others confirm"))
-    }
-
-    async fn skim_result(&self, node: &Endpoint) -> Result<Skimmed, NodeError> {
-        let (mut hasher, mut len, mut start) = (blake3::Hasher::new(), 0, Vec::new());
-        let take = |chunk: &[u8]| {
-            hasher.update(chunk);
-            len += chunk.len();
-            if len <= MAX_UNCONFIRMED_BYTES {
-                start.extend_from_slice(chunk);
-            }
-        };
-        node.stream(
-            self.result_path(),
-            self.max_result_bytes() as u64,
-            self.round().server_count() as u32,
-            take,
-        )
-        .await?;
-        Ok(Skimmed { hash: hasher.finalize(), len, start })
-    }
-
-    /// Fetches a long result again from the `servers` that served it, one at a time.
-    async fn confirmed_result(
-        &self,
-        servers: &[&Endpoint],
-        hash: blake3::Hash,
-        len: usize,
-        patience: Duration,
-    ) -> Result<Bytes, Error> {
-        let mut failures = Failures::default();
-        for node in servers {
-            let answer = timeout(patience, node.get(self.result_path(), len)).await;
-            match answer.unwrap_or(Err(NodeError::Slow)) {
-                Ok(bytes) if blake3::hash(&bytes) == hash => return Ok(bytes),
-                Ok(_) => failures.note(&node.url, NodeError::lie("its result has changed")),
-                Err(fault) => failures.note(&node.url, fault),
-            }
-        }
-        Err(failures.of("the result"))
-    }
-
     /// The outline of the result that one node serves, to be compared with the `right` one.
     pub(crate) async fn outline_of(
         &self,
@@ -231,12 +153,4 @@ impl Client {
         let rankings = TEXT_PER_RANKING_BYTE * Tally::most_ranking_bytes(self.round().manifest());
         usize::try_from(MAX_RESULT_BYTES + rankings).unwrap_or(usize::MAX)
     }
-}
-
-/// What is kept of one server's result.
-struct Skimmed {
-    hash: blake3::Hash,
-    len: usize,
-    /// All of it, unless it is long.
-    start: Vec<u8>,
 }

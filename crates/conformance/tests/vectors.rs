@@ -434,6 +434,8 @@ fn a_round() {
             "ballot": Plan::SMALL.ballot(member), "encryption_seed": hex(Parties::seed("attempt 0", 3)),
             "submission": hex(&submission), "receipt": hex(receipt.to_bytes()), "refusals": refusals,
             "give_up": Signed::new(round, ServerId(2), &key, GiveUp { reason: "No quorum".into(), time_ms: 1_800_000_000_000 }),
+            "result_signature": Signed::new(round, ServerId(2), &key, parmix_protocol::ResultName { answers: true, remixes: 2, digest: Digest::of(b"{}"), len: 2 }),
+            "result_hash": Digest::of(&files.0["result.json"]),
             "statements": statements, "board_log_hash": Digest::of(&files.0["board.log"]),
             "tally": hex(&output.blobs[1]), "plaintexts": hex(play.plaintexts(2)),
             "packed": hex(&output.blobs[0]),

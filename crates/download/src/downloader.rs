@@ -82,14 +82,19 @@ struct Job {
 }
 
 impl Job {
+    fn faults(&self) -> Unavailable {
+        Unavailable(self.failures.iter().map(|(&source, (_, why))| (source, why.clone())).collect())
+    }
+
     fn failing_for_ms(&self, now_ms: u64) -> u64 {
         now_ms - self.failing_since_ms.unwrap_or(now_ms)
     }
 
     /// The pause after a failure. It grows, since a lost blob stays lost for minutes, but news may come at any time.
     fn retry_ms(&self, need: &Need, failed_ms: u64) -> u64 {
-        let longest_ms = if need.is_urgent { GRACE_MS } else { LONGEST_RETRY_MS };
-        (self.failing_for_ms(failed_ms) / 2).clamp(RETRY_MS, longest_ms)
+        let (divisor, longest_ms) =
+            if need.is_urgent { (10, GRACE_MS) } else { (2, LONGEST_RETRY_MS) };
+        (self.failing_for_ms(failed_ms) / divisor).clamp(RETRY_MS, longest_ms)
     }
 }
 
@@ -150,13 +155,21 @@ impl Downloader {
         let Some(job) = self.jobs.get_mut(&job) else { return Next::Done };
         match job.plan.next() {
             Some(piece) => Next::Piece(piece),
-            None if job.has_failed => {
-                let faults = job.failures.iter().map(|(&source, (_, why))| (source, why.clone()));
-                Next::Failed(Unavailable(faults.collect()))
-            }
+            None if job.has_failed => Next::Failed(job.faults()),
             None if job.plan.needs().is_empty() => Next::Done,
             None => Next::Waiting,
         }
+    }
+
+    /// The sources' faults, if most have failed this download or are silent, and all others are being asked.
+    pub fn standstill(&self, id: JobId) -> Option<Unavailable> {
+        let (job, mut useless) = (self.jobs.get(&id)?, 0);
+        for source in 0..self.sources.len() {
+            let open = self.requests.values().filter(|it| (it.job, it.source) == (id, source));
+            let has_failed = job.failures.contains_key(&source);
+            useless += usize::from(has_failed || open.map(|it| it.received).max()? == 0);
+        }
+        (2 * useless > self.sources.len()).then(|| job.faults())
     }
 
     /// Hears that so many more bytes of an answer have come.

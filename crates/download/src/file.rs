@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use parmix_protocol::{Blob, Round, manifest::MAX_MANIFEST_BYTES};
+use parmix_protocol::{Blob, ResultName, Round, manifest::MAX_MANIFEST_BYTES};
 use parmix_record::{
     Paper,
-    folder::{ROLL, blob_name, roll_of},
+    folder::{RESULT, ROLL, blob_name, roll_of},
     index::{Tree, tree_name},
 };
 
@@ -19,11 +19,13 @@ use crate::{
 const FIRST: u64 = u64::MAX;
 const USUAL_SMALL_BYTES: u64 = 4 << 10;
 
-/// The roll, or a blob.
+/// The roll, a blob or a result.
 pub struct File {
     name: Blob,
     on_node: String,
     on_mirror: String,
+    /// The length of its tree, unless it travels whole.
+    tree_len: Option<u64>,
     held: Tree,
     tree: Tree,
     missing: VecDeque<u64>,
@@ -41,6 +43,12 @@ impl File {
         Self::new(blob, format!("/v1/blobs/{}", blob.digest), &blob_name(blob.digest))
     }
 
+    /// A result. It travels whole, since a node makes its text as it sends it.
+    pub fn result(name: ResultName) -> Self {
+        let on_node = if name.answers { "/v1/answers" } else { "/v1/result" };
+        Self { tree_len: None, ..Self::new(name.file(), on_node.into(), RESULT) }
+    }
+
     /// Leaves out the pieces that are right in a copy with this tree.
     #[must_use]
     pub fn resuming(self, held: Tree) -> Self {
@@ -50,12 +58,21 @@ impl File {
     fn new(name: Blob, on_node: String, in_record: &str) -> Self {
         let (held, tree, ready) = Default::default();
         let on_mirror = format!("/{in_record}");
-        Self { name, on_node, on_mirror, held, tree, missing: [FIRST].into(), ready }
+        Self {
+            name,
+            on_node,
+            on_mirror,
+            tree_len: Tree::len_for(name),
+            held,
+            tree,
+            missing: [FIRST].into(),
+            ready,
+        }
     }
 
     fn len_of(&self, key: u64) -> u64 {
         if key == FIRST {
-            return Tree::len_for(self.name).unwrap_or(self.name.len);
+            return self.tree_len.unwrap_or(self.name.len);
         }
         let place = Tree::place(self.name, key);
         place.end - place.start
@@ -65,7 +82,7 @@ impl File {
         if key != FIRST {
             let offset = Tree::place(self.name, key).start;
             self.tree.proves(self.name, key, &bytes).then_some(Piece::Bytes(offset, bytes))
-        } else if Tree::len_for(self.name).is_some() {
+        } else if self.tree_len.is_some() {
             Tree::parse(self.name, &bytes).map(Piece::Tree)
         } else {
             (Blob::of(&bytes) == self.name).then_some(Piece::Bytes(0, bytes))
@@ -84,7 +101,7 @@ impl Plan for File {
             Kind::Node => (self.on_node.clone(), format!("{}/tree", self.on_node)),
             Kind::Mirror => (self.on_mirror.clone(), format!("/{}", tree_name(self.name.digest))),
         };
-        match (key, Tree::len_for(self.name)) {
+        match (key, self.tree_len) {
             (FIRST, Some(len)) => Ask::whole(tree, len),
             (FIRST, None) => Ask::whole(file, self.name.len),
             (piece, _) => Ask::range(file, Tree::place(self.name, piece)),

@@ -102,7 +102,7 @@ impl Reader {
 
 impl Download<'_> {
     /// The next piece, or `None` after the last.
-    pub async fn next(&mut self) -> Result<Option<Piece>, Unavailable> {
+    pub async fn next(&self) -> Result<Option<Piece>, Unavailable> {
         loop {
             let polled = self.reader.polled.notified();
             let next = self.reader.downloader.lock().next(self.job);
@@ -118,8 +118,13 @@ impl Download<'_> {
         }
     }
 
+    /// See [`Downloader::standstill`].
+    pub fn standstill(&self) -> Option<Unavailable> {
+        self.reader.downloader.lock().standstill(self.job)
+    }
+
     /// The whole of a file, in memory. `expected_len` saves copying it as it grows.
-    pub async fn whole(mut self, expected_len: usize) -> Result<Bytes, Unavailable> {
+    pub async fn whole(&self, expected_len: usize) -> Result<Bytes, Unavailable> {
         let mut whole = Vec::with_capacity(expected_len);
         while let Some(piece) = self.next().await? {
             let Piece::Bytes(offset, bytes) = piece else { continue };

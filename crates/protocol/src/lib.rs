@@ -50,6 +50,7 @@ mod roll;
 mod round;
 mod series;
 mod signed;
+mod signed_result;
 mod state;
 mod submission;
 mod task;
@@ -67,6 +68,7 @@ pub use result_text::ResultText;
 pub use roll::{Roll, WrongRoll};
 pub use round::Round;
 pub use signed::{Forged, Signable, Signed};
+pub use signed_result::{ResultName, ResultSignatures};
 pub use state::{
     AcceptedMix, Attempt, Blamed, Bookmark, Changes, Credentials, Draft, Electorate, Ending,
     Evidence, Half, Inputs, Keygen, Mix, MixTrack, Offered, Opened, Progress, Remixed, Seal, Stage,

@@ -113,6 +113,15 @@ pub struct Blob {
 }
 
 impl Blob {
+    /// The name of a file that is never in memory as a whole.
+    pub fn of_chunks(chunks: impl Iterator<Item = impl AsRef<[u8]>>) -> Self {
+        let mut hasher = blake3::Hasher::new();
+        for chunk in chunks {
+            hasher.update(chunk.as_ref());
+        }
+        Self { digest: Digest(hasher.finalize().into()), len: hasher.count() }
+    }
+
     /// The name of `bytes`.
     pub fn of(bytes: &[u8]) -> Self {
         Self { digest: Digest::of_bulk(bytes), len: bytes.len() as u64 }

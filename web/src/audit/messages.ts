@@ -35,23 +35,24 @@ export interface Parcel {
 /** Has a parcel's bytes moved, and not copied. */
 export const moving = ({ parts }: Parcel) => ({ transfer: parts.map(({ buffer }) => buffer) });
 
-export interface Download {
-  path: string;
-  limit: number;
-  nodes: number[];
-  holders: number[];
-  is_needed: boolean;
-}
-
-/** The page's answer to the download with this number. `got` is absent if no node gave the file. */
-export interface Downloaded {
-  download: number;
-  got: Got | undefined;
-}
-
-export interface Got {
+export interface TransferOrder {
+  id: number;
   node: number;
+  path: string;
+  range: [start: number, end: number] | null;
+  limit: number;
+}
+
+/** How a transfer stands. It has chunks only once it is whole. */
+export interface Transferred {
+  state: "coming" | "whole" | "too-long" | "declined" | "broken";
+  length: number;
   chunks: Uint8Array<ArrayBuffer>[];
+}
+
+/** The page's answer about the transfer with this id. */
+export interface TransferReport extends Transferred {
+  id: number;
 }
 
 export interface Estimate {
@@ -73,14 +74,14 @@ export type Found = "counted" | "countedInPart" | "aborted" | "dropped" | "badRe
 export type Progress =
   | { news: "board" | "proofs"; done: number }
   | { news: "passed-over"; node: number }
-  | { news: "padded"; node: number }
   | { news: "waiting"; isWaiting: boolean };
 
 /** A worker's messages to the page. The estimates are of everything, and of the answers alone. */
 export type Report =
   | Progress
   | Parcel
-  | { news: "download"; download: number; wanted: Download }
+  | { news: "transfer"; order: TransferOrder }
+  | { news: "close"; id: number }
   | { news: "estimates"; estimates: [Estimate, Estimate]; sampleMs: number }
   | { news: "verdict"; verdict: Verdict }
   | { news: "winners"; winners: Count[] | undefined }

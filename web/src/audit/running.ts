@@ -34,7 +34,6 @@ export async function run(workers: Workers, order: Order, needs: Needs, restart:
   let update = () => {};
 
   const progressed = (news: Progress) => {
-    if (news.news === "padded") return;
     if (news.news === "passed-over") passedOver.add(news.node);
     else if (news.news === "waiting") isWaiting = news.isWaiting;
     else if (news.news === "board") done = BOARD_SHARE * news.done;

@@ -2,12 +2,11 @@
 
 import {
   type Briefing,
-  type Downloaded,
-  type Got,
   type Parcel,
   type Question,
   type Report,
   type SavedFiles,
+  type TransferReport,
   moving,
 } from "./messages.ts";
 import { type Host, type Part, Verifier, fromJson, release, toJson } from "./module.ts";
@@ -68,11 +67,11 @@ async function work({ module, order, manifest, helpers }: Briefing): Promise<voi
   // A helper hears everything as number 0.
   const inboxes = Array.from({ length: helpers || 1 }, () => new Inbox<Bulk>());
   const questions = new Inbox<Question>();
-  /** Who waits for each download, by its number. */
-  const receivers: ((got: Got | undefined) => void)[] = [];
-  onmessage = ({ data }: MessageEvent<Parcel | Downloaded | Question>) => {
+  /** Who waits for news of each transfer, by its id. */
+  const receivers = new Map<number, (news: TransferReport) => void>();
+  onmessage = ({ data }: MessageEvent<Parcel | TransferReport | Question>) => {
     if ("parts" in data) inboxes[data.helper]!.put(data.parts);
-    else if ("download" in data) receivers[data.download]!(data.got);
+    else if ("id" in data) receivers.get(data.id)!(data);
     else questions.put(data);
   };
   let hasWorked = false;
@@ -83,11 +82,18 @@ async function work({ module, order, manifest, helpers }: Briefing): Promise<voi
         const sizes = files.map(([name, { size }]) => [name, size]);
         return [toJson({ ...order, helpers, files: sizes }), manifest];
       }
-      case "download": {
-        report({ news: "download", download: receivers.length, wanted: details });
-        const got = await new Promise<Got | undefined>((receive) => receivers.push(receive));
-        return got ? [toJson(got.node), got.chunks.splice(0)] : [];
+      case "transfer": {
+        report({ news: "transfer", order: details });
+        const news = new Promise<TransferReport>((receive) => receivers.set(details.id, receive));
+        const { id, chunks, ...transferred } = await news;
+        receivers.delete(id);
+        return [toJson(transferred), chunks];
       }
+      case "close":
+        report({ news: "close", id: details });
+        return [];
+      case "sleep":
+        return new Promise((wake) => setTimeout(wake, details, []));
       case "call":
         send(details, bulk);
         return inboxes[details]!.next();

@@ -4,8 +4,6 @@ import { type Count, nodesOf } from "../protocol/api.ts";
 import type { Round } from "../protocol/round.ts";
 import {
   type Briefing,
-  type Download,
-  type Downloaded,
   type Estimate,
   type Found,
   type Order,
@@ -13,11 +11,13 @@ import {
   type Progress,
   type Question,
   type Report,
+  type TransferOrder,
+  type TransferReport,
   type Verdict,
   moving,
 } from "./messages.ts";
-import { Sources, TIMING } from "./sources.ts";
 import { unfinished } from "./survey.ts";
+import { Transfers } from "./transfers.ts";
 
 /** The build fills this in from `worker.ts`. */
 declare const WORKER_SCRIPT: string;
@@ -62,7 +62,7 @@ export interface Needs {
 export class Workers {
   readonly #all: Worker[] = [];
   readonly #answerers: ((answer: any) => void)[] = [];
-  #sources: Sources | undefined;
+  #transfers: Transfers | undefined;
 
   constructor(
     readonly module: WebAssembly.Module,
@@ -89,17 +89,16 @@ export class Workers {
     // The page downloads for its workers. Firefox unpacks a worker's download on the thread that
     // the whole browser needs, so one liar's compressed answer would freeze it.
     const urls = nodesOf(this.round.manifest).map(({ url }) => url);
-    const sources = (this.#sources = new Sources(urls, progressed, TIMING, unfinished));
-    const download = async (number: number, wanted: Download) => {
-      const got = await sources.download(wanted);
-      const chunks = got?.chunks.splice(0) ?? [];
-      const downloaded: Downloaded = { download: number, got: got && { node: got.node, chunks } };
-      lead.postMessage(downloaded, [...new Set(chunks.map(({ buffer }) => buffer))]);
+    const transfers = (this.#transfers = new Transfers(urls, unfinished));
+    const transfer = async (wanted: TransferOrder) => {
+      const news: TransferReport = { id: wanted.id, ...(await transfers.report(wanted)) };
+      lead.postMessage(news, [...new Set(news.chunks.map(({ buffer }) => buffer))]);
     };
     const hear = (report: Exclude<Report, Parcel>) => {
-      if (report.news === "passed-over" || report.news === "padded") sources.passOver(report.node);
-      if (report.news === "download") {
-        void download(report.download, report.wanted);
+      if (report.news === "transfer") {
+        void transfer(report.order);
+      } else if (report.news === "close") {
+        transfers.close(report.id);
       } else if (report.news === "verdict") {
         conclude(report.verdict);
       } else if (report.news === "winners") {
@@ -133,7 +132,7 @@ export class Workers {
   hasBallotOf = (member: number) => this.#ask<boolean>({ member });
 
   stop(): void {
-    this.#sources?.stop();
+    this.#transfers?.closeAll();
     for (const worker of this.#all.splice(0)) worker.terminate();
   }
 

@@ -27,11 +27,11 @@ const PARTIAL = 206;
  * compressed answer. Otherwise a liar could send one that unpacks for hours and yields no byte, which
  * stops all of that browser's networking, even after the request is cancelled.
  */
-export async function fetchUncompressed(url: string, options: RequestInit, from = 0) {
+export async function fetchUncompressed(url: string, options: RequestInit, from = 0, end?: number) {
   // With no content type, and a range of this form, a request to another origin needs no preflight.
   const { status, body, headers } = await fetch(url, {
     ...options,
-    headers: { range: `bytes=${from}-` },
+    headers: { range: `bytes=${from}-${end === undefined ? "" : end - 1}` },
     credentials: "omit",
     cache: "no-store",
     redirect: "error",

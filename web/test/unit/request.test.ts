@@ -2,9 +2,8 @@
 
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
-import { Sources } from "../../src/audit/sources.ts";
 import { survey } from "../../src/audit/survey.ts";
-import { concat, utf8 } from "../../src/crypto/bytes.ts";
+import { utf8 } from "../../src/crypto/bytes.ts";
 import { request } from "../../src/net/request.ts";
 import { Servers } from "../../src/net/servers.ts";
 import { TIMING } from "../../src/net/timing.ts";
@@ -14,6 +13,7 @@ import { SealedBallot } from "../../src/protocol/sealed.ts";
 import { knownIssue } from "../support/known.ts";
 import { FORM, certify, credential, key, round } from "../support/pretend.ts";
 import { busy, ok } from "../support/serve.ts";
+import { transfer } from "../support/transfer.ts";
 
 for (const [status, sent, file] of [
   [200, "file", "file"],
@@ -31,9 +31,7 @@ for (const [status, sent, file] of [
       assert.deepEqual(answer, { status: 200, bytes: utf8(file) });
     }
 
-    const wanted = { path: "", limit: file.length, nodes: [0], holders: [], is_needed: false };
-    const got = await new Sources(["url"], () => {}).download(wanted);
-    assert.deepEqual(got && concat(...got.chunks), utf8(file));
+    assert.deepEqual(await transfer({ limit: file.length }), utf8(file));
   });
 }
 

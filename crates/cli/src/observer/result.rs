@@ -21,17 +21,24 @@ use super::{
     declare::{self, Item},
     words::Words,
 };
-use crate::{exit::Exit, files::TOTALS, output::Output, source::NamedRoundLocation};
+use crate::{
+    exit::Exit,
+    files::TOTALS,
+    output::Output,
+    source::{Mirrors, NamedRoundLocation},
+};
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("format").args(["json", "csv", "comments", "blt", "count_sheet"]))]
 pub struct Args {
     /// A record from `parmix fetch`. Its proofs are checked by `parmix verify`, not here.
-    /// Without one, this prints the result on which more servers agree than can be dishonest
-    #[arg(conflicts_with_all = ["manifest", "url", "round"])]
+    /// Without one, this prints the result that more servers have signed than can be dishonest
+    #[arg(conflicts_with_all = ["manifest", "url", "urls", "round"])]
     record: Option<PathBuf>,
     #[command(flatten)]
     source: NamedRoundLocation,
+    #[command(flatten)]
+    mirrors: Mirrors,
     // Gives the outcome before the comments are mixed: 15.7 s after the cutoff for 2.4 million
     // ballots on fast servers. Off, since it is not the round's whole result. Use it while a
     // meeting waits. See journal/two-tracks.md and journal/the-slowest-server.md.
@@ -70,7 +77,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             "comments are read from the record; run `parmix fetch record` with the same options, \
              then `parmix result record --comments`"
         );
-        let client = args.source.connect_for(args.answers).await?;
+        let client = args.source.connect_with(args.answers, &args.mirrors).await?;
         let result = RoundResult::from_bytes(&client.result().await?)?;
         return show(&args, client.round(), &result, || {
             Ok(declare::items(client.round(), &result))

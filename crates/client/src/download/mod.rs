@@ -3,6 +3,7 @@
 
 mod parts;
 mod remixes;
+mod result;
 mod transport;
 mod window;
 
@@ -19,7 +20,7 @@ use std::{
 
 use futures::{
     FutureExt, StreamExt,
-    future::{Either, try_join, try_join_all, try_select},
+    future::{Either, maybe_done, try_join, try_join_all, try_select},
     stream::FuturesUnordered,
 };
 use parking_lot::Mutex;
@@ -88,7 +89,15 @@ impl Client {
         let first = first.into();
         let fetch = |wanted| self.fetch_record_from(wanted, first, dir, &tell);
         let writer = self.through_remixes(fetch).await?;
-        Ok(off_thread(|| writer.finish()).await?)
+        let (record, signed) = tokio::join!(
+            off_thread(|| writer.finish()),
+            timeout(RESULT_WAIT, self.certain_result())
+        );
+        let record = record?;
+        if let Ok(Ok(signed)) = signed {
+            signed.keep(dir).await?;
+        }
+        Ok(record)
     }
 
     async fn fetch_record_from(
@@ -125,7 +134,17 @@ impl Client {
         tell: impl Fn(Fetched<'_>) + Sync,
     ) -> Result<Verified, Error> {
         let follow = |wanted| self.follow_from(wanted, cache, dir, Keep::Record, &tell);
-        self.conclude(self.through_remixes(follow).await?).await
+        let followed = self.through_remixes(follow).await?;
+        // People wait for the verdict, and it does not wait for the servers' signatures.
+        let mut signed = pin!(maybe_done(self.certain_result()));
+        let verified = tokio::select! {
+            verified = self.conclude(followed) => verified?,
+            never = signed.as_mut().then(|()| std::future::pending()) => never,
+        };
+        if let Some(Ok(signed)) = signed.take_output() {
+            signed.keep(dir).await?;
+        }
+        Ok(verified)
     }
 
     /// As [`follow_record`](Self::follow_record), but throws each part away once it is checked. It needs only

@@ -5,7 +5,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use parmix_download::{Board, Downloader, File, Order, Piece, Reader, Small};
-use parmix_protocol::{Blob, Held, Round};
+use parmix_protocol::{Blob, Held, ResultName, Round};
 use parmix_record::{Arriving, Blobs, Paper, Replay, Writer};
 use tokio::sync::{OnceCell, Semaphore};
 
@@ -64,6 +64,11 @@ impl<'a> Parts<'a> {
         self.file("the roll", File::roll(self.round), self.order(), into).await
     }
 
+    pub async fn result(&self, name: ResultName) -> Result<Bytes, Error> {
+        let text = self.reader.download(File::result(name), self.order()).whole(0).await;
+        text.map_err(self.sources.lack("the result"))
+    }
+
     /// Writes the board up to the end of the round, and calls `grown` as it grows.
     pub async fn board<R: Replay + Send + 'static>(
         &self,
@@ -71,7 +76,7 @@ impl<'a> Parts<'a> {
         mut grown: impl FnMut(&mut Writer<R>),
     ) -> Result<Writer<R>, Error> {
         let board = Board::after(self.round.clone(), writer.tip(), writer.extent());
-        let mut pages = self.reader.download(board, self.order());
+        let pages = self.reader.download(board, self.order());
         grown(&mut writer);
         while !writer.ended()
             && let Some(Piece::Page(page)) =
@@ -123,7 +128,7 @@ impl<'a> Parts<'a> {
     ) -> Result<(), Error> {
         let earlier = into.clone();
         let Some(held) = off_thread(move || earlier.resume()).await? else { return Ok(()) };
-        let mut pieces = self.reader.download(file.resuming(held), order);
+        let pieces = self.reader.download(file.resuming(held), order);
         while let Some(piece) = pieces.next().await.map_err(self.sources.lack(what))? {
             let into = into.clone();
             match piece {

@@ -408,27 +408,29 @@ async fn a_node_that_drips_its_answer_is_left() {
 
 #[tokio::test]
 async fn a_result_needs_more_servers_than_can_lie() {
-    let nodes = Nodes::start(|request| match request.node {
-        0 | 1 | 7 => say(truth(&OTHER, request)),
-        _ => say(StatusCode::SERVICE_UNAVAILABLE),
-    });
-    assert!(nodes.await.client().result().await.is_err());
-    let nodes = Nodes::start(|it| if it.node < 2 { say(truth(&OTHER, it)) } else { honest(it) });
-    assert_eq!(nodes.await.client().result().await.unwrap(), PLAY.result().to_bytes());
+    // Two servers sign twice, and a witness signs too. Or enough servers have signed, but for another round.
+    let false_one = OTHER.result().to_bytes();
+    for list in
+        [signatures(&PLAY, &false_one, [0, 0, 1, 1, 7]), signatures(&OTHER, &false_one, 0..7)]
+    {
+        let lie = move |request: &Request| match request.path.as_str() {
+            "/v1/signatures" => say(list.clone()),
+            _ => say(truth(&OTHER, request)),
+        };
+        assert!(Nodes::start(lie.clone()).await.client().result().await.is_err());
+        let nodes = Nodes::start(move |it| if it.node < 2 { lie(it) } else { honest(it) });
+        assert_eq!(nodes.await.client().result().await.unwrap(), PLAY.result().to_bytes());
+    }
 }
 
 #[tokio::test]
-async fn a_long_result_is_fetched_again_from_a_server_that_still_serves_what_was_agreed() {
+async fn one_node_is_enough_for_a_long_result_that_others_change_or_withhold() {
     let long = || [PLAY.result().to_bytes(), vec![b' '; 9 << 20]].concat();
-    let has_answered = std::sync::Arc::<[std::sync::atomic::AtomicBool; 8]>::default();
-    let nodes = Nodes::start(move |request| {
-        let is_again =
-            has_answered[usize::from(request.node)].swap(true, std::sync::atomic::Ordering::SeqCst);
-        match request.node {
-            0 | 1 if is_again => say(truth(&OTHER, request)),
-            0..=2 => say(long()),
-            _ => None,
-        }
+    let nodes = Nodes::start(move |request| match (request.node, request.path.as_str()) {
+        (0 | 1 | 7, "/v1/signatures") => say(signatures(&PLAY, &long(), 0..3)),
+        (0 | 1, _) => say(truth(&OTHER, request)),
+        (7, _) => say(long()),
+        _ => None,
     });
     assert!(nodes.await.client().result().await.unwrap() == long());
 }

@@ -21,7 +21,7 @@ use parmix_api::bundle::Frame;
 use parmix_client::{Client, Options};
 use parmix_conformance::{Parties, Plan, Play};
 use parmix_crypto::{Digest, ServerId};
-use parmix_protocol::{Reason, Refusal, Signed, Statement};
+use parmix_protocol::{Reason, Refusal, ResultName, Signed, Statement};
 use tokio::net::TcpListener;
 
 /// A finished round of seven servers and a witness, with T = 2.
@@ -122,7 +122,7 @@ pub fn first_block(path: &str) -> Option<usize> {
 }
 
 /// What an honest node of `play` answers.
-pub fn truth(play: &Play, Request { path, body, .. }: &Request) -> Vec<u8> {
+pub fn truth(play: &Play, Request { node, path, body }: &Request) -> Vec<u8> {
     if let Some(from) = first_block(path) {
         let blocks = play.blocks.iter().skip(from - 1).take(PAGE_BLOCKS);
         let page = blocks.map(|block| (block, play.parties.certify(block.header())));
@@ -135,9 +135,20 @@ pub fn truth(play: &Play, Request { path, body, .. }: &Request) -> Vec<u8> {
         _ if path.starts_with("/v1/manifest") => play.round().manifest().to_bytes(),
         "/v1/roll" => play.parties.roll.to_bytes().unwrap(),
         "/v1/key" | "/v1/key?keep" => play.receipt(&key_entry(play)).to_bytes(),
+        "/v1/signatures" => signatures(play, &play.result().to_bytes(), [*node]),
         "/v1/result" => play.result().to_bytes(),
         _ => play.receipt(body).to_bytes(),
     }
+}
+
+/// The signatures of these nodes on `result`, for the round of `play`.
+pub fn signatures(play: &Play, result: &[u8], nodes: impl IntoIterator<Item = u16>) -> Vec<u8> {
+    let (digest, len) = (Digest::of(result), result.len() as u64);
+    let name = ResultName { answers: false, remixes: play.remixes.len() as u32, digest, len };
+    let sign = |server: ServerId| {
+        Signed::new(play.round().id(), server, &Parties::node_key(server.into()), name)
+    };
+    serde_json::to_vec(&Vec::from_iter(nodes.into_iter().map(ServerId).map(sign))).unwrap()
 }
 
 pub fn key_entry(play: &Play) -> Bytes {

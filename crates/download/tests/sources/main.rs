@@ -114,7 +114,8 @@ fn several_sources_share_one_blob_and_one_board() {
 
 #[test]
 fn a_thin_or_pausing_link_is_kept_full_and_little_comes_twice() {
-    let links: [(fn(u64) -> u64, u64); 3] =
+    type RateAt = fn(u64) -> u64;
+    let links: [(RateAt, u64); 3] =
         [(|_| 100, 100), (|_| 1000, 1000), (|ms| if ms % 16_000 < 10_000 { 800 } else { 0 }, 500)];
     for (link, mean_rate) in links {
         // With one piece to get, ten sources are idle and ready to take it over.

@@ -216,7 +216,7 @@ impl Figures {
             for batch in self.batches.iter_mut().filter(|batch| batch.unknown_outputs > 0) {
                 batch.entropy_bits = less_leak(batch.entropy_bits, entropy);
                 batch.min_entropy_bits = less_leak(batch.min_entropy_bits, min_entropy);
-                batch.effective_set = batch.entropy_bits.exp2();
+                batch.effective_set = libm::exp2(batch.entropy_bits);
             }
         }
         self
@@ -271,14 +271,14 @@ impl Unknown {
                 unknown_outputs,
                 entropy_bits: entropy,
                 min_entropy_bits: min_entropy,
-                effective_set: if unknown_outputs == 0 { 0.0 } else { entropy.exp2() },
+                effective_set: if unknown_outputs == 0 { 0.0 } else { libm::exp2(entropy) },
             }
         });
         let occupied = self.cells.iter().filter(|row| row.iter().any(|&cell| cell > 0));
         let by_sender = occupied.map(|row| Uncertainty::of(row.iter(), &outputs).entropy);
         Figures {
             known_inputs: u64::from(self.layout.inputs()) - unknown,
-            ideal_entropy_bits: (unknown.max(1) as f64).log2(),
+            ideal_entropy_bits: libm::log2(unknown.max(1) as f64),
             worst_sender_entropy_bits: by_sender.reduce(f64::min).unwrap_or(0.0),
             batches: batches.collect(),
         }
@@ -298,7 +298,7 @@ impl Uncertainty {
         let total = line.clone().sum::<u64>() as f64;
         let (mut entropy, mut min_entropy) = (0.0, None);
         for (&cell, &far_total) in line.zip(far_totals).filter(|(cell, _)| **cell > 0) {
-            let surprise = (total * far_total as f64 / cell as f64).log2();
+            let surprise = libm::log2(total * far_total as f64 / cell as f64);
             entropy += cell as f64 / total * surprise;
             min_entropy = Some(min_entropy.map_or(surprise, |least| surprise.min(least)));
         }

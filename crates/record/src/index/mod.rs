@@ -5,6 +5,7 @@
 //! | `board.<k>` | a [`Tile`] of the board |
 //! | `<digest>` | the [`Tree`] of the roll or of a blob, if that is long enough to have one |
 //! | `tip.json` | where the record ends, and after how many remixes |
+//! | `signatures.json` | T+1 servers' signatures on `result.json` |
 //!
 //! It is no part of the record. Its readers check all that they take from it, and no verifier reads it.
 
@@ -20,6 +21,8 @@ pub use tree::{PIECE_BYTES, Tree};
 pub const INDEX: &str = "index";
 /// The path of the file that says where the record ends.
 pub const TIP: &str = "index/tip.json";
+/// The path of the signatures on the result.
+pub const SIGNATURES: &str = "index/signatures.json";
 
 /// The path of a tile.
 pub fn tile_name(number: u64) -> String {
@@ -47,5 +50,7 @@ pub(crate) fn is_own(path: &str) -> bool {
     let is_number = |text: &str| !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit());
     let is_digest =
         name.len() == 64 && name.bytes().all(|it| matches!(it, b'0'..=b'9' | b'a'..=b'f'));
-    path == TIP || is_digest || name.strip_prefix("board.").is_some_and(is_number)
+    [TIP, SIGNATURES].contains(&path)
+        || is_digest
+        || name.strip_prefix("board.").is_some_and(is_number)
 }

@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use axum::routing::get;
 use parmix_api::Mirror as Verdict;
 use parmix_core::worker::Honest;
 use parmix_crypto::{RoundSecret, ServerId};
@@ -53,8 +54,10 @@ impl RunningRound {
         let node = Arc::new(assemble(&followed, common, chain, register)?);
         let mut tasks = Tasks { set: JoinSet::new(), span: followed.span.clone() };
         let verify = common.settings.verify && verdict.is_none();
-        if let Some(verdict) = verdict {
-            node.results.mirror.set_status(verdict);
+        node.load_signatures();
+        match verdict {
+            Some(verdict) => node.results.mirror.set_status(verdict),
+            None => tasks.spawn(node.clone().gather_signatures()),
         }
         tasks.spawn(retry_unreadable(node.clone()));
         tasks.spawn(node.clone().log_trouble());
@@ -89,6 +92,8 @@ impl RunningRound {
         let public = wiring.public(http::router(node, site), node);
         let blobs =
             transfer::router(node.core.clone(), node.files.clone(), node.fetcher.arriving());
+        let signer = node.clone();
+        let blobs = blobs.route("/signatures", get(async move || signer.result_signatures()));
         let (round, blobs) = (node.round().clone(), wiring.blobs(blobs, node));
         self.listed = Some(site.list(Served { round, node: node.clone(), public, blobs }));
     }
@@ -131,6 +136,7 @@ fn assemble(
         answers: Default::default(),
         published: Default::default(),
         news: Default::default(),
+        signatures: Default::default(),
         tallies_differ: Default::default(),
         mirror: Mirror::new(
             ledger.clone(),

@@ -18,7 +18,7 @@ use futures::{
 use parmix_protocol::{Blob, Held, Progress, Roll, chain::Extent};
 use parmix_record::{
     folder::{BOARD, MANIFEST, REGISTER, RESULT, ROLL, SERIES, blob_name, roll_of},
-    index::{self, TIP, Tiler, Tree, tree_name},
+    index::{self, SIGNATURES, TIP, Tiler, Tree, tree_name},
     log::LogWriter,
 };
 use tokio::{fs::File, sync::Mutex, time::timeout};
@@ -79,6 +79,7 @@ pub(super) async fn record(
         Entry::new(ROLL, roll_len, api.record.roll_content(0..roll_len, origin)),
         Entry::new(RESULT, published.json_len, result_content(published)),
         Entry::new(BOARD, layout.log_len(), layout.clone().log(&api, origin)),
+        Entry::whole(SIGNATURES, node.result_signatures().into()),
     ];
     files.extend(node.register_file().map(|bytes| Entry::whole(REGISTER, bytes)));
     files.extend(node.series_file().await.map(|bytes| Entry::whole(SERIES, bytes)));

@@ -40,8 +40,15 @@ const DOWNLOADS: [&str; 4] =
     ["/v1/record.tar", "/v1/result.json", "/v1/result/{file}", "/v1/comments.csv"];
 const RECORD: [&str; 5] = ["/v1/roll", "/v1/roll/tree", "/v1/blocks", "/v1/result", "/v1/answers"];
 /// What a client asks before anything else, and does not wait long for.
-const STATUSES: [&str; 6] =
-    ["/v1/status", "/v1/manifest", "/v1/records", "/v1/rounds", "/healthz", "/readyz"];
+const STATUSES: [&str; 7] = [
+    "/v1/status",
+    "/v1/manifest",
+    "/v1/records",
+    "/v1/rounds",
+    "/v1/signatures",
+    "/healthz",
+    "/readyz",
+];
 
 /// Downloads may take this many times the pages' rate, when nothing else needs the link.
 const DOWNLOADS_FACTOR: u64 = 6;

@@ -231,6 +231,7 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(overview))
         .routes(routes!(record::result))
         .routes(routes!(record::answers))
+        .routes(routes!(record::signatures))
         .routes(routes!(record::blocks))
         .routes(routes!(record::blob))
         .routes(routes!(record::blob_tree))

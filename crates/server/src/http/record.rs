@@ -293,6 +293,15 @@ pub(super) async fn answers(
     send_result(&api, first, origin, &reader)
 }
 
+/// Servers' signatures on what `/v1/result` and `/v1/answers` give. With those of T+1, a result is certain.
+#[utoipa::path(get, path = "/v1/signatures", tag = "result",
+    responses((status = OK, body = Vec<Object>), Unavailable),
+)]
+pub(super) async fn signatures(State(api): Shared) -> Result<impl IntoResponse, Unavailable> {
+    unrefuted(&api.node, api.node.results.latest())?;
+    Ok((JSON, Lifetime::Moment.header(), api.node.result_signatures()))
+}
+
 fn send_result(
     api: &Api,
     result: Option<&Published>,

@@ -12,6 +12,7 @@ mod mixing;
 mod proxy;
 mod register;
 mod results;
+mod signatures;
 mod speed;
 mod status;
 mod turned_away;

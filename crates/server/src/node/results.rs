@@ -6,14 +6,13 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use parmix_api::{Happened, Records, Usage};
 use parmix_core::{disk::Disk, job::JobError};
 use parmix_crypto::Digest;
 use parmix_protocol::{
-    Held, Mix, Progress, ResultText, Task,
+    Blob, Held, Mix, Progress, ResultSignatures, ResultText, Task,
     result::{RoundResult, TalliesDiffer},
 };
 use tokio::{sync::Notify, task::spawn_blocking};
@@ -74,6 +73,7 @@ pub(crate) struct Results {
     pub published: Latest,
     /// Notified when either of those is set.
     pub news: Notify,
+    pub signatures: Mutex<ResultSignatures>,
     pub tallies_differ: Mutex<Vec<TalliesDiffer>>,
     pub mirror: Mirror,
 }
@@ -220,7 +220,8 @@ impl Results {
                 }
                 let json = result.text();
                 let chunks = json.chunks();
-                let (digest, json_len) = spawn_blocking(move || measure(chunks)).await?;
+                let Blob { digest, len: json_len } =
+                    spawn_blocking(move || Blob::of_chunks(chunks)).await?;
                 let (cost, progress) = (self.meters.usage().since(at_seal), progress.clone());
                 return Ok(Published { json, json_len, digest, result, cost, progress });
             }
@@ -270,15 +271,6 @@ impl Results {
             stream::iter(blobs).map(|held| async move { self.fetcher.fetch(&held).await });
         Ok(fetches.buffer_unordered(at_once as usize).try_collect().await?)
     }
-}
-
-/// The hash and the length of a text.
-fn measure(chunks: impl Iterator<Item = Bytes>) -> (Digest, u64) {
-    let mut hasher = blake3::Hasher::new();
-    for chunk in chunks {
-        hasher.update(&chunk);
-    }
-    (Digest(hasher.finalize().into()), hasher.count())
 }
 
 fn tallies(progress: &Progress) -> Vec<Held> {

@@ -138,6 +138,20 @@ impl Fetcher {
         outcome.await.map_err(io::Error::other)?
     }
 
+    /// Gets a short answer from a peer's port for blobs.
+    pub(crate) async fn get(&self, peer: NodeId, path: &str, limit: usize) -> Option<Vec<u8>> {
+        let Endpoint { address, pass } = self.endpoints.get(&peer)?;
+        let request = self.http.get(format!("http://{address}{path}")).header(PASS_HEADER, pass);
+        let (mut response, mut body) = (request.send().await.ok()?, Vec::new());
+        while let Some(chunk) = response.chunk().await.ok()? {
+            body.extend_from_slice(&chunk);
+            if body.len() > limit {
+                return None;
+            }
+        }
+        Some(body)
+    }
+
     /// Downloads what is wanted, until a blob that the mix needs cannot be stored.
     pub(crate) async fn run(self: Arc<Self>) -> Result<(), Error> {
         let (mut downloads, mut stores) = (JoinSet::new(), JoinSet::new());

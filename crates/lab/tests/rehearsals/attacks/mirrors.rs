@@ -6,7 +6,7 @@ use parmix_api::Mirror;
 use parmix_lab::Front;
 use serde_json::{Value, json};
 
-use super::nodes::{Nodes, WITNESS};
+use super::nodes::{Nodes, WITNESS, eventually};
 use crate::harness::parmix;
 
 #[track_caller]
@@ -26,12 +26,21 @@ fn with_every_node_gone_a_record_is_verified_from_nginx_even_if_each_copy_is_dam
     (0..20).for_each(|_| drop(nodes.vote(100)));
     nodes.close();
     nodes.until_status(0, |status| status.mirror == Mirror::Verified);
+    for node in [0, WITNESS] {
+        let saved = nodes.in_round(node, "data/signatures.json");
+        eventually("signatures were gathered", || {
+            fs::read(&saved).ok().filter(|it| it.ends_with(b"]"))
+        });
+    }
     let (www, node) = (nodes.path("www"), nodes.url(0));
     fs::create_dir(&www).unwrap();
-    let right = run(&nodes, &format!("verify --follow fetched --url {node}"));
+    run(&nodes, &format!("fetch fetched --url {node}"));
+    let right = run(&nodes, "verify fetched");
     let unpack = format!("curl -fsS --noproxy '*' {node}/v1/record.tar | tar x");
     assert!(Command::new("sh").current_dir(&www).args(["-c", &unpack]).status().unwrap().success());
-    (0..=WITNESS).for_each(|node| nodes.kill(node));
+    (0..WITNESS).for_each(|node| nodes.kill(node));
+    assert_eq!(run(&nodes, &format!("result --url {}", nodes.url(WITNESS))), right["result"]);
+    nodes.kill(WITNESS);
 
     // No other test listens on this address, so the port stays free.
     let address = TcpListener::bind("127.2.1.2:0").unwrap().local_addr().unwrap();
@@ -40,6 +49,7 @@ fn with_every_node_gone_a_record_is_verified_from_nginx_even_if_each_copy_is_dam
         ["fetched", "record"].map(|it| format!("--mirror http://{address}/{it}/"));
     for mirror in [&fetched, &unpacked] {
         assert_eq!(run(&nodes, &format!("verify --follow {mirror}")), right);
+        assert_eq!(run(&nodes, &format!("result {mirror}")), right["result"]);
     }
     run(&nodes, &format!("fetch answers --answers {fetched}"));
     let answers =
