@@ -3,7 +3,6 @@
 use std::{
     fs::{self, File, Metadata},
     io::{BufReader, Read},
-    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
@@ -77,7 +76,14 @@ impl DiskRoll {
 
 /// Binds the kept sums to the roll's file as it was, so that a roll which was replaced or edited is hashed again.
 fn seal(body: &[u8], roll: &Metadata) -> Digest {
-    let identity = [roll.len(), roll.ino(), roll.mtime() as u64, roll.mtime_nsec() as u64];
+    #[cfg(unix)]
+    let identity = {
+        use std::os::unix::fs::MetadataExt;
+        [roll.len(), roll.ino(), roll.mtime() as u64, roll.mtime_nsec() as u64]
+    };
+    // The audit page links this crate, and keeps no sums.
+    #[cfg(not(unix))]
+    let identity = [roll.len()];
     Digest::tagged("parmix v4 roll sums", &[identity.map(u64::to_le_bytes).as_flattened(), body])
 }
 
