@@ -104,8 +104,9 @@ function scriptOf(root: string, name: Name): string {
   const define = { MEMBER_WORDS: JSON.stringify(words), WORKER_SCRIPT: JSON.stringify(worker) };
   if (name === "audit") return bundle(root, entry, define);
   // The audit page shares such names with its workers, and reports its errors. No other page does either.
-  const script = bundle(root, entry, define, { mangleProps: /[a-z]Ms$/ });
-  return withNumberedKeys(withoutErrorTexts(script), keys);
+  const script = withoutErrorTexts(bundle(root, entry, define, { mangleProps: /[a-z]Ms$/ }));
+  // The public page has strings of its own, under some of the same keys.
+  return name === "public" ? script : withNumberedKeys(script, keys);
 }
 
 /** Names each string by its place in `keys`, which `member/text.ts` takes too, so that a page spells no key twice. */
