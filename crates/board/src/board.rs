@@ -172,6 +172,13 @@ impl Board {
         }
     }
 
+    /// As [`Board::send`] to all, for news of entries. A node that is far behind gets those in history, and not twice.
+    pub fn relay(&self, bytes: Bytes) {
+        if let Some(replica) = self.replica() {
+            replica.links.send(replica.links.near_tip(), Channel::Gossip, bytes);
+        }
+    }
+
     /// The final block at `height` and its proof, if this node has stored it.
     pub async fn finalized(&self, height: u64) -> Option<(Arc<Block>, Finality)> {
         self.replica()?

@@ -13,6 +13,8 @@ use crate::{
     blocks::Blocks,
     error::Error,
     history::{self, Checked},
+    links::{Channel, LAGGING},
+    message::{Control, encode},
     store::Stored,
     tasks::Tasks,
     votes::Certificates,
@@ -162,6 +164,28 @@ impl BlockFollower {
                 // After a crash, peers may hold the block without knowing that it is final.
                 blocks.request(missing);
                 self.tasks.within(blocks.grace(), blocks.wait_for(missing)).await.transpose()?;
+            }
+        }
+    }
+
+    /// Tells the peers whenever this node is far behind. What they send to a node that votes can fill a thin link, and
+    /// leave no room for the history that it needs first.
+    pub async fn announce_lag(self: Arc<Self>) -> Result<(), Error> {
+        let (links, certificates) = (&self.blocks.links, &self.certificates);
+        let lag = || certificates.final_view().saturating_sub(self.applied().view);
+        let say = |it| links.send(links.others(), Channel::Control, encode(&Control::Lagging(it)));
+        loop {
+            certificates.final_view_above(self.applied().view + 2 * NEAR).await;
+            // Many skipped views also look like a lag, until the one block after them is applied.
+            self.tasks.sleep(LAGGING / 4).await;
+            if lag() > 2 * NEAR {
+                while lag() > NEAR {
+                    say(true);
+                    let goal = certificates.final_view();
+                    let caught_up = self.applied.until_true(|applied| applied.view >= goal);
+                    self.tasks.within(LAGGING / 4, caught_up).await;
+                }
+                say(false);
             }
         }
     }

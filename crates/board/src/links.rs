@@ -25,6 +25,8 @@ pub const MAX_GOSSIP_BYTES: usize = MAX_MESSAGE_BYTES;
 pub(crate) const MAX_MESSAGE_BYTES: usize = Block::MAX_LEN + (1 << 18);
 /// How long the engine does not hear a peer that it has caught misbehaving.
 const MUTE: Duration = Duration::from_secs(1);
+/// How long a peer's word that it is lagging holds, unless it repeats it.
+pub(crate) const LAGGING: Duration = Duration::from_secs(1);
 
 /// The kinds of traffic.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -104,6 +106,8 @@ struct Peer {
     /// When its last vote came, or else when this node started.
     voted: Mutex<SystemTime>,
     muted: Mutex<Option<SystemTime>>,
+    /// When it last said that it is lagging, unless it has since said that it is not.
+    lagging: Mutex<Option<SystemTime>>,
     /// For each channel, the bytes that may still be queued for the peer.
     outbound: [Option<Arc<Semaphore>>; Channel::ALL.len()],
     /// The bytes of the peer's that may still be queued for the engine.
@@ -131,6 +135,7 @@ impl Links {
             heard: Mutex::default(),
             voted: Mutex::new(tasks.now()),
             muted: Mutex::default(),
+            lagging: Mutex::default(),
             outbound: Channel::ALL.map(|channel| channel.backlog().map(budget)),
             inbound: budget(1 << 19),
             requests: budget(2),
@@ -147,6 +152,21 @@ impl Links {
     pub fn others(&self) -> impl Iterator<Item = NodeId> + use<> {
         let me = self.me;
         (0..=u16::MAX).map(NodeId).take(self.peers.len()).filter(move |node| *node != me)
+    }
+
+    /// The others, but for those that say that they are lagging. A liar can deprive only itself.
+    pub fn near_tip(&self) -> Vec<NodeId> {
+        let is_lagging = |node: &NodeId| {
+            let said = self.peers.get(node.index()).and_then(|peer| *peer.lagging.lock());
+            said.is_some_and(|then| self.tasks.since(then) < LAGGING)
+        };
+        self.others().filter(|node| !is_lagging(node)).collect()
+    }
+
+    pub fn note_lagging(&self, node: NodeId, is_lagging: bool) {
+        if let Some(peer) = self.peers.get(node.index()) {
+            *peer.lagging.lock() = is_lagging.then(|| self.tasks.now());
+        }
     }
 
     /// Sends to each of `to` whose queue has room.

@@ -33,6 +33,8 @@ pub(crate) enum Control {
     /// Asks for a [`Control::Pong`] with this number.
     Ping(u64),
     Pong(u64, DiskPace),
+    /// Whether the sender is so far behind that it has no use for proposals or for news of entries.
+    Lagging(bool),
 }
 
 /// How long a node's disks take to sync, from the best to the worst.

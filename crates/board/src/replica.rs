@@ -183,6 +183,7 @@ impl Replica {
     pub async fn run(&self, context: impl Environment, journal: impl Storage) -> Error {
         self.tasks.spawn(self.follower.clone().follow());
         self.tasks.spawn(self.follower.clone().deliver());
+        self.tasks.spawn(self.follower.clone().announce_lag());
         self.tasks.spawn(self.rivals.clone().compare());
         self.tasks.spawn(self.probe.clone().time_disks());
         let rng = context.child("confirming");
@@ -247,6 +248,7 @@ impl Replica {
                     }
                     self.heartbeats.hear(from, heartbeat);
                 }
+                Ok(Control::Lagging(is_lagging)) => self.links.note_lagging(from, is_lagging),
                 Ok(Control::Ping(number)) => self.probe.note_ping(from, number),
                 Ok(Control::Pong(number, pace)) => self.probe.note_pong(from, number, pace),
                 Ok(Control::Rival(header)) => self.rivals.note_shown(from, header),

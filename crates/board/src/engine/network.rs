@@ -118,7 +118,7 @@ impl Network {
         let voted_for = digest(vote.proposal.payload);
         let block = self.proposed.lock().take_if(|(block, ..)| *block == voted_for);
         if let Some((_, channel, message)) = block {
-            self.links.send(self.links.others(), channel, message);
+            self.links.send(self.links.near_tip(), channel, message);
         }
     }
 }

@@ -240,3 +240,26 @@ fn a_node_with_an_empty_disk_catches_up_at_four_fifths_of_its_line() {
         world.finalize(1, A_WHILE).await;
     });
 }
+
+/// New entries take three fifths of the line, so it cannot carry them both in proposals and in history.
+#[test]
+fn a_node_that_fell_behind_catches_up_on_a_line_that_is_more_than_half_full() {
+    const BYTES_A_SECOND: f64 = 1e6;
+    simulate(0, 5, async |world| {
+        world.network.delay = Duration::from_millis(20);
+        world.network.thin_line = Some((0, BYTES_A_SECOND));
+        world.start_all();
+        world.finalize(1, A_WHILE).await;
+        world.crash(0);
+        for tick in 0..3000 {
+            if tick == 300 {
+                world.start(0);
+            }
+            world.offer(18);
+            world.pass(Duration::from_millis(10)).await;
+        }
+        let behind = world.offered() - world.running().next().unwrap().app.entries();
+        println!("{behind} entries behind");
+        assert!(behind < 18 * 200, "{behind} entries are over two seconds' worth");
+    });
+}

@@ -72,6 +72,11 @@ impl Certificates {
         self.known.with(|known| view_of(&known.finalization))
     }
 
+    /// Waits until that view is above `view`.
+    pub async fn final_view_above(&self, view: u64) {
+        self.known.until_true(|known| view_of(&known.finalization) > view).await;
+    }
+
     /// That view, and the block itself.
     pub fn final_view_and_block(&self) -> (u64, Option<Digest>) {
         self.known.with(|Known { finalization, .. }| {

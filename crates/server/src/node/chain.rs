@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use parmix_board::{Board, Health, Stored};
-use parmix_core::gossip::{Outgoing, address};
+use parmix_core::gossip::{Gossip, Outgoing, address};
 use parmix_crypto::Digest;
 use parmix_protocol::chain::{Block, Finality, Section, split};
 use tokio::task::spawn_blocking;
@@ -71,7 +71,10 @@ impl Chain {
     /// Sends gossip to this chain's core on other nodes.
     pub(crate) fn send(&self, Outgoing { to, gossip }: &Outgoing) {
         if let Self::Sections { id, board, .. } = self {
-            board.send(*to, address(*id, gossip));
+            match (to, gossip) {
+                (None, Gossip::Submissions(_)) => board.relay(address(*id, gossip)),
+                _ => board.send(*to, address(*id, gossip)),
+            }
         }
     }
 
