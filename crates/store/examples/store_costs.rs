@@ -1,4 +1,4 @@
-//! What a store costs a node: `store_costs KIND INPUTS DIR`, where KIND is `files` or `memory`.
+//! What a store costs a node: `store_costs KIND INPUTS MEMBERS DIR`, where KIND is `files` or `memory`.
 //!
 //! It asks what a node asks: six times whether each new submission is admitted, and once for its place.
 
@@ -7,33 +7,40 @@
 use std::{
     fs,
     path::Path,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use parmix_conformance::{Parties, Plan};
-use parmix_crypto::{BatchId, Digest, permutation};
+use parmix_crypto::{BatchId, Digest, MemberId, permutation};
 use parmix_protocol::{
     Place, Round, Submission, Track,
+    layout::Layout,
     store::{InputStore, MemoryInputs},
 };
-use parmix_store::DiskInputs;
+use parmix_store::{Alarm, DiskInputs};
 
 const BLOCK: usize = 1000;
 
 fn main() {
-    let [_, kind, inputs, dir] = &Vec::from_iter(std::env::args())[..] else {
-        return eprintln!("usage: store_costs KIND INPUTS DIR");
+    let [_, kind, inputs, roll, dir] = &Vec::from_iter(std::env::args())[..] else {
+        return eprintln!("usage: store_costs KIND INPUTS MEMBERS DIR");
     };
-    let inputs = inputs.parse().unwrap();
+    let [inputs, roll] = [inputs, roll].map(|it| it.parse::<u32>().unwrap());
     let mut manifest = Parties::new(Plan::APART).round.manifest().clone();
-    manifest.members = inputs;
+    manifest.members = roll;
     let (round, dir) = (Round::new(manifest).unwrap(), Path::new(dir));
-    let store: Box<dyn InputStore> = match kind.as_str() {
-        "memory" => Box::new(MemoryInputs::new(&round)),
-        _ => Box::new(DiskInputs::scratch(dir, &round).unwrap()),
+    let files = (kind != "memory").then(|| tempfile::tempdir_in(dir).unwrap()).map(|dir| {
+        (Arc::new(DiskInputs::create(dir.path(), &round, Alarm::default()).unwrap()), dir)
+    });
+    let store: Arc<dyn InputStore> = match &files {
+        Some((store, _)) => store.clone(),
+        None => Arc::new(MemoryInputs::new(&round)),
     };
 
-    let members = permutation::from_seed(&Digest::of(b"members"), inputs as usize);
+    let mut members = permutation::from_seed(&Digest::of(b"members"), roll as usize);
+    members.truncate(inputs as usize);
+    members.shrink_to_fit();
     let (mut asking, mut adding, mut slowest) = (Duration::ZERO, Duration::ZERO, Duration::ZERO);
     for members in members.chunks(BLOCK) {
         let block = Vec::from_iter(members.iter().map(|&member| input(&round, member)));
@@ -77,6 +84,21 @@ fn main() {
     let status = fs::read_to_string("/proc/self/status").unwrap();
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
     println!(", peak {}", peak.trim());
+    if let Some((store, dir)) = files {
+        let (start, inventory) = (Instant::now(), store.inventory());
+        print!(
+            "an inventory of {} bytes {:.1?}",
+            borsh::object_length(&inventory).unwrap(),
+            start.elapsed()
+        );
+        let start = Instant::now();
+        let resumed = DiskInputs::resume(dir.path(), &round, inventory, Alarm::default()).unwrap();
+        println!(", resuming {:.2?}", start.elapsed());
+        assert_eq!(resumed.number_of(MemberId(members[7])), Ok(Some(7)));
+    }
+    let start = Instant::now();
+    let assigned = Layout::new(inputs, 54).assign(&Digest::of(b"coin"));
+    println!("assigning {} batches {:.2?}", assigned.len(), start.elapsed());
 }
 
 fn input(round: &Round, member: u32) -> (Submission, Place) {

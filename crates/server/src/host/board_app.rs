@@ -28,6 +28,7 @@ use super::{
     followed::{Common, Followed},
     kept_inputs::RoundCheckpoint,
     live_rounds::LiveRounds,
+    own_sections::OwnSections,
 };
 use crate::{
     Error,
@@ -57,6 +58,7 @@ pub(super) struct BoardApp {
     pub rounds: Arc<LiveRounds>,
     pub finished: Mutex<Vec<RoundId>>,
     pub checkpoints: Checkpoints,
+    pub own_sections: OwnSections,
     /// The thread that has last written rounds' checkpoints. No block waits for it.
     pub saver: Mutex<Option<JoinHandle<()>>>,
     /// Those of the register's own chain.
@@ -98,9 +100,17 @@ impl BoardApp {
         let heights_of = move |chain: Digest| {
             Vec::from_iter(live.get(&chain).into_iter().flatten().cloned().flatten())
         };
-        for height in heights_of(id) {
-            self.heights.push(height);
-            state.apply(&stored_section(stored, height, id)?)?;
+        let heights = heights_of(id);
+        heights.iter().for_each(|&height| self.heights.push(height));
+        let apply = |state: &mut RegisterState, section: &Block| state.apply(section).is_ok();
+        let digest_of = |number: usize| {
+            Some(stored_section(stored, *heights.get(number - 1)?, id).ok()?.digest())
+        };
+        let copied = self.own_sections.replay(&mut state, heights.len(), apply, digest_of);
+        for &height in heights.iter().skip(copied) {
+            let section = stored_section(stored, height, id)?;
+            state.apply(&section)?;
+            self.own_sections.push(&section);
         }
         let (rounds, stored) = (self.rounds.clone(), stored.clone());
         let begin = move |round: &Arc<Round>| {
@@ -147,7 +157,9 @@ impl BoardApp {
             |id: RoundId| self.rounds.get(id.0).map(|it| it.clock.now()).unwrap_or_default();
         let finalized = core.finalize(block, now_in)?;
         for (section, entries) in &finalized.sections {
-            if let Some(round) = self.rounds.get(section.chain) {
+            if section.chain == self.register.id().0 {
+                self.own_sections.push(&section.block);
+            } else if let Some(round) = self.rounds.get(section.chain) {
                 round.announce(&section.block, entries)?;
             }
         }

@@ -10,6 +10,7 @@ mod finished;
 mod followed;
 mod kept_inputs;
 mod live_rounds;
+mod own_sections;
 mod register;
 mod retiring;
 mod round;
