@@ -35,6 +35,7 @@ pub(super) struct Download {
     pub(super) requests: BTreeMap<Request, Open>,
     /// When it was first asked for.
     pub(super) began_ms: Option<u64>,
+    pub(super) is_wanted: bool,
     pub(super) is_for_mix: bool,
     /// For each peer that is being asked, since when. Any piece that arrives starts these times again.
     waiting_ms: BTreeMap<NodeId, u64>,
@@ -64,7 +65,16 @@ impl Download {
     pub(super) fn new(blob: Blob) -> Self {
         let (have, requests, waiting_ms, copies) = Default::default();
         let pieces = Pieces::of(blob);
-        Self { pieces, have, requests, began_ms: None, is_for_mix: false, waiting_ms, copies }
+        Self {
+            pieces,
+            have,
+            requests,
+            began_ms: None,
+            is_wanted: false,
+            is_for_mix: false,
+            waiting_ms,
+            copies,
+        }
     }
 
     pub(super) fn missing(&self) -> PieceSet {

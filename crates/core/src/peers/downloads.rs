@@ -77,7 +77,9 @@ impl Downloads {
         absent: &[NodeId],
         now_ms: u64,
     ) -> BTreeSet<Request> {
-        let mut before = std::mem::take(&mut self.active);
+        // Between the phases thousands of parts are wanted, so the map is changed in place.
+        let mut active = std::mem::take(&mut self.active);
+        active.values_mut().for_each(|download| download.is_wanted = false);
         let (request_bytes, overdue_ms) = (self.pace.request_bytes(), self.pace.overdue_ms());
         let mut poll = Poll {
             absent,
@@ -89,9 +91,9 @@ impl Downloads {
         };
         let mut in_order = Vec::new();
         for (place, held) in for_mix.iter().chain(others).enumerate() {
-            let download = self.active.entry(held.blob).or_insert_with(|| {
-                let mut download = before.remove(&held.blob).unwrap_or(Download::new(held.blob));
-                download.is_for_mix = place < for_mix.len();
+            let download = active.entry(held.blob).or_insert_with(|| Download::new(held.blob));
+            if !download.is_wanted {
+                (download.is_wanted, download.is_for_mix) = (true, place < for_mix.len());
                 for request in download.useless(now_ms) {
                     download.fail(request, now_ms);
                 }
@@ -99,20 +101,20 @@ impl Downloads {
                     poll.add_load(request.peer, open.opened_ms);
                 }
                 in_order.push(held);
-                download
-            });
+            }
             download.note_holders(&held.holders);
         }
+        active.retain(|_, download| download.is_wanted);
         let mut rank = 0;
         for held in in_order {
-            let Some(mut download) = self.active.remove(&held.blob) else { continue };
+            let Some(download) = active.get_mut(&held.blob) else { continue };
             let window = WINDOWS.get(rank).unwrap_or(&1) * request_bytes;
-            let asked_bytes = self.fill(&mut download, held, window, &mut poll);
+            let asked_bytes = self.fill(download, held, window, &mut poll);
             // A download that is stuck, or nearly over, leaves its rank to the next.
             rank += usize::from(2 * asked_bytes > window);
             poll.asked_bytes += asked_bytes;
-            self.active.insert(held.blob, download);
         }
+        self.active = active;
         self.active.values().flat_map(|download| download.requests.keys().copied()).collect()
     }
 
@@ -162,14 +164,14 @@ impl Downloads {
         let turn = scatter(self.me, self.requests_made);
         let mut candidates = Vec::new();
         for &peer in &self.peers {
-            if !download.may_ask(peer, poll.now_ms) {
+            let (requests, oldest_ms) = poll.load_of(peer);
+            let max_requests = if has_room { REQUESTS_PER_PEER } else { 1 };
+            if requests >= max_requests || !download.may_ask(peer, poll.now_ms) {
                 continue;
             }
-            let (requests, oldest_ms) = poll.load_of(peer);
             let for_this_blob =
                 download.requests.keys().filter(|request| request.peer == peer).count();
-            let max_requests = if has_room { REQUESTS_PER_PEER } else { 1 };
-            if requests >= max_requests || for_this_blob >= REQUESTS_PER_BLOB {
+            if for_this_blob >= REQUESTS_PER_BLOB {
                 continue;
             }
             let known = download.held_by(peer) & wanted;
@@ -241,12 +243,12 @@ impl Downloads {
     pub(super) fn starved(&self, now_ms: u64) -> impl Iterator<Item = Blob> {
         let since_ms = now_ms.checked_sub(STARVED_FACTOR * self.pace.overdue_ms());
         // A holder that has stalled all the requests that one peer may have open cannot be asked for more.
-        let can_ask = |peer| {
-            let open = self.active.values().flat_map(|download| download.requests.keys());
-            peer != self.me
-                && open.filter(|request| request.peer == peer).count() < REQUESTS_PER_PEER
-        };
+        let mut open = BTreeMap::<NodeId, usize>::new();
+        for request in self.active.values().flat_map(|download| download.requests.keys()) {
+            *open.entry(request.peer).or_default() += 1;
+        }
         let starved = self.active.iter().filter(move |(_, download)| {
+            let can_ask = |peer| peer != self.me && open.get(&peer) < Some(&REQUESTS_PER_PEER);
             download.is_for_mix && since_ms.is_some_and(|ms| download.is_starved(ms, can_ask))
         });
         starved.map(|(&blob, _)| blob).take(MAX_ANNOUNCED)
