@@ -6,18 +6,30 @@
 
 A size is a number of ballots, and perhaps of batches. Many batches of few ballots have as many files, statements and
 syncs as a far larger round. The ballot has a list and a ranked question, and 23% of the roll vote.
-It needs strace, and for each million ballots 14 GB in TMPDIR.
+It needs a C compiler, and for each million ballots 14 GB in TMPDIR.
 """
 
 import argparse
 import csv
 import json
+import os
 import subprocess
 import sys
 import tempfile
 from pathlib import Path
 
 ROLL_PER_BALLOT = 52 / 12
+# Adds a byte to the file $SYNCS for each sync. strace would cost more than a node does.
+COUNT_SYNCS = """
+#include <fcntl.h>
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static int tally;
+__attribute__((constructor)) static void begin(void) { tally = open(getenv("SYNCS"), O_WRONLY | O_APPEND | O_CREAT, 0600); }
+int fsync(int file) { write(tally, ".", 1); return syscall(SYS_fsync, file); }
+int fdatasync(int file) { write(tally, ".", 1); return syscall(SYS_fdatasync, file); }
+"""
 
 
 def write_workload(lab: Path, folder: Path, size: str, args: argparse.Namespace) -> None:
@@ -33,20 +45,22 @@ def write_workload(lab: Path, folder: Path, size: str, args: argparse.Namespace)
 def measure(scratch: Path, size: str, args: argparse.Namespace) -> dict[str, object]:
     lab, vote, out, calls = args.binaries / "parmix-lab", scratch / "vote", scratch / "out", scratch / "calls"
     write_workload(lab, vote, size, args)
-    count_syncs = ["strace", "-f", "--seccomp-bpf", "-c", "-U", "calls,name", "-e", "trace=fsync,fdatasync", "-o", str(calls)]
+    library = scratch / "count_syncs.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, "-x", "c", "-"], input=COUNT_SYNCS, text=True, check=True)
+    counting = os.environ | {"LD_PRELOAD": str(library), "SYNCS": str(calls)}
     flags = ["--wait-for-mirrors", "--keep-nodes", "--no-receipts", "--threads", "2", "--memory-mib", "1536"]
-    subprocess.run([*count_syncs, lab, "rehearse", vote, "--out", out, *flags], check=True, stdout=sys.stderr)
+    subprocess.run([lab, "rehearse", vote, "--out", out, *flags], check=True, stdout=sys.stderr, env=counting)
     summary = json.loads((out / "summary.json").read_text())
     nodes, inputs = summary["nodes"], summary["inputs"]
     files = [path for path in (out / "nodes/0").rglob("*") if path.is_file()]
-    row: dict[str, object] = {"size": size, "cutoff_to_verified_s": summary["cutoff_to_verified_s"]}
+    row: dict[str, object] = {"size": size, "inputs": inputs, "cutoff_to_verified_s": summary["cutoff_to_verified_s"]}
     for name, field in [("window", "window_cpu_s"), ("mix", "cpu_s"), ("mirror", "after_result_cpu_s")]:
         row[f"{name}_cpu_s"] = round(sum(node[field] for node in nodes), 1)
     row["auditor_cpu_s"], row["auditor_mib"] = summary["auditor_cpu_s"], summary["auditor_rss_mib"]
     row["node_mib"] = max(node["peak_rss_mib"] for node in nodes)
     row["node_disk_bytes_a_ballot"] = sum(path.stat().st_size for path in files) // inputs
     row["node_files"] = len(files)
-    row["node_syncs"] = int(calls.read_text().splitlines()[-1].split()[0]) // len(nodes)
+    row["node_syncs"] = calls.stat().st_size // len(nodes)
     return row
 
 
