@@ -92,6 +92,11 @@ impl Files {
         free_bytes(&self.blobs)
     }
 
+    /// What the blobs take together.
+    pub fn held_bytes(&self) -> u64 {
+        self.held.read().values().sum()
+    }
+
     /// Keeps a copy of a blob in memory for a while, so that jobs need not read and hash it again.
     pub fn cache(&self, blob: Blob, bytes: Bytes) {
         let (mut cache, mut total) = (self.cache.lock(), 0);

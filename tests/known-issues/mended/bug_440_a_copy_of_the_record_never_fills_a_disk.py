@@ -21,6 +21,11 @@ with Cluster() as cluster:
     until("the witness to serve the result", lambda: cluster.get("n4", cluster.path("vote") + "/v1/result"))
     mirror = lambda: cluster.status("n4", "vote").get("mirror", {}).get("state")
     assert mirror() == "partial"
+    for blob in (cluster.dir / "n0").glob("rounds/*/data/blobs/*"):
+        code, _ = cluster.ask("n4", f"{cluster.path('vote')}/v1/blobs/{blob.name}")
+        assert code == (200 if (blobs / blob.name).exists() else 503), code
+    received = cluster.status("n4", "vote")["usage"]["received"]
+    promise(not received.get("shuffles"), "a reader has a node fetch a record for which it has no room")
 
     subprocess.run(["mount", "-o", "remount,size=1m", blobs], check=True)
     until("the witness to verify the record", lambda: "verified" in (blobs.parent / "verdict.json").read_text())

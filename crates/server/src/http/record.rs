@@ -66,6 +66,7 @@ const MIXING: Unavailable =
     Unavailable("the mix needs the links; ask a server that signed for this blob");
 pub(super) const NOT_HERE: Unavailable =
     Unavailable("this node is still fetching that blob; retry");
+const NO_ROOM: Unavailable = Unavailable("this node has no room for the whole record; ask another");
 
 /// What auditors' requests share.
 pub(super) struct Downloads {
@@ -180,6 +181,9 @@ impl Downloads {
     ) -> Result<(fs::File, Bytes), Unavailable> {
         if !node.files.holds(held.blob) && !may_fetch_for_public(progress, held.task) {
             return Err(MIXING);
+        }
+        if !node.results.mirror.room.allows(progress, held) {
+            return Err(NO_ROOM);
         }
         let opened = timeout(FETCH_WAIT, self.open(node, held.clone())).await;
         opened.ok().and_then(Result::ok).ok_or(NOT_HERE)

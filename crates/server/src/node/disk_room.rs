@@ -13,7 +13,7 @@ use std::{
 };
 
 use parmix_core::disk::Disk;
-use parmix_protocol::{Held, Progress};
+use parmix_protocol::{Held, Progress, Task};
 
 use crate::{
     disk::Files,
@@ -41,6 +41,15 @@ impl DiskRoom {
     pub fn allows_head_start(&self, progress: &Progress) -> bool {
         let needs = Needs::of(progress.round(), progress.inputs());
         self.has(with_slack(needs.record_blobs * 3 / 2))
+    }
+
+    /// Whether a reader may have this node fetch and keep a blob. One auditor would have it copy them all.
+    pub fn allows(&self, progress: &Progress, held: &Held) -> bool {
+        if self.files.holds(held.blob) || matches!(held.task, Task::Output { .. }) {
+            return true;
+        }
+        let all = Needs::of(progress.round(), progress.inputs()).record_blobs;
+        self.has(with_slack(all.saturating_sub(self.files.held_bytes()).max(held.blob.len)))
     }
 
     /// Returns once there is room for the blobs of `record` that this node lacks.
