@@ -29,7 +29,10 @@ fn next_step(refusal: &Refusal) -> &'static str {
         | Refusal::KeysTaken { .. }
         | Refusal::SamePerson
         | Refusal::Settled
-        | Refusal::NotOnFile => "",
+        | Refusal::NotOnFile
+        | Refusal::NoVote { .. }
+        | Refusal::CodeForgotten { .. }
+        | Refusal::MailDeferred { .. } => "",
         Refusal::NoFederation => "; if there is none yet, `parmix federation` makes it",
 
         Refusal::FixedByLetters { .. } => {

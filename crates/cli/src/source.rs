@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Result, bail, ensure};
 use parmix_client::{Client, Error, Options};
 use parmix_crypto::RoundId;
-pub use parmix_office::source::block_on;
+pub use parmix_office::blocking::block_on;
 use parmix_protocol::Round;
 
 use crate::files;

@@ -11,6 +11,11 @@ pub fn here() -> Folder {
     Folder::new("", Arc::new(Terminal::default()))
 }
 
+/// Whom the help desk's log names for a command. Nothing checks it.
+pub fn user() -> String {
+    format!("{}, by command", std::env::var("USER").unwrap_or_else(|_| "someone".into()))
+}
+
 #[derive(Default)]
 struct Terminal {
     screen: MultiProgress,

@@ -15,7 +15,7 @@ use parmix_protocol::{
     register::{Act, Register, SignedAct, Standing},
 };
 
-use crate::{Refusal, source::block_on};
+use crate::{Refusal, blocking::block_on};
 
 /// A person waits for each answer, and some nodes may be down.
 const TIMEOUT: Duration = Duration::from_secs(5);

@@ -17,12 +17,12 @@ use serde::Serialize;
 
 use crate::{
     Folder, Refusal,
+    blocking::block_on,
     board::Board,
     files::{self, MANIFEST, SERIES},
     organiser::chair_folder::KEY,
     output::utc,
     plan::Vote,
-    source::block_on,
 };
 
 const VOTES: &str = "votes";

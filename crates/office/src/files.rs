@@ -29,6 +29,8 @@ pub const NOT_MAILED: &str = "not-mailed.csv";
 
 /// The folder of the help desk's requests that wait for a second person.
 pub const REQUESTS: &str = "requests";
+/// Whose letters each day's folder for the post holds.
+pub const TO_POST: &str = "to-post.json";
 
 pub fn read(path: &Path) -> Result<Vec<u8>> {
     fs::read(path).with_context(|| format!("cannot read {}", path.display()))

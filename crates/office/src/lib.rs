@@ -6,6 +6,7 @@
 #![allow(missing_docs, reason = "only this workspace's fronts use the crate")]
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
+pub mod blocking;
 pub mod board;
 pub mod chair;
 pub mod csv_file;
@@ -21,7 +22,6 @@ pub mod output;
 pub mod plan;
 mod refusal;
 pub mod result;
-pub mod source;
 pub mod table;
 pub mod terms;
 pub mod time;

@@ -71,6 +71,12 @@ pub enum Refusal {
     Settled,
     #[error("no member with this id is on file")]
     NotOnFile,
+    #[error("{id:?} has no vote, so nothing was sent")]
+    NoVote { id: String },
+    #[error("the first codes are forgotten, so {id:?} needs a reissue; nothing was sent")]
+    CodeForgotten { id: String },
+    #[error("no mail went to {id:?}: {why}")]
+    MailDeferred { id: String, why: String },
     #[error("{title:?} opens at {}, and this vote must be over by then", utc(*open_ms))]
     NoRoom { title: String, open_ms: u64 },
     #[error("vote {number}, {title:?}, has not ended")]

@@ -17,7 +17,7 @@ use super::{
     report::{Reporter, news},
 };
 
-use crate::terminal::here;
+use crate::terminal::{here, user};
 
 #[derive(clap::Args)]
 pub struct IssueArgs {
@@ -91,13 +91,7 @@ async fn run(
     out: Option<PathBuf>,
 ) -> Result<ExitCode> {
     let mut counter = Counter::open_to_change(&here(), &members.visit()).await?;
-    let user = std::env::var("USER").unwrap_or_else(|_| "someone".into());
-    let order = Order {
-        change,
-        name: request,
-        out,
-        authors: Authors::alone(&format!("{user}, by command")),
-    };
+    let order = Order { change, name: request, out, authors: Authors::alone(&user()) };
     let carried = carry_out(&mut counter, &order).await?;
     let news = match order.change {
         Change::Reissue => "has a new credential, and the old one no longer works",

@@ -41,7 +41,7 @@ pub fn run(Args { sample, reminder, again, show_template, output }: Args) -> Res
     let kind = match (sample, reminder, again) {
         (Some(to), ..) => Kind::Sample { to },
         (_, Some(number), _) => Kind::Reminder(number),
-        (.., Some(ids)) => Kind::Again { ids },
+        (.., Some(ids)) => Kind::Again { ids, by: terminal::user() },
         (None, None, None) => Kind::Codes,
     };
     let password = env::var("PARMIX_MAIL_PASSWORD").ok();
@@ -52,7 +52,13 @@ pub fn run(Args { sample, reminder, again, show_template, output }: Args) -> Res
     if sent_before > 0 {
         words += &format!(" It had taken {sent_before} before.");
     }
-    if for_post + deferred > 0 {
+    if for_post > 0 && matches!(request.kind, Kind::Again { .. }) {
+        words += &format!(
+            "\nMail cannot reach {}. Print and post the letters in {}/.",
+            count(for_post, "member"),
+            mail::todays_post()
+        );
+    } else if for_post + deferred > 0 {
         words += &format!(
             "\nNo mail went to {}: {UNREACHED_FILE} says why.",
             count(for_post + deferred, "member")

@@ -7,10 +7,17 @@ mod exim;
 use std::{collections::BTreeMap, fs};
 
 use exim::{Exim, PASSWORD};
+use parmix_office::{
+    Folder,
+    help_desk::{self, Change, Directory, Outcome},
+};
 
 use crate::{
-    guide::block,
-    office::{await_all_servers, issuer, link, links, open, started_vote, votes},
+    federation::Federation,
+    guide::{Desk, block},
+    office::{
+        await_all_servers, issuer, link, links, new_vote, open, propose, start, started_vote, votes,
+    },
 };
 
 /// Takes the mails that have come since the last call, by the part of their address before the @.
@@ -27,6 +34,13 @@ fn collect(exim: &Exim) -> BTreeMap<String, String> {
     bodies
 }
 
+fn write_settings(organiser: &Desk, exim: &Exim) {
+    let mut settings: toml::Table = block("file=mail.toml").parse().unwrap();
+    let (port, authority) = (exim.port, exim.path("authority.pem").display().to_string());
+    settings.extend(toml::toml! { server = "localhost" port = port certificates = authority });
+    organiser.write("mail.toml", &settings.to_string());
+}
+
 #[test]
 fn codes_and_reminders_reach_just_those_who_need_them_and_void_no_letter() {
     let (exim, (federation, mut organiser)) = (Exim::start(&[]), started_vote(toml::Table::new()));
@@ -39,10 +53,7 @@ fn codes_and_reminders_reach_just_those_who_need_them_and_void_no_letter() {
     });
     organiser.write("members.csv", &String::from_iter(rows));
     organiser.follow("invite");
-    let mut settings: toml::Table = block("file=mail.toml").parse().unwrap();
-    let (port, authority) = (exim.port, exim.path("authority.pem").display().to_string());
-    settings.extend(toml::toml! { server = "localhost" port = port certificates = authority });
-    organiser.write("mail.toml", &settings.to_string());
+    write_settings(&organiser, &exim);
 
     organiser.set("PARMIX_MAIL_PASSWORD", "wrong");
     assert!(organiser.expect(1, "parmix mail").contains("refused the user or the password"));
@@ -95,4 +106,38 @@ fn codes_and_reminders_reach_just_those_who_need_them_and_void_no_letter() {
     assert!(
         reminders["4"].contains(link(&reissued)) && reminders["7"].contains("sent you earlier")
     );
+}
+
+#[test]
+fn a_clerk_resends_the_code_in_force_only_to_the_address_on_file() {
+    let (exim, mut federation) = (Exim::start(&[]), Federation::set_up_with("http", ""));
+    let mut organiser = new_vote(&federation, "vote", toml::Table::new());
+    organiser.expect(0, "sed -i '1s/$/,email/; 2s/$/,old@members.test/; 3,$s/$/,/' members.csv");
+    propose(&mut organiser, 0, "");
+    start(&mut federation, &organiser);
+    organiser.follow("invite");
+    write_settings(&organiser, &exim);
+    let (folder, letters) = (&Folder::silent(&organiser.dir), links(&organiser, "letters"));
+    let directory = Directory::load(folder).unwrap();
+    let resend = |id| help_desk::resend(folder, "Ann", id, Some(PASSWORD)).unwrap();
+
+    let cells = [("email".into(), "new@members.test".into())].into();
+    let asked =
+        help_desk::request(folder, &directory, "Ann", Change::Address { id: "1".into(), cells });
+    assert_eq!(resend("1"), Outcome::Done);
+    assert!(collect(&exim)["old"].contains(&letters["1"]));
+    help_desk::confirm(folder, "Bo", asked.unwrap().ticket).unwrap();
+    let reissued = issuer(&organiser, 0, "reissue 1");
+    issuer(&organiser, 0, "revoke 4");
+    await_all_servers(&federation);
+    assert_eq!(resend("1"), Outcome::Done);
+    assert!(collect(&exim)["new"].contains(link(&reissued)));
+
+    assert_eq!(["2", "3"].map(resend), [Outcome::ForPost, Outcome::ForPost]);
+    assert!(matches!(resend("4"), Outcome::Refused { .. }));
+    let post = organiser.expect(0, "cat letters-by-post-*/credentials.csv");
+    assert!(letters.iter().all(|(id, link)| post.contains(link) == (id == "2" || id == "3")));
+    assert_eq!(organiser.read("acts.log").matches(r#""resend","step":"done""#).count(), 4);
+    organiser.answer(0, "forget", "yes");
+    organiser.expect(2, "ls -d letters-by-post-*");
 }

@@ -92,7 +92,7 @@ fn a_search_forgives_accents_case_and_punctuation_and_puts_the_closest_first() {
         ("ann lee", "3 100"),
         ("12", "12 112"),
         ("8999 high", "8999"),
-("leeds 10 high", "110 210"),
+        ("leeds 10 high", "110 210"),
         ("sean lee", ""),
         (" - ", ""),
     ] {

@@ -67,12 +67,13 @@ pub struct Found {
 enum Fit {
     WholeCell,
     /// So many of the words do not stand straight after the one before.
-Words(usize), }
+    Words(usize),
+}
 
 struct Query {
     cell: Finder<'static>,
     /// Each word joined to the next.
-pairs: Vec<Finder<'static>>,
+    pairs: Vec<Finder<'static>>,
     /// Longest first.
     words: Vec<Finder<'static>>,
 }
@@ -255,7 +256,8 @@ impl Query {
         let finder = |text: &String| Finder::new(text).into_owned();
         let parts = words.split(|it: char| it.is_whitespace() || it == ',').map(folded);
         let mut words = Vec::from_iter(parts.filter(|word| !word.is_empty()));
-        let (phrase, pairs) = (words.concat(), words.windows(2).map(|pair| finder(&pair.concat())).collect());
+        let (phrase, pairs) =
+            (words.concat(), words.windows(2).map(|pair| finder(&pair.concat())).collect());
         words.sort_by(|one, other| (other.len(), other).cmp(&(one.len(), one)));
         words.dedup();
         Self {
@@ -267,10 +269,12 @@ impl Query {
 
     fn fit(&self, folded: &str) -> Option<Fit> {
         let has = |part: &Finder<'_>| part.find(folded.as_bytes()).is_some();
-        if !self.words.iter().all(has) { return None; }
-let gaps = self.pairs.iter().filter(|pair| !has(pair)).count();
-Some(if gaps == 0 && has(&self.cell) { Fit::WholeCell } else { Fit::Words(gaps) })
-}
+        if !self.words.iter().all(has) {
+            return None;
+        }
+        let gaps = self.pairs.iter().filter(|pair| !has(pair)).count();
+        Some(if gaps == 0 && has(&self.cell) { Fit::WholeCell } else { Fit::Words(gaps) })
+    }
 }
 
 /// Adds a text's letters and digits to `out`, in lower case and without accents. Unlike a

@@ -18,13 +18,14 @@ pub use self::{
 };
 use crate::{
     Folder,
+    blocking::block_on,
     issuer::{
         self,
         desk::{Named, Setback, Visit},
         map,
     },
     log::{self, Act, Authors, Entry, Log, Step, Subject},
-    source::block_on,
+    mail,
 };
 
 /// A member is waiting on the telephone.
@@ -37,6 +38,8 @@ const PATIENCE: Duration = Duration::from_secs(30);
 pub enum Outcome {
     /// With two issuers, an addition or a revocation takes effect once the other has made it too.
     Done,
+    /// Mail cannot reach the member, so their letter waits in the day's folder for the post.
+    ForPost,
     /// The answer to a look-up.
     Found { standing: Standing },
     /// `why` is a clause for the clerk to read.
@@ -82,6 +85,29 @@ pub fn look_up(folder: &Folder, by: &str, id: &str) -> Result<Outcome> {
         )?],
     )?;
     Ok(Outcome::of(found.outcomes.pop().context("a look-up had no outcome")?))
+}
+
+/// Sends a member the code that is in force, at the address on file. `password` is the mail server's.
+pub fn resend(folder: &Folder, by: &str, id: &str, password: Option<&str>) -> Result<Outcome> {
+    use crate::Refusal::{CodeForgotten, MailDeferred, NoVote};
+    let kind = mail::Kind::Again { ids: vec![id.to_owned()], by: by.to_owned() };
+    let error = match mail::send(folder, &mail::Request { kind, password, should_stop: &|| false })
+    {
+        Ok(summary) => {
+            return Ok(if summary.for_post > 0 { Outcome::ForPost } else { Outcome::Done });
+        }
+        Err(error) => error,
+    };
+    let why = match crate::Refusal::of(&error) {
+        Some(NoVote { .. }) => "this member has no vote",
+        Some(CodeForgotten { .. }) => {
+            "the first codes are destroyed, so this member needs a new one"
+        }
+        // A mail server's answer may quote the link.
+        Some(MailDeferred { .. }) => "the mail server will not take it now; try again later",
+        _ => return Err(error),
+    };
+    Ok(Outcome::Refused { why: why.into() })
 }
 
 /// The folder's log, oldest first, with whom each line is about.

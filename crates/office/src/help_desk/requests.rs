@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use super::{Outcome, directory::Directory, key, visit};
 use crate::{
     Folder, Refusal,
+    blocking::block_on,
     files::{self, REQUESTS},
     issuer::{
         add::Destination,
@@ -32,7 +33,6 @@ use crate::{
     log::{self, Act, Authors, Entry, Step, Subject},
     names,
     plan::Plan,
-    source::block_on,
 };
 
 const MAX_CELL_BYTES: usize = 1000;

@@ -24,7 +24,7 @@ use super::{
     order,
     roll::{self, ROLL_FILE},
 };
-use crate::{Folder, files, plan::Plan, source::block_on, table::Problems};
+use crate::{Folder, blocking::block_on, files, plan::Plan, table::Problems};
 
 /// Letters can be written again while the nodes are out of reach, so they are not waited for long.
 const PATIENCE: Duration = Duration::from_secs(5);

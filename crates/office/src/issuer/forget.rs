@@ -25,7 +25,7 @@ use super::{
     letters, map,
     roll::{self, HANDOVER_FILE, LETTERS_SECRET},
 };
-use crate::{Folder, Refusal, files, source::block_on};
+use crate::{Folder, Refusal, blocking::block_on, files};
 
 const PATIENCE: Duration = Duration::from_secs(10);
 
@@ -68,6 +68,7 @@ pub fn prepare(folder: &Folder, files: &[PathBuf], everything: bool) -> Result<F
         files::NOT_MAILED,
         amendments::FILE,
         files::REQUESTS,
+        files::TO_POST,
     ]
     .map(PathBuf::from);
     let desk = Vec::from_iter(desk.into_iter().filter(|path| is_over && is_there(path)));

@@ -1,5 +1,6 @@
 //! Sending codes and reminders by email. The folder's `mail.toml` names the server, and `mail.txt` may have its own words.
 
+mod again;
 mod everyone;
 
 use std::time::Duration;
@@ -12,6 +13,7 @@ use parmix_mail::{Fate, Letter, Mailer, Template};
 pub use parmix_mail::{Security, Settings, Summary};
 use parmix_protocol::Stage;
 
+pub use self::again::todays_post;
 use crate::{
     Folder, Refusal, files,
     issuer::{
@@ -20,7 +22,7 @@ use crate::{
         desk::{Counter, Named, Visit},
         letters::Occasion,
         list::{Chunks, List},
-        members::{self, Members},
+        members::Members,
         roll,
         values::Values,
     },
@@ -51,8 +53,9 @@ pub enum Kind {
     Codes,
     /// To each member who has not voted, and has not been sent this round's reminder of this number.
     Reminder(u32),
-    /// To these members, at the address on file, whatever they were sent before. It fails if one cannot be reached.
-    Again { ids: Vec<String> },
+    /// To these members, at the address on file, whatever they were sent before. One whom mail cannot reach
+    /// gets a letter in [`todays_post`]. The log has `by` as its author.
+    Again { ids: Vec<String>, by: String },
     /// The first member's mail, with a code that does not work, to any address.
     Sample { to: String },
 }
@@ -77,7 +80,7 @@ pub fn send(
     mailer.check()?;
 
     let members =
-        if let Kind::Again { ids } = kind { Named::Ids(ids.clone()) } else { Named::Nobody };
+        if let Kind::Again { ids, .. } = kind { Named::Ids(ids.clone()) } else { Named::Nobody };
     let visit = Visit { members, manifest: None, patience: PATIENCE };
     let runtime = tokio::runtime::Runtime::new()?;
     let counter = runtime.block_on(Counter::open(folder, &visit))?;
@@ -95,7 +98,7 @@ pub fn send(
     };
     match kind {
         Kind::Sample { to } => mailing.sample(to),
-        Kind::Again { .. } => mailing.again(&runtime.block_on(Codes::fetch(&counter))?),
+        Kind::Again { by, .. } => mailing.again(by, &|| runtime.block_on(Codes::fetch(&counter))),
         Kind::Codes | Kind::Reminder(_) => {
             runtime.block_on(everyone::Run::begin(&mailing))?.finish()
         }
@@ -191,26 +194,6 @@ impl Mailing<'_> {
             to,
         )?;
         Ok(Summary { sent: 1, ..Summary::default() })
-    }
-
-    fn again(&self, codes: &Codes<'_>) -> Result<Summary> {
-        let Counter { plan, map, list, .. } = self.counter;
-        let list = members::with_rows(plan, map.id(), list)?;
-        self.tried_out(&list)?;
-        let mut letters = Vec::new();
-        for (row, member) in list.members().iter().enumerate() {
-            let id = list.given_id(row);
-            let held = codes
-                .of(&member.id)?
-                .with_context(|| format!("{id:?} has no vote, so nothing was sent"))?;
-            ensure!(
-                held.code.is_some(),
-                "the first codes are forgotten, so {id:?} needs a reissue; nothing was sent"
-            );
-            letters.push((self.letter(&list, row, &held)?, id));
-        }
-        letters.iter().try_for_each(|(letter, id)| self.send_now(letter, id))?;
-        Ok(Summary { sent: letters.len() as u64, ..Summary::default() })
     }
 
     fn send_now(&self, letter: &Letter, whom: &str) -> Result<()> {

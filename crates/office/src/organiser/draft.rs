@@ -23,12 +23,12 @@ use super::{
 };
 use crate::{
     Folder, Refusal,
+    blocking::block_on,
     board::{Board, Said},
     files::{self, REGISTER},
     issuer::roll::{ROLL_FILE, SUMMARY_FILE},
     output::utc,
     plan::{self, Ingredients, Plan, RollSummary},
-    source::block_on,
 };
 
 /// A round or a series, with its register.

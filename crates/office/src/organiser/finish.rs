@@ -14,6 +14,7 @@ use serde::Serialize;
 
 use crate::{
     Folder,
+    blocking::block_on,
     board::Board,
     files::{self, RECORD, RESULT, TOTALS},
     log::Log,
@@ -26,7 +27,6 @@ use crate::{
         report,
         words::Words,
     },
-    source::block_on,
 };
 
 pub const REPORT: &str = "report.html";

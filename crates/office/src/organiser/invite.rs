@@ -23,10 +23,10 @@ use super::{
 };
 use crate::{
     Folder, Refusal,
+    blocking::block_on,
     board::Board,
     issuer::{credentials::Credentials, letters::Occasion, map::Map, roll},
     plan::Plan,
-    source::block_on,
 };
 
 /// The servers make the key within moments of the last approval.

@@ -14,9 +14,9 @@ use parmix_server::durable::create_dir_durably;
 use super::office::Office;
 use crate::{
     Folder,
+    blocking::block_on,
     board::Board,
     files::{self, SUCCESSOR},
-    source::block_on,
 };
 
 const SUCCESSORS: &str = "successors";

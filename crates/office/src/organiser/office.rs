@@ -31,7 +31,7 @@ use parmix_protocol::{
 use parmix_server::durable::{create_dir_durably, write_durably};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Folder, Refusal, files, plan::Plan, source::block_on};
+use crate::{Folder, Refusal, blocking::block_on, files, plan::Plan};
 
 pub const FEDERATION: &str = "federation.json";
 pub const KEY: &str = "organiser.key";

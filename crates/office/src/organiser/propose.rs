@@ -30,6 +30,7 @@ use super::{
 };
 use crate::{
     Folder, Refusal,
+    blocking::block_on,
     board::{Board, Said, refuse_if_held},
     files::{RECORD, RESULT, TOTALS},
     issuer::{
@@ -40,7 +41,6 @@ use crate::{
     },
     output::{node_name, node_names},
     plan::{self, Plan},
-    source::block_on,
 };
 
 #[derive(Clone, Copy, Default)]

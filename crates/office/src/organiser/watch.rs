@@ -10,6 +10,7 @@ use serde::Serialize;
 use super::{draft::Draft, explain::typical_round, office::Office, propose::NodeAnswer};
 use crate::{
     Folder, Refusal,
+    blocking::block_on,
     board::Board,
     files::MANIFEST,
     issuer::{
@@ -17,7 +18,6 @@ use crate::{
         map::{self, Map},
     },
     plan::Plan,
-    source::block_on,
 };
 
 #[derive(Serialize)]

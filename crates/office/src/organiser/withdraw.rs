@@ -15,10 +15,10 @@ use serde::Deserialize;
 use super::office::Office;
 use crate::{
     Folder,
+    blocking::block_on,
     board::Board,
     plan::{Plan, option_called},
     result::declare::{constituency_called, names},
-    source::block_on,
 };
 
 /// Who withdraws. The title is enough, unless it stands in several elections.
