@@ -4,6 +4,7 @@ use std::{path::Path, sync::mpsc, thread};
 
 use anyhow::{Result, anyhow};
 use base64::{Engine, engine::general_purpose::STANDARD};
+use borsh::{BorshDeserialize, BorshSerialize};
 use indicatif::WeakProgressBar;
 use parmix_client::{Client, Outcome as Verdict};
 use parmix_crypto::{Digest, ServerId};
@@ -19,7 +20,18 @@ pub fn stop_ms(at_ms: i64, last_cutoff_ms: i64) -> i64 {
 }
 
 /// How a request ended.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    BorshSerialize,
+    BorshDeserialize,
+)]
 #[serde(rename_all = "lowercase")]
 pub enum Outcome {
     Receipt,
@@ -29,7 +41,7 @@ pub enum Outcome {
 }
 
 /// What became of one request. Times are from open.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct Answer {
     pub sent_ms: f64,
     pub done_ms: f64,
@@ -46,13 +58,19 @@ pub struct Answer {
 
 /// A line of `history.jsonl`.
 #[derive(Serialize)]
-struct Written {
+pub struct Written {
     id: i64,
     #[serde(flatten)]
     answer: Answer,
     submission: Digest,
     #[serde(skip_serializing_if = "Option::is_none")]
     receipt: Option<String>,
+}
+
+impl Written {
+    pub fn new(line: &Line, answer: Answer, receipt: Option<String>) -> Self {
+        Self { id: line.id, answer, submission: line.digest, receipt }
+    }
 }
 
 /// Writes `history.jsonl` as requests end, and keeps their answers.
@@ -73,7 +91,7 @@ impl<'a> History<'a> {
     pub fn note(&mut self, number: usize, answer: Answer, receipt: Option<String>) -> Result<()> {
         if let (Some(line), Some(kept)) = (self.lines.get(number), self.answers.get_mut(number)) {
             *kept = answer;
-            self.file.push(&Written { id: line.id, answer, submission: line.digest, receipt })?;
+            self.file.push(&Written::new(line, answer, receipt))?;
         }
         self.bar.upgrade().inspect(|bar| bar.inc(1));
         Ok(())
@@ -91,7 +109,6 @@ pub struct Clients<'a> {
     pub client: &'a Client,
     pub runtime: &'a Handle,
     pub clock: Clock,
-    pub lines: &'a [Line],
     /// The latest that the round may close by itself, from open.
     pub last_cutoff_ms: i64,
     /// Whether the history holds the receipts themselves.
@@ -100,45 +117,50 @@ pub struct Clients<'a> {
 
 impl Clients<'_> {
     /// Blocks until every request has ended, and returns their answers in the order of the lines.
+    pub fn play(&self, mut history: History<'_>) -> Result<Vec<Answer>> {
+        let lines = history.lines.iter().cloned().enumerate();
+        self.send(lines, |number, answer, receipt| history.note(number, answer, receipt))?;
+        history.finish()
+    }
+
+    /// Sends each line at its time, and blocks until `note` has had the label, answer and receipt of each.
     ///
     /// Each is timed from when it was due, so a slow cluster cannot hide the queue that it causes.
-    pub fn play(&self, history: History<'_>) -> Result<Vec<Answer>> {
-        let (done, ended) = mpsc::channel();
+    pub fn send<Label: Send + 'static>(
+        &self,
+        lines: impl Iterator<Item = (Label, Line)>,
+        mut note: impl FnMut(Label, Answer, Option<String>) -> Result<()> + Send,
+    ) -> Result<()> {
+        let (done, ended) = mpsc::channel::<(Label, Answer, Verdict)>();
+        let text =
+            |receipt: Receipt| self.keep_receipts.then(|| STANDARD.encode(receipt.to_bytes()));
+        let write_down = move || {
+            for (label, times, verdict) in ended {
+                let (outcome, reason, receipt) = match verdict {
+                    Verdict::Receipt(receipt) => (Outcome::Receipt, None, text(receipt)),
+                    Verdict::Refused(reason) => (Outcome::Refused, Some(reason), None),
+                    Verdict::Unknown(_) => (Outcome::Unknown, None, None),
+                };
+                note(label, Answer { outcome, reason, ..times }, receipt)?;
+            }
+            Ok(())
+        };
         thread::scope(|scope| {
-            let scribe = scope.spawn(|| self.write_down(ended, history));
-            for (number, line) in self.lines.iter().enumerate() {
-                thread::sleep(self.clock.at(line.at_ms) - std::time::Instant::now());
+            let scribe = scope.spawn(write_down);
+            for (label, Line { at_ms, bytes, via, .. }) in lines {
+                thread::sleep(self.clock.at(at_ms) - std::time::Instant::now());
                 let (client, clock, done) = (self.client.clone(), self.clock, done.clone());
-                let (bytes, via) = (line.bytes.clone(), ServerId(line.via));
-                let stop = clock.at(stop_ms(line.at_ms, self.last_cutoff_ms));
+                let stop = clock.at(stop_ms(at_ms, self.last_cutoff_ms)).into();
                 self.runtime.spawn(async move {
                     let sent_ms = clock.now_ms();
-                    let verdict = client.cast_until(bytes, via, sleep_until(stop.into())).await;
-                    drop(done.send((number, sent_ms, clock.now_ms(), verdict)));
+                    let verdict = client.cast_until(bytes, ServerId(via), sleep_until(stop)).await;
+                    let (done_ms, lag_ms) = (clock.now_ms(), sent_ms - at_ms as f64);
+                    let times = Answer { sent_ms, done_ms, lag_ms, ..Answer::default() };
+                    drop(done.send((label, times, verdict)));
                 });
             }
             drop(done);
             scribe.join().map_err(|_| anyhow!("the history could not be written"))?
         })
-    }
-
-    fn write_down(
-        &self,
-        ended: mpsc::Receiver<(usize, f64, f64, Verdict)>,
-        mut history: History<'_>,
-    ) -> Result<Vec<Answer>> {
-        let text =
-            |receipt: Receipt| self.keep_receipts.then(|| STANDARD.encode(receipt.to_bytes()));
-        for (number, sent_ms, done_ms, verdict) in ended {
-            let (outcome, reason, receipt) = match verdict {
-                Verdict::Receipt(receipt) => (Outcome::Receipt, None, text(receipt)),
-                Verdict::Refused(reason) => (Outcome::Refused, Some(reason), None),
-                Verdict::Unknown(_) => (Outcome::Unknown, None, None),
-            };
-            let lag_ms = self.lines.get(number).map_or(0.0, |line| sent_ms - line.at_ms as f64);
-            let answer = Answer { sent_ms, done_ms, outcome, reason, connections: None, lag_ms };
-            history.note(number, answer, receipt)?;
-        }
-        history.finish()
     }
 }

@@ -56,13 +56,18 @@ impl Writer {
     }
 
     pub fn push(&mut self, value: &impl Serialize) -> Result<()> {
-        serde_json::to_writer(&mut self.0, value)?;
-        Ok(self.0.write_all(b"\n")?)
+        push(&mut self.0, value)
     }
 
     pub fn finish(mut self) -> Result<()> {
         Ok(self.0.flush()?)
     }
+}
+
+/// Writes `value` as one line.
+pub fn push(to: &mut impl Write, value: &impl Serialize) -> Result<()> {
+    serde_json::to_writer(&mut *to, value)?;
+    Ok(to.write_all(b"\n")?)
 }
 
 /// Writes `values`, one a line.

@@ -26,11 +26,13 @@ mod jsonl;
 mod meter;
 mod out;
 mod play;
+mod players;
 mod progress;
 mod remote;
 mod report;
 mod script;
 mod setup;
+mod spool;
 mod start;
 mod testbed;
 mod verdict;
@@ -46,6 +48,7 @@ use parmix_client::{Client, Credential};
 use parmix_crypto::MemberId;
 use parmix_protocol::{Round, register::Register};
 pub use play::Played;
+pub use players::Part;
 pub use remote::{Hosts, prepare};
 pub use testbed::{Sitting, Testbed};
 use tokio::runtime::Runtime;
@@ -142,6 +145,8 @@ pub struct Rehearsal {
     seed: Seed,
     clock: Clock,
     lines: Vec<Line>,
+    /// Who sends the requests, if others do. There are no `lines` then.
+    players: Option<players::Players>,
     /// The members' client, and one for following the round that never queues behind them.
     client: Client,
     observer: Client,

@@ -24,6 +24,7 @@ macro_rules! files {
 
 files! {
     history "history.jsonl",
+    reported "reported.bin",
     inputs "inputs.jsonl",
     output "output.jsonl",
     shuffles "shuffles.jsonl",

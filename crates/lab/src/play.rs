@@ -34,6 +34,8 @@ use crate::{
     judge::Crowding,
     meter::Readings,
     progress,
+    script::Line,
+    spool::Spool,
     summary::{Applied, Breach, Costs, Generator, RoundOutcome},
     waits::{self, Waits},
     watch::{Ending, View, Watch},
@@ -49,7 +51,10 @@ const PINNING_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What was seen while the nodes ran.
 pub struct Played {
-    pub(crate) answers: Vec<Answer>,
+    /// The requests that players on other machines have reported.
+    pub(crate) reported: Option<Spool<(Line, Answer)>>,
+    /// The answers to the rehearsal's own lines.
+    answers: Vec<Answer>,
     /// With browsers, how well this host kept up with playing them.
     pub(crate) generator: Option<Generator>,
     /// Empty unless the host was said to be crowded.
@@ -126,6 +131,12 @@ impl Rehearsal {
         self.workload.faults.iter().enumerate().map(applied).collect()
     }
 
+    /// Every request that was sent, here or by a player, with its answer.
+    pub(crate) fn sent(&self, played: &Played) -> impl Iterator<Item = (Line, Answer)> {
+        let own = self.lines.iter().cloned().zip(played.answers.iter().copied());
+        own.chain(played.reported.iter().flat_map(Spool::iter))
+    }
+
     pub(crate) fn window_ms(&self) -> i64 {
         self.workload.round.window_ms() as i64
     }
@@ -164,7 +175,10 @@ impl Rehearsal {
                         .follow(waits::others_nodes(&self.round.manifest().to_bytes()), is_done),
                 });
             }
-            let clients = scope.spawn(|| self.play_clients(history, &waits));
+            let clients = scope.spawn(|| match &self.players {
+                Some(players) => Ok((Some(self.hear(players)?), (Vec::new(), None))),
+                None => Ok((None, self.play_clients(history, &waits)?)),
+            });
             let [at_open, at_cutoff] = [open, cutoff].map(|moment| {
                 thread::sleep(moment - Instant::now());
                 self.usage(&watch)
@@ -191,7 +205,7 @@ impl Rehearsal {
                     None => unfinished = runtime.block_on(self.sealed_board(&watch)),
                 }
             }
-            let (answers, generator) = join(clients)?;
+            let (reported, (answers, generator)) = join(clients)?;
             if self.options.wait_for_mirrors && ending.is_some() {
                 runtime.block_on(self.await_mirrors(&watch));
                 // The mirrors may have needed a remix, although the first record got out whole.
@@ -204,6 +218,7 @@ impl Rehearsal {
             let readings = Readings([at_open, at_cutoff, at_result, self.usage(&watch)]);
             let view = watch.view.borrow();
             Ok(Played {
+                reported,
                 answers,
                 generator,
                 crowding: waits.stalls(),
@@ -224,6 +239,17 @@ impl Rehearsal {
         })
     }
 
+    pub(crate) fn clients(&self) -> Clients<'_> {
+        let settings = &self.workload.round;
+        Clients {
+            client: &self.client,
+            runtime: self.runtime.handle(),
+            clock: self.clock,
+            last_cutoff_ms: (settings.cutoff_ms() + settings.auto_extend_ms()) as i64,
+            keep_receipts: !self.options.no_receipts,
+        }
+    }
+
     /// Blocks until every request has ended.
     fn play_clients(
         &self,
@@ -232,11 +258,7 @@ impl Rehearsal {
     ) -> Result<(Vec<Answer>, Option<Generator>)> {
         let (lines, keep_receipts) = (&self.lines[..], !self.options.no_receipts);
         if !self.workload.round.has_browsers() {
-            let (client, runtime, clock) = (&self.client, self.runtime.handle(), self.clock);
-            let settings = &self.workload.round;
-            let last_cutoff_ms = (settings.cutoff_ms() + settings.auto_extend_ms()) as i64;
-            let clients = Clients { client, runtime, clock, lines, last_cutoff_ms, keep_receipts };
-            return Ok((clients.play(history)?, None));
+            return Ok((self.clients().play(history)?, None));
         }
         let (round, cluster) = (&*self.round, self.cluster.as_deref());
         let servers = match cluster {
@@ -405,6 +427,6 @@ fn show(status: &Status, bar: &ProgressBar) {
     );
 }
 
-fn join<T>(thread: ScopedJoinHandle<Result<T>>) -> Result<T> {
+pub(crate) fn join<T>(thread: ScopedJoinHandle<Result<T>>) -> Result<T> {
     thread.join().map_err(|_| anyhow!("a thread of the rehearsal panicked"))?
 }

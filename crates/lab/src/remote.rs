@@ -1,6 +1,10 @@
 //! Setting up a round whose nodes run on other machines.
 
-use std::{fs, net::Ipv4Addr, path::Path};
+use std::{
+    fs,
+    net::Ipv4Addr,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result, ensure};
 use parmix_crypto::Digest;
@@ -32,6 +36,9 @@ pub struct Hosts {
     /// Derive every key from this text, so that each machine can prepare the same round by itself
     #[arg(long, requires = "prepare")]
     pub seed: Option<String>,
+    /// Read the roll from this file, or make it and leave it there. Copy it to small machines: a core makes four million keys a minute
+    #[arg(long, value_name = "FILE", requires = "seed")]
+    pub roll: Option<PathBuf>,
     /// Make only these nodes' folders; with no number, only what the clients need
     #[arg(long, value_delimiter = ',', num_args = 0.., requires = "prepare")]
     pub only: Option<Vec<usize>>,
@@ -54,7 +61,10 @@ pub fn prepare(
         hosts.seed.as_ref().map_or_else(Seed::random, |text| Seed(Digest::of(text.as_bytes())));
 
     let out = Out::fresh(out)?;
-    let organiser = Organiser::new(&workload.round, seed, 0);
+    let organiser = match &hosts.roll {
+        Some(file) => Organiser::with_roll_in(&workload.round, seed, file)?,
+        None => Organiser::new(&workload.round, seed, 0),
+    };
     // Nothing here may depend on the time of the call, since each machine makes its own.
     let keys_by_ms = hosts.keys_by.map_or(open_ms, |seconds| seconds.saturating_mul(1000));
     let times = setup::times(&workload.round, keys_by_ms, open_ms);

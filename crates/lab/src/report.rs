@@ -22,6 +22,7 @@ use crate::{
     jsonl,
     judge::{Shuffles, fingerprint},
     progress,
+    spool::Spool,
     summary::{self, Breach, Shuffle, Spread, Summary, rounded},
 };
 
@@ -88,12 +89,8 @@ impl Rehearsal {
         jsonl::write(&self.out.inputs(), inputs.iter().flatten())?;
         let outputs = self.write_outputs(record.as_ref(), &mut played.broken)?;
         let progress = record.as_ref().map(Record::progress);
-        self.write_anonymity(
-            progress,
-            inputs.as_deref().unwrap_or_default(),
-            &outputs,
-            &mut played.broken,
-        )?;
+        let input_count = inputs.as_ref().map_or(0, Vec::len);
+        self.write_anonymity(progress, inputs.unwrap_or_default(), &outputs, &mut played)?;
 
         let (liars, blamed) = (self.workload.liars(), blamed(progress, &played));
         let outcome = played.outcome();
@@ -117,7 +114,9 @@ impl Rehearsal {
 
         let mirrors = || played.statuses.iter().flatten().map(|status| &status.mirror);
         let connections: Option<f64> =
-            played.answers.iter().map(|answer| answer.connections.map(f64::from)).sum();
+            self.sent(&played).map(|(_, answer)| answer.connections.map(f64::from)).sum();
+        let lags_ms = Vec::from_iter(self.sent(&played).map(|(_, answer)| answer.lag_ms));
+        let request_count = lags_ms.len();
         let is_duplicate =
             |shuffle: &&Shuffle| !shuffle.accepted && !liars.contains(&shuffle.server.index());
         let after_close_s = |at| rounded((self.clock.ms(at) - self.window_ms() as f64) / 1000.0);
@@ -144,14 +143,14 @@ impl Rehearsal {
             decompress_us: summary::decompress_us(),
             requests: self.requests(&played, &judge),
             receipt_ms: self.receipt_ms(&played, &judge),
-            send_lag_ms: Spread::of(played.answers.iter().map(|answer| answer.lag_ms).collect()),
+            send_lag_ms: Spread::of(lags_ms),
             connections_per_member: (connections.filter(|&all| all > 0.0))
-                .map(|all| rounded(all / played.answers.len() as f64)),
+                .map(|all| rounded(all / request_count as f64)),
             generator: played.generator,
             crowded: self.options.crowded.then_some(played.crowding),
             flooded: played.flooded,
             cutoff_ms: judge.cutoff_ms() as i64,
-            inputs: inputs.map_or(0, |inputs| inputs.len()),
+            inputs: input_count,
             duplicated_shuffles: shuffles.iter().filter(is_duplicate).count(),
             mirrors_verified: mirrors().filter(|mirror| **mirror == Mirror::Verified).count(),
             remixes,
@@ -162,6 +161,7 @@ impl Rehearsal {
             crashes: played.crashes,
             broken: played.broken,
         };
+        played.reported.iter().try_for_each(Spool::check)?;
         jsonl::write_one(&self.out.summary(), &summary)?;
         if self.chair.is_some() {
             let mut all =
@@ -220,12 +220,12 @@ impl Rehearsal {
     fn write_anonymity(
         &self,
         progress: Option<&Progress>,
-        inputs: &[Input],
+        inputs: Vec<Input>,
         outputs: &[(Digest, BatchId)],
-        broken: &mut Vec<Breach>,
+        played: &mut Played,
     ) -> Result<()> {
         // An input is recognized by its comment, so with comments apart this is about their track.
-        let known = self.lines.iter().filter_map(|line| {
+        let known = self.sent(played).filter_map(|(line, _)| {
             let valid = line.valid.filter(|_| line.known)?;
             Some((line.digest, valid.comment_output.unwrap_or(valid.output)))
         });
@@ -250,9 +250,11 @@ impl Rehearsal {
         };
         match mix.and_then(exact) {
             Some(Ok(figures)) => return jsonl::write_one(&self.out.anonymity(), &figures),
-            Some(Err(error)) => {
-                broken.push(Breach::new(5, "the batches were not dealt evenly", error.to_string()))
-            }
+            Some(Err(error)) => played.broken.push(Breach::new(
+                5,
+                "the batches were not dealt evenly",
+                error.to_string(),
+            )),
             None => {}
         }
         jsonl::write_one(

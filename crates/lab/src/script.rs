@@ -1,11 +1,12 @@
 //! Every request of a workload as the bytes that will be sent, made before the window opens.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::HashMap,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use curve25519_dalek::constants::RISTRETTO_BASEPOINT_COMPRESSED;
 use parmix_crypto::{
@@ -18,20 +19,25 @@ use parmix_protocol::{
     constituency::ConstituencyId,
 };
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 
 use crate::{
     judge::Valid,
+    players::Part,
     setup::Seed,
     workload::{self, Action, Copying, Mangling, Request, Workload},
 };
 
 /// One request, ready to send.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct Line {
     pub id: i64,
     /// When it is due to be sent, from open.
     pub at_ms: i64,
     pub via: u16,
+    /// Empty in a player's report, since the judge needs only their digest.
+    #[serde(skip)]
+    #[borsh(skip)]
     pub bytes: Bytes,
     pub digest: Digest,
     /// What the bytes put into the round, unless they must be refused whenever they come.
@@ -48,20 +54,23 @@ pub struct Survey {
     pub effort: Duration,
     /// The `at_ms` of the earliest.
     pub first_ms: i64,
-    /// The requests that others resend or copy.
-    quoted: HashSet<i64>,
+    /// When the latest is sent.
+    pub last_ms: i64,
+    /// The requests that others resend or copy, each with the id of the last to do so.
+    quoted: HashMap<i64, i64>,
 }
 
 impl Survey {
     /// Checks all the requests, so that a bad workload fails before any node starts.
     pub fn of(workload: &Workload, form: &Form) -> Result<Self> {
         let began = Instant::now();
-        let (mut ids, mut quoted) = (Vec::new(), HashSet::new());
-        let mut first_ms = i64::MAX;
+        let (mut ids, mut quoted) = (Vec::new(), HashMap::new());
+        let (mut first_ms, mut last_ms) = (i64::MAX, 0);
         workload.requests(|chunk| {
             first_ms = chunk.iter().map(|request| request.at_ms).fold(first_ms, i64::min);
             ids.extend(chunk.iter().map(|request| request.id));
-            quoted.extend(chunk.iter().filter_map(|request| request.action.quotes()));
+            last_ms = chunk.iter().map(|it| it.sending_ms(&workload.round)).fold(last_ms, i64::max);
+            quoted.extend(chunk.iter().filter_map(|it| Some((it.action.quotes()?, it.id))));
             chunk
                 .par_iter()
                 .try_for_each(|request| match request.action.ballot() {
@@ -77,13 +86,14 @@ impl Survey {
         if let Some([id, _]) = ids.array_windows().find(|[a, b]| a == b) {
             bail!("two requests have the id {id}");
         }
-        if let Some(id) = quoted.iter().find(|id| ids.binary_search(id).is_err()) {
+        if let Some(id) = quoted.keys().find(|id| ids.binary_search(id).is_err()) {
             bail!("a request is `of` {id}, and there is no such request");
         }
         Ok(Self {
             requests: ids.len(),
             effort: reading + encryption_time(form, ids.len())?,
             first_ms,
+            last_ms,
             quoted,
         })
     }
@@ -99,7 +109,7 @@ impl Survey {
     fn quotable<'a>(&'a self, lines: &'a [Line]) -> impl Iterator<Item = (i64, Line)> + 'a {
         lines
             .iter()
-            .filter(|line| self.quoted.contains(&line.id))
+            .filter(|line| self.quoted.contains_key(&line.id))
             .map(|line| (line.id, line.clone()))
     }
 }
@@ -191,6 +201,48 @@ impl Author<'_> {
         }
         lines.par_sort_unstable_by_key(|line| (line.at_ms, line.id));
         Ok(lines)
+    }
+
+    /// Hands `each` the lines of one `part`, in the order of the file, and keeps only those still to be quoted.
+    pub fn write_part(
+        &self,
+        workload: &Workload,
+        survey: &Survey,
+        part: Part,
+        mut each: impl FnMut(Line) -> Result<()>,
+    ) -> Result<()> {
+        self.key.prepare();
+        let (round, mut quotable, mut latest_ms) = (&workload.round, HashMap::new(), i64::MIN);
+        let encrypt = |request @ Request { id, action, .. }: &Request| {
+            let is_needed = part.has(*id, action.member()) || survey.quoted.contains_key(id);
+            let is_due = is_needed && action.quotes().is_none();
+            is_due.then(|| self.line(round, request, &HashMap::new())).transpose()
+        };
+        workload.requests(|chunk| {
+            let encrypted = chunk.par_iter().map(encrypt).collect::<Result<Vec<_>>>()?;
+            for (request @ &Request { id, .. }, mut line) in chunk.iter().zip(encrypted) {
+                let at_ms = request.sending_ms(round);
+                ensure!(
+                    at_ms >= latest_ms,
+                    "request {id} is due before the one above it; sort the file"
+                );
+                latest_ms = at_ms;
+                if let Some(of) = request.action.quotes() {
+                    let hint =
+                        || format!("for a player, request {id} must come after request {of}");
+                    line = Some(self.line(round, request, &quotable).with_context(hint)?);
+                    if survey.quoted.get(&of) == Some(&id) {
+                        quotable.remove(&of);
+                    }
+                }
+                let Some(line) = line else { continue };
+                quotable.extend(survey.quotable(std::slice::from_ref(&line)));
+                if part.has(id, request.action.member().or(line.valid.map(|it| it.member))) {
+                    each(line)?;
+                }
+            }
+            Ok(())
+        })
     }
 
     fn line(

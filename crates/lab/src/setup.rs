@@ -8,7 +8,7 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use parmix_client::Issuer;
 use parmix_crypto::{Digest, sign::SigningKey};
 use parmix_protocol::{
@@ -268,6 +268,24 @@ impl<'a> Organiser<'a> {
             reissues: 0,
             roll: seed.issuer().roll(settings.members.saturating_add(guests)),
         }
+    }
+
+    /// Reads the roll from `file`, or makes it and leaves it there for other machines.
+    pub fn with_roll_in(settings: &'a workload::Round, seed: Seed, file: &Path) -> Result<Self> {
+        let name = file.display();
+        if !file.exists() {
+            let organiser = Self::new(settings, seed, 0);
+            fs::write(file, &organiser.roll).with_context(|| format!("cannot write {name}"))?;
+            return Ok(organiser);
+        }
+        let roll = fs::read(file).with_context(|| format!("cannot read {name}"))?;
+        let first_key = seed.issuer().roll(1);
+        ensure!(
+            roll.len() == first_key.len() * settings.members as usize
+                && roll.starts_with(&first_key),
+            "{name} is not the whole roll of this workload and --seed; copy it again, or remove it"
+        );
+        Ok(Self { settings, seed, reissues: 0, roll })
     }
 
     /// The bytes that each node must copy and hash before it starts.

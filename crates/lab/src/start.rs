@@ -4,7 +4,9 @@
 //! is encrypted. It is chosen from a measurement, and if that proves too hopeful, the rehearsal
 //! starts afresh with more time, since a window that opened on unready clients would measure nothing.
 
-use std::{collections::BTreeSet, fs, path::Path, sync::Arc, thread, time::Duration};
+use std::{
+    collections::BTreeSet, fs, net::SocketAddr, path::Path, sync::Arc, thread, time::Duration,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use parmix_client::Client;
@@ -16,7 +18,7 @@ use rustix::thread::CpuSet;
 use tokio::runtime::{self, Runtime};
 
 use crate::{
-    Options, Rehearsal,
+    Options, Part, Rehearsal,
     clock::Clock,
     cluster::{Cluster, pinning},
     events::Events,
@@ -40,6 +42,7 @@ const CLIENT_THREADS: usize = 6;
 /// Connections to each server: about as many requests as a server works on at once. Many more would use
 /// up this machine's ports, which members on their own machines do not share.
 const MOST_CONNECTIONS: usize = 6000;
+const ONLY_LIBRARY: &str = "players cannot be browsers; play this workload with --attach alone";
 
 pub(crate) type Surveyed<'a> = (&'a Workload, Survey);
 
@@ -96,6 +99,39 @@ impl Rehearsal {
     /// Takes the clients' part in a round that [`prepare`](crate::prepare) set up in `out`, and whose
     /// nodes someone else runs.
     pub fn attach(workload: &Workload, out: &Path, options: &Options) -> Result<Self> {
+        let (mut rehearsal, survey) = Self::prepared(workload, out, options)?;
+        rehearsal.get_ready(&survey).context("prepare the round again, with a later --open-at")?;
+        Ok(rehearsal)
+    }
+
+    /// As [`attach`](Self::attach), but `count` players send the requests, and report them to this `address`.
+    pub fn attach_as_judge(
+        workload: &Workload,
+        out: &Path,
+        options: &Options,
+        count: u32,
+        address: SocketAddr,
+    ) -> Result<Self> {
+        ensure!(!workload.round.has_browsers(), ONLY_LIBRARY);
+        let (mut rehearsal, survey) = Self::prepared(workload, out, options)?;
+        rehearsal.players = Some(rehearsal.meet(&survey, address, count)?);
+        Ok(rehearsal)
+    }
+
+    /// Is one of those players, until all its requests have ended. Returns how many it had.
+    pub fn play_part(
+        workload: &Workload,
+        out: &Path,
+        options: &Options,
+        part: Part,
+        judge: &str,
+    ) -> Result<usize> {
+        ensure!(!workload.round.has_browsers(), ONLY_LIBRARY);
+        let (rehearsal, survey) = Self::prepared(workload, out, options)?;
+        rehearsal.send_part(&survey, part, judge)
+    }
+
+    fn prepared(workload: &Workload, out: &Path, options: &Options) -> Result<(Self, Survey)> {
         ensure!(workload.round.repeat == 1, "a series can be played only on this machine");
         let out = Out::existing(out);
         let (round, seed) = remote::prepared(&out)?;
@@ -111,10 +147,7 @@ impl Rehearsal {
         let survey = Survey::of(workload, &manifest.form)?;
         let secrets =
             Secrets { seed, authority: authority(workload, seed)?, near_ports: Vec::new() };
-        let mut rehearsal =
-            Self::new(workload, options, out, Arc::new(round), secrets, runtime()?, true)?;
-        rehearsal.get_ready(&survey).context("prepare the round again, with a later --open-at")?;
-        Ok(rehearsal)
+        Ok((Self::new(workload, options, out, Arc::new(round), secrets, runtime()?, true)?, survey))
     }
 
     fn start_once(
@@ -212,6 +245,7 @@ impl Rehearsal {
             seed,
             clock: Clock::opening_at(round.manifest().times.open_ms),
             lines: Vec::new(),
+            players: None,
             client: Client::new(round.clone(), near_urls.clone(), members)?,
             observer: Client::new(round.clone(), near_urls, observer)?,
             events: Arc::new(Events::new(round.id())),
@@ -225,17 +259,19 @@ impl Rehearsal {
         })
     }
 
+    pub(crate) fn author<'a>(&'a self, key: &'a PublicKey) -> Author<'a> {
+        let (round, manifest) = (self.round.id(), self.round.manifest());
+        Author { round, key, form: &manifest.form, seed: self.seed, members: manifest.members }
+    }
+
     fn get_ready(&mut self, survey: &Survey) -> Result<()> {
         let key = self.runtime.block_on(self.key())?;
-        let manifest = self.round.manifest();
-        let (round, members) = (self.round.id(), manifest.members);
-        let author = Author { round, key: &key, form: &manifest.form, seed: self.seed, members };
         let ready_by_ms = -(survey.lead(&self.workload.round).as_millis() as f64);
         let in_time = || {
             if self.clock.now_ms() < ready_by_ms { Ok(()) } else { Err(Late("all was encrypted")) }
         };
         let bar = progress::stage("Encrypting", survey.requests);
-        self.lines = author.write(&self.workload, survey, |count| {
+        self.lines = self.author(&key).write(&self.workload, survey, |count| {
             bar.inc(count as u64);
             Ok(in_time()?)
         })?;
@@ -243,7 +279,7 @@ impl Rehearsal {
     }
 
     /// The certified key, once every node has it that has neither lied nor failed.
-    async fn key(&self) -> Result<PublicKey> {
+    pub(crate) async fn key(&self) -> Result<PublicKey> {
         let nodes = self.round.manifest().node_count();
         let liars = BTreeSet::from_iter(self.workload.liars());
         let troubled = &liars | &BTreeSet::from_iter(self.workload.troubled_at_setup());

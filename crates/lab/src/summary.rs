@@ -141,7 +141,7 @@ pub struct OwnAccount {
 }
 
 /// How many requests had each outcome.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Requests {
     /// A checked receipt.
     pub receipt: usize,

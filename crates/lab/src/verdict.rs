@@ -30,7 +30,7 @@ impl Rehearsal {
             guests: self.options.guests as usize,
             ..Terms::of(manifest, manifest.times.open_ms)
         });
-        let requests = || self.lines.iter().zip(&played.answers);
+        let requests = || self.sent(played);
         for (line, answer) in requests() {
             judge.sent(line.id, line.digest, line.valid, answer.sent_ms);
         }
@@ -38,7 +38,7 @@ impl Rehearsal {
         let outages = self.outages(played);
         let closing = self.closing(&judge, &outages);
         for (line, answer) in requests() {
-            if is_owed(&closing, line, answer) && !is_held_up(&closing, answer) {
+            if is_owed(&closing, &line, &answer) && !is_held_up(&closing, &answer) {
                 judge.owes_input(line.digest);
             }
         }
@@ -74,7 +74,7 @@ impl Rehearsal {
     /// The pace of the members' ballots. Resends, and ballots that were refused as second ones, are no work done.
     fn pace(&self, played: &Played) -> Pace {
         let (mut waits, mut seen) = (Vec::new(), HashSet::new());
-        for (line, answer) in self.lines.iter().zip(&played.answers) {
+        for (line, answer) in self.sent(played) {
             let is_second = answer.reason == Some(Reason::AlreadySubmitted);
             if line.valid.is_some() && !is_second && seen.insert(line.digest) {
                 waits.push((answer.sent_ms, answer.done_ms, answer.outcome == Outcome::Receipt));
@@ -121,10 +121,10 @@ impl Rehearsal {
     pub(crate) fn load_breaches(&self, played: &Played, judge: &Judge) -> Vec<Breach> {
         let (outages, cutoff_ms) = (self.outages(played), judge.cutoff_ms());
         let (closing, mut kept_out) = (self.closing(judge, &outages), Vec::new());
-        for (line, answer @ &Answer { sent_ms, .. }) in self.lines.iter().zip(&played.answers) {
+        for (line, answer @ Answer { sent_ms, .. }) in self.sent(played) {
             if line.valid.is_some_and(|it| judge.is_sealed() && !judge.has_input(it.member))
-                && is_owed(&closing, line, answer)
-                && !is_held_up(&closing, answer)
+                && is_owed(&closing, &line, &answer)
+                && !is_held_up(&closing, &answer)
                 && is_flooded(played, sent_ms, cutoff_ms)
             {
                 kept_out.push(format!("request {}, sent at {sent_ms:.0} ms", line.id));
@@ -149,7 +149,7 @@ impl Rehearsal {
     pub(crate) fn receipt_ms(&self, played: &Played, judge: &Judge) -> Option<Spread> {
         let last_ms = judge.cutoff_ms() - self.round.manifest().times.closing_ms() as f64;
         let mut waits = Vec::new();
-        for (line, answer) in self.lines.iter().zip(&played.answers) {
+        for (line, answer) in self.sent(played) {
             let is_lost =
                 |valid: Valid| !judge.has_input(valid.member) && line.at_ms as f64 <= last_ms;
             let is_endless = |valid| answer.outcome == Outcome::Unknown || is_lost(valid);
@@ -210,44 +210,41 @@ impl Rehearsal {
 
     /// Counts how the requests ended.
     pub(crate) fn requests(&self, played: &Played, judge: &Judge) -> Requests {
-        let requests = || self.lines.iter().zip(&played.answers);
-        let count = |outcome| requests().filter(|(_, answer)| answer.outcome == outcome).count();
         let (outages, cutoff_ms) = (self.outages(played), judge.cutoff_ms());
         let closing = self.closing(judge, &outages);
         let patience_ms = parmix_client::Options::default().patience.as_millis() as f64;
-        let is_left_out = |line: &Line| line.valid.is_some_and(|it| !judge.has_input(it.member));
-        let is_in_time = |line: &Line| line.at_ms as f64 <= closing.close_ms();
-        let is_unserved = |&(line, answer): &(&Line, &Answer)| {
+        let answers_owed = self.workload.troubled_nodes() <= self.nodes_to_spare();
+        let mut all = Requests { answers_owed, ..Requests::default() };
+        for (line, answer) in self.sent(played) {
+            let is_left_out = line.valid.is_some_and(|it| !judge.has_input(it.member));
+            let is_in_time = line.at_ms as f64 <= closing.close_ms();
             let owed_by = |ms: f64| outages.owes_answer(answer.sent_ms, ms);
             let due_ms = answer.sent_ms + patience_ms;
             // The library's client goes on for longer here than it would by default.
             let is_overdue = !self.workload.round.has_browsers() && answer.done_ms > due_ms;
-            ((answer.outcome == Outcome::Unknown || is_overdue) && owed_by(due_ms))
-                || (is_left_out(line) && is_in_time(line) && owed_by(due_ms.min(cutoff_ms)))
-        };
-        let was_held_up = |&(line, answer): &(&Line, &Answer)| {
-            is_left_out(line) && is_owed(&closing, line, answer) && is_held_up(&closing, answer)
-        };
-        let closed = || requests().filter(|(_, answer)| answer.reason == Some(Reason::Closed));
-        let left_out: Vec<_> = (requests().filter(|(line, _)| is_left_out(line)))
-            .map(|(_, answer)| cutoff_ms - answer.sent_ms)
-            .filter(|&ahead_ms| ahead_ms > 0.0)
-            .collect();
-        Requests {
-            receipt: count(Outcome::Receipt),
-            refused: count(Outcome::Refused),
-            unknown: count(Outcome::Unknown),
-            answers_owed: self.workload.troubled_nodes() <= self.nodes_to_spare(),
-            unserved: requests().filter(is_unserved).count(),
-            missed_cutoff: closed().filter(|(line, _)| (line.at_ms as f64) < cutoff_ms).count(),
-            left_out: left_out.len(),
-            left_out_in_time: (self.lines.iter())
-                .filter(|line| is_in_time(line) && is_left_out(line))
-                .count(),
-            held_up: requests().filter(was_held_up).count(),
-            in_time_ms: 0.0,
-            earliest_left_out_ms: left_out.into_iter().reduce(f64::max).map(f64::round),
+            let is_unserved = ((answer.outcome == Outcome::Unknown || is_overdue)
+                && owed_by(due_ms))
+                || (is_left_out && is_in_time && owed_by(due_ms.min(cutoff_ms)));
+            let was_held_up =
+                is_left_out && is_owed(&closing, &line, &answer) && is_held_up(&closing, &answer);
+            let is_closed = answer.reason == Some(Reason::Closed);
+            match answer.outcome {
+                Outcome::Receipt => all.receipt += 1,
+                Outcome::Refused => all.refused += 1,
+                Outcome::Unknown => all.unknown += 1,
+            }
+            all.unserved += usize::from(is_unserved);
+            all.missed_cutoff += usize::from(is_closed && (line.at_ms as f64) < cutoff_ms);
+            all.left_out_in_time += usize::from(is_in_time && is_left_out);
+            all.held_up += usize::from(was_held_up);
+            let ahead_ms = cutoff_ms - answer.sent_ms;
+            if is_left_out && ahead_ms > 0.0 {
+                all.left_out += 1;
+                let earliest_ms = all.earliest_left_out_ms.get_or_insert(0.0);
+                *earliest_ms = earliest_ms.max(ahead_ms.round());
+            }
         }
+        all
     }
 
     fn outages(&self, played: &Played) -> Outages {

@@ -54,6 +54,19 @@ fn traffic_rushes_at_open_surges_at_the_close_and_favours_a_few_servers() {
 }
 
 #[test]
+fn districts_vote_in_turn_and_each_wave_fades() {
+    let line = "shape -n 20000 --members 80000 --window-s 40 --last-ms 0 --steady --tidy --waves 4 --busiest-first";
+    let requests = requests(&Shape::parse_from(line.split(' ')));
+    for request in &requests {
+        assert_eq!(i64::from(request.action.member().unwrap() / 20_000), request.at_ms / 10_000);
+    }
+    let in_first_halves = requests.iter().filter(|it| it.at_ms % 10_000 < 5000).count();
+    assert!((12_000..13_000).contains(&in_first_halves), "{in_first_halves}");
+    let loads = (0..5).map(|server| requests.iter().filter(|it| it.via == server).count());
+    assert!(loads.rev().is_sorted());
+}
+
+#[test]
 fn a_meeting_peaks_at_3300_a_second_or_more_up_to_the_very_close() {
     let shape = Shape::parse_from(["shape", "--meeting", "--tidy"]);
     assert!(shape.browsers && (shape.shared_addresses, shape.shared_share) == (1, 1.0));

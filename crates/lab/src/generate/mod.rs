@@ -44,12 +44,18 @@ pub struct Shape {
     /// How long those last ballots take, as their rate rises to the close
     #[arg(long, default_value_t = 15.0, requires = "idle_s")]
     pub surge_s: f64,
+    /// Divide the roll into so many districts that vote in turn, as their letters arrive. A rush or surge comes from all
+    #[arg(long, default_value_t = 0, value_name = "COUNT")]
+    pub waves: u32,
     /// First ballots stop this many milliseconds before the close
     #[arg(long, default_value_t = 500, default_value_if("meeting", "true", "0"))]
     pub last_ms: u64,
     /// Mix servers, M
     #[arg(long, default_value_t = 9)]
     pub servers: u16,
+    /// Make server 0 the busiest, server 1 the next, and so on [default: the seed chooses]
+    #[arg(long)]
+    pub busiest_first: bool,
     /// Dishonest servers tolerated, T
     #[arg(long, default_value_t = 3)]
     pub tolerate: u16,
@@ -77,6 +83,9 @@ pub struct Shape {
     /// Ask no questions: an anonymous message board
     #[arg(long, conflicts_with = "ranked")]
     pub messages: bool,
+    /// Ask for one of so many lists, in place of the usual questions
+    #[arg(long, value_name = "COUNT", conflicts_with = "messages", value_parser = clap::value_parser!(u16).range(2..))]
+    pub lists: Option<u16>,
     /// Add a ranked question
     #[arg(long)]
     pub ranked: bool,
@@ -194,9 +203,9 @@ impl Shape {
     fn round(&self) -> Round {
         let mut questions = Vec::new();
         if !self.messages {
-            questions.push(Question { options: 3, max: 1, ranked: false });
+            questions.push(Question { options: self.lists.unwrap_or(3), max: 1, ranked: false });
         }
-        if !self.messages && !self.meeting {
+        if !self.messages && !self.meeting && self.lists.is_none() {
             questions.push(Question { options: 12, max: 4, ranked: false });
         }
         if self.ranked {

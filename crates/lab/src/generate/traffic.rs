@@ -58,12 +58,20 @@ impl Traffic {
         let abstainers = members.split_off(shape.submissions as usize);
         let span_ms = round.window_ms() - (round.window_ms() / 4).min(shape.last_ms);
         let mut first_ballots: Vec<_> = (members.into_iter())
-            .map(|member| ((arrival(&mut rng, shape) * span_ms as f64) as u32, member))
+            .map(|member| {
+                let place = f64::from(member) / f64::from(round.members);
+                ((arrival(&mut rng, shape, place) * span_ms as f64) as u32, member)
+            })
             .collect();
         first_ballots.sort_unstable_by(|a, b| b.cmp(a));
+        let tastes = Tastes::new(&mut rng, round, shape.full_comments);
+        let mut servers = Popularity::new(&mut rng, round.servers);
+        if shape.busiest_first {
+            servers.rank_by_number();
+        }
         Self {
-            tastes: Tastes::new(&mut rng, round, shape.full_comments),
-            servers: Popularity::new(&mut rng, round.servers),
+            tastes,
+            servers,
             rng,
             first_ballots,
             abstainers,
@@ -166,24 +174,29 @@ impl Iterator for Traffic {
     }
 }
 
-/// When a member votes, as a share of the window.
-fn arrival(rng: &mut ChaCha8Rng, shape: &Shape) -> f64 {
+/// When a member votes, as a share of the window. `place` is how far down the roll they are, from 0 to 1.
+fn arrival(rng: &mut ChaCha8Rng, shape: &Shape, place: f64) -> f64 {
     let (kind, evenly): (f64, f64) = (rng.random(), rng.random());
     let ramp = (-RAMP * (1.0 - evenly).ln()).fract();
+    let spread = match f64::from(shape.waves) {
+        0.0 => evenly,
+        // Within a wave the rate falls from 1.5 to 0.5 times the mean.
+        waves => ((place * waves).floor() + 1.5 - (2.25 - 2.0 * evenly).sqrt()) / waves,
+    };
     if let Some(idle_s) = shape.idle_s {
         let (idle, last) = (idle_s / shape.window_s, shape.surge_s / shape.window_s);
         let is_late = kind < LAST_MINUTES;
         return if is_late {
             1.0 - last + last * evenly.sqrt()
         } else {
-            evenly * (1.0 - idle - last)
+            spread * (1.0 - idle - last)
         };
     }
     let (rush, surge) = if shape.meeting { (MEETING_RUSH, MEETING_SURGE) } else { (RUSH, SURGE) };
     match kind {
-        _ if shape.steady => evenly,
+        _ if shape.steady => spread,
         _ if kind < rush => ramp,
         _ if kind < rush + surge => 1.0 - ramp,
-        _ => evenly,
+        _ => spread,
     }
 }

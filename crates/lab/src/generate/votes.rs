@@ -58,6 +58,10 @@ impl Popularity {
         Self { ranking, cumulative: (1..=count).scan(0.0, add).collect() }
     }
 
+    pub fn rank_by_number(&mut self) {
+        self.ranking.sort_unstable();
+    }
+
     pub fn ranking(&self) -> &[u16] {
         &self.ranking
     }

@@ -2,16 +2,29 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use parmix_crypto::{BatchId, Digest};
 use parmix_protocol::{
     Action, Change, Reason, Track,
     ballot::{Ballot, Comments},
 };
+use serde::{Deserialize, Serialize};
 
 use super::{findings::Findings, shuffles::Shuffles, terms::Terms};
 
 /// What a well-formed submission holds.
-#[derive(Clone, Copy, Debug)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    Serialize,
+    Deserialize,
+    BorshSerialize,
+    BorshDeserialize,
+)]
 pub struct Valid {
     /// Whose it is.
     pub member: u32,
@@ -65,10 +78,18 @@ pub fn fingerprint(track: Track, output: Option<&Ballot>) -> Digest {
     Digest::of(&serde_json::to_vec(&(track, output)).unwrap_or_default())
 }
 
+/// Whose a valid submission is, and the number of its contents among [`Ballots::contents`].
+#[derive(Clone, Copy)]
+struct Held {
+    member: u32,
+    version: u8,
+    contents: u32,
+}
+
 /// All that is known of one string of bytes, over every request that sent it.
 struct Sent {
     request: i64,
-    valid: Option<Valid>,
+    valid: Option<Held>,
     first_sent_ms: f64,
     /// It has a receipt, or is on the board.
     counted: bool,
@@ -80,6 +101,8 @@ struct Sent {
 #[derive(Default)]
 pub struct Ballots {
     sent: HashMap<Digest, Sent>,
+    /// Numbers the different things that submissions hold, whoever sent them. Millions may hold the same.
+    contents: HashMap<Valid, u32>,
     /// When each member's counted submission was first sent.
     counted_ms: HashMap<u32, f64>,
     /// The submissions whose members are owed an input.
@@ -96,6 +119,11 @@ pub struct Ballots {
 
 impl Ballots {
     pub fn sent(&mut self, request: i64, digest: Digest, valid: Option<Valid>, at_ms: f64) {
+        let valid = valid.map(|valid @ Valid { member, version, .. }| {
+            let (next, anyones) =
+                (self.contents.len() as u32, Valid { member: 0, version: 0, ..valid });
+            Held { member, version, contents: *self.contents.entry(anyones).or_insert(next) }
+        });
         let sent = self.sent.entry(digest).or_insert(Sent {
             request,
             valid,
@@ -147,7 +175,7 @@ impl Ballots {
         };
         sent.times_on_board += 1;
         found.note_if(sent.times_on_board > 1, 2, "a submission is on the board twice", digest);
-        let is_void = sent.valid.is_some_and(|Valid { member, version, .. }| {
+        let is_void = sent.valid.is_some_and(|Held { member, version, .. }| {
             self.replaced.contains(&(member, version)) || self.revoked.contains(&member)
         });
         found.note_if(is_void, 2, "a replaced or revoked credential was counted", digest);
@@ -230,9 +258,12 @@ impl Ballots {
             }
         }
         let mut owed = HashMap::<(usize, Digest), (u32, i64)>::new();
+        let numbered: HashMap<_, _> =
+            self.contents.iter().map(|(it, &number)| (number, it)).collect();
         for sent in self.sent.values() {
-            let Some(valid) = sent.valid else { continue };
-            let region = terms.regions.iter().position(|region| region.has(valid.member));
+            let Some(Held { member, contents, .. }) = sent.valid else { continue };
+            let Some(valid) = numbered.get(&contents) else { continue };
+            let region = terms.regions.iter().position(|region| region.has(member));
             for &(position, kind) in region.and_then(|it| tracks_of.get(it)).into_iter().flatten() {
                 let output = (position, valid.output_in(kind));
                 owed.entry(output).or_insert((0, sent.request)).0 += sent.times_on_board;

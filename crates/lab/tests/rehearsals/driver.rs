@@ -3,16 +3,18 @@
 use std::{
     fs,
     io::{BufRead, BufReader},
-    net::TcpListener,
+    net::{TcpListener, TcpStream},
     path::Path,
     process::{Child, Command, Stdio},
     thread,
 };
 
 use parmix_lab::generate::Shape;
+use parmix_protocol::Round;
 use parmix_server::unix_ms;
 use rustix::thread::sched_getaffinity;
 use serde_json::json;
+use tempfile::TempDir;
 
 use crate::harness::{
     PARMIX, children, cluster_permit, eventually, folder, lab, parmix, play, rehearse, small,
@@ -57,24 +59,24 @@ fn a_rehearsal_that_is_killed_leaves_no_node_behind_not_even_a_paused_one() {
     eventually("every node ended", || nodes_under(&out).is_empty().then_some(()));
 }
 
-#[test]
-fn machines_that_each_prepare_their_own_node_make_one_round_that_clients_attach_to() {
-    let (dir, _permit) = (folder(), cluster_permit());
+/// Prepares and starts five nodes, each as its own machine would, and prepares a folder for each of the `clients`.
+/// Returns the nodes, and the first of five spare ports.
+fn start_apart(dir: &TempDir, lowest_port: u16, clients: &[&str]) -> (Vec<Running>, u16) {
     let shape = Shape { servers: 4, tolerate: 1, submissions: 50, batches: Some(2), ..small() };
     shape.write(&dir.path().join("workload")).unwrap();
     // Below the ports that rehearsals take for themselves.
     let is_free = |first: &u16| {
-        (*first..first + 15).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok())
+        (*first..first + 20).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok())
     };
-    let first_port =
-        (2000..4000).step_by(15).skip(std::process::id() as usize % 100).find(is_free).unwrap();
+    let ports = (lowest_port..lowest_port + 1000).step_by(20);
+    let first_port = ports.skip(std::process::id() as usize % 40).find(is_free).unwrap();
     let open_at = unix_ms() / 1000 + 20;
     let prepare = |out: &str, only: &str| {
         let line = format!(
             "rehearse workload --out {out} --prepare --hosts 127.0.0.1 --seed test \
              --first-port {first_port} --open-at {open_at} --only {only}"
         );
-        let output = lab().current_dir(&dir).args(line.split_whitespace()).output().unwrap();
+        let output = lab().current_dir(dir).args(line.split_whitespace()).output().unwrap();
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     };
     let start = |node: usize| {
@@ -83,10 +85,16 @@ fn machines_that_each_prepare_their_own_node_make_one_round_that_clients_attach_
         Running(parmix().arg("serve").arg(folder).stderr(Stdio::null()).spawn().unwrap())
     };
     let nodes: Vec<_> = (0..5).map(start).collect();
-    prepare("out", "");
+    clients.iter().for_each(|out| prepare(out, "--roll roll.bin"));
+    (nodes, first_port + 15)
+}
+
+#[test]
+fn machines_that_each_prepare_their_own_node_make_one_round_that_clients_attach_to() {
+    let (dir, _permit) = (folder(), cluster_permit());
+    let (nodes, _) = start_apart(&dir, 2000, &["out", "onlooker"]);
 
     // To a second rehearsal that sends nothing, the first one's ballots are stuffed.
-    prepare("onlooker", "");
     fs::copy(dir.path().join("workload/round.json"), dir.path().join("round.json")).unwrap();
     fs::write(dir.path().join("clients.jsonl"), "").unwrap();
     let mut onlooker = lab();
@@ -104,6 +112,41 @@ fn machines_that_each_prepare_their_own_node_make_one_round_that_clients_attach_
     let costs = &played.summary.costs;
     assert!(costs.window_cpu_s > 0.0 && costs.peak_rss_mib > 0.0 && costs.received_mib > 0.0);
     assert!(played.lines("shuffles.jsonl").len() >= 2 * 4);
+}
+
+#[test]
+fn players_send_each_request_once_and_a_judge_that_misses_reports_gives_no_verdict() {
+    let (dir, _permit) = (folder(), cluster_permit());
+    let (nodes, port) = start_apart(&dir, 3000, &["out", "player", "forsaken"]);
+    let [judge, other_judge] = [port, port + 1].map(|port| format!("127.0.0.1:{port}"));
+    let attach = |flags: String| {
+        let mut lab = lab();
+        lab.current_dir(&dir).args(["rehearse", "workload", "--attach"]).args(flags.split(' '));
+        thread::spawn(move || lab.output().unwrap())
+    };
+    let players = [0, 1].map(|it| attach(format!("--out player --part {it}/2 --judge {judge}")));
+
+    // The other judge's only player calls, and then reports nothing.
+    let forsaken = attach(format!("--out forsaken --players 1 --listen {other_judge}"));
+    let read = |name| fs::read_to_string(dir.path().join(name)).unwrap();
+    let round = Round::parse(read("out/manifest.json").as_bytes()).unwrap().id();
+    let requests = read("workload/clients.jsonl").lines().count() as u64;
+    let greeting = json!({"round": round, "requests": requests, "part": {"number": 0, "of": 1}});
+    let call = eventually("the judge listened", || TcpStream::connect(&other_judge).ok());
+    serde_json::to_writer(call, &greeting).unwrap();
+
+    let played = play(dir, &["--attach", "--players", "2", "--listen", &judge]).published();
+    let forsaken = forsaken.join().unwrap();
+    drop(nodes);
+    let said = String::from_utf8_lossy(&forsaken.stderr);
+    assert!(!forsaken.status.success() && said.contains("cannot be judged"), "{said}");
+    assert!(players.into_iter().all(|player| player.join().unwrap().status.success()));
+    let history = played.lines("history.jsonl");
+    let mut ids = Vec::from_iter(history.iter().map(|line| line["id"].as_u64().unwrap()));
+    ids.sort_unstable();
+    assert!(ids.into_iter().eq(0..requests));
+    let counts = played.summary.requests;
+    assert_eq!((played.summary.inputs, counts.receipt + counts.refused), (50, history.len()));
 }
 
 #[test]

@@ -1,9 +1,9 @@
 //! `parmix-lab rehearse`: plays a workload against real nodes.
 
-use std::{path::PathBuf, process::ExitCode};
+use std::{net::SocketAddr, path::PathBuf, process::ExitCode};
 
 use anyhow::Result;
-use parmix_lab::{Hosts, Options, Rehearsal, workload::Workload};
+use parmix_lab::{Hosts, Options, Part, Rehearsal, workload::Workload};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -20,11 +20,25 @@ pub struct Args {
     /// Play the clients of the round prepared in DIR, whose nodes you have started
     #[arg(long, conflicts_with_all = ["prepare", "beside"], help_heading = "On other machines")]
     attach: bool,
+    /// Send nothing, and judge what so many players report
+    #[arg(long, value_name = "COUNT", requires_all = ["attach", "listen"], help_heading = "On other machines")]
+    players: Option<u32>,
+    /// Where those players call, such as 0.0.0.0:6999
+    #[arg(long, value_name = "ADDRESS", requires = "players", help_heading = "On other machines")]
+    listen: Option<SocketAddr>,
+    /// Be a player: send only this part of the requests, such as 0/2 or 1/2
+    #[arg(long, requires_all = ["attach", "judge"], conflicts_with = "players", help_heading = "On other machines")]
+    part: Option<Part>,
+    /// Where this player reports
+    #[arg(long, value_name = "HOST:PORT", requires = "part", help_heading = "On other machines")]
+    judge: Option<String>,
     #[command(flatten, next_help_heading = "On other machines")]
     hosts: Hosts,
 }
 
-pub fn run(Args { workload, out, options, prepare, attach, hosts }: Args) -> Result<ExitCode> {
+pub fn run(args: Args) -> Result<ExitCode> {
+    let Args { workload, out, options, prepare, attach, players, listen, part, judge, hosts } =
+        args;
     let workload = Workload::open(&workload)?;
     if prepare {
         parmix_lab::prepare(&workload, &out, &hosts, &options.nodes)?;
@@ -35,8 +49,16 @@ pub fn run(Args { workload, out, options, prepare, attach, hosts }: Args) -> Res
     if attach && workload.timed_faults().next().is_some() {
         eprintln!("The nodes run elsewhere, so the workload's faults are yours to apply.");
     }
-    let begin = if attach { Rehearsal::attach } else { Rehearsal::start };
-    let mut rehearsal = begin(&workload, &out, &options)?;
+    if let Some((part, judge)) = part.zip(judge) {
+        let count = Rehearsal::play_part(&workload, &out, &options, part, &judge)?;
+        println!("{count} requests have ended. The judge at {judge} gives the verdict.");
+        return Ok(ExitCode::SUCCESS);
+    }
+    let mut rehearsal = match players.zip(listen) {
+        Some((count, at)) => Rehearsal::attach_as_judge(&workload, &out, &options, count, at)?,
+        None if attach => Rehearsal::attach(&workload, &out, &options)?,
+        None => Rehearsal::start(&workload, &out, &options)?,
+    };
     let mut earlier = Vec::new();
     while !rehearsal.is_last() {
         let summary = rehearsal.report(rehearsal.play()?)?;
