@@ -51,7 +51,7 @@ export function comments(count: number): HTMLElement {
 
   const submit = (event: Event) => {
     event.preventDefault();
-    void load(input.value.trim(), 0);
+    void load(input.value, 0);
   };
   const search = h(
     "form",

@@ -138,9 +138,34 @@ impl Comments {
     }
 }
 
-/// Takes `text` literally but for its case.
+/// What people type, and what they may mean by it.
+const TYPED_FOR: [&str; 13] = [
+    "aàáâãäåą",
+    "cçćč",
+    "eèéêëęě",
+    "iìíîï",
+    "lł",
+    "nñńň",
+    "oòóôõöøő",
+    "sśşš",
+    "uùúûüůű",
+    "yýÿ",
+    "zźżž",
+    "'‘’",
+    "\"“”",
+];
+
+/// Takes `text` literally, but for its case, the spaces round it, and the accents and curly quotes that it lacks.
 pub(super) fn pattern(text: &str) -> Option<Regex> {
-    RegexBuilder::new(&regex::escape(text)).case_insensitive(true).build().ok()
+    let mut pattern = String::new();
+    for typed in text.trim().replace(['‘', '’'], "'").chars() {
+        pattern +=
+            &match TYPED_FOR.iter().find(|meant| meant.starts_with(typed.to_ascii_lowercase())) {
+                Some(meant) => format!("[{meant}]"),
+                None => regex::escape(&typed.to_string()),
+            };
+    }
+    RegexBuilder::new(&pattern).case_insensitive(true).build().ok()
 }
 
 #[cfg(test)]
@@ -164,6 +189,15 @@ mod tests {
     fn a_search_ignores_case_and_counts_beyond_its_page() {
         assert_eq!(search("årsMøte", 1, 1), (3, vec!["nytt årsmøte".into()]));
         assert_eq!(search("", usize::MAX, 9), (5, vec![]));
+    }
+
+    #[test]
+    fn a_search_needs_no_accents_or_curly_quotes() {
+        for (typed, written) in
+            [("ecole", "L’École"), ("don't", "don’t"), ("don’t", "don't"), ("merger ", "merger.")]
+        {
+            assert!(pattern(typed).unwrap().is_match(written), "{typed}");
+        }
     }
 
     #[test]
