@@ -170,6 +170,20 @@ seats = 1
 "#;
 
 #[test]
+fn each_constituency_reserves_seats_for_the_candidates_that_its_table_puts_in_a_category() {
+    let desk = Desk::with_server_at("https://north.example");
+    desk.write("members.csv", &regional_list(&[("South", 200), ("North", 200)]));
+    let plan = PLAN.to_owned() + REGIONS + "reserved = [{ category = 'Youth', seats = 1 }]";
+    let candidates = "region,name,category\nSouth,A,\nSouth,B,youth\nNorth,C,\nNorth,D,\n";
+    desk.write("candidates.csv", &candidates.replace("youth", "yuoth"));
+    assert!(desk.preview(&plan).unwrap_err().contains("line 3: no seats are reserved for"));
+    desk.write("candidates.csv", candidates);
+    let shown = desk.propose(&plan).unwrap();
+    assert!(shown.contains(r#"At least 1 must go to "Youth" ("B")"#), "{shown}");
+    assert_eq!(shown.matches("must go to").count(), 1);
+}
+
+#[test]
 fn each_member_gets_a_slot_in_their_own_constituency_and_a_tiny_one_takes_an_explicit_setting() {
     let desk = Desk::with_server_at("https://north.example");
     let list = regional_list(&[("South", 200), ("Isles", 6), ("North", 100), ("Abroad", 2)]);

@@ -55,29 +55,48 @@ enum Counting {
     Scottish,
 }
 
-/// Seats that are kept for some options, which it names by their titles.
+/// Seats that are kept for some options, which it names by their titles, or which `options_from` puts in it.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Category {
     category: Text,
     seats: u16,
+    #[serde(default)]
     options: Vec<String>,
 }
 
+/// A question's options in one place.
+#[derive(Clone, Default)]
+struct Slate {
+    choices: Vec<Choice>,
+    /// Each one's category, if they come from a table.
+    categories: Vec<String>,
+}
+
 impl Category {
-    fn among(&self, choices: &[Choice], languages: &[String]) -> Result<Reserved> {
-        let options = self.options.iter().map(|title| option_called(choices, title));
-        let mut options = options.collect::<Result<Vec<_>>>()?;
-        options.sort_unstable();
-        Ok(Reserved { category: sorted(&self.category, languages), seats: self.seats, options })
+    /// A constituency reserves no more seats than it has candidates of the category.
+    fn among(&self, slate: &Slate, languages: &[String]) -> Result<Option<Reserved>> {
+        let category = sorted(&self.category, languages);
+        if slate.categories.is_empty() {
+            let options = self.options.iter().map(|title| option_called(&slate.choices, title));
+            let mut options = options.collect::<Result<Vec<_>>>()?;
+            options.sort_unstable();
+            return Ok(Some(Reserved { category, seats: self.seats, options }));
+        }
+        let own = (0..).zip(&slate.categories).filter(|(_, name)| is_called(&category, name));
+        let options = Vec::from_iter(own.map(|(option, _)| option));
+        let seats = self.seats.min(options.len().try_into()?);
+        Ok((!options.is_empty()).then_some(Reserved { category, seats, options }))
     }
+}
+
+fn is_called(text: &Text, name: &str) -> bool {
+    text.wordings().iter().any(|(_, wording)| names::same(wording, name))
 }
 
 /// The number of the one option that has this title, in any language.
 pub fn option_called(choices: &[Choice], title: &str) -> Result<u16> {
-    let is_called =
-        |choice: &Choice| choice.title.wordings().iter().any(|(_, it)| names::same(it, title));
-    let mut called = (0..).zip(choices).filter(|(_, choice)| is_called(choice));
+    let mut called = (0..).zip(choices).filter(|(_, choice)| is_called(&choice.title, title));
     let (option, _) = called
         .next()
         .with_context(|| format!("no option is called {title:?}; give its whole title"))?;
@@ -96,11 +115,11 @@ impl Plan {
         for asked in all {
             let context = || format!("in the question {:?}", &*asked.title);
             let Some(options) = self.local_options(asked, roll).with_context(context)? else {
-                common.push(asked.question(&asked.options, &self.languages).with_context(context)?);
+                common.push(asked.question(&asked.slate(), &self.languages).with_context(context)?);
                 continue;
             };
             for (questions, options) in local.iter_mut().zip(options) {
-                if !options.is_empty() {
+                if !options.choices.is_empty() {
                     questions
                         .push(asked.question(&options, &self.languages).with_context(context)?);
                 }
@@ -110,36 +129,31 @@ impl Plan {
     }
 
     /// A local question's options in each part of the roll. They are empty where it is not asked.
-    fn local_options(&self, asked: &Asked, roll: &RollSummary) -> Result<Option<Vec<Vec<Choice>>>> {
+    fn local_options(&self, asked: &Asked, roll: &RollSummary) -> Result<Option<Vec<Slate>>> {
         if let Some(path) = &asked.options_from {
             ensure!(
                 asked.options.is_empty() && asked.only_in.is_none(),
                 "options_from says where it is asked and with what options; leave out options and only_in"
             );
             ensure!(
-                asked.reserved.is_empty(),
-                "reserved names its options, so it cannot go with options_from; ask that constituency with only_in"
+                asked.reserved.iter().all(|category| category.options.is_empty()),
+                "with options_from, its column \"category\" says who is in each; leave the options out of reserved"
             );
             return self.read_options(path, asked, roll).map(Some);
         }
         ensure!(!asked.options.is_empty(), "give its options");
         let Some(names) = &asked.only_in else { return Ok(None) };
         ensure!(!names.is_empty(), "only_in names no constituency");
-        let mut options = vec![Vec::new(); roll.parts.len()];
+        let mut options = vec![Slate::default(); roll.parts.len()];
         for name in names {
             if let Some(own) = options.get_mut(self.find_constituency(roll, name)?) {
-                own.clone_from(&asked.options);
+                *own = asked.slate();
             }
         }
         Ok(Some(options))
     }
 
-    fn read_options(
-        &self,
-        path: &Path,
-        asked: &Asked,
-        roll: &RollSummary,
-    ) -> Result<Vec<Vec<Choice>>> {
+    fn read_options(&self, path: &Path, asked: &Asked, roll: &RollSummary) -> Result<Vec<Slate>> {
         let folder = &self.folder;
         let column = self.constituency_column.as_deref().context("set constituency_column too")?;
         let table = Table::read(
@@ -153,8 +167,10 @@ impl Plan {
         )?;
         let (home, title, description) =
             (table.column(column)?, table.column("name")?, table.position("description")?);
+        let category =
+            (!asked.reserved.is_empty()).then(|| table.column("category")).transpose()?;
 
-        let (mut options, mut problems) = (vec![Vec::new(); roll.parts.len()], Vec::new());
+        let (mut options, mut problems) = (vec![Slate::default(); roll.parts.len()], Vec::new());
         for (at, row) in table.rows().enumerate() {
             let cell = |column| Some(row.cell(column).trim()).filter(|cell| !cell.is_empty());
             let (Some(home), Some(title)) = (cell(home), cell(title)) else {
@@ -162,13 +178,25 @@ impl Plan {
                 continue;
             };
             let description = description.and_then(cell).map(Text::from);
+            let category = category.and_then(cell).unwrap_or_default();
+            if !category.is_empty()
+                && !asked.reserved.iter().any(|it| is_called(&it.category, category))
+            {
+                problems.push(format!(
+                    "{}: no seats are reserved for {category:?}; mend it, or leave it empty",
+                    table.place(at)
+                ));
+            }
             match self.find_constituency(roll, home).map(|part| options.get_mut(part)) {
-                Ok(Some(own)) => own.push(Choice { title: title.into(), description }),
+                Ok(Some(own)) => {
+                    own.choices.push(Choice { title: title.into(), description });
+                    own.categories.push(category.into());
+                }
                 _ => problems
                     .push(format!("{}: no member has {home:?} as their {column}", table.place(at))),
             }
         }
-        for (part, own) in roll.parts.iter().zip(&options) {
+        for (part, Slate { choices: own, .. }) in roll.parts.iter().zip(&options) {
             if !own.is_empty() && asked.seats.is_some_and(|seats| own.len() <= seats.into()) {
                 problems.push(format!(
                     "{:?} has no more candidates than seats, so there is nothing to vote on; take its rows out",
@@ -177,7 +205,11 @@ impl Plan {
             }
         }
         table.refuse(&problems)?;
-        ensure!(options.iter().any(|own| !own.is_empty()), "{} lists nobody", path.display());
+        ensure!(
+            options.iter().any(|own| !own.choices.is_empty()),
+            "{} lists nobody",
+            path.display()
+        );
         Ok(options)
     }
 }
@@ -193,10 +225,18 @@ impl Asked {
             !self.is_local(),
             "a chair asks every member the same; leave out options_from and only_in"
         );
-        self.question(&self.options, languages)
+        self.question(&self.slate(), languages)
     }
 
-    fn question(&self, choices: &[Choice], languages: &[String]) -> Result<Question> {
+    fn slate(&self) -> Slate {
+        Slate { choices: self.options.clone(), categories: Vec::new() }
+    }
+
+    fn question(
+        &self,
+        slate @ Slate { choices, .. }: &Slate,
+        languages: &[String],
+    ) -> Result<Question> {
         // One setting serves for constituencies with few candidates and with many.
         let most =
             if self.options_from.is_some() { u16::try_from(choices.len())? } else { u16::MAX };
@@ -224,13 +264,13 @@ impl Asked {
             ensure!(self.roles.is_none(), "roles goes with carried_by");
         }
         let description = self.description.as_ref().map(sort);
-        let rule = self.rule(&options, languages)?;
+        let rule = self.rule(slate, languages)?;
         let (title, random_order) = (sort(&self.title), self.random_order);
         Ok(Question { title, description, options, kind, rule, random_order })
     }
 
     /// There is no default majority: only the organisation's own rules can say what carries a motion.
-    fn rule(&self, options: &[Choice], languages: &[String]) -> Result<Option<Rule>> {
+    fn rule(&self, slate: &Slate, languages: &[String]) -> Result<Option<Rule>> {
         ensure!(self.reserved.is_empty() || self.seats.is_some(), "reserved goes with seats");
         ensure!(
             self.method.is_none() || self.seats.and(self.rank_up_to).is_some(),
@@ -249,7 +289,10 @@ impl Asked {
         };
         let least_turnout = self.quorum.as_deref().map(str::parse).transpose()?;
         let method = (self.method == Some(Counting::Scottish)).then_some(Method::Scottish);
-        let reserved = self.reserved.iter().map(|category| category.among(options, languages));
+        let reserved = self
+            .reserved
+            .iter()
+            .filter_map(|category| category.among(slate, languages).transpose());
         Ok(Some(Rule {
             decides,
             least_turnout,
