@@ -1,6 +1,6 @@
 # Naming the winners of a ranked question
 
-2027-01-05. In force, but `seats` is now part of a question's [rule](declaring-the-outcome.md), and [our own count](bug-14-reference-rule.md) has replaced the library.
+2027-01-05. In force, but `seats` is now part of a question's [rule](declaring-the-outcome.md), and [our own count](bug-14-reference-rule.md) has replaced the library. [The rulebook](the-rulebook.md) adds the Scottish count.
 
 **The problem.** The result gave first preferences and a BLT file, so an organiser needed a second program to learn who had won.
 

@@ -8,13 +8,11 @@ import { words } from "../ui/wording.ts";
 /** Below this, an organiser has had to ask for the crowd explicitly. */
 const TINY_CROWD = 10;
 
-/** What stands above the questions that every member is asked, unless they are hidden among all members' answers. */
+/** What stands above the questions that every member is asked. */
 export function commonIntro(form: Form, own: Constituency): Child {
-  return (
-    form.by_constituency &&
-    form.questions.length > 0 &&
-    h("div", { class: "crowd" }, among(own, "own"))
-  );
+  if (form.questions.length === 0) return;
+  const hidden = form.by_constituency ? among(own, "own") : h("p", {}, t("crowd.all"));
+  return h("div", { class: "crowd" }, hidden);
 }
 
 /** What stands above the constituency's own questions. */
