@@ -19,6 +19,8 @@ pub enum Exit {
     Wrong = 3,
     Unavailable = 4,
     Aborted = 5,
+    /// `parmix verify --share` found no flaw, which a script must not take for a verdict.
+    OnlyAShare = 6,
 }
 
 impl From<Exit> for ExitCode {

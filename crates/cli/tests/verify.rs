@@ -178,3 +178,47 @@ fn a_known_set_gives_the_worst_hidden_sender_of_any_track() {
     let tracks = three["known_by_track"].as_array().unwrap();
     assert_eq!(tracks.iter().filter(|track| track["known_inputs"] == 1).count(), 3);
 }
+
+/// Runs one share, and saves what it prints for `--join`.
+fn run_share(desk: &Desk, args: &str, file: &str) -> i32 {
+    let (code, said) = desk.words(args);
+    desk.write(file, said.lines().next().unwrap());
+    code
+}
+
+#[test]
+fn all_shares_together_give_the_one_verdict_and_fewer_give_none() {
+    let desk = Desk::with_record(Play::new(Plan::SMALL).finish());
+    for number in 1..=3 {
+        let args = format!("record --receipt receipt --share {number}/3");
+        assert_eq!(run_share(&desk, &args, &number.to_string()), 6);
+    }
+    assert_eq!(desk.words("--join 3 1 2"), desk.words("record --receipt receipt"));
+    assert_eq!(desk.json("--join 1 2 3"), desk.json("record --receipt receipt"));
+
+    run_share(&desk, "record --receipt receipt --share 3/4", "of-four");
+    run_share(&desk, "record --share 3/3", "no-receipt");
+    let other = Play::new(Plan { title: "Another", ..Plan::SMALL }).finish().clone();
+    other.files().write(&desk.0.path().join("another")).unwrap();
+    run_share(&desk, "another --receipt receipt --share 3/3", "other");
+    desk.write("empty", "");
+    let elsewhere = format!("3 --round {}", other.round().id());
+    for (third, why) in [
+        ("2", "missing: 3/3"),
+        ("of-four", "different numbers"),
+        ("no-receipt", "differ in --receipt"),
+        ("other", "different rounds"),
+        ("empty", "not the whole output"),
+        (&elsewhere, "and not of"),
+    ] {
+        let (code, words) = desk.words(&format!("--join 1 2 {third}"));
+        assert!(code == 1 && words.contains(why), "{words}");
+    }
+
+    desk.write("record/result.json", "{}");
+    assert_eq!(run_share(&desk, "record --share 3/3", "wrong"), 3);
+    assert_eq!(desk.words("--join empty wrong").0, 3);
+    for share in ["0/3", "4/3", "3", "1/0"] {
+        assert_eq!(desk.words(&format!("record --share {share}")).0, 2);
+    }
+}

@@ -1,13 +1,18 @@
 //! The verifier gives the expected verdict on every record of the corpus.
 
 use parmix_conformance::corpus::{self, Case};
-use parmix_record::{Error, verify};
+use parmix_record::{Error, Share, verify, verify_share};
 use rayon::prelude::*;
 
 fn disagreement(case: &Case) -> Option<String> {
     let dir = tempfile::tempdir().expect("a temporary folder");
     case.files.write(dir.path()).expect("room for a small record");
     let verdict = verify(dir.path(), None, |_, _, _| ()).map(drop);
+    let passes =
+        |index| verify_share(dir.path(), None, Share { index, count: 3 }, |_, _, _| ()).is_ok();
+    if (0..3).all(passes) != verdict.is_ok() {
+        return Some(format!("{}: its three shares give another verdict", case.name));
+    }
     let agrees = match &verdict {
         Ok(()) => case.check.is_none(),
         Err(Error::Flaw(flaw)) => {

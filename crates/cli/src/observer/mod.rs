@@ -5,6 +5,7 @@ mod given_up;
 pub mod progress;
 pub mod report;
 pub mod result;
+mod shares;
 mod status;
 pub mod verify;
 

@@ -8,10 +8,12 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use parmix_client::{excerpt, printable};
-use parmix_crypto::RoundId;
-use parmix_office::result::follow::{self, Followed, Keep, Request, verify_offline};
+use parmix_crypto::{Digest, RoundId};
+use parmix_office::result::follow::{self, Followed, Keep, Request, verify_share_offline};
 use parmix_protocol::{Receipt, Round, anonymity::Figures, chain::Extent, result::RoundResult};
-use parmix_record::{Flaw, Known, Mixed, NotMixed, TrackAnonymity, Verified, folder::BOARD};
+use parmix_record::{
+    Flaw, Known, Mixed, NotMixed, Share, TrackAnonymity, Verified, VerifiedShare, folder::BOARD,
+};
 use parmix_server::memory::Budget;
 use parmix_stv::Count;
 use serde::Serialize;
@@ -21,6 +23,7 @@ use super::{
     declare::{self, Item},
     given_up,
     progress::ProgressDisplay,
+    shares,
     words::Words,
 };
 use crate::{
@@ -43,13 +46,14 @@ Exit codes:
   1  it could not be checked, or claims another protocol version; do not rely on it
   3  the record is wrong, or the receipt's submission is not in it
   4  with --follow: the round stands still, and a majority of the servers has given it up
-  5  the receipt's submission was not counted, because the round was aborted")]
+  5  the receipt's submission was not counted, because the round was aborted
+  6  with --share: this share found no flaw, which is no verdict")]
 pub struct Args {
     /// A record from `parmix fetch`, or with --follow the folder to write it into
     ///
     /// With --follow and no folder, each part is thrown away once it is checked. That needs far less disk, in
     /// TMPDIR or else /var/tmp.
-    #[arg(required_unless_present = "follow")]
+    #[arg(required_unless_present_any = ["follow", "join"])]
     record: Option<PathBuf>,
     // Checks while the servers mix: 2.4 million ballots were verified 49 to 52 s after the cutoff,
     // against 203 to 211 s on an earlier commit that fetched first. Off, since it needs the nodes,
@@ -92,6 +96,15 @@ pub struct Args {
     /// Do all curve arithmetic with the curve25519-dalek library alone, which takes longer
     #[arg(long)]
     reference: bool,
+    // Each machine does its share of the arithmetic and fetches only those blobs. Off, since every one still reads the
+    // whole board, and you must trust them all. Use it to audit a large round after its end. See
+    // journal/an-auditor-on-several-machines.md.
+    /// Do one share of the work, such as 2/8, and print what --join needs
+    #[arg(long, value_name = "I/N")]
+    share: Option<Share>,
+    /// Give one verdict from what all the shares have printed. Take only files that you have made yourself
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["record", "follow", "share", "receipt", "known", "reference"])]
+    join: Vec<PathBuf>,
     #[command(flatten)]
     output: Output,
 }
@@ -100,28 +113,53 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     if args.reference {
         ensure!(parmix_crypto::use_reference_arithmetic(), "other arithmetic is already in use");
     }
+    if !args.join.is_empty() {
+        ensure!(!args.is_online(), "--join reads only its files, and takes only --round");
+        return shares::join(&args.join, args.round, args.output);
+    }
     // A mistyped path should not cost a whole verification.
     let receipt = args.receipt.as_deref().map(files::read).transpose()?;
     let known = args.known.as_deref().map(read_known).transpose()?;
+    let (known, known_name) = known.unzip();
 
-    let verified = match check(args)? {
-        Verdict::Right(verified) => verified,
+    let passed = match check(args)? {
+        Verdict::Right(passed) => passed,
         Verdict::Wrong => return Ok(Exit::Wrong.into()),
         Verdict::GivenUp(code) => return Ok(code),
     };
+    let verified = passed.if_all_pass();
+    let options = json!([receipt.as_deref().map(Digest::of), known_name, args.reference]);
     let report = Report {
         items: &declare::items_with(verified.record().progress(), verified.result(), &[])?,
         receipt: receipt.map(|bytes| verified.confirm(&Receipt::from_bytes(&bytes)?)),
         known: known.map(|known| verified.record().anonymity(&known)).transpose()?,
         id_compared: args.round.is_some() || args.source.manifest.is_some(),
-        verified: &verified,
+        verified,
     };
-    args.output.print(report.json(), &report)?;
-    Ok(match report.receipt {
-        None | Some(Ok(_)) => ExitCode::SUCCESS,
-        Some(Err(NotMixed::Aborted)) => Exit::Aborted.into(),
-        Some(Err(_)) => Exit::Wrong.into(),
-    })
+    let exit_code = match report.receipt {
+        None | Some(Ok(_)) => 0,
+        Some(Err(NotMixed::Aborted)) => Exit::Aborted as u8,
+        Some(Err(_)) => Exit::Wrong as u8,
+    };
+    if args.share.is_some() {
+        let options = Digest::of(options.to_string().as_bytes());
+        return shares::print(&passed, options, (report.json(), &report, exit_code));
+    }
+    args.output.print(report.json(), &report).map(|()| exit_code.into())
+}
+
+impl Args {
+    fn is_online(&self) -> bool {
+        self.source.manifest.is_some()
+            || !self.source.url.is_empty()
+            || self.cache.is_some()
+            || !self.mirrors.urls.is_empty()
+    }
+
+    /// What a share prints is for `--join`.
+    fn output_of_flaws(&self) -> Output {
+        Output { json: self.output.json || self.share.is_some() }
+    }
 }
 
 /// Prints the result of a round whose manifest the caller trusts.
@@ -131,29 +169,33 @@ pub fn print_result(verified: &Verified, items: &[Item<'_>], output: Output) -> 
 }
 
 /// What came of a check. Anything but a right record has been printed.
-pub enum Verdict {
-    Right(Box<Verified>),
+pub enum Verdict<T = Verified> {
+    Right(Box<T>),
     Wrong,
     GivenUp(ExitCode),
 }
 
-fn check(args: &Args) -> Result<Verdict> {
-    let is_online = args.source.manifest.is_some()
-        || !args.source.url.is_empty()
-        || args.cache.is_some()
-        || !args.mirrors.urls.is_empty();
-    ensure!(args.follow || !is_online, "--manifest, --url, --cache and --mirror go with --follow");
+fn check(args: &Args) -> Result<Verdict<VerifiedShare>> {
+    ensure!(
+        args.follow || !args.is_online(),
+        "--manifest, --url, --cache and --mirror go with --follow"
+    );
     limit_memory();
     match &args.record {
         Some(dir) if !args.follow => {
             refuse_parent(dir)?;
-            match verify_offline(&here(), dir, args.round)? {
+            match verify_share_offline(
+                &here(),
+                dir,
+                args.round,
+                args.share.unwrap_or(Share::WHOLE),
+            )? {
                 Err(Flaw::Added(name)) if is_litter(&name) => bail!(
                     "a file manager has left {name:?} in {}, which says nothing against the record; remove it, and \
                      run this again",
                     dir.display()
                 ),
-                verdict => conclude(verdict, true, args.output),
+                verdict => conclude(verdict, true, args.output_of_flaws()),
             }
         }
         _ => block_on(follow(args)),
@@ -180,7 +222,7 @@ fn is_litter(path: &str) -> bool {
         || [".ds_store", "thumbs.db", "desktop.ini", ".directory"].contains(&&*name)
 }
 
-fn conclude(verdict: Result<Verified, Flaw>, is_kept: bool, output: Output) -> Result<Verdict> {
+fn conclude<T>(verdict: Result<T, Flaw>, is_kept: bool, output: Output) -> Result<Verdict<T>> {
     match verdict {
         Ok(verified) => Ok(Verdict::Right(Box::new(verified))),
         Err(flaw) => {
@@ -203,15 +245,15 @@ pub fn limit_memory() {
     parmix_crypto::set_root_cache_bytes(ROOT_CACHE_BYTES);
 }
 
-fn read_known(path: &Path) -> Result<Vec<Known>> {
+fn read_known(path: &Path) -> Result<(Vec<Known>, Digest)> {
     let bytes = files::read(path)?;
     let lines = serde_json::Deserializer::from_slice(&bytes).into_iter();
-    lines.collect::<Result<_, _>>().with_context(|| {
+    lines.collect::<Result<_, _>>().map(|known| (known, Digest::of(&bytes))).with_context(|| {
         format!("{} is no list of known inputs; see `parmix verify --help`", path.display())
     })
 }
 
-async fn follow(args: &Args) -> Result<Verdict> {
+async fn follow(args: &Args) -> Result<Verdict<VerifiedShare>> {
     let client =
         args.source.connect(args.round, follow::options(args.answers, &args.mirrors.urls)).await?;
     // Many systems keep /tmp in memory.
@@ -219,21 +261,31 @@ async fn follow(args: &Args) -> Result<Verdict> {
     let keep = args.record.as_deref().map_or(Keep::Nothing { scratch: &scratch }, Keep::In);
     let request = Request { keep, cache: args.cache.as_deref(), answers_only: args.answers };
     let (folder, progress) = (here(), ProgressDisplay::new(client.round().clone())?);
+    let following = async {
+        if let Some(share) = args.share {
+            return follow::follow_share(&client, request, share, |news| progress.show(news)).await;
+        }
+        Ok(match follow::follow(&folder, &client, request, |news| progress.show(news)).await? {
+            Followed::Right(verified) => Followed::Right(Box::new((*verified).into())),
+            Followed::Wrong(flaw) => Followed::Wrong(flaw),
+            Followed::GivenUp(given_up) => Followed::GivenUp(given_up),
+        })
+    };
     let followed = tokio::select! {
-        followed = follow::follow(&folder, &client, request, |news| progress.show(news)) => followed?,
+        followed = following => followed?,
         // Unwinding removes the scratch files.
         _ = tokio::signal::ctrl_c(), if args.record.is_none() => bail!("stopped before the end; nothing was decided"),
     };
     drop(progress);
-    conclude_following(client.round(), followed, args.record.is_some(), args.output)
+    conclude_following(client.round(), followed, args.record.is_some(), args.output_of_flaws())
 }
 
-pub fn conclude_following(
+pub fn conclude_following<T>(
     round: &Round,
-    followed: Followed,
+    followed: Followed<T>,
     is_kept: bool,
     output: Output,
-) -> Result<Verdict> {
+) -> Result<Verdict<T>> {
     match followed {
         Followed::Right(verified) => Ok(Verdict::Right(verified)),
         Followed::Wrong(flaw) => conclude(Err(flaw), is_kept, output),

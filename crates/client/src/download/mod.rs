@@ -30,8 +30,8 @@ use parmix_protocol::{
     result::RoundResult,
 };
 use parmix_record::{
-    Answers, Blobs, Check, Checked, Flaw, Record, Replay, RightResult, Unfinished, Verified,
-    Verifier, Writer, run_as_blobs_arrive,
+    Answers, Blobs, Check, Checked, Flaw, Record, Replay, RightResult, Share, Unfinished, Verified,
+    VerifiedShare, Verifier, Writer, run_as_blobs_arrive,
 };
 use parts::{Parts, off_thread};
 use remixes::Wanted;
@@ -138,7 +138,7 @@ impl Client {
         // People wait for the verdict, and it does not wait for the servers' signatures.
         let mut signed = pin!(maybe_done(self.certain_result()));
         let verified = tokio::select! {
-            verified = self.conclude(followed) => verified?,
+            verified = self.conclude(followed) => whole(verified?),
             never = signed.as_mut().then(|()| std::future::pending()) => never,
         };
         if let Some(Ok(signed)) = signed.take_output() {
@@ -157,11 +157,26 @@ impl Client {
         scratch: &Path,
         tell: impl Fn(Fetched<'_>) + Sync,
     ) -> Result<Verified, Error> {
+        self.stream_share(cache, scratch, Share::WHOLE, tell).await.map(whole)
+    }
+
+    /// As [`stream_record`](Self::stream_record), for one share of the signatures and proofs. It fetches the roll, the
+    /// board, the tallies, and that share's blobs.
+    pub async fn stream_share(
+        &self,
+        cache: Option<&str>,
+        scratch: &Path,
+        share: Share,
+        tell: impl Fn(Fetched<'_>) + Sync,
+    ) -> Result<VerifiedShare, Error> {
         let stream = async |wanted| {
             let dir = tempfile::Builder::new().prefix("parmix-verify-").tempdir_in(scratch);
             let dir =
                 dir.map_err(|error| parmix_record::Error::Io { path: scratch.into(), error })?;
-            Ok((self.follow_from(wanted, cache, dir.path(), Keep::Nothing, &tell).await?, dir))
+            Ok((
+                self.follow_from(wanted, cache, dir.path(), Keep::Nothing(share), &tell).await?,
+                dir,
+            ))
         };
         let (followed, _holds_the_tallies) = self.through_remixes(stream).await?;
         self.conclude(followed).await
@@ -189,7 +204,9 @@ impl Client {
         keep: Keep,
         tell: impl Fn(Fetched<'_>) + Sync,
     ) -> Result<Followed, Error> {
-        let writer = self.open(parts, dir, wanted, Verifier::with_state).await?;
+        let share = if let Keep::Nothing(share) = keep { share } else { Share::WHOLE };
+        let verifier = move |state, roll| Verifier::of_share(state, roll, share);
+        let writer = self.open(parts, dir, wanted, verifier).await?;
         let writer = if keep == Keep::Record { writer } else { writer.without_record() };
 
         let (blobs, count, early) = (writer.blobs(), &Count::new(&tell), &EarlyVerdict::default());
@@ -230,12 +247,23 @@ impl Client {
             Either::Left((writer, check_all)) => (writer, check_all.await?),
             Either::Right((checked, board)) => (board.await?, checked),
         };
+        let progress = writer.progress();
+        if share != Share::WHOLE
+            && progress.stage() != Stage::Aborted
+            && let Some(mix) = progress.mix()
+        {
+            try_join_all(mix.outputs().filter_map(|(batch, _)| mix.tally(batch)).map(obtain))
+                .await?;
+        }
         Ok(Followed { writer, checked })
     }
 
-    async fn conclude(&self, Followed { writer, checked }: Followed) -> Result<Verified, Error> {
+    async fn conclude(
+        &self,
+        Followed { writer, checked }: Followed,
+    ) -> Result<VerifiedShare, Error> {
         let verified = off_thread(move || writer.finish(&checked)).await?;
-        let result = verified.result().clone();
+        let result = verified.if_all_pass().result().clone();
         let right = off_thread(move || RightResult::new(&result)).await;
         let served = timeout(RESULT_WAIT, self.check_served(&right)).await;
         served.unwrap_or(Ok(())).map_err(parmix_record::Error::Flaw)?;
@@ -280,7 +308,7 @@ impl Client {
         parts: &Parts<'_>,
         dir: &Path,
         wanted: Wanted,
-        new_replay: fn(State, Roll) -> R,
+        new_replay: impl Fn(State, Roll) -> R + Send + 'static,
     ) -> Result<Writer<R>, Error> {
         let (dir, round, papers) = (dir.to_owned(), self.round().clone(), parts.papers().await?);
         let answers_only = self.0.options.answers_only;
@@ -299,6 +327,10 @@ impl Client {
         parts.roll(record.roll()).await?;
         Ok(off_thread(move || Writer::open(record, new_replay)).await?)
     }
+}
+
+fn whole(verified: VerifiedShare) -> Verified {
+    verified.into_whole().expect("the caller asked for all the work")
 }
 
 /// A record whose blocks are all written and whose proofs are all checked.

@@ -2,7 +2,7 @@
 
 use parking_lot::Mutex;
 use parmix_protocol::Blob;
-use parmix_record::{Check, Readers};
+use parmix_record::{Check, Readers, Share};
 use tokio::sync::{
     Semaphore,
     mpsc::{self, UnboundedReceiver},
@@ -16,7 +16,8 @@ const MAX_OPEN_CHECKS: usize = 16;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Keep {
     Record,
-    Nothing,
+    /// Only then can the verifier do a mere share of the work.
+    Nothing(Share),
 }
 
 pub(super) struct Window {

@@ -12,7 +12,7 @@ use parmix_api::Status;
 use parmix_client::{Client, Fetched, GivenUp, NodeError, Options};
 use parmix_crypto::RoundId;
 use parmix_protocol::{Round, Stage, chain::Extent};
-use parmix_record::{Error, Flaw, Part, Size, Verified};
+use parmix_record::{Error, Flaw, Part, Share, Size, Verified, VerifiedShare};
 use tokio::time::sleep;
 
 use crate::Folder;
@@ -35,8 +35,8 @@ pub enum Keep<'a> {
     Nothing { scratch: &'a Path },
 }
 
-pub enum Followed {
-    Right(Box<Verified>),
+pub enum Followed<T = Verified> {
+    Right(Box<T>),
     Wrong(Flaw),
     GivenUp(GivenUp),
 }
@@ -67,20 +67,55 @@ pub async fn follow(
         );
     }
     folder.say(forecast(client.round(), answers_only, matches!(keep, Keep::In(_))));
-    let (has_answers, has_ended) = (AtomicBool::new(false), AtomicBool::new(false));
-    let show = |news: Fetched<'_>| {
-        if let Fetched::Blocks { stage, .. } = news {
-            has_answers.fetch_or(stage >= Stage::AnswersPublished, Relaxed);
-            has_ended.fetch_or(stage >= Stage::Published, Relaxed);
-        }
-        show(news);
-    };
+    let reached = Reached::default();
+    let show = |news: Fetched<'_>| show(reached.note(news));
     let download = async {
         match keep {
             Keep::In(dir) => client.follow_record(cache, dir, show).await,
             Keep::Nothing { scratch } => client.stream_record(cache, scratch, show).await,
         }
     };
+    unless_given_up(client, download, &reached, answers_only).await
+}
+
+/// As [`follow`], for one share of the work.
+pub async fn follow_share(
+    client: &Client,
+    Request { keep, cache, answers_only }: Request<'_>,
+    share: Share,
+    show: impl Fn(Fetched<'_>) + Sync,
+) -> Result<Followed<VerifiedShare>> {
+    let Keep::Nothing { scratch } = keep else {
+        bail!("a share fetches only part of the record, and keeps none; leave out the folder")
+    };
+    let reached = Reached::default();
+    let download = client.stream_share(cache, scratch, share, |news| show(reached.note(news)));
+    unless_given_up(client, download, &reached, answers_only).await
+}
+
+/// How far the certified board has come.
+#[derive(Default)]
+struct Reached {
+    has_answers: AtomicBool,
+    has_ended: AtomicBool,
+}
+
+impl Reached {
+    fn note<'a>(&self, news: Fetched<'a>) -> Fetched<'a> {
+        if let Fetched::Blocks { stage, .. } = news {
+            self.has_answers.fetch_or(stage >= Stage::AnswersPublished, Relaxed);
+            self.has_ended.fetch_or(stage >= Stage::Published, Relaxed);
+        }
+        news
+    }
+}
+
+async fn unless_given_up<T>(
+    client: &Client,
+    download: impl Future<Output = Result<T, parmix_client::Error>>,
+    Reached { has_answers, has_ended }: &Reached,
+    answers_only: bool,
+) -> Result<Followed<T>> {
     let abandonment = async {
         let mut given_up = wait_for(client).await;
         // A certified ending counts for more than anybody's word, and so do certified answers.
@@ -146,7 +181,23 @@ pub fn verify_offline(
     dir: &Path,
     round: Option<RoundId>,
 ) -> Result<Result<Verified, Flaw>> {
-    let verdict = parmix_record::verify(dir, round, |part, done, all| {
+    with_progress(folder, |progress| parmix_record::verify(dir, round, progress))
+}
+
+pub fn verify_share_offline(
+    folder: &Folder,
+    dir: &Path,
+    round: Option<RoundId>,
+    share: Share,
+) -> Result<Result<VerifiedShare, Flaw>> {
+    with_progress(folder, |progress| parmix_record::verify_share(dir, round, share, progress))
+}
+
+fn with_progress<T>(
+    folder: &Folder,
+    verify: impl FnOnce(&(dyn Fn(Part, u64, u64) + Sync)) -> Result<T, Error>,
+) -> Result<Result<T, Flaw>> {
+    let verdict = verify(&|part, done, all| {
         folder.advance(if part == Part::Board { "blocks" } else { "proofs" }, done, all);
     });
     // A flaw ends the work early.

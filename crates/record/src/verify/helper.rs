@@ -11,16 +11,7 @@ use parmix_protocol::{
     store::{InputStore, StoreError},
 };
 
-use super::check::Job;
-
-/// One of several equal parts of the work.
-#[derive(Clone, Copy, Debug)]
-pub struct Share {
-    /// Which part, from 0.
-    pub index: usize,
-    /// How many there are.
-    pub count: usize,
-}
+use super::{check::Job, share::Share};
 
 /// Authenticates a share of the entries, and checks the proofs that it is given.
 pub struct Helper {

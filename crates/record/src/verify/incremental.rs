@@ -14,7 +14,10 @@ use parmix_protocol::{
 };
 use tokio::sync::watch;
 
-use super::check::{Check, Checked};
+use super::{
+    check::{Check, Checked},
+    share::Share,
+};
 use crate::{
     Error, Flaw, Signer,
     folder::{Files, Folder, named},
@@ -29,6 +32,7 @@ use crate::{
 pub struct Verifier {
     roll: Roll,
     state: State,
+    pub(crate) share: Share,
     handed_out: BTreeSet<OfferId>,
     /// The first forged entry found. `state` is then ahead of what was checked, so this verifier must never
     /// succeed.
@@ -46,9 +50,14 @@ impl Verifier {
 
     /// A verifier on a state that has applied no block.
     pub fn with_state(state: State, roll: Roll) -> Self {
+        Self::of_share(state, roll, Share::WHOLE)
+    }
+
+    /// The same, for one share of the entries and offers. Unless that is all of them, it never concludes.
+    pub fn of_share(state: State, roll: Roll, share: Share) -> Self {
         assert_eq!(state.height(), 0, "blocks that were applied before would go unchecked");
         let (handed_out, forgery, with_helpers, early_is_dropped) = Default::default();
-        Self { roll, state, handed_out, forgery, with_helpers, early_is_dropped }
+        Self { roll, state, share, handed_out, forgery, with_helpers, early_is_dropped }
     }
 
     /// After the last block of `folder`, checks that a record ends there, and that the folder holds just that.
@@ -66,7 +75,8 @@ impl Verifier {
         reached: impl Fn(u64) + Sync,
     ) -> Result<(), Error> {
         replay(&mut self.state, blocks, |stretch| {
-            authenticate(&self.roll, stretch).map_err(|flaw| remember(&mut self.forgery, flaw))?;
+            authenticate(&self.roll, stretch, self.share)
+                .map_err(|flaw| remember(&mut self.forgery, flaw))?;
             reached(stretch.height);
             Ok(())
         })
@@ -94,7 +104,8 @@ impl Verifier {
     /// Authenticates what it had left to helpers. A helper names no flaw, so this is how one is found.
     pub fn authenticate_alone(&mut self) -> Result<(), Error> {
         for stretch in std::mem::take(&mut self.with_helpers) {
-            authenticate(&self.roll, &stretch).map_err(|flaw| remember(&mut self.forgery, flaw))?;
+            authenticate(&self.roll, &stretch, self.share)
+                .map_err(|flaw| remember(&mut self.forgery, flaw))?;
         }
         Ok(())
     }
@@ -115,7 +126,9 @@ impl Verifier {
         self.early_is_dropped.send_replace(progress.dropped_mix().is_some());
         let Some(mix) = progress.mix().cloned().map(Arc::new) else { return Vec::new() };
         let mut checks = Vec::new();
-        for id in progress.recorded().into_iter().map(Offered::id) {
+        for id in
+            progress.recorded().into_iter().map(Offered::id).filter(|&id| self.share.has_offer(id))
+        {
             let is_comment = mix.track_of(id.task.batch()).name() == Track::Comments;
             if !(answers_only && is_comment) && self.handed_out.insert(id) {
                 checks.push(Check::new(
@@ -132,12 +145,19 @@ impl Verifier {
     /// Succeeds if the round has ended, and `checked` shows that every accepted offer is right and every
     /// convicted one wrong. Otherwise gives the first flaw, in the order of the specification.
     pub fn conclude(&self, checked: &[Checked]) -> Result<(), Flaw> {
+        if self.share != Share::WHOLE {
+            return Err(Flaw::Missing("the work of the other shares".into()));
+        }
+        self.conclude_share(checked)
+    }
+
+    pub(crate) fn conclude_share(&self, checked: &[Checked]) -> Result<(), Flaw> {
         self.forgery.clone().map_or(Ok(()), Err)?;
         if let Some(stretch) = self.with_helpers.first() {
             return Err(Flaw::Missing(format!("the check of block {}", stretch.height)));
         }
         require_ending(&self.state)?;
-        judge_all(self.state.progress(), checked)
+        judge_all(self.state.progress(), checked, self.share)
     }
 
     /// With comments apart, the answers' part of the round, once the board has all of it.
@@ -145,7 +165,8 @@ impl Verifier {
     /// There is none if a remix has replaced some of its offers before their checks were handed out, as when both are
     /// in one block. Such answers may well be right, but no check will ever show it.
     pub fn answers(&self) -> Option<Answers> {
-        let is_authentic = self.forgery.is_none() && self.with_helpers.is_empty();
+        let is_authentic =
+            self.share == Share::WHOLE && self.forgery.is_none() && self.with_helpers.is_empty();
         let progress = self.state.progress();
         let (answers, mix) = (progress.answers()?, progress.mix()?);
         let has_check = |id| self.handed_out.contains(&id) || mix.offer(id).is_some();
@@ -161,7 +182,7 @@ pub struct Answers(Arc<Progress>, usize);
 impl Answers {
     /// As [`Verifier::conclude`], for the answers alone.
     pub fn conclude(&self, checked: &[Checked]) -> Result<(), Flaw> {
-        judge_all(&self.0, checked)
+        judge_all(&self.0, checked, Share::WHOLE)
     }
 
     /// Their result, if `checked` shows every one of their offers to be as the board says.
@@ -179,13 +200,18 @@ impl Answers {
     }
 }
 
-fn judge_all(progress: &Progress, checked: &[Checked]) -> Result<(), Flaw> {
+fn judge_all(progress: &Progress, checked: &[Checked], share: Share) -> Result<(), Flaw> {
     let Some(mix) = progress.mix() else { return Ok(()) };
     let checked: BTreeMap<_, _> = checked.iter().map(|it| (it.offer(), it)).collect();
-    progress.recorded().into_iter().try_for_each(|offered| {
-        let unchecked = || Flaw::Missing(format!("the check of {}", offered.id()));
-        checked.get(&(offered.id(), offered.digest())).ok_or_else(unchecked)?.judge(mix, offered)
-    })
+    progress.recorded().into_iter().filter(|offered| share.has_offer(offered.id())).try_for_each(
+        |offered| {
+            let unchecked = || Flaw::Missing(format!("the check of {}", offered.id()));
+            checked
+                .get(&(offered.id(), offered.digest()))
+                .ok_or_else(unchecked)?
+                .judge(mix, offered)
+        },
+    )
 }
 
 impl Replay for Verifier {
@@ -214,14 +240,15 @@ fn remember(forgery: &mut Option<Flaw>, flaw: Flaw) -> Error {
     }
 }
 
-fn authenticate(roll: &Roll, stretch: &Stretch) -> Result<(), Flaw> {
-    let entries = Vec::from_iter(stretch.entries.iter().map(|(_, entry)| entry));
+fn authenticate(roll: &Roll, stretch: &Stretch, share: Share) -> Result<(), Flaw> {
+    let own = Vec::from_iter(stretch.entries.iter().filter(|(place, _)| share.has_entry(*place)));
+    let entries = Vec::from_iter(own.iter().map(|(_, entry)| entry));
     let forged =
         stretch.after.as_ref().and_then(|after| Entry::first_forged(&entries, roll, after));
     let Some((at, why)) = forged else {
         return Ok(());
     };
-    let (place, entry) = stretch.entries.get(at).expect("it is one of these");
+    let (place, entry) = own.get(at).expect("it is one of these");
     let is_signed = matches!(why, Invalid::Refused(Reason::BadPoint | Reason::BadProof));
     let signer = entry.submission().filter(|_| is_signed).map(|it| Signer::Member(it.member()));
     Err(Flaw::Entry { place: *place, signer, why })

@@ -10,13 +10,14 @@ mod incremental;
 mod outline;
 mod result;
 mod run;
+mod share;
 mod spent;
 
 use std::{path::Path, sync::Arc};
 
 use bytes::Bytes;
 pub use check::{Check, Checked, Job};
-pub use helper::{Helper, NoInputs, Share};
+pub use helper::{Helper, NoInputs};
 pub use incremental::{Answers, Verifier};
 pub use outline::Outline;
 use parmix_crypto::{BatchId, Digest, MemberId, RoundId};
@@ -28,15 +29,10 @@ pub use result::{RightResult, check_result_file};
 pub use run::run_as_blobs_arrive;
 use run::run_in_order;
 use serde::Serialize;
+pub use share::{Share, Verified, VerifiedShare};
 pub use spent::Readers;
 
 use crate::{Error, Flaw, Record, folder::Folder, replay::Replay};
-
-/// A record that passed every check.
-pub struct Verified {
-    pub(crate) record: Record,
-    pub(crate) result: RoundResult,
-}
 
 /// The long parts of verification.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,6 +54,16 @@ pub fn verify(
     expected: Option<RoundId>,
     progress: impl Fn(Part, u64, u64) + Sync,
 ) -> Result<Verified, Error> {
+    Ok(verify_share(dir, expected, Share::WHOLE, progress)?.verified)
+}
+
+/// As [`verify`], for one share of the signatures and proofs.
+pub fn verify_share(
+    dir: &Path,
+    expected: Option<RoundId>,
+    share: Share,
+    progress: impl Fn(Part, u64, u64) + Sync,
+) -> Result<VerifiedShare, Error> {
     let folder = Folder::new(dir)?;
     let round = folder.round();
     // The id is compared first, so that a false record gains nothing by claiming another version.
@@ -73,18 +79,19 @@ pub fn verify(
     }
     let round = Arc::new(round?);
     let (roll, blocks) = (folder.roll(&round)?, folder.board(&round)?);
-    let mut verifier = Verifier::with_state(folder.new_state(&round)?.record_from(u64::MAX), roll);
+    let mut verifier =
+        Verifier::of_share(folder.new_state(&round)?.record_from(u64::MAX), roll, share);
     let height = blocks.size_hint().0 as u64;
     verifier.extend(blocks, |reached| progress(Part::Board, reached, height))?;
     verifier.end_board_of(&folder)?;
     let checks = verifier.new_checks();
     let done = |done| progress(Part::Proofs, done, checks.len() as u64);
-    verifier.conclude(&run_in_order(&checks, |blob| folder.unchecked_blob(blob), done)?)?;
+    verifier.conclude_share(&run_in_order(&checks, |blob| folder.unchecked_blob(blob), done)?)?;
 
     let record = Record { folder, state: verifier.into_state() };
     let result = record.result()?;
     check_result_file(&record.folder, &result)?;
-    Ok(Verified { record, result })
+    Ok(VerifiedShare { share, verified: Verified { record, result } })
 }
 
 /// Checks a record that is not in a folder, as [`verify`] checks a folder.
