@@ -1,15 +1,15 @@
 # Each target installs what it needs; see scripts/install.sh.
 .PHONY: demo release dist check test soak lint structure licences test-quick test-release test-clusters test-logic \
-	test-backends test-taint test-verifier test-promises test-models test-web test-audit test-known-issues \
+	test-backends test-taint test-verifier test-promises test-models test-web test-console test-audit test-known-issues \
 	check-promises check-dist check-arm mutations web wasm test-wasm bins built-tests
 TARGET := $(or $(CARGO_TARGET_DIR),target)
 export PATH := $(HOME)/.cargo/bin:$(abspath $(TARGET))/tools/node/bin:$(PATH):$(abspath $(TARGET))/tools/bin
 
-# `make demo N=200000` is the large one. `make demo OPEN=1` lets you vote; MINUTES says for how long.
+# `make demo N=200000` is the large one. `make demo OPEN=1` lets you vote, for MINUTES, and opens the console.
 demo: need-rust
 	cargo build --release --locked
 	$(TARGET)/release/parmix-lab demo \
-		$(if $(N),--submissions $(N)) $(if $(OPEN),--open $(MINUTES))
+		$(if $(N),--submissions $(N)) $(if $(OPEN),--console --open $(MINUTES))
 
 # `parmix` as it is released. Built alone, it gets none of the features that only the lab turns on.
 release: need-rust
@@ -29,7 +29,7 @@ YIELDING := nice -n 19
 test: $(addprefix need-,rust lints curl nginx exim pebble debhelper python deny nextest tlc node z3 valgrind chromium firefox)
 	-@scripts/install.sh wasm
 	$(MAKE) $(SIDE_BY_SIDE) built-tests lint release structure licences web/node_modules/.package-lock.json
-	$(MAKE) $(SIDE_BY_SIDE) test-clusters test-web test-audit test-promises test-verifier \
+	$(MAKE) $(SIDE_BY_SIDE) test-clusters test-web test-console test-audit test-promises test-verifier \
 		test-logic test-models test-taint test-backends test-release test-wasm
 
 # Many seeds of random faults; PARMIX_SEEDS and BOARD_SEEDS ask for more. Then the audit page on the whole corpus, or with
@@ -101,6 +101,9 @@ test-models: need-python need-tlc
 
 test-web: bins web/node_modules/.package-lock.json need-chromium need-firefox
 	cd web && npm test
+
+test-console: bins web/node_modules/.package-lock.json need-chromium
+	cd web && npm run test:console
 
 # The audit page on the conformance corpus, in two browsers. All of it takes half an hour of CPU, so this takes every
 # eighth record unless you say EVERY=1.

@@ -33,6 +33,7 @@ const PAGES = {
 <!-- That includes wasi-libc (MIT), and the crates that parmix's own notices list. -->\n`,
   },
   public: { style: "src/public/style.css", connect: "'self'", head: "" },
+  console: { style: "src/console/style.css", connect: "'self'", head: "" },
 };
 
 type Name = keyof typeof PAGES;

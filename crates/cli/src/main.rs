@@ -13,6 +13,7 @@ macro_rules! eprintln {
 
 mod advice;
 mod chair;
+mod console;
 mod exit;
 mod issuer;
 mod member;
@@ -40,6 +41,8 @@ enum Command {
     Organiser(organiser::Command),
     #[command(flatten)]
     Issuer(issuer::Command),
+    /// Organiser: serve the web console, in which officers, clerks and a chair work with no commands
+    Console(console::Args),
     /// Chair: call a meeting's votes, close them, and show their results
     #[command(subcommand)]
     Chair(chair::Command),
@@ -58,6 +61,7 @@ fn main() -> ExitCode {
         Command::Observer(command) => command.run(),
         Command::Organiser(command) => command.run(),
         Command::Issuer(command) => command.run(),
+        Command::Console(args) => console::run(args),
         Command::Chair(command) => command.run(),
         Command::Operator(command) => command.run(),
         Command::Completions { shell } => {

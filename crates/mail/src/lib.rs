@@ -46,8 +46,9 @@ pub enum Fate {
 }
 
 /// How many letters met each [`Fate`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, utoipa::ToSchema)]
 #[allow(missing_docs)]
+#[schema(as = Mailed)]
 pub struct Summary {
     pub sent: u64,
     pub sent_before: u64,

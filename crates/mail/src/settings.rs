@@ -8,8 +8,9 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 /// Everything but the password, which belongs in no file.
-#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+#[derive(Clone, Debug, Default, Deserialize, Serialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
+#[schema(as = MailSettings)]
 pub struct Settings {
     /// The server's name, which its certificate must bear.
     pub server: String,
@@ -25,15 +26,18 @@ pub struct Settings {
     /// Where members' answers go, if not to `from`.
     pub reply_to: Option<String>,
     /// The most mails to offer in a minute. By default, 300.
+    #[schema(value_type = Option<u32>)]
     pub per_minute: Option<NonZeroU32>,
     /// The most connections at once. By default, 2.
+    #[schema(value_type = Option<u8>)]
     pub connections: Option<NonZeroU8>,
     /// A PEM file of authorities to trust, beside the system's.
+    #[schema(value_type = Option<String>)]
     pub certificates: Option<PathBuf>,
 }
 
 /// How the connection is encrypted. If that fails, nothing is sent.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, Serialize, utoipa::ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Security {
     /// TLS after the greeting, usually on port 587.

@@ -25,7 +25,7 @@ use crate::{
     plan::Vote,
 };
 
-const VOTES: &str = "votes";
+pub const VOTES: &str = "votes";
 /// The least window runs from the real opening, which waits for the round's key.
 const OPENING_SLACK_MS: u64 = 5000;
 /// The notice runs from the block that holds the close.
@@ -54,7 +54,7 @@ pub struct Closed {
 }
 
 /// How the latest vote stands, as T + 1 servers say.
-#[derive(Serialize)]
+#[derive(Serialize, utoipa::ToSchema)]
 pub struct State {
     pub number: u32,
     pub round: RoundId,

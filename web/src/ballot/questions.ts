@@ -11,10 +11,9 @@ import {
   seatsOf,
 } from "../protocol/api.ts";
 import { localQuestions } from "../protocol/form.ts";
-import { type Child, fill, h } from "../ui/dom.ts";
+import { type Child, actions, fill, h } from "../ui/dom.ts";
 import { majorityOf, reservedOf } from "../ui/outcome.ts";
 import { optionTitle, prose, spoken, words } from "../ui/wording.ts";
-import { actions } from "../member/screen.ts";
 import { t } from "../member/text.ts";
 import { commentField, fits } from "./comment.ts";
 import { commentCrowd, commonIntro, localIntro } from "./crowd.ts";

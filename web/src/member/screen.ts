@@ -4,7 +4,7 @@ import { attempt } from "../crypto/bytes.ts";
 import type { PublicKey } from "../crypto/encryption.ts";
 import type { Servers } from "../net/servers.ts";
 import type { Text } from "../protocol/api.ts";
-import { type Child, type Tone, button, fill, h } from "../ui/dom.ts";
+import { type Child, actions, type Tone, button, fill, h } from "../ui/dom.ts";
 import { masthead } from "../ui/masthead.ts";
 import { prose } from "../ui/wording.ts";
 import { droppedTap, settle } from "./settling.ts";
@@ -137,7 +137,7 @@ export function restate(standing: Standing | undefined): void {
 const helpCard = () =>
   help !== undefined && h("section", { class: "help" }, h("h2", {}, t("help")), prose(help));
 
-export const actions = (...buttons: Child[]) => h("div", { class: "actions" }, buttons);
+export { actions };
 
 export const working = (text: string) => h("p", { class: "working" }, text);
 

@@ -27,6 +27,8 @@ export function button(look: "primary" | "plain", label: string, act: () => void
   return h("button", { type: "button", class: look, click: () => act() }, label);
 }
 
+export const actions = (...buttons: Child[]) => h("div", { class: "actions" }, buttons);
+
 export type Tone = "calm" | "good" | "warn" | "bad";
 
 export const note = (tone: Tone, ...children: Child[]) =>

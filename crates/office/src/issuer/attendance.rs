@@ -25,7 +25,7 @@ pub struct Attendance {
 }
 
 /// The turnout of one constituency.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, utoipa::ToSchema)]
 pub struct Attended {
     /// As in the members' list. It is empty if there are no constituencies.
     pub name: String,

@@ -7,7 +7,7 @@ use std::io::Write;
 use anyhow::{Context, Result};
 use parmix_client::{Client, Fetched};
 use parmix_crypto::RoundId;
-use parmix_protocol::{Stage, result::Outcome};
+use parmix_protocol::{Round, Stage, ballot::Kind, result::Outcome};
 use parmix_record::{Record, Verified, export};
 use parmix_server::{durable::create_dir_durably, unix_ms};
 use serde::Serialize;
@@ -22,7 +22,7 @@ use crate::{
     plan::Plan,
     result::{
         added::{self, Added},
-        declare::{self, Item},
+        declare::{self, Item, Sentence},
         follow::{self, Followed, Keep, Request},
         report,
         words::Words,
@@ -37,6 +37,7 @@ pub enum Ending {
     /// The record is right, and these `files` are in the folder `result`.
     Written {
         files: Vec<String>,
+        questions: Vec<Declared>,
         /// The whole result.
         words: String,
         /// A line for each question that has a rule.
@@ -51,6 +52,37 @@ pub enum Ending {
     GivenUp { is_forked: bool },
 }
 
+/// One question's result, with any votes that were counted by hand.
+#[derive(Serialize, utoipa::ToSchema)]
+pub struct Declared {
+    title: String,
+    /// Set for a local question.
+    constituency: Option<String>,
+    outcome: Option<Sentence>,
+    /// Whether the votes are only first preferences.
+    is_ranked: bool,
+    options: Vec<String>,
+    /// For each option. There are none if the question was never opened.
+    votes: Vec<u64>,
+    /// The ballots that chose something.
+    chose: u64,
+}
+
+impl Declared {
+    fn of(round: &Round, item: &Item<'_>) -> Self {
+        let counts = item.last().map(|decided| &decided.counts);
+        Self {
+            title: item.question.title.to_string(),
+            constituency: item.constituency.map(|id| declare::names(round, &[id])),
+            outcome: item.outcome(),
+            is_ranked: matches!(item.question.kind, Kind::Ranked { .. }),
+            options: item.question.options.iter().map(|it| it.title.to_string()).collect(),
+            votes: counts.map(|counts| counts.tally.counts.clone()).unwrap_or_default(),
+            chose: counts.map_or(0, |counts| counts.chose()),
+        }
+    }
+}
+
 /// A verified record, with the votes that were counted by hand.
 pub struct Declaration {
     pub verified: Box<Verified>,
@@ -60,8 +92,8 @@ pub struct Declaration {
 /// [`verify`], and then write the [`Declaration`].
 pub fn finish(folder: &Folder) -> Result<Ending> {
     let show = |news: Fetched<'_>| match news {
-        Fetched::Blobs { done, total } => folder.advance("bytes", done, total),
-        Fetched::Proofs { done, total } => folder.advance("proofs", done, total),
+        Fetched::Blobs { done, total } => folder.advance("Fetching the record", done, total),
+        Fetched::Proofs { done, total } => folder.advance("Checking the proofs", done, total),
         _ => {}
     };
     let declaration = match verify(folder, &[], show)? {
@@ -75,6 +107,7 @@ pub fn finish(folder: &Folder) -> Result<Ending> {
     let words = Words(verified.record().round(), verified.result(), &items);
     Ok(Ending::Written {
         files: declaration.write(folder)?,
+        questions: items.iter().map(|item| Declared::of(verified.record().round(), item)).collect(),
         outcomes: words.outcomes().to_string(),
         words: words.to_string(),
         is_aborted: declaration.is_aborted(),

@@ -90,7 +90,7 @@ pub struct Ready {
     _turn: Turn,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, utoipa::ToSchema)]
 pub struct NodeAnswer {
     pub node: NodeId,
     pub name: String,

@@ -20,7 +20,7 @@ use crate::{
     plan::Plan,
 };
 
-#[derive(Serialize)]
+#[derive(Serialize, utoipa::ToSchema)]
 pub struct Approvals {
     /// The round or the series.
     pub id: Digest,
@@ -35,7 +35,7 @@ pub struct Approvals {
     pub standing: Option<Standing>,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, utoipa::ToSchema)]
 pub struct Turnout {
     pub stage: Stage,
     pub open_ms: u64,

@@ -56,7 +56,7 @@ pub struct Decided {
 }
 
 /// An outcome for people: a few words, and then the numbers behind them.
-#[derive(Serialize)]
+#[derive(Serialize, utoipa::ToSchema)]
 pub struct Sentence {
     pub headline: String,
     pub reason: String,

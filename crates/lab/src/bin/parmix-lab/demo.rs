@@ -18,7 +18,10 @@ use parmix_protocol::{Evidence, OfferId, Offered, Task};
 use parmix_record::Record;
 use serde_json::json;
 
-use crate::page_hosts::{GUESTS, PageHosts};
+use crate::{
+    page_hosts::{GUESTS, PageHosts},
+    playground::Playground,
+};
 
 /// Above this size, eleven copies of the record would cost more time and disk than the vote.
 const MOST_MIRRORED: u32 = 20_000;
@@ -33,6 +36,9 @@ pub struct Args {
     /// Keep the round open for this many minutes, and print links with which to vote in it
     #[arg(long, value_name = "MINUTES", num_args = 0..=1, default_missing_value = "3")]
     open: Option<f64>,
+    /// Also open the officer's console, with servers of its own, on which to hold a vote yourself
+    #[arg(long, requires = "open")]
+    console: bool,
     /// Ask no questions: members send anonymous messages
     #[arg(long)]
     messages: bool,
@@ -44,7 +50,8 @@ pub struct Args {
     out: PathBuf,
 }
 
-pub fn run(Args { submissions, open, messages, meeting, out }: Args) -> Result<ExitCode> {
+pub fn run(Args { submissions, open, console, messages, meeting, out }: Args) -> Result<ExitCode> {
+    let _playground = console.then(|| Playground::open(&out)).transpose()?;
     // The closing surge then stays within what this machine can take in.
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let least_window_s = (f64::from(submissions) / (70 * cores.min(32)) as f64).max(6.0).ceil();

@@ -5,6 +5,7 @@ mod demo;
 mod exit;
 mod meeting;
 mod page_hosts;
+mod playground;
 mod rehearse;
 mod workload;
 

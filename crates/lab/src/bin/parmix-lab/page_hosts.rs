@@ -28,17 +28,20 @@ impl PageHosts {
         Ok(hosts)
     }
 
-    fn new() -> Result<Self> {
+    pub fn new() -> Result<Self> {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         Ok(Self { runtime, ports: Ports::default() })
     }
 
-    /// Returns the page's address.
     fn serve(&mut self, page: Page, rehearsal: &Rehearsal) -> Result<String> {
+        self.host(static_page(page.build(&rehearsal.basis(), &Extras::default())))
+    }
+
+    /// Returns the site's address.
+    pub fn host(&mut self, router: axum::Router) -> Result<String> {
         let address = self.ports.reserve()?;
         let listener = self.runtime.block_on(TcpListener::bind(address))?;
-        let router = static_page(page.build(&rehearsal.basis(), &Extras::default()));
         self.runtime.spawn(axum::serve(listener, router).into_future());
         Ok(format!("http://{address}/"))
     }

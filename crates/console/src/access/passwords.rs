@@ -1,0 +1,89 @@
+//! Hashing and checking passwords, at a limited rate.
+
+use std::{num::NonZeroU32, sync::Arc};
+
+use anyhow::anyhow;
+use argon2::{Argon2, PasswordHasher, PasswordVerifier};
+use axum::http::StatusCode;
+use governor::{DefaultKeyedRateLimiter, Quota, RateLimiter};
+use tokio::sync::Semaphore;
+
+use super::{
+    people::{Account, folded},
+    token::{Fingerprint, new_token},
+};
+use crate::problem::Problem;
+
+const MIN_CHARS: usize = 12;
+const ATTEMPTS_AT_ONCE: NonZeroU32 = NonZeroU32::new(10).expect("it is not zero");
+const ATTEMPTS_PER_HOUR: NonZeroU32 = NonZeroU32::new(60).expect("it is not zero");
+/// Each hash takes 19 MiB and a core.
+const MAX_HASHING: usize = 2;
+
+pub struct Passwords {
+    /// By name, whether or not anybody has it, so that a refusal does not show who works here.
+    attempts: DefaultKeyedRateLimiter<Fingerprint>,
+    hashing: Arc<Semaphore>,
+    /// Checked for a name that nobody has, so that the answer takes as long.
+    decoy_hash: String,
+}
+
+impl Passwords {
+    pub fn new() -> anyhow::Result<Self> {
+        let quota = Quota::per_hour(ATTEMPTS_PER_HOUR).allow_burst(ATTEMPTS_AT_ONCE);
+        Ok(Self {
+            attempts: RateLimiter::keyed(quota),
+            hashing: Semaphore::new(MAX_HASHING).into(),
+            decoy_hash: hash(&new_token()?)?,
+        })
+    }
+
+    pub async fn hash(&self, password: String) -> Result<String, Problem> {
+        if password.chars().count() < MIN_CHARS {
+            return Err(Problem::invalid(format!(
+                "Choose a password of {MIN_CHARS} characters or more. A few words will do."
+            )));
+        }
+        Ok(self.in_turn(move || hash(&password)).await??)
+    }
+
+    /// Gives `account` back if this is its password.
+    pub async fn check(
+        &self,
+        name: &str,
+        password: String,
+        account: Option<Account>,
+    ) -> Result<Account, Problem> {
+        self.attempts.retain_recent();
+        if self.attempts.check_key(&Fingerprint::of(&folded(name))).is_err() {
+            return Err(Problem::new(
+                StatusCode::TOO_MANY_REQUESTS,
+                "Too many attempts for this name. Wait a minute, and try again.",
+            ));
+        }
+        let hash = account.as_ref().map_or(&self.decoy_hash, |it| &it.password_hash).clone();
+        let verify = move || Argon2::default().verify_password(password.as_bytes(), hash.as_str());
+        match (self.in_turn(verify).await?, account) {
+            (Ok(()), Some(account)) => Ok(account),
+            _ => Err(Problem::invalid("The name or the password is wrong.")),
+        }
+    }
+
+    async fn in_turn<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> anyhow::Result<T> {
+        // The thread holds the permit, since it goes on when a caller hangs up.
+        let permit = self.hashing.clone().acquire_owned().await?;
+        let held = move || {
+            let _permit = permit;
+            work()
+        };
+        Ok(tokio::task::spawn_blocking(held).await?)
+    }
+}
+
+fn hash(password: &str) -> anyhow::Result<String> {
+    let hash = Argon2::default().hash_password(password.as_bytes());
+    Ok(hash.map_err(|error| anyhow!("cannot hash the password: {error}"))?.to_string())
+}

@@ -1,0 +1,275 @@
+//! Long work. It runs on a thread of its own, so it goes on when a tab is closed.
+//!
+//! Every step of a vote can safely be run again. So a job keeps no checkpoint: its file says only that it began, and how it
+//! ended. One that began and never ended was interrupted, and the page says to press its button again.
+
+use std::{
+    collections::BTreeMap,
+    panic::{AssertUnwindSafe, catch_unwind},
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Result, anyhow};
+use parking_lot::{Condvar, Mutex};
+use parmix_server::{
+    durable::{create_dir_durably, remove_durably},
+    unix_ms,
+};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{advice, problem::Problem, stored};
+
+/// A question that nobody answers holds the folder's lock. After this long the answer is no.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(3600);
+const MAX_REMARKS: usize = 200;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum JobState {
+    Running,
+    Done,
+    Failed,
+    /// The console was stopped while it ran.
+    Interrupted,
+}
+
+/// How a job stands.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub struct JobStatus {
+    pub state: JobState,
+    pub began_ms: u64,
+    /// What it has said so far.
+    remarks: Vec<String>,
+    progress: Option<Progress>,
+    /// Set while it waits for a yes or a no.
+    question: Option<Asking>,
+    /// Why it failed.
+    error: Option<String>,
+    /// What it gave. The type depends on the task.
+    pub outcome: Option<serde_json::Value>,
+}
+
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+struct Progress {
+    what: String,
+    done: u64,
+    total: u64,
+}
+
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+struct Asking {
+    /// A reply names this, so that a stale tab cannot say yes to what it has not shown.
+    id: u32,
+    text: String,
+}
+
+#[derive(Deserialize, ToSchema)]
+pub struct Reply {
+    question: u32,
+    yes: bool,
+}
+
+/// One run of a task.
+pub struct Job {
+    inner: Mutex<Inner>,
+    replied: Condvar,
+}
+
+struct Inner {
+    status: JobStatus,
+    reply: Option<bool>,
+    should_stop: bool,
+}
+
+impl Job {
+    fn new(status: JobStatus) -> Arc<Self> {
+        let inner = Inner { status, reply: None, should_stop: false };
+        Arc::new(Self { inner: inner.into(), replied: Condvar::new() })
+    }
+
+    pub fn status(&self) -> JobStatus {
+        self.inner.lock().status.clone()
+    }
+
+    /// Waits for somebody's yes or no.
+    pub fn ask(&self, text: &str) -> Result<bool> {
+        let mut inner = self.inner.lock();
+        inner.status.question = Some(Asking { id: getrandom::u32()?, text: text.to_owned() });
+        self.replied.wait_while_for(&mut inner, |inner| inner.reply.is_none(), ANSWER_TIMEOUT);
+        inner.status.question = None;
+        // They led up to the question, and have been read.
+        inner.status.remarks.clear();
+        Ok(inner.reply.take().unwrap_or(false))
+    }
+
+    pub fn reply(&self, reply: &Reply) -> Result<(), Problem> {
+        let mut inner = self.inner.lock();
+        if inner.status.question.take_if(|asking| asking.id == reply.question).is_none() {
+            return Err(Problem::conflict("That question has been answered. Reload this page."));
+        }
+        inner.reply = Some(reply.yes);
+        self.replied.notify_all();
+        Ok(())
+    }
+
+    /// Asks the work to end at its next chance.
+    pub fn stop(&self) {
+        self.inner.lock().should_stop = true;
+    }
+
+    pub fn should_stop(&self) -> bool {
+        self.inner.lock().should_stop
+    }
+
+    fn ended(&self, outcome: Result<serde_json::Value>) -> JobStatus {
+        let status = JobStatus { progress: None, ..self.status() };
+        match outcome {
+            Ok(value) => JobStatus { state: JobState::Done, outcome: Some(value), ..status },
+            Err(error) => JobStatus {
+                state: JobState::Failed,
+                error: Some(advice::in_full(&error)),
+                ..status
+            },
+        }
+    }
+}
+
+impl parmix_office::Progress for Job {
+    fn say(&self, line: &str) {
+        let remarks = &mut self.inner.lock().status.remarks;
+        if remarks.len() == MAX_REMARKS {
+            remarks.remove(0);
+        }
+        remarks.push(line.to_owned());
+    }
+
+    fn advance(&self, what: &str, done: u64, total: u64) {
+        self.inner.lock().status.progress = Some(Progress { what: what.to_owned(), done, total });
+    }
+}
+
+/// The latest run of each of one vote's tasks.
+pub struct Jobs {
+    dir: PathBuf,
+    latest: Mutex<BTreeMap<String, Arc<Job>>>,
+}
+
+impl Jobs {
+    pub fn new(dir: PathBuf) -> Self {
+        Self { dir, latest: Mutex::default() }
+    }
+
+    pub fn get(&self, task: &str) -> Result<Option<Arc<Job>>> {
+        let mut latest = self.latest.lock();
+        if !latest.contains_key(task)
+            && let Some(mut status) = stored::read::<JobStatus>(&self.path(task))?
+        {
+            if status.state == JobState::Running {
+                status.state = JobState::Interrupted;
+            }
+            latest.insert(task.to_owned(), Job::new(status));
+        }
+        Ok(latest.get(task).cloned())
+    }
+
+    pub fn status(&self, task: &str) -> Result<Option<JobStatus>> {
+        Ok(self.get(task)?.map(|job| job.status()))
+    }
+
+    /// Refuses while the same task runs.
+    pub fn start<T: Serialize>(
+        &self,
+        task: &str,
+        work: impl FnOnce(&Arc<Job>) -> Result<T> + Send + 'static,
+    ) -> Result<JobStatus, Problem> {
+        let mut latest = self.latest.lock();
+        if latest.get(task).is_some_and(|job| job.status().state == JobState::Running) {
+            return Err(Problem::conflict("That is under way already."));
+        }
+        let status = JobStatus {
+            state: JobState::Running,
+            began_ms: unix_ms(),
+            remarks: Vec::new(),
+            progress: None,
+            question: None,
+            error: None,
+            outcome: None,
+        };
+        let (path, job) = (self.path(task), Job::new(status.clone()));
+        create_dir_durably(&self.dir)?;
+        stored::write(&path, &status)?;
+        let running = job.clone();
+        std::thread::Builder::new().name(task.into()).spawn(move || {
+            let outcome =
+                catch_unwind(AssertUnwindSafe(|| Ok(serde_json::to_value(work(&running)?)?)));
+            let status = running
+                .ended(outcome.unwrap_or_else(|_| Err(anyhow!("parmix has a bug; try again"))));
+            if let Err(error) = stored::write(&path, &status) {
+                tracing::warn!("after a restart, a job will show as interrupted: {error:#}");
+            }
+            running.inner.lock().status = status;
+        })?;
+        latest.insert(task.to_owned(), job);
+        Ok(status)
+    }
+
+    /// Drops an outcome that no longer holds.
+    pub fn clear(&self, task: &str) -> Result<()> {
+        self.latest.lock().remove(task);
+        if self.path(task).exists() {
+            remove_durably(&self.path(task))?;
+        }
+        Ok(())
+    }
+
+    fn path(&self, task: &str) -> PathBuf {
+        self.dir.join(format!("{task}.json"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use super::*;
+
+    fn wait_for<T>(jobs: &Jobs, found: impl Fn(JobStatus) -> Option<T>) -> T {
+        let end = Instant::now() + Duration::from_secs(60);
+        loop {
+            if let Some(value) = found(jobs.status("task").unwrap().unwrap()) {
+                return value;
+            }
+            assert!(Instant::now() < end, "the job never got there");
+            std::thread::sleep(Duration::from_millis(2));
+        }
+    }
+
+    #[test]
+    fn a_job_runs_once_takes_only_its_own_questions_reply_and_is_remembered() {
+        let dir = tempfile::tempdir().unwrap();
+        let restarted = || Jobs::new(dir.path().into());
+        let jobs = restarted();
+        jobs.start("task", |job| job.ask("Sure?")).unwrap();
+        let question = wait_for(&jobs, |status| status.question).id;
+        assert!(jobs.start("task", |_| Ok(())).is_err());
+        assert_eq!(restarted().status("task").unwrap().unwrap().state, JobState::Interrupted);
+
+        let job = jobs.get("task").unwrap().unwrap();
+        assert!(job.reply(&Reply { question: question ^ 1, yes: false }).is_err());
+        job.reply(&Reply { question, yes: true }).unwrap();
+        assert_eq!(wait_for(&jobs, |status| status.outcome), true);
+        assert_eq!(restarted().status("task").unwrap().unwrap().state, JobState::Done);
+    }
+
+    #[test]
+    fn a_job_that_panics_has_failed_and_can_run_again() {
+        let dir = tempfile::tempdir().unwrap();
+        let jobs = Jobs::new(dir.path().into());
+        jobs.start::<()>("task", |_| panic!("on purpose")).unwrap();
+        wait_for(&jobs, |status| status.error);
+        jobs.start("task", |_| Ok(())).unwrap();
+    }
+}

@@ -1,0 +1,256 @@
+//! The officer's long work, and the routes that start and follow it.
+
+use anyhow::{Error, Result, anyhow, bail, ensure};
+use axum::{Json, extract::Path};
+use parmix_office::{
+    Folder, Refusal,
+    issuer::forget,
+    mail::Kind,
+    organiser::{
+        check,
+        invite::{self, Invited, Letters},
+        propose::{self, Prepared, Ready, Review},
+        withdraw,
+    },
+    output::{count, some_of, utc},
+};
+use serde::Deserialize;
+use utoipa::ToSchema;
+
+use super::mail;
+use crate::{
+    access::Officer,
+    announcement,
+    jobs::{Job, JobStatus, Reply},
+    problem::{Answer, Problem, blocking},
+};
+
+#[derive(Clone, Copy, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Task {
+    Check,
+    Propose,
+    Invite,
+    Sample,
+    Mail,
+    Remind,
+    Withdraw,
+    Finish,
+    Forget,
+}
+
+impl Task {
+    pub const ALL: [Self; 9] = [
+        Self::Check,
+        Self::Propose,
+        Self::Invite,
+        Self::Sample,
+        Self::Mail,
+        Self::Remind,
+        Self::Withdraw,
+        Self::Finish,
+        Self::Forget,
+    ];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Check => "check",
+            Self::Propose => "propose",
+            Self::Invite => "invite",
+            Self::Sample => "sample",
+            Self::Mail => "mail",
+            Self::Remind => "remind",
+            Self::Withdraw => "withdraw",
+            Self::Finish => "finish",
+            Self::Forget => "forget",
+        }
+    }
+}
+
+/// What some tasks need to know.
+#[derive(Default, Deserialize, ToSchema)]
+#[serde(default)]
+pub struct Particulars {
+    /// Where a sample goes.
+    to: String,
+    /// Each member gets the reminder with this number once.
+    reminder: u32,
+    /// Who withdraws.
+    candidate: String,
+}
+
+type OfTask = Path<(String, Task)>;
+
+#[utoipa::path(post, path = "/api/votes/{vote}/jobs/{task}", tag = "officer", responses((status = OK, body = JobStatus)))]
+pub async fn start(
+    officer: Officer,
+    Path((vote, task)): OfTask,
+    Json(given): Json<Particulars>,
+) -> Answer<JobStatus> {
+    let (vote, name) = (officer.workspace().vote(&vote)?, task.name());
+    blocking(move || match task {
+        Task::Check => vote.start(name, |folder, _| Ok(check::check(folder))),
+        Task::Propose => vote.start(name, propose),
+        Task::Invite => vote.start(name, |folder, _| invite(folder)),
+        Task::Sample => mail::start(&vote, name, Kind::Sample { to: given.to }),
+        Task::Mail => mail::start(&vote, name, Kind::Codes),
+        Task::Remind => mail::start(&vote, name, Kind::Reminder(given.reminder)),
+        Task::Withdraw => vote.start(name, |folder, job| withdraw(folder, job, given.candidate)),
+        Task::Finish => vote.start(name, |folder, _| announcement::verify(folder)),
+        Task::Forget => vote.start(name, forget),
+    })
+    .await
+}
+
+#[utoipa::path(get, path = "/api/votes/{vote}/jobs/{task}", tag = "officer", responses((status = OK, body = JobStatus)))]
+pub async fn status(officer: Officer, of: OfTask) -> Answer<JobStatus> {
+    with_job(&officer, of, |job| Ok(job.status()))
+}
+
+#[utoipa::path(post, path = "/api/votes/{vote}/jobs/{task}/reply", tag = "officer", responses((status = OK)))]
+pub async fn reply(officer: Officer, of: OfTask, Json(reply): Json<Reply>) -> Answer<()> {
+    with_job(&officer, of, |job| job.reply(&reply))
+}
+
+/// Only the tasks that send mail heed it.
+#[utoipa::path(post, path = "/api/votes/{vote}/jobs/{task}/stop", tag = "officer", responses((status = OK)))]
+pub async fn stop(officer: Officer, of: OfTask) -> Answer<()> {
+    with_job(&officer, of, |job| {
+        job.stop();
+        Ok(())
+    })
+}
+
+fn with_job<T>(
+    officer: &Officer,
+    Path((vote, task)): OfTask,
+    work: impl FnOnce(&Job) -> Result<T, Problem>,
+) -> Answer<T> {
+    let job = officer.workspace().vote(&vote)?.jobs.get(task.name())?;
+    work(&*job.ok_or_else(|| Problem::missing("job"))?).map(Json)
+}
+
+fn propose(folder: &Folder, job: &Job) -> Result<()> {
+    let mut prepared = propose::prepare(folder, &propose::Request::default());
+    if let Some(Refusal::KeysTaken { .. }) = prepared.as_ref().err().and_then(Refusal::of) {
+        let tell_of_lost = Some(job.ask(
+            "Earlier proposals never reached the bodies, and have used up their keys. Shall the bodies be told of one, so \
+             that they make new keys? Nobody can approve it.",
+        )?);
+        prepared =
+            propose::prepare(folder, &propose::Request { tell_of_lost, ..Default::default() });
+    }
+    match prepared.map_err(|error| with_every_problem(folder, error))? {
+        Prepared::AwaitsSecondIssuer => {
+            bail!("Nothing was sent yet. The second issuer must make its part of the roll.")
+        }
+        Prepared::ListChanged => bail!(
+            "Nothing was sent. The list of members has changed since the codes were made. Undo that, and use the help desk."
+        ),
+        Prepared::Unchanged(ready) => send(&ready),
+        Prepared::New(proposal) => {
+            folder.say(&proposal.review.words);
+            if job.ask(&question(&proposal.review))? { send(&proposal.accept()?) } else { Ok(()) }
+        }
+    }
+}
+
+/// Proposing stops at the first fault, and an officer should learn of all at once.
+fn with_every_problem(folder: &Folder, error: Error) -> Error {
+    if Refusal::of(&error).is_some() {
+        return error;
+    }
+    let mut lines = String::new();
+    for check::Problem { line, what, .. } in check::check(folder).problems {
+        lines +=
+            &format!("\n{}{what}", line.map(|line| format!("Row {line}: ")).unwrap_or_default());
+    }
+    if lines.is_empty() { error } else { anyhow!("Nothing was sent. Mend this first:{lines}") }
+}
+
+fn question(review: &Review) -> String {
+    let mut text = String::new();
+    if review.has_papers {
+        text += "Paper ballots may have been handed out. Those members' codes will work again, so none of those papers may \
+                 be counted.\n";
+    }
+    if let Some(members) = review.members {
+        text += &format!("Does your register have exactly {}? ", count(members, "member"));
+    }
+    text + "Is all this right, and shall it go to the bodies?"
+}
+
+fn send(ready: &Ready) -> Result<()> {
+    let mut answers = String::new();
+    let sent = ready.send(|answer| answers += &format!("\n{} {}", answer.name, answer.said))?;
+    ensure!(
+        sent.is_spread,
+        "Too few bodies have the proposal. Mend what they say, and propose it again.{answers}"
+    );
+    Ok(())
+}
+
+/// Returns any warning.
+fn invite(folder: &Folder) -> Result<Option<String>> {
+    match invite::invite(folder, false)? {
+        Invited::NotNeeded { .. } => Ok(None),
+        Invited::SeriesNotInForce => {
+            bail!("The meeting is not approved, or has ended. Approval shows who is missing.")
+        }
+        Invited::NotStarted { deal_by_ms, trouble } => bail!(
+            "The vote waits for every body until {}, and then for enough of them. Approval shows who is missing.\n{}",
+            utc(deal_by_ms),
+            trouble.map(|said| format!("A node says that {said}.")).unwrap_or_default()
+        ),
+        Invited::Aborted => {
+            bail!("The vote was aborted. To hold it again, change its times and propose it.")
+        }
+        Invited::Written(written) => Ok(match written.letters {
+            Letters::Forgotten => {
+                Some("The codes have been destroyed, so only the pages were made.".into())
+            }
+            Letters::OfEarlierVote => None,
+            Letters::TooLate => Some("The vote has closed, so only the pages were made.".into()),
+            Letters::Written { left_out, .. } => (!left_out.is_empty()).then(|| {
+                format!(
+                    "The help desk has voided the first code of {}, who get no letter.",
+                    some_of(&left_out)
+                )
+            }),
+        }),
+    }
+}
+
+/// Returns whether the officer said yes.
+fn withdraw(folder: &Folder, job: &Job, candidate: String) -> Result<bool> {
+    let withdrawal = withdraw::prepare(
+        folder,
+        &withdraw::Request { candidate, question: None, constituency: None },
+    )?;
+    folder.say(&withdrawal.words);
+    let is_sure = job.ask("This is public, and cannot be undone. Shall they withdraw?")?;
+    if is_sure {
+        withdrawal.post()?;
+    }
+    Ok(is_sure)
+}
+
+/// Returns what it has done.
+fn forget(folder: &Folder, job: &Job) -> Result<&'static str> {
+    let forgetting = forget::prepare(folder, &[], false)?;
+    let last_question = "Is the last vote on these codes over, and are all disputes settled?\nAfter a yes, the help desk is \
+                         gone for good: nobody can be looked up, added, removed or sent a code.";
+    if !forgetting.desk.is_empty() && job.ask(last_question)? {
+        forgetting.destroy(true)?;
+        Ok("The codes and the help desk's secrets are destroyed. Destroy their backups too.")
+    } else if !forgetting.letters.is_empty()
+        && job.ask("The letters cannot be made again. Have they all been sent?")?
+    {
+        forgetting.destroy(false)?;
+        Ok(
+            "The letters are destroyed. Destroy their backups too, and have the printer destroy its copies.",
+        )
+    } else {
+        Ok("Nothing was destroyed.")
+    }
+}

@@ -1,0 +1,56 @@
+// A request that waits for a second person.
+
+import { type Child, foreign, note } from "../../ui/dom.ts";
+import { ask, post } from "../api.ts";
+import { action, actions, card, hint, table } from "../forms.ts";
+import type { DeskOutcome, Ticket } from "../schema.ts";
+import { ACTS, type Desk, tell } from "./words.ts";
+
+/** The card goes once the request is settled, so `settled` shows the outcome elsewhere. */
+export function requestCard(
+  desk: Desk,
+  { ticket, by, change, before }: Ticket,
+  settled: (words: Child) => void,
+): Child {
+  const path = `${desk.path}/requests/${ticket}`;
+  const after = "cells" in change ? change.cells : {};
+  const headings = Object.keys({ ...before, ...after });
+  const line = (label: string, cells: Record<string, string>) =>
+    Object.keys(cells).length > 0
+      ? [[label, ...headings.map((heading) => foreign(cells[heading] ?? ""))]]
+      : [];
+
+  const send = async () =>
+    tell(await post(`${desk.path}/resend`, { id: change.id }), "Sent to the address on file.");
+  const confirm = async () => {
+    const outcome = await post<DeskOutcome>(path);
+    const needsCode = outcome.kind === "done" && change.kind !== "revoke";
+    settled([
+      tell(outcome, `Done for member ${change.id}.`),
+      needsCode && actions(action("primary", "Send them their code", send)),
+    ]);
+    await desk.refresh();
+  };
+  const decline = () => ask("DELETE", path).then(desk.refresh);
+  const isOwn = by === desk.person.name;
+  return card(
+    `${ACTS[change.kind]}: member ${change.id}`,
+    hint(
+      isOwn
+        ? "You asked for this. It waits for a second person."
+        : [foreign(by), " asks for this. Check it yourself first."],
+    ),
+    table(
+      `Member ${change.id}`,
+      ["Row", ...headings],
+      [...line("On file", before), ...line("New", after)],
+    ),
+    change.kind === "add" &&
+      change.other_person &&
+      note("warn", "It says that a member with a similar number is another person."),
+    actions(
+      !isOwn && action("primary", "Confirm", confirm),
+      action("plain", isOwn ? "Take it back" : "Decline", decline),
+    ),
+  );
+}

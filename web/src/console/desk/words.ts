@@ -1,0 +1,65 @@
+// What the desk's screens share.
+
+import { type Child, note } from "../../ui/dom.ts";
+import type {
+  DeskOutcome,
+  DeskTop,
+  LoggedAct,
+  LoggedStep,
+  MemberStanding,
+  Person,
+} from "../schema.ts";
+
+export interface Desk {
+  path: string;
+  top: DeskTop;
+  person: Person;
+  /** Fetches the requests and the log again. */
+  refresh: () => Promise<void>;
+}
+
+export const ACTS: Record<LoggedAct, string> = {
+  "look-up": "Look up",
+  resend: "Resend the code",
+  address: "Change the address",
+  reissue: "Replace the code",
+  revoke: "Remove from the roll",
+  add: "Add to the roll",
+  move: "Move",
+  paper: "Give a paper ballot",
+};
+
+export const STEPS: Record<LoggedStep, string> = {
+  requested: "Asked for",
+  declined: "Declined",
+  begun: "Begun",
+  done: "Done",
+  repeated: "Done before",
+  refused: "Refused",
+  uncertain: "Uncertain",
+};
+
+const STANDINGS: Record<MemberStanding, string> = {
+  voted: "They have voted. Nobody can see how.",
+  "on-paper": "They were given a paper ballot.",
+  "not-voted": "They have not voted.",
+  "on-roll": "They may vote. No vote has been called yet.",
+  "half-added": "The second issuer has yet to add them.",
+  revoked: "They have been removed from the roll.",
+};
+
+/** `done` is what to say if the act succeeded. */
+export function tell(outcome: DeskOutcome, done = "Done."): Child {
+  switch (outcome.kind) {
+    case "done":
+      return note("good", done);
+    case "for-post":
+      return note("warn", "Mail does not reach them. A letter is ready for an officer to post.");
+    case "found":
+      return note("calm", STANDINGS[outcome.standing]);
+    case "refused":
+      return note("bad", `Not done: ${outcome.why}.`);
+    case "uncertain":
+      return note("warn", "No certain answer came. It is safe to try again.");
+  }
+}

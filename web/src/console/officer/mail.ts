@@ -1,0 +1,156 @@
+// Mail: its settings, a test, the codes and the reminders.
+
+import { type Child, h, note } from "../../ui/dom.ts";
+import { number } from "../../ui/language.ts";
+import { ask, get } from "../api.ts";
+import {
+  actions,
+  card,
+  count,
+  field,
+  figures,
+  form,
+  hint,
+  input,
+  row,
+  select,
+  textarea,
+} from "../forms.ts";
+import { isRunning, jobPanel, jobWithButton, start } from "../job.ts";
+import type { MailSetup, Mailed } from "../schema.ts";
+import { redraw } from "../screen.ts";
+import type { Vote } from "./vote.ts";
+
+const SECURITIES: [string, string][] = [
+  ["starttls", "STARTTLS (port 587)"],
+  ["tls", "TLS (port 465)"],
+  ["none", "None: it is on this machine"],
+];
+
+export const mailSetup = (vote: Vote) => get<MailSetup>(`${vote.path}/mail`);
+
+const isReady = ({ settings, has_password }: MailSetup) =>
+  !!settings && (!settings.user || has_password);
+
+export function settingsCard(vote: Vote, setup: MailSetup): Child {
+  const { settings } = setup;
+  const server = input(settings?.server, { required: true });
+  const security = select(SECURITIES, settings?.security);
+  const port = input(settings?.port ?? "", { type: "number", min: 1, max: 65_535 });
+  const user = input(settings?.user ?? "", { autocomplete: "off" });
+  const password = input("", { type: "password", autocomplete: "new-password" });
+  const from = input(settings?.from, { required: true });
+  const rate = input(settings?.per_minute ?? "", { type: "number", min: 1 });
+  const template = textarea(setup.template, 14, { class: "source", required: true });
+  const save = async () => {
+    const edited = {
+      ...settings,
+      server: server.value.trim(),
+      security: security.value,
+      port: port.valueAsNumber || null,
+      user: user.value || null,
+      from: from.value,
+      per_minute: rate.valueAsNumber || null,
+    };
+    await ask("PUT", `${vote.path}/mail`, {
+      settings: edited,
+      template: template.value,
+      password: password.value || null,
+    });
+    redraw();
+  };
+  const kept = setup.has_password
+    ? "Leave it empty to keep it."
+    : "It is forgotten when the console stops.";
+  const fields = [
+    row(
+      field("Mail server", server),
+      field("Encryption", security),
+      field("Port", port, "Optional."),
+    ),
+    row(
+      field("User name", user),
+      field("Mail password", password, kept),
+      field("Mails a minute", rate, "300, unless you say."),
+    ),
+    field("From", from, "Such as Returning Officer <vote@example.org>."),
+    field(
+      "The mail",
+      template,
+      "Each member's own words take the place of {{ … }}. Turn off your server's click tracking.",
+    ),
+  ];
+  const editor = form(fields, "Save the mail settings", save);
+  if (!isReady(setup)) {
+    return card(
+      "By mail",
+      settings && note("warn", "Give the mail password, so that you and the help desk can send."),
+      editor,
+    );
+  }
+  return card(
+    "By mail",
+    sample(vote),
+    sending(vote),
+    h("details", {}, h("summary", {}, "The server and the wording"), editor),
+  );
+}
+
+function sample(vote: Vote): Child {
+  const job = vote.job("sample", "Send a test", "Sending the test");
+  if (isRunning(job.status)) return jobPanel(job);
+  const to = input("", { type: "email", required: true });
+  const fields = [
+    field("First send a test to", to, "Its code does not work."),
+    jobPanel(job),
+    job.status?.state === "done" && note("good", "The test was sent."),
+  ];
+  return form(fields, job.button, () => start(job.path, { to: to.value }));
+}
+
+function sending(vote: Vote): Child {
+  const job = { ...vote.job("mail", "Send the codes", "Sending the codes"), canStop: true };
+  const mailed = vote.outcome<Mailed>("mail");
+  return [
+    mailed
+      ? summary(mailed, job.button)
+      : hint("Then send every member their code. You are asked first."),
+    !!mailed?.for_post &&
+      actions(
+        vote.download("letters-by-post/credentials.csv", "Download the list for the post"),
+        vote
+          .printable("letters-by-post")
+          .map((file, at) => vote.download(file, `Their letters, part ${at + 1}`)),
+        vote.download("not-mailed.csv", "Why they got no mail"),
+      ),
+    jobWithButton(job, mailed ? "plain" : "primary"),
+  ];
+}
+
+function summary({ sent, sent_before, for_post, deferred }: Mailed, button: string): Child {
+  const again = `Press “${button}” to send the rest.`;
+  return [
+    figures({ Sent: number(sent + sent_before), "For the post": number(for_post) }),
+    deferred > 0 && note("warn", `The mail server put off ${count(deferred, "mail")}. ${again}`),
+  ];
+}
+
+export async function reminders(vote: Vote): Promise<Child> {
+  if (!vote.folder.listed.has_desk || vote.folder.listed.has_result) return;
+  if (!isReady(await mailSetup(vote)))
+    return card("Reminders", hint("To send one, set up mail under Codes."));
+  const job = { ...vote.job("remind", "Send a reminder", "Sending the reminders"), canStop: true };
+  const mailed = vote.outcome<Mailed>("remind");
+  const which = select(
+    ["first", "second", "third"].map((word, at) => [`${at + 1}`, `The ${word}`]),
+  );
+  const fields = field("Which reminder?", which, "Nobody gets the same one twice.");
+  return card(
+    "Reminders",
+    hint("A reminder goes only to members who have not voted. Their codes stay the same."),
+    mailed && summary(mailed, job.button),
+    jobPanel(job),
+    !isRunning(job.status) &&
+      form(fields, job.button, () => start(job.path, { reminder: Number(which.value) })),
+  );
+}

@@ -1,0 +1,117 @@
+// Uploading the list of members, matching its columns, and checking it.
+
+import { type Child, button, foreign, h, note } from "../../ui/dom.ts";
+import { number } from "../../ui/language.ts";
+import { get } from "../api.ts";
+import {
+  actions,
+  card,
+  count,
+  field,
+  filePicker,
+  form,
+  input,
+  row,
+  select,
+  table,
+  trouble,
+} from "../forms.ts";
+import { isRunning, jobPanel, start } from "../job.ts";
+import type { Checked, Sheet } from "../schema.ts";
+import { redraw } from "../screen.ts";
+import type { StepScreen, Vote } from "./vote.ts";
+
+export async function members(vote: Vote, next: () => void): Promise<StepScreen> {
+  const checked = vote.outcome<Checked>("check");
+  if (vote.folder.listed.has_letters) {
+    return {
+      lead: "The codes are made, so the list is fixed. The help desk adds and removes members.",
+      body: checked && summary(checked, next),
+    };
+  }
+  const upload = async (file: File) => {
+    const extension = file.name.split(".").at(-1)!.toLowerCase();
+    const name = `members.${["txt", "tsv"].includes(extension) ? "csv" : extension}`;
+    await vote.upload(name, file);
+    await vote.save({ set: { members: name } });
+    redraw();
+  };
+  const hasList = !!vote.plan.members;
+  const picker = filePicker(
+    hasList ? "Replace the list" : "The list of members",
+    ".xlsx,.xlsm,.csv,.tsv,.txt",
+    "An Excel workbook or a CSV file. Letters use the columns called name, email and address.",
+    upload,
+  );
+  return {
+    lead: "Who may vote? The list stays on this machine.",
+    body: [
+      h("div", { class: "card" }, picker),
+      hasList && (await columns(vote)),
+      checked && summary(checked, next),
+    ],
+  };
+}
+
+async function columns(vote: Vote): Promise<Child> {
+  const job = vote.job("check", "Check the list", "Checking every row");
+  if (isRunning(job.status)) return card("Match the columns", jobPanel(job));
+  const sheets = await get<Sheet[]>(`${vote.path}/outline`).catch(trouble);
+  if (sheets instanceof HTMLElement) return sheets;
+  if (sheets.length === 0) return note("bad", "That file has no rows. Upload another.");
+
+  const { plan } = vote;
+  const headings = [...new Set(sheets.flatMap((sheet) => sheet.headings))].filter(Boolean);
+  const choices = headings.map((heading): [string, string] => [heading, heading]);
+  const named = (name = "") => headings.find((it) => it.toLowerCase() === name.toLowerCase());
+  const likelyId = headings.find((heading) => /\b(id|no|number)\b/i.test(heading));
+  const id = select(choices, named(plan.id_column) ?? likelyId);
+  const region = select([["", "We have no regions"], ...choices], named(plan.constituency_column));
+  const expected = input(plan.member_count, { type: "number", min: 1 });
+  const check = async () => {
+    const set = {
+      id_column: id.value,
+      constituency_column: region.value || null,
+      member_count: expected.valueAsNumber || null,
+    };
+    await vote.save({ set });
+    await start(job.path);
+  };
+  const fields = row(
+    field("Membership number", id, "No two members may share it."),
+    field("Region", region, "For local questions and turnout."),
+    field("How many members?", expected, "Optional. It catches lost rows."),
+  );
+  return card(
+    "Match the columns",
+    sheets.map((sheet) => table(`The first rows ${sheet.name}`, sheet.headings, sheet.rows)),
+    form([fields, jobPanel(job), problems(vote.outcome<Checked>("check"))], job.button, check),
+  );
+}
+
+/** Those of the list. The rest of the vote may not be written yet. */
+function problems(checked?: Checked): Child {
+  const own = checked?.problems.filter(({ about }) => about === "list" || about === "letters");
+  if (!checked || !own?.length) return;
+  const items = own.map(({ line, what }) => h("li", {}, !!line && `Row ${line}: `, foreign(what)));
+  const all = count(own.length + checked.more_problems, "problem");
+  const more =
+    checked.more_problems > 0 && h("li", {}, `And ${number(checked.more_problems)} more.`);
+  return note(
+    "bad",
+    h("strong", {}, `${all}. Mend the file, and upload it again.`),
+    h("ul", {}, items, more),
+  );
+}
+
+function summary(checked: Checked, next: () => void): Child {
+  const { members, constituencies } = checked;
+  if (!members || problems(checked)) return;
+  const rows = constituencies.map((region) => [foreign(region.name), number(region.members)]);
+  return card(
+    count(members, "member"),
+    note("good", "No problem was found. One person with two numbers would still get two votes."),
+    rows.length > 0 && table("Regions", ["Region", "Members"], rows),
+    actions(button("primary", "Continue", next)),
+  );
+}

@@ -1,0 +1,66 @@
+// Following the turnout, and reminding those who have not voted.
+
+import { bar } from "../../ui/counts.ts";
+import { type Child, button, foreign, h, note } from "../../ui/dom.ts";
+import { moment, number, percent, share } from "../../ui/language.ts";
+import { actions, card, field, figures, form, hint, input, table } from "../forms.ts";
+import { isRunning, jobPanel, start } from "../job.ts";
+import type { Turnout } from "../schema.ts";
+import { live } from "../screen.ts";
+import { reminders } from "./mail.ts";
+import type { StepScreen, Vote } from "./vote.ts";
+
+const POLL_MS = 5000;
+
+export async function turnout(vote: Vote, next: () => void): Promise<StepScreen> {
+  const lead = "How many have voted? Nobody can see how.";
+  if (!vote.folder.listed.is_proposed)
+    return { lead, body: hint("The vote has not been proposed yet.") };
+  const now = live<Turnout>(`${vote.path}/turnout`, POLL_MS, (answer) => draw(answer, next));
+  return {
+    lead,
+    body: [h("div", { class: "card" }, now), await reminders(vote), withdrawal(vote)],
+  };
+}
+
+function draw(
+  { stage, open_ms, close_ms, voted, electorate, constituencies }: Turnout,
+  next: () => void,
+): Child {
+  const isAhead = stage === "key-generation" || stage === "ready";
+  const hasClosed = !isAhead && stage !== "intake";
+  const time = isAhead
+    ? `It opens on ${moment(open_ms)}.`
+    : `It is open until ${moment(close_ms)}.`;
+  const rows = constituencies.map(({ name, members, voted }) => [
+    foreign(name),
+    `${number(voted)} of ${number(members)}`,
+    percent(share(voted, members)),
+    bar(share(voted, members)),
+  ]);
+  return [
+    figures({
+      Turnout: percent(share(voted, electorate)),
+      Ballots: number(voted),
+      Members: number(electorate),
+    }),
+    bar(share(voted, electorate)),
+    h("p", {}, hasClosed ? "The vote has closed." : time),
+    rows.length > 0 && table("By region", ["Region", "Ballots", "Turnout", "Share"], rows),
+    hasClosed && actions(button("primary", "Go to the result", next)),
+  ];
+}
+
+function withdrawal(vote: Vote): Child {
+  if (vote.folder.listed.has_result || !vote.plan.question?.some((it) => it.seats)) return;
+  const job = vote.job("withdraw", "Withdraw them", "Asking the servers");
+  const name = input("", { required: true });
+  const send = () => start(job.path, { candidate: name.value });
+  return card(
+    "A candidate stands down",
+    vote.outcome<boolean>("withdraw") &&
+      note("good", "They have withdrawn. Ballots that were cast stay valid."),
+    jobPanel(job),
+    !isRunning(job.status) && form(field("Their name, as on the ballot", name), job.button, send),
+  );
+}

@@ -1,0 +1,214 @@
+// The form for one question, which the officer and the chair both use.
+
+import { type Choice, type Text, partsOf } from "../protocol/api.ts";
+import { type Child, fill, foreign, h } from "../ui/dom.ts";
+import { words } from "../ui/wording.ts";
+import { checkbox, field, hint, input, row, select, textarea, ticked } from "./forms.ts";
+
+/** A `[[question]]` of round.toml. */
+export interface Asked {
+  title: Text;
+  description?: Text;
+  options?: Choice[];
+  options_from?: string;
+  only_in?: string[];
+  choose_up_to?: number;
+  rank_up_to?: number;
+  random_order?: boolean;
+  seats?: number;
+  method?: "meek" | "scottish";
+  carried_by?: string;
+  roles?: string[];
+  quorum?: string;
+}
+
+/** The usual rules for a motion, as `carried_by` takes them and as a person reads them. */
+const MAJORITIES: [string, string][] = [
+  ["more than half of the votes", "More than half of the votes"],
+  ["at least 2/3 of the votes", "Two thirds of the votes"],
+  ["at least 3/4 of the votes", "Three quarters of the votes"],
+  ["more than half of the roll", "More than half of all members"],
+];
+
+const linesOf = ({ value }: HTMLTextAreaElement) =>
+  value
+    .split("\n")
+    .map((line) => line.trim())
+    .filter(Boolean);
+
+const KINDS = {
+  motion: "A motion: for or against",
+  poll: "A poll: only the counts",
+  election: "An election: the most votes win",
+  meek: "An election by ranking: Meek's count",
+  scottish: "An election by ranking: the Scottish count",
+};
+const ROLES = ["for", "against", "abstain"];
+/** A question with any other setting is left as it was written. */
+const SHOWN: (keyof Asked)[] = [
+  "title",
+  "description",
+  "options",
+  "only_in",
+  "choose_up_to",
+  "rank_up_to",
+  "random_order",
+  "seats",
+  "method",
+  "carried_by",
+  "roles",
+  "quorum",
+];
+export const NEW_MOTION: Asked = {
+  title: "",
+  options: ["Yes", "No"],
+  carried_by: MAJORITIES[0]![0],
+};
+
+/** What a series allows its chair, as in the table `[series]`. */
+export interface Allowed {
+  majorities?: string[];
+  elections?: string[];
+  quorum?: string;
+}
+
+interface Editor {
+  fields: Child;
+  read: () => Asked;
+}
+
+export const editorOf = (asked: Asked, regions: string[]): Editor =>
+  fitsTheForm(asked) ? editor(asked, regions) : kept(asked);
+
+/** Whether the form can show all of this question, so that saving it loses nothing. */
+function fitsTheForm(asked: Asked): boolean {
+  const parts = [asked, ...(asked.options ?? []).map(partsOf)];
+  return (
+    Object.keys(asked).every((key) => SHOWN.includes(key as keyof Asked)) &&
+    parts.every((it) => typeof it.title === "string" && typeof it.description !== "object") &&
+    (asked.roles ?? []).every((role, at) => role === ROLES[at]) &&
+    (!asked.rank_up_to || !!asked.seats)
+  );
+}
+
+const kept = (asked: Asked): Editor => ({
+  fields: [
+    h("p", {}, foreign(words(asked.title))),
+    hint("To change this one, open Details, and then All settings."),
+  ],
+  read: () => asked,
+});
+
+function kindOf({ carried_by, seats, rank_up_to, method }: Asked): keyof typeof KINDS {
+  if (carried_by) return "motion";
+  if (!seats) return "poll";
+  return rank_up_to ? (method ?? "meek") : "election";
+}
+
+function choicesIn(series: Allowed) {
+  const { majorities = [MAJORITIES[0]![0]], elections = ["one"] } = series;
+  const kinds = ["poll", ...elections.map((it) => (it in KINDS ? it : "election"))];
+  if (majorities.length > 0) kinds.push("motion");
+  return {
+    kinds: Object.entries(KINDS).filter(([kind]) => kinds.includes(kind)),
+    majorities: majorities.map((rule): [string, string] => [rule, rule]),
+  };
+}
+
+export function editor(asked: Asked, regions: string[], series?: Allowed): Editor {
+  const allowed = series && choicesIn(series);
+  const title = input(words(asked.title), { required: true });
+  const kind = select(allowed?.kinds ?? Object.entries(KINDS), kindOf(asked));
+  const given = (asked.options ?? []).map(partsOf);
+  const options = textarea(given.map((it) => words(it.title)).join("\n"), 4, { required: true });
+  const rule = asked.carried_by;
+  const isUsual = !rule || MAJORITIES.some(([value]) => value === rule);
+  const offered: [string, string][] = isUsual ? MAJORITIES : [[rule, rule], ...MAJORITIES];
+  const majority = select(allowed?.majorities ?? offered, rule);
+  const seats = input(asked.seats ?? 1, { type: "number", min: 1 });
+  // Left empty, an election's limit follows from its seats. A file that gives none means one choice.
+  const limit = asked.rank_up_to ?? asked.choose_up_to ?? (asked.seats && 1);
+  const most = input(limit, { type: "number", min: 1 });
+  const description = textarea(words(asked.description ?? ""), 2);
+  const quorum = input(series?.quorum ?? asked.quorum, { readonly: !!series });
+  const shuffled = checkbox(asked.random_order);
+  const places = [...new Set([...regions, ...(asked.only_in ?? [])])].map((name) => ({
+    name,
+    box: checkbox(asked.only_in?.includes(name)),
+  }));
+
+  const statements = new Map(
+    given.map((it) => [words(it.title), textarea(words(it.description ?? ""), 2)]),
+  );
+  const statementOf = (option: string) => {
+    if (!statements.has(option)) statements.set(option, textarea("", 2));
+    return statements.get(option)!;
+  };
+  const aboutOptions = h("div");
+  const ofMotion = field("It is carried by", majority);
+  const ofElection = field("Seats", seats);
+  const ofChoice = field("A member may choose up to", most, "Optional.");
+  const order = hint(
+    "The first option counts as for, the second as against, and a third as abstaining.",
+  );
+  function follow() {
+    ofMotion.hidden = order.hidden = kind.value !== "motion";
+    ofChoice.hidden = kind.value === "motion";
+    ofElection.hidden = ["motion", "poll"].includes(kind.value);
+    fill(
+      aboutOptions,
+      linesOf(options).map((it) => field(`About “${it}”`, statementOf(it))),
+    );
+  }
+  kind.addEventListener("change", follow);
+  options.addEventListener("input", follow);
+  follow();
+
+  function read(): Asked {
+    const [titles, elected] = [linesOf(options), seats.valueAsNumber || 1];
+    const ranked = { seats: elected, rank_up_to: most.valueAsNumber || titles.length };
+    const rules: Record<keyof typeof KINDS, Partial<Asked>> = {
+      // Without roles, the titles must confirm their order. That check is kept.
+      motion: { carried_by: majority.value, roles: asked.roles && ROLES.slice(0, titles.length) },
+      poll: { choose_up_to: most.valueAsNumber || undefined },
+      election: { seats: elected, choose_up_to: most.valueAsNumber || elected },
+      meek: ranked,
+      scottish: { ...ranked, method: "scottish" },
+    };
+    const choice = (title: string) => {
+      const description = statementOf(title).value.trim();
+      return description ? { title, description } : title;
+    };
+    const only = places.filter(({ box }) => box.checked).map(({ name }) => name);
+    return {
+      title: title.value.trim(),
+      description: description.value.trim() || undefined,
+      options: titles.map(choice),
+      ...rules[kind.value as keyof typeof KINDS],
+      quorum: (kind.value !== "poll" && quorum.value.trim()) || undefined,
+      random_order: shuffled.checked || undefined,
+      only_in: only.length > 0 ? only : undefined,
+    };
+  }
+
+  const more = [
+    field("What members read below the question", description),
+    field(
+      "Quorum",
+      quorum,
+      "Such as 10%, or 50 members. With a lower turnout, it decides nothing.",
+    ),
+    ticked(shuffled, "Show each member the options in an order of their own"),
+    places.map(({ name, box }) => ticked(box, `Ask it only in ${name}`)),
+    aboutOptions,
+  ];
+  const fields = [
+    field("The question", title),
+    row(field("Kind", kind), ofMotion),
+    field("Options, one on each line", options),
+    order,
+    row(ofElection, ofChoice),
+    h("details", {}, h("summary", {}, "More"), more),
+  ];
+  return { fields, read };
+}
