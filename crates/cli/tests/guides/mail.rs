@@ -16,8 +16,10 @@ use crate::{
     federation::Federation,
     guide::{Desk, block},
     office::{
-        await_all_servers, issuer, link, links, new_vote, open, propose, start, started_vote, votes,
+        await_all_servers, invited_vote_with_two_issuers, issuer, link, links, list_of, new_vote,
+        open, propose, start, started_vote, usual_members, votes,
     },
+    series::convene,
 };
 
 /// Takes the mails that have come since the last call, by the part of their address before the @.
@@ -41,19 +43,25 @@ fn write_settings(organiser: &Desk, exim: &Exim) {
     organiser.write("mail.toml", &settings.to_string());
 }
 
-#[test]
-fn codes_and_reminders_reach_just_those_who_need_them_and_void_no_letter() {
-    let (exim, (federation, mut organiser)) = (Exim::start(&[]), started_vote(toml::Table::new()));
-    let list = organiser.read("members.csv");
+/// Gives the usual members addresses, of which the last two are bad, and the desk a mail server.
+fn set_up(desk: &mut Desk, exim: &Exim) {
+    let list = desk.read("members.csv");
     let rows = list.lines().map(|row| match row.split(',').next().unwrap() {
         "id" => format!("{row},email\n"),
         "9" => format!("{row},gone@members.test\n"),
         "10" => format!("{row},=A1\n"),
         id => format!("{row},{id}@members.test\n"),
     });
-    organiser.write("members.csv", &String::from_iter(rows));
+    desk.write("members.csv", &String::from_iter(rows));
+    write_settings(desk, exim);
+    desk.set("PARMIX_MAIL_PASSWORD", PASSWORD);
+}
+
+#[test]
+fn codes_and_reminders_reach_just_those_who_need_them_and_void_no_letter() {
+    let (exim, (federation, mut organiser)) = (Exim::start(&[]), started_vote(toml::Table::new()));
+    set_up(&mut organiser, &exim);
     organiser.follow("invite");
-    write_settings(&organiser, &exim);
 
     organiser.set("PARMIX_MAIL_PASSWORD", "wrong");
     assert!(organiser.expect(1, "parmix mail").contains("refused the user or the password"));
@@ -140,4 +148,43 @@ fn a_clerk_resends_the_code_in_force_only_to_the_address_on_file() {
     assert_eq!(organiser.read("acts.log").matches(r#""resend","step":"done""#).count(), 4);
     organiser.answer(0, "forget", "yes");
     organiser.expect(2, "ls -d letters-by-post-*");
+}
+
+#[test]
+fn a_second_issuer_mails_its_own_half_and_a_late_member_gets_theirs() {
+    let (exim, (federation, first, mut second)) =
+        (Exim::start(&[]), invited_vote_with_two_issuers(toml::Table::new()));
+    set_up(&mut second, &exim);
+    for desk in [&first, &second] {
+        desk.write("late.csv", "id,name,region,email\n11,Member 11,North,late@members.test\n");
+        desk.expect(0, "parmix issuer add --list late.csv --out late");
+    }
+    issuer(&second, 0, "revoke 2");
+    await_all_servers(&federation);
+    assert!(!second.expect(0, "parmix mail").contains("no row on file"));
+    let mails = collect(&exim);
+    assert!(mails.keys().eq(["1", "3", "4", "5", "6", "7", "8", "late"]));
+    assert!(
+        mails["late"].contains(&links(&second, "late")["11"])
+            && !mails["late"].contains("replaces")
+    );
+    assert!(mails["1"].contains(&links(&second, "letters")["1"]));
+    assert!(
+        mails["1"].contains("The scrutineers invites")
+            && mails["1"].contains("You also need the code")
+    );
+}
+
+#[test]
+fn a_meetings_codes_go_out_before_any_vote_is_called() {
+    let (exim, federation) = (Exim::start(&[]), Federation::set_up());
+    let mut organiser = federation.desk("organiser/congress");
+    organiser.expect(0, &format!("cd ..\n{}", block("step=new-meeting")));
+    organiser.write("members.csv", &list_of(&usual_members()));
+    set_up(&mut organiser, &exim);
+    convene(&federation, &organiser, block("file=meeting.toml").parse().unwrap());
+    organiser.follow("invite");
+    organiser.expect(0, "parmix mail");
+    assert!(collect(&exim)["1"].contains(&links(&organiser, "letters")["1"]));
+    assert!(organiser.expect(1, "parmix mail --reminder 1").contains("no vote has been called"));
 }

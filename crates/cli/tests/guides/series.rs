@@ -7,7 +7,7 @@ use crate::{
 };
 
 /// Proposes the guide's meeting, from now on and with short votes, and has every body approve it. Returns the chair's desk.
-fn convene(federation: &Federation, organiser: &Desk, mut plan: toml::Table) -> Desk {
+pub fn convene(federation: &Federation, organiser: &Desk, mut plan: toml::Table) -> Desk {
     plan.extend(toml::toml! {
         open = "in 0s" close = "in 1h" fewest_ballots = 2 closing_period = "4s"
         series = { least_window = "1s", notice = "1s" }
