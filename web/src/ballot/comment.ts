@@ -45,6 +45,6 @@ function room(text: string, mostBytes: number): string {
   }
   // The first few letters say little about the rest.
   const left = mostBytes - bytes;
-  const count = characters < 8 && left >= 0 ? left : Math.floor((left * characters) / bytes);
+  const count = characters < 5 && left >= 0 ? left : Math.floor((left * characters) / bytes);
   return count >= 0 ? t("comment.about", { count }) : t("comment.over", { count: -count });
 }
