@@ -10,7 +10,7 @@ use parmix_simd::{Backend, Points, SecretWeights};
 use rayon::prelude::*;
 
 use super::{
-    CHUNK,
+    CHUNK, FEW_THREADS,
     secret::{self, Sums},
 };
 use crate::stream::Stream;
@@ -18,13 +18,17 @@ use crate::stream::Stream;
 /// Generators that one thread makes at a time.
 const BLOCK: usize = 256;
 
-/// Terms in one task of [`secret_sums`], which has no columns to spread over threads.
-const SECRET_CHUNK: usize = 2048;
+/// The fewest and the most terms in one task of [`secret_sums`], which has no columns to spread over threads.
+const SECRET_CHUNK: (usize, usize) = (512, 2048);
 
 /// `H`, which carries a commitment's blinding.
 pub(crate) static BLINDING: LazyLock<RistrettoBasepointTable> = LazyLock::new(|| {
     RistrettoBasepointTable::create(&Stream::new("parmix v3 blinding generator", &[]).point())
 });
+
+/// `G₀` and `G₁`. Half of a proof's commitments are to one or two values, where a sum in lanes is nearly all fixed cost.
+static FIRST: LazyLock<Vec<RistrettoBasepointTable>> =
+    LazyLock::new(|| (0..2).map(|i| RistrettoBasepointTable::create(&generator(i))).collect());
 
 /// The lock guards only the list. A thread that held it while rayon ran could steal a task that
 /// needs it, and wait for itself.
@@ -38,12 +42,14 @@ struct Block {
 impl Block {
     fn points(&self) -> &Points {
         self.points.get_or_init(|| {
-            let generator =
-                |i| Stream::new("parmix v3 generator", &(i as u32).to_le_bytes()).point();
             let words = (self.first..self.first + BLOCK).map(|i| generator(i).compress().0);
             Backend::get().decode(&Vec::from_iter(words)).expect("dalek encoded them")
         })
     }
+}
+
+fn generator(i: usize) -> RistrettoPoint {
+    Stream::new("parmix v3 generator", &(i as u32).to_le_bytes()).point()
 }
 
 /// The blocks that hold `G₀ … Gₙ₋₁`.
@@ -64,6 +70,7 @@ fn blocks(n: usize) -> Vec<Arc<Block>> {
 /// Makes sure that the first `n` generators are in memory.
 pub(crate) fn prepare(n: usize) {
     LazyLock::force(&BLINDING);
+    LazyLock::force(&FIRST);
     blocks(n);
 }
 
@@ -76,10 +83,17 @@ pub(crate) fn sum(values: &[Scalar]) -> RistrettoPoint {
 
 /// `Σᵢ values[i]·Gᵢ` for each list of values, in constant time. The lists share part of the work.
 pub(crate) fn secret_sums(lists: &[SecretWeights]) -> Sums {
-    let blocks = blocks(lists.iter().map(|list| list.values.len()).max().unwrap_or(0));
-    let parts = blocks.par_chunks(SECRET_CHUNK / BLOCK).enumerate().map(|(index, blocks)| {
+    let longest = lists.iter().map(|list| list.values.len()).max().unwrap_or(0);
+    if longest <= FIRST.len() {
+        let sum = |list: &SecretWeights| FIRST.iter().zip(list.values).map(|(g, v)| g * v).sum();
+        return Sums::new(lists.iter().map(sum).collect());
+    }
+    let for_threads = longest.div_ceil(rayon::current_num_threads().min(FEW_THREADS));
+    let terms = for_threads.next_multiple_of(BLOCK).clamp(SECRET_CHUNK.0, SECRET_CHUNK.1);
+    let blocks = blocks(longest);
+    let parts = blocks.par_chunks(terms / BLOCK).enumerate().map(|(index, blocks)| {
         let chunks = Vec::from_iter(lists.iter().map(|list| SecretWeights {
-            values: list.values.chunks(SECRET_CHUNK).nth(index).unwrap_or_default(),
+            values: list.values.chunks(terms).nth(index).unwrap_or_default(),
             bytes: list.bytes,
         }));
         Backend::get().secret_sums(&chunks, blocks.iter().map(|block| block.points()))

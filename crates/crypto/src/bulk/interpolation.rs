@@ -73,17 +73,25 @@ struct Chunk<'a> {
 impl Chunk<'_> {
     fn first_sums(&self) -> Result<Vec<RistrettoPoint>> {
         let points = self.batch.decode(0)?;
-        Ok(self.weights.iter().map(|weights| Backend::get().sum_by(weights, [&points])).collect())
+        Ok(self
+            .weights
+            .par_iter()
+            .map(|weights| Backend::get().sum_by(weights, [&points]))
+            .collect())
     }
 
     /// Column `j` of the plaintexts, and each share's sum over that column.
     fn unmask_column(&self, j: usize) -> Result<(Vec<Word>, Vec<RistrettoPoint>)> {
         let mut columns = vec![self.batch.decode(j + 1)?];
-        let mut sums = Vec::new();
-        for (share, weights) in self.shares.iter().zip(&self.weights) {
+        let summed = self.shares.par_iter().zip(&self.weights).map(|(share, weights)| {
             let rows = share.points.chunk(CHUNK, self.index)?;
             let points = rows.decode(j).map_err(|_| Error::BadShare(share.server))?;
-            sums.push(Backend::get().sum_by(weights, [&points]));
+            Ok((Backend::get().sum_by(weights, [&points]), points))
+        });
+        let mut sums = Vec::new();
+        for summed in summed.collect::<Vec<Result<_>>>() {
+            let (sum, points) = summed?;
+            sums.push(sum);
             columns.push(points);
         }
         Ok((Backend::get().combine(&self.rule.factors, &columns, &self.rule.scale), sums))

@@ -32,6 +32,9 @@ use crate::{
 const LONGEST_SUM: usize = 70_000;
 /// Sums are cut shorter to give every thread one, but not to fewer rows than this.
 const SHORTEST_SUM: usize = 12_000;
+/// Work is cut for this many threads even where that costs a tenth more, since a meeting waits for its one batch.
+const FEW_THREADS: usize = 4;
+const SHORTEST_OF_FEW: usize = 3000;
 /// [`block_sums`] takes blocks of this many rows one by one. Shorter sums would lose more than that saves.
 const LONG_BLOCK: usize = LONGEST_SUM / 2;
 
@@ -138,7 +141,8 @@ fn sums_of_parts(
     if weights.len() != rows {
         return Err(Error::Length);
     }
-    let for_threads = rayon::current_num_threads().div_ceil(columns).min(rows / SHORTEST_SUM);
+    let most_parts = (rows / SHORTEST_SUM).max(FEW_THREADS.min(rows / SHORTEST_OF_FEW));
+    let for_threads = rayon::current_num_threads().div_ceil(columns).min(most_parts);
     let part_len =
         rows.div_ceil(rows.div_ceil(LONGEST_SUM).max(for_threads)).next_multiple_of(PAGE);
     let sums = |(index, weights): (usize, &[Scalar])| {

@@ -18,7 +18,12 @@ use crate::group::Word;
 /// A server needs an entry for each batch that it checks, and for each job under way. At full size that is
 /// about 16 entries of 26 MB. Entries that will not be used again stay until they are the oldest.
 static MOST_BYTES: AtomicUsize = AtomicUsize::new(640 << 20);
-const MOST_ENTRIES: usize = 64;
+/// The most entries. A server with many small batches has hundreds under way.
+const MOST_ENTRIES: usize = 1024;
+/// A batch counts as one entry for each page, up to this many, so that few large ones are left over from a round.
+const LARGE_ENTRY: usize = 16;
+/// With fewer rows, finding the entry costs about what it saves.
+const FEWEST_ROWS: usize = 32;
 /// Rows under one lock. Their decoded points fit in the cache.
 pub(super) const PAGE: usize = 512;
 
@@ -33,6 +38,8 @@ pub fn set_root_cache_bytes(bytes: usize) {
 /// A root for each point of one batch.
 pub(crate) struct Roots {
     key: Key,
+    /// The rows in a page.
+    page_rows: usize,
     /// By column, and then by row. A page is empty until it is written.
     columns: Vec<Vec<Mutex<Vec<Word>>>>,
 }
@@ -52,23 +59,31 @@ impl Key {
 }
 
 impl Roots {
-    /// The cached roots of a batch. Unless it is small, an entry is made if there is none.
+    /// The cached roots of a batch. Unless it is tiny, an entry is made if there is none.
     pub(super) fn kept(words: &[Word], columns: usize) -> Option<Arc<Self>> {
         let (key, rows) = (Key::of(words, columns), words.len() / columns);
         let most_bytes = MOST_BYTES.load(Relaxed);
-        if rows < PAGE || size_of_val(words) > most_bytes {
+        if rows < FEWEST_ROWS || size_of_val(words) > most_bytes {
             return None;
         }
         let mut cache = lock(&CACHE);
         let roots = remove(&mut cache, key).unwrap_or_else(|| {
             let column = |_| (0..rows.div_ceil(PAGE)).map(|_| Mutex::default()).collect();
-            Arc::new(Self { key, columns: (0..columns).map(column).collect() })
+            Arc::new(Self {
+                key,
+                page_rows: rows.min(PAGE),
+                columns: (0..columns).map(column).collect(),
+            })
         });
         cache.push_back(roots.clone());
-        let bytes = |roots: &Arc<Self>| roots.key.words * size_of::<Word>();
-        while cache.len() > MOST_ENTRIES || cache.iter().map(bytes).sum::<usize>() > most_bytes {
-            cache.pop_front();
-        }
+        let (mut entries, mut bytes) = (0, 0);
+        let fits = |roots: &&Arc<Self>| {
+            entries += (roots.key.words / roots.key.columns).div_ceil(PAGE).min(LARGE_ENTRY);
+            bytes += roots.key.words * size_of::<Word>();
+            entries <= MOST_ENTRIES && bytes <= most_bytes
+        };
+        let surplus = cache.len() - cache.iter().rev().take_while(fits).count();
+        cache.drain(..surplus);
         Some(roots)
     }
 
@@ -90,7 +105,7 @@ impl Roots {
         let pages = self.columns.get(column).into_iter().flatten();
         let pages = pages.take(rows.end.div_ceil(PAGE)).skip(rows.start / PAGE);
         let mut pages = Vec::from_iter(pages.map(lock));
-        pages.iter_mut().for_each(|page| page.resize(PAGE, Word::default()));
+        pages.iter_mut().for_each(|page| page.resize(self.page_rows, Word::default()));
         let offset = rows.start % PAGE;
         if let [page] = pages.as_mut_slice()
             && let Some(roots) = page.get_mut(offset..offset + rows.len())
@@ -104,7 +119,7 @@ impl Roots {
         let decoded = decode(roots.get_mut(offset..offset + rows.len()).unwrap_or_default());
         pages
             .iter_mut()
-            .zip(roots.chunks(PAGE))
+            .zip(roots.chunks(self.page_rows))
             .for_each(|(page, roots)| page.copy_from_slice(roots));
         decoded
     }

@@ -58,6 +58,14 @@ impl<'a> Rows<'a> {
         self.with(is_useful.then(|| Roots::kept(self.words, self.columns)).flatten(), work)
     }
 
+    /// Decodes these rows, only to cache their roots.
+    pub fn find_roots(self) -> Result<()> {
+        self.keeping_roots(|rows| {
+            let pages = rows.chunks(PAGE).filter(|page| page.roots.is_some());
+            pages.try_for_each(|page| (0..page.columns).try_for_each(|j| page.decode(j).map(drop)))
+        })
+    }
+
     /// Caches the `root` of each row and column, for whoever has them without decoding.
     pub fn keep_roots(self, root: impl Fn(usize, usize) -> Word + Sync) {
         self.keeping_roots(|rows| {

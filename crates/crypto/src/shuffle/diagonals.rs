@@ -9,7 +9,6 @@ use std::ops::Range;
 use curve25519_dalek::{RistrettoPoint, Scalar, traits::VartimeMultiscalarMul};
 use parmix_simd::{Backend, Points, SecretWeights};
 use rayon::prelude::*;
-use zeroize::Zeroizing;
 
 use super::{prover::split, shape::MOST_BLOCKS};
 use crate::{
@@ -89,19 +88,23 @@ pub(super) fn products_at(nodes: &[Node], output: Rows, exponents: &[&[Scalar]])
     let pair_factors = Vec::from_iter(nodes.iter().skip(2).step_by(2).map(|node| node.powers(m)));
 
     sum_over_chunks(output, (m, n), nodes.len(), |blocks, part| {
-        let mut sums = Zeroizing::new(Vec::with_capacity(nodes.len()));
-        let mut sum_at_next_node = |points: &Points, bytes| {
-            let values = b_at.get(sums.len()).and_then(|b| b.get(part.clone())).unwrap_or_default();
-            sums.extend(backend.secret_sums(&[SecretWeights { values, bytes }], [points]).iter());
+        let sum_at = |node: usize, points: &Points, bytes| {
+            let values = b_at.get(node).and_then(|b| b.get(part.clone())).unwrap_or_default();
+            backend.secret_sums(&[SecretWeights { values, bytes }], [points]).iter().sum()
         };
-        // At zero and at infinity a polynomial is its lowest and its highest coefficient.
-        sum_at_next_node(blocks.first().ok_or(Error::Length)?, WORD);
-        sum_at_next_node(blocks.last().ok_or(Error::Length)?, SHORT);
-        for factors in &pair_factors {
-            for points in backend.combine_both_signs(factors, blocks) {
-                sum_at_next_node(&points, WORD);
-            }
-        }
+        let (lowest, highest) = blocks.first().zip(blocks.last()).ok_or(Error::Length)?;
+        let mut sums = secret::no_sums(nodes.len());
+        // A batch of one chunk has few columns for many threads, so each pair of nodes is a task.
+        sums.as_chunks_mut().0.par_iter_mut().enumerate().for_each(|(pair, sums)| {
+            *sums = match pair.checked_sub(1).and_then(|pair| pair_factors.get(pair)) {
+                // At zero and at infinity a polynomial is its lowest and its highest coefficient.
+                None => [sum_at(0, lowest, WORD), sum_at(1, highest, SHORT)],
+                Some(factors) => {
+                    let [plus, minus] = backend.combine_both_signs(factors, blocks);
+                    [sum_at(2 * pair, &plus, WORD), sum_at(2 * pair + 1, &minus, WORD)]
+                }
+            };
+        });
         Ok(sums)
     })
 }

@@ -55,6 +55,11 @@ pub fn prepare(key: &PublicKey, rows: usize) {
     bulk::generators::prepare(Shape::of(key, rows).n);
 }
 
+/// Decodes `batch` now, so that a [`verify`] which follows soon finds its square roots. A false batch is left for that to refuse.
+pub fn decode_ahead(key: &PublicKey, batch: &[u8]) {
+    let _ = key.rows(batch).and_then(Rows::find_roots);
+}
+
 /// Permutes and re-encrypts `input`, which is one or more ciphertexts under `key`.
 ///
 /// The result is a function of the arguments alone, and any change to one of them gives unrelated

@@ -45,8 +45,9 @@ pub(super) fn prove(
     };
     let hidden: Vec<_> = if let Ok(exponents) = exponents.as_slice().try_into() {
         let plain = diagonals::of_two_blocks(output, exponents)?;
-        let all = (plain.par_chunks(width + 1), &beta, &*tau).into_par_iter();
-        all.map(|(diagonal, beta, tau)| masked(diagonal, beta, tau)).collect()
+        // Diagonal `m` is not sent. Here it would be `−ρ·Y` alone, which is secret, so it is never made.
+        let sent = without(m, plain.chunks(width + 1).zip(&beta).zip(tau.iter()));
+        sent.into_par_iter().map(|((diagonal, beta), tau)| masked(diagonal, beta, tau)).collect()
     } else {
         // `E(X) = Σ Eₖ·Xᵏ` is computed at `2m` nodes. The masks go on there, so the rest is public.
         let nodes = diagonals::nodes(2 * m);
@@ -57,12 +58,12 @@ pub(super) fn prove(
         };
         let values: Vec<_> =
             nodes.par_iter().zip(products.par_chunks(width + 1)).map(value).collect();
-        diagonals::interpolate(nodes, &values)
+        without(m, diagonals::interpolate(nodes, &values))
     };
 
     prover.commit(&[&phi]);
     prover.commit(&without(m, beta.iter().copied()));
-    prover.send_points(without(m, hidden).concat());
+    prover.send_points(hidden.concat());
 
     let u_powers = Vec::from_iter(powers(prover.challenge(b'u').scalar()).take(2 * m));
     prover.respond(&combine(&u_powers, &exponents));
