@@ -63,9 +63,7 @@ impl Budget {
     /// Fits the allocator and the process-wide caches to it. Call this before any thread is started.
     pub fn apply(self) {
         parmix_crypto::set_root_cache_bytes(self.roots(0));
-        if self.bytes < AMPLE_BYTES {
-            restrain_malloc();
-        }
+        restrain_malloc(self.bytes >= AMPLE_BYTES);
     }
 
     /// Has the caches make way for a live round's `inputs`. Returns the bytes for blobs that jobs are about to read.
@@ -73,7 +71,7 @@ impl Budget {
         let grown = growing_bytes(round, inputs) + ranking_bytes(round, inputs);
         parmix_crypto::set_root_cache_bytes(self.roots(grown));
         if self.shared < AMPLE_BYTES && grown > LARGE_ROUND_BYTES {
-            restrain_malloc();
+            restrain_malloc(false);
         }
         self.blobs(grown)
     }
@@ -184,22 +182,24 @@ fn largest_batch(manifest: &Manifest) -> u32 {
 }
 
 /// By default glibc keeps up to eight heaps for each core, and learns to put buffers of up to 32 MiB in them. Each
-/// heap then stays as large as it ever was.
+/// heap then stays as large as it ever was, and each round of a series fills the heaps of other threads.
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 #[expect(unsafe_code, reason = "glibc has no other way to set this from within a process")]
-fn restrain_malloc() {
+fn restrain_malloc(is_ample: bool) {
     // Blocks and pieces of blobs are smaller than this, and batches are larger.
     const OWN_MAPPING_BYTES: i32 = 2 << 20;
     // SAFETY: `mallopt` takes two integers, and only sets the allocator's own variables.
     unsafe {
-        libc::mallopt(libc::M_ARENA_MAX, 2);
-        libc::mallopt(libc::M_MMAP_THRESHOLD, OWN_MAPPING_BYTES);
-        libc::mallopt(libc::M_TRIM_THRESHOLD, 4 * OWN_MAPPING_BYTES);
+        libc::mallopt(libc::M_ARENA_MAX, if is_ample { 4 } else { 2 });
+        if !is_ample {
+            libc::mallopt(libc::M_MMAP_THRESHOLD, OWN_MAPPING_BYTES);
+            libc::mallopt(libc::M_TRIM_THRESHOLD, 4 * OWN_MAPPING_BYTES);
+        }
     }
 }
 
 #[cfg(not(all(target_os = "linux", target_env = "gnu")))]
-fn restrain_malloc() {}
+fn restrain_malloc(_is_ample: bool) {}
 
 /// Gives the system back what a round has left free in the middle of the allocator's heaps.
 pub(crate) fn release_unused() {
