@@ -12,6 +12,8 @@ use crate::{judge::RoundOutcome, meter::UsageTotal};
 /// The time between asking one node and asking the next.
 const STAGGER: Duration = Duration::from_millis(10);
 const LEAST_INTERVAL: Duration = Duration::from_millis(100);
+/// A status lists every batch. With more than these the nodes take turns, or watching them would slow them down.
+const BATCHES_PER_INTERVAL: usize = 64;
 /// The interval while nothing is being timed.
 const CALM_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -72,8 +74,12 @@ impl Watch {
                 let mut ticks =
                     time::interval_at(time::Instant::now() + STAGGER * node as u32, interval);
                 ticks.set_missed_tick_behavior(time::MissedTickBehavior::Skip);
-                loop {
+                for tick in node.. {
                     ticks.tick().await;
+                    let batches = sender.borrow().furthest().map_or(0, |it| it.batches.len());
+                    if !tick.is_multiple_of((1 + batches / BATCHES_PER_INTERVAL).min(nodes)) {
+                        continue;
+                    }
                     ask(&client, NodeId(node as u16), honest, &sender).await;
                     if calm_until.is_some_and(|until| Instant::now() + 2 * CALM_INTERVAL < until) {
                         time::sleep(CALM_INTERVAL).await;
