@@ -26,16 +26,18 @@ pub enum Job {
     EarlyCoin,
     /// Ask to abort, because the seal holds fewer inputs than the manifest's `min_inputs`.
     Abort,
-    /// Make a shuffle's output, without its proof, and keep it in memory. If the input is one offer of the step
-    /// before, `after` is its author, and it need not be accepted yet.
-    Permute { batch: BatchId, step: Step, after: Option<ServerId> },
+    /// Make a shuffle's output, without its proof, and keep it in memory. If its input is the output of one shuffle,
+    /// `input` names that, and it need not be accepted yet.
+    Permute { batch: BatchId, step: Step, input: Option<Blob> },
     /// Release that output, once its input is accepted, so that it travels while it is being proved.
     SendOutput { batch: BatchId, step: Step },
     /// Shuffle a batch at one step, or do what is left of that, and offer it.
     Shuffle { batch: BatchId, step: Step },
-    /// Shuffle the output of an offer that is still being checked, and keep the result in memory. If the
-    /// offer is accepted and the next step falls to this server, that step is then ready at once.
-    ShuffleAhead(OfferId),
+    /// Shuffle an output that is still being proved or checked, and keep the result in memory. If that
+    /// output is accepted and `step` falls to this server, the step is then ready at once.
+    ShuffleAhead { batch: BatchId, step: Step, input: Blob },
+    /// Decode a shuffle's `output`, or else its input, while its proof is being made. That is half the work of checking it.
+    Decode { task: Task, output: Option<Blob> },
     /// Confirm the mix with this digest, for strict secrecy.
     Confirm(Digest),
     /// Give a decryption share.
@@ -51,10 +53,9 @@ impl Job {
     /// [`Job::SendOutput`], without which the duty is still done.
     pub fn duty(&self) -> Option<Duty> {
         Some(match *self {
-            Self::Permute { batch, step, .. } | Self::Shuffle { batch, step } => {
-                Duty::Do(Task::Shuffle { batch, step })
-            }
-            Self::ShuffleAhead(id) => Duty::Do(id.task.next_step()?),
+            Self::Permute { batch, step, .. }
+            | Self::Shuffle { batch, step }
+            | Self::ShuffleAhead { batch, step, .. } => Duty::Do(Task::Shuffle { batch, step }),
             Self::Share { batch } => Duty::Do(Task::Share { batch }),
             Self::Combine { batch, .. } => Duty::Do(Task::Output { batch }),
             Self::Check(id) => Duty::Check(id),
@@ -62,17 +63,21 @@ impl Job {
         })
     }
 
-    /// The blobs that it reads. The shares to combine are not listed: they are chosen from those held.
+    /// The blobs that it reads. Shares to combine and early outputs are not listed: they are chosen from those held.
     pub(crate) fn needs(&self, mix: &Mix) -> Vec<Held> {
         let offered = |id| mix.offer(id).map(Offered::held).unwrap_or_default();
         let input =
             |task| mix.source(task).map(|source| source.blobs().to_vec()).unwrap_or_default();
         match (self, self.duty()) {
-            (&Self::ShuffleAhead(id), _) => offered(id).into_iter().take(1).collect(),
-            (&Self::Permute { batch, step: Step(step @ 1..), after: Some(author) }, _) => {
-                let task = Task::Shuffle { batch, step: Step(step - 1) };
-                Self::ShuffleAhead(OfferId { task, author }).needs(mix)
+            (
+                &(Self::Permute { batch, step: Step(step @ 1..), input: Some(input) }
+                | Self::ShuffleAhead { batch, step: Step(step @ 1..), input }),
+                _,
+            ) => {
+                let offers = mix.offers_for(Task::Shuffle { batch, step: Step(step - 1) });
+                offers.filter_map(|it| it.held_at(0)).filter(|held| held.blob == input).collect()
             }
+            (&Self::Decode { task, output: None }, _) => input(task),
             (_, Some(Duty::Check(id))) => [offered(id), input(id.task)].concat(),
             (_, Some(Duty::Do(task))) => input(task),
             (_, None) => Vec::new(),

@@ -67,6 +67,10 @@ pub mod download {
     pub const ALL_WINDOWS_BESIDE_INTAKE: u64 = 4;
     /// See [`ALL_WINDOWS_BESIDE_INTAKE`].
     pub const LEAST_REQUEST_MS_BESIDE_INTAKE: u64 = 5;
+    /// So little is asked for at once, whatever the link has carried. It takes a sixth of a second at 100 Mbit/s.
+    pub const BURST_BYTES: u64 = 2 << 20;
+    /// After one request that takes longer than this, the link may be thinner, and there are no more bursts.
+    pub const BURST_MS: u64 = 300;
     /// The link's rate is sampled over this time.
     pub const RATE_SAMPLE_MS: u64 = 200;
     /// How many samples of the rate, and how many requests' times, are remembered.
@@ -158,6 +162,8 @@ pub mod small {
     pub const MAX_POINTS: u64 = 1 << 14;
     /// The jobs of one queue that are handed to the driver at a time. They must last until the next poll.
     pub const JOBS_AT_ONCE: usize = 64;
+    /// How often a server that lacks nothing looks whether it has lost a blob. With few batches it looks at every poll.
+    pub const LOOK_FOR_LOSSES_MS: u64 = 1000;
 }
 
 /// When a server repeats something.

@@ -1,4 +1,4 @@
-//! What a server does first when liars have made work for it.
+//! What a server does ahead of its turn, and what it does first when liars have made work for it.
 
 #![allow(clippy::unwrap_used, reason = "this is test code")]
 
@@ -10,10 +10,10 @@ use parmix_core::{
     disk::{Disk, Note, Release},
     job::Job,
     mixer::{Losses, Mixer},
-    peers::Contact,
+    peers::{Contact, EarlyOutput},
     tuning::remix::PATIENCE_MS,
 };
-use parmix_crypto::{Digest, ServerId};
+use parmix_crypto::{BatchId, Digest, ServerId, Step};
 use parmix_protocol::{Blob, OfferId};
 
 /// The mixer only asks what is held. Reading and writing are its worker's.
@@ -124,4 +124,50 @@ fn of_one_authors_beaten_shuffles_one_at_a_time_is_fetched_for_a_spot_check() {
 #[test]
 fn an_accomplices_accusations_spare_no_beaten_shuffle_its_spot_check() {
     assert_eq!(decoys_fetched(true), [4, 5]);
+}
+
+/// All that server `me` does for batch 0 once server 0 has sent its output ahead, and that output.
+fn work_on_an_early_output(plan: Plan, me: u16) -> (Vec<Job>, Blob) {
+    let play = Play::new(plan).start_mixing().clone();
+    let offer = play.shuffle(0, 0, 0).offer();
+    let output = *offer.blobs.first().unwrap();
+    let early = EarlyOutput { task: offer.task, blobs: vec![output] };
+    let (present, early_outputs) =
+        (play.round().servers().collect(), [(ServerId(0), vec![early])].into());
+    let contact = Contact { in_step: true, present, early_outputs, ..Contact::default() };
+    let key = parmix_conformance::Parties::node_key(ServerId(me).into());
+    let losses = Losses::new(ServerId(me), key, PATIENCE_MS);
+    let mut mixer = Mixer::new(ServerId(me), Arc::new(Holds(true)), losses);
+    let mut jobs = Vec::new();
+    for now_ms in 0..5 {
+        let plan = mixer.poll(play.state().progress(), &contact, now_ms);
+        for (job, _) in plan.start {
+            mixer.finished(job.clone(), Ok(Vec::new().into())).unwrap();
+            jobs.push(job);
+        }
+    }
+    jobs.retain(|job| !matches!(job, Job::SendOutput { batch: BatchId(1..), .. }));
+    jobs.retain(|job| job.duty().is_none_or(|duty| duty.task().batch() == BatchId(0)));
+    jobs.sort();
+    (jobs, output)
+}
+
+#[test]
+fn a_lone_batch_is_decoded_and_shuffled_on_while_it_is_being_proved_but_nothing_is_released() {
+    let (batch, step, lone) = (BatchId(0), Step(1), || Plan { batches: 1, ..Plan::nine(9) });
+    let task = parmix_protocol::Task::Shuffle { batch, step: Step(0) };
+    let (of_successor, input) = work_on_an_early_output(lone(), 1);
+    let shuffling = [
+        Job::Permute { batch, step, input: Some(input) },
+        Job::ShuffleAhead { batch, step, input },
+    ];
+    let decoding = [None, Some(input)].map(|output| Job::Decode { task, output });
+    assert_eq!(of_successor, [shuffling, decoding.clone()].concat());
+    assert_eq!(work_on_an_early_output(lone(), 3).0, decoding);
+    assert_eq!(work_on_an_early_output(lone(), 4).0, []);
+}
+
+#[test]
+fn an_early_output_makes_no_work_for_a_server_that_has_other_batches() {
+    assert_eq!(work_on_an_early_output(Plan::nine(81), 1).0, []);
 }

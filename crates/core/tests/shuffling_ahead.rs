@@ -41,7 +41,8 @@ fn a_server_that_worked_ahead_on_a_losing_offer_shuffles_the_winning_one() {
     let (worker, _) = worker_holding(&play, inputs);
 
     play.offer(&loser, 0);
-    let ahead = worker.run(&Job::ShuffleAhead(loser.id), play.state().progress());
+    let job = Job::ShuffleAhead { batch: BatchId(0), step: Step(1), input: loser.offer().blobs[0] };
+    let ahead = worker.run(&job, play.state().progress());
     assert_eq!(ahead.unwrap(), Outcome::default());
     play.accept(&winner);
     assert_eq!(worker.run(&SEND, play.state().progress()).unwrap(), Outcome::default());
@@ -54,7 +55,8 @@ fn an_output_leaves_ahead_of_its_proof_but_not_ahead_of_its_input() {
     let mut play = Play::new(Plan::SMALL).start_mixing().clone();
     let input = play.shuffle(0, 0, 0);
     let (worker, disk) = worker_holding(&play, input.blobs.iter().map(|bytes| &bytes[..]));
-    let permute = Job::Permute { batch: BatchId(0), step: Step(1), after: Some(input.id.author) };
+    let permute =
+        Job::Permute { batch: BatchId(0), step: Step(1), input: Some(input.offer().blobs[0]) };
 
     let mut offered = play.clone();
     offered.offer(&input, 0);

@@ -1,21 +1,37 @@
 //! Keeps a loop that decides everything afresh from taking a whole core.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-/// A pause is this many times as long as the pass before it.
-const PAUSE_FACTOR: u32 = 4;
+use rustix::time::{ClockId, clock_gettime};
+
+/// A pass may take this long, with no pause after it.
+const FREE: Duration = Duration::from_micros(500);
 /// The timer cannot measure a shorter pause.
 const MIN_PAUSE: Duration = Duration::from_millis(1);
-/// A pass also takes long when its thread had to wait for a core, or the process was stopped.
+/// The jobs and the requests that a pass begins must last through the pause.
 const MAX_PAUSE: Duration = Duration::from_millis(100);
 
-/// Pauses after a pass that `began` then, so that the next one serves all events that come meanwhile.
-///
-/// With hundreds of tracks there are thousands of events, and a pass after each would cost far more than the mix.
-/// With a few batches a pass takes microseconds, and there is no pause.
-pub(crate) async fn breathe(began: Instant) {
-    let pause = (PAUSE_FACTOR * began.elapsed()).min(MAX_PAUSE);
-    if pause >= MIN_PAUSE {
-        tokio::time::sleep(pause).await;
+/// One pass through a loop, which awaits nothing. It is timed by its thread's CPU, since a pass that has waited for
+/// a core or a lock is already late.
+pub(crate) struct Pass(Duration);
+
+impl Pass {
+    pub(crate) fn begin() -> Self {
+        Self(thread_cpu())
     }
+
+    /// Pauses `factor` times as long as the pass took, so that the next pass serves all events that come meanwhile.
+    ///
+    /// With hundreds of tracks there are thousands of events, and a pass after each would cost far more than the mix.
+    /// With a few batches a pass takes microseconds, and there is no pause.
+    pub(crate) async fn breathe(self, factor: u32) {
+        let pause = (factor * thread_cpu().saturating_sub(self.0 + FREE)).min(MAX_PAUSE);
+        if pause >= MIN_PAUSE {
+            tokio::time::sleep(pause).await;
+        }
+    }
+}
+
+fn thread_cpu() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }

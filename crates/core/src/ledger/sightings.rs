@@ -53,8 +53,10 @@ impl Sightings {
         let mut due = Due::default();
         let Some(mix) = progress.mix() else { return due };
         // Offers of an attempt that a remix has replaced are no evidence any more.
-        self.0.retain(|id, _| {
-            !progress.blamed().contains_key(&id.author) && mix.attempt_of(id.task.batch()).is_some()
+        self.0.retain(|id, sighting| {
+            now_ms < sighting.next_ms
+                || (!progress.blamed().contains_key(&id.author)
+                    && mix.attempt_of(id.task.batch()).is_some())
         });
         let mut exposed = BTreeSet::new();
         for (&id, sighting) in &mut self.0 {

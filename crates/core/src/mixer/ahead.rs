@@ -4,38 +4,40 @@
 use std::collections::BTreeMap;
 
 use parmix_crypto::{ServerId, Step};
-use parmix_protocol::{Mix, OfferId, Progress, Statement, Task};
+use parmix_protocol::{Blob, Mix, OfferId, Progress, Statement, Task};
 
-use super::{Mixer, is_small};
+use super::Mixer;
 use crate::{
     job::{Job, MAX_DRAFTS},
-    scheduler::{Duty, follows_on, is_spare},
+    scheduler::{Duty, follows_on, is_small_batch, is_spare},
 };
 
 impl Mixer {
-    /// Shuffles of offers that are still being checked, and whose next step will be this server's.
+    /// Shuffles of outputs that are not accepted yet, and whose next step will be this server's.
     pub(super) fn shuffles_ahead(&self, progress: &Progress, mix: &Mix) -> Vec<Job> {
+        let being_checked = mix.unsettled_offers().filter(|offered| {
+            offered.accusers().is_empty() && self.scheduler.is_open(Duty::Check(offered.id()))
+        });
+        let being_checked =
+            being_checked.filter_map(|it| Some((it.id(), *it.offer().blobs.first()?)));
+        let being_proved =
+            self.awaited(progress, mix).filter_map(|id| Some((id, self.early_output(id)?)));
         let mut jobs = Vec::new();
-        for task in mix.due() {
-            let Some(next) = task.next_step().filter(|&next| follows_on(mix, next)) else {
+        for (id @ OfferId { task, .. }, input) in being_checked.chain(being_proved) {
+            let Some(next @ Task::Shuffle { batch, step }) = task.next_step() else { continue };
+            if !follows_on(mix, next)
+                || is_small_batch(mix, batch)
+                || !mix.is_due(task)
+                || is_spare(mix, task)
+            {
                 continue;
-            };
+            }
+            // The next step falls to the first of the offer's checkers that may take it.
             let may_follow =
                 |&author: &ServerId| mix.check_distinct(OfferId { task: next, author }).is_ok();
-            for offered in mix.offers_for(task) {
-                let (check, job) = (Duty::Check(offered.id()), Job::ShuffleAhead(offered.id()));
-                if is_small(mix, &job)
-                    || is_spare(mix, task)
-                    || !offered.accusers().is_empty()
-                    || !self.scheduler.is_open(check)
-                {
-                    continue;
-                }
-                // The next step falls to the first of the offer's checkers that may take it.
-                let checkers = self.scheduler.candidates(progress, check);
-                if checkers.into_iter().find(may_follow) == Some(self.me) {
-                    jobs.push(job);
-                }
+            let checkers = self.scheduler.candidates(progress, Duty::Check(id));
+            if checkers.into_iter().find(may_follow) == Some(self.me) {
+                jobs.push(Job::ShuffleAhead { batch, step, input });
             }
         }
         // The worker keeps few shuffles in memory, and would drop any more before they were used.
@@ -44,11 +46,46 @@ impl Mixer {
         jobs
     }
 
+    /// The part of its coming checks that this server can do while their shuffles are being made.
+    pub(super) fn decodings(&self, progress: &Progress, mix: &Mix) -> Vec<Job> {
+        let mut jobs = Vec::new();
+        for id @ OfferId { task, .. } in self.awaited(progress, mix) {
+            if is_spare(mix, task) || self.place_among_checkers(progress, id).is_none() {
+                continue;
+            }
+            // Any later input was decoded when it was checked.
+            jobs.extend((!follows_on(mix, task)).then_some(Job::Decode { task, output: None }));
+            jobs.extend(self.early_output(id).map(|blob| Job::Decode { task, output: Some(blob) }));
+        }
+        jobs
+    }
+
+    /// The shuffles that are being made, if there are so few batches that their committees have nothing else to do.
+    ///
+    /// An early output is not signed, so its author can make others work in vain. That must cost only idle time.
+    fn awaited(&self, progress: &Progress, mix: &Mix) -> impl Iterator<Item = OfferId> {
+        let seats = mix.batch_count() * usize::from(mix.phase_steps());
+        let are_idle = !mix.is_early() && seats <= progress.round().server_count();
+        let calls = self.scheduler.pending().take_while(move |_| are_idle);
+        calls.filter_map(|(duty, author, _)| match duty {
+            Duty::Do(task @ Task::Shuffle { .. }) => Some(OfferId { task, author }),
+            _ => None,
+        })
+    }
+
+    /// The early output of a shuffle, once it is here, unless it is in parts.
+    fn early_output(&self, id: OfferId) -> Option<Blob> {
+        let [held] = &self.early_outputs.of(id)[..] else { return None };
+        self.disk.holds(held.blob).then_some(held.blob)
+    }
+
     /// Whether `job` is a shuffle that has been made in advance, and has only to be released.
     pub(super) fn is_ready(&self, mix: &Mix, job: &Job) -> bool {
-        let &Job::Shuffle { batch, step: Step(step @ 1..) } = job else { return false };
-        let input = mix.accepted_offer(Task::Shuffle { batch, step: Step(step - 1) });
-        input.is_some_and(|input| self.done.contains_key(&Job::ShuffleAhead(input.id())))
+        let &Job::Shuffle { batch, step: step @ Step(1..) } = job else { return false };
+        let before = mix.accepted_offer(Task::Shuffle { batch, step: Step(step.0 - 1) });
+        let input = before.and_then(|offered| offered.offer().blobs.first());
+        input
+            .is_some_and(|&input| self.done.contains_key(&Job::ShuffleAhead { batch, step, input }))
     }
 
     /// This server's spot checks. Each costs a download, so once one has found nothing wrong, that author is

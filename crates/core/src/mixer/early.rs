@@ -39,16 +39,16 @@ impl Mixer {
 /// The job that makes the output of a shuffle. It is the same for a shuffle in advance and for the duty that follows.
 fn permutation_for(mix: &Mix, job: &Job) -> Option<Job> {
     let task @ Task::Shuffle { batch, step } = job.duty()?.task() else { return None };
-    let after = match job {
-        Job::ShuffleAhead(input) => Some(input.author),
+    let input = match job {
+        Job::ShuffleAhead { input, .. } => Some(*input),
         Job::Shuffle { .. } if follows_on(mix, task) => {
             let before = Task::Shuffle { batch, step: Step(step.0 - 1) };
-            Some(mix.accepted_offer(before)?.id().author)
+            Some(*mix.accepted_offer(before)?.offer().blobs.first()?)
         }
         Job::Shuffle { .. } => None,
         _ => return None,
     };
-    Some(Job::Permute { batch, step, after })
+    Some(Job::Permute { batch, step, input })
 }
 
 /// The outputs that other servers have sent ahead, for the shuffles that are due.

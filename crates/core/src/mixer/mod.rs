@@ -29,8 +29,8 @@ use crate::{
     disk::Disk,
     job::{Job, JobError, Outcome},
     peers::{Appeal, Contact, EarlyOutput},
-    scheduler::{Duty, Scheduler, is_spare},
-    tuning::{remix::REDO_DIVISOR, repeat, timeout::FLOOR_MS},
+    scheduler::{Duty, Queue, Scheduler, is_spare},
+    tuning::{remix::REDO_DIVISOR, repeat, small, timeout::FLOOR_MS},
 };
 
 /// What a node should do now.
@@ -71,6 +71,8 @@ pub struct Mixer {
     next_speed_ms: u64,
     /// Since when this server has known that it lacks blobs which it signed for.
     lacking_since_ms: Option<u64>,
+    /// When it last looked for such blobs and lacked none.
+    whole_at_ms: Option<u64>,
     /// The blobs that this server was fetching when it could last work.
     fetching: Vec<Held>,
     running: Running,
@@ -98,6 +100,7 @@ impl Mixer {
             polled_ms: 0,
             next_speed_ms: 0,
             lacking_since_ms: None,
+            whole_at_ms: None,
             fetching: Vec::new(),
             running: Running::default(),
             expected: None,
@@ -149,6 +152,7 @@ impl Mixer {
                 let duties = self.duties(progress, mix, &mut plan);
                 let ahead = self.shuffles_ahead(progress, mix);
                 jobs.extend(self.in_parts(mix, [duties, beaten, ahead].concat()));
+                jobs.extend(self.decodings(progress, mix));
             }
         }
         for job in jobs {
@@ -224,6 +228,7 @@ impl Mixer {
 
     fn lane(&self, mix: &Mix, job: &Job) -> Lane {
         match job.duty().filter(|_| !self.is_ready(mix, job)) {
+            None if matches!(job, Job::Decode { .. }) => Lane::Whole(Queue::Checking),
             None => Lane::Short,
             Some(duty) if is_spare(mix, duty.task()) => Lane::Spare,
             Some(duty) if is_small(mix, job) => Lane::Small(duty.queue()),
@@ -243,6 +248,13 @@ impl Mixer {
         now_ms: u64,
         plan: &mut Plan,
     ) -> (Vec<Job>, Vec<Held>) {
+        // A look reads through the whole record, which with many batches would be a third of all planning.
+        let has_many = progress.mix().is_some_and(|mix| mix.batch_count() >= small::MIN_BATCHES);
+        if has_many
+            && self.whole_at_ms.is_some_and(|at_ms| now_ms < at_ms + small::LOOK_FOR_LOSSES_MS)
+        {
+            return Default::default();
+        }
         let repair = Repair::new(progress, self.me, self.disk.as_ref());
         if repair.as_ref().is_none_or(|repair| repair.fetch.is_empty()) {
             self.lacking_since_ms = None;
@@ -261,6 +273,7 @@ impl Mixer {
             repair.add_pending();
         }
         let Repair { fetch, redo, .. } = repair;
+        self.whole_at_ms = fetch.is_empty().then_some(now_ms);
         let jobs = redo.into_iter().filter_map(|task| self.redo(progress, mix, task, plan));
         (jobs.collect(), fetch)
     }

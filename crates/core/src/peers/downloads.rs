@@ -80,7 +80,9 @@ impl Downloads {
         // Between the phases thousands of parts are wanted, so the map is changed in place.
         let mut active = std::mem::take(&mut self.active);
         active.values_mut().for_each(|download| download.is_wanted = false);
-        let (request_bytes, overdue_ms) = (self.pace.request_bytes(), self.pace.overdue_ms());
+        let blobs = for_mix.iter().chain(others).map(|held| held.blob);
+        let request_bytes = self.pace.request_bytes().max(self.pace.burst_request_bytes(blobs));
+        let overdue_ms = self.pace.overdue_ms();
         let mut poll = Poll {
             absent,
             now_ms,

@@ -3,19 +3,22 @@
 //! Left alone, TCP fills the queues of a thin link. The board's votes then wait behind blobs, and some
 //! connections starve others. So a node asks only for what its link carries in a few round trips.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use parmix_protocol::chain::NodeId;
+use parmix_protocol::{Blob, chain::NodeId};
 
 use crate::tuning::download::{
-    ALL_WINDOWS, ALL_WINDOWS_BESIDE_INTAKE, FIRST_OVERDUE_MS, LEAST_REQUEST_MS_BESIDE_INTAKE,
-    OVERDUE_FLOOR_MS, OVERDUE_SLACK, RATE_SAMPLE_MS, REMEMBERED, REQUEST_BYTES, REQUEST_MS,
+    ALL_WINDOWS, ALL_WINDOWS_BESIDE_INTAKE, BURST_BYTES, BURST_MS, FIRST_OVERDUE_MS,
+    LEAST_REQUEST_MS_BESIDE_INTAKE, OVERDUE_FLOOR_MS, OVERDUE_SLACK, RATE_SAMPLE_MS, REMEMBERED,
+    REQUEST_BYTES, REQUEST_MS,
 };
 
 #[derive(Default)]
 pub(super) struct Pace {
     /// Whether members are still voting.
     pub(super) is_beside_intake: bool,
+    /// Whether a request has ever taken longer than a whole burst should.
+    has_been_slow: bool,
     /// When the newest sample began. Pieces that come after a pause begin a new one.
     sample_ms: u64,
     /// The bytes that arrived in each recent sample, newest first.
@@ -42,6 +45,18 @@ impl Pace {
 
     pub(super) fn note_answered(&mut self, took_ms: u64) {
         remember(&mut self.durations_ms, took_ms);
+        self.has_been_slow |= took_ms > BURST_MS;
+    }
+
+    /// The least size of a request, when these blobs are `wanted`. They may be named more than once.
+    ///
+    /// A meeting's batch is over before it has shown the link's rate, so it would come in many round trips at every step.
+    pub(super) fn burst_request_bytes(&self, wanted: impl Iterator<Item = Blob>) -> u64 {
+        let mut seen = BTreeSet::new();
+        let mut distinct = wanted.filter(|&blob| seen.insert(blob));
+        let left = distinct.try_fold(BURST_BYTES, |left, blob| left.checked_sub(blob.len));
+        let is_burst = left.is_some() && !self.has_been_slow && !self.is_beside_intake;
+        if is_burst { BURST_BYTES / ALL_WINDOWS } else { 0 }
     }
 
     /// The size of one request: what the link has lately carried in a third of a round trip.

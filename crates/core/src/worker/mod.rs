@@ -58,13 +58,16 @@ impl Worker for Honest {
                 Statement::EarlyCoin(coin::share(keys(progress)?, self.key_share(progress)?, &root))
             }
             Job::Abort => Statement::Abort("too few inputs".to_owned()),
-            Job::Permute { batch, step, after } => {
-                return self.permute(mix?, (batch, step), after).map(|()| Outcome::default());
+            Job::Permute { batch, step, input } => {
+                return self.permute(mix?, (batch, step), input).map(|()| Outcome::default());
             }
             Job::SendOutput { batch, step } => return self.send_output(mix?, batch, step),
             Job::Shuffle { batch, step } => Statement::Offer(self.shuffle(mix?, batch, step)?),
-            Job::ShuffleAhead(id) => {
-                return self.shuffle_ahead(mix?, id).map(|()| Outcome::default());
+            Job::ShuffleAhead { batch, step, input } => {
+                return self.shuffle_ahead(mix?, (batch, step), input).map(|()| Outcome::default());
+            }
+            Job::Decode { task, output } => {
+                return self.decode(mix?, task, output).map(|()| Outcome::default());
             }
             Job::Confirm(digest) => one_confirmation::confirm(self.disk.as_ref(), mix?, digest)?,
             Job::Share { batch } => self.share(progress, accepted(progress, batch)?)?,

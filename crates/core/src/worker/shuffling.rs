@@ -3,10 +3,10 @@
 use std::sync::{Arc, OnceLock};
 
 use parmix_crypto::{
-    BatchId, ServerId, Step,
-    shuffle::{Permuted, Slot},
+    BatchId, Step,
+    shuffle::{self, Permuted, Slot},
 };
-use parmix_protocol::{Blob, Mix, Offer, OfferId, Task, TaskInput};
+use parmix_protocol::{Blob, Held, Mix, Offer, Task, TaskInput};
 
 use super::Honest;
 use crate::{
@@ -33,28 +33,42 @@ impl Draft {
 }
 
 impl Honest {
-    /// Makes the output, from the offer of `after` at the step before, or else from the accepted input.
+    /// Makes the output, from `input` or else from the accepted input.
     pub(super) fn permute(
         &self,
         mix: &Mix,
         (batch, step): (BatchId, Step),
-        after: Option<ServerId>,
+        input: Option<Blob>,
     ) -> Result<(), JobError> {
-        let source = match after {
-            Some(author) => offered_input(mix, batch, step, author)?,
+        let source = match input {
+            Some(input) => stored(input, Task::Shuffle { batch, step }),
             None => final_input(mix, batch, step)?,
         };
         ignore_false_input(self.draft(mix, self.slot(batch, step), source).map(drop))
     }
 
-    /// Makes the output and the proof, from an offer that is still being checked.
-    pub(super) fn shuffle_ahead(&self, mix: &Mix, id: OfferId) -> Result<(), JobError> {
-        let Some(Task::Shuffle { batch, step }) = id.task.next_step() else {
-            return Err(JobError::NotDue);
-        };
-        let source = offered_input(mix, batch, step, id.author)?;
+    /// Makes the output and the proof, from an input that is not accepted yet.
+    pub(super) fn shuffle_ahead(
+        &self,
+        mix: &Mix,
+        (batch, step): (BatchId, Step),
+        input: Blob,
+    ) -> Result<(), JobError> {
+        let source = stored(input, Task::Shuffle { batch, step });
         let draft = self.draft(mix, self.slot(batch, step), source);
         ignore_false_input(draft.and_then(|draft| draft.proof().map(drop)))
+    }
+
+    /// Leaves the square roots of another server's input or output in the cache.
+    pub(super) fn decode(
+        &self,
+        mix: &Mix,
+        task: Task,
+        output: Option<Blob>,
+    ) -> Result<(), JobError> {
+        let source = output.map(|output| stored(output, task)).or_else(|| mix.source(task));
+        shuffle::decode_ahead(mix.track_of(task.batch()).key(), &self.load(mix, source)?);
+        Ok(())
     }
 
     /// Releases the output ahead of its proof, if it is still in memory.
@@ -115,16 +129,9 @@ fn final_input(mix: &Mix, batch: BatchId, step: Step) -> Result<TaskInput, JobEr
     mix.source(Task::Shuffle { batch, step }).ok_or(JobError::NotDue)
 }
 
-fn offered_input(
-    mix: &Mix,
-    batch: BatchId,
-    step: Step,
-    author: ServerId,
-) -> Result<TaskInput, JobError> {
-    let step = Step(step.0.checked_sub(1).ok_or(JobError::NotDue)?);
-    let offered = mix.offer(OfferId { task: Task::Shuffle { batch, step }, author });
-    let output = offered.and_then(|offered| offered.held_at(0)).ok_or(JobError::NotDue)?;
-    Ok(TaskInput::Blobs(vec![output]))
+/// A blob that this server has fetched, and that the board may never name.
+fn stored(blob: Blob, task: Task) -> TaskInput {
+    TaskInput::Blobs(vec![Held { blob, task, holders: Vec::new() }])
 }
 
 fn names(source: &TaskInput) -> Vec<Blob> {

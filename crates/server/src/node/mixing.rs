@@ -1,9 +1,6 @@
 //! Carries out the core's plans for the mix with real threads, sockets and time.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Duration};
 
 use parmix_api::Happened;
 use parmix_core::{
@@ -18,12 +15,14 @@ use rayon::ThreadPool;
 use tokio::task::{JoinSet, spawn_blocking};
 
 use super::{driver::Driver, events::Events, ledger::WatchedLedger, speed};
-use crate::{Error, breather::breathe, threads::Threads, transfer::Fetcher};
+use crate::{Error, breather::Pass, threads::Threads, transfer::Fetcher};
 
 /// The mixer is polled at least this often, so that its timeouts run.
 const TICK: Duration = Duration::from_millis(50);
 /// The same before the seal and after the end, when a block or a finished job starts nearly all that it does.
 const IDLE_TICK: Duration = Duration::from_millis(250);
+/// Planning takes about a sixteenth of a core at most. One pass hands out enough jobs for such a pause.
+const PAUSE_FACTOR: u32 = 15;
 /// The machine's speed is tried so often, a second apart. Any one trial may share its core with another thread.
 const TRIALS: usize = 8;
 
@@ -46,7 +45,7 @@ impl Mixing {
         let (mut blocks, mut jobs) = (self.ledger.subscribe(), JoinSet::new());
         let Driver { core, clock, .. } = self.driver.as_ref();
         loop {
-            let began = Instant::now();
+            let pass = Pass::begin();
             blocks.mark_unchanged();
             let (caught_up, now) = (self.driver.caught_up(), clock.now());
             let shuffle_rate = *self.shuffle_rate.lock();
@@ -71,7 +70,7 @@ impl Mixing {
             let has_begun = progress.seal().is_some()
                 || progress.mix().is_some_and(|mix| mix.due().next().is_some());
             let is_mixing = has_begun && progress.ending().is_none();
-            breathe(began).await;
+            pass.breathe(PAUSE_FACTOR).await;
             let mut first = None;
             tokio::select! {
                 Some(finished) = jobs.join_next() => first = Some(finished),
@@ -105,7 +104,8 @@ impl Mixing {
         pool: Option<&ThreadPool>,
         progress: &Progress,
     ) -> Result<Outcome, JobError> {
-        let run = || self.worker.run(job, progress);
+        let work = || self.worker.run(job, progress);
+        let run = || pool.map_or_else(work, |pool| pool.install(work));
         let (task, checking) = match job.duty() {
             None => return run(),
             Some(Duty::Do(task)) => (task, None),
@@ -122,7 +122,7 @@ impl Mixing {
         if !self.events.emit_unless(is_overtaken, Happened::Started { task, checking }) {
             return Err(JobError::Overtaken);
         }
-        let outcome = pool.map_or_else(run, |pool| pool.install(run));
+        let outcome = run();
         self.events.emit(Happened::Finished { task, checking });
         outcome
     }

@@ -5,7 +5,7 @@ use std::{
     io,
     ops::Range,
     sync::Arc,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -26,9 +26,11 @@ use super::{
     names::Names,
     pass_digest, tree,
 };
-use crate::{Error, breather::breathe, disk::Files, peers::SharedPeers};
+use crate::{Error, breather::Pass, disk::Files, peers::SharedPeers};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Steering takes about a fifth of a core at most. In longer pauses the link would run dry.
+const PAUSE_FACTOR: u32 = 4;
 /// The most blobs that are written at once, so that a slow disk cannot take the threads that gossip and jobs
 /// need.
 const STORES_AT_ONCE: usize = 16;
@@ -158,7 +160,7 @@ impl Fetcher {
         let (mut open, mut storing) = (BTreeMap::<Request, AbortHandle>::new(), BTreeSet::new());
         let ((deliver, mut deliveries), mut delivered) = (mpsc::unbounded_channel(), Vec::new());
         loop {
-            let began = Instant::now();
+            let pass = Pass::begin();
             let (for_mix, others) = self.lacking(&storing);
             let (requests, review_in_ms) = self.peers.with(|peers, now_ms| {
                 let requests = peers.requests(&for_mix, &others, now_ms);
@@ -178,7 +180,7 @@ impl Fetcher {
                 });
             }
             let review = tokio::time::sleep(Duration::from_millis(review_in_ms.unwrap_or(0)));
-            breathe(began).await;
+            pass.breathe(PAUSE_FACTOR).await;
             let mut first = None;
             tokio::select! {
                 _ = deliveries.recv_many(&mut delivered, usize::MAX) => {}

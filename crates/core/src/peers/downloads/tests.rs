@@ -158,3 +158,15 @@ fn a_node_is_starved_of_every_blob_that_their_holder_withholds() {
     }
     assert_eq!(downloads.starved(10_000).count(), wanted.len());
 }
+
+#[test]
+fn a_small_batch_is_asked_for_at_once_until_a_request_has_been_slow() {
+    let mut downloads = downloads();
+    let pieces_asked = |downloads: &mut Downloads, name| -> usize {
+        let requests = downloads.poll((&[held(name, 60)], &[]), &[], 0);
+        requests.iter().map(|request| request.pieces().len()).sum()
+    };
+    assert_eq!(pieces_asked(&mut downloads, 0), 60);
+    downloads.pace.note_answered(1000);
+    assert_eq!(pieces_asked(&mut downloads, 1), 8);
+}
