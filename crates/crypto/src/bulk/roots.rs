@@ -47,14 +47,16 @@ pub(crate) struct Roots {
 /// Every point of a shuffle's output is fresh, so the first and the last tell batches apart.
 #[derive(Clone, Copy, PartialEq)]
 struct Key {
-    ends: [Option<Word>; 2],
+    /// Options would leave padding, in which a secret could be copied from the stack.
+    ends: [Word; 2],
     words: usize,
     columns: usize,
 }
 
 impl Key {
     fn of(words: &[Word], columns: usize) -> Self {
-        Self { ends: [words.first().copied(), words.last().copied()], words: words.len(), columns }
+        let ends = [words.first(), words.last()].map(|end| end.copied().unwrap_or_default());
+        Self { ends, words: words.len(), columns }
     }
 }
 
