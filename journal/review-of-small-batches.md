@@ -20,7 +20,7 @@ We found these by reading, and left them:
 
 - Three liars who boast can get three of a lone batch's four seats. Its fourth shuffle is honest, which is all that is promised.
 - Three silent liars and one dead server make nodes ignore all speeds.
-- The prover leaves `−ρ·Y` in the diagonal that it does not send, and does not wipe that.
+- The prover leaves `−ρ·Y` in the diagonal that it does not send, and does not wipe that. ([Since mended](what-keeps-the-targets-out-of-reach.md).)
 
 ## Where 400 constituencies spend their time
 
