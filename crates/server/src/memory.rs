@@ -2,7 +2,7 @@
 //!
 //! Two jobs of the mix, the board, the pools and the connections need what they need: the manifest bounds the first,
 //! and quotas the others. So do the indexes, the assignment and the rankings, which grow with the turnout. Caches and
-//! buffers share what is left. Unless the operator says otherwise, they leave a round within 2 GiB on any machine.
+//! buffers share what is left. Unless the operator says otherwise, they leave 12 million ballots within 2 GiB on any machine.
 
 use std::{fs, path::Path};
 

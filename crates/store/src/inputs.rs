@@ -67,7 +67,7 @@ struct TrackRows {
     track: Track,
     columns: Range<usize>,
     rows: Pages,
-    /// The latest copies, newest first, each under its first batch. Those for the early and the late batches may both be in use.
+    /// The latest copies, newest first, each under its first batch. Together they have no more rows than the file.
     sorted: Mutex<Vec<(BatchId, Arc<Sorted>)>>,
 }
 
@@ -159,10 +159,8 @@ impl DiskInputs {
     pub fn disk_bytes(round: &Round, inputs: u32) -> u64 {
         let form = &round.manifest().form;
         let rows = form.tracks().iter().map(|&track| ciphertext_len(form.columns(track).len()));
-        let batches = round.manifest().batches_wanted(inputs, round.manifest().batches);
-        // There is a sorted copy for the early batches, and a whole one more if those are dropped.
-        let copies = if usize::from(batches) < sorted::LEAST_BATCHES { 1 } else { 3 };
-        u64::from(inputs) * (KEY_LEN + PLACE_LEN + copies * rows.sum::<usize>()) as u64
+        // Each row may have a sorted copy.
+        u64::from(inputs) * (KEY_LEN + PLACE_LEN + 2 * rows.sum::<usize>()) as u64
     }
 
     /// The memory that the indexes of so many inputs take.
@@ -311,7 +309,11 @@ impl DiskInputs {
             return Ok(copy.clone());
         }
         batches.iter().flatten().max().map_or(Ok(()), |&last| self.require(last))?;
-        copies.truncate(1);
+        let mut rows: usize = batches.iter().map(Vec::len).sum();
+        copies.retain(|(_, copy)| {
+            rows += copy.count();
+            rows <= track.rows.count()
+        });
         let file = tempfile::tempfile_in(&self.dir).map_err(io_error(&self.dir));
         let file = file.map_err(|error| self.alarm.raise(error))?;
         let name = format!("the sorted {} in {}", track.track, self.dir.display());
@@ -377,8 +379,10 @@ impl InputStore for DiskInputs {
         batches: &[Vec<u32>],
         position: usize,
     ) -> Result<Vec<u8>, StoreError> {
+        let rows = batches.iter().map(Vec::len).sum();
         let file = self.tracks.iter().find(|file| file.track == track);
-        let Some(file) = file.filter(|_| batches.len() >= sorted::LEAST_BATCHES) else {
+        let Some(file) = file.filter(|it| sorted::pays(batches.len(), rows, it.rows.count()))
+        else {
             return self.rows(track, batches.get(position).map_or(&[], Vec::as_slice));
         };
         self.alarm.check()?;

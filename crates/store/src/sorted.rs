@@ -9,11 +9,17 @@ use parmix_protocol::store::StoreError;
 
 use crate::pages::{Content, NamedFile, Pages, Shape};
 
-/// With fewer batches, a parallel pass for each is done sooner than the copy, which every batch must wait for.
-pub(crate) const LEAST_BATCHES: usize = 32;
 /// Each batch has one page in memory while the copy is made.
 const PAGE_BYTES: usize = 64 << 10;
 const IN_NO_BATCH: u16 = u16::MAX;
+
+/// Whether to copy so many `batches`, which together have `rows` of a file's `all_rows`.
+///
+/// Every batch must wait for the copy, which one thread makes. So for all rows it pays only from 32 batches on, and for
+/// the few rows of late batches much sooner.
+pub(crate) fn pays(batches: usize, rows: usize, all_rows: usize) -> bool {
+    batches as u64 >= 4 + 28 * rows as u64 / all_rows.max(1) as u64
+}
 
 /// Batch after batch, and within a batch in board order.
 pub(crate) struct Sorted(Vec<Pages>);
@@ -37,6 +43,10 @@ impl Sorted {
             copy.map_or(Ok(()), |copy| copy.append(row))
         })?;
         Ok(Self(copies))
+    }
+
+    pub fn count(&self) -> usize {
+        self.0.iter().map(Pages::count).sum()
     }
 
     /// The rows of one of the same `batches`, in its order.

@@ -5,6 +5,7 @@ use std::{
     sync::Arc,
 };
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use parmix_crypto::{
     Digest, PublicKey, ServerId,
     coin::{self, CoinShare},
@@ -12,10 +13,7 @@ use parmix_crypto::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{
-    Blamed, Credentials, Keygen, Mix, Offered, Place, early::EarlySeal, resume::Counts,
-    speeds::Speeds,
-};
+use super::{Blamed, Credentials, Keygen, Mix, Offered, Place, early::EarlySeal, speeds::Speeds};
 use crate::{
     BadExtension, Entry, Extension, Held, Invalid, Loss, MAX_REASON_BYTES, Reason, Remix, Round,
     Signed, Statement, Submission,
@@ -92,6 +90,15 @@ pub enum Ending {
     TooFewInputs,
     /// At the request of a majority of the servers, each with its reason.
     Requested(BTreeMap<ServerId, String>),
+}
+
+/// All that submissions have changed in a [`Progress`].
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct Counts {
+    pub inputs: u32,
+    pub with_changed_keys: u32,
+    /// Each constituency's inputs, and its late ones.
+    pub turnout: Vec<(u32, u32)>,
 }
 
 /// All that the board has decided, but for the inputs themselves.

@@ -9,17 +9,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parmix_crypto::Digest;
 
-use super::{Inputs, Progress, State};
+use super::{Inputs, Progress, State, progress::Counts};
 use crate::{Entry, Place, Round, chain::Block, encode::encode, store::InputStore};
-
-/// All that submissions have changed in a [`Progress`].
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct Counts {
-    pub inputs: u32,
-    pub with_changed_keys: u32,
-    /// Each constituency's inputs, and its late ones.
-    pub turnout: Vec<(u32, u32)>,
-}
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Milestone {

@@ -35,6 +35,8 @@ const EARLY_BLOCKS_AT_ONCE: u64 = 64;
 const ASK_AGAIN: Duration = Duration::from_millis(100);
 /// The comments count as stalled once nothing is accepted for this long, or for as long as the answers took.
 const LEAST_STALL: Duration = Duration::from_secs(20);
+/// Nine links of 100 Mbit/s send so much in about a second.
+const SMALL_RECORD_BYTES: u64 = 128 << 20;
 /// A disk that is full stays so for a while, and the round can go on without this node's verdict.
 const RETRY_AFTER_STORE_FAILED: Duration = Duration::from_secs(30);
 
@@ -129,14 +131,16 @@ impl Mirror {
 
     /// Returns when it is time to verify the answers of a round whose comments are still being mixed.
     ///
-    /// A witness has nothing else to do. A server needs its processor and its link for the comments, and so
-    /// waits until they stall.
+    /// The servers need their processors and their links for the comments, so a node waits until those stall. Only a
+    /// witness whose download is too small to matter begins at once.
     pub async fn time_for_answers(&self) {
         let mut snapshots = self.ledger.subscribe();
         let _ = snapshots.wait_for(|now| now.progress.closed()).await;
         let sealed = Instant::now();
         let _ = snapshots.wait_for(|now| awaits_comments(&now.progress)).await;
-        if self.ledger.round().as_server(self.ledger.me()).is_none() {
+        let (round, inputs) = (self.ledger.round(), self.ledger.snapshot().progress.inputs());
+        let is_small = Size::of(round, inputs, true).record <= SMALL_RECORD_BYTES;
+        if is_small && round.as_server(self.ledger.me()).is_none() {
             return;
         }
         let (patience, mut recorded) = (sealed.elapsed().max(LEAST_STALL), 0);
