@@ -23,7 +23,7 @@ fn facts(progress: &Progress) -> String {
 
 /// Resumes before every block, so each state comes from a resumed one. Returns the bytes of the milestones.
 fn resume_at_each_block(case: &Case) -> usize {
-    let file = |name: &str| case.files.0[name].as_slice();
+    let file = |name: &str| case.files.0.get(name).unwrap().as_slice();
     let round = Arc::new(Round::parse(file("manifest.json")).unwrap());
     let log = LogReader::new(Cursor::new(file("board.log")), "board.log".into(), &round).unwrap();
     if log.extent() != Extent::Whole {
