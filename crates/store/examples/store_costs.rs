@@ -64,7 +64,8 @@ fn main() {
     print!("{kind} {inputs}: look-ups {:.2} us an input, ", each_us(asking));
     print!("adding {:.2} us, slowest block {slowest:.1?}", each_us(adding));
 
-    let batch = &members[..members.len().div_ceil(9).min(270_000)];
+    let numbers = permutation::from_seed(&Digest::of(b"numbers"), inputs as usize);
+    let batch = &numbers[..numbers.len().div_ceil(9).min(270_000)];
     for track in [Track::Answers, Track::Comments] {
         let start = Instant::now();
         let rows = store.rows(track, batch).unwrap();
@@ -73,7 +74,7 @@ fn main() {
         input(&round, members[batch[0] as usize]).0.push_row(&columns, &mut first);
         assert!(rows.starts_with(&first));
     }
-    let batches = Vec::from_iter(members.chunks(190_000).map(<[u32]>::to_vec));
+    let batches = Vec::from_iter(numbers.chunks(190_000).map(<[u32]>::to_vec));
     let start = Instant::now();
     batches.iter().for_each(|batch| drop(store.rows(Track::Comments, batch).unwrap()));
     print!(", {} batches of comments one by one {:.1?}", batches.len(), start.elapsed());
