@@ -2,7 +2,7 @@
 # Runs one file of the pages' tests on the source as it stands, such as test/unit/timing.test.ts.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-if [[ $1 == test/browser/* ]]; then
+if [[ $1 == test/browser/* || $1 == test/console/* ]]; then
     # The pages are compiled into parmix.
     make web bins
 else

@@ -1,12 +1,15 @@
 //! A verified result, as the officer's screen and the projector show it.
 
 use anyhow::{Result, bail};
+use parmix_crypto::Digest;
 use parmix_office::{
     Folder,
     organiser::finish::{self, Declared, Ending},
 };
 use serde::Serialize;
 use utoipa::ToSchema;
+
+use crate::{download::REPORT, jobs::JobStatus};
 
 /// It exists only for a record whose every proof has been checked on this machine.
 #[derive(Serialize, ToSchema)]
@@ -17,14 +20,20 @@ pub struct Announcement {
     is_aborted: bool,
     /// Nothing may be announced until the paper ballots' totals are added.
     awaits_paper: bool,
+    /// The hash of the report that was written with it.
+    report: String,
 }
 
 /// Waits for the folder's round to end.
 pub fn verify(folder: &Folder) -> Result<Announcement> {
     match finish::finish(folder)? {
-        Ending::Written { questions, words, is_aborted, awaits_paper, .. } => {
-            Ok(Announcement { questions, words, is_aborted, awaits_paper })
-        }
+        Ending::Written { questions, words, is_aborted, awaits_paper, .. } => Ok(Announcement {
+            questions,
+            words,
+            is_aborted,
+            awaits_paper,
+            report: report_hash(folder)?,
+        }),
         Ending::Wrong { flaw } => {
             bail!("The record is wrong. Announce nothing, and call the scrutineer.\n{flaw}")
         }
@@ -35,4 +44,14 @@ pub fn verify(folder: &Folder) -> Result<Announcement> {
             bail!("Most servers have given up on a result. Ask the bodies why. One may still come.")
         }
     }
+}
+
+/// Whether a command has replaced or removed the report since this job verified it. Other totals may give another outcome.
+pub fn is_outdated(verifying: &JobStatus, folder: &Folder) -> bool {
+    let own = verifying.outcome.as_ref().and_then(|outcome| outcome.get("report"));
+    own.is_some_and(|own| own.as_str() != report_hash(folder).ok().as_deref())
+}
+
+fn report_hash(folder: &Folder) -> Result<String> {
+    Ok(Digest::of(&folder.read(REPORT)?).to_string())
 }

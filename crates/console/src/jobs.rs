@@ -186,9 +186,7 @@ impl Jobs {
         work: impl FnOnce(&Arc<Job>) -> Result<T> + Send + 'static,
     ) -> Result<JobStatus, Problem> {
         let mut latest = self.latest.lock();
-        if latest.get(task).is_some_and(|job| job.status().state == JobState::Running) {
-            return Err(Problem::conflict("That is under way already."));
-        }
+        refuse_if_running(latest.get(task))?;
         let status = JobStatus {
             state: JobState::Running,
             began_ms: unix_ms(),
@@ -217,8 +215,10 @@ impl Jobs {
     }
 
     /// Drops an outcome that no longer holds.
-    pub fn clear(&self, task: &str) -> Result<()> {
-        self.latest.lock().remove(task);
+    pub fn clear(&self, task: &str) -> Result<(), Problem> {
+        let mut latest = self.latest.lock();
+        refuse_if_running(latest.get(task))?;
+        latest.remove(task);
         if self.path(task).exists() {
             remove_durably(&self.path(task))?;
         }
@@ -228,6 +228,13 @@ impl Jobs {
     fn path(&self, task: &str) -> PathBuf {
         self.dir.join(format!("{task}.json"))
     }
+}
+
+fn refuse_if_running(job: Option<&Arc<Job>>) -> Result<(), Problem> {
+    if job.is_some_and(|job| job.status().state == JobState::Running) {
+        return Err(Problem::conflict("This step is still at work. Reload the page to see it."));
+    }
+    Ok(())
 }
 
 #[cfg(test)]

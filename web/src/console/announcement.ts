@@ -27,7 +27,7 @@ export function declared(question: Declared): Child {
   return h(
     "div",
     { class: "card" },
-    h("h3", {}, constituency && [foreign(constituency), ": "], foreign(title)),
+    title && h("h3", {}, constituency && [foreign(constituency), ": "], foreign(title)),
     outcome && [h("p", { class: "outcome" }, outcome.headline), hint(outcome.reason)],
     h("ul", { class: "chart" }, votes.map(line)),
     is_ranked && hint("These are the first preferences. The report has the whole count."),

@@ -47,8 +47,8 @@ function standing(vote: Listed): Child {
 function newVote(all: Listed[]): Child {
   const title = input("", { required: true });
   const kind = select([
-    ["vote", "A vote, with its questions set ahead"],
-    ["meeting", "A meeting, whose chair calls the votes"],
+    ["vote", "A single vote"],
+    ["meeting", "A meeting, with a chair"],
   ]);
   const earlier = all.filter((vote) => vote.has_desk);
   const after = select([

@@ -5,6 +5,7 @@ import { type Child, fill, h, note } from "../ui/dom.ts";
 import { percent, share } from "../ui/language.ts";
 import { get, post } from "./api.ts";
 import { action, actions, hint, trouble } from "./forms.ts";
+import { transcript } from "./transcript.ts";
 import type { JobStatus } from "./schema.ts";
 import { redraw, whileShown } from "./screen.ts";
 
@@ -37,6 +38,9 @@ export function jobPanel(view: JobView): Child {
       "warn",
       `The console was stopped during this. Press “${button}” to go on from there.`,
     );
+  }
+  if (status?.state === "done") {
+    return status.remarks.filter((it) => /^warning/i.test(it)).map((it) => note("warn", it));
   }
   return status?.state === "running" && running(view, status);
 }
@@ -80,14 +84,4 @@ function asking(path: string, question: { id: number; text: string }, remarks: s
     h("p", { class: "question", role: "alert" }, question.text),
     actions(action("primary", "Yes", reply(true)), action("plain", "No", reply(false))),
   ];
-}
-
-/** The library's own words, whose indentation has a meaning. */
-export function transcript(remarks: string[]): Child {
-  const text = remarks.join("\n").trim();
-  const line = (words: string) => {
-    const look = words.trim().startsWith("WARNING") ? "note warn" : undefined;
-    return h("p", { class: look, "--indent": Math.max(0, words.search(/\S/)) }, words.trim());
-  };
-  return text && h("div", { class: "transcript" }, text.split("\n").map(line));
 }

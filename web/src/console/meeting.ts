@@ -18,7 +18,7 @@ import {
   trouble,
 } from "./forms.ts";
 import { type Allowed, NEW_MOTION, editor } from "./question.ts";
-import type { Announcement, Listed, Sitting } from "./schema.ts";
+import type { Announcement, Declared, Listed, Sitting } from "./schema.ts";
 import { type Screen, href, redraw, whileShown } from "./screen.ts";
 
 const POLL_MS = 500;
@@ -123,7 +123,8 @@ function draw({ latest, count }: Sitting, time?: Record<string, string>): Child 
   const heading = h("h2", {}, `Vote ${latest.number}: `, foreign(latest.title));
   const turnout = hint(`${number(voted)} of ${number(electorate)} members have voted.`);
   const result = count?.outcome as Announcement | null | undefined;
-  if (result) return [heading, verdict(result), result.questions.map(declared), turnout];
+  const once = (it: Declared) => declared(it.title === latest.title ? { ...it, title: "" } : it);
+  if (result) return [heading, verdict(result), result.questions.map(once), turnout];
   const counting = h("p", { class: "working" }, "Closed. Counting, and checking every proof");
   return [
     heading,

@@ -43,12 +43,16 @@ const KINDS = {
   meek: "An election by ranking: Meek's count",
   scottish: "An election by ranking: the Scottish count",
 };
+/** A limit that is above a region's number of candidates is lowered to it. */
+const ALL_LOCAL_CANDIDATES = 999;
+export const CANDIDATES_FILE = "candidates.csv";
 const ROLES = ["for", "against", "abstain"];
 /** A question with any other setting is left as it was written. */
 const SHOWN: (keyof Asked)[] = [
   "title",
   "description",
   "options",
+  "options_from",
   "only_in",
   "choose_up_to",
   "rank_up_to",
@@ -144,6 +148,8 @@ export function editor(asked: Asked, regions: string[], series?: Allowed): Edito
     if (!statements.has(option)) statements.set(option, textarea("", 2));
     return statements.get(option)!;
   };
+  const isLocal = checkbox(!!asked.options_from);
+  const ofOptions = field("Options, one on each line", options);
   const aboutOptions = h("div");
   const ofMotion = field("It is carried by", majority);
   const ofElection = field("Seats", seats);
@@ -153,6 +159,7 @@ export function editor(asked: Asked, regions: string[], series?: Allowed): Edito
   );
   function follow() {
     ofMotion.hidden = order.hidden = kind.value !== "motion";
+    ofOptions.hidden = options.disabled = isLocal.checked;
     ofChoice.hidden = kind.value === "motion";
     ofElection.hidden = ["motion", "poll"].includes(kind.value);
     fill(
@@ -160,13 +167,17 @@ export function editor(asked: Asked, regions: string[], series?: Allowed): Edito
       linesOf(options).map((it) => field(`About “${it}”`, statementOf(it))),
     );
   }
+  isLocal.addEventListener("change", follow);
   kind.addEventListener("change", follow);
   options.addEventListener("input", follow);
   follow();
 
   function read(): Asked {
     const [titles, elected] = [linesOf(options), seats.valueAsNumber || 1];
-    const ranked = { seats: elected, rank_up_to: most.valueAsNumber || titles.length };
+    const ranked = {
+      seats: elected,
+      rank_up_to: most.valueAsNumber || (isLocal.checked ? ALL_LOCAL_CANDIDATES : titles.length),
+    };
     const rules: Record<keyof typeof KINDS, Partial<Asked>> = {
       // Without roles, the titles must confirm their order. That check is kept.
       motion: { carried_by: majority.value, roles: asked.roles && ROLES.slice(0, titles.length) },
@@ -188,6 +199,11 @@ export function editor(asked: Asked, regions: string[], series?: Allowed): Edito
       quorum: (kind.value !== "poll" && quorum.value.trim()) || undefined,
       random_order: shuffled.checked || undefined,
       only_in: only.length > 0 ? only : undefined,
+      ...(isLocal.checked && {
+        options_from: asked.options_from ?? CANDIDATES_FILE,
+        options: undefined,
+        only_in: undefined,
+      }),
     };
   }
 
@@ -205,7 +221,9 @@ export function editor(asked: Asked, regions: string[], series?: Allowed): Edito
   const fields = [
     field("The question", title),
     row(field("Kind", kind), ofMotion),
-    field("Options, one on each line", options),
+    (regions.length > 0 || isLocal.checked) &&
+      ticked(isLocal, "Each region has its own candidates, from a file"),
+    ofOptions,
     order,
     row(ofElection, ofChoice),
     h("details", {}, h("summary", {}, "More"), more),

@@ -22,12 +22,17 @@ export const redraw = () => void dispatchEvent(new Event("redraw"));
 
 /** Repeats `step` for as long as `element` is on the screen. One that fails is tried again. */
 export function whileShown(element: Element, pauseMs: number, step: () => Promise<void> | void) {
+  let hasFailed = false;
   const again = async () => {
     if (!element.isConnected) return;
     try {
       await step();
-      dispatchEvent(new Event("answered"));
+      // Only the step that failed can say that the trouble is over.
+      if (hasFailed) dispatchEvent(new Event("answered"));
+      hasFailed = false;
     } catch (error) {
+      if (!element.isConnected) return;
+      hasFailed = true;
       dispatchEvent(new CustomEvent("unanswered", { detail: error }));
     }
     setTimeout(() => void again(), pauseMs);

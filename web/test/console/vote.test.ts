@@ -1,7 +1,7 @@
 // A whole vote in a browser, from an empty folder to the report. Only the bodies' operators use commands.
 
 import assert from "node:assert/strict";
-import { existsSync, readFileSync } from "node:fs";
+import { appendFileSync, existsSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
@@ -361,7 +361,7 @@ async function followTurnout(page: Page): Promise<void> {
   const before = post.mails.length;
   await click(page, "Send a reminder");
   await click(page, "Yes");
-  await sees(page, "For the post");
+  await sees(page, "Not reached");
   const reminded = post.mails.slice(before).map(({ to }) => to.slice(1, 4));
   assert.deepEqual(reminded.sort(), ["102", "104", "106", "107"]);
   await fillIn(page, { "Their name, as on the ballot": "Kai" });
@@ -390,8 +390,47 @@ async function finish(page: Page): Promise<void> {
   await sees(report, `Do you accept ${MARKUP}?`);
   assert.equal(await report.evaluate("origin"), "null");
 
+  await laterVote(page);
+  await page.goto(`${office.url}#/vote/${VOTE}/result`);
+  await sees(page, "Verified. This machine");
+  appendFileSync(join(office.dir, VOTE, "result/report.html"), "as if a command had added totals");
+  await page.reload();
+  await click(page, "Verify the result");
   await click(page, "Destroy what is no longer needed");
   await click(page, "Yes");
   await sees(page, "the help desk's secrets are destroyed");
   assert.ok(!existsSync(join(office.dir, VOTE, "issuer.secret")));
+}
+
+/** On the same codes, with each region's own candidates. */
+async function laterVote(page: Page): Promise<void> {
+  await step(page, "Votes");
+  await fillIn(page, { Title: "Delegates" });
+  await page.getByLabel("Members and codes").selectOption(VOTE);
+  await click(page, "Begin");
+  await fillIn(page, { "The question": "Who should be your delegate?" });
+  await page.getByLabel("Kind").selectOption("scottish");
+  await page.getByLabel("Each region has its own candidates").check();
+  const buffer = Buffer.from("Region,name\nNorth,Lena\nNorth,Mo\nIsles,Nils\nIsles,Oda\n");
+  await page.getByText("The regions' own candidates").click();
+  await page
+    .getByLabel("The file of candidates")
+    .setInputFiles({ name: "ours.csv", mimeType: "text/csv", buffer });
+  await sees(page, "The candidates are saved.");
+  await click(page, "Save and continue");
+  const inDays = (days: number) =>
+    new Date(Date.now() + days * 24 * HOUR_MS).toISOString().slice(0, 11) + "12:00";
+  await fillIn(page, {
+    Opens: inDays(7),
+    Closes: inDays(14),
+    "Lowest turnout": "100%",
+    "Fewest ballots to open": "2",
+  });
+  await click(page, "Save and continue");
+  await sees(page, "Oda");
+  await page.getByLabel("As a member in").selectOption("North");
+  await sees(page, "Lena");
+  await click(page, "Continue");
+  await click(page, "Review the proposal");
+  await click(page, "No");
 }

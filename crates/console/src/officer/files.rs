@@ -28,9 +28,10 @@ const MAX_UPLOAD_GIB: u64 = 8;
 const OF_THE_ROLL: [&str; 5] =
     ["members.csv", "members.xlsx", "members.xlsm", "roll.bin", "roll.json"];
 const OTHER_UPLOADS: [&str; 2] = ["candidates.csv", "totals.toml"];
-const DOWNLOADS: [&str; 6] = [
+const DOWNLOADS: [&str; 7] = [
     "round.toml",
     mail::UNREACHED_FILE,
+    "acts.log",
     "manifest.json",
     "series.json",
     "register.json",
@@ -95,7 +96,9 @@ pub async fn upload(
         // The letters may have been made while the file was on its way.
         let _lock = OF_THE_ROLL.contains(&&*name).then(|| folder.lock()).transpose()?;
         check_upload(&folder, &name)?;
-        vote.jobs.clear(Task::Check.name())?;
+        if name.starts_with("members.") {
+            vote.jobs.clear(Task::Check.name())?;
+        }
         draft.persist(folder.path(&name))?;
         Ok(sync_parent(&folder.path(&name))?)
     })

@@ -2,12 +2,13 @@
 
 use anyhow::{Error, Result, anyhow, bail, ensure};
 use axum::{Json, extract::Path};
+use parmix_crypto::Digest;
 use parmix_office::{
-    Folder, Refusal,
+    Folder, Refusal, files,
     issuer::forget,
     mail::Kind,
     organiser::{
-        check,
+        check::{self, About},
         invite::{self, Invited, Letters},
         propose::{self, Prepared, Ready, Review},
         withdraw,
@@ -23,6 +24,7 @@ use crate::{
     announcement,
     jobs::{Job, JobStatus, Reply},
     problem::{Answer, Problem, blocking},
+    workspace::Vote,
 };
 
 #[derive(Clone, Copy, Deserialize, ToSchema)]
@@ -51,6 +53,14 @@ impl Task {
         Self::Finish,
         Self::Forget,
     ];
+
+    /// What its job is kept under. A correction is another round, which the old one's wait or result is not about.
+    pub fn key(self, folder: &Folder) -> String {
+        match matches!(self, Self::Finish).then(|| folder.read(files::MANIFEST)) {
+            Some(Ok(manifest)) => format!("{}-{:.16}", self.name(), Digest::of(&manifest)),
+            _ => self.name().to_owned(),
+        }
+    }
 
     pub fn name(self) -> &'static str {
         match self {
@@ -87,19 +97,23 @@ pub async fn start(
     Path((vote, task)): OfTask,
     Json(given): Json<Particulars>,
 ) -> Answer<JobStatus> {
-    let (vote, name) = (officer.workspace().vote(&vote)?, task.name());
-    blocking(move || match task {
+    let vote = officer.workspace().vote(&vote)?;
+    blocking(move || begin(&vote, task, given)).await
+}
+
+fn begin(vote: &Vote, task: Task, given: Particulars) -> Result<JobStatus, Problem> {
+    let name = &task.key(&vote.folder());
+    match task {
         Task::Check => vote.start(name, |folder, _| Ok(check::check(folder))),
         Task::Propose => vote.start(name, propose),
         Task::Invite => vote.start(name, |folder, _| invite(folder)),
-        Task::Sample => mail::start(&vote, name, Kind::Sample { to: given.to }),
-        Task::Mail => mail::start(&vote, name, Kind::Codes),
-        Task::Remind => mail::start(&vote, name, Kind::Reminder(given.reminder)),
+        Task::Sample => mail::start(vote, name, Kind::Sample { to: given.to }),
+        Task::Mail => mail::start(vote, name, Kind::Codes),
+        Task::Remind => mail::start(vote, name, Kind::Reminder(given.reminder)),
         Task::Withdraw => vote.start(name, |folder, job| withdraw(folder, job, given.candidate)),
         Task::Finish => vote.start(name, |folder, _| announcement::verify(folder)),
         Task::Forget => vote.start(name, forget),
-    })
-    .await
+    }
 }
 
 #[utoipa::path(get, path = "/api/votes/{vote}/jobs/{task}", tag = "officer", responses((status = OK, body = JobStatus)))]
@@ -126,7 +140,8 @@ fn with_job<T>(
     Path((vote, task)): OfTask,
     work: impl FnOnce(&Job) -> Result<T, Problem>,
 ) -> Answer<T> {
-    let job = officer.workspace().vote(&vote)?.jobs.get(task.name())?;
+    let vote = officer.workspace().vote(&vote)?;
+    let job = vote.jobs.get(&task.key(&vote.folder()))?;
     work(&*job.ok_or_else(|| Problem::missing("job"))?).map(Json)
 }
 
@@ -161,9 +176,14 @@ fn with_every_problem(folder: &Folder, error: Error) -> Error {
         return error;
     }
     let mut lines = String::new();
-    for check::Problem { line, what, .. } in check::check(folder).problems {
-        lines +=
-            &format!("\n{}{what}", line.map(|line| format!("Row {line}: ")).unwrap_or_default());
+    for check::Problem { about, line, what, .. } in check::check(folder).problems {
+        let step = match about {
+            About::List | About::Letters => "Members",
+            About::Questions => "Questions",
+            _ => "Details",
+        };
+        let row = line.map(|line| format!(", row {line}")).unwrap_or_default();
+        lines += &format!("\nUnder {step}{row}: {what}");
     }
     if lines.is_empty() { error } else { anyhow!("Nothing was sent. Mend this first:{lines}") }
 }

@@ -3,11 +3,13 @@
 use axum::{Json, extract::Path};
 use parmix_office::{
     Folder,
+    issuer::roll,
     organiser::{
         check,
         pages::Listing,
         watch::{self, Approvals, Turnout},
     },
+    plan::Plan,
     table::{self, Sheet},
 };
 use parmix_protocol::ballot::Form;
@@ -17,6 +19,7 @@ use utoipa::ToSchema;
 use super::{files, tasks::Task};
 use crate::{
     access::Officer,
+    announcement,
     jobs::JobStatus,
     problem::{Answer, Problem, blocking},
     settings::{Edit, Settings},
@@ -30,6 +33,8 @@ pub struct VoteFolder {
     /// What can be downloaded.
     files: Vec<String>,
     pages: Vec<HostedPage>,
+    /// Those of the roll, once there is one. A later vote has the earlier one's.
+    regions: Vec<String>,
     /// The latest run of each task that has had one.
     jobs: std::collections::BTreeMap<String, JobStatus>,
 }
@@ -61,8 +66,12 @@ pub async fn vote_folder(officer: Officer, Path(name): Path<String>) -> Answer<V
         let vote = officer.workspace().vote(&name)?;
         // The jobs are read first, so that the files are at least as new as any job that is shown as done.
         let mut jobs = Vec::new();
-        for task in Task::ALL.map(Task::name) {
-            jobs.extend(vote.jobs.status(task)?.map(|status| (task.to_owned(), status)));
+        for task in Task::ALL {
+            let mut status = vote.jobs.status(&task.key(&vote.folder()))?;
+            if matches!(task, Task::Finish) {
+                status.take_if(|it| announcement::is_outdated(it, &vote.folder()));
+            }
+            jobs.extend(status.map(|status| (task.name().to_owned(), status)));
         }
         let (folder, all) = (vote.folder(), officer.workspace().list()?);
         Ok(VoteFolder {
@@ -73,10 +82,17 @@ pub async fn vote_folder(officer: Officer, Path(name): Path<String>) -> Answer<V
             settings: Settings::read(folder.dir())?,
             files: files::available(&folder)?,
             pages: hosted_pages(&folder).unwrap_or_default(),
+            regions: regions(&folder).unwrap_or_default(),
             jobs: jobs.into_iter().collect(),
         })
     })
     .await
+}
+
+fn regions(folder: &Folder) -> Option<Vec<String>> {
+    let home = folder.within(Plan::read(folder).ok()?.register.unwrap_or_default());
+    let names = roll::summary(&home).ok()?.parts.into_iter().map(|part| part.name);
+    Some(names.filter(|name| !name.is_empty()).collect())
 }
 
 fn hosted_pages(folder: &Folder) -> Option<Vec<HostedPage>> {

@@ -25,10 +25,13 @@ export function requestCard(
   const confirm = async () => {
     const outcome = await post<DeskOutcome>(path);
     const needsCode = outcome.kind === "done" && change.kind !== "revoke";
-    settled([
-      tell(outcome, `Done for member ${change.id}.`),
-      needsCode && actions(action("primary", "Send them their code", send)),
-    ]);
+    settled(
+      card(
+        `${ACTS[change.kind]}: member ${change.id}`,
+        tell(outcome, `Done for member ${change.id}.`),
+        needsCode && actions(action("primary", "Send them their code", send)),
+      ),
+    );
     await desk.refresh();
   };
   const decline = () => ask("DELETE", path).then(desk.refresh);

@@ -24,7 +24,7 @@ import type { Vote } from "./vote.ts";
 const SECURITIES: [string, string][] = [
   ["starttls", "STARTTLS (port 587)"],
   ["tls", "TLS (port 465)"],
-  ["none", "None: it is on this machine"],
+  ["none", "None (this machine)"],
 ];
 
 export const mailSetup = (vote: Vote) => get<MailSetup>(`${vote.path}/mail`);
@@ -74,10 +74,15 @@ export function settingsCard(vote: Vote, setup: MailSetup): Child {
       field("Mails a minute", rate, "300, unless you say."),
     ),
     field("From", from, "Such as Returning Officer <vote@example.org>."),
-    field(
-      "The mail",
-      template,
-      "Each member's own words take the place of {{ … }}. Turn off your server's click tracking.",
+    h(
+      "details",
+      {},
+      h("summary", {}, "The wording"),
+      field(
+        "The mail",
+        template,
+        "Each member's own words take the place of {{ … }}. Turn off your server's click tracking.",
+      ),
     ),
   ];
   const editor = form(fields, "Save the mail settings", save);
@@ -88,12 +93,14 @@ export function settingsCard(vote: Vote, setup: MailSetup): Child {
       editor,
     );
   }
-  return card(
-    "By mail",
-    sample(vote),
-    sending(vote),
-    h("details", {}, h("summary", {}, "The server and the wording"), editor),
-  );
+  return [
+    card(
+      "Try the mail",
+      sample(vote),
+      h("details", {}, h("summary", {}, "The server and the wording"), editor),
+    ),
+    card("By mail", sending(vote)),
+  ];
 }
 
 function sample(vote: Vote): Child {
@@ -114,13 +121,13 @@ function sending(vote: Vote): Child {
   return [
     mailed
       ? summary(mailed, job.button)
-      : hint("Then send every member their code. You are asked first."),
+      : hint("Send every member their code. You are asked first."),
     !!mailed?.for_post &&
       actions(
         vote.download("letters-by-post/credentials.csv", "Download the list for the post"),
         vote
           .printable("letters-by-post")
-          .map((file, at) => vote.download(file, `Their letters, part ${at + 1}`)),
+          .map((file, at) => vote.download(file, `Letters to print (${at + 1})`)),
         vote.download("not-mailed.csv", "Why they got no mail"),
       ),
     jobWithButton(job, mailed ? "plain" : "primary"),
@@ -130,7 +137,7 @@ function sending(vote: Vote): Child {
 function summary({ sent, sent_before, for_post, deferred }: Mailed, button: string): Child {
   const again = `Press “${button}” to send the rest.`;
   return [
-    figures({ Sent: number(sent + sent_before), "For the post": number(for_post) }),
+    figures({ Sent: number(sent + sent_before), "Not reached": number(for_post) }),
     deferred > 0 && note("warn", `The mail server put off ${count(deferred, "mail")}. ${again}`),
   ];
 }

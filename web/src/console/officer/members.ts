@@ -6,18 +6,21 @@ import { get } from "../api.ts";
 import {
   actions,
   card,
+  checkbox,
   count,
   field,
   filePicker,
   form,
+  hint,
   input,
   row,
   select,
   table,
+  ticked,
   trouble,
 } from "../forms.ts";
 import { isRunning, jobPanel, start } from "../job.ts";
-import type { Checked, Sheet } from "../schema.ts";
+import type { Checked, PlanProblem, Sheet } from "../schema.ts";
 import { redraw } from "../screen.ts";
 import type { StepScreen, Vote } from "./vote.ts";
 
@@ -40,15 +43,15 @@ export async function members(vote: Vote, next: () => void): Promise<StepScreen>
   const picker = filePicker(
     hasList ? "Replace the list" : "The list of members",
     ".xlsx,.xlsm,.csv,.tsv,.txt",
-    "An Excel workbook or a CSV file. Letters use the columns called name, email and address.",
+    "An Excel workbook or a CSV file. Letters greet members by the column called “name”.",
     upload,
   );
   return {
     lead: "Who may vote? The list stays on this machine.",
     body: [
+      checked && summary(checked, next),
       h("div", { class: "card" }, picker),
       hasList && (await columns(vote)),
-      checked && summary(checked, next),
     ],
   };
 }
@@ -67,9 +70,19 @@ async function columns(vote: Vote): Promise<Child> {
   const likelyId = headings.find((heading) => /\b(id|no|number)\b/i.test(heading));
   const id = select(choices, named(plan.id_column) ?? likelyId);
   const region = select([["", "We have no regions"], ...choices], named(plan.constituency_column));
+  const likelyEmail = headings.find((heading) => /e-?mail/i.test(heading));
+  const email = select([["", "We have none"], ...choices], named(plan.email_column) ?? likelyEmail);
+  const lines = headings.map((name) => ({
+    name,
+    box: checkbox(plan.address_columns?.map(named).includes(name)),
+  }));
   const expected = input(plan.member_count, { type: "number", min: 1 });
   const check = async () => {
+    const address = lines.filter(({ box }) => box.checked).map(({ name }) => name);
+    const isAddressNew = lines.some(({ box }) => box.checked !== box.defaultChecked);
     const set = {
+      ...(isAddressNew && { address_columns: address.length > 0 ? address : null }),
+      email_column: email.value || null,
       id_column: id.value,
       constituency_column: region.value || null,
       member_count: expected.valueAsNumber || null,
@@ -77,11 +90,23 @@ async function columns(vote: Vote): Promise<Child> {
     await vote.save({ set });
     await start(job.path);
   };
-  const fields = row(
-    field("Membership number", id, "No two members may share it."),
-    field("Region", region, "For local questions and turnout."),
-    field("How many members?", expected, "Optional. It catches lost rows."),
-  );
+  const fields = [
+    row(
+      field("Membership number", id, "No two members may share it."),
+      field("Region", region, "For local questions and turnout."),
+    ),
+    row(
+      field("Mail address", email, "To send the codes by mail."),
+      field("How many members?", expected, "Optional. It catches lost rows."),
+    ),
+    h(
+      "details",
+      {},
+      h("summary", {}, "The postal address"),
+      hint("Tick its lines. With none, headings such as address, town and postcode are used."),
+      lines.map(({ name, box }) => ticked(box, `Print “${name}”`)),
+    ),
+  ];
   return card(
     "Match the columns",
     sheets.map((sheet) => table(`The first rows ${sheet.name}`, sheet.headings, sheet.rows)),
@@ -91,7 +116,10 @@ async function columns(vote: Vote): Promise<Child> {
 
 /** Those of the list. The rest of the vote may not be written yet. */
 function problems(checked?: Checked): Child {
-  const own = checked?.problems.filter(({ about }) => about === "list" || about === "letters");
+  const isOwn = ({ about }: PlanProblem) => about === "list" || about === "letters";
+  // Settings that cannot be read keep the list from being checked at all.
+  const isUnread = !checked?.members && !checked?.problems.some(isOwn);
+  const own = checked?.problems.filter((it) => isUnread || isOwn(it));
   if (!checked || !own?.length) return;
   const items = own.map(({ line, what }) => h("li", {}, !!line && `Row ${line}: `, foreign(what)));
   const all = count(own.length + checked.more_problems, "problem");

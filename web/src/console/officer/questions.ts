@@ -1,13 +1,14 @@
 // Writing the questions.
 
-import { button, fill, h } from "../../ui/dom.ts";
-import { actions, form } from "../forms.ts";
-import { NEW_MOTION, editorOf } from "../question.ts";
+import { type Child, button, fill, h, note } from "../../ui/dom.ts";
+import { actions, filePicker, form } from "../forms.ts";
+import { CANDIDATES_FILE, NEW_MOTION, editorOf } from "../question.ts";
 import type { Checked } from "../schema.ts";
 import type { StepScreen, Vote } from "./vote.ts";
 
 export function questions(vote: Vote, next: () => void): StepScreen {
-  const regions = vote.outcome<Checked>("check")?.constituencies.map((region) => region.name) ?? [];
+  const checked = vote.outcome<Checked>("check")?.constituencies.map(({ name }) => name);
+  const regions = checked ?? vote.folder.regions;
   const editors = (vote.plan.question ?? [NEW_MOTION]).map((asked) => editorOf(asked, regions));
   const list = h("div");
 
@@ -40,6 +41,23 @@ export function questions(vote: Vote, next: () => void): StepScreen {
   draw();
   return {
     lead: "What are the members asked?",
-    body: form(list, "Save and continue", save, button("plain", "Add a question", add)),
+    body: form(
+      [list, regions.length > 0 && candidates(vote)],
+      "Save and continue",
+      save,
+      button("plain", "Add a question", add),
+    ),
   };
+}
+
+function candidates(vote: Vote): Child {
+  const about = `A CSV file with a row for each, and the columns “${vote.plan.constituency_column}”, “name” and perhaps “description”.`;
+  const take = (file: File) =>
+    vote.upload(CANDIDATES_FILE, file).then(() => note("good", "The candidates are saved."));
+  return h(
+    "details",
+    {},
+    h("summary", {}, "The regions' own candidates"),
+    filePicker("The file of candidates", ".csv", about, take),
+  );
 }

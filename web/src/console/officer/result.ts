@@ -3,7 +3,8 @@
 import { type Child, h } from "../../ui/dom.ts";
 import { declared, verdict } from "../announcement.ts";
 import { actions, card, filePicker, hint, linkButton } from "../forms.ts";
-import { jobWithButton, start, transcript } from "../job.ts";
+import { jobWithButton, start } from "../job.ts";
+import { transcript } from "../transcript.ts";
 import type { Announcement } from "../schema.ts";
 import { forgetCard } from "./forget.ts";
 import type { StepScreen, Vote } from "./vote.ts";
@@ -55,4 +56,5 @@ const downloads = (vote: Vote): Child =>
     vote.download("result/counts.csv", "Download the counts"),
     vote.download("result/comments.csv", "Download the comments"),
     vote.download("result/messages.csv", "Download the messages"),
+    vote.download("acts.log", "Download the help desk's log"),
   );

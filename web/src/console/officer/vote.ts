@@ -12,6 +12,8 @@ export interface Plan extends Record<string, unknown> {
   question?: Asked[];
   id_column?: string;
   constituency_column?: string;
+  email_column?: string;
+  address_columns?: string[];
   member_count?: number;
   register?: string;
 }
