@@ -1,6 +1,6 @@
 # Bug 470: a server left a board just as it started, and the others could not approve
 
-2027-01-08. Fixed.
+2027-01-08. In force.
 
 No ballot was lost, but a correction could not be approved, and the message gave no way out.
 

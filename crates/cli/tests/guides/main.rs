@@ -284,6 +284,7 @@ fn every_command_in_the_guides_is_followed_here_unless_it_needs_root() {
         include_str!("reruns.rs"),
         include_str!("rulebook.rs"),
         include_str!("series.rs"),
+        include_str!("successors.rs"),
     ]
     .concat();
     for (info, text) in blocks().filter(|(info, _)| info.starts_with("sh")) {
