@@ -1,6 +1,6 @@
 # The inputs and the roll on disk
 
-2027-01-05. In force. [one-memory-budget](one-memory-budget.md) is about the rest of a node's memory.
+2027-01-05. In force, but for the indexes and the replay, which [resuming-a-round](resuming-a-round.md) replaces. [one-memory-budget](one-memory-budget.md) is about the rest of a node's memory.
 
 ## The problem
 

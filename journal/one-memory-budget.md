@@ -1,6 +1,6 @@
 # One memory budget
 
-2027-01-05. In force. It replaces the choice in [batch-count](batch-count.md) for large rolls. [inputs-on-disk](inputs-on-disk.md) took out what grew with the turnout.
+2027-01-05. In force. It replaces the choice in [batch-count](batch-count.md) for large rolls. [inputs-on-disk](inputs-on-disk.md) took out what grew with the turnout. [twelve-million-on-a-node](twelve-million-on-a-node.md) changes the shares, and the verifier's store.
 
 ## The problem
 
