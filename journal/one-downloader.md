@@ -31,9 +31,10 @@ which is 1.7 GB for 52 million members, and the board came one page at a time.
   never been tried always looks better. So the downloader hears of bytes as they come, and a copy backs off. Each idle source still tries once: a single piece on that link takes 14.6 s, and not 10.5.
 - The board was first cut into runs by the size of the blocks before. Where small blocks give way to large ones, a run of many MiB was then read one piece after another: 1.09 s from eleven sources.
   The rest of a run is now cut anew after each full piece, which gives 0.48 s.
+- A mirror that gave one block at a time was never late, so it was kept, and the 600 blocks took 48 s. After a short answer the others are now asked first.
 - Ranking sources by their number of failures lets a liar save up: it stalls for a while, and is then asked many times running. They go by the time of their last failure.
 
-**What is left.** A source that the user has chosen (`--mirror`, `--cache`, `--from`) is kept for as long as it is never late. One that gives a block at a time made the 600 blocks take 48 s.
+**What is left.** A source that the user has chosen (`--mirror`, `--cache`, `--from`) is kept for as long as it is never late. One that holds each answer back for 650 ms makes the 600 blocks take 12 s.
 Nodes still fetch from each other with `core/peers`, which also announces pieces, passes on a blob that is still arriving, and puts the mix first.
 
 **The audit page** runs the same crate in its leading worker. Its script only makes the requests, on the page's own thread, with the guards against compressed answers that it had.

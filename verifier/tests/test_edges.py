@@ -282,6 +282,16 @@ class Edges(BothVerifiers):
                 change(record)
                 self.assert_both(3 if check else 0, check, record)
 
+    def test_an_index_is_not_read_and_hides_no_other_file(self):
+        own = ["tip.json", "signatures.json", "board.0", "ab" * 32]
+        for stray in [None, "result.html", "board.", "AB" * 32]:
+            with self.subTest(stray):
+                record = self.record()
+                (record / "index").mkdir()
+                for name in filter(None, [*own, stray]):
+                    (record / "index" / name).write_text("damaged")
+                self.assert_both(3 if stray else 0, "files" if stray else None, record)
+
     def test_a_file_managers_litter_is_named_and_decides_nothing(self):
         record = self.record()
         (record / ".DS_Store").touch()

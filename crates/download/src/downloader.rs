@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use parmix_record::index::PIECE_BYTES;
 
 use crate::{
     Get, Kind, NodeError, Piece, Unavailable, Want,
@@ -86,8 +87,8 @@ impl Job {
         Unavailable(self.failures.iter().map(|(&source, (_, why))| (source, why.clone())).collect())
     }
 
-    fn failing_for_ms(&self, now_ms: u64) -> u64 {
-        now_ms - self.failing_since_ms.unwrap_or(now_ms)
+    fn failing_for_ms(&self, at_ms: u64) -> u64 {
+        self.failing_since_ms.map_or(0, |since_ms| at_ms.saturating_sub(since_ms))
     }
 
     /// The pause after a failure. It grows, since a lost blob stays lost for minutes, but news may come at any time.
@@ -188,17 +189,22 @@ impl Downloader {
             return;
         };
         let key = request.need.key;
+        let no_more = || NodeError::Declined { status: 200, message: "no more blocks".into() };
         let why = match answer.and_then(|bytes| job.plan.take(key, &request.ask, bytes, now_ms)) {
             Ok(Taken::Then(ask)) => return self.send(Request { ask, ..request }),
             Ok(Taken::New(len)) => {
                 source.note_piece(len, now_ms - request.began_ms);
                 job.failures.clear();
                 job.failing_since_ms = None;
-                return self.cancel_copies(&request, true, now_ms);
+                // A liar can give a part at once. That ends no other request, and others are asked for the rest.
+                if job.plan.needs().iter().all(|it| it.key != key) {
+                    self.cancel_copies(&request, true, now_ms);
+                } else if len < PIECE_BYTES / 4 {
+                    job.failures.insert(request.source, (now_ms, no_more()));
+                }
+                return;
             }
-            Ok(Taken::Nothing) => {
-                NodeError::Declined { status: 200, message: "no more blocks".into() }
-            }
+            Ok(Taken::Nothing) => no_more(),
             Err(why) => {
                 if source.note_failure(&why, now_ms) {
                     let why = why.clone();
@@ -335,13 +341,9 @@ impl Downloader {
         self.requests.insert(id, request);
     }
 
-    /// Ends the other requests for the piece of `answered`, unless some of it is still needed. A liar can give a part
-    /// at once, and that must not end an honest answer.
+    /// Ends the other requests for the piece of `answered`.
     fn cancel_copies(&mut self, answered: &Request, has_come: bool, now_ms: u64) {
         let (job, key) = (answered.job, answered.need.key);
-        if self.jobs.get(&job).is_some_and(|it| it.plan.needs().iter().any(|it| it.key == key)) {
-            return;
-        }
         for (id, copy) in self.requests.extract_if(.., |_, it| (it.job, it.need.key) == (job, key))
         {
             self.actions.push(Action::Cancel(id));

@@ -21,6 +21,5 @@ pub use board::Board;
 pub use downloader::{Action, Downloader, JobId, Next, Order, RequestId};
 pub use fault::{NodeError, Unavailable, excerpt, printable};
 pub use file::{File, Small};
-pub use plan::{Get, Piece, Want};
+pub use plan::{Get, Kind, Piece, Want};
 pub use reader::{Download, Reader, Transport};
-pub use source::Kind;

@@ -8,10 +8,19 @@ use parmix_record::{
     index::{Tile, Tree},
 };
 
-use crate::{Kind, NodeError};
+use crate::NodeError;
 
 /// The most pieces of one download that are under way, or checked and not yet taken.
 pub(crate) const PIECES_AHEAD: usize = 16;
+
+/// How a source lays out a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// A node, or a cache in front of one.
+    Node,
+    /// A web server with a copy of the record's folder.
+    Mirror,
+}
 
 /// One HTTP request.
 #[derive(Clone, Debug, PartialEq, Eq)]

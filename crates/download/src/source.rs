@@ -2,7 +2,7 @@
 
 use parmix_record::index::PIECE_BYTES;
 
-use crate::{NodeError, plan::Need};
+use crate::{Kind, NodeError, plan::Need};
 
 /// No piece is late before this, which covers a new connection to a busy node.
 pub(crate) const GRACE_MS: u64 = 700;
@@ -21,15 +21,6 @@ const FORGET_AFTER_MS: u64 = 300_000;
 /// The pieces that a source may have at once if its last took less than the grace. Otherwise it has one, so that a
 /// thin link is not cut into dozens of connections.
 const QUICK_PIECES: u64 = 4;
-
-/// How a source lays out a record.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Kind {
-    /// A node, or a cache in front of one.
-    Node,
-    /// A web server with a copy of the record's folder.
-    Mirror,
-}
 
 pub(crate) struct Source {
     pub kind: Kind,

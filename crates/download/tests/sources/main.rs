@@ -56,8 +56,7 @@ fn assert_liars_cost_little(most_ms: u64, download: impl Fn(&mut World)) {
         let mut world = drawn(seed);
         download(&mut world);
         // The user's own choice is kept for as long as it is never late.
-        let is_chosen =
-            !world.order.first.is_empty() && matches!(world.sources[0].1, Stingy | Dawdling);
+        let is_chosen = !world.order.first.is_empty() && world.sources[0].1 == Dawdling;
         assert!(
             is_chosen || world.now_ms < most_ms,
             "seed {seed}: {} ms, {:?}",

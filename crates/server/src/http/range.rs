@@ -38,7 +38,8 @@ impl Wanted {
     pub(super) fn answer(self, len: u64, content: impl FnOnce(Range<u64>) -> Body) -> Response {
         let headers =
             [(header::CONTENT_TYPE, "application/octet-stream"), (header::ACCEPT_RANGES, "bytes")];
-        let Some((first, last)) = self.0 else {
+        // An empty file has no range, and a cache that works in slices asks for one all the same.
+        let Some((first, last)) = self.0.filter(|_| len > 0) else {
             return (headers, [(header::CONTENT_LENGTH, len)], content(0..len)).into_response();
         };
         if first >= len {
@@ -52,4 +53,12 @@ impl Wanted {
         ];
         (StatusCode::PARTIAL_CONTENT, headers, place, content(first..last + 1)).into_response()
     }
+}
+
+#[test]
+fn the_first_slice_of_an_empty_file_is_the_file() {
+    assert_eq!(
+        Wanted(parse("bytes=0-1048575")).answer(0, |_| Body::empty()).status(),
+        StatusCode::OK
+    );
 }

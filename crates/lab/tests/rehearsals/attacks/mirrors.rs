@@ -71,4 +71,9 @@ fn with_every_node_gone_a_record_is_verified_from_nginx_even_if_each_copy_is_dam
     }
     run(&nodes, &format!("fetch mended {fetched} {unpacked}"));
     assert_eq!(run(&nodes, "verify mended"), right);
+
+    // A download that goes on needs only the first pieces. This mirror has the second ones wrong.
+    fs::rename(www.join("fetched"), www.join("resumed.unfinished")).unwrap();
+    run(&nodes, &format!("fetch resumed {unpacked}"));
+    assert_eq!(run(&nodes, "verify resumed"), right);
 }
