@@ -39,8 +39,9 @@ mod verdict;
 mod waits;
 mod watch;
 
-use std::{path::PathBuf, sync::Arc};
+use std::{path::PathBuf, sync::Arc, thread::ScopedJoinHandle};
 
+use anyhow::{Result, anyhow};
 pub use browsers::worker::run as run_browsers;
 pub use cluster::{Front, Ports, Process, Usage};
 pub use flood::run as run_flood;
@@ -48,7 +49,6 @@ use parmix_client::{Client, Credential};
 use parmix_crypto::MemberId;
 use parmix_protocol::{Round, register::Register};
 pub use play::Played;
-pub use players::Part;
 pub use remote::{Hosts, prepare};
 pub use testbed::{Sitting, Testbed};
 use tokio::runtime::Runtime;
@@ -198,4 +198,8 @@ impl Drop for Rehearsal {
     fn drop(&mut self) {
         self.stop();
     }
+}
+
+fn join<T>(thread: ScopedJoinHandle<Result<T>>) -> Result<T> {
+    thread.join().map_err(|_| anyhow!("a thread of the rehearsal panicked"))?
 }

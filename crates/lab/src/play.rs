@@ -8,11 +8,11 @@ use std::{
         atomic::{AtomicBool, Ordering::Relaxed},
         mpsc::{self, RecvTimeoutError},
     },
-    thread::{self, ScopedJoinHandle},
+    thread,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use parmix_api::{Mirror, Status, Usage};
 use parmix_client::Fetched;
@@ -31,6 +31,7 @@ use crate::{
     clock::shifted,
     cluster,
     cues::RunState,
+    join,
     judge::Crowding,
     meter::Readings,
     progress,
@@ -425,8 +426,4 @@ fn show(status: &Status, bar: &ProgressBar) {
     bar.set_message(
         status.waiting.as_ref().map(|waiting| waiting.message.clone()).unwrap_or_default(),
     );
-}
-
-pub(crate) fn join<T>(thread: ScopedJoinHandle<Result<T>>) -> Result<T> {
-    thread.join().map_err(|_| anyhow!("a thread of the rehearsal panicked"))?
 }

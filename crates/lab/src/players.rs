@@ -6,7 +6,6 @@
 use std::{
     io::{BufRead, BufReader, BufWriter, ErrorKind, Write},
     net::{SocketAddr, TcpListener, TcpStream},
-    str::FromStr,
     sync::mpsc,
     thread,
     time::{Duration, Instant},
@@ -19,10 +18,10 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Rehearsal,
     clients::{Answer, Written, stop_ms},
-    jsonl,
-    play::join,
+    join, jsonl,
     script::{Line, Survey},
     spool::Spool,
+    workload::Part,
 };
 
 /// How many requests a player encrypts before they are due.
@@ -30,31 +29,6 @@ const LOOKAHEAD: usize = 100_000;
 /// How many reports may wait for the judge to write them down.
 const REPORT_QUEUE: usize = 10_000;
 const CONNECT_PAUSE: Duration = Duration::from_millis(100);
-
-/// One of several equal parts of a workload's requests, written as `0/2` or `1/2`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Part {
-    number: u32,
-    of: u32,
-}
-
-impl FromStr for Part {
-    type Err = anyhow::Error;
-
-    fn from_str(text: &str) -> Result<Self> {
-        let (number, of) = text.split_once('/').context("write a part as 0/2 or 1/2")?;
-        let (number, of) = (number.parse()?, of.parse()?);
-        ensure!(number < of, "parts count from 0, so there is no part {number} of {of}");
-        Ok(Self { number, of })
-    }
-}
-
-impl Part {
-    /// Whether it has this request. A member's ballots stay together, so that one clock orders them.
-    pub(crate) fn has(self, id: i64, member: Option<u32>) -> bool {
-        member.map_or(id, i64::from).rem_euclid(self.of.into()) == i64::from(self.number)
-    }
-}
 
 /// The first line that a player sends.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]

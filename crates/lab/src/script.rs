@@ -23,9 +23,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     judge::Valid,
-    players::Part,
     setup::Seed,
-    workload::{self, Action, Copying, Mangling, Request, Workload},
+    workload::{self, Action, Copying, Mangling, Part, Request, Workload},
 };
 
 /// One request, ready to send.

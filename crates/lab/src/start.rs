@@ -18,7 +18,7 @@ use rustix::thread::CpuSet;
 use tokio::runtime::{self, Runtime};
 
 use crate::{
-    Options, Part, Rehearsal,
+    Options, Rehearsal,
     clock::Clock,
     cluster::{Cluster, pinning},
     events::Events,
@@ -27,7 +27,7 @@ use crate::{
     script::{Author, Survey},
     setup::{self, Bodies, Organiser, Seed},
     watch::Watch,
-    workload::{Moment, Workload},
+    workload::{Moment, Part, Workload},
 };
 
 const ATTEMPTS: u32 = 5;

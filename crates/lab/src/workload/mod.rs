@@ -1,6 +1,7 @@
 //! A workload: one round as the outside world would drive it. `docs/rehearsal.md` gives the format.
 
 mod fault;
+mod part;
 mod request;
 mod round;
 
@@ -12,6 +13,7 @@ use std::{
 
 use anyhow::{Context, Result};
 pub use fault::{Disk, Fault, FaultLine, Flood, FloodKind, Harm, Misbehaviour, Moment};
+pub use part::Part;
 pub use request::{Action, Copying, Mangling, Request};
 pub use round::{Clients, Constituency, Question, Round, Wording};
 pub(crate) use round::{

@@ -3,7 +3,10 @@
 use std::{net::SocketAddr, path::PathBuf, process::ExitCode};
 
 use anyhow::Result;
-use parmix_lab::{Hosts, Options, Part, Rehearsal, workload::Workload};
+use parmix_lab::{
+    Hosts, Options, Rehearsal,
+    workload::{Part, Workload},
+};
 
 #[derive(clap::Args)]
 pub struct Args {
