@@ -75,7 +75,9 @@ test("open pages show each vote, the chair's close and each result, with no relo
   cluster.chair("close");
   await bo.page.getByRole("status").getByText("The chair is closing this vote early").waitFor();
   assert.doesNotMatch(await result(ann.page), /Carried/);
-  assert.equal(await result(bo.page), await result(ann.page));
+  const counted = (await result(bo.page)).replace("At least", "Your ballot was counted. At least");
+  await ann.page.getByText("Your ballot was counted.").waitFor();
+  assert.equal(await result(ann.page), counted);
   assert.equal(await standing(bo.page), "No ballot was cast with this link");
 
   // Bo gets a new code between two votes.
