@@ -414,6 +414,13 @@ mod tests {
     }
 
     #[test]
+    fn a_start_after_a_power_cut_reads_no_old_block_either() {
+        let folder = long_store().0.synced();
+        folder.file("blocks").write(700_000, b"damage").unwrap();
+        assert_eq!(open(&folder).tip().height, 135);
+    }
+
+    #[test]
     fn a_start_reads_no_old_block_and_damage_there_is_cut_off_once_it_is_found() {
         let (folder, _) = long_store();
         folder.file("blocks").write(700_000, b"damage").unwrap();

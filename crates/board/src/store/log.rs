@@ -4,7 +4,7 @@
 //!
 //! A record that can be read is not always on the disk: its sync may have failed, in a process that has since
 //! been killed. So a second file notes the length up to which every sync succeeded, and [`Log::open`] doubts the
-//! rest. That note is not synced as it grows, since an old one only means more doubt.
+//! rest. That note is synced only with each bookmark, since an old one only means more doubt.
 //!
 //! The note also has a *bookmark*: a record that sums up all before it, so that a start need not read those. Damage among
 //! them then shows only when one is read. That removes the bookmark, so the next start finds the damage and cuts it off.
@@ -107,9 +107,11 @@ impl Log {
         Ok(Self { file, synced: None, end: Mutex::new(Err(Error::Stopped)) })
     }
 
-    /// Makes the next start begin at `place`, which is synced.
+    /// Makes the next start begin at `place`, which is synced. That holds after a power cut too.
     pub fn set_bookmark(&self, place: Place) -> Result<(), Error> {
-        write_note(self.synced.as_deref().ok_or(Error::Stopped)?, BOOKMARK_AT, place.0)
+        let note = self.synced.as_deref().ok_or(Error::Stopped)?;
+        write_note(note, BOOKMARK_AT, place.0)?;
+        note.sync().map_err(Error::disk(note.path()))
     }
 
     pub fn read(&self, place: Place) -> Result<Bytes, Error> {
