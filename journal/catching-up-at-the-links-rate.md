@@ -13,6 +13,7 @@ A node asked for a megabyte of history, waited a round trip, received it in 84 m
 
 | option | share of 100 Mbit/s |
 |---|---|
+| as it was | 60% in the simulation |
 | ask again before checking | 65% at best, by the sum: the round trip stays |
 | ask several peers for fixed ranges | not built. Blocks differ a thousandfold in size, so ranges leave gaps, and a gap needs a buffer and a judge of slow peers |
 | **the peer says where its answer will end** | 97% in the simulation |
@@ -30,4 +31,4 @@ Now it says four times a second that it is lagging, while it is more than 16 vie
 It is the node's own word, from certificates that it has checked, so a liar can deprive only itself. The word lapses after a second. We did not use the heartbeat's `catching_up`, which is also true of
 a node that has every block and waits to rejoin.
 
-In the simulation a node comes back to a line that new entries fill to three fifths. After 27 s it is one second behind.
+In the simulation a node comes back to a line that new entries fill to three fifths. After 27 s it is one second behind, and without this change twenty. Reading ahead makes no difference there.

@@ -42,7 +42,21 @@ At 12 million that leaves 790 MiB of roots and blobs where there were 1,152, and
 
 ## What grew faster than the job
 
-Many batches of few ballots have all the files, statements and syncs of a large round, and none of its arithmetic. So `bench/growth.py` shows on one host what 12 million (45 to 54 batches) and 30 million (about 99) would add.
+Four servers and a witness shared four cores of a crowded host with IFMA. Each size ran once, so trust the counts more than the times. The last column is what `preflight` said.
+
+| ballots | 120,000 | 1.2 million | foretold |
+|---|---|---|---|
+| CPU in the window, s | 58 | 503 | |
+| CPU from the cutoff, s | 13 | 99 | 136 |
+| CPU after the result, s | 12 | 172 | 140 |
+| the auditor's CPU, s | 5.2 | 50 | |
+| the largest node, MiB | 149 | 724 | at most 1,075 |
+| a node's named files, bytes a ballot | 807 | 804 | 1,090, and 1 GiB to spare |
+| its files; its syncs | 125; 3,217 | 148; 25,266 | |
+
+Only the work after the result grew more than tenfold, and we have not traced why. The serial assignment takes 0.36 s for 12 million, so it stays.
+
+Neither size has enough batches to show more. Many batches of few ballots have all the files, statements and syncs of a large round, and none of its arithmetic. So `bench/growth.py` shows on one host what 12 million (45 to 54 batches) and 30 million (about 99) would add.
 
 | found | remedy |
 |---|---|

@@ -12,15 +12,16 @@ with Cluster() as cluster:
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=8k", "tmpfs", blobs], check=True)
     cluster.close("vote")
 
-    is_full = lambda: "No space left" in cluster.log("n4")
+    def is_full():
+        return "No space left" in cluster.log("n4")
+
     until("the witness to settle", lambda: is_full() or (blobs.parent / "verdict.json").exists())
     promise(not is_full(), "a node fills its disk with a copy of the record")
     until("the others to retire the key", lambda: not cluster.secret("n0", round).exists())
     cluster.stop("n4")
     cluster.start("n4")
     until("the witness to serve the result", lambda: cluster.get("n4", cluster.path("vote") + "/v1/result"))
-    mirror = lambda: cluster.status("n4", "vote").get("mirror", {}).get("state")
-    assert mirror() == "partial"
+    assert cluster.status("n4", "vote")["mirror"]["state"] == "partial"
     for blob in (cluster.dir / "n0").glob("rounds/*/data/blobs/*"):
         code, _ = cluster.ask("n4", f"{cluster.path('vote')}/v1/blobs/{blob.name}")
         assert code == (200 if (blobs / blob.name).exists() else 503), code

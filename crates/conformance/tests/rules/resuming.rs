@@ -15,10 +15,11 @@ fn facts(progress: &Progress) -> String {
         (mix.coin(), layouts, Vec::from_iter(mix.due()), mix.offers().count())
     });
     let intake = (progress.opening(), progress.times(), progress.cutoff_ms(), progress.key_place());
+    let acts = (progress.close_place(), progress.withdrawn());
     let counts = (progress.inputs(), progress.turnout(), progress.credentials().changes());
     let course = (progress.stage(), progress.passed_ms(), progress.seal(), progress.speeds());
     let end = (progress.ending(), progress.end_height(), progress.lasting_blobs());
-    format!("{:?}", (intake, counts, course, mix, progress.blamed(), end))
+    format!("{:?}", (intake, acts, counts, course, mix, progress.blamed(), end))
 }
 
 /// Resumes before every block, so each state comes from a resumed one. Returns the bytes of the milestones.
