@@ -32,3 +32,7 @@ It is the node's own word, from certificates that it has checked, so a liar can 
 a node that has every block and waits to rejoin.
 
 In the simulation a node comes back to a line that new entries fill to three fifths. After 27 s it is one second behind, and without this change twenty. Reading ahead makes no difference there.
+
+## On separate machines
+
+With both changes the thin servers kept up. One with an empty disk caught up at 44,000 ballots a second while voting went on, at 81% of its link. That is one run.
