@@ -35,7 +35,7 @@ constituency_column = "district"
 lowest_turnout = "20%"
 approve_by = "in 1h"
 open = "in 2h"
-close = "in 10h"
+cutoff = "in 10h"
 printed_letters = {printed}
 {second}
 [[question]]
