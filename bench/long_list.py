@@ -26,15 +26,14 @@ GIVEN = "Anna Jürgen Ayşe Lukas Sofía Mehmet Hans-Peter Zoë Katarzyna Wei Re
 FAMILY = "Müller Schmidt Yılmaz O'Brien Kowalska Schröder Nguyễn Fischer Weiß Hoffmann Rossi Becker".split()
 STREETS = "Hauptstraße Bahnhofstraße Lindenweg Goetheplatz Kirchgasse Mühlenweg Parkallee".split()
 TOWNS = "Berlin München Köln Lübeck Görlitz Aachen Saarbrücken Kassel".split()
-SAMPLES = 100
+SAMPLES = 40
 PLAN = """title = "Social election"
 help = "Ask the secretariat."
 ballot_page = "https://vote.example/"
 checker_page = "https://check.example/"
 constituency_column = "district"
 lowest_turnout = "20%"
-approve_by = "in 1h"
-open = "in 2h"
+open = "in 0s"
 cutoff = "in 10h"
 printed_letters = {printed}
 {second}
@@ -101,9 +100,10 @@ def count_lines(path: Path) -> int:
     return int(subprocess.check_output(["wc", "-l", path]).split()[0])
 
 
-def check_letters(commands: Commands, vote: Path, members: int) -> None:
-    """Each member has a line, and lines from all over the file have the slot that the desk finds for their id."""
+def check_letters(commands: Commands, vote: Path, members: int) -> set[str]:
+    """Each member has a line. Links from all over the file can vote, and the desk finds that under their ids, which it returns."""
     letters, numbers = vote / "letters/credentials.csv", {}
+    assert sum(page.read_bytes().count(b"<section>") for page in letters.parent.glob("*.html")) in (0, members)
     assert count_lines(letters) == members + 1
     with letters.open("rb") as file:
         for sample in range(SAMPLES):
@@ -111,9 +111,11 @@ def check_letters(commands: Commands, vote: Path, members: int) -> None:
             file.readline()
             cells = next(csv.reader([file.readline().decode()]))
             numbers[cells[0]] = int(cells[9])
+            commands.run(vote, "submit", cells[7], "--answer", "A", "--receipt", f"receipt-{sample}")
     commands.run(vote, "issuer", "look-up", next(iter(numbers)), label="look-up of one")
     found = map(json.loads, commands.run(vote, "issuer", "look-up", *numbers).read_text().splitlines())
-    assert {line["id"]: line["voter_number"] for line in found} == numbers
+    assert {line["id"]: line["voter_number"] for line in found if line["state"] == "voted"} == numbers
+    return set(numbers)
 
 
 def hold_vote(commands: Commands, root: Path, args: argparse.Namespace, nodes: list[str]) -> None:
@@ -133,9 +135,11 @@ def hold_vote(commands: Commands, root: Path, args: argparse.Namespace, nodes: l
     for node in nodes:
         commands.run(root, "approve", node, "--round", proposed["round"])
     commands.run(vote, "issuer", "look-up", "1000000000")
-    check_letters(commands, vote, members)
+    voters = check_letters(commands, vote, members)
     if args.look_up_all:
-        assert count_lines(commands.run(vote, "issuer", "look-up", "--list", "members.csv", label="look-up of all")) == members
+        said = commands.run(vote, "issuer", "look-up", "--list", "members.csv", label="look-up of all")
+        with said.open() as lines:
+            assert {json.loads(line)["id"] for line in lines if '"not-voted"' not in line} == voters and count_lines(said) == members
 
 
 def main() -> None:

@@ -145,3 +145,12 @@ impl People {
         consecutive(0, self.parts.iter().map(|&(_, members)| members))
     }
 }
+
+/// Every member's first code follows from the digest.
+#[test]
+fn the_digest_is_the_hash_of_the_people_as_version_0_3_0_wrote_them() -> io::Result<()> {
+    let ranks = Vec::from_iter((0..40_000_u128).map(u128::to_be_bytes));
+    let written = borsh::to_vec(&(vec![("North", 39_999_u32), ("South", 1)], ranks))?;
+    assert_eq!(borsh::from_slice::<People>(&written)?.digest(), Digest::of(&written));
+    Ok(())
+}

@@ -107,17 +107,30 @@ impl List {
         pattern: Option<&Pattern>,
         scratch: &Path,
     ) -> Result<Self> {
+        let list = Self::checked(table, heading, pattern, scratch)?;
+        ensure!(!list.members.is_empty(), "{} lists no members", list.table.name());
+        Ok(list)
+    }
+
+    /// Refuses a row that is no member, and an id that comes twice.
+    pub(super) fn checked(
+        table: Table,
+        heading: &str,
+        pattern: Option<&Pattern>,
+        scratch: &Path,
+    ) -> Result<Self> {
         let (list, mut problems) = Self::judged(table, heading, pattern, 0)?;
         let pick = |rows: &[u32]| {
-            let rows = rows.iter().map(|&row| Ok(row as usize));
-            Self::chunk(list.table.select(list.id_column, rows)?, heading, 0)
+            let mut picked = list.table.without_rows();
+            rows.iter()
+                .filter_map(|&at| list.table.row(at as usize))
+                .for_each(|row| picked.push(row));
+            Self::chunk(picked, heading, 0)
         };
         let mut repeats = Repeats::new(scratch);
         repeats.add(&list, 0)?;
         problems.append(repeats.problems(Twins::Allowed, pick)?);
-        problems.refuse(list.table.name())?;
-        ensure!(!list.members.is_empty(), "{} lists no members", list.table.name());
-        Ok(list)
+        problems.refuse(list.table.name()).map(|()| list)
     }
 
     /// Rows of a list from `first_row` on, as they are.

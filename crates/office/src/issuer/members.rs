@@ -238,13 +238,15 @@ pub fn with_rows(plan: &Plan, issuer: IssuerId, wanted: &List) -> Result<List> {
 
     let sources = sources(plan, issuer)?;
     let mut found = Table::of_files(sources.iter().map(|it| it.name().to_owned()).collect());
-    let mut missing = HashSet::<_>::from_iter(wanted.members().iter().map(|it| &it.id[..]));
+    let ids = HashSet::<_>::from_iter(wanted.members().iter().map(|it| &it.id[..]));
+    let mut missing = ids.clone();
     for (file, mut source) in sources.into_iter().enumerate() {
         let scanned = source.scan(list::key(&plan.id_column), |table| {
             found.admit(&table)?;
             let chunk = List::chunk(found.adopt(table, file)?, &plan.id_column, 0)?;
             for (member, row) in chunk.members().iter().zip(chunk.table().rows()) {
-                if missing.remove(&member.id[..]) {
+                if ids.contains(&member.id[..]) {
+                    missing.remove(&member.id[..]);
                     found.push(row);
                 }
             }
@@ -257,8 +259,9 @@ pub fn with_rows(plan: &Plan, issuer: IssuerId, wanted: &List) -> Result<List> {
             scanned => scanned?.problems.refuse(source.name().display().to_string())?,
         }
     }
-    let listed = wanted.with_rows_of(&List::chunk(found, &plan.id_column, 0)?)?;
-    Amendments::read(&plan.folder)?.apply(&listed)
+    // Of two rows with one id, either may have the address that is meant.
+    let found = List::checked(found, &plan.id_column, None, plan.folder.dir())?;
+    Amendments::read(&plan.folder)?.apply(&wanted.with_rows_of(&found)?)
 }
 
 /// The first issuer wrote `round.toml`, so that has no say in the second's list.

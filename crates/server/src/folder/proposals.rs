@@ -19,6 +19,7 @@ use parmix_protocol::{
     federation::{
         BadProposal, Document, KEY_LIFE_MS, Kind, OnRegister, SignedTerms, Terms, round_name,
     },
+    manifest::MAX_MANIFEST_BYTES,
     register::{Act, TEXT_PART_BYTES},
 };
 use parmix_store::{Alarm, DiskRoll};
@@ -98,7 +99,9 @@ impl Folder {
         let (path, mut draft) = (item.path().join(ROLL), None);
         if let Document::Register(register) = &document {
             // The roll may be larger than the memory, so it is checked in the file that will hold it.
+            remove_abandoned_rolls(item.path())?;
             let draft = draft.insert(Draft::beside(&path).at(&path)?);
+            draft.file().lock().at(&path)?;
             io::copy(&mut roll, &mut draft.file()).at(&path)?;
             Roll::of_register(register, DiskRoll::open(draft.path(), Alarm::default())?)?;
         }
@@ -429,4 +432,34 @@ fn is_over(terms: &Terms, now_ms: u64) -> bool {
 fn is_old(terms: &Terms, now_ms: u64) -> bool {
     let lives = if terms.kind == Kind::Register { 2 } else { 1 };
     now_ms > terms.until_ms.saturating_add(lives * KEY_LIFE_MS)
+}
+
+/// Removes the copies of a roll that killed processes have left in a folder. No other draft is longer than a manifest,
+/// and a living process keeps its copy locked.
+fn remove_abandoned_rolls(dir: &std::path::Path) -> Result<(), FolderError> {
+    for path in super::files::list(dir)? {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        if name.starts_with(crate::durable::UNFINISHED)
+            && let Ok(file) = std::fs::File::open(&path)
+            && file.metadata().at(&path)?.len() > MAX_MANIFEST_BYTES as u64
+            && file.try_lock().is_ok()
+        {
+            let _ = std::fs::remove_file(&path);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn only_a_long_draft_that_nobody_holds_is_removed() -> Result<(), Box<dyn std::error::Error>> {
+    let dir = tempfile::tempdir()?;
+    let make = |len| {
+        let draft = Draft::beside(&dir.path().join(ROLL))?;
+        draft.file().set_len(len).map(|()| draft)
+    };
+    let (abandoned, held, short) = (make(1 << 25)?, make(1 << 25)?, make(1000)?);
+    held.file().lock()?;
+    remove_abandoned_rolls(dir.path())?;
+    assert_eq!([abandoned, held, short].map(|draft| draft.path().exists()), [false, true, true]);
+    Ok(())
 }
