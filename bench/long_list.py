@@ -142,6 +142,22 @@ def hold_vote(commands: Commands, root: Path, args: argparse.Namespace, nodes: l
             assert {json.loads(line)["id"] for line in lines if '"not-voted"' not in line} == voters and count_lines(said) == members
 
 
+def serve(parmix: Path, root: str, node: str) -> subprocess.Popen[bytes]:
+    return subprocess.Popen([parmix.resolve(), "serve", node], cwd=root, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+
+
+def counter(server: subprocess.Popen[bytes], file: str, name: str) -> int:
+    return int(Path(f"/proc/{server.pid}/{file}").read_text().split(f"{name}:")[1].split()[0])
+
+
+def time_start(server: subprocess.Popen[bytes], port: int) -> None:
+    began = time.monotonic()
+    while subprocess.run(["curl", "--silent", "--fail", "--noproxy", "*", f"http://127.0.0.1:{port}/readyz"], capture_output=True).returncode:
+        assert time.monotonic() < began + 60, "the node is not ready"
+        time.sleep(0.05)
+    print(f"restart of a node: {time.monotonic() - began:.2f} s, {counter(server, 'io', 'rchar') / 1e6:.1f} MB read")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     verbs = parser.add_subparsers(dest="verb", required=True)
@@ -161,11 +177,14 @@ def main() -> None:
     commands = Commands(args.parmix.resolve(), args.cores)
     with tempfile.TemporaryDirectory(dir=args.file.resolve().parent) as root:
         nodes = set_up(commands, Path(root), args.first_port)
-        servers = [subprocess.Popen([args.parmix.resolve(), "serve", node], cwd=root, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) for node in nodes]
+        servers = [serve(args.parmix, root, node) for node in nodes]
         try:
             hold_vote(commands, Path(root), args, nodes)
-            peaks = [int(Path(f"/proc/{server.pid}/status").read_text().split("VmHWM:")[1].split()[0]) for server in servers]
-            print(f"largest node: {max(peaks) // 1024} MiB")
+            print(f"largest node: {max(counter(server, 'status', 'VmHWM') for server in servers) // 1024} MiB")
+            servers[0].kill()
+            servers[0].wait()
+            servers[0] = serve(args.parmix, root, nodes[0])
+            time_start(servers[0], args.first_port + 2)
         finally:
             for server in servers:
                 server.kill()

@@ -3,7 +3,7 @@
 //! Every file is cut into pages, and each page's checksum is kept *in memory*. So a page that is torn, flipped,
 //! lost or out of date fails its check, which a checksum beside the page could not promise. An [`Inventory`]
 //! takes the inputs' checksums from one run to the next.
-//! A roll's file is hashed in full when it is opened.
+//! A roll's file is hashed in full when it is opened, and a node's own only the first time.
 //!
 //! After one failure, all that share an [`Alarm`] fail for good. The remedy is to start again.
 
