@@ -7,10 +7,7 @@ use anyhow::{Result, bail, ensure};
 use parmix_desk::ids;
 use rayon::prelude::*;
 
-use super::{
-    repeats::{Repeats, Twins},
-    strays::Pattern,
-};
+use super::{repeats::Repeats, strays::Pattern};
 use crate::{
     Folder,
     names::{self, normalised},
@@ -32,6 +29,17 @@ pub struct List {
     doubtful: Vec<usize>,
     /// The rows that are no members, in a list that is still being checked.
     refused: Vec<usize>,
+}
+
+/// What becomes of two ids that are spellings of one number.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Twins {
+    /// Each would get a vote, if this list made the roll.
+    Refused,
+    /// The register's count will refuse the list if it has a row too many.
+    Counted,
+    /// A desk's list names members who may well be two, and `parmix issuer add` judges each new one by itself.
+    Allowed,
 }
 
 /// One row.
@@ -128,8 +136,8 @@ impl List {
             Self::chunk(picked, heading, 0)
         };
         let mut repeats = Repeats::new(scratch);
-        repeats.add(&list, 0)?;
-        problems.append(repeats.problems(Twins::Allowed, pick)?);
+        repeats.add(list.sound_ids(), 0)?;
+        problems.append(repeats.problems(|rows| Ok(compare(&pick(rows)?, Twins::Allowed)))?);
         problems.refuse(list.table.name()).map(|()| list)
     }
 
@@ -194,6 +202,12 @@ impl List {
         }
     }
 
+    /// Each row's id, unless the row is refused.
+    pub(super) fn sound_ids(&self) -> impl IndexedParallelIterator<Item = Option<&[u8]>> {
+        let rows = self.members.par_iter().enumerate();
+        rows.map(|(row, member)| (!self.is_refused(row)).then_some(&member.id[..]))
+    }
+
     pub(super) fn is_refused(&self, row: usize) -> bool {
         self.refused.binary_search(&row).is_ok()
     }
@@ -252,4 +266,47 @@ impl List {
     pub fn table(&self) -> &Table {
         &self.table
     }
+}
+
+/// The rows whose id is that of an earlier one.
+pub(super) fn compare(list: &List, twins: Twins) -> Problems {
+    let (table, mut problems) = (list.table(), Problems::default());
+    let heading =
+        table.headings().get(list.id_column()).map(|it| normalised(it)).unwrap_or_default();
+    let mut by_number = HashMap::<_, Vec<(usize, &[u8])>>::new();
+    for (row, member) in list.members().iter().enumerate() {
+        let spellings = by_number.entry(ids::bare(&member.id)).or_default();
+        let is_twin = |first: usize| match twins {
+            Twins::Refused => true,
+            Twins::Counted => !may_be_two_people(list, first, row),
+            Twins::Allowed => false,
+        };
+        if let Some(&(first, _)) = spellings.iter().find(|(_, id)| *id == member.id) {
+            problems.add(|| {
+                table.problem(row, format!("it has the same {heading} as {}", table.place(first)))
+            });
+        } else if let Some(&(first, _)) = spellings.iter().find(|(first, _)| is_twin(*first)) {
+            let [own, other] = [row, first].map(|row| list.given_id(row));
+            let what = format!(
+                "{own:?} is the same number as {other:?} on {}; take one out. If they are two people, list them in one \
+                 file, with their names, and {STATE_THE_COUNT}",
+                table.place(first)
+            );
+            problems.add(|| table.problem(row, what));
+        } else {
+            spellings.push((row, &member.id));
+        }
+    }
+    problems
+}
+
+/// Whether two rows whose ids are the same number may be different members. One export spells all
+/// its ids one way, so there `01` and `1` can be two.
+fn may_be_two_people(list: &List, one: usize, other: usize) -> bool {
+    let (Some(own), Some(theirs)) = (list.table().row(one), list.table().row(other)) else {
+        return false;
+    };
+    let mut cells = own.cells().zip(theirs.cells()).enumerate();
+    own.file() == theirs.file()
+        && cells.any(|(at, (own, theirs))| at != list.id_column() && !names::same(own, theirs))
 }

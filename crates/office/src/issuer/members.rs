@@ -17,8 +17,8 @@ use parmix_protocol::{IssuerId, constituency::ConstituencyId};
 use super::{
     amendments::Amendments,
     census::Census,
-    list::{self, Chunks, List, STATE_THE_COUNT},
-    repeats::{Repeats, Twins},
+    list::{self, Chunks, List, STATE_THE_COUNT, Twins},
+    repeats::Repeats,
     strays::Pattern,
 };
 use crate::{
@@ -62,13 +62,13 @@ impl Members {
             problems.append(members.of_file(place.file, own));
             doubts.append(members.of_file(place.file, list.doubts(STATE_THE_COUNT)));
             problems.append(members.of_file(place.file, members.census.homeless(&list)?));
-            repeats.add(&list, place.in_list)
+            repeats.add(list.sound_ids(), place.in_list)
         })?;
         if plan.member_count.is_none() {
             problems.append(doubts);
         }
         let twins = if plan.member_count.is_some() { Twins::Counted } else { Twins::Refused };
-        problems.append(repeats.problems(twins, |rows| members.pick(rows))?);
+        problems.append(repeats.problems(|rows| Ok(list::compare(&members.pick(rows)?, twins)))?);
         problems.append(members.census.misspellings());
         problems.refuse(members.head.name())?;
         if let Some(expected) = plan.member_count {
