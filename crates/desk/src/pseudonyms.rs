@@ -6,7 +6,7 @@ use parmix_crypto::Digest;
 use parmix_protocol::{Pseudonym, RequestId};
 use zeroize::ZeroizeOnDrop;
 
-use crate::{Ask, DamagedMap, Desk, Rank, Request, ids};
+use crate::{Ask, DamagedMap, Desk, Request, ids};
 
 /// The key under which ids are hashed. Two issuers share it, so that each gives a person the same slot.
 #[derive(Clone, BorshSerialize, BorshDeserialize, ZeroizeOnDrop)]
@@ -14,7 +14,7 @@ pub struct PseudonymKey(pub [u8; 32]);
 
 impl PseudonymKey {
     /// What orders a member on the roll. It never goes on the board.
-    pub fn rank(&self, id: &[u8]) -> Rank {
+    pub fn rank(&self, id: &[u8]) -> [u8; 16] {
         shortened(Digest::tagged("parmix v3 issuer order", &[&self.0, id]))
     }
 
