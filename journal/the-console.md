@@ -43,3 +43,11 @@ That first failed: one import of a one-line helper brought in the members' whole
 - The review before a proposal showed the command's words as they were. In a screenshot it was two screens of text with collapsed columns, and the warnings looked like all the rest. It now has headings, marks the warnings, and folds what is meant for the bodies.
 - The projector's countdown and its requests shared a helper, so each tick cleared the notice that the console was down. The test passed once by luck, and then failed. Only the step that failed clears it now.
 - The mail in the browser test goes to a small stand-in and not to Exim, so that the test can hold the sender at one address and kill the console there.
+
+## A long list
+
+One run through the console's API, with 2.4 million members in 20 regions (161 MB of CSV). It used the tests' build, a folder in memory, and four cores that also ran the nodes. No letters were printed.
+
+| check | preview | propose | codes | the desk's first opening | a search | turnout by region |
+|---|---|---|---|---|---|---|
+| 2.4 s | 2.2 s | 10.5 s | 11.9 s | 4.3 s | 0.02 and 0.10 s | 0.5 s |

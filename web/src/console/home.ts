@@ -39,7 +39,7 @@ export async function home({ role }: Person): Promise<Screen> {
 }
 
 function standing(vote: Listed): Child {
-  if (vote.has_result) return badge("good", "Verified");
+  if (vote.has_result) return badge("good", "Finished");
   if (vote.has_letters) return badge("calm", "Codes made");
   return vote.is_proposed ? badge("calm", "Proposed") : badge("warn", "Draft");
 }

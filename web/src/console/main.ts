@@ -13,6 +13,9 @@ import type { Person } from "./schema.ts";
 import { type Screen, href, redraw } from "./screen.ts";
 import { join, signIn } from "./signing-in.ts";
 
+/** A long list can take seconds to read. */
+const SLOW_MS = 500;
+
 const main = document.querySelector("main")!;
 const header = h("header", { class: "top" });
 /** Says that what is on the screen may be old. */
@@ -57,7 +60,12 @@ function topBar(): Child {
 
 async function draw(isNewScreen: boolean): Promise<void> {
   const thisDraw = ++latestDraw;
+  const slow = setTimeout(
+    () => thisDraw === latestDraw && fill(outage, h("p", { class: "working" }, "One moment")),
+    SLOW_MS,
+  );
   const { title, lead, menu, body, isBare } = await route().catch(failed);
+  clearTimeout(slow);
   if (thisDraw !== latestDraw) return;
   const heading = h("h1", { tabindex: -1 }, foreign(title));
   const content = [heading, lead && h("p", { class: "lead" }, lead), outage, body];

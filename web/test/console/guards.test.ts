@@ -9,7 +9,7 @@ import https, { type RequestOptions } from "node:https";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import openapi from "../../../crates/console/openapi.json";
-import type { Colleague, VoteFolder } from "../../src/console/schema.ts";
+import type { Colleague, MailSetup, VoteFolder } from "../../src/console/schema.ts";
 import { launch } from "../support/browser.ts";
 import { reservePorts } from "../support/ports.ts";
 import {
@@ -243,4 +243,18 @@ test("it serves TLS itself, for its stated address only", async () => {
   const answer = await raw(own.port, { ...tls, method: "DELETE", path: "/api/session", headers });
   assert.match(answer.headers["set-cookie"]![0]!, /^__Host-parmix=.*Secure/);
   assert.equal((await raw(own.port, tls)).statusCode, 421);
+});
+
+test("the mail password is in no file and no answer, and does not follow to another server", async () => {
+  const path = `votes/${vote}/mail`;
+  const save = async (server: string, password?: string) => {
+    const settings = { server, user: "ada", from: "vote@office.test", certificates: "/other.pem" };
+    await officer.ok("PUT", path, { settings, template: "Subject: Vote\n\n{{ link }}", password });
+    return officer.ok<MailSetup>("GET", path);
+  };
+  const shown = JSON.stringify(await save("mail.test", PASSWORD));
+  const written = readFileSync(join(office.dir, vote, "mail.toml"), "utf8");
+  assert.doesNotMatch(shown + written, /horse|other\.pem/);
+  assert.equal((await save("mail.test")).has_password, true);
+  assert.equal((await save("other.test")).has_password, false);
 });

@@ -73,6 +73,7 @@ test("a chair holds a vote by keyboard, and the projector follows it through a r
   for (const button of ["Save and continue", "Review the proposal", "Yes"])
     await enter(page, "button", button);
   await bodies.approve(...bodies.names);
+  await page.getByText("Has approved", { exact: true }).nth(2).waitFor();
   for (const button of ["Continue", "Make the pages and codes", "They are online"])
     await enter(page, "button", button);
   await title(page, "Codes");

@@ -32,6 +32,9 @@ export function succeed(cwd: string, ...words: string[]): string {
 const [folders, children]: [string[], ChildProcess[]] = [[], []];
 process.on("exit", () => children.forEach((child) => child.kill("SIGKILL")));
 
+/** Has `cleanUp` end it. */
+export const adopt = (child: ChildProcess) => void children.push(child);
+
 export function scratch(): string {
   folders.push(mkdtempSync(join(tmpdir(), "parmix-console-")));
   return folders.at(-1)!;
@@ -44,7 +47,7 @@ async function kill(child: ChildProcess): Promise<void> {
 export async function cleanUp(): Promise<void> {
   await Promise.all(children.map(kill));
   if (process.env.KEEP_NODES) console.log(`the folders are ${folders.join(" ")}`);
-  else folders.forEach((folder) => rmSync(folder, { recursive: true }));
+  else folders.forEach((folder) => rmSync(folder, { recursive: true, maxRetries: 20 }));
 }
 
 export class Console {

@@ -9,6 +9,7 @@ use parmix_office::{
     mail::Kind,
     organiser::{
         check::{self, About},
+        finish,
         invite::{self, Invited, Letters},
         propose::{self, Prepared, Ready, Review},
         withdraw,
@@ -147,6 +148,12 @@ fn with_job<T>(
 
 fn propose(folder: &Folder, job: &Job) -> Result<()> {
     let mut prepared = propose::prepare(folder, &propose::Request::default());
+    if let Some(Refusal::LeftOver { .. }) = prepared.as_ref().err().and_then(Refusal::of)
+        && job.ask("This holds the vote again. Shall the earlier round's files be set aside?")?
+    {
+        finish::set_aside(folder)?;
+        prepared = propose::prepare(folder, &propose::Request::default());
+    }
     if let Some(Refusal::KeysTaken { .. }) = prepared.as_ref().err().and_then(Refusal::of) {
         let tell_of_lost = Some(job.ask(
             "Earlier proposals never reached the bodies, and have used up their keys. Shall the bodies be told of one, so \

@@ -9,7 +9,10 @@ use parmix_client::{Client, Fetched};
 use parmix_crypto::RoundId;
 use parmix_protocol::{Round, Stage, ballot::Kind, result::Outcome};
 use parmix_record::{Record, Verified, export};
-use parmix_server::{durable::create_dir_durably, unix_ms};
+use parmix_server::{
+    durable::{create_dir_durably, move_durably},
+    unix_ms,
+};
 use serde::Serialize;
 
 use crate::{
@@ -209,6 +212,19 @@ impl Declaration {
         }
         Ok(names)
     }
+}
+
+/// Moves an earlier round's record, result and totals into a folder of their own, so that the vote can be held again.
+pub fn set_aside(folder: &Folder) -> Result<()> {
+    let (_lock, aside) = (folder.lock()?, folder.path(format!("earlier-{}", unix_ms())));
+    create_dir_durably(&aside).with_context(|| files::cannot_write(&aside))?;
+    for name in [RECORD, RESULT, TOTALS] {
+        if folder.has(name)? {
+            move_durably(&folder.path(name), &aside.join(name))
+                .with_context(|| files::cannot_write(&aside))?;
+        }
+    }
+    Ok(())
 }
 
 /// Every comment of a published record, as CSV.

@@ -15,7 +15,14 @@ export async function desk(name: string, person: Person, menu: Child): Promise<S
   const path = `${votePath(name)}/desk`;
   const top = await get<DeskTop>(path);
   const [waiting, said, log] = [h("div"), h("div", { role: "alert" }), h("div")];
-  const own: Desk = { path, top, person, refresh: async () => draw(await get(path)) };
+  let latestRefresh = 0;
+  // An answer that was overtaken would bring back a request that is settled.
+  const refresh = async () => {
+    const thisRefresh = ++latestRefresh;
+    const fresh = await get<DeskTop>(path);
+    if (thisRefresh === latestRefresh) draw(fresh);
+  };
+  const own: Desk = { path, top, person, refresh };
 
   let [shownTickets, shownLog] = ["", ""];
   function draw({ pending, log: lines }: DeskTop) {

@@ -9,6 +9,8 @@ import type { Announcement } from "../schema.ts";
 import { forgetCard } from "./forget.ts";
 import type { StepScreen, Vote } from "./vote.ts";
 
+const HOLD_AGAIN = "To hold it again with the same codes, give it new times and propose it again.";
+
 export function result(vote: Vote): StepScreen {
   const found = vote.outcome<Announcement>("finish");
   const label = found ? "Verify it again" : "Verify the result";
@@ -28,7 +30,7 @@ export function result(vote: Vote): StepScreen {
   return {
     lead,
     body: [
-      card("The report", verdict(found), downloads(vote)),
+      card("The report", verdict(found), found.is_aborted && hint(HOLD_AGAIN), downloads(vote)),
       found.questions.map(declared),
       h(
         "details",
