@@ -23,6 +23,11 @@ pub use people::{DamagedMap, People, PeopleHasher, Rank, Slots};
 pub use pseudonyms::PseudonymKey;
 pub use request::{Ask, Done, Placing, Refusal, Request, Turnout};
 
+/// The part of the map in which a member would be cannot be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("roll.map is damaged, or cannot be read; put back any backup of it")]
+pub struct DamagedMap;
+
 /// One issuer's secrets, for one register.
 pub struct Desk {
     issuer: Issuer,

@@ -8,7 +8,7 @@ use std::{collections::HashMap, io, ops::Range, sync::Arc};
 use borsh::BorshDeserialize;
 use parmix_crypto::{Digest, MemberId};
 
-use crate::PseudonymKey;
+use crate::{DamagedMap, PseudonymKey};
 
 /// The keyed hash of an id, as from [`PseudonymKey::rank`].
 pub type Rank = [u8; 16];
@@ -27,11 +27,6 @@ pub trait Slots: Send + Sync {
     /// The slot of the member with this rank. It gives none only if it is certain that there is none.
     fn slot(&self, rank: Rank) -> Result<Option<MemberId>, DamagedMap>;
 }
-
-/// The part of the map in which a member would be cannot be read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("roll.map is damaged, or cannot be read; put back any backup of it")]
-pub struct DamagedMap;
 
 impl Slots for HashMap<Rank, MemberId> {
     fn slot(&self, rank: Rank) -> Result<Option<MemberId>, DamagedMap> {
