@@ -19,7 +19,7 @@ pub use job::{Heard, InRound, Job, Step};
 use parmix_client::Issuer;
 use parmix_crypto::{MemberId, RoundId};
 use parmix_protocol::constituency::ConstituencyId;
-pub use people::{DamagedMap, People, PeopleHasher, Rank, Slots};
+pub use people::{People, PeopleHasher, Rank, Slots};
 pub use pseudonyms::PseudonymKey;
 pub use request::{Ask, Done, Placing, Refusal, Request, Turnout};
 
