@@ -61,14 +61,15 @@ Neither size has enough batches to show more. Many batches of few ballots have a
 | found | remedy |
 |---|---|
 | the test for starved downloads scanned all downloads for each one: 47% of the servers' time between the phases, at 99 batches | one count for all. It is now 1% |
-| each part that arrived made the downloads look at all wanted parts | a plan wants 256 parts at most. Only those with T + 1 holders count, so liars cannot take the places |
 | each late batch read the whole file of rows. Under 1 GiB, a server of 2.4 million read 3.5 GB again, we think for that reason | one pass deals them, as it already did for 32 batches or more |
 | witnesses fetched the answers' record, 1.6 GB each, while the comments needed the links | above 128 MiB they wait, as servers do |
 
+Each part that arrives also makes the downloads look at all wanted parts, which led the second profile. We tried wanting only 256 at a time. At 54 batches the mix took 69 s of CPU against 66, so we took that out.
+
 We had expected the copies of `Attempt`'s maps to matter. They were not among the first twenty lines of either profile, and we left them.
 
-**One blob a batch is not built.** With 15,000 ballots, and before the limit of 256 parts, 54 batches cost all nodes 48 s of CPU more than 9 did, and each node 4,000 files and 10,000 syncs more. That includes what any
-45 batches cost, and is 1.5% of the 3,200 s of the mix at 12 million. But a run with 99 batches, on four shared cores, sank into takeovers, and we stopped it after six minutes. So we cannot say that it gains nothing at 30 million.
+**One blob a batch is not built.** With 15,000 ballots, 54 batches cost all nodes 48 s of CPU more than 9 did, and each node 4,000 files and 10,000 syncs more. That includes what any
+45 batches cost, and is 1.5% of the 3,200 s of the mix at 12 million. But no run with 99 batches ended, on four shared cores, and we stopped the longest after six minutes. A server then held 19,500 blobs where 11,500 make the record, so we suspect takeovers. So we cannot say that it gains nothing at 30 million.
 
 ## What gives way next
 

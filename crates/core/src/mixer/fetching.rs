@@ -4,8 +4,6 @@
 //! worked on while the second arrives. Each checker begins with the offer for which it is first in line:
 //! that is the one that it shuffles next, and it makes every author send to one checker at a time.
 
-use std::collections::BTreeSet;
-
 use parmix_crypto::{ServerId, Step};
 use parmix_protocol::{Held, Mix, OfferId, Offered, Progress, Task, layout::Layout};
 
@@ -15,9 +13,6 @@ use crate::scheduler::{Duty, current};
 /// Blobs, with the task that they are wanted for and this server's place in the line for it. The place of
 /// an author is 0, and its checkers follow.
 type Want = (Task, usize, Vec<Held>);
-
-/// The most parts of the distribution that are wanted at once. They are some tens of megabytes.
-const MAX_PARTS: usize = 256;
 
 impl Mixer {
     /// `expected` is `mix` with the offers that are on their way to the board.
@@ -29,19 +24,6 @@ impl Mixer {
         wants.extend(self.for_combining(progress, expected));
         wants.sort_by_key(|&(task, place, _)| (Duty::Do(task).step(), place));
         wants.into_iter().flat_map(|(.., blobs)| blobs).collect()
-    }
-
-    /// Leaves all but the most urgent parts for later plans. There are thousands, and the downloads look at every wanted
-    /// blob each time that one arrives. Only parts with an honest holder count, so liars cannot take up the places.
-    pub(super) fn defer_parts(&self, mix: &Mix, wanted: &mut Vec<Held>) {
-        let (seats, mut parts) = (mix.phase_steps(), BTreeSet::new());
-        wanted.retain(|held| {
-            let is_sure_part = matches!(held.task, Task::Shuffle { step, .. } if step.0 + 1 == seats)
-                && held.holders.len() >= seats.into()
-                && mix.track_of(held.task.batch()).layout().batches() > 1;
-            !is_sure_part
-                || (parts.len() < MAX_PARTS && !self.disk.holds(held.blob) && parts.insert(held.blob))
-        });
     }
 
     /// For this server's own duties, and for the checks that other servers' duties will bring it.

@@ -160,7 +160,6 @@ impl Mixer {
         }
         if let Some(mix) = progress.mix() {
             plan.fetch.sort_by_key(|held| is_spare(mix, held.task));
-            self.defer_parts(mix, &mut plan.fetch);
         }
         // The round waits for the other downloads, so those of lost blobs come last.
         plan.fetch.extend(lost);
