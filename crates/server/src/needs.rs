@@ -59,6 +59,9 @@ impl Needs {
             *rest += ((phases - 1) * seats * seats * step + (seats - 1) * share) / servers;
         }
         needs.common += outputs;
+        let [first, rest] = needs.mix_received;
+        // Some pieces come twice, and some steps are taken over.
+        needs.mix_received = [first, rest + (seats - 1) * outputs / servers].map(with_slack);
         needs
     }
 
@@ -68,7 +71,7 @@ impl Needs {
     }
 }
 
-/// The free space without which a node does not begin to copy so many bytes of a record.
+/// A quarter more. A node does not begin to copy a record with less free space than that.
 pub fn with_slack(bytes: u64) -> u64 {
     bytes + bytes / 4
 }
