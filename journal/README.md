@@ -83,6 +83,14 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [an-officer-tries-registers](an-officer-tries-registers.md): an officer tries registers
 - [an-outsider-checks-registers](an-outsider-checks-registers.md): no receipted ballot lost; `chair result` gave up in an outage; two false alarms
 - [a-member-tries-registers](a-member-tries-registers.md): 2,000 pages behind one address, and rounds that change under a member
+- [a-heap-for-each-thread](a-heap-for-each-thread.md): a series' memory grew in glibc's 200 heaps
+- [a-long-roll-on-a-node](a-long-roll-on-a-node.md): a start that does not read the roll, and peers that send it in turn
+- [a-meetings-timeline](a-meetings-timeline.md): a meeting's wait was four proofs on two threads each, one after another; and why a series' first receipts are slow
+- [catching-up-at-the-links-rate](catching-up-at-the-links-rate.md): reading ahead, and sending a lagging node less
+- [resuming-a-round](resuming-a-round.md): a checkpoint made of the blocks without their ballots, over files that only grow
+- [twelve-million-on-a-node](twelve-million-on-a-node.md): the sums, who keeps the record, the default budget, and what grew faster than the job
+- [twelve-million](twelve-million.md): twelve million ballots on uneven machines
+- [what-keeps-the-targets-out-of-reach](what-keeps-the-targets-out-of-reach.md): profiles and bounds for constituencies, 500,000 ballots, CPU a ballot and a waiting register
 
 ## Trade-offs, measured
 
@@ -128,6 +136,20 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [a-desk-with-no-memory](a-desk-with-no-memory.md): a request's id follows from its words, and the board takes one change for each
 - [founding-a-register](founding-a-register.md): what still travels beside the board, a register's own one-time key, corrections within and across registers, and a series' least crowd
 - [one-page-for-a-register](one-page-for-a-register.md): t + 1 held requests bring each vote, close and result; why `submit` never takes the open round; what it costs a single large vote
+- [a-folder-is-a-mirror](a-folder-is-a-mirror.md): an index beside the record, and no new layout
+- [a-roll-of-52-million](a-roll-of-52-million.md): lists in chunks, a sort on disk, a map that is searched in place, and keys in the lanes
+- [an-auditor-on-several-machines](an-auditor-on-several-machines.md): an auditor on several machines
+- [one-downloader](one-downloader.md): pieces that prove themselves, and no source is judged by its speed
+- [one-office-two-fronts](one-office-two-fronts.md): the organiser's work as a library, with typed refusals, and every problem of a plan at once
+- [pages-that-say-less](pages-that-say-less.md): what was cut, what stayed, and where the bytes came from
+- [passing-the-roll-on](passing-the-roll-on.md): passing the roll to new bodies
+- [sending-mail](sending-mail.md): whose fault a refusal is, an outbox of hashes, and reminders that void no letter
+- [signed-results](signed-results.md): t + 1 servers sign the result, off the board
+- [the-chair-picks-from-a-list](the-chair-picks-from-a-list.md): the chair picks a rule from the series' list
+- [the-console](the-console.md): a session has two secrets, roles are types, and jobs keep no checkpoint
+- [the-help-desks-log](the-help-desks-log.md): evidence that decides nothing and names nobody after `forget`; a search of 2.4 million members with no index
+- [the-rulebook](the-rulebook.md): withdrawals until the seal, reserved seats, and the Scottish count beside Meek's
+- [who-has-not-voted](who-has-not-voted.md): signed bitmaps, with each slot settled by T + 1 servers (bug 219)
 
 ## Testing
 
@@ -423,3 +445,5 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [375](bug-375-a-desk-looked-in-the-old-round.md), fixed: a desk said that a member who had voted had not
 - [377](bug-377-a-round-read-two-clocks.md), fixed: a later round read its register's clock, and extended itself on healthy nodes
 - [386](bug-386-a-page-that-could-not-hear.md), fixed: a page that reached no server promised to show the next vote
+- [391](bug-391-a-second-loss-voids-nothing.md), fixed: a second `reissue` left a lost code valid
+- [470](bug-470-a-board-left-as-it-starts.md), fixed: a server left a board just as it started, and the others could not approve

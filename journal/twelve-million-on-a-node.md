@@ -75,3 +75,8 @@ We had expected the copies of `Attempt`'s maps to matter. They were not among th
 
 - **A window of weeks.** Ballots then come a few a second, and most have a block of their own: a kilobyte of disk and 64 bytes of memory. In seven weeks that could be 11 GB and 730 MiB. `preflight` counts it.
 - **A full turnout** of 52 million needs over 2 GiB, and `preflight` says so unless it is given `--turnout`.
+
+## The distribution in ranges is dropped
+
+The plan gave step T one output blob, whose parts would be consecutive ranges that its digest proves. The name of an input at step T + 1 would cover the digests of all those blobs.
+An early batch then need not know the batches of phase two, so the real seal could choose their number. The files that it saves cost at most about 1.5% of the mix's CPU at 12 million, which does not pay for a change to both verifiers.
