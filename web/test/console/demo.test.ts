@@ -38,7 +38,11 @@ test("in the demo, the bodies approve by themselves and the pages are hosted", a
   await click(page, "Join");
   for (const name of ["A trial vote", "Approval"]) await page.getByRole("link", { name }).click();
   for (const button of ["Review the proposal", "Yes"]) await click(page, button);
-  await page.getByText("Has approved", { exact: true }).nth(2).waitFor();
+  await page
+    .getByText("Has approved", { exact: true })
+    .nth(2)
+    .waitFor()
+    .catch(async () => assert.fail(await page.locator("main").innerText()));
   for (const button of ["Continue", "Make the pages and codes"]) await click(page, button);
   await sees(page, "Give each file to its host");
   const [, , url, sha256] = await page

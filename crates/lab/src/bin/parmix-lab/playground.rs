@@ -3,11 +3,12 @@
 use std::{
     fs::{self, File},
     io::Write,
+    net::TcpStream,
     path::{Path, PathBuf},
     process::{Command, Stdio},
     sync::mpsc::{self, RecvTimeoutError},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -71,9 +72,12 @@ impl Playground {
 }
 
 fn start_bodies(dir: &Path, ports: &mut Ports) -> Result<Vec<Process>> {
+    let mut addresses = Vec::new();
     for body in BODIES {
         let port = ports.reserve_run(3)?.port();
-        let url = format!("http://127.0.0.1:{}", port + 2);
+        let address = format!("127.0.0.1:{}", port + 2);
+        let url = format!("http://{address}");
+        addresses.push(address);
         run(dir, &format!("init {body} --name {body} --host 127.0.0.1 --port {port} --url {url}"))?;
     }
     let files = BODIES.map(|body| format!("{body}/public.json"));
@@ -91,6 +95,12 @@ fn start_bodies(dir: &Path, ports: &mut Ports) -> Result<Vec<Process>> {
         let mut serve = parmix(dir, &format!("serve {body}"))?;
         serve.stderr(File::create(dir.join(format!("{body}.log")))?);
         nodes.push(Process::start(serve, |_| {})?);
+    }
+    // A proposal that is made before the nodes listen reaches nobody.
+    let end = Instant::now() + START_TIMEOUT;
+    while !addresses.iter().all(|address| TcpStream::connect(address).is_ok()) {
+        ensure!(Instant::now() < end, "the console's servers did not start");
+        thread::sleep(Duration::from_millis(50));
     }
     Ok(nodes)
 }
