@@ -1,6 +1,6 @@
 # Bug 391: a second `reissue` left a lost code valid
 
-2027-01-08. In force.
+2027-01-08. In force, but for how a reissue is named: see [bug 392](bug-392-a-code-that-two-desks-gave.md).
 
 **How it showed.** The guide of 0.3.0 says to run `parmix issuer reissue ID` whenever a letter is lost. After [a desk with no memory](a-desk-with-no-memory.md), the second such run printed the first one's code,
 and exited with 0. A script saw success, and whoever had found the second letter could vote.

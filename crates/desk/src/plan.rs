@@ -44,11 +44,10 @@ impl Desk {
         })
     }
 
-    /// A name for the reissue that voids the code which a member has now. Desks that ask at the same time get the same
-    /// name, and so the same new code.
-    pub fn name_for_reissue(&self, request: &Request, facts: &Facts) -> Result<String, Refusal> {
-        let held = self.held(&self.subject(request, facts)?)?;
-        Ok(u128::from_le_bytes(self.key.hash("parmix v4 reissue of", held)).to_string())
+    /// What to ask for, to replace the code that a member has now and no later one.
+    pub fn replacement(&self, request: &Request, facts: &Facts) -> Result<Ask, Refusal> {
+        let (slot, version) = self.held(&self.subject(request, facts)?)?;
+        Ok(Ask::Replace { slot, version })
     }
 
     /// Whether carrying out a request would now take a change.
@@ -71,7 +70,10 @@ impl Desk {
                 let (slot, version) = held?;
                 self.issuer.revoke(self.line, stamp, slot, version)
             }
-            (Ask::Reissue, None) => {
+            (Ask::Replace { slot, version }, None) if held.clone()? != (slot, version) => {
+                return Err(Refusal::Overtaken);
+            }
+            (Ask::Reissue | Ask::Replace { .. }, None) => {
                 let (slot, version) = held?;
                 self.issuer.issue(self.line, stamp, slot, version).1
             }

@@ -86,7 +86,7 @@ impl Desk {
     pub(crate) fn request_id(&self, request: &Request) -> RequestId {
         let (kind, home) = match &request.ask {
             Ask::LookUp { .. } | Ask::Paper { .. } => (0u8, 0),
-            Ask::Reissue => (1, 0),
+            Ask::Reissue | Ask::Replace { .. } => (1, 0),
             Ask::Revoke => (2, 0),
             // So an addition after a move is a repeat of it, and gives its code.
             Ask::Add(placing) | Ask::Move(placing) => (3, placing.home.0),

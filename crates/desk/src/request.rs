@@ -25,6 +25,13 @@ pub enum Ask {
     },
     /// A new code, in place of the one that they have.
     Reissue,
+    /// A new code, in place of just this one. If they no longer have it, nothing is changed.
+    Replace {
+        /// The code's slot.
+        slot: MemberId,
+        /// The code's version.
+        version: u8,
+    },
     /// No more vote.
     Revoke,
     /// A vote for someone who has none.
@@ -120,6 +127,8 @@ pub enum Refusal {
     OnPaper(Option<Stub>),
     /// The request was carried out, by this job or an earlier one, and a later one has undone it. Doing it again takes a new name.
     Superseded,
+    /// The code that was to be replaced has been voided by another request.
+    Overtaken,
     /// The constituency has no late slot left.
     Full,
     /// The other issuer has not added the member, or not as the request says.

@@ -194,6 +194,9 @@ impl<'a> Reporter<'a> {
             Refusal::Superseded => {
                 "this was carried out, and a later change has undone it. To do it again, add --request and a new name".into()
             }
+            Refusal::Overtaken => "the code that this was to void has been replaced meanwhile, so nothing more was voided. \
+                 If the replacement is lost too, run this again for this member"
+                .into(),
             Refusal::DamagedMap => parmix_desk::DamagedMap.to_string(),
             Refusal::Full => "there is no place left for a late member here".into(),
             Refusal::AwaitsOtherIssuer => format!(

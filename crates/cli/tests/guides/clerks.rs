@@ -167,3 +167,17 @@ fn a_second_loss_voids_the_first_replacement_and_an_unfinished_reissue_voids_not
             && votes(&organiser, &[link(&alone)])
     );
 }
+
+#[test]
+fn an_unfinished_reissue_never_gives_a_code_that_another_desk_has_handed_over() {
+    let (federation, organiser) = invited_vote(toml::toml! { reissues = 6 });
+    organiser.expect(1, "parmix issuer reissue 1 --patience 500 > /dev/full");
+    let elsewhere =
+        "cp -r . ../other && cd ../other && parmix issuer reissue 1 --json --patience 500";
+    let lost: serde_json::Value =
+        organiser.expect(0, &format!("{elsewhere} 2> /dev/null")).parse().unwrap();
+    assert!(issuer(&organiser, 3, "reissue 1")["link"].is_null());
+    let new = issuer(&organiser, 0, "reissue 1");
+    open(&federation);
+    assert!(!votes(&organiser, &[link(&lost)]) && votes(&organiser, &[link(&new)]));
+}

@@ -55,8 +55,8 @@ fn desks_that_add_one_member_at_once_in_two_places_leave_them_one_vote() {
     let (mut federation, organiser) = invited_vote(toml::toml! { late_members = 10 });
     let commands = ["add Evelyn --constituency North", "add Evelyn --constituency Isles"];
     let [added, _] = one_issued(at_once(&mut federation, &organiser, commands));
-    let [new, same] = at_once(&mut federation, &organiser, ["reissue Evelyn"; 2]);
-    assert!(link(&new) == link(&same) && new["voter_number"] == added["voter_number"]);
+    let [new, refused] = one_issued(at_once(&mut federation, &organiser, ["reissue Evelyn"; 2]));
+    assert!(refused["link"].is_null() && new["voter_number"] == added["voter_number"]);
     open(&federation);
     assert!(!votes(&organiser, &[link(&added)]) && votes(&organiser, &[link(&new)]));
 }

@@ -176,6 +176,30 @@ fn a_second_issuer_mails_its_own_half_and_a_late_member_gets_theirs() {
 }
 
 #[test]
+fn mail_follows_the_latest_mend_of_an_added_member_s_address() {
+    let (exim, (federation, mut organiser)) = (Exim::start(&[]), started_vote(toml::Table::new()));
+    set_up(&mut organiser, &exim);
+    organiser.follow("invite");
+    let add = |name: &str| {
+        organiser.write("late.csv", &format!("id,region,email\n11,North,{name}@members.test\n"));
+        issuer(&organiser, 0, "add --list late.csv");
+        await_all_servers(&federation);
+    };
+    let goes_to = |name: &str| {
+        organiser.expect(0, "parmix mail --again 11");
+        assert_eq!(Vec::from_iter(collect(&exim).keys()), [name]);
+    };
+    add("typo");
+    add("mended");
+    goes_to("mended");
+    organiser.expect(0, "echo 11,Eve,North,listed@members.test >> members.csv");
+    add("mended");
+    goes_to("listed");
+    add("latest");
+    goes_to("latest");
+}
+
+#[test]
 fn a_meetings_codes_go_out_before_any_vote_is_called() {
     let (exim, federation) = (Exim::start(&[]), Federation::set_up());
     let mut organiser = federation.desk("organiser/congress");

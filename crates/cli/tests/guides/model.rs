@@ -95,10 +95,19 @@ impl Game {
         self.try_every_code();
     }
 
-    fn run(&self, desk: usize, code: i32, command: &str) -> Value {
+    /// Every other reissue has no name, as the guide has it.
+    fn named(&self, command: &str) -> String {
         let is_change = !command.starts_with("paper") && !command.starts_with("look-up");
-        let name = if is_change { format!(" --request {}", self.steps) } else { String::new() };
-        let said = issuer(&self.desks[desk], code, &(command.to_owned() + &name));
+        let is_plain = command.starts_with("reissue") && self.steps.is_multiple_of(2);
+        if is_change && !is_plain {
+            format!("{command} --request {}", self.steps)
+        } else {
+            command.into()
+        }
+    }
+
+    fn run(&self, desk: usize, code: i32, command: &str) -> Value {
+        let said = issuer(&self.desks[desk], code, &self.named(command));
         await_all_servers(&self.federation);
         said
     }
@@ -159,10 +168,8 @@ impl Game {
             return;
         }
         if self.random.random_bool(0.5) {
-            self.desks[desk].expect(
-                1,
-                &format!("parmix issuer {command} --request {} > /dev/full", self.steps),
-            );
+            self.desks[desk]
+                .expect(1, &format!("parmix issuer {} > /dev/full", self.named(&command)));
         }
         let mut links = self.codes[id].last().unwrap().clone();
         links[desk] = self.run(desk, 0, &command)["link"].as_str().unwrap().to_owned();

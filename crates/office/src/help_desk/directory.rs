@@ -18,14 +18,13 @@ use serde::Serialize;
 use crate::{
     Folder,
     issuer::{
-        amendments::{Amendments, Cells},
+        amendments::{Amendment, Amendments},
         list::{Chunks, List},
         map::Map,
         members::Members,
     },
     names::normalised,
     plan::Plan,
-    table::amended_cells,
 };
 
 const BLOCK_ROWS: usize = 4096;
@@ -161,7 +160,7 @@ impl Directory {
             .collect())
     }
 
-    fn on_file(&self, id: &str, amendment: Option<&Cells>) -> Option<Found> {
+    fn on_file(&self, id: &str, amendment: Option<&Amendment>) -> Option<Found> {
         let listed = self.place_of(id).and_then(|(block, row)| {
             Some(Vec::from_iter(self.blocks.get(block as usize)?.cells(row as usize)))
         });
@@ -169,11 +168,9 @@ impl Directory {
             (0..self.headings.len()).map(|at| if at == self.id_column { id } else { "" }).collect()
         };
         let cells = listed.or_else(|| amendment.map(|_| bare()))?;
-        Some(self.found(amended_cells(
-            &self.headings,
-            cells.into_iter(),
-            amendment.unwrap_or(&Cells::new()),
-        )))
+        let none = Amendment::default();
+        let cells = amendment.unwrap_or(&none).of_row(&self.headings, cells.into_iter());
+        Some(self.found(cells.into_iter()))
     }
 
     fn place_of(&self, id: &str) -> Option<Place> {

@@ -169,6 +169,7 @@ fn in_words(refusal: Refusal) -> String {
             "this member votes on paper, so nothing can be changed until the vote closes".into()
         }
         Refusal::Superseded => "this was carried out, and a later change has undone it".into(),
+        Refusal::Overtaken => "this member's code has been replaced meanwhile".into(),
         Refusal::DamagedMap => {
             format!("{} is damaged; an officer must put back a backup of it", map::PEOPLE_FILE)
         }

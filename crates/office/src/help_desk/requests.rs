@@ -29,6 +29,7 @@ use crate::{
         desk::Counter,
         list::List,
         map::Map,
+        members,
     },
     log::{self, Act, Authors, Entry, Step, Subject},
     names,
@@ -200,7 +201,7 @@ pub fn confirm(folder: &Folder, by: &str, ticket: Digest) -> Result<Outcome> {
         Change::Address { id, cells } => {
             let begun = ticket.entry(folder, Some(by), Step::Begun)?;
             log::append(folder, std::slice::from_ref(&begun))?;
-            Amendments::update(folder, |all| all.set(id, cells))?;
+            amend(folder, id, cells)?;
             log::append_outcomes(folder, &[begun.then(Step::Done)]);
             return files::destroy(&path).map(|()| Outcome::Done);
         }
@@ -217,12 +218,22 @@ pub fn confirm(folder: &Folder, by: &str, ticket: Digest) -> Result<Outcome> {
     })?;
     let outcome = Outcome::of(carried.outcomes.pop().context("a request had no outcome")?);
     if let (Outcome::Done, Some(cells)) = (&outcome, ticket.change.cells()) {
-        Amendments::update(folder, |all| all.set(ticket.change.id(), cells))?;
+        amend(folder, ticket.change.id(), cells)?;
     }
     if !matches!(outcome, Outcome::Uncertain) {
         files::destroy(&path)?;
     }
     Ok(outcome)
+}
+
+fn amend(folder: &Folder, id: &str, cells: &Cells) -> Result<()> {
+    let (plan, issuer) = (Plan::read(folder)?, Map::open(folder, &folder.register()?)?.id());
+    let listed = members::listed_cells(&plan, issuer, &List::of_ids([id], &plan.id_column)?)?;
+    let listed = listed.first().context("a member has no row")?;
+    Amendments::update(folder, |amendments| {
+        let amendment = amendments.of(id);
+        cells.iter().for_each(|(heading, cell)| amendment.set(heading, cell, listed));
+    })
 }
 
 /// Drops a request. Whoever asked may do that too. It does not take back a change whose outcome was uncertain.

@@ -2,6 +2,8 @@
 //!
 //! The list is the organisation's own file, perhaps a workbook, so it is never written. An amendment says only where
 //! letters go. Who may vote is for the board to say.
+//!
+//! A cell can be mended in the list, at a desk, or in a late member's row. The latest of those holds.
 
 use std::{collections::BTreeMap, fs::File};
 
@@ -10,7 +12,7 @@ use parmix_server::durable::write_secret;
 use serde::{Deserialize, Serialize};
 
 use super::list::List;
-use crate::{Folder, files, names::normalised};
+use crate::{Folder, files, names::normalised, table::is_blank};
 
 pub const FILE: &str = "amendments.json";
 /// Writers take turns by this, since the file itself is replaced.
@@ -21,7 +23,52 @@ pub type Cells = BTreeMap<String, String>;
 
 /// By the members' normalised ids.
 #[derive(Default, Serialize, Deserialize)]
-pub struct Amendments(pub BTreeMap<String, Cells>);
+pub struct Amendments(pub BTreeMap<String, Amendment>);
+
+/// One member's amended cells, by their normalised headings.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Amendment(BTreeMap<String, Amended>);
+
+#[derive(Default, Serialize, Deserialize)]
+struct Amended {
+    cell: String,
+    /// What the list had then. If it has something else now, it was mended later.
+    listed: String,
+    /// What the last addition by command gave, so that a repeat of it undoes no later change.
+    added: Option<String>,
+}
+
+impl Amendment {
+    /// The cells that are on file, of a member whose row in the list has these.
+    pub fn of_row<'a>(
+        &'a self,
+        headings: &'a [String],
+        cells: impl Iterator<Item = &'a str>,
+    ) -> Vec<&'a str> {
+        let on_file = |(heading, cell): (&String, &'a str)| match self.0.get(&normalised(heading)) {
+            Some(amended) if is_blank(cell) || cell.trim() == amended.listed => {
+                amended.cell.as_str()
+            }
+            _ => cell,
+        };
+        headings.iter().zip(cells).map(on_file).collect()
+    }
+
+    /// Sets a cell, in place of the one in the `listed` row.
+    pub fn set(&mut self, heading: &str, cell: &str, listed: &Cells) {
+        let amended = self.0.entry(normalised(heading)).or_default();
+        amended.cell = cell.to_owned();
+        amended.listed = listed.get(&normalised(heading)).cloned().unwrap_or_default();
+    }
+
+    /// Sets a cell that an addition gives, unless the last addition gave the same.
+    pub fn add(&mut self, heading: &str, cell: &str, listed: &Cells) {
+        let last = self.0.entry(normalised(heading)).or_default().added.replace(cell.to_owned());
+        if last.is_none_or(|last| last != cell) {
+            self.set(heading, cell, listed);
+        }
+    }
+}
 
 impl Amendments {
     pub fn read(folder: &Folder) -> Result<Self> {
@@ -44,18 +91,16 @@ impl Amendments {
             .with_context(|| files::cannot_write(&path))
     }
 
-    /// Sets some of a member's cells.
-    pub fn set(&mut self, id: &str, cells: &Cells) {
-        let own = self.0.entry(normalised(id)).or_default();
-        for (heading, cell) in cells {
-            own.retain(|other, _| !crate::names::same(heading, other));
-            own.insert(heading.clone(), cell.clone());
-        }
+    pub fn of(&mut self, id: &str) -> &mut Amendment {
+        self.0.entry(normalised(id)).or_default()
     }
 
     /// The same members, with their rows as they are on file now.
     pub fn apply(&self, list: &List) -> Result<List> {
-        let cells_of = |row: usize| self.0.get(str::from_utf8(&list.members().get(row)?.id).ok()?);
+        let cells_of = |at: usize| {
+            let amendment = self.0.get(str::from_utf8(&list.members().get(at)?.id).ok()?)?;
+            Some(amendment.of_row(list.table().headings(), list.table().row(at)?.cells()))
+        };
         let heading = list.table().headings().get(list.id_column()).map_or("", String::as_str);
         List::chunk(list.table().amended(cells_of), heading, list.first_row())
     }

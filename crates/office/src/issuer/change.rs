@@ -1,6 +1,9 @@
 //! Changing the roll for some members, and writing the letters with their new codes.
 
-use std::{iter::repeat_n, path::PathBuf};
+use std::{
+    iter::{repeat, repeat_n},
+    path::PathBuf,
+};
 
 use anyhow::{Context, Result};
 use parmix_desk::{Ask, Desk, Done, Placing, Refusal, Request};
@@ -9,7 +12,7 @@ use parmix_protocol::Reason;
 
 use super::{
     add::Destination,
-    amendments::Amendments,
+    amendments::{Amendments, Cells},
     desk::{Counter, Setback, each},
     members,
     out::{self, Out},
@@ -18,7 +21,6 @@ use super::{
 };
 use crate::{
     log::{self, Act, Authors, Entry, Step, Subject},
-    names::normalised,
     output::count,
 };
 
@@ -147,7 +149,7 @@ fn beginning(desk: &Desk, authors: &Authors, id: &str, request: &Request) -> Res
     let name = log::name_of_request(desk.inquiry(request)?.request.0);
     let (act, name) = match request.ask {
         Ask::LookUp { .. } => (Act::LookUp, name),
-        Ask::Reissue => (Act::Reissue, name),
+        Ask::Reissue | Ask::Replace { .. } => (Act::Reissue, name),
         Ask::Revoke => (Act::Revoke, name),
         Ask::Add(_) => (Act::Add, name),
         Ask::Move(_) => (Act::Move, name),
@@ -161,19 +163,18 @@ fn beginning(desk: &Desk, authors: &Authors, id: &str, request: &Request) -> Res
 /// Puts late members on file, for the help desk to find. A repeat must not undo a change of address.
 fn file_rows(counter: &Counter, outcomes: &[Result<Done, Setback>]) -> Result<()> {
     let (list, table) = (&counter.list, counter.list.table());
+    // A desk may lack the list. Wherever a list does have these cells, it then holds.
+    let listed = (table.headings().len() > 1)
+        .then(|| members::listed_cells(&counter.plan, counter.map.id(), list).unwrap_or_default());
+    let listed = listed.into_iter().flatten().chain(repeat(Cells::new()));
     Amendments::update(&counter.plan.folder, |amendments| {
-        for ((at, row), _) in
-            table.rows().enumerate().zip(outcomes).filter(|(_, outcome)| outcome.is_ok())
-        {
-            let cells = table
-                .headings()
-                .iter()
-                .cloned()
-                .zip(row.cells().map(|cell| cell.trim().to_owned()));
-            amendments
-                .0
-                .entry(normalised(list.given_id(at)))
-                .or_insert(cells.filter(|(_, cell)| !cell.is_empty()).collect());
+        let rows = table.rows().zip(listed).enumerate().zip(outcomes);
+        for ((at, (row, listed)), _) in rows.filter(|(_, outcome)| outcome.is_ok()) {
+            let amendment = amendments.of(list.given_id(at));
+            let cells = table.headings().iter().zip(row.cells().map(str::trim));
+            for (heading, cell) in cells.filter(|(_, cell)| !cell.is_empty()) {
+                amendment.add(heading, cell, &listed);
+            }
         }
     })
     .context("the members may be added, but are not on file. Mend this, and do the same again")

@@ -15,7 +15,7 @@ use parmix_crypto::Digest;
 use parmix_protocol::{IssuerId, constituency::ConstituencyId};
 
 use super::{
-    amendments::Amendments,
+    amendments::{Amendments, Cells},
     census::Census,
     list::{self, Chunks, List, STATE_THE_COUNT, Twins},
     repeats::Repeats,
@@ -23,6 +23,7 @@ use super::{
 };
 use crate::{
     Folder,
+    names::normalised,
     plan::{self, MEMBERS_FILE, Plan},
     table::{Problem, Problems, Source, Table, WORKBOOK_EXTENSIONS},
 };
@@ -229,9 +230,12 @@ struct Place {
 }
 
 /// The `wanted` members, with their rows from the issuer's list and its amendments. One whom both lack has only an id.
-///
-/// It checks nobody else's row, and stops once it has them all.
 pub fn with_rows(plan: &Plan, issuer: IssuerId, wanted: &List) -> Result<List> {
+    Amendments::read(&plan.folder)?.apply(&as_listed(plan, issuer, wanted)?)
+}
+
+/// The same without the amendments. It checks nobody else's row, and stops once it has them all.
+fn as_listed(plan: &Plan, issuer: IssuerId, wanted: &List) -> Result<List> {
     #[derive(Debug, thiserror::Error)]
     #[error("every row is found")]
     struct AllFound;
@@ -261,7 +265,15 @@ pub fn with_rows(plan: &Plan, issuer: IssuerId, wanted: &List) -> Result<List> {
     }
     // Of two rows with one id, either may have the address that is meant.
     let found = List::checked(found, &plan.id_column, None, plan.folder.dir())?;
-    Amendments::read(&plan.folder)?.apply(&wanted.with_rows_of(&found)?)
+    wanted.with_rows_of(&found)
+}
+
+/// The `wanted` members' cells as the list itself has them, by normalised headings.
+pub fn listed_cells(plan: &Plan, issuer: IssuerId, wanted: &List) -> Result<Vec<Cells>> {
+    let list = as_listed(plan, issuer, wanted)?;
+    let headings = || list.table().headings().iter().map(|heading| normalised(heading));
+    let rows = list.table().rows();
+    Ok(rows.map(|row| headings().zip(row.cells().map(|it| it.trim().into())).collect()).collect())
 }
 
 /// The first issuer wrote `round.toml`, so that has no say in the second's list.

@@ -57,7 +57,7 @@ impl Pad {
 
 /// A name that stays the same for one folder on one machine, and that no copy of the folder shares. It is keyed, so
 /// that the board shows neither.
-fn default_name(counter: &Counter) -> Result<String> {
+pub(super) fn default_name(counter: &Counter) -> Result<String> {
     let (desk, folder) = (counter.desk(), counter.plan.folder.dir().canonicalize()?);
     // Cloned machines may share either of these, and a container may lack the id.
     let machine =

@@ -1,20 +1,23 @@
 //! What tells a reissue that is run again from one for a new loss: whether the last run handed its codes over.
 //!
-//! A reissue that the clerk does not name is named after the code that it voids, and a note keeps that name until the
-//! new code is handed over. The note decides only whether a code is shown again or replaced. Losing it costs one
-//! reissue, and never leaves a lost code valid.
+//! A reissue that the clerk does not name gets a random name, and a note keeps that name until the new code is handed
+//! over. No other desk has the name, so none can have handed that code over. The note also says which code to void, so
+//! that of two desks which ask at once, one is refused. Losing a note costs one reissue, and leaves no lost code valid.
 
 use std::{collections::BTreeMap, io::ErrorKind, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
-use parmix_crypto::Digest;
-use parmix_desk::{Done, Refusal, Request};
+use parmix_crypto::{Digest, MemberId};
+use parmix_desk::{Ask, Done, Refusal, Request};
 use parmix_server::durable::{UNFINISHED, remove_durably, write_secret};
 
-use super::desk::{Counter, Setback, each};
+use super::{
+    desk::{Counter, Setback, each},
+    paper::default_name,
+};
 use crate::files;
 
-/// After this, a reissue for one member is taken for a new loss, since another desk may have finished the last one. A
+/// After this, a reissue for one member is taken for a new loss, since the note may have come back with a backup. A
 /// list's note does not lapse: some of its codes may be in the post.
 const LAPSES_AFTER: Duration = Duration::from_secs(3600);
 
@@ -25,20 +28,22 @@ pub struct Note {
 /// Names each reissue, and notes the names on the disk. One that cannot be named must not be sent.
 ///
 /// The note is for exactly these members, so a list that was left unfinished has no say in a later reissue for one of them.
+/// A copy of the folder does not find it.
 pub(super) async fn name(
     counter: &Counter,
     requests: Vec<Request>,
 ) -> Result<(Note, Vec<Result<Request, Setback>>)> {
-    let desk = counter.desk();
-    let hashed =
-        |bytes: &[u8]| Digest::tagged("parmix v4 unfinished reissue", &[&desk.key().0, bytes]);
+    let (desk, place) = (counter.desk(), default_name(counter)?);
+    let hashed = |bytes: &[u8]| {
+        Digest::tagged("parmix v4 unfinished reissue", &[&desk.key().0, place.as_bytes(), bytes])
+    };
     let mut ids = Vec::from_iter(requests.iter().map(|request| &request.id));
     ids.sort_unstable();
     let path = counter
         .plan
         .folder
         .path(format!("{UNFINISHED}reissue-{:.32}", hashed(&borsh::to_vec(&ids)?)));
-    let mut names: BTreeMap<Digest, String> = match std::fs::read(&path) {
+    let mut noted: BTreeMap<Digest, (String, MemberId, u8)> = match std::fs::read(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => BTreeMap::new(),
         bytes => borsh::from_slice(&bytes?).with_context(|| {
             format!(
@@ -51,24 +56,30 @@ pub(super) async fn name(
     let age =
         path.metadata().and_then(|file| file.modified()).ok().and_then(|time| time.elapsed().ok());
     if requests.len() == 1 && age.is_some_and(|age| age > LAPSES_AFTER) {
-        names.clear();
+        noted.clear();
     }
 
+    let name = Digest::of(&*files::random_seed()?).to_string();
     let named = each(requests, async |request| {
-        if let Some(name) = names.get(&hashed(&request.id)) {
-            return Ok(Request { name: name.clone(), ..request });
+        if let Some((name, slot, version)) = noted.get(&hashed(&request.id)).cloned() {
+            return Ok(Request { name, ask: Ask::Replace { slot, version }, ..request });
         }
         let inquiry = desk.inquiry(&request).map_err(|damage| Setback::Refused(damage.into()))?;
         let findings = counter.register.inquire(&inquiry, 0).await;
         let facts = findings.map_err(|error| Setback::Unknown(format!(" ({error})")))?.facts;
-        Ok(Request {
-            name: desk.name_for_reissue(&request, &facts).map_err(Setback::Refused)?,
-            ..request
-        })
+        let ask = desk.replacement(&request, &facts).map_err(Setback::Refused)?;
+        Ok(Request { name: name.clone(), ask, ..request })
     });
-    let named = named.await;
-    names.extend(named.iter().flatten().map(|request| (hashed(&request.id), request.name.clone())));
-    write_secret(&path, &borsh::to_vec(&names)?).with_context(|| files::cannot_write(&path))?;
+    let (named, noted_before) = (named.await, noted.len());
+    for request in named.iter().flatten() {
+        if let Ask::Replace { slot, version } = request.ask {
+            noted.insert(hashed(&request.id), (request.name.clone(), slot, version));
+        }
+    }
+    // A repeat must not bring back a note that a run beside it has just finished.
+    if noted.len() > noted_before {
+        write_secret(&path, &borsh::to_vec(&noted)?).with_context(|| files::cannot_write(&path))?;
+    }
     Ok((Note { path }, named))
 }
 

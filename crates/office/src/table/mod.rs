@@ -6,7 +6,6 @@ mod source;
 mod text;
 mod workbook;
 
-use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -108,17 +107,6 @@ impl<'a> Row<'a> {
         };
         filled.next().is_some_and(|cell| !is_like_id(cell)) && filled.next().is_none()
     }
-}
-
-/// A row's cells, of which `amendment` replaces some by their headings.
-pub fn amended_cells<'a>(
-    headings: &'a [String],
-    cells: impl Iterator<Item = &'a str>,
-    amendment: &'a BTreeMap<String, String>,
-) -> impl Iterator<Item = &'a str> {
-    headings.iter().zip(cells).map(|(heading, cell)| {
-        amendment.iter().find(|(own, _)| names::same(own, heading)).map_or(cell, |(_, new)| new)
-    })
 }
 
 pub fn is_blank(cell: &str) -> bool {
@@ -290,15 +278,10 @@ impl Table {
     }
 
     /// This table, with the cells that `amendment` gives for a row, by their headings.
-    pub fn amended<'a>(
-        &'a self,
-        amendment: impl Fn(usize) -> Option<&'a BTreeMap<String, String>>,
-    ) -> Self {
+    pub fn amended<'a>(&'a self, amendment: impl Fn(usize) -> Option<Vec<&'a str>>) -> Self {
         let mut table = self.without_rows();
         for (at, row) in self.rows().enumerate() {
-            let cells =
-                amendment(at).map(|cells| amended_cells(&self.headings, row.cells(), cells));
-            let text = cells.map(|cells| Vec::from_iter(cells).join(&CELL_BREAK.to_string()));
+            let text = amendment(at).map(|cells| cells.join(&CELL_BREAK.to_string()));
             table.dialect.is_marked |= text.as_ref().is_some_and(|text| !text.is_ascii());
             table.push(Row { text: text.as_deref().unwrap_or(row.text), ..row });
         }

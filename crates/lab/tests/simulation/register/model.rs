@@ -343,6 +343,8 @@ impl Model {
             Err(Refusal::Superseded) => {
                 self.on_board.iter().any(|entry| essence(&self.sent[entry]) == essence(asked))
             }
+            // These clerks name no code to replace.
+            Err(Refusal::Overtaken) => false,
             Err(Refusal::Full | Refusal::AwaitsOtherIssuer | Refusal::Board(_)) => true,
         };
         let words = describe(outcome);
@@ -438,6 +440,7 @@ fn describe(outcome: &Result<Done, Refusal>) -> &'static str {
         Err(Refusal::Voted) => "has voted",
         Err(Refusal::OnPaper(_)) => "is on paper",
         Err(Refusal::Superseded) => "superseded",
+        Err(Refusal::Overtaken) => "overtaken",
         Err(Refusal::Full) => "full",
         Err(Refusal::AwaitsOtherIssuer) => "awaits the other issuer",
         Err(Refusal::Board(_)) => "spent or closed",
