@@ -93,7 +93,8 @@ pub fn count(
     let count =
         Count { question: number, lot, standings, withdrawn: withdrawn.into(), ..Count::default() };
     let winners = Vec::from_iter(count.stages().filter_map(Stage::winner));
-    let tied = count.stages().any(Stage::used_the_lot);
+    let mut transfers = count.standings.iter().filter_map(|standing| standing.transfer);
+    let tied = count.stages().any(Stage::used_the_lot) || transfers.any(|it| it.by_lot);
     let won_by_lot = WonByLot::all(&Vec::from_iter(count.stages()), &winners);
     let steps = Vec::from_iter(count.stages().map(Stage::step));
     Ok(Count { winners, tied, won_by_lot, steps, ..count })
@@ -122,9 +123,14 @@ impl Count {
     /// What the lot did, if it was needed.
     pub fn lot_in_words(&self, question: &Question) -> Option<String> {
         if self.won_by_lot.is_empty() {
-            return self.tied.then(|| {
-                "At one stage of the count, a tie for last place was broken by lot.".into()
-            });
+            let of = if self.stages().any(Stage::used_the_lot) {
+                "last place"
+            } else {
+                "the largest surplus"
+            };
+            return self
+                .tied
+                .then(|| format!("At one stage of the count, a tie for {of} was broken by lot."));
         }
         Some(Vec::from_iter(self.won_by_lot.iter().map(|tie| tie.in_words(question))).join(" "))
     }

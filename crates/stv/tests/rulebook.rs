@@ -127,6 +127,16 @@ fn a_scottish_tie_goes_back_to_earlier_stages_before_it_goes_to_the_lot() {
 }
 
 #[test]
+fn a_lot_between_equal_surpluses_is_told_since_it_can_change_a_winner() {
+    let piles: [(u64, &[u16]); 2] = [(3, &[3, 0, 1, 4]), (3, &[0, 4, 2, 1])];
+    let mut election = Election::scottish(5, 3, &piles).reserving(2, &[1, 2, 3]);
+    let count = election.count();
+    election.lot.reverse();
+    assert_ne!(count.winners, election.count().winners);
+    assert!(count.tied && count.lot_in_words(&election.question()).unwrap().contains("surplus"));
+}
+
+#[test]
 fn the_votes_of_one_who_is_passed_over_help_to_fill_the_reserved_seat() {
     for method in METHODS {
         let piles: [(u64, &[u16]); 4] = [(45, &[0]), (44, &[1, 3]), (10, &[2]), (1, &[3])];

@@ -335,9 +335,13 @@ impl fmt::Display for Words<'_> {
             if let Some(election) = candidate.election(&round.manifest().form)
                 && let Some(option) = election.options.get(usize::from(candidate.option))
             {
+                let place = candidate.constituency.map(|id| {
+                    format!(" in {}", parmix_office::result::declare::names(round, &[id]))
+                });
+                let place = printable(&place.unwrap_or_default());
                 writeln!(
                     f,
-                    "{} has withdrawn from \"{}\".",
+                    "{} has withdrawn from \"{}\"{place}.",
                     printable(&option.title),
                     printable(&election.title)
                 )?;

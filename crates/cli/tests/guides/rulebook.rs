@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 
 use crate::{
     guide::block,
-    office::{invited_vote, links, open},
+    office::{correct, invited_vote, links, open, propose},
 };
 
 #[test]
@@ -43,4 +43,25 @@ fn the_favourite_withdraws_after_the_ballots_are_cast_and_a_reserved_seat_is_kep
     assert_eq!(result["tally"]["questions"][0]["counts"], json!([5, 0, 4, 1, 0]));
     assert!(organiser.expect(0, "parmix result record --blt 1").contains("5 2\n-1\n"));
     assert!(organiser.expect(1, "parmix withdraw Bo --yes").contains("voting is over"));
+}
+
+#[test]
+fn a_correction_brings_back_no_candidate_who_has_withdrawn() {
+    let (mut federation, mut organiser) =
+        invited_vote(block("file=election.toml").parse().unwrap());
+    organiser.answer(0, "withdraw", "yes");
+    organiser.wait_for("parmix status | grep 'Ann has withdrawn'");
+    correct(&organiser);
+    // An office from a backup has only the board to tell it, and one whose nodes are down has only its notes.
+    let restored = "cp -r .. ../../restored && cd ../../restored/vote && find .. -name withdrawn -prune -exec rm -r {} +";
+    assert!(
+        organiser
+            .expect(1, &format!("{restored} && echo yes | parmix propose"))
+            .contains("\"Ann\" withdrew")
+    );
+    federation.nodes[1..4].fill_with(|| None);
+    assert!(propose(&mut organiser, 1, "").contains("\"Ann\" withdrew"));
+    let plan = organiser.read("round.toml").replace("\"Ann\",", "");
+    organiser.write("round.toml", &plan.replace("rank_up_to = 5", "rank_up_to = 4"));
+    propose(&mut organiser, 0, "");
 }

@@ -26,7 +26,7 @@ use super::{
     explain::{self, Explanation},
     line::{self, Line},
     office::{OfVote, Office, Proposed},
-    pages,
+    pages, withdraw,
 };
 use crate::{
     Folder, Refusal,
@@ -175,6 +175,9 @@ pub fn prepare(folder: &Folder, &Request { replaces, tell_of_lost }: &Request) -
     }
     let unsent = Unsent::new(&plan, &office, &vote, has_letters, line.as_ref())?;
     let to_withdraw = check_earlier(&office, &vote, &unsent.draft)?;
+    if let Document::Round(round) = &unsent.draft.document {
+        withdraw::refuse_returns(&office, &vote, round)?;
+    }
     for name in [RECORD, RESULT, TOTALS] {
         ensure!(!folder.has(name)?, Refusal::LeftOver { name });
     }
