@@ -16,6 +16,7 @@ would put the rest of the roll on the list for the post.
 That probe has a gap. Until one mail has gone, the good address is the sender's own, which a server takes even if it relays nothing. So an answer with the word "relay" also stops the run.
 A server that says this in other words puts everyone on the list for the post. No harm lasts, since refusals are never recorded, and the next run asks again.
 A refusal of the text has no such probe. It defers that mail, and fifty in a row stop the run.
+Both rules at first stopped runs that could have ended: see [the review](review-of-the-office.md).
 
 **Resuming.** The outbox is a file of 16-byte hashes, each synced after the server has said yes. It needs no checksum: a damaged hash matches nothing, so that mail goes twice.
 Recording first would have missed members. A position in the list would have been smaller, but wrong as soon as somebody sorts the list or mends an address.

@@ -26,7 +26,8 @@ struct Progress<Report> {
     summary: Summary,
     /// Each with the server's reason.
     to_retry: Vec<(Letter, String)>,
-    refused_texts_in_a_row: u32,
+    /// In the order of the list. There is none in a later pass, which has only the refused letters.
+    refused_texts_in_a_row: Option<u32>,
     failure: Option<Error>,
 }
 
@@ -46,7 +47,7 @@ impl Mailer {
             report,
             summary: Summary::default(),
             to_retry: Vec::new(),
-            refused_texts_in_a_row: 0,
+            refused_texts_in_a_row: Some(0),
             failure: None,
         });
         let mut run = Run { mailer: self, template, outbox, progress };
@@ -56,7 +57,7 @@ impl Mailer {
             if progress.to_retry.is_empty() {
                 break;
             }
-            progress.refused_texts_in_a_row = 0;
+            progress.refused_texts_in_a_row = None;
             let deferred = std::mem::take(&mut progress.to_retry);
             thread::sleep(pause);
             run.pass(deferred.into_iter().map(|(letter, _)| letter))?;
@@ -122,15 +123,12 @@ impl<Report: FnMut(&Letter, &Fate) -> ControlFlow<()> + Send> Run<'_, Report> {
 impl<Report: FnMut(&Letter, &Fate) -> ControlFlow<()>> Progress<Report> {
     fn take(&mut self, letter: Letter, answer: Answer) -> Result<(), Error> {
         match answer {
-            Answer::Taken => {
-                self.refused_texts_in_a_row = 0;
-                self.settle(&letter, &Fate::Sent)
-            }
+            Answer::Taken => self.settle(&letter, &Fate::Sent),
             Answer::AddressRefused(why) => self.settle(&letter, &Fate::ForPost(why)),
             Answer::AddressDeferred(why) => self.defer(letter, why),
             Answer::TextRefused(why) => {
-                self.refused_texts_in_a_row += 1;
-                if self.refused_texts_in_a_row >= MAX_REFUSED_TEXTS_IN_A_ROW {
+                self.refused_texts_in_a_row = self.refused_texts_in_a_row.map(|count| count + 1);
+                if self.refused_texts_in_a_row >= Some(MAX_REFUSED_TEXTS_IN_A_ROW) {
                     return Err(Error::Refused(why));
                 }
                 self.defer(letter, why)
@@ -147,6 +145,11 @@ impl<Report: FnMut(&Letter, &Fate) -> ControlFlow<()>> Progress<Report> {
     }
 
     fn settle(&mut self, letter: &Letter, fate: &Fate) -> Result<(), Error> {
+        if let (Fate::Sent | Fate::SentBefore, Some(count)) =
+            (fate, &mut self.refused_texts_in_a_row)
+        {
+            *count = 0;
+        }
         self.summary.add(fate);
         (self.report)(letter, fate).continue_value().ok_or(Error::Stopped)
     }

@@ -206,7 +206,7 @@ class Cluster:
     def invite(self, folder):
         """Returns each member's link, by their id."""
         until("the letters", lambda: self.run("invite", cwd=folder).code == 0)
-        with open(self.dir / folder / "letters/credentials.csv") as file:
+        with open(self.dir / folder / "letters/credentials.csv", encoding="utf-8-sig") as file:
             return {row["id"]: row["link"] for row in csv.DictReader(file)}
 
     def open_round(self, folder, **plan):

@@ -132,6 +132,7 @@ fn refused_malformed_and_absent_addresses_go_by_post() {
     let long = format!("{}@members.test", "x".repeat(2000));
     let bad = [
         "gone@members.test",
+        "unlisted@members.test",
         "",
         "n/a",
         "a@members.test, b@members.test",
@@ -142,7 +143,7 @@ fn refused_malformed_and_absent_addresses_go_by_post() {
     let letters = bad.iter().map(|address| letter(address, "Bo")).chain(members(5));
     let (summary, for_post) = send(&exim, &mailer(&settings(&exim)), letters, drop);
     assert_eq!(for_post, bad.iter().map(|it| it.to_string()).collect());
-    assert_eq!(summary.unwrap(), Summary { sent: 5, for_post: 7, ..Summary::default() });
+    assert_eq!(summary.unwrap(), Summary { sent: 5, for_post: 8, ..Summary::default() });
     assert_eq!(all_have_their_codes(&exim, 5), 5);
 }
 
@@ -183,6 +184,18 @@ fn a_fault_of_the_sender_stops_the_run_and_blames_no_address() {
     let with_one_spam = [letter("bo@members.test", "lottery")].into_iter().chain(members(60));
     assert_eq!(send(&exim, &mailer, with_one_spam, drop).0.unwrap().deferred, 1);
     assert_eq!(all_have_their_codes(&exim, 60), 60);
+}
+
+#[test]
+fn many_refused_texts_that_are_scattered_over_the_list_stop_no_run() {
+    let exim = Exim::start(&[]);
+    let mailer = mailer(&Settings { connections: 1.try_into().ok(), ..settings(&exim) });
+    let mailer = mailer.with_pauses(vec![Duration::ZERO]);
+    for _ in 0..2 {
+        let letters = members(51).flat_map(|it| [letter(&it.address, "lottery"), it]);
+        assert_eq!(send(&exim, &mailer, letters, drop).0.unwrap().deferred, 51);
+    }
+    assert_eq!(all_have_their_codes(&exim, 51), 51);
 }
 
 #[test]
