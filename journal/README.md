@@ -138,13 +138,13 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [one-page-for-a-register](one-page-for-a-register.md): t + 1 held requests bring each vote, close and result; why `submit` never takes the open round; what it costs a single large vote
 - [a-folder-is-a-mirror](a-folder-is-a-mirror.md): an index beside the record, and no new layout
 - [a-roll-of-52-million](a-roll-of-52-million.md): lists in chunks, a sort on disk, a map that is searched in place, and keys in the lanes
-- [an-auditor-on-several-machines](an-auditor-on-several-machines.md): an auditor on several machines
+- [an-auditor-on-several-machines](an-auditor-on-several-machines.md): each share replays the board, and the join only checks that all are there
 - [one-downloader](one-downloader.md): pieces that prove themselves, and no source is judged by its speed
 - [one-office-two-fronts](one-office-two-fronts.md): the organiser's work as a library, with typed refusals, and every problem of a plan at once
 - [pages-that-say-less](pages-that-say-less.md): what was cut, what stayed, and where the bytes came from
-- [passing-the-roll-on](passing-the-roll-on.md): passing the roll to new bodies
+- [passing-the-roll-on](passing-the-roll-on.md): servers agree to a successor by approving it, and peers carry the proof
 - [sending-mail](sending-mail.md): whose fault a refusal is, an outbox of hashes, and reminders that void no letter
-- [signed-results](signed-results.md): t + 1 servers sign the result, off the board
+- [signed-results](signed-results.md): T + 1 servers sign the result, off the board
 - [the-chair-picks-from-a-list](the-chair-picks-from-a-list.md): the chair picks a rule from the series' list
 - [the-console](the-console.md): a session has two secrets, roles are types, and jobs keep no checkpoint
 - [the-help-desks-log](the-help-desks-log.md): evidence that decides nothing and names nobody after `forget`; a search of 2.4 million members with no index

@@ -79,4 +79,4 @@ We had expected the copies of `Attempt`'s maps to matter. They were not among th
 ## The distribution in ranges is dropped
 
 The plan gave step T one output blob, whose parts would be consecutive ranges that its digest proves. The name of an input at step T + 1 would cover the digests of all those blobs.
-An early batch then need not know the batches of phase two, so the real seal could choose their number. The files that it saves cost at most about 1.5% of the mix's CPU at 12 million, which does not pay for a change to both verifiers.
+An early batch then need not know the batches of phase two, so the real seal could choose their number. The files that it saves cost at most about 1.5% of the mix's CPU at 12 million, which does not pay for a change to both verifiers. At 30 million it might.
