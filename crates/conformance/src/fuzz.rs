@@ -68,6 +68,10 @@ fn entry(play: &Play, valid: &[u8], bytes: &[u8]) {
     if let Entry::Statement(signed) = &entry {
         assert_eq!(signed.to_entry(), bytes);
     }
+    // An opening has no author, so random bytes can make one. The state machine alone decides whether it may stand.
+    if let Entry::Opening(stage) = entry {
+        return assert_eq!(Entry::opening(stage), bytes);
+    }
     let authentic = entry
         .authenticate(&play.parties.roll, OPEN.get_or_init(|| play.state().progress().clone()));
     assert_eq!(authentic.is_ok(), bytes == valid);
