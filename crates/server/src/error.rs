@@ -43,6 +43,15 @@ impl Error {
     pub(crate) fn from_disk(error: io::Error) -> Self {
         error.downcast().unwrap_or_else(|error| JobError::Disk(error).into())
     }
+
+    /// Whether this is damage to a file that a register or a round makes anew when it next starts.
+    pub(crate) fn is_mended_by_starting_again(&self) -> bool {
+        matches!(
+            self,
+            Self::Store(StoreError::Damaged { .. })
+                | Self::Folder(crate::folder::FolderError::Store(StoreError::Damaged { .. }))
+        )
+    }
 }
 
 impl From<FinalizeError> for Error {

@@ -126,7 +126,7 @@ impl Finished {
             if let Err(error) = outcome
                 && !self.is_removed()
             {
-                if self.resources.stop_on_failure {
+                if self.resources.stop_on_failure && !error.is_mended_by_starting_again() {
                     return Err(error);
                 }
                 self.complain(error).await;
@@ -242,13 +242,12 @@ impl Finished {
                 Ok::<_, Error>((common.clone(), round, chain, all.len() as u64, Some(register)))
             }
             Source::OwnBoard => {
-                let Opened { joined, roll, alarm, .. } = folder.open()?;
+                let Opened { joined, roll, .. } = folder.open()?;
                 let stored = Stored::open(&folder.data_dir(), joined.round.committee())?;
                 let common = Arc::new(Common {
                     me: joined.me,
                     key: SigningKey::from_seed(&joined.key_seed),
                     roll,
-                    roll_alarm: alarm,
                     settings: joined.settings,
                     resources: self.resources.clone(),
                     wiring: Box::new(Plain),

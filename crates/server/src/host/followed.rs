@@ -9,7 +9,6 @@ use parmix_protocol::{
     Entry, Roll, Round,
     chain::{Block, Fork, NodeId},
 };
-use parmix_store::Alarm;
 use tokio::sync::watch;
 
 use super::{
@@ -32,8 +31,6 @@ pub(super) struct Common {
     pub me: NodeId,
     pub key: SigningKey,
     pub roll: Arc<Roll>,
-    /// Goes off if the roll's file fails.
-    pub roll_alarm: Alarm,
     pub settings: Settings,
     pub resources: Arc<Resources>,
     pub wiring: Box<dyn Wiring>,

@@ -21,7 +21,7 @@ use super::{
     live_rounds::LiveRounds,
     own_sections::OwnSections,
     retiring,
-    round::RunningRound,
+    round::{RunningRound, watch_store},
     succession,
 };
 use crate::{
@@ -64,7 +64,6 @@ pub(super) async fn run(
         me: *me,
         key: SigningKey::from_seed(key_seed),
         roll: roll.clone(),
-        roll_alarm: alarm.clone(),
         settings: settings.clone(),
         resources: resources.clone(),
         wiring,
@@ -139,6 +138,7 @@ pub(super) async fn run(
     for (from, queue) in register.nodes().zip(unread) {
         tasks.spawn(node.clone().keep_reading(from, queue));
     }
+    tasks.spawn(watch_store(alarm.clone()));
     tasks.spawn(node.clone().keep_ticking());
     tasks.spawn(acts::post(node.clone(), app.rounds.clone()));
     tasks.spawn(acts::offer_prekeys(node.clone()));

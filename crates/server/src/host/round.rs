@@ -59,6 +59,7 @@ impl RunningRound {
             Some(verdict) => node.results.mirror.set_status(verdict),
             None => tasks.spawn(node.clone().gather_signatures()),
         }
+        tasks.spawn(watch_store(followed.inputs.alarm.clone()));
         tasks.spawn(retry_unreadable(node.clone()));
         tasks.spawn(node.clone().log_trouble());
         tasks.spawn(node.fetcher.clone().run());
@@ -75,7 +76,6 @@ impl RunningRound {
                 }
             }
             node.driver.start(unread, &mut tasks);
-            tasks.spawn(watch_stores([followed.inputs.alarm.clone(), common.roll_alarm.clone()]));
             tasks.spawn(watch_consents(followed.clone()));
             followed.span.in_scope(|| tracing::info!(node = %node.me, "running"));
         }
@@ -255,9 +255,10 @@ async fn await_secret(node: &Node) -> Result<RoundSecret, Error> {
 
 /// Ends the run once the inputs or the roll cannot be read. Until then the ledger leaves undecided whatever depends
 /// on them.
-async fn watch_stores(alarms: [Alarm; 2]) -> Result<(), Error> {
+/// A store that has failed answers nothing more, so its owner must stop and open it anew.
+pub(super) async fn watch_store(alarm: Alarm) -> Result<(), Error> {
     loop {
-        alarms.iter().try_for_each(Alarm::check)?;
+        alarm.check()?;
         sleep(LOOK_EVERY).await;
     }
 }

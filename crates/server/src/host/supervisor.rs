@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use parmix_protocol::{register::RegisterId, store::StoreError};
+use parmix_protocol::register::RegisterId;
 use tokio::{
     sync::mpsc,
     task::block_in_place,
@@ -15,7 +15,7 @@ use tokio::{
 use super::{Resources, runner::Runner};
 use crate::{
     Error,
-    folder::{FolderError, RegisterFolder, RoundState},
+    folder::{RegisterFolder, RoundState},
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -105,13 +105,7 @@ impl Supervisor {
     }
 
     fn note_failure(&mut self, id: RegisterId, error: Error) -> Result<(), Error> {
-        // A register that starts again builds its files anew, so that mends this failure.
-        let is_mended = matches!(
-            error,
-            Error::Store(StoreError::Damaged { .. })
-                | Error::Folder(FolderError::Store(StoreError::Damaged { .. }))
-        );
-        if self.resources.stop_on_failure && !is_mended {
+        if self.resources.stop_on_failure && !error.is_mended_by_starting_again() {
             return Err(error);
         }
         if let Some(register) = self.registers.get_mut(&id) {

@@ -73,12 +73,27 @@ fn has_noticed(nodes: &Nodes, node: usize, path: &Path) -> bool {
     nodes.log(node).contains(&format!("{} no longer holds", path.display()))
 }
 
-/// The status with which a node answers whether a member has voted.
-fn look_up(nodes: &Nodes, node: usize, member: u32) -> Option<u16> {
+/// The status with which a node answers, if the whole answer comes.
+fn get(nodes: &Nodes, node: usize, path: &str) -> Option<u16> {
     let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
-    let url = format!("{}/v1/members/{member}", nodes.url(node));
-    let answer = nodes.runtime.block_on(async { http.get(url).send().await });
-    Some(answer.ok()?.status().as_u16())
+    nodes.runtime.block_on(async {
+        let answer = http.get(format!("{}/v1/{path}", nodes.url(node))).send().await.ok()?;
+        let status = answer.status().as_u16();
+        answer.bytes().await.ok().map(|_| status)
+    })
+}
+
+/// Asks whether a member has voted.
+fn look_up(nodes: &Nodes, node: usize, member: u32) -> Option<u16> {
+    get(nodes, node, &format!("members/{member}"))
+}
+
+fn await_receipt_of_member_0(nodes: &Nodes, node: usize) {
+    eventually("the node gave member 0's receipt", || {
+        let status = look_up(nodes, node, 0);
+        assert_ne!(status, Some(404));
+        status.filter(|&status| status == 200)
+    });
 }
 
 fn assert_member_0_cannot_vote_again(nodes: &Nodes) {
@@ -131,7 +146,8 @@ fn an_index_that_is_damaged_on_every_node_at_once_lets_nobody_vote_twice() {
         stop_with_checkpoints(&mut nodes);
         victims.harm();
         (0..=WITNESS).for_each(|node| nodes.start(node));
-        assert_member_0_has_voted(&nodes);
+        (0..=WITNESS).for_each(|node| await_receipt_of_member_0(&nodes, node));
+        assert_member_0_cannot_vote_again(&nodes);
     }
     nodes.finish(0);
 }
@@ -160,6 +176,28 @@ fn nodes_come_back_right_from_a_sound_a_stale_a_torn_and_an_orphaned_checkpoint(
     fs::File::options().write(true).open(blocks).unwrap().set_len(100_000).unwrap();
     assert_eq!(has_resumed(&mut nodes), [false, false, true, false, true]);
     nodes.finish(WITNESS);
+}
+
+#[test]
+fn a_finished_round_whose_files_have_rotted_is_served_again_to_those_who_keep_asking() {
+    let mut nodes = on_small_machines();
+    nodes.vote(1);
+    (0..MANY_BALLOTS / 100).for_each(|_| drop(nodes.vote(100)));
+    nodes.finish(0);
+    nodes.until_retired(0);
+    nodes.kill(0);
+    // A start reads only the last page.
+    let places = nodes.in_round(0, "data/inputs/places");
+    let mut bytes = fs::read(&places).unwrap();
+    bytes[0] ^= 1;
+    fs::write(&places, bytes).unwrap();
+    nodes.start(0);
+    await_receipt_of_member_0(&nodes, 0);
+
+    let roll = Victims::note(&nodes, 0..1, "roll.bin");
+    roll.harm();
+    eventually("the node served the roll", || get(&nodes, 0, "roll").filter(|&it| it == 200));
+    assert!(roll.have_noticed(&nodes));
 }
 
 #[test]
