@@ -1,6 +1,6 @@
 # Passing the roll to new bodies
 
-2027-01-08. In force.
+2027-01-08. In force. Since [bug 500](bug-500-a-roll-passed-to-a-board-that-cannot-start.md), a server holds its agreement back until the successor can run.
 
 A federation could change its bodies only by sending every member a new letter. The state machine already knew handovers, [as modelled](rejoining-and-successors.md), but no node could run a successor and no command made one.
 

@@ -25,6 +25,8 @@ Which server shuffles what now follows measured speeds. A test with a lone batch
 
 ## Still owed an independent reader
 
+[A later review](review-of-successors-shares-and-mirrors.md#changed-tests) read part of these.
+
 - The changes above to the browser tests and to the two cases.
 - `guides/corrections.rs` and `reruns.rs`, of which only the successors were read.
 - `guides/changes.rs`, `desks.rs`, `model.rs` and `cli/tests/organiser.rs`, of which only the assertions were read.

@@ -36,7 +36,7 @@ pub(crate) struct Nodes<'a> {
 impl<'a> Nodes<'a> {
     pub fn new(host: &'a dyn Host, round: &'a Arc<Round>) -> Self {
         // A connection may come back, and the reader can stop at any time.
-        let downloader = Downloader::new(round.nodes().map(|_| Kind::Node), u64::MAX);
+        let downloader = Downloader::new(round.nodes().map(|_| Kind::Node), u64::MAX).in_a_crowd();
         Self { host, round, reader: Reader::new(downloader), waiting: Cell::new(0) }
     }
 

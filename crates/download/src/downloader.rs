@@ -19,6 +19,9 @@ const KEPT_PER_SOURCE: usize = 2;
 const MAX_REQUESTS: usize = 40;
 /// The longest pause before a source is asked again for what none has.
 const LONGEST_RETRY_MS: u64 = 15_000;
+/// The first and the longest such pause of a reader that is [one of a crowd](Downloader::in_a_crowd).
+const FIRST_CROWDED_RETRY_MS: u64 = 2000;
+const LONGEST_CROWDED_RETRY_MS: u64 = 32_000;
 
 /// Names a download. Earlier ones are served first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,6 +70,7 @@ pub enum Next {
 pub struct Downloader {
     sources: Vec<Source>,
     patience_ms: u64,
+    is_in_a_crowd: bool,
     jobs: BTreeMap<JobId, Job>,
     requests: BTreeMap<RequestId, Request>,
     actions: Vec<Action>,
@@ -92,7 +96,11 @@ impl Job {
     }
 
     /// The pause after a failure. It grows, since a lost blob stays lost for minutes, but news may come at any time.
-    fn retry_ms(&self, need: &Need, failed_ms: u64) -> u64 {
+    fn retry_ms(&self, need: &Need, failed_ms: u64, is_in_a_crowd: bool) -> u64 {
+        if is_in_a_crowd && self.failing_since_ms.is_some() {
+            let doubled_ms = FIRST_CROWDED_RETRY_MS + self.failing_for_ms(failed_ms);
+            return doubled_ms.min(LONGEST_CROWDED_RETRY_MS);
+        }
         let (divisor, longest_ms) =
             if need.is_urgent { (10, GRACE_MS) } else { (2, LONGEST_RETRY_MS) };
         (self.failing_for_ms(failed_ms) / divisor).clamp(RETRY_MS, longest_ms)
@@ -132,7 +140,12 @@ impl Downloader {
     pub fn new(sources: impl IntoIterator<Item = Kind>, patience_ms: u64) -> Self {
         let (jobs, requests, actions) = Default::default();
         let sources = sources.into_iter().map(Source::new).collect();
-        Self { sources, patience_ms, jobs, requests, actions, last_id: 0 }
+        Self { sources, patience_ms, is_in_a_crowd: false, jobs, requests, actions, last_id: 0 }
+    }
+
+    /// For a page, of which thousands may wait for the same nodes. It asks again far more seldom after a failure.
+    pub fn in_a_crowd(self) -> Self {
+        Self { is_in_a_crowd: true, ..self }
     }
 
     /// Begins a download.
@@ -300,7 +313,8 @@ impl Downloader {
                 break;
             }
             let late_ms = latest_ms.map(|at| at + source.takes_over_after_ms(&need));
-            let retry_ms = rank.failed_ms.map(|at_ms| at_ms + job.retry_ms(&need, at_ms));
+            let retry_ms =
+                rank.failed_ms.map(|at_ms| at_ms + job.retry_ms(&need, at_ms, self.is_in_a_crowd));
             let due_ms = late_ms.max(retry_ms).unwrap_or(0).max(need.not_before_ms);
             let has_room = if is_pressing {
                 load.requests < MAX_PER_SOURCE

@@ -31,6 +31,7 @@ use parmix_crypto::{Digest, RoundId, sign::Signature};
 use parmix_protocol::{
     chain::NodeId,
     federation::{Kind, MAX_PROPOSAL_BYTES, OneTimeKey, SignedTerms, Terms, upload_digest},
+    register::RegisterId,
 };
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -82,6 +83,8 @@ pub(crate) struct Exchange {
     serving: Quota<NodeId>,
     /// The rounds whose keys each peer called retired, in its last news.
     retired_by: parking_lot::Mutex<BTreeMap<NodeId, BTreeSet<RoundId>>>,
+    /// The successors that each node, this one too, has approved and waits to run.
+    awaited_by: parking_lot::Mutex<BTreeMap<NodeId, BTreeSet<RegisterId>>>,
     /// Why each proposal that the log has told of was refused. Peers offer it again with every news.
     refusals: parking_lot::Mutex<BTreeMap<Digest, String>>,
 }
@@ -94,6 +97,9 @@ struct News {
     /// Those of them whose boards have retired the key.
     #[serde(default)]
     retired: BTreeSet<RoundId>,
+    /// The successors that it has approved, and waits to run.
+    #[serde(default)]
+    awaited: BTreeSet<RegisterId>,
 }
 
 /// Why a proposal was not stored.
@@ -111,7 +117,7 @@ impl Exchange {
     pub(crate) fn new(folder: Folder, membership: Membership, clock: Arc<Clock>) -> Self {
         let receiving = Semaphore::new(usize::from(membership.federation.tolerate) + 1);
         let box_keys = Bytes::from("[]").into();
-        let (serving, (turns, retired_by, refusals)) =
+        let (serving, (turns, retired_by, awaited_by, refusals)) =
             (Quota::new(usize::MAX, 3), Default::default());
         Self {
             folder,
@@ -122,6 +128,7 @@ impl Exchange {
             box_keys,
             serving,
             retired_by,
+            awaited_by,
             refusals,
         }
     }
@@ -290,7 +297,7 @@ impl Exchange {
         if self.clock.is_trusted() {
             tidied = tidied.and(self.folder.expire_keys(now_ms));
         }
-        tidied.and(self.offer_keys()).and(followed)
+        tidied.and(self.offer_keys()).and(followed).and(self.agree_to_successors())
     }
 
     /// Retires each round whose key T+1 servers call retired, so that an honest one has seen the board say so (spec 3.18).
@@ -316,7 +323,8 @@ impl Exchange {
         let proposals = self.folder.recent_proposals(self.clock.now_ms())?;
         let is_retired = |id: &RoundId| self.folder.round(*id).is_key_retired();
         let retired = proposals.iter().copied().map(RoundId).filter(is_retired).collect();
-        let news = News { box_keys: self.folder.unused_keys()?, proposals, retired };
+        let awaited = self.awaited_by.lock().entry(self.membership.me).or_default().clone();
+        let news = News { box_keys: self.folder.unused_keys()?, proposals, retired, awaited };
         let json = serde_json::json!(news).to_string().into_bytes();
         let signed = self.news_digest(self.membership.me, asker, nonce, &json);
         Ok([&self.membership.key.sign(&signed.0).0[..], &json].concat())
@@ -395,7 +403,8 @@ impl Exchange {
         timeout(PATIENCE, source.take(MOST_NEWS_BYTES).read_to_end(&mut answer)).await??;
         let json = self.signed_part(peer, nonce, &answer);
         let json = json.ok_or_else(|| io::Error::other("the peer has not signed this news"))?;
-        let News { box_keys, proposals, retired } = serde_json::from_slice(json)?;
+        let News { box_keys, proposals, retired, awaited } = serde_json::from_slice(json)?;
+        self.awaited_by.lock().insert(peer, awaited);
         self.retired_by.lock().insert(peer, retired);
         self.blocking(move |it| {
             if let Some(node) = it.membership.federation.nodes.get(peer.index()) {

@@ -27,7 +27,11 @@ pub fn convene(federation: &Federation, organiser: &Desk, mut plan: toml::Table)
 
 /// Follows a step that calls a vote, as soon as the servers are ready. Returns a member's desk for that vote.
 fn call(federation: &Federation, chair: &Desk, step: &str) -> Desk {
-    chair.wait_for(&format!("{} > called", block(&format!("step={step}")).trim()));
+    call_by(federation, chair, block(&format!("step={step}")))
+}
+
+fn call_by(federation: &Federation, chair: &Desk, command: &str) -> Desk {
+    chair.wait_for(&format!("{} > called", command.trim()));
     let mut member = federation.bodies[0].clone();
     member.set("ROUND", chair.expect(0, "sed -n 's/^Round //p' called").trim());
     member
@@ -113,7 +117,10 @@ fn a_meeting_after_a_vote_needs_no_new_letters_and_keeps_its_changes() {
     let chair = convene(&federation, &organiser, plan);
     assert!(organiser.follow("invite").contains("needs no pages or letters"));
     chair.wait_for("(parmix chair call Long --for 20m 2>&1 || true) | grep 'must be over by then'");
-    let (mut letters, member) = (links(&earlier, "letters"), &call(&federation, &chair, "call"));
+    let needing = |majority| block("step=call").replace("more than half", majority);
+    assert!(chair.expect(1, &needing("at least 50%")).contains("not approved"));
+    let mut letters = links(&earlier, "letters");
+    let member = &call_by(&federation, &chair, &needing("more than 50%"));
     let revoked = letters.remove("1").unwrap();
     vote(member, letters.values().take(1), "For");
     member.expect(

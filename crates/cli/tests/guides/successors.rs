@@ -1,5 +1,7 @@
 //! Follows docs/changing-bodies.md: two bodies are replaced, and the members keep their codes.
 
+use parmix_protocol::register::Register;
+
 use crate::{
     federation::Federation,
     guide::{Desk, block},
@@ -23,6 +25,12 @@ fn next_vote(federation: &Federation) -> Desk {
     organiser
 }
 
+/// A command that succeeds once a body's server has agreed to the latest successor.
+fn has_agreed(home: &Desk) -> String {
+    let successor = Register::parse(home.read("successor.json").as_bytes()).unwrap();
+    format!("ls node/registers/*/acts/{}", successor.id())
+}
+
 #[test]
 fn two_bodies_are_replaced_and_every_code_and_change_stays_in_force() {
     let (mut federation, home) = invited_vote(toml::Table::new());
@@ -35,11 +43,17 @@ fn two_bodies_are_replaced_and_every_code_and_change_stays_in_force() {
     let leavers = federation.replace_bodies([2, 3]);
     let mut organiser = next_vote(&federation);
     assert!(propose(&mut organiser, 0, "").contains("THE ROLL PASSES FOR GOOD"));
-    federation.approve(&organiser, 0..5);
+    // Those that stay could not run the successor by themselves.
+    federation.approve(&organiser, [0, 1, 4]);
+    let has_agreed_to_first = has_agreed(&home);
+    federation.bodies[0].expect(0, &format!("sleep 6; ! {has_agreed_to_first}"));
+    federation.approve(&organiser, [2, 3]);
+    federation.bodies[..2].iter().for_each(|body| body.wait_for(&has_agreed_to_first));
     // Two of the four old servers have agreed, which is one too few. So the old board still takes a change.
     let reissued = issuer(&spare, 0, "reissue 2");
     assert!(propose(&mut organiser, 0, "").contains("This replaces round"));
     federation.approve(&organiser, 0..5);
+    federation.bodies[..2].iter().for_each(|body| body.wait_for(&has_agreed(&home)));
     assert!(propose(&mut organiser, 0, "").contains("unchanged"));
     federation.bodies[0].expect(0, r#"! curl -f "$AT/v1/key""#);
 
@@ -70,6 +84,12 @@ fn two_bodies_are_replaced_and_every_code_and_change_stays_in_force() {
         assert!(!votes(&member, &[&letters[void]]), "member {void}");
     }
     assert!(votes(&member, &[link(&reissued)]) && votes(&member, &[&letters["4"]]));
+    // Even a proposal that is refused tells the desk where the roll is.
+    home.expect(0, "rm successor.json");
+    let plan = organiser.read("round.toml");
+    organiser.write("round.toml", &plan.replace("federation-2", "federation"));
+    assert!(organiser.expect(1, "parmix propose").contains("nothing was sent"));
+    organiser.write("round.toml", &plan);
     assert_eq!(issuer(&home, 0, "look-up 2")["state"], "voted");
     federation.skip_minutes(70);
     organiser.follow("finish");

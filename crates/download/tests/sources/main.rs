@@ -179,3 +179,36 @@ fn what_nobody_has_is_asked_for_gently_and_fails_when_the_patience_ends() {
     assert!((600_000..620_000).contains(&world.now_ms), "{} ms", world.now_ms);
     assert!(world.requests < 3 * 60, "{} requests", world.requests);
 }
+
+#[test]
+fn a_page_asks_each_node_six_times_at_most_in_a_minutes_outage_and_then_takes_the_file() {
+    let mut world = World::new(0, [Declining, Declining, HONEST, Declining, Declining]);
+    (world.is_in_a_crowd, world.outage_ms) = (true, 60_000);
+    // With every piece at hand, the tree is the one file to get.
+    assert!(world.get_blob(RECORD.content.to_vec()));
+    assert!((60_000..=120_000).contains(&world.now_ms), "{} ms", world.now_ms);
+    assert!(world.requests <= 6 * 5, "{} requests", world.requests);
+}
+
+/// Gets one piece from five nodes of this rate, of which four are idle and ready to take it over.
+fn lone_piece(rate: u64, link: fn(u64) -> u64) -> World {
+    let (mut world, mut copy) = (World::new(0, [Honest(rate); 5]), RECORD.content.to_vec());
+    (world.link, copy[0]) = (link, !copy[0]);
+    assert!(world.get_blob(copy));
+    println!("{} bytes in {} ms", world.bytes, world.now_ms);
+    world
+}
+
+#[test]
+fn a_piece_that_takes_100_s_comes_little_more_than_once() {
+    for world in [lone_piece(USUAL_RATE, |_| 11), lone_piece(11, |_| USUAL_RATE)] {
+        assert!(world.now_ms <= PIECE_BYTES / 11 * 120 / 100);
+        assert!(world.bytes < PIECE_BYTES * 115 / 100 && world.passed_over.is_empty());
+    }
+}
+
+#[test]
+fn a_piece_that_takes_20_s_ends_early_in_the_third_spell_of_a_link_that_pauses() {
+    let world = lone_piece(52, |ms| if ms % 16_000 < 10_000 { USUAL_RATE } else { 0 });
+    assert!(world.now_ms <= 34_000);
+}

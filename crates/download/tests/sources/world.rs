@@ -141,6 +141,9 @@ pub struct World {
     pub link: fn(u64) -> u64,
     pub height: fn(u64) -> usize,
     pub patience_ms: u64,
+    pub is_in_a_crowd: bool,
+    /// Until then every source declines.
+    pub outage_ms: u64,
     pub now_ms: u64,
     pub requests: usize,
     pub bytes: u64,
@@ -158,6 +161,8 @@ impl World {
             link: |_| 10 * USUAL_RATE,
             height: |_| RECORD.blocks.len(),
             patience_ms: u64::MAX,
+            is_in_a_crowd: false,
+            outage_ms: 0,
             now_ms: 0,
             requests: 0,
             bytes: 0,
@@ -199,6 +204,9 @@ impl World {
 
     fn run(&mut self, want: Want, mut is_last: impl FnMut(Piece, u64) -> bool) -> bool {
         let mut downloader = Downloader::new(self.sources.iter().map(|it| it.0), self.patience_ms);
+        if self.is_in_a_crowd {
+            downloader = downloader.in_a_crowd();
+        }
         let (job, mut wake_ms) = (downloader.want(want, self.order.clone()), Some(0));
         while self.now_ms < LONGEST_RUN_MS {
             // As in a real driver, it is polled only after an answer or when it has asked to be.
@@ -244,7 +252,7 @@ impl World {
         let truth =
             RECORD.answer(&get, height, if conduct == Conduct::Stingy { 1 } else { height });
         let mut answer = truth
-            .filter(|_| conduct != Conduct::Declining)
+            .filter(|_| conduct != Conduct::Declining && self.now_ms >= self.outage_ms)
             .ok_or(NodeError::Declined { status: 404, message: String::new() });
         let mut left = answer.as_ref().map_or(0, |bytes| bytes.len() as u64);
         let mut wait_ms = ROUND_TRIP_MS;

@@ -1,7 +1,7 @@
 //! Which register of a line a later vote belongs on, and when it needs a successor (spec 5.8).
 //!
 //! The folder with the roll keeps each successor that was proposed in `successors/`, and the latest as `successor.json`,
-//! which the desks use. Those files only say where to ask: an old board alone says who has its roll.
+//! which the desks use. Those files only say where to ask: the boards alone say who has the roll.
 
 use std::sync::Arc;
 
@@ -55,7 +55,15 @@ impl Line {
         let mut fate = fate_of(&register)?;
         while let Some(successor) = fate.and_then(|fate| fate.successor) {
             register = load(home, office, successor)?;
+            // The desks need this even if nothing is proposed, as when the bodies have agreed to a change that was called off.
+            note(home, &register)?;
             fate = fate_of(&register)?;
+        }
+        if fate.is_none()
+            && let Some((holder, said)) = running_successor(home)?
+        {
+            note(home, &holder)?;
+            (register, fate) = (holder, Some(said));
         }
         if is_ours(&register) {
             return Ok(Self { register, to_succeed: None });
@@ -77,6 +85,18 @@ fn fate_of(register: &Arc<Register>) -> Result<Option<Fate>> {
     let board = Board::of(register)?;
     let fate = board.ask(|status| Fate { handover: status.handover, successor: status.successor });
     block_on(async { Ok(fate.await.agreed()) })
+}
+
+/// The proposed successor that runs and has not handed over, if any. No board starts without proof that the roll is its.
+fn running_successor(home: &Folder) -> Result<Option<(Arc<Register>, Fate)>> {
+    for entry in std::fs::read_dir(home.path(SUCCESSORS)).into_iter().flatten() {
+        if let Ok(register) = Register::parse(&files::read(&entry?.path())?).map(Arc::new)
+            && let Some(fate @ Fate { successor: None, .. }) = fate_of(&register)?
+        {
+            return Ok(Some((register, fate)));
+        }
+    }
+    Ok(None)
 }
 
 fn handover(old: &Register, fate: Option<Fate>, office: &Office) -> Result<Previous> {

@@ -5,7 +5,7 @@ use parmix_crypto::sign::VerifyingKey;
 use parmix_protocol::{
     ballot::Kind,
     manifest::Manifest,
-    outcome::{Decides, Method, Rule},
+    outcome::{Decides, Fraction, Method, Rule},
     register::{LEAST_ANNOUNCE_MS, SeriesFile, Sort, Wording},
     text::Text,
 };
@@ -152,10 +152,24 @@ impl Vote {
                 asked.for_all(languages).with_context(|| format!("in question {number}"))?;
             if let Some(rule) = &mut question.rule {
                 rule.least_turnout = rule.least_turnout.or(quorum);
+                let mut approved = series.sorts.iter().flat_map(|sort| &sort.rule);
+                if let Some(approved) = approved.find(|it| is_same_majority(it, rule)) {
+                    rule.decides = approved.decides;
+                }
             }
             questions.push(question);
         }
         let description = self.description.as_ref().map(|text| sorted(text, languages));
         Ok(Wording { title: sorted(&self.title, languages), description, questions })
     }
+}
+
+/// Whether two rules ask for one majority, however it is written.
+fn is_same_majority(one: &Rule, other: &Rule) -> bool {
+    let (Decides::Motion(one), Decides::Motion(other)) = (one.decides, other.decides) else {
+        return false;
+    };
+    let scaled = |a: Fraction, b: Fraction| u64::from(a.numerator) * u64::from(b.denominator);
+    (one.needs, one.of) == (other.needs, other.of)
+        && scaled(one.share, other.share) == scaled(other.share, one.share)
 }

@@ -1,4 +1,4 @@
-//! How a node that was not on the old board learns what a successor inherits: from a peer that was.
+//! What peers tell each other of a successor: that they are ready to run it, and then what it inherits.
 
 use std::{io, sync::Arc};
 
@@ -18,9 +18,31 @@ use tokio::{
 use tokio_util::io::ReaderStream;
 
 use super::{Exchange, NotStored, PATIENCE, read};
-use crate::folder::RegisterFolder;
+use crate::folder::{FolderError, RegisterFolder, RoundState};
 
 impl Exchange {
+    /// Has this server agree to pass its roll to each successor that it has approved, once that has enough nodes to
+    /// run. A board that never starts cannot give the roll back.
+    pub(super) fn agree_to_successors(&self) -> Result<(), FolderError> {
+        let mut awaited = self.folder.registers()?;
+        awaited.retain(|it| it.state() == RoundState::Approved && it.awaits_succession());
+        let ids = awaited.iter().map(RegisterFolder::id).collect();
+        self.awaited_by.lock().insert(self.membership.me, ids);
+        for folder in awaited {
+            let (successor, mut ready) = (folder.read()?, self.awaited_by.lock().clone());
+            ready.retain(|_, ids| ids.contains(&successor.id()));
+            let servers = ready.keys().filter_map(|&node| successor.as_server(node));
+            // Peers have their numbers in the node's present federation, which may no longer be the successor's.
+            if successor.file().organiser == self.membership.federation.organiser
+                && ready.len() >= successor.committee().quorum()
+                && servers.count() >= successor.approvals_needed()
+            {
+                self.folder.agree_to_approved(&successor)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Asks one peer, through `get`, for each succession that this node waits for.
     pub(super) async fn fetch_successions<S, F>(self: &Arc<Self>, get: impl Fn(String) -> F)
     where

@@ -151,10 +151,7 @@ impl Folder {
             return Err(FolderError::Stale);
         }
         item.mark(APPROVED)?;
-        match &terms.on {
-            Some(on) => self.bring_to_board(&membership, &item, on),
-            None => self.agree_to_approved(&item),
-        }
+        terms.on.as_ref().map_or(Ok(()), |on| self.bring_to_board(&membership, &item, on))
     }
 
     /// Whether the organiser has sent a later proposal for the same vote. That only tells the operator which to read.
@@ -284,7 +281,6 @@ impl Folder {
                 // The board stops, and keeps its files for any later round.
                 return item.unmark(&[APPROVED]);
             }
-            self.agree_to_approved(item)?;
             let on = terms.on.as_ref().filter(|_| !item.is_retired());
             return on.map_or(Ok(()), |on| self.bring_to_board(node, item, on));
         }
@@ -363,7 +359,6 @@ impl Folder {
                 self.settle(node, &register, &founding.terms, &[], 0)?;
                 register.sync()?;
                 register.mark(APPROVED)?;
-                self.agree_to_approved(&register)?;
             }
             _ => return Ok(()),
         }

@@ -3,13 +3,12 @@
 use std::{path::PathBuf, sync::Arc};
 
 use parmix_api::RoundState;
-use parmix_protocol::{
-    federation::{Document, Kind},
-    register::{Act, Register, RegisterError, RegisterId, RegisterState, Succession},
+use parmix_protocol::register::{
+    Act, Register, RegisterError, RegisterId, RegisterState, Succession,
 };
 
 use super::{
-    Folder, ItemFolder, RegisterFolder,
+    Folder, RegisterFolder,
     error::{At, FolderError},
     files::{read_if_there, unless_missing, write},
 };
@@ -35,15 +34,9 @@ impl Folder {
         self.agree(successor, &format!("{}.handover", successor.id()))
     }
 
-    /// An operator who approves a successor agrees to pass the roll to it.
-    pub(super) fn agree_to_approved(&self, item: &ItemFolder) -> Result<(), FolderError> {
-        if item.kind() == Kind::Register
-            && self.register(RegisterId(item.digest())).awaits_succession()
-            && let Document::Register(successor) = item.document()?
-        {
-            self.agree(&successor, &successor.id().to_string())?;
-        }
-        Ok(())
+    /// The same for a `successor` that the operator has approved. This agreement lapses if that is removed.
+    pub(crate) fn agree_to_approved(&self, successor: &Register) -> Result<(), FolderError> {
+        self.agree(successor, &successor.id().to_string()).map(drop)
     }
 
     fn agree(&self, successor: &Register, name: &str) -> Result<bool, FolderError> {
