@@ -6,7 +6,7 @@ We ran the commands against real nodes, nginx and lying mirrors, all on one crow
 
 ## Changing the bodies
 
-These held: adding, dropping and replacing a body; a larger T; two changes in a row; a meeting on the successor; a correction; two rival successors; both issuers' desks; `forget` and `finish`; newcomers restored before the start and in mid-vote.
+These held: adding, dropping and replacing a body; a larger T; two changes in a row; a meeting on the successor; a correction; two rival successors; two issuers; `mail`, `forget` and `finish`; every new node killed just after the approvals; newcomers restored before the start and in mid-vote.
 No revoked code came back, and a vote that was held could not be proposed again in the next federation.
 
 These broke:
@@ -46,4 +46,4 @@ We read `corrections.rs` and `reruns.rs` against the names of the old tests only
 
 ## Not tried
 
-`mail` and a browser after a handover, and a ballot of two issuers on a successor.
+A browser after a handover.
