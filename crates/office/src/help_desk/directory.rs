@@ -21,12 +21,17 @@ use crate::{
         amendments::{Amendment, Amendments},
         list::{Chunks, List},
         map::Map,
-        members::Members,
+        members::{self, Members},
     },
     names::normalised,
     plan::Plan,
 };
 
+/// A directory takes twice its list's text and 32 bytes a row, so these keep it to about 2.5 GiB.
+const MAX_LIST_BYTES: u64 = 1 << 30;
+const MAX_MEMBERS: usize = 12_000_000;
+const TOO_LARGE: &str = "the help desk can search a list of at most 1 GiB and 12 million members. For this one, \
+                         whoever runs this machine must use `parmix issuer` and `parmix mail --again`";
 const BLOCK_ROWS: usize = 4096;
 const MAX_QUERY_BYTES: usize = 256;
 /// No cell can hold it.
@@ -85,7 +90,9 @@ impl Directory {
             .register()
             .and_then(|register| Map::open(folder, &register))
             .map_or(IssuerId(0), |map| map.id());
+        ensure!(members::rough_bytes(&plan, issuer)? <= MAX_LIST_BYTES, TOO_LARGE);
         let members = Members::of_issuer(&plan, issuer)?;
+        ensure!(members.row_count() <= MAX_MEMBERS, TOO_LARGE);
         let mut directory = Self {
             headings: members.head().headings().to_vec(),
             id_column: members.head().column(&plan.id_column)?,
@@ -93,7 +100,11 @@ impl Directory {
             ids: Vec::with_capacity(members.row_count()),
             hasher: RandomState::new(),
         };
+        let mut bytes = 0;
         members.for_each_chunk("Loading the members", |chunk| {
+            // Workbooks hold more text than their files' sizes say.
+            bytes += chunk.table().text_len() as u64;
+            ensure!(bytes <= MAX_LIST_BYTES, TOO_LARGE);
             directory.add(chunk);
             Ok(())
         })?;
@@ -302,4 +313,14 @@ fn fold(text: &str, out: &mut String) {
             _ => out.extend(letter.is_alphanumeric().then_some(letter)),
         }
     }
+}
+
+#[test]
+fn a_list_past_the_limit_is_refused_before_it_is_read() {
+    let dir = tempfile::tempdir().unwrap();
+    let folder = Folder::silent(dir.path());
+    std::fs::write(folder.path(crate::plan::FILE), crate::plan::TEMPLATE).unwrap();
+    let list = std::fs::File::create(folder.path(crate::plan::MEMBERS_FILE)).unwrap();
+    list.set_len(MAX_LIST_BYTES + 1).unwrap();
+    assert_eq!(Directory::load(&folder).err().unwrap().to_string(), TOO_LARGE);
 }

@@ -105,6 +105,9 @@ pub fn resend(folder: &Folder, by: &str, id: &str, password: Option<&str>) -> Re
         }
         // A mail server's answer may quote the link.
         Some(MailDeferred { .. }) => "the mail server will not take it now; try again later",
+        _ if error.is::<parmix_mail::Error>() => {
+            "the mail server cannot be used; ask an officer to send a test, which says why"
+        }
         _ => return Err(error),
     };
     Ok(Outcome::Refused { why: why.into() })

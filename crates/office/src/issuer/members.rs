@@ -276,6 +276,11 @@ pub fn listed_cells(plan: &Plan, issuer: IssuerId, wanted: &List) -> Result<Vec<
     Ok(rows.map(|row| headings().zip(row.cells().map(|it| it.trim().into())).collect()).collect())
 }
 
+/// About how large the list's files are. It reads none of them.
+pub fn rough_bytes(plan: &Plan, issuer: IssuerId) -> Result<u64> {
+    sources(plan, issuer)?.iter().map(Source::rough_bytes).sum()
+}
+
 /// The first issuer wrote `round.toml`, so that has no say in the second's list.
 fn sources(plan: &Plan, issuer: IssuerId) -> Result<Vec<Source>> {
     refuse_too_many(plan.member_count.unwrap_or(0))?;

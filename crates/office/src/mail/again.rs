@@ -48,7 +48,10 @@ impl Mailing<'_> {
                 &Subject { id: id.into(), details: letter.address.clone() },
             )?;
             log::append(folder, std::slice::from_ref(&begun))?;
-            let fate = self.mailer.send_one(&self.template, &letter)?;
+            let fate = match &self.mailer {
+                Some(mailer) => mailer.send_one(&self.template, &letter)?,
+                None => Fate::ForPost("no mail server".into()),
+            };
             match &fate {
                 Fate::Sent | Fate::SentBefore => {}
                 Fate::ForPost(_) => self.add_to_post(id, fetch)?,

@@ -98,7 +98,8 @@ impl<'a> Run<'a> {
     }
 
     fn send(&self, chunk: &List, tally: &mut Tally) -> Result<()> {
-        let Mailing { mailer, template, counter, should_stop, .. } = self.mailing;
+        let Mailing { template, counter, should_stop, .. } = self.mailing;
+        let mailer = self.mailing.mailer()?;
         let (mut letters, mut rows) = (Vec::new(), HashMap::<String, (usize, Held)>::new());
         for (row, member) in chunk.members().iter().enumerate() {
             let Some(held) = self.codes.of(&member.id)? else { continue };

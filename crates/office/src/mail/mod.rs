@@ -74,10 +74,9 @@ pub fn send(
     folder: &Folder,
     &Request { ref kind, password, should_stop }: &Request<'_>,
 ) -> Result<Summary> {
-    let mut settings = settings(folder)?;
-    settings.certificates = settings.certificates.map(|name| folder.path(name));
-    let mailer = Mailer::new(&settings, password)?;
-    mailer.check()?;
+    // A vote by post has no mail server, and its help desk must still deliver the codes that it makes.
+    let is_by_post = matches!(kind, Kind::Again { .. }) && !folder.has(SETTINGS_FILE)?;
+    let mailer = (!is_by_post).then(|| checked_mailer(folder, password)).transpose()?;
 
     let members =
         if let Kind::Again { ids, .. } = kind { Named::Ids(ids.clone()) } else { Named::Nobody };
@@ -105,6 +104,14 @@ pub fn send(
     }
 }
 
+fn checked_mailer(folder: &Folder, password: Option<&str>) -> Result<Mailer> {
+    let mut settings = settings(folder)?;
+    settings.certificates = settings.certificates.map(|name| folder.path(name));
+    let mailer = Mailer::new(&settings, password)?;
+    mailer.check()?;
+    Ok(mailer)
+}
+
 fn template(folder: &Folder) -> Result<Template> {
     if !folder.has(TEMPLATE_FILE)? {
         return Ok(Template::parse(TEMPLATE)?);
@@ -125,7 +132,8 @@ async fn occasion(counter: &Counter, kind: &Kind) -> Result<Occasion> {
 }
 
 struct Mailing<'a> {
-    mailer: Mailer,
+    /// `None` if every code goes by post.
+    mailer: Option<Mailer>,
     template: Template,
     counter: &'a Counter,
     values: Values<'a>,
@@ -134,12 +142,17 @@ struct Mailing<'a> {
 }
 
 impl Mailing<'_> {
+    fn mailer(&self) -> Result<&Mailer> {
+        self.mailer.as_ref().context("no mail server is set up")
+    }
+
     fn letter(&self, list: &List, row: usize, held: &Held) -> Result<Letter> {
         let (table, counter) = (list.table(), self.counter);
         let (cells, member) =
             table.row(row).zip(list.members().get(row)).context("a mail has no row")?;
-        let address =
-            table.column(&counter.plan.email_column).context("set email_column in round.toml")?;
+        let column =
+            table.column(&counter.plan.email_column).context("set email_column in round.toml");
+        let address = if self.mailer.is_some() { cells.cell(column?) } else { "" };
         let name = table.position("name")?.map_or("", |at| cells.cell(at));
         let reminder = if let Kind::Reminder(number) = self.kind { Some(number) } else { None };
         let variables = Vec::from_iter(table.headings().iter().map(|it| address::variable(it)));
@@ -157,7 +170,7 @@ impl Mailing<'_> {
         let what = reminder.map_or("code".into(), |number| format!("reminder {number} of {round}"));
         Ok(Letter {
             key: format!("{who} {} {version} {what}", held.slot),
-            address: cells.cell(address).into(),
+            address: address.into(),
             name: name.into(),
             values: context! { ..context! { reminder => reminder.is_some() }, ..self.values.of_round(), ..Value::from(own) },
         })
@@ -197,7 +210,7 @@ impl Mailing<'_> {
     }
 
     fn send_now(&self, letter: &Letter, whom: &str) -> Result<()> {
-        match self.mailer.send_one(&self.template, letter)? {
+        match self.mailer()?.send_one(&self.template, letter)? {
             Fate::Sent | Fate::SentBefore => Ok(()),
             Fate::ForPost(why) | Fate::Deferred(why) => {
                 bail!("no mail went to {whom:?}: {}", printable(&why))
