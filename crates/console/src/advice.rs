@@ -15,7 +15,11 @@ fn next_step(refusal: &Refusal) -> Option<&'static str> {
     Some(match refusal {
         Busy => "Let it end first. If Approval or Codes shows a question, answer that.",
         NotProposed { .. } | NoChair => "Go to Approval, and propose it first.",
-        ChangedSinceProposal | OtherRegister => "Go to Approval, and propose it again.",
+        ChangedSinceProposal => {
+            "Undo that under Details or Members, or propose it again under Approval."
+        }
+        HasOpened { .. } => "To go on with it as it is, undo your changes under Details.",
+        OtherRegister => "Go to Approval, and propose it again.",
         FateUnknown { .. } => "Try again when more of them are up.",
         WasHeld { .. } | LettersOfNoRegister { .. } => "Go to Votes, and begin a new one.",
         FixedByLetters { .. } => "Undo that change, or begin a new vote with new codes.",

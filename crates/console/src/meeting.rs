@@ -5,6 +5,7 @@ use std::{path::PathBuf, sync::Arc};
 use anyhow::Result;
 use parmix_crypto::Digest;
 use parmix_office::{
+    Folder,
     chair::{self, Chair, State},
     organiser::chair_folder,
     plan,
@@ -65,7 +66,11 @@ impl Meeting {
         let number = latest.as_ref().map_or(0, |state| state.number);
         if latest.is_some() {
             let known = self.vote.jobs.status(&self.task(number))?;
-            count = Some(match known.filter(|it| it.state != JobState::Interrupted) {
+            let still_holds = |it: &JobStatus| {
+                it.state != JobState::Interrupted
+                    && !announcement::is_outdated(it, &self.folder_of(number))
+            };
+            count = Some(match known.filter(still_holds) {
                 Some(status) => status,
                 None => self.count(number)?,
             });
@@ -96,11 +101,11 @@ impl Meeting {
     }
 
     pub fn report(&self, number: u32) -> PathBuf {
-        self.vote.folder().path(format!(
-            "{}/{}/{number}/{REPORT}",
-            chair_folder::FOLDER,
-            chair::VOTES
-        ))
+        self.folder_of(number).path(REPORT)
+    }
+
+    fn folder_of(&self, number: u32) -> Folder {
+        self.vote.folder().within(format!("{}/{}/{number}", chair_folder::FOLDER, chair::VOTES))
     }
 
     /// A corrected series numbers its votes from 1 again.

@@ -2,6 +2,7 @@
 
 import { type Child, type Tone, actions, fill, h, note } from "../ui/dom.ts";
 import { number } from "../ui/language.ts";
+import { whereToSet } from "./fields.ts";
 
 type Attributes = Parameters<typeof h>[1];
 
@@ -46,8 +47,7 @@ export function select(choices: [string, string][], chosen?: string): HTMLSelect
 }
 
 export const checkbox = (checked = false) => h("input", { type: "checkbox", checked });
-export const ticked = (box: HTMLElement, label: string) =>
-  h("label", { class: "tick" }, box, label);
+export const ticked = (box: HTMLElement, label: Child) => h("label", { class: "tick" }, box, label);
 
 /** A wide table scrolls by itself, also by keyboard. */
 export function table(name: string, headings: string[], rows: Child[][]): HTMLElement {
@@ -80,6 +80,7 @@ export function trouble(error: unknown): HTMLElement {
     "bad",
     first.replace(/^[a-z]+ /, (word) => word[0]!.toUpperCase() + word.slice(1)),
     list,
+    whereToSet(text),
   );
 }
 

@@ -43,15 +43,22 @@ export function chair(name: string, menu: Child): Screen {
     const state = JSON.stringify([latest?.number, canClose, hasFailed, reports]);
     if (state === shown) return;
     [shown, calling.hidden] = [state, canClose];
-    const again = () => post<unknown>(`${path}/reports/${latest?.number}`).then(redraw);
+    const verify = (n?: number) => () => post<unknown>(`${path}/reports/${n}`).then(redraw);
     fill(
       controls,
       canClose && actions(action("primary", "Close the vote", () => post(`${path}/close`))),
-      hasFailed && actions(action("plain", "Verify it again", again)),
+      hasFailed && actions(action("plain", "Verify it again", verify(latest?.number))),
     );
     const report = (n: number) =>
       linkButton("plain", `Vote ${n}`, linkTo(`${path}/reports/${n}`), { target: "_blank" });
-    fill(past, reports.length > 0 && card("Reports to print", actions(reports.map(report))));
+    // Only the latest vote is verified unasked. An earlier one may have been called elsewhere, or been cut short by a stop.
+    const earlier = Array.from({ length: (latest?.number ?? 1) - 1 }, (_, at) => at + 1);
+    const unverified = earlier.filter((n) => !reports.includes(n));
+    const buttons = [
+      ...reports.map(report),
+      ...unverified.map((n) => action("plain", `Verify vote ${n}`, verify(n))),
+    ];
+    fill(past, buttons.length > 0 && card("Reports to print", actions(buttons)));
   };
   const link = h(
     "a",
@@ -75,7 +82,10 @@ const takesBallots = ({ latest }: Sitting) =>
   !!latest && ["key-generation", "ready", "intake"].includes(latest.stage);
 
 function callCard(path: string, series: Allowed): HTMLElement {
-  const [{ fields, read }, length] = [editor(NEW_MOTION, [], series), select(LENGTHS, "300")];
+  const [{ fields, read }, length] = [
+    editor(NEW_MOTION, undefined, series),
+    select(LENGTHS, "300"),
+  ];
   const call = async () => {
     const vote = { title: read().title, question: [read()] };
     await post(`${path}/call`, { vote, seconds: Number(length.value) });

@@ -1,9 +1,19 @@
 // The form for one question, which the officer and the chair both use.
 
 import { type Choice, type Text, partsOf } from "../protocol/api.ts";
-import { type Child, fill, foreign, h } from "../ui/dom.ts";
+import { type Child, fill, foreign, h, note } from "../ui/dom.ts";
 import { words } from "../ui/wording.ts";
-import { checkbox, field, hint, input, row, select, textarea, ticked } from "./forms.ts";
+import {
+  checkbox,
+  field,
+  filePicker,
+  hint,
+  input,
+  row,
+  select,
+  textarea,
+  ticked,
+} from "./forms.ts";
 
 /** A `[[question]]` of round.toml. */
 export interface Asked {
@@ -45,7 +55,6 @@ const KINDS = {
 };
 /** A limit that is above a region's number of candidates is lowered to it. */
 const ALL_LOCAL_CANDIDATES = 999;
-export const CANDIDATES_FILE = "candidates.csv";
 const ROLES = ["for", "against", "abstain"];
 /** A question with any other setting is left as it was written. */
 const SHOWN: (keyof Asked)[] = [
@@ -81,15 +90,35 @@ interface Editor {
   read: () => Asked;
 }
 
-export const editorOf = (asked: Asked, regions: string[]): Editor =>
-  fitsTheForm(asked) ? editor(asked, regions) : kept(asked);
+/** The regions of a vote, which may have their own questions and candidates. */
+export interface Regions {
+  names: string[];
+  /** The heading above them in the members' list. */
+  column?: string;
+  /** Stores a file of candidates, and returns its name. */
+  upload: (file: File) => Promise<string>;
+}
+
+export function editorOf(asked: Asked, regions: Regions): Editor {
+  if (!fitsTheForm(asked)) return kept(asked);
+  const { fields, read } = editor(asked, regions);
+  const untouched = JSON.stringify(read());
+  return { fields, read: () => (JSON.stringify(read()) === untouched ? asked : read()) };
+}
+
+const isOneLine = (text: Text) => typeof text === "string" && !text.includes("\n");
+
+/** How many a member may choose, unless somebody says. */
+function usualLimit({ rank_up_to, seats = 1, options }: Asked): number {
+  return rank_up_to ? (options?.length ?? ALL_LOCAL_CANDIDATES) : seats;
+}
 
 /** Whether the form can show all of this question, so that saving it loses nothing. */
 function fitsTheForm(asked: Asked): boolean {
   const parts = [asked, ...(asked.options ?? []).map(partsOf)];
   return (
     Object.keys(asked).every((key) => SHOWN.includes(key as keyof Asked)) &&
-    parts.every((it) => typeof it.title === "string" && typeof it.description !== "object") &&
+    parts.every((it) => isOneLine(it.title) && typeof it.description !== "object") &&
     (asked.roles ?? []).every((role, at) => role === ROLES[at]) &&
     (!asked.rank_up_to || !!asked.seats)
   );
@@ -119,7 +148,7 @@ function choicesIn(series: Allowed) {
   };
 }
 
-export function editor(asked: Asked, regions: string[], series?: Allowed): Editor {
+export function editor(asked: Asked, regions?: Regions, series?: Allowed): Editor {
   const allowed = series && choicesIn(series);
   const title = input(words(asked.title), { required: true });
   const kind = select(allowed?.kinds ?? Object.entries(KINDS), kindOf(asked));
@@ -130,16 +159,18 @@ export function editor(asked: Asked, regions: string[], series?: Allowed): Edito
   const offered: [string, string][] = isUsual ? MAJORITIES : [[rule, rule], ...MAJORITIES];
   const majority = select(allowed?.majorities ?? offered, rule);
   const seats = input(asked.seats ?? 1, { type: "number", min: 1 });
-  // Left empty, an election's limit follows from its seats. A file that gives none means one choice.
-  const limit = asked.rank_up_to ?? asked.choose_up_to ?? (asked.seats && 1);
-  const most = input(limit, { type: "number", min: 1 });
+  // The usual limit is shown as empty, so that it follows any change of the kind, the seats or the options.
+  const limit = asked.rank_up_to ?? asked.choose_up_to ?? 1;
+  const most = input(limit === usualLimit(asked) ? "" : limit, { type: "number", min: 1 });
   const description = textarea(words(asked.description ?? ""), 2);
   const quorum = input(series?.quorum ?? asked.quorum, { readonly: !!series });
   const shuffled = checkbox(asked.random_order);
-  const places = [...new Set([...regions, ...(asked.only_in ?? [])])].map((name) => ({
-    name,
-    box: checkbox(asked.only_in?.includes(name)),
-  }));
+  const places = [...new Set([...(regions?.names ?? []), ...(asked.only_in ?? [])])].map(
+    (name) => ({
+      name,
+      box: checkbox(asked.only_in?.includes(name)),
+    }),
+  );
 
   const statements = new Map(
     given.map((it) => [words(it.title), textarea(words(it.description ?? ""), 2)]),
@@ -153,11 +184,36 @@ export function editor(asked: Asked, regions: string[], series?: Allowed): Edito
   const aboutOptions = h("div");
   const ofMotion = field("It is carried by", majority);
   const ofElection = field("Seats", seats);
-  const ofChoice = field("A member may choose up to", most, "Optional.");
+  const ofChoice = field(
+    "A member may choose up to",
+    most,
+    "If empty: one for each seat, or all in a ranking.",
+  );
   const order = hint(
     "The first option counts as for, the second as against, and a third as abstaining.",
   );
+  // Without roles, the titles must confirm their order, as Yes and No do. Other titles take a person's word.
+  const [isOrderSure, meaning] = [checkbox(!!asked.roles), h("span")];
+  const ofOrder = ticked(isOrderSure, meaning);
+  let candidates = asked.options_from;
+  const takeCandidates = async (file: File) => {
+    candidates = await regions!.upload(file);
+    follow();
+    return note("good", "The candidates are uploaded. Save the questions to use them.");
+  };
+  const columns = `A CSV file with a row for each, and the columns “${regions?.column}”, “name” and perhaps “description”.`;
+  const ofCandidates = h(
+    "div",
+    {},
+    candidates && hint("This question has its file. Another would replace it."),
+    filePicker("The file of candidates", ".csv", columns, takeCandidates),
+  );
   function follow() {
+    const [first = "", second = ""] = linesOf(options);
+    fill(meaning, `I have checked that “${first}” is for, and “${second}” is against`);
+    ofOrder.hidden = kind.value !== "motion" || (first === "Yes" && second === "No");
+    ofCandidates.hidden = !isLocal.checked;
+    isLocal.setCustomValidity(isLocal.checked && !candidates ? "Upload their file first." : "");
     ofMotion.hidden = order.hidden = kind.value !== "motion";
     ofOptions.hidden = options.disabled = isLocal.checked;
     ofChoice.hidden = kind.value === "motion";
@@ -169,7 +225,10 @@ export function editor(asked: Asked, regions: string[], series?: Allowed): Edito
   }
   isLocal.addEventListener("change", follow);
   kind.addEventListener("change", follow);
-  options.addEventListener("input", follow);
+  options.addEventListener("input", () => {
+    isOrderSure.checked = false;
+    follow();
+  });
   follow();
 
   function read(): Asked {
@@ -179,8 +238,10 @@ export function editor(asked: Asked, regions: string[], series?: Allowed): Edito
       rank_up_to: most.valueAsNumber || (isLocal.checked ? ALL_LOCAL_CANDIDATES : titles.length),
     };
     const rules: Record<keyof typeof KINDS, Partial<Asked>> = {
-      // Without roles, the titles must confirm their order. That check is kept.
-      motion: { carried_by: majority.value, roles: asked.roles && ROLES.slice(0, titles.length) },
+      motion: {
+        carried_by: majority.value,
+        roles: isOrderSure.checked ? ROLES.slice(0, titles.length) : undefined,
+      },
       poll: { choose_up_to: most.valueAsNumber || undefined },
       election: { seats: elected, choose_up_to: most.valueAsNumber || elected },
       meek: ranked,
@@ -200,7 +261,7 @@ export function editor(asked: Asked, regions: string[], series?: Allowed): Edito
       random_order: shuffled.checked || undefined,
       only_in: only.length > 0 ? only : undefined,
       ...(isLocal.checked && {
-        options_from: asked.options_from ?? CANDIDATES_FILE,
+        options_from: candidates,
         options: undefined,
         only_in: undefined,
       }),
@@ -221,10 +282,12 @@ export function editor(asked: Asked, regions: string[], series?: Allowed): Edito
   const fields = [
     field("The question", title),
     row(field("Kind", kind), ofMotion),
-    (regions.length > 0 || isLocal.checked) &&
+    (places.length > 0 || isLocal.checked) &&
       ticked(isLocal, "Each region has its own candidates, from a file"),
+    ofCandidates,
     ofOptions,
     order,
+    ofOrder,
     row(ofElection, ofChoice),
     h("details", {}, h("summary", {}, "More"), more),
   ];

@@ -1,11 +1,11 @@
 // A meeting, with no mouse: the officer proposes it, and the chair calls a vote and closes it.
 
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
+import { readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
-import type { Bodies as Federation, Sitting, VoteFolder } from "../../src/console/schema.ts";
+import type { Sitting, VoteFolder } from "../../src/console/schema.ts";
 import type { RegisterStatus } from "../../src/protocol/api.ts";
 import { readRegister } from "../../src/protocol/register.ts";
 import { DESKTOP, device, inspect, launch } from "../support/browser.ts";
@@ -18,6 +18,7 @@ import {
   PASSWORD,
   byKeyboard,
   cleanUp,
+  parmix,
   scratch,
   sees,
   succeed,
@@ -37,15 +38,9 @@ test("a chair holds a vote by keyboard, and the projector follows it through a r
   t.after(() => browser.close().finally(cleanUp));
 
   const officer = await new Caller(office).join(office.link!, "Olga");
-  const public_files = (await bodies.init()).map(({ name, buffer }) => ({
-    name,
-    text: buffer.toString(),
-  }));
-  await officer.ok("POST", "federation", { name: "The Federation", tolerate: 1, public_files });
-  const { id } = await officer.ok<Federation>("GET", "federation");
-  await bodies.join(join(office.dir, "federation/federation.json"), id);
+  await bodies.federate(officer);
   await officer.ok("POST", "votes", { title: "Congress", is_meeting: true });
-  await officer.ok("PUT", "votes/congress/files/members.csv", "id\n11\n12\n13\n");
+  await officer.ok("PUT", "votes/congress/files/members.csv", "id\n11\n12\n13\n14\n");
   const set = {
     members: "members.csv",
     help: "Ask in the hall.",
@@ -119,7 +114,7 @@ test("a chair holds a vote by keyboard, and the projector follows it through a r
       answer,
     );
   }
-  await sees(projector, "3 of 3 members have voted.");
+  await sees(projector, "3 of 4 members have voted.");
   assert.match(await projector.locator(".figures").innerText(), /Closes in\s+\d:\d\d/);
   await inspect(projector, "console-projector-open");
   await inspect(page, "console-chair-open");
@@ -136,4 +131,18 @@ test("a chair holds a vote by keyboard, and the projector follows it through a r
   await inspect(projector, "console-projector-result");
   await page.getByRole("link", { name: "Vote 1" }).waitFor();
   await inspect(page, "console-chair-result");
+
+  // One more member votes in the room, which ties it.
+  const folder = join(office.dir, "congress/chair");
+  const totals = `{ from = "meeting", question = 1, ballots = 1, votes = { Yes = 0, No = 1 } }`;
+  writeFileSync(join(folder, "votes/1/totals.toml"), `round = "${round}"\ntotals = [${totals}]`);
+  succeed(folder, "chair", "result");
+  await sees(projector, "2 of 4 were in favour");
+
+  const call = async () => parmix(folder, "chair", "call", "Adjourn?").status === 0;
+  await until("the servers have keys for another vote", call);
+  await sees(projector, "Vote 2: Adjourn?");
+  rmSync(join(folder, "votes/1"), { recursive: true });
+  await enter(page, "button", "Verify vote 1");
+  await page.getByRole("link", { name: "Vote 1" }).waitFor();
 });

@@ -5,12 +5,16 @@ import { type Socket, createServer } from "node:net";
 import { createInterface } from "node:readline";
 import { reservePorts } from "../support/ports.ts";
 
+const LINK = /http\S+#[\w-]+/;
+
 export class PostOffice {
   readonly mails: { to: string; text: string }[] = [];
   port!: number;
   /** A sender who names this address gets no answer. */
   stallsAt: string | undefined;
   hasStalled = false;
+  /** As a filter for spam may, it quotes each mail's link and hangs up. */
+  blocksLinks = false;
 
   async start(): Promise<this> {
     this.port = await reservePorts(1);
@@ -21,9 +25,7 @@ export class PostOffice {
 
   /** The link in each mail to this address. */
   links = (address: string) =>
-    this.mails
-      .filter(({ to }) => to === address)
-      .map(({ text }) => /http\S+#[\w-]+/.exec(text)?.[0]);
+    this.mails.filter(({ to }) => to === address).map(({ text }) => LINK.exec(text)?.[0]);
 
   #talk(socket: Socket): void {
     let [to, text] = ["", undefined as string | undefined];
@@ -32,6 +34,10 @@ export class PostOffice {
       if (text !== undefined && line !== ".") {
         // In quoted-printable text, a last = joins two lines.
         text += line.endsWith("=") ? line.slice(0, -1) : `${line}\n`;
+        return;
+      }
+      if (text !== undefined && this.blocksLinks) {
+        socket.end(`554 Blocked: ${LINK.exec(text)?.[0]}\r\n`);
         return;
       }
       if (text !== undefined) this.mails.push({ to, text });

@@ -9,7 +9,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import type { Locator, Page } from "playwright-core";
-import type { Role, Welcome } from "../../src/console/schema.ts";
+import type { Bodies as Federation, Role, Welcome } from "../../src/console/schema.ts";
 import { PROGRAMS, until } from "../support/cluster.ts";
 import { reservePorts } from "../support/ports.ts";
 
@@ -141,6 +141,15 @@ export class Bodies {
     for (const origin of this.origins) {
       await until("a node listens", () => fetch(`${origin}/healthz`).catch(() => undefined));
     }
+  }
+
+  /** Makes the federation in the officer's console, and starts its nodes. */
+  async federate(officer: Caller): Promise<void> {
+    const files = await this.init();
+    const public_files = files.map(({ name, buffer }) => ({ name, text: buffer.toString() }));
+    await officer.ok("POST", "federation", { name: "The Federation", tolerate: 1, public_files });
+    const { id } = await officer.ok<Federation>("GET", "federation");
+    await this.join(join(officer.console.dir, "federation/federation.json"), id);
   }
 
   async approve(...names: string[]): Promise<void> {

@@ -153,6 +153,7 @@ async function giveDetails(page: Page): Promise<void> {
   await click(page, "Review the proposal");
   await sees(page, "too few to hide");
   assert.equal(await page.locator(".note.bad li").count(), 2, "the times and the crowd, at once");
+  await sees(page, "“Fewest ballots to open”, under Details");
   await inspect(page, "console-faults");
 
   // The form takes whole minutes, and no test should wait that long for an opening.
@@ -412,11 +413,10 @@ async function laterVote(page: Page): Promise<void> {
   await page.getByLabel("Kind").selectOption("scottish");
   await page.getByLabel("Each region has its own candidates").check();
   const buffer = Buffer.from("Region,name\nNorth,Lena\nNorth,Mo\nIsles,Nils\nIsles,Oda\n");
-  await page.getByText("The regions' own candidates").click();
   await page
     .getByLabel("The file of candidates")
     .setInputFiles({ name: "ours.csv", mimeType: "text/csv", buffer });
-  await sees(page, "The candidates are saved.");
+  await sees(page, "The candidates are uploaded.");
   await click(page, "Save and continue");
   const inDays = (days: number) =>
     new Date(Date.now() + days * 24 * HOUR_MS).toISOString().slice(0, 11) + "12:00";

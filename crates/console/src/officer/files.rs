@@ -10,8 +10,8 @@ use axum::{
     response::Response,
 };
 use futures::TryStreamExt;
-use parmix_office::{Folder, issuer::roll, mail};
-use parmix_server::durable::{UNFINISHED, sync_parent};
+use parmix_office::{Folder, files::TOTALS, issuer::roll, mail};
+use parmix_server::durable::{UNFINISHED, remove_durably, sync_parent};
 use tokio::io::AsyncWriteExt;
 use tokio_util::io::StreamReader;
 
@@ -27,8 +27,8 @@ const MAX_UPLOAD_GIB: u64 = 8;
 /// The uploads that decide who may vote, and so are fixed once there are letters.
 const OF_THE_ROLL: [&str; 5] =
     ["members.csv", "members.xlsx", "members.xlsm", "roll.bin", "roll.json"];
-const OTHER_UPLOADS: [&str; 2] = ["candidates.csv", "totals.toml"];
-const DOWNLOADS: [&str; 7] = [
+const DOWNLOADS: [&str; 8] = [
+    TOTALS,
     "round.toml",
     mail::UNREACHED_FILE,
     "acts.log",
@@ -105,8 +105,21 @@ pub async fn upload(
     .await
 }
 
+/// Takes back the totals that were counted by hand.
+#[utoipa::path(delete, path = "/api/votes/{vote}/totals", tag = "officer", responses((status = OK)))]
+pub async fn remove_totals(officer: Officer, Path(vote): Path<String>) -> Answer<()> {
+    let folder = officer.workspace().vote(&vote)?.folder();
+    blocking(move || Ok(remove_durably(&folder.path(TOTALS))?)).await
+}
+
+/// Each upload of candidates has a number of its own, so it changes no question until one is saved with its name.
+fn is_of_candidates(name: &str) -> bool {
+    let number = name.strip_prefix("candidates-").and_then(|rest| rest.strip_suffix(".csv"));
+    number.is_some_and(|number| number.parse::<u64>().is_ok())
+}
+
 fn check_upload(folder: &Folder, name: &str) -> Result<(), Problem> {
-    if OTHER_UPLOADS.contains(&name) {
+    if name == TOTALS || is_of_candidates(name) {
         Ok(())
     } else if !OF_THE_ROLL.contains(&name) {
         Err(Problem::invalid("That kind of file cannot be used. Save it as .xlsx or as CSV."))

@@ -1,5 +1,6 @@
 //! The officer's routes.
 
+mod as_proposed;
 mod federation;
 mod files;
 mod mail;
@@ -25,6 +26,7 @@ pub fn routes() -> OpenApiRouter<Arc<Gate>> {
         .routes(routes!(votes::approvals))
         .routes(routes!(votes::turnout))
         .routes(routes!(files::download, files::upload))
+        .routes(routes!(files::remove_totals))
         .routes(routes!(mail::mail_setup, mail::save_mail_setup))
         .routes(routes!(tasks::start, tasks::status))
         .routes(routes!(tasks::reply))

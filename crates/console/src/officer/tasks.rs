@@ -19,12 +19,13 @@ use parmix_office::{
 use serde::Deserialize;
 use utoipa::ToSchema;
 
-use super::mail;
+use super::{as_proposed, mail};
 use crate::{
     access::Officer,
     announcement,
     jobs::{Job, JobStatus, Reply},
     problem::{Answer, Problem, blocking},
+    settings::Settings,
     workspace::Vote,
 };
 
@@ -88,6 +89,10 @@ pub struct Particulars {
     reminder: u32,
     /// Who withdraws.
     candidate: String,
+    /// The election, for a candidate who stands in several. The first is 1.
+    question: Option<u32>,
+    /// Whose own question that is, unless it is a common one.
+    region: Option<String>,
 }
 
 type OfTask = Path<(String, Task)>;
@@ -111,7 +116,7 @@ fn begin(vote: &Vote, task: Task, given: Particulars) -> Result<JobStatus, Probl
         Task::Sample => mail::start(vote, name, Kind::Sample { to: given.to }),
         Task::Mail => mail::start(vote, name, Kind::Codes),
         Task::Remind => mail::start(vote, name, Kind::Reminder(given.reminder)),
-        Task::Withdraw => vote.start(name, |folder, job| withdraw(folder, job, given.candidate)),
+        Task::Withdraw => vote.start(name, |folder, job| withdraw(folder, job, given)),
         Task::Finish => vote.start(name, |folder, _| announcement::verify(folder)),
         Task::Forget => vote.start(name, forget),
     }
@@ -147,6 +152,7 @@ fn with_job<T>(
 }
 
 fn propose(folder: &Folder, job: &Job) -> Result<()> {
+    let settings = Settings::read(folder.dir())?;
     let mut prepared = propose::prepare(folder, &propose::Request::default());
     if let Some(Refusal::LeftOver { .. }) = prepared.as_ref().err().and_then(Refusal::of)
         && job.ask("This holds the vote again. Shall the earlier round's files be set aside?")?
@@ -162,19 +168,24 @@ fn propose(folder: &Folder, job: &Job) -> Result<()> {
         prepared =
             propose::prepare(folder, &propose::Request { tell_of_lost, ..Default::default() });
     }
-    match prepared.map_err(|error| with_every_problem(folder, error))? {
+    let ready = match prepared.map_err(|error| with_every_problem(folder, error))? {
         Prepared::AwaitsSecondIssuer => {
             bail!("Nothing was sent yet. The second issuer must make its part of the roll.")
         }
         Prepared::ListChanged => bail!(
             "Nothing was sent. The list of members has changed since the codes were made. Undo that, and use the help desk."
         ),
-        Prepared::Unchanged(ready) => send(&ready),
+        Prepared::Unchanged(ready) => *ready,
         Prepared::New(proposal) => {
             folder.say(&proposal.review.words);
-            if job.ask(&question(&proposal.review))? { send(&proposal.accept()?) } else { Ok(()) }
+            if !job.ask(&question(&proposal.review))? {
+                return Ok(());
+            }
+            proposal.accept()?
         }
-    }
+    };
+    as_proposed::keep(folder, settings.text)?;
+    send(&ready)
 }
 
 /// Proposing stops at the first fault, and an officer should learn of all at once.
@@ -249,10 +260,11 @@ fn invite(folder: &Folder) -> Result<Option<String>> {
 }
 
 /// Returns whether the officer said yes.
-fn withdraw(folder: &Folder, job: &Job, candidate: String) -> Result<bool> {
+fn withdraw(folder: &Folder, job: &Job, given: Particulars) -> Result<bool> {
+    let Particulars { candidate, question, region, .. } = given;
     let withdrawal = withdraw::prepare(
         folder,
-        &withdraw::Request { candidate, question: None, constituency: None },
+        &withdraw::Request { candidate, question, constituency: region },
     )?;
     folder.say(&withdrawal.words);
     let is_sure = job.ask("This is public, and cannot be undone. Shall they withdraw?")?;

@@ -16,7 +16,7 @@ use parmix_protocol::ballot::Form;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{files, tasks::Task};
+use super::{as_proposed, files, tasks::Task};
 use crate::{
     access::Officer,
     announcement,
@@ -30,6 +30,8 @@ use crate::{
 pub struct VoteFolder {
     listed: Listed,
     settings: Settings,
+    /// Their text when the vote was proposed, if the console did that.
+    as_proposed: Option<String>,
     /// What can be downloaded.
     files: Vec<String>,
     pages: Vec<HostedPage>,
@@ -80,6 +82,7 @@ pub async fn vote_folder(officer: Officer, Path(name): Path<String>) -> Answer<V
                 .find(|it| it.name == name)
                 .ok_or_else(|| Problem::missing("vote"))?,
             settings: Settings::read(folder.dir())?,
+            as_proposed: as_proposed::text(&folder),
             files: files::available(&folder)?,
             pages: hosted_pages(&folder).unwrap_or_default(),
             regions: regions(&folder).unwrap_or_default(),

@@ -8,6 +8,7 @@ import { mailSetup, settingsCard } from "./mail.ts";
 import type { StepScreen, Vote } from "./vote.ts";
 
 const OF_A_DAY = "letters-by-post-";
+const POST_FILE = "letters-by-post/credentials.csv";
 const MERGE_FILE = "letters/credentials.csv";
 /** With more files than this, their list is folded away. */
 const FEW_FILES = 4;
@@ -27,6 +28,7 @@ export async function codes(vote: Vote, next: () => void): Promise<StepScreen> {
     lead,
     body: [
       settingsCard(vote, await mailSetup(vote)),
+      missedByMail(vote),
       vote.has(MERGE_FILE) && byPost(vote),
       fromTheDesk(vote),
       forgetCard(
@@ -37,6 +39,22 @@ export async function codes(vote: Vote, next: () => void): Promise<StepScreen> {
       actions(button("primary", "Continue", next)),
     ],
   };
+}
+
+/** It goes by the files, which outlast the mailing's outcome and the mail password. */
+function missedByMail(vote: Vote): Child {
+  if (!vote.has(POST_FILE) || vote.outcome<Mailed>("mail")?.for_post === 0) return;
+  return card(
+    "Mail did not reach everyone",
+    note("warn", "These members have no code until you post them their letters."),
+    actions(
+      vote.download(POST_FILE, "Download the list for the post"),
+      vote
+        .printable("letters-by-post")
+        .map((file, at) => vote.download(file, `Letters to print (${at + 1})`)),
+      vote.download("not-mailed.csv", "Why they got no mail"),
+    ),
+  );
 }
 
 function byPost(vote: Vote): Child {

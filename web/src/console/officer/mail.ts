@@ -3,19 +3,7 @@
 import { type Child, h, note } from "../../ui/dom.ts";
 import { number } from "../../ui/language.ts";
 import { ask, get } from "../api.ts";
-import {
-  actions,
-  card,
-  count,
-  field,
-  figures,
-  form,
-  hint,
-  input,
-  row,
-  select,
-  textarea,
-} from "../forms.ts";
+import { card, count, field, figures, form, hint, input, row, select, textarea } from "../forms.ts";
 import { isRunning, jobPanel, jobWithButton, start } from "../job.ts";
 import type { MailSetup, Mailed } from "../schema.ts";
 import { redraw } from "../screen.ts";
@@ -122,14 +110,6 @@ function sending(vote: Vote): Child {
     mailed
       ? summary(mailed, job.button)
       : hint("Send every member their code. You are asked first."),
-    !!mailed?.for_post &&
-      actions(
-        vote.download("letters-by-post/credentials.csv", "Download the list for the post"),
-        vote
-          .printable("letters-by-post")
-          .map((file, at) => vote.download(file, `Letters to print (${at + 1})`)),
-        vote.download("not-mailed.csv", "Why they got no mail"),
-      ),
     jobWithButton(job, mailed ? "plain" : "primary"),
   ];
 }

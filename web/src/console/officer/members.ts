@@ -19,6 +19,7 @@ import {
   ticked,
   trouble,
 } from "../forms.ts";
+import { whereToSet } from "../fields.ts";
 import { isRunning, jobPanel, start } from "../job.ts";
 import type { Checked, PlanProblem, Sheet } from "../schema.ts";
 import { redraw } from "../screen.ts";
@@ -36,7 +37,7 @@ export async function members(vote: Vote, next: () => void): Promise<StepScreen>
     const extension = file.name.split(".").at(-1)!.toLowerCase();
     const name = `members.${["txt", "tsv"].includes(extension) ? "csv" : extension}`;
     await vote.upload(name, file);
-    await vote.save({ set: { members: name } });
+    if (vote.plan.members !== name) await vote.save({ set: { members: name } });
     redraw();
   };
   const hasList = !!vote.plan.members;
@@ -129,6 +130,7 @@ function problems(checked?: Checked): Child {
     "bad",
     h("strong", {}, `${all}. Mend the file, and upload it again.`),
     h("ul", {}, items, more),
+    whereToSet(own.map(({ what }) => what).join("\n")),
   );
 }
 

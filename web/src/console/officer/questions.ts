@@ -1,14 +1,20 @@
 // Writing the questions.
 
-import { type Child, button, fill, h, note } from "../../ui/dom.ts";
-import { actions, filePicker, form } from "../forms.ts";
-import { CANDIDATES_FILE, NEW_MOTION, editorOf } from "../question.ts";
+import { button, fill, h } from "../../ui/dom.ts";
+import { actions, form } from "../forms.ts";
+import { NEW_MOTION, editorOf } from "../question.ts";
 import type { Checked } from "../schema.ts";
 import type { StepScreen, Vote } from "./vote.ts";
 
 export function questions(vote: Vote, next: () => void): StepScreen {
   const checked = vote.outcome<Checked>("check")?.constituencies.map(({ name }) => name);
-  const regions = checked ?? vote.folder.regions;
+  const upload = async (file: File) => {
+    const name = `candidates-${crypto.getRandomValues(new BigUint64Array(1))[0]}.csv`;
+    await vote.upload(name, file);
+    return name;
+  };
+  const names = checked ?? vote.folder.regions;
+  const regions = { names, column: vote.plan.constituency_column, upload };
   const editors = (vote.plan.question ?? [NEW_MOTION]).map((asked) => editorOf(asked, regions));
   const list = h("div");
 
@@ -41,23 +47,6 @@ export function questions(vote: Vote, next: () => void): StepScreen {
   draw();
   return {
     lead: "What are the members asked?",
-    body: form(
-      [list, regions.length > 0 && candidates(vote)],
-      "Save and continue",
-      save,
-      button("plain", "Add a question", add),
-    ),
+    body: form(list, "Save and continue", save, button("plain", "Add a question", add)),
   };
-}
-
-function candidates(vote: Vote): Child {
-  const about = `A CSV file with a row for each, and the columns “${vote.plan.constituency_column}”, “name” and perhaps “description”.`;
-  const take = (file: File) =>
-    vote.upload(CANDIDATES_FILE, file).then(() => note("good", "The candidates are saved."));
-  return h(
-    "details",
-    {},
-    h("summary", {}, "The regions' own candidates"),
-    filePicker("The file of candidates", ".csv", about, take),
-  );
 }

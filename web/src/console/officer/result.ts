@@ -2,13 +2,21 @@
 
 import { type Child, h } from "../../ui/dom.ts";
 import { declared, verdict } from "../announcement.ts";
-import { actions, card, filePicker, hint, linkButton } from "../forms.ts";
-import { jobWithButton, start } from "../job.ts";
+import { ask } from "../api.ts";
+import { action, actions, card, filePicker, hint, linkButton } from "../forms.ts";
+import { type JobView, isRunning, jobWithButton, start } from "../job.ts";
 import { transcript } from "../transcript.ts";
 import type { Announcement } from "../schema.ts";
 import { forgetCard } from "./forget.ts";
 import type { StepScreen, Vote } from "./vote.ts";
 
+const TOTALS = "totals.toml";
+const TOTALS_EXAMPLE = `round = "the id under Approval"
+[[totals]]
+from = "meeting" # or "paper"
+question = 1
+ballots = 12
+votes = { "Yes" = 7, "No" = 5 }`;
 const HOLD_AGAIN = "To hold it again with the same codes, give it new times and propose it again.";
 
 export function result(vote: Vote): StepScreen {
@@ -18,15 +26,16 @@ export function result(vote: Vote): StepScreen {
   const lead = "Announce nothing until this page says that it is verified.";
   if (!found) {
     const about = hint("You can press this before the close. It then waits for the result.");
-    return { lead, body: card("Fetch and check it", about, jobWithButton(job, "primary")) };
+    return {
+      lead,
+      body: [
+        card("Fetch and check it", about, jobWithButton(job, "primary")),
+        vote.has(TOTALS) &&
+          !isRunning(job.status) &&
+          card("Votes counted by hand", totals(vote, job)),
+      ],
+    };
   }
-  const addTotals = (file: File) => vote.upload("totals.toml", file).then(() => start(job.path));
-  const totals = filePicker(
-    "Totals from paper or from the room",
-    ".toml",
-    "The help desk's guide shows this file, totals.toml.",
-    addTotals,
-  );
   return {
     lead,
     body: [
@@ -37,7 +46,7 @@ export function result(vote: Vote): StepScreen {
         { open: found.awaits_paper || found.is_aborted },
         h("summary", {}, "All details, and votes counted by hand"),
         transcript([found.words]),
-        totals,
+        totals(vote, job),
         jobWithButton(job, "plain"),
       ),
       !vote.plan.register &&
@@ -48,6 +57,23 @@ export function result(vote: Vote): StepScreen {
         ),
     ],
   };
+}
+
+function totals(vote: Vote, job: JobView): Child {
+  const verify = () => start(job.path);
+  const add = (file: File) => vote.upload(TOTALS, file).then(verify);
+  const remove = () => ask("DELETE", `${vote.path}/totals`).then(verify);
+  const about =
+    "A text file like this, with a table for each question. The help desk's guide has more.";
+  return [
+    filePicker("Totals from paper or from the room", ".toml", about, add),
+    transcript([TOTALS_EXAMPLE]),
+    vote.has(TOTALS) &&
+      actions(
+        vote.download(TOTALS, "Download the totals"),
+        action("plain", "Remove the totals", remove),
+      ),
+  ];
 }
 
 const downloads = (vote: Vote): Child =>

@@ -4,6 +4,7 @@ import { type Child, foreign, h } from "../../ui/dom.ts";
 import type { Checked, Person } from "../schema.ts";
 import { type Screen, go, href } from "../screen.ts";
 import { approval } from "./approval.ts";
+import { changesNote } from "./changes.ts";
 import { codes, haveBeenSent } from "./codes.ts";
 import { details } from "./details.ts";
 import { members } from "./members.ts";
@@ -20,6 +21,8 @@ interface Step {
   draw: (vote: Vote, next: () => void) => StepScreen | Promise<StepScreen>;
   isDone: boolean;
   isSkipped?: boolean;
+  /** It shows the settings as they are now, which may not be as they were proposed. */
+  showsDraft?: boolean;
 }
 
 function stepsOf(vote: Vote): Step[] {
@@ -36,11 +39,12 @@ function stepsOf(vote: Vote): Step[] {
     {
       label: "Questions",
       draw: questions,
+      showsDraft: true,
       isDone: is_proposed || !!plan.question,
       ...ofSingleVote,
     },
-    { label: "Details", draw: details, isDone: !!plan.open },
-    { label: "Preview", draw: preview, isDone: is_proposed, ...ofSingleVote },
+    { label: "Details", draw: details, showsDraft: true, isDone: !!plan.open },
+    { label: "Preview", draw: preview, showsDraft: true, isDone: is_proposed, ...ofSingleVote },
     { label: "Approval", draw: approval, isDone: plan.register ? is_proposed : has_letters },
     { label: "Pages", draw: pages, isDone: has_letters, ...ofOwnRoll },
     { label: "Codes", draw: codes, isDone: has_result || haveBeenSent(vote), ...ofOwnRoll },
@@ -64,7 +68,9 @@ export async function voteScreen(name: string, wanted?: string): Promise<Screen>
   }
   const following = steps[steps.indexOf(step) + 1];
   const next = () => (following ? go("vote", name, idOf(following)) : go("chair", name));
-  return { title: step.label, menu: menu(vote, idOf(step)), ...(await step.draw(vote, next)) };
+  const { lead, body } = await step.draw(vote, next);
+  const changes = step.showsDraft && changesNote(vote);
+  return { title: step.label, menu: menu(vote, idOf(step)), lead, body: [changes, body] };
 }
 
 /** An officer keeps the vote's menu on the other roles' screens. */

@@ -3,7 +3,7 @@
 import { bar } from "../../ui/counts.ts";
 import { type Child, button, foreign, h, note } from "../../ui/dom.ts";
 import { moment, number, percent, share } from "../../ui/language.ts";
-import { actions, card, field, figures, form, hint, input, table } from "../forms.ts";
+import { actions, card, field, figures, form, hint, input, row, select, table } from "../forms.ts";
 import { isRunning, jobPanel, start } from "../job.ts";
 import type { Turnout } from "../schema.ts";
 import { live } from "../screen.ts";
@@ -55,12 +55,28 @@ function withdrawal(vote: Vote): Child {
   if (vote.folder.listed.has_result || !vote.plan.question?.some((it) => it.seats)) return;
   const job = vote.job("withdraw", "Withdraw them", "Asking the servers");
   const name = input("", { required: true });
-  const send = () => start(job.path, { candidate: name.value });
+  const question = input("", { type: "number", min: 1 });
+  const { regions } = vote.folder;
+  const region = select([
+    ["", "Not a region's own"],
+    ...regions.map((it): [string, string] => [it, it]),
+  ]);
+  const send = () =>
+    start(job.path, {
+      candidate: name.value,
+      question: question.valueAsNumber || null,
+      region: region.value || null,
+    });
+  const fields = row(
+    field("Their name, as on the ballot", name),
+    field("The question's number", question, "Only if they stand in several."),
+    regions.length > 0 && field("Its region", region, "A region's own questions count from 1."),
+  );
   return card(
     "A candidate stands down",
     vote.outcome<boolean>("withdraw") &&
       note("good", "They have withdrawn. Ballots that were cast stay valid."),
     jobPanel(job),
-    !isRunning(job.status) && form(field("Their name, as on the ballot", name), job.button, send),
+    !isRunning(job.status) && form(fields, job.button, send),
   );
 }
