@@ -9,7 +9,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
 };
 
 use parmix_crypto::{BatchId, ServerId, Step};
@@ -32,14 +32,17 @@ impl Routes {
             for batch in layout.all_batches() {
                 let is_early = layout.early_batches().any(|early| early == batch);
                 for first_step in mix.steps_of(batch).step_by(mix.phase_steps().into()) {
-                    let stage = (attempt.has_questions(), is_early, Step(first_step));
+                    let is_late = !is_early && first_step == 0 && layout.early_batches().len() > 0;
+                    let stage = (attempt.has_questions(), is_early, is_late, Step(first_step));
                     stages.entry(stage).or_default().push(batch);
                 }
             }
         }
         let (mut routes, speeds) = (Self::default(), Speeds::of(progress));
-        for ((.., first_step), batches) in stages {
-            routes.plan(mix, batches, first_step, &speeds);
+        // Late batches are little work, but all of phase two waits for the last of them.
+        let hurried = speeds.sparing_the_slow();
+        for ((.., is_late, first_step), batches) in stages {
+            routes.plan(mix, batches, first_step, if is_late { &hurried } else { &speeds });
         }
         routes
     }
@@ -139,11 +142,29 @@ fn plan(works: &[Work], speeds: &Speeds, seats: usize, first_server: usize) -> V
         }
     }
     for stand_ins in routes.iter_mut().filter_map(|route| route.get_mut(seats..)) {
+        spread(stand_ins);
         // Only the slow go last. If the fast went first, liars would stand in for each other.
         let speed = |&server: &ServerId| speeds.get(server).min(1.0);
         stand_ins.sort_by(|one, other| speed(other).total_cmp(&speed(one)));
     }
     routes
+}
+
+/// Puts the stand-in from the far side of the ring first, and then those from either side in turn. In the ring's own
+/// order, all the seats of failed neighbours would fall to the few servers after them.
+///
+/// The order must not depend on who seems absent, or a liar who shows itself to some could make honest servers
+/// disagree on which of them stands in for a third.
+fn spread(stand_ins: &mut [ServerId]) {
+    let mut left = VecDeque::from(stand_ins.to_vec());
+    for (place, stand_in) in stand_ins.iter_mut().enumerate() {
+        let next = match place {
+            0 => left.remove(left.len() / 2),
+            _ if place % 2 == 1 => left.pop_front(),
+            _ => left.pop_back(),
+        };
+        *stand_in = next.unwrap_or(*stand_in);
+    }
 }
 
 /// The work that routes have given the servers. Its floats are only added, multiplied and divided, which every machine does alike.
@@ -232,6 +253,46 @@ mod tests {
     #[test]
     fn the_seats_of_silent_servers_are_shared_evenly() {
         assert_eq!(seats_of(&[5, 5, 0, 0, 0, 5, 5, 5, 5], 9), [6, 6, 0, 0, 0, 6, 6, 6, 6]);
+    }
+
+    /// The most seats that a survivor has, with one batch for each server.
+    fn most_seats(routes: &[Vec<ServerId>], seats: usize, failed: u32) -> usize {
+        let mut taken = vec![0; routes.len()];
+        for route in routes {
+            let alive = route.iter().filter(|server| failed >> server.0 & 1 == 0);
+            alive.take(seats).for_each(|server| taken[server.index()] += 1);
+        }
+        taken.into_iter().max().unwrap()
+    }
+
+    fn even_routes(servers: usize, seats: usize) -> Vec<Vec<ServerId>> {
+        let speeds = Speeds::new(&BTreeMap::new(), servers, seats - 1);
+        plan(&vec![Work { weight: 1000, is_decrypted: true }; servers], &speeds, seats, 0)
+    }
+
+    #[test]
+    fn the_seats_of_three_neighbours_that_fail_later_are_shared_evenly() {
+        let routes = even_routes(9, 4);
+        for first in 0..9 {
+            assert_eq!(most_seats(&routes, 4, 7 << first | 7 << first >> 9), 6);
+        }
+        for failed in (0..1 << 9).filter(|failed: &u32| failed.count_ones() <= 3) {
+            assert!(most_seats(&routes, 4, failed) <= 4 + failed.count_ones() as usize);
+        }
+    }
+
+    #[test]
+    fn late_batches_wait_for_no_slow_server_that_the_others_can_do_without() {
+        let slow_seats = |stated: [u32; 9]| {
+            let speeds = Speeds::new(&(0..).map(ServerId).zip(stated).collect(), 9, 3);
+            [speeds.clone(), speeds.sparing_the_slow()].map(|speeds| {
+                let routes = plan(&[Work { weight: 1000, is_decrypted: false }; 9], &speeds, 4, 0);
+                let seated = routes.iter().flat_map(|route| &route[..4]);
+                seated.filter(|&&server| speeds.get(server) < 1.0).count()
+            })
+        };
+        assert_eq!(slow_seats([200, 200, 170, 100, 100, 100, 45, 45, 15]), [2, 0]);
+        assert_eq!(slow_seats([100, 100, 100, 100, 66, 66, 66, 66, 66]), [15, 10]);
     }
 
     #[test]

@@ -40,6 +40,11 @@ impl Speeds {
         (0..self.0.len() as u16).map(ServerId)
     }
 
+    /// The same, but that a server of half the usual speed counts as a quarter, and one of a third as a ninth.
+    pub(super) fn sparing_the_slow(&self) -> Self {
+        Self(self.0.iter().map(|speed| speed * speed.min(1.0)).collect())
+    }
+
     /// The same, but that these servers are to get no work.
     pub(super) fn without(&self, failed: &[ServerId]) -> Self {
         let speed = |server| if failed.contains(&server) { NO_SPEED } else { self.get(server) };

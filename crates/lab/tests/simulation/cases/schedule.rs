@@ -83,6 +83,18 @@ fn the_second_phase_is_shared_evenly_when_three_neighbours_failed_in_the_first()
 }
 
 #[test]
+fn the_work_of_three_neighbours_that_fail_in_the_second_phase_is_spread_round_the_ring() {
+    let rounds = [&[][..], &[2, 3, 4], &[7, 8, 0]].map(|gap| dead(gap, Cue::Accepted(4), 0));
+    let reports = publish_all(&rounds);
+    for report in &reports[1..] {
+        // They have done 15 of the 72 shuffles, which leaves 9.5 for each of the others.
+        let shuffles = Vec::from_iter((0..9).map(|server| shuffles_by(report, server)));
+        assert_eq!(shuffles.iter().max(), Some(&10), "{shuffles:?}");
+        assert!(10 * report.took_ms <= 13 * reports[0].took_ms, "{} ms", report.took_ms);
+    }
+}
+
+#[test]
 fn servers_that_die_mid_mix_add_only_the_time_to_notice_and_the_shuffle_that_was_lost() {
     let reports = publish_all(&[
         dead(&[3, 4, 5], Cue::Start, CUTOFF_MS - 5000),
