@@ -32,6 +32,8 @@ pub(super) struct Pooled {
     pub(super) submission: Submission,
     /// When a member first gave it to this server, if one has, by this node's clock.
     pub(super) given_ms: Option<u64>,
+    /// Whether this node has seen it in a valid proposal, and so knows that a leader has it.
+    pub(super) was_proposed: bool,
 }
 
 /// All the queues. Submissions are numbered in the order in which they were pooled.
@@ -111,7 +113,7 @@ impl Pool {
         }
         let number = *self.number_of.entry(submission.digest()).or_insert(self.next_number);
         self.next_number = self.next_number.max(number + 1);
-        let new = || Pooled { submission: submission.clone(), given_ms: None };
+        let new = || Pooled { submission: submission.clone(), given_ms: None, was_proposed: false };
         self.pooled.entry(number).or_insert_with(new);
         let queue = self.queues.entry(queue_id).or_default();
         queue.numbers.insert(number);
@@ -129,6 +131,12 @@ impl Pool {
         };
         pooled.given_ms = Some(pooled.given_ms.map_or(clock_ms, |ms| ms.min(clock_ms)));
         true
+    }
+
+    pub(super) fn note_proposed(&mut self, submission: &Submission) {
+        if let Some(pooled) = self.number_of(submission).and_then(|it| self.pooled.get_mut(&it)) {
+            pooled.was_proposed = true;
+        }
     }
 
     /// Any one of the submissions that a member has waiting.

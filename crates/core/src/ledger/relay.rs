@@ -3,6 +3,8 @@
 //! Every copy after the first is rationed, since copies that fill a link stop the board, and then ever more of them
 //! fall due.
 
+use std::{collections::VecDeque, time::Duration};
+
 use parmix_protocol::Submission;
 
 use super::pool::{Pool, Pooled};
@@ -14,10 +16,14 @@ use crate::{
 
 /// The most that a server relays again at a time. For ten peers that is 0.7 Mbit/s, and 3.3 in the closing period.
 const MAX_RELAYED_AGAIN_BYTES: usize = 1 << 14;
+/// The time that a proposed block gets to become final, before its submissions are relayed after all.
+const PROPOSAL_WAIT: Duration = Duration::from_millis(1000);
 
 #[derive(Default)]
 pub(super) struct Relay {
     just_accepted: Vec<Submission>,
+    /// What was in a proposed block when it was accepted, and since when it has waited. The oldest come first.
+    put_off: VecDeque<(Duration, Submission)>,
     relay_again: Timer,
     /// The next repeat begins at this number in the pool, so that each submission has its turn.
     repeat_from: u64,
@@ -28,14 +34,29 @@ impl Relay {
         self.just_accepted.push(submission.clone());
     }
 
-    /// What this server has accepted since the last call, for every node.
-    pub(super) fn just_accepted(&mut self, pool: &Pool, clock_ms: u64) -> Vec<Outgoing> {
-        let mut submissions = std::mem::take(&mut self.just_accepted);
+    /// What this server has accepted and not yet relayed, for every node.
+    pub(super) fn just_accepted(
+        &mut self,
+        pool: &Pool,
+        is_urgent: bool,
+        now: Now,
+    ) -> Vec<Outgoing> {
+        let (mut submissions, clock_ms) =
+            (std::mem::take(&mut self.just_accepted), now.clock.unix_ms());
         // A member who waits asks one server after another, and all would relay the same ballot. While the board keeps
         // up, that is worth its price: the peer that relayed a ballot here may have sent it to nobody else.
         if pool.accepted().next().is_some_and(|old| has_waited(old, RELAY_AGAIN_MS, clock_ms)) {
             submissions.retain(|submission| !pool.was_relayed_here(submission));
         }
+        // What a leader has proposed needs no relay, unless its block fails or was shown only to some.
+        let was_proposed =
+            |it: &mut Submission| pool.get(it.digest()).is_some_and(|pooled| pooled.was_proposed);
+        self.put_off.extend(submissions.extract_if(.., was_proposed).map(|it| (now.steady, it)));
+        let due = self
+            .put_off
+            .partition_point(|&(since, _)| is_urgent || since + PROPOSAL_WAIT <= now.steady);
+        let due = self.put_off.drain(..due).map(|(_, submission)| submission);
+        submissions.extend(due.filter(|submission| pool.contains(submission)));
         Outgoing::of_submissions(None, &submissions)
     }
 

@@ -110,7 +110,9 @@ impl Intake {
         let period = self.closing.period();
         let is_closing = (period.close_ms..period.cutoff_ms).contains(&now.clock.unix_ms());
         let again_ms = if is_closing { CLOSING_RELAY_AGAIN_MS } else { RELAY_AGAIN_MS };
-        let mut outgoing = self.relay.just_accepted(&self.pool, now.clock.unix_ms());
+        // From the close on, a wait could cost a ballot its place.
+        let is_urgent = now.clock.unix_ms() >= period.close_ms;
+        let mut outgoing = self.relay.just_accepted(&self.pool, is_urgent, now);
         outgoing.extend(self.relay.overdue(&self.pool, again_ms, now));
         outgoing.extend(self.changes.relay(now.steady));
         outgoing

@@ -109,6 +109,9 @@ impl Ledger {
                 intake.pool.insert(QueueId::Block, submission);
             }
         }
+        for submission in entries.iter().filter_map(Entry::submission) {
+            intake.pool.note_proposed(submission);
+        }
         Ok(after)
     }
 }

@@ -9,7 +9,7 @@ use parmix_core::{
 };
 use parmix_protocol::{
     Submission,
-    chain::{ENTRY_OVERHEAD, MAX_BLOCK_BYTES},
+    chain::{Block, ENTRY_OVERHEAD, MAX_BLOCK_BYTES},
 };
 use rayon::prelude::*;
 
@@ -107,6 +107,37 @@ fn what_a_peer_has_relayed_is_put_off_only_while_the_board_is_behind_and_has_its
     accept(&net, &ballots[1..], net.now_ms);
     assert_eq!(relayed(&mut net, from_ms + 2110), bytes_of(&ballots[299..]));
     assert_eq!(relayed(&mut net, MIDDLE), bytes_of(&ballots));
+}
+
+/// Server 6 relays 300 ballots to server 0 alone, and proposes them. Their members then come to server 0.
+fn asked_second(at_ms: Option<u64>) -> (Net, Vec<Submission>, Block) {
+    let mut net = Net::new(300);
+    net.now_ms = at_ms.unwrap_or(net.now_ms);
+    let ballots = ballots(&net, 300);
+    net.hand(6, 0, &ballots);
+    let block =
+        net.block(net.now_ms, ballots.iter().map(|it| it.bytes().to_vec().into()).collect());
+    assert_eq!(net.approvals(&[0], &block), 1);
+    accept(&net, &ballots, net.now_ms);
+    (net, ballots, block)
+}
+
+#[test]
+fn a_members_second_server_relays_nothing_that_is_on_its_way_to_the_board() {
+    let (mut net, _, block) = asked_second(None);
+    let from_ms = net.now_ms;
+    assert_eq!(relayed(&mut net, from_ms + 500).len(), 0);
+    net.finalize(block);
+    assert_eq!(relayed(&mut net, MIDDLE).len(), 0);
+}
+
+#[test]
+fn all_of_a_block_that_a_liar_showed_only_to_some_is_relayed_within_a_second_and_by_the_close() {
+    for (at_ms, wait_ms) in [(None, 1010), (Some(CLOSE - 100), 100), (Some(CLOSE + 100), 10)] {
+        let (mut net, ballots, _) = asked_second(at_ms);
+        let until_ms = net.now_ms + wait_ms;
+        assert_eq!(relayed(&mut net, until_ms), bytes_of(&ballots));
+    }
 }
 
 /// Server 8 relays its ballot to one node and dies. Two liars have given every node a hoard of its own.
