@@ -98,17 +98,21 @@ impl Order {
         first_open
     }
 
-    /// The servers that were skipped in the last step of a track's first phase, and that had no part in any of its
-    /// shuffles accepted then. It is `None` until that phase has ended. Early batches are too old to tell.
+    /// The servers that were skipped in a track's first phase, and that had no part in any shuffle accepted in its
+    /// last step. It is `None` until that phase has ended. Early batches are too old to tell.
     fn passed_over(&self, mix: &Mix, layout: Layout) -> Option<Vec<ServerId>> {
         let (mut skipped, mut active) = (BTreeSet::new(), BTreeSet::new());
         for batch in layout.first_phase().skip(layout.early_batches().len()) {
-            let task = Task::Shuffle { batch, step: Step(mix.phase_steps() - 1) };
-            let accepted = mix.accepted_offer(task)?;
-            let route =
-                starting_at(self.routes.of(mix, task), self.routes.first_choice(mix, task)?);
-            skipped.extend(route.take_while(|&server| server != accepted.id().author));
-            active.extend(accepted.vouchers().union(accepted.accusers()));
+            for step in 0..mix.phase_steps() {
+                let task = Task::Shuffle { batch, step: Step(step) };
+                let accepted = mix.accepted_offer(task)?;
+                let route =
+                    starting_at(self.routes.of(mix, task), self.routes.first_choice(mix, task)?);
+                skipped.extend(route.take_while(|&server| server != accepted.id().author));
+                if step + 1 == mix.phase_steps() {
+                    active.extend(accepted.vouchers().union(accepted.accusers()));
+                }
+            }
         }
         Some(skipped.difference(&active).copied().collect())
     }
