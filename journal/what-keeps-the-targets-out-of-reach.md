@@ -33,7 +33,7 @@ We measured 1.65. **So the schedule delivers what it can, and 2.5 needs less ari
 What remains with today's formats, by count: sending square roots with a batch, about 14% of the arithmetic for twice the bytes; and four ideas of 2 to 5% each, [listed before](tuning-the-arithmetic.md#not-built). We built none.
 
 We also worked through giving each batch another order of stand-ins, since three dead neighbours leave four servers with 7 seats in 9 and two with 4. Orders drawn at random still give the busiest 6.9, because the
-other two already sit on the committees that need help. An even 6 takes new routes in mid-phase, and so agreement on who has failed.
+other two already sit on the committees that need help. An even 6 takes new routes in mid-phase, and so agreement on who has failed. (That was wrong: [a fixed order does it](stand-ins-from-the-far-side.md).)
 
 The prover of two blocks no longer computes the diagonal that it does not send, so no `−ρ·Y` is left to wipe.
 
