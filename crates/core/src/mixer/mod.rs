@@ -8,6 +8,7 @@ mod early;
 mod fetching;
 mod lanes;
 mod losses;
+mod naming;
 mod repair;
 mod speed;
 
@@ -73,6 +74,8 @@ pub struct Mixer {
     lacking_since_ms: Option<u64>,
     /// When it last looked for such blobs and lacked none.
     whole_at_ms: Option<u64>,
+    /// When it first held a vouch back, so that the author of a false output would be named.
+    held_vouches_ms: Option<u64>,
     /// The blobs that this server was fetching when it could last work.
     fetching: Vec<Held>,
     running: Running,
@@ -101,6 +104,7 @@ impl Mixer {
             next_speed_ms: 0,
             lacking_since_ms: None,
             whole_at_ms: None,
+            held_vouches_ms: None,
             fetching: Vec::new(),
             running: Running::default(),
             expected: None,
@@ -344,7 +348,9 @@ impl Mixer {
         let checks_an_output =
             |duty| matches!(duty, Duty::Check(OfferId { task: Task::Output { .. }, .. }));
         mine.retain(|&(duty, ..)| !(judges_a_share && checks_an_output(duty)));
-        let jobs = mine.into_iter().filter_map(|(duty, ..)| match duty {
+        let mut mine = Vec::from_iter(mine.into_iter().map(|(duty, ..)| duty));
+        self.hold_back_vouches(mix, &mut mine);
+        let jobs = mine.into_iter().filter_map(|duty| match duty {
             Duty::Check(id) => Some(Job::Check(id)),
             Duty::Do(task) => self.job_for(progress, mix, task, plan),
         });
