@@ -33,6 +33,9 @@ So three neighbours cost a quarter less. That cannot turn the 49.7 s of 2.4 mill
 
 An old test then failed. Phase two is planned without the servers that were skipped in the *last* step of phase one, and the middle one of three is now never next in line there. A skip at any step counts now, unless the server judges a shuffle of the last step.
 
+A second old test failed too: of three liars who offered false tallies, one was accused but not named when the round ended. The result was right. We did not trace that run.
+By the code, the last accuser is called a block after the first, and vouches for the true output can win that race. A server that is judging a rival output now holds those vouches back, for at most 1.5 s and once in a round (`mixer/naming.rs`), and the test passes unchanged.
+
 ## Late batches
 
 At 12 million ballots the late batches were done after 9 s, but for those of a thin server, which took 20. All of phase two waited. For late batches alone, a speed below the usual one is now squared.
