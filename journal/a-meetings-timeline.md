@@ -64,5 +64,5 @@ They take 2.4 to 2.6 s at p99, and a single round's 0.93. That figure runs from 
 So the cause is the first three seconds. In a series, the lab starts every browser that is due in the first ten seconds at the opening itself, and each makes four new connections from one address.
 The host is then 80% busy, every server logs a flood and drops connections, and a page that is dropped waits a second. In a single round the same browsers arrive over the ten seconds before.
 
-Real pages stay open between votes, wait for the news on kept connections, and get credit for it. The lab does not play that. **We changed nothing,** and the target is unproved for such pages and missed for a room that
+Real pages stay open between votes, wait for the news on kept connections, and get credit for it. The lab did not play that [until later](stand-ins-from-the-far-side.md). **We changed nothing,** and the target is unproved for such pages and missed for a room that
 wakes its phones at the chair's word. A larger budget for an address that has brought no ballot would also be a flood's.

@@ -1,8 +1,8 @@
-# Stand-ins from the far side, and two smaller waits
+# Stand-ins from the far side, and three smaller waits
 
 2027-01-08. In force.
 
-Runs on separate machines showed three wastes. No rule of safety changed. The figures below come from the planner, the seeded simulation and the core's tests, and none from separate machines.
+Runs on separate machines showed four wastes. No rule of safety changed. The figures below come from the planner, the seeded simulation and the core's tests, and none from separate machines.
 
 ## The seats of failed neighbours
 
@@ -58,3 +58,12 @@ That it is in a valid proposal shows that a leader has it. The second server now
 
 In the core's test, the second server relays 0 of 300 ballots if their block becomes final. If a lying leader showed it to nobody else, it relays all 300 after that one second, outside the ration for repeats.
 A ballot that still waits for a proposal is relayed twice as before, so the real factor will lie between 1 and 1.63.
+
+## The lab's browsers in a series
+
+They [all connected at the opening](a-meetings-timeline.md#a-series-receipts), and were dropped as a flood. Now they arrive as in a single round, and hold `/v1/opening` open at T + 1 servers until it names their round.
+They need the manifest first, so the lab's chair leaves them `think_s` and 2 s more before the opening, which counts in `call_to_verified_s`. They wait for all T + 1 answers, where a real page needs one.
+This changes what is measured, and nothing for members: a room that wakes its phones at the chair's word still waits.
+
+Two votes of 4,000 browsers in 10 s, from one address and all on five cores of a busy host, had receipts in 1.3 s at p99, and all the nodes' logs mention a flood once.
+**The gain is not measured:** that workload was not played before the change, and the one that took 2.5 s, with 15,000 browsers, has not been played since.

@@ -87,6 +87,8 @@ impl Chair {
         let (settings, number) = (&workload.round, self.earlier_s.len() as u32 + 1);
         let lead = LEAD + LEAD_ROUND_TRIPS * settings.node_round_trip() + self.survey.effort;
         let lead = lead * if options.crowded { CROWDED_PATIENCE } else { 1 };
+        // Real pages are open before the call. The lab's need the manifest, so the opening waits for them.
+        let lead = lead + self.survey.lead(settings);
         let open_ms = unix_ms() + lead.as_millis() as u64;
         let wording = Wording {
             title: format!("Vote {number}").into(),

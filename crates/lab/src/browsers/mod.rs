@@ -177,7 +177,6 @@ impl Browsers<'_> {
             servers: self.servers.clone(),
             round_trip_ms: self.settings.round_trip_ms,
             think_ms: self.settings.think_ms(),
-            earliest_ms: if self.settings.repeat > 1 { 0 } else { i64::MIN },
             last_cutoff_ms: (self.settings.cutoff_ms() + self.settings.auto_extend_ms()) as i64,
             keep_receipts: self.keep_receipts,
             visits: lines.map(|(number, line)| self.visit(number, line)).collect(),

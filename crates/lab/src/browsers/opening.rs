@@ -1,4 +1,4 @@
-//! A page's first requests: it asks T+1 servers which round has opened.
+//! A page's first requests: it asks T+1 servers which round has opened. In a series it holds them open until that is its own.
 //!
 //! This plays their cost and their delay. The lab knows the round, and takes the proof from a look-up.
 
@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use hyper::StatusCode;
+use parmix_api::register::Opening;
+use parmix_crypto::ServerId;
 use tokio::time::timeout;
 
 use super::page::Page;
@@ -16,14 +18,12 @@ const SILENCE: Duration = Duration::from_secs(1);
 pub async fn ask_for_opening(page: &Page<'_>) {
     let Some(register) = page.site.round.manifest().register else { return };
     let (order, threshold) = (page.plan(page.first.get(), 0).order, page.site.round.threshold());
-    let ask = |(place, server): (usize, parmix_crypto::ServerId), pause: Option<Duration>| async move {
+    let ask = |(place, server): (usize, ServerId), pause: Option<Duration>| async move {
         if let Some(pause) = pause {
             tokio::time::sleep(pause).await;
         }
-        let keep = if place == 0 { "?keep" } else { "" };
-        let path = format!("/registers/{:.16}/v1/opening{keep}", register.0);
-        let status = page.fetch(server, &path, None).await.map(|reply| reply.status);
-        ((place, server), pause, matches!(status, Ok(StatusCode::OK | StatusCode::NOT_FOUND)))
+        let path = format!("/registers/{:.16}/v1/opening", register.0);
+        ((place, server), pause, follow(page, server, &path, place == 0).await.is_some())
     };
     let mut unasked = order.into_iter().enumerate().map(|server| ask(server, None));
     let mut asked = FuturesUnordered::from_iter(unasked.by_ref().take(threshold));
@@ -44,5 +44,25 @@ pub async fn ask_for_opening(page: &Page<'_>) {
     }
     if let Some(&(_, first)) = heard.iter().min() {
         page.first.set(first);
+    }
+}
+
+/// Asks one server, and in a series waits there for the round to open. `None` if the server fails.
+async fn follow(page: &Page<'_>, server: ServerId, path: &str, keep: bool) -> Option<()> {
+    let (round, mut query) = (&page.site.round, if keep { "?keep" } else { "" }.to_owned());
+    loop {
+        let reply = page.fetch(server, &format!("{path}{query}"), None).await.ok()?;
+        let (stage, news) = match reply.status {
+            StatusCode::OK | StatusCode::NOT_FOUND if round.manifest().series.is_none() => {
+                return Some(());
+            }
+            StatusCode::NOT_FOUND => (0, Opening::ENDED),
+            StatusCode::OK => match serde_json::from_slice::<Opening>(&reply.body).ok()? {
+                opening if opening.round == round.id() => return Some(()),
+                earlier => (earlier.stage, earlier.news),
+            },
+            _ => return None,
+        };
+        query = format!("?after={stage}&news={news}&keep");
     }
 }

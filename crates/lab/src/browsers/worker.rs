@@ -53,8 +53,6 @@ pub struct Job {
     pub servers: Vec<SocketAddr>,
     pub round_trip_ms: f64,
     pub think_ms: i64,
-    /// No page knows of the round before this. In a series that is its opening.
-    pub earliest_ms: i64,
     /// The latest that the round may close by itself, from open.
     pub last_cutoff_ms: i64,
     pub keep_receipts: bool,
@@ -126,8 +124,7 @@ pub fn run() -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     LocalSet::new().block_on(&runtime, async {
         for visit in visits {
-            let arrives_ms = (visit.at_ms - worker.job.think_ms).max(worker.job.earliest_ms);
-            sleep_until(worker.site.after_open(arrives_ms)).await;
+            sleep_until(worker.site.after_open(visit.at_ms - worker.job.think_ms)).await;
             spawn_local(worker.clone().play(visit));
         }
         std::future::pending().await

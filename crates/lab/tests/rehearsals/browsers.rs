@@ -26,3 +26,10 @@ fn browsers_get_every_kind_of_answer_over_tls_though_a_server_is_cut_off() {
     };
     assert!(receipted().all(|line| wait_ms(line) >= 50.0), "a receipt beat the round trip");
 }
+
+#[test]
+fn browsers_that_wait_for_each_opening_of_a_series_are_all_counted() {
+    let shape = Shape { repeat: 2, batches: None, ..with_browsers() };
+    let rounds = rehearse(&shape, []).published().lines("summaries.jsonl");
+    assert_eq!(Vec::from_iter(rounds.iter().map(|it| it["inputs"].as_u64())), [Some(300); 2]);
+}
