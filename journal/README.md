@@ -206,6 +206,8 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [reviewing-the-early-seal](reviewing-the-early-seal.md): its anonymity worked out independently, and faults in the early work on real processes
 - [review-of-small-batches](review-of-small-batches.md): speeds, small jobs and wide proofs held under faults, and cheaper scans did not make 400 constituencies faster
 - [promises-on-a-register](promises-on-a-register.md): what registers and the early seal change in the promises
+- [review-of-successors-shares-and-mirrors](review-of-successors-shares-and-mirrors.md): what held on real nodes, what broke, and which tests stay looser
+- [review-of-the-office](review-of-the-office.md): 30,000 elections counted three ways, and what else held and broke
 
 ## Bugs
 
@@ -447,3 +449,9 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [386](bug-386-a-page-that-could-not-hear.md), fixed: a page that reached no server promised to show the next vote
 - [391](bug-391-a-second-loss-voids-nothing.md), fixed: a second `reissue` left a lost code valid
 - [470](bug-470-a-board-left-as-it-starts.md), fixed: a server left a board just as it started, and the others could not approve
+- [392](bug-392-a-code-that-two-desks-gave.md), fixed: an unfinished reissue gave a code that another desk had sent
+- [480](bug-480-a-correction-undid-a-withdrawal.md), fixed: a correction brought back a withdrawn candidate, who won
+- [481](bug-481-a-lot-that-was-not-told.md), fixed: a lot between equal surpluses changed a winner, and was not told
+- [482](bug-482-a-mended-address-was-ignored.md), fixed: new codes went to an address that had been mended
+- [490](bug-490-a-finished-round-with-a-rotten-page.md), fixed: a finished round with one rotten page gave no receipts while anyone asked
+- [500](bug-500-a-roll-passed-to-a-board-that-cannot-start.md), fixed: old servers handed over before the successor had a quorum

@@ -217,7 +217,8 @@ fn all_shares_together_give_the_one_verdict_and_fewer_give_none() {
 
     desk.write("record/result.json", "{}");
     assert_eq!(run_share(&desk, "record --share 3/3", "wrong"), 3);
-    assert_eq!(desk.words("--join empty wrong").0, 3);
+    assert_eq!(desk.words("--join 1 empty wrong").0, 3);
+    assert_eq!(desk.words("--join other wrong").0, 1);
     for share in ["0/3", "4/3", "3", "1/0"] {
         assert_eq!(desk.words(&format!("record --share {share}")).0, 2);
     }

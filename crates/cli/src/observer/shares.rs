@@ -41,6 +41,7 @@ struct Verdict {
 struct Refuted {
     valid: bool,
     error: String,
+    round: Option<RoundId>,
 }
 
 pub fn print(
@@ -67,20 +68,28 @@ pub fn print(
 }
 
 pub fn join(paths: &[PathBuf], round: Option<RoundId>, output: Output) -> Result<ExitCode> {
-    let mut shares = Vec::new();
+    let (mut shares, mut flaws) = (Vec::new(), Vec::new());
     for path in paths {
         let text = files::read_text(path)?;
-        // One flaw is a verdict, whatever is missing.
-        if let Ok(Refuted { valid: false, error }) = serde_json::from_str(&text) {
-            let words =
-                format!("The record is WRONG, says {}: {}.", path.display(), excerpt(&error));
-            output.print(serde_json::from_str::<&RawValue>(&text)?, words)?;
-            return Ok(Exit::Wrong.into());
+        if let Ok(flaw @ Refuted { valid: false, .. }) = serde_json::from_str(&text) {
+            flaws.push((path.display(), flaw, text));
+            continue;
         }
         let passed = serde_json::from_str::<Passed>(&text).map(|passed| (path.display(), passed));
         shares.push(passed.with_context(|| {
             format!("no verdict: {} is not the whole output of `parmix verify --share`; run that share again", path.display())
         }));
+    }
+    // One flaw in this round is a verdict, whatever is missing.
+    if let Some((path, flaw, text)) = flaws.first() {
+        let mut others = shares.iter().flatten().map(|(_, passed)| passed.round).chain(round);
+        ensure!(
+            others.all(|other| flaw.round == Some(other)),
+            "no verdict: {path} tells of a flaw, but not in the round of the other shares or of --round; run it again"
+        );
+        let words = format!("The record is WRONG, says {path}: {}.", excerpt(&flaw.error));
+        output.print(serde_json::from_str::<&RawValue>(text)?, words)?;
+        return Ok(Exit::Wrong.into());
     }
     let shares = shares.into_iter().collect::<Result<Vec<_>>>()?;
     let (first_path, first) = shares.first().context("name the shares' files")?;

@@ -195,11 +195,20 @@ fn check(args: &Args) -> Result<Verdict<VerifiedShare>> {
                      run this again",
                     dir.display()
                 ),
-                verdict => conclude(verdict, true, args.output_of_flaws()),
+                verdict => conclude(
+                    verdict,
+                    args.round.or_else(|| round_in(dir)),
+                    true,
+                    args.output_of_flaws(),
+                ),
             }
         }
         _ => block_on(follow(args)),
     }
+}
+
+fn round_in(dir: &Path) -> Option<RoundId> {
+    files::read_round(&dir.join(files::MANIFEST)).ok().map(|round| round.id())
 }
 
 /// A folder that only holds a record is no wrong record.
@@ -222,13 +231,18 @@ fn is_litter(path: &str) -> bool {
         || [".ds_store", "thumbs.db", "desktop.ini", ".directory"].contains(&&*name)
 }
 
-fn conclude<T>(verdict: Result<T, Flaw>, is_kept: bool, output: Output) -> Result<Verdict<T>> {
+fn conclude<T>(
+    verdict: Result<T, Flaw>,
+    round: Option<RoundId>,
+    is_kept: bool,
+    output: Output,
+) -> Result<Verdict<T>> {
     match verdict {
         Ok(verified) => Ok(Verdict::Right(Box::new(verified))),
         Err(flaw) => {
             let json = json!({
                 "valid": false, "check": flaw.check(), "error": flaw.to_string(),
-                "signers": flaw.signers(),
+                "signers": flaw.signers(), "round": round,
             });
             let mut words = format!("The record is WRONG: {}.", excerpt(&flaw.to_string()));
             if !is_kept {
@@ -288,7 +302,7 @@ pub fn conclude_following<T>(
 ) -> Result<Verdict<T>> {
     match followed {
         Followed::Right(verified) => Ok(Verdict::Right(verified)),
-        Followed::Wrong(flaw) => conclude(Err(flaw), is_kept, output),
+        Followed::Wrong(flaw) => conclude(Err(flaw), Some(round.id()), is_kept, output),
         Followed::GivenUp(given_up) => {
             given_up::report(round, &given_up, output).map(Verdict::GivenUp)
         }
