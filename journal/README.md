@@ -91,6 +91,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [twelve-million-on-a-node](twelve-million-on-a-node.md): the sums, who keeps the record, the default budget, and what grew faster than the job
 - [twelve-million](twelve-million.md): twelve million ballots on uneven machines
 - [what-keeps-the-targets-out-of-reach](what-keeps-the-targets-out-of-reach.md): profiles and bounds for constituencies, 500,000 ballots, CPU a ballot and a waiting register
+- [stand-ins-from-the-far-side](stand-ins-from-the-far-side.md): a fixed order of stand-ins shares out failed neighbours' seats; late batches spare slow servers; fewer relays; the lab's browsers wait for the opening
 
 ## Trade-offs, measured
 
@@ -208,6 +209,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [promises-on-a-register](promises-on-a-register.md): what registers and the early seal change in the promises
 - [review-of-successors-shares-and-mirrors](review-of-successors-shares-and-mirrors.md): what held on real nodes, what broke, and which tests stay looser
 - [review-of-the-office](review-of-the-office.md): 30,000 elections counted three ways, and what else held and broke
+- [review-of-the-console](review-of-the-console.md): the straight way held, and second visits to a screen did not
 
 ## Bugs
 
@@ -455,3 +457,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [482](bug-482-a-mended-address-was-ignored.md), fixed: new codes went to an address that had been mended
 - [490](bug-490-a-finished-round-with-a-rotten-page.md), fixed: a finished round with one rotten page gave no receipts while anyone asked
 - [500](bug-500-a-roll-passed-to-a-board-that-cannot-start.md), fixed: old servers handed over before the successor had a quorum
+- [510](bug-510-a-mail-server-showed-a-clerk-a-code.md), fixed: a mail server's refusal showed a clerk a member's code
+- [511](bug-511-a-replaced-code-that-nobody-could-send.md), fixed: in a vote by post, a replaced code could not be sent
+- [512](bug-512-the-question-form-changed-the-rules.md), fixed: the console's form gave a question rules that nobody chose
+- [513](bug-513-the-projector-ignored-the-room.md), fixed: the projector kept an outcome that votes in the room had overturned
