@@ -25,7 +25,7 @@ Which server shuffles what now follows measured speeds. A test with a lone batch
 
 ## Still owed an independent reader
 
-[A later review](review-of-successors-shares-and-mirrors.md#changed-tests) read part of these.
+[A later review](review-of-successors-shares-and-mirrors.md#changed-tests) read part of these, and [another](review-of-checkpoints-and-laggards.md#changed-tests) most of them.
 
 - The changes above to the browser tests and to the two cases.
 - `guides/corrections.rs` and `reruns.rs`, of which only the successors were read.
