@@ -210,6 +210,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [review-of-successors-shares-and-mirrors](review-of-successors-shares-and-mirrors.md): what held on real nodes, what broke, and which tests stay looser
 - [review-of-the-office](review-of-the-office.md): 30,000 elections counted three ways, and what else held and broke
 - [review-of-the-console](review-of-the-console.md): the straight way held, and second visits to a screen did not
+- [review-of-checkpoints-and-laggards](review-of-checkpoints-and-laggards.md): 108 rounds with spoilt checkpoints, power cuts, lagging nodes and full disks, and a reading of the changed tests
 
 ## Bugs
 
