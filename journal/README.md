@@ -92,6 +92,8 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [twelve-million](twelve-million.md): twelve million ballots on uneven machines
 - [what-keeps-the-targets-out-of-reach](what-keeps-the-targets-out-of-reach.md): profiles and bounds for constituencies, 500,000 ballots, CPU a ballot and a waiting register
 - [stand-ins-from-the-far-side](stand-ins-from-the-far-side.md): a fixed order of stand-ins shares out failed neighbours' seats; late batches spare slow servers; fewer relays; the lab's browsers wait for the opening
+- [players-and-a-judge](players-and-a-judge.md): clients on several machines, and the judge's memory
+- [version-3-on-separate-machines](version-3-on-separate-machines.md): version 3 on separate machines
 
 ## Trade-offs, measured
 
@@ -462,3 +464,4 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [511](bug-511-a-replaced-code-that-nobody-could-send.md), fixed: in a vote by post, a replaced code could not be sent
 - [512](bug-512-the-question-form-changed-the-rules.md), fixed: the console's form gave a question rules that nobody chose
 - [513](bug-513-the-projector-ignored-the-room.md), fixed: the projector kept an outcome that votes in the room had overturned
+- [460](bug-460-a-roll-outside-the-cache.md), open: under a hard limit of 2 GiB, intake slows and timely ballots miss the cutoff
