@@ -1,6 +1,6 @@
 # A series' memory grew in the allocator
 
-2027-01-08. In force.
+2027-01-08. In force. Its price [has since been timed](timing-version-4-again.md#four-heaps-probably-slow-receipts).
 
 **The problem.** A server's peak rose by 18 MiB in each of [eight rounds](timing-version-4.md#what-is-not-explained). We had guessed at finished rounds that stay in memory, or at caches that fill.
 

@@ -1,10 +1,10 @@
 # Timing version 4, in turn with 0.3.0
 
-2027-01-08. In force. [A meeting's wait and a series' receipts](a-meetings-timeline.md), and [its memory](a-heap-for-each-thread.md), have since been traced.
+2027-01-08. In force. [A meeting's wait and a series' receipts](a-meetings-timeline.md), and [its memory](a-heap-for-each-thread.md), have since been traced. [Later runs](timing-version-4-again.md) have the present figures.
 
 We timed `54f5e859`, which has registers, the early seal and work that follows speed, in turn with 0.3.0 (`3abadb8a`) on an idle 32-core EPYC without IFMA.
 [Fourteen rounds](../bench/results/version-4-waits.csv) and [one series of eight](../bench/results/version-4-series.csv) are all the runs of that half hour.
-[The benchmarks](../docs/benchmarks.md#large-rounds-on-one-host) have the tables and the commands. **Version 4 lost no ballot and was faster from the cutoff in every pair, but it missed every target for that wait.**
+[The benchmarks](../docs/benchmarks.md#large-rounds-on-one-host) have the commands. **Version 4 lost no ballot and was faster from the cutoff in every pair, but it missed every target for that wait.**
 
 ## What they show
 
