@@ -1,7 +1,7 @@
 # Each target installs what it needs; see scripts/install.sh.
 .PHONY: demo release dist check test soak lint structure licences test-quick test-release test-clusters test-logic \
 	test-backends test-taint test-verifier test-promises test-models test-web test-console test-audit test-known-issues \
-	check-promises check-dist check-arm mutations web wasm test-wasm bins built-tests
+	check-promises check-dist check-arm mutations web wasm test-wasm bins built-tests test-in-turn
 TARGET := $(or $(CARGO_TARGET_DIR),target)
 export PATH := $(HOME)/.cargo/bin:$(abspath $(TARGET))/tools/node/bin:$(PATH):$(abspath $(TARGET))/tools/bin
 
@@ -23,14 +23,18 @@ dist: need-rust need-python need-debhelper
 check: lint structure licences test-quick
 
 # Tools are installed first, one at a time. Then all is compiled, and then all is tested.
-# Clusters need their cores on time, so whatever only computes runs beside them at the lowest priority.
+# Clusters need their cores on time, so they start once whatever only computes has ended.
+# The pages' tests take few cores and as long as both, so they run throughout, and the computing yields to them.
 SIDE_BY_SIDE := --no-print-directory --output-sync --jobs $(shell echo $$(( ($$(nproc) + 2) / 3 )))
 YIELDING := nice -n 19
 test: $(addprefix need-,rust lints curl nginx exim pebble debhelper python deny nextest tlc node z3 valgrind chromium firefox)
 	-@scripts/install.sh wasm
 	$(MAKE) $(SIDE_BY_SIDE) built-tests lint release structure licences web/node_modules/.package-lock.json
-	$(MAKE) $(SIDE_BY_SIDE) test-clusters test-web test-console test-audit test-promises test-verifier \
-		test-logic test-models test-taint test-backends test-release test-wasm
+	scripts/recap.sh $(MAKE) $(SIDE_BY_SIDE) test-web test-in-turn
+
+test-in-turn: bins
+	$(MAKE) test-logic test-audit test-models test-taint test-backends test-release test-wasm
+	$(MAKE) test-clusters test-console test-promises test-verifier
 
 # Many seeds of random faults; PARMIX_SEEDS and BOARD_SEEDS ask for more. Then the audit page on the whole corpus, or with
 # fewer than 16 cores on a share of it. Then the open bugs that take real processes to show.
