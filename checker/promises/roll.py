@@ -81,6 +81,8 @@ class Held:
         self.outages = Outages(self.notes["faults"], [], len(self.record.keys), self.manifest["tolerate"])
         self.published, self.has_too_few = self.record.result["outcome"] == "published", self.record.census.has_too_few
         self.answers = Record(self.folder / "answers", short=True) if name == "meeting" else None
+        # A register's `begin_by_ms` takes the place of each round's `deal_by_ms`, and is that of its first (5.3).
+        self.changes_from_ms = json.loads((self.record.folder / "register.json").read_bytes())["begin_by_ms"]
         self.lies = {}
         self.replay()
 
@@ -133,6 +135,7 @@ class Held:
             slot = self.slots[member]
             is_reissue = is_change and body[6] == ISSUE
             fresh = not slot.input and (is_reissue or not slot.marked) and time_ms < self.cutoff_ms
+            fresh &= not is_change or time_ms >= self.changes_from_ms
             if not (self._change(member, entry, body) if is_change else self._submit(slot, entry)) or not fresh:
                 self.flaws.append(f"{'a change' if is_change else 'the input'} of member {member} is invalid")
         allowance = max(self.manifest["issuing"]["reissues"], min((members + 9) // 10, 1000))

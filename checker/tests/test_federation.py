@@ -40,6 +40,23 @@ def a_change_made_twice(run):
     replayed(run)
 
 
+def date_too_early(run, kind):
+    entries = run.record.members_entries
+    place = next(place for place, (_, entry) in enumerate(entries) if entry[0] == kind)
+    entries[place] = (run.manifest["times"]["deal_by_ms"] - 1, entries[place][1])
+    replayed(run)
+
+
+@caught_by(roll.every_ballot_and_change_is_valid_where_it_stands)
+def a_change_while_the_board_may_begin_again(run):
+    date_too_early(run, CHANGE)
+
+
+@caught_by(roll.every_ballot_and_change_is_valid_where_it_stands, "meeting")
+def a_mark_while_the_board_may_begin_again(run):
+    date_too_early(run, PAPER_MARK)
+
+
 @caught_by(roll.every_ballot_and_change_is_valid_where_it_stands)
 def ballots_before_the_changes_that_they_need(run):
     run.record.members_entries.sort(key=lambda timed: timed[1][0] == CHANGE)
