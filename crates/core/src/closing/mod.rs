@@ -165,7 +165,18 @@ impl Closing {
             Trouble::Absent => self.period.cutoff_ms,
             Trouble::Busy => self.middle_ms(),
         };
+        let was_well = self.wellness.was_well();
         self.wellness.note(self.period.close_ms..end_ms, from_ms, until_ms);
+        if was_well && !self.wellness.was_well() && self.me.is_some() {
+            tracing::info!(
+                ?trouble,
+                for_ms = until_ms.saturating_sub(from_ms.max(self.period.close_ms)),
+                caught_up = self.last.map(|last| last.caught_up && !last.lacks_changes),
+                silence_ms = self.last.map(|last| last.silence_ms),
+                clock_lead_ms = self.last.map(|last| last.clock_lead_ms),
+                "this server was not well in the closing period"
+            );
+        }
     }
 
     /// When the first half ends, by this node's clock. Clients have until most nodes' clocks show that.
@@ -256,6 +267,8 @@ impl Closing {
         }
         tracing::warn!(
             cutoff_ms,
+            was_well = self.wellness.was_well(),
+            words_of = ?Vec::from_iter(self.words.all().iter().map(|word| word.server.0)),
             "too few servers were well in the closing period, so this one consents to a later cutoff"
         );
         let (round, body) = (self.round.clone(), Consent { cutoff_ms });
