@@ -122,19 +122,24 @@ async function trace(t: TestContext, votes: typeof labVotes, silence?: Silence) 
   );
 }
 
-const CASES: [string, Silence | undefined, number][] = [
-  ["in a healthy round", undefined, 3],
-  ["when the member's first server is silent", "always", 5],
-  ["when that server resets every connection", "resets", 6],
-  ["when that server swallows the ballot", "at the ballot", 4],
+/** With each, the connections that only ask for the opening, and the most that all else may take. */
+const CASES: [string, Silence | undefined, number, number][] = [
+  ["in a healthy round", undefined, 1, 2],
+  ["when the member's first server is silent", "always", 2, 3],
+  ["when that server resets every connection", "resets", 2, 4],
+  ["when that server swallows the ballot", "at the ballot", 1, 3],
 ];
 
-for (const [when, silence, mostConnections] of CASES) {
+const isForOpening = ({ requests }: { requests: string[] }) =>
+  requests.length === 1 && requests[0]!.includes("/v1/opening");
+
+for (const [when, silence, forOpening, mostConnections] of CASES) {
   test(`the lab's browsers connect and ask as Chromium does, ${when}`, async (t) => {
     const chromium = await trace(t, chromiumVotes, silence);
     t.diagnostic(JSON.stringify(chromium.map((it) => it.map(({ requests }) => requests))));
     assert.deepEqual(await trace(t, labVotes, silence), chromium);
-    assert.ok(chromium.flat().length <= mostConnections);
+    assert.equal(chromium.flat().filter(isForOpening).length, forOpening);
+    assert.ok(chromium.flat().length - forOpening <= mostConnections);
   });
 }
 
