@@ -19,7 +19,7 @@ import {
 } from "./forms.ts";
 import { type Allowed, NEW_MOTION, editor } from "./question.ts";
 import type { Announcement, Declared, Listed, Sitting } from "./schema.ts";
-import { type Screen, href, redraw, whileShown } from "./screen.ts";
+import { type Screen, href, redraw, update, whileShown } from "./screen.ts";
 
 const POLL_MS = 500;
 const TICK_MS = 200;
@@ -58,7 +58,7 @@ export function chair(name: string, menu: Child): Screen {
       ...reports.map(report),
       ...unverified.map((n) => action("plain", `Verify vote ${n}`, verify(n))),
     ];
-    fill(past, buttons.length > 0 && card("Reports to print", actions(buttons)));
+    update(past, buttons.length > 0 && card("Reports to print", actions(buttons)));
   };
   const link = h(
     "a",
@@ -100,13 +100,11 @@ function callCard(path: string, series: Allowed): HTMLElement {
 /** The latest vote, kept fresh. `follow` is told each answer. */
 function latestVote(path: string, follow?: (sitting: Sitting) => void): HTMLElement {
   const place = h("div", {}, h("p", { class: "working" }, "Asking the servers"));
-  let [sitting, aheadMs, shown] = [undefined as Sitting | undefined, 0, ""];
+  let [sitting, aheadMs] = [undefined as Sitting | undefined, 0];
   function tick() {
     if (!sitting) return;
     const time = timeOf(sitting, Date.now() + aheadMs);
-    const state = JSON.stringify([sitting.latest, sitting.count?.state, time]);
-    if (state !== shown) fill(place, draw(sitting, time));
-    shown = state;
+    update(place, draw(sitting, time));
   }
   whileShown(place, TICK_MS, tick);
   whileShown(place, POLL_MS, async () => {

@@ -1,6 +1,6 @@
 // What every screen uses: moving to another, and keeping itself fresh.
 
-import { type Child, fill, h } from "../ui/dom.ts";
+import { type Child, h } from "../ui/dom.ts";
 import { get } from "./api.ts";
 
 export interface Screen {
@@ -44,14 +44,32 @@ export function whileShown(element: Element, pauseMs: number, step: () => Promis
   );
 }
 
-/** What `path` answers, kept fresh. It is drawn again only when that changes, so the keyboard's focus stays. */
+/** As `fill`, but a part that looks the same stays, with the keyboard's focus and its old listeners. */
+export function update(place: Element, content: Child): void {
+  const fresh = [...h("div", {}, content).childNodes];
+  const old = [...place.childNodes];
+  for (const [at, node] of fresh.entries()) {
+    if (!old[at]) place.append(node);
+    else if (!old[at].isEqualNode(node)) old[at].replaceWith(node);
+  }
+  for (const node of old.slice(fresh.length)) node.remove();
+}
+
+/** The latest answer that `live` has drawn. */
+let drawn: { path: string; place: Element; answer: unknown } | undefined;
+
+/** What `path` answers, kept fresh. */
 export function live<T>(path: string, pauseMs: number, draw: (answer: T) => Child): HTMLElement {
   const place = h("div", {}, h("p", { class: "working" }, "Asking the servers"));
-  let shown: string | undefined;
+  const show = (answer: T) => {
+    drawn = { path, place, answer };
+    update(place, draw(answer));
+  };
+  // A screen that is drawn again starts from what it showed. Otherwise the buttons below would jump under the pointer.
+  if (drawn?.path === path && drawn.place.isConnected) show(drawn.answer as T);
   whileShown(place, pauseMs, async () => {
     const answer = await get<T>(path);
-    if (shown !== JSON.stringify(answer)) fill(place, draw(answer));
-    shown = JSON.stringify(answer);
+    if (place.isConnected) show(answer);
   });
   return place;
 }

@@ -132,16 +132,30 @@ test("a chair holds a vote by keyboard, and the projector follows it through a r
   await page.getByRole("link", { name: "Vote 1" }).waitFor();
   await inspect(page, "console-chair-result");
 
-  // One more member votes in the room, which ties it.
+  // One more member votes in the room, which ties it. The projector hears nothing from before that count until after it.
+  let [isHeld, hasAsked] = [true, false];
+  await projector.route(
+    "**/meeting",
+    async (route) => {
+      hasAsked = true;
+      await until("the projector may ask", async () => !isHeld);
+      await route.continue();
+    },
+    { times: 1 },
+  );
+  await until("the projector asks", async () => hasAsked);
   const folder = join(office.dir, "congress/chair");
   const totals = `{ from = "meeting", question = 1, ballots = 1, votes = { Yes = 0, No = 1 } }`;
   writeFileSync(join(folder, "votes/1/totals.toml"), `round = "${round}"\ntotals = [${totals}]`);
   succeed(folder, "chair", "result");
+  await sees(page, "2 of 4 were in favour");
+  isHeld = false;
   await sees(projector, "2 of 4 were in favour");
 
   const call = async () => parmix(folder, "chair", "call", "Adjourn?").status === 0;
   await until("the servers have keys for another vote", call);
-  await sees(projector, "Vote 2: Adjourn?");
+  // A request that still takes vote 1 for the latest would verify it unasked.
+  for (const screen of [projector, page]) await sees(screen, "Vote 2: Adjourn?");
   rmSync(join(folder, "votes/1"), { recursive: true });
   await enter(page, "button", "Verify vote 1");
   await page.getByRole("link", { name: "Vote 1" }).waitFor();

@@ -199,6 +199,7 @@ test("an officer's slips and second thoughts", async (t) => {
 
   await t.test("a candidate withdraws from one of two elections", async () => {
     await open("Turnout");
+    await sees(page, "It is open until");
     await fillIn(page, { "Their name, as on the ballot": "Kai" });
     await click(page, "Withdraw them");
     await sees(page, "stands in several elections");

@@ -293,6 +293,7 @@ async function helpDesk(officer: Page, clerk: Page): Promise<void> {
     await click(officer, "Confirm");
     await sees(officer, outcome);
     await officer.getByRole("button", { name: "Confirm" }).waitFor({ state: "hidden" });
+    await clerk.getByText("It waits for a second person.").waitFor({ state: "hidden" });
   };
   const sendCode = () =>
     click(officer, "Send them their code").then(() => sees(officer, "Sent to the address"));
