@@ -7,7 +7,8 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
-    time::Instant,
+    thread,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -23,6 +24,7 @@ use crate::{
 };
 
 const THREADS: usize = 4;
+const FIRST_REPORT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A flood and all that it needs.
 pub struct FloodRun {
@@ -51,6 +53,10 @@ impl FloodRun {
         let threads = threads.into_iter().collect::<Result<Vec<_>>>()?;
         let ends = shifted(began, for_ms.and_then(|ms| ms.try_into().ok()).unwrap_or(i64::MAX));
         self.events.cues.sleep_until(ends, RunState::Over);
+        // On a busy host, a brief flood's time can be up before any of its processes has reported a connection.
+        while self.sent.load(Relaxed) == 0 && began.elapsed() < FIRST_REPORT_TIMEOUT {
+            thread::sleep(Duration::from_millis(10));
+        }
         ensure!(!threads.iter().any(Process::has_ended), "a flood stopped by itself");
         Ok(Some(began))
     }
