@@ -1,6 +1,6 @@
 # Bug 480: a correction brought back a candidate who had withdrawn
 
-2027-01-08. In force.
+2027-01-08. Replaced by [what-a-correction-inherits](what-a-correction-inherits.md).
 
 **How it showed.** Cy withdrew before the opening. The organiser then mended another question's title, and proposed again. Nothing mentioned Cy, and the result was "Elected: Cy; Bo".
 

@@ -26,7 +26,7 @@ Receipt = namedtuple("Receipt", "digest header finality")
 HEADER = struct.Struct("<QQ32sQI32s")
 DEAL, KEY, COIN, OFFER, VOUCH, ACCUSE, ABORT, CONFIRM, EXTEND, EXPOSE, REMIX, ARCHIVED, EARLY_COIN = range(13)
 # The first byte of each kind of entry but a submission.
-STATEMENT, PAPER_MARK, CHANGE, ACT, MARKER, OPENING = 1, 3, 5, 7, 9, 11
+STATEMENT, PAPER_MARK, CHANGE, ACT, MARKER, OPENING, INHERITED_MARK = 1, 3, 5, 7, 9, 11, 13
 CLOSE = bytes([ACT, 8])
 ANCHORED = b"\xff" * 8
 

@@ -10,7 +10,7 @@ from blake3 import blake3
 from nacl.signing import SigningKey
 
 from . import answers, outcomes, regions
-from .board import CHANGE, PAPER_MARK, Invalid, Record, chained, fields, is_signed, read_receipt, tagged
+from .board import CHANGE, INHERITED_MARK, PAPER_MARK, Invalid, Record, chained, fields, is_signed, read_receipt, tagged
 from .checks import FEDERATED, check
 from .intake import CLIENT_GIVES_UP_MS
 from .outages import Outages
@@ -128,6 +128,12 @@ class Held:
             places = (32 * (issuer * members + member) for issuer in range(len(issuers)))
             self.slots[member] = Slot([Half([roll[at : at + 32]]) for at in places])
         for time_ms, entry in self.record.members_entries:
+            if entry[0] == INHERITED_MARK:
+                slot = self.slots[int.from_bytes(entry[1:5], "little")]
+                if "follows" not in self.manifest or slot.input or slot.marked or slot.revoked or not slot.is_issued:
+                    self.flaws.append("an inherited mark is invalid")
+                slot.halves[entry[5]].marked = True
+                continue
             is_change = entry[0] in (CHANGE, PAPER_MARK)
             # A register's change has a stage and a request before the fields of a mark.
             body = entry[21:] if entry[0] == CHANGE else entry[1:]

@@ -11,6 +11,7 @@ from .entries import (
     member_of,
     read_change,
     read_close,
+    read_inherited_mark,
     read_opening,
     read_statement,
     read_withdrawal,
@@ -128,6 +129,9 @@ def _replay(state):
             elif entry[:1] == b"\x0b":
                 with checking("entry", f"{place}, an opening"):
                     state.open(read_opening(entry))
+            elif entry[:1] == b"\x0d":
+                with checking("entry", f"{place}, an inherited mark"):
+                    state.inherit_mark(*read_inherited_mark(entry))
             elif entry[:2] == b"\x07\x0a":
                 with checking("entry", f"{place}, a withdrawal"):
                     state.withdraw(*read_withdrawal(state.manifest, entry))

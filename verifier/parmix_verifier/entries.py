@@ -106,6 +106,12 @@ def read_change(manifest, entry):
     return Change(member, issuer, version, "issue" if action == "add" else action, key, pseudonym, earlier, to, request)
 
 
+def read_inherited_mark(entry: bytes) -> tuple[int, int]:
+    """The slot and the issuer of a mark from an earlier round (5.3). Its stub is not checked."""
+    require(len(entry) == 1 + 4 + 1 + 24 + 4, "it is malformed")
+    return int.from_bytes(entry[1:5], "little"), entry[5]
+
+
 def read_opening(entry: bytes) -> int:
     """The stage that an opening begins (5.4)."""
     require(len(entry) == 5, "it is malformed")

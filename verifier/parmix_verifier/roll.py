@@ -100,6 +100,16 @@ class Roll:
         self.marks[issuer] += 1
         self.on_paper.add(member)
 
+    def inherit_mark(self, member: int, issuer: int) -> None:
+        halves = [(member, one) for one in self.issuers]
+        require(self.manifest.paper > 0, "the round takes no paper")
+        require(issuer in self.issuers, f"there is no issuer {issuer}")
+        require(member < self.manifest.members or all(self.issued.get(half) for half in halves), "the slot is empty")
+        require(not self.revoked.issuperset(halves), f"member {member} is revoked")
+        require(member not in self.on_paper, f"member {member} votes on paper")
+        self.marks[issuer] += 1
+        self.on_paper.add(member)
+
     def _is_added(self, member):
         return self.is_late(member) and all(self.version(member, issuer) > 0 for issuer in self.issuers)
 

@@ -139,6 +139,11 @@ class State:
             require(self.block_time + m.series["least_window_ms"] <= close, "it leaves less than the least window")
         self.opened = self.block_time
 
+    def inherit_mark(self, member: int, issuer: int) -> None:
+        require("follows" in self.manifest.fields, "the round follows no other")
+        require(self.opened is None and self.seal is None and self.ending is None, "the round is past that")
+        self.roll.inherit_mark(member, issuer)
+
     def bring_forward(self, close: int) -> None:
         m = self.manifest
         if self.opened is None or self.seal is not None or self.ending is not None:

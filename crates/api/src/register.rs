@@ -3,7 +3,7 @@
 use parmix_crypto::{Digest, RoundId, ServerId};
 use parmix_protocol::{
     chain::NodeId,
-    register::{RegisterId, Standing},
+    register::{RegisterId, Shortlists, Standing},
 };
 use serde::{Deserialize, Serialize};
 
@@ -61,6 +61,9 @@ pub struct Item {
     pub next_call: Option<u32>,
     /// The servers that have asked to end a series.
     pub enders: Vec<ServerId>,
+    /// Who may stand in a round's corrections, if a candidate has withdrawn from it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shortlists: Option<Shortlists>,
 }
 
 impl RegisterStatus {

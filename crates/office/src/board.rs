@@ -12,6 +12,7 @@ use parmix_client::{NodeError, Options, Outcome, RegisterClient};
 use parmix_crypto::{Digest, sign::SigningKey};
 use parmix_protocol::{
     Reason,
+    ballot::Form,
     register::{Act, Register, SignedAct, Standing},
 };
 
@@ -118,11 +119,35 @@ impl Board {
     }
 
     pub fn refuse_if_withdrawn(&self, id: Digest) -> Result<()> {
-        ensure!(
-            self.standing(id)? != Said::Agreed(Some(Standing::Withdrawn)),
-            Refusal::Withdrawn { id }
-        );
-        Ok(())
+        let standing = self.standing(id)?.agreed().flatten();
+        ensure!(standing != Some(Standing::Withdrawn), Refusal::Withdrawn { id });
+        refuse_if_void(id, standing)
+    }
+
+    /// Fails if the board shows that a correction with this `form` could bring back a candidate who has withdrawn from
+    /// the `earlier` round. A board enforces that by itself, but only for a correction on its own register.
+    pub fn check_candidates(&self, earlier: Digest, form: &Form) -> Result<()> {
+        let shortlists = |status: &RegisterStatus| status.item(earlier)?.shortlists.clone();
+        match block_on(async { Ok(self.ask(shortlists).await) })? {
+            Said::Agreed(Some(shortlists)) => Ok(shortlists.allow(form)?),
+            _ => Ok(()),
+        }
+    }
+
+    /// The same, but it also fails unless the board shows that the `earlier` round can take no further withdrawal.
+    pub fn check_last_candidates(&self, earlier: Digest, form: &Form) -> Result<()> {
+        let last = |status: &RegisterStatus| {
+            let ended = status.item(earlier).filter(|item| item.standing.is_final());
+            ended.map(|item| item.shortlists.clone())
+        };
+        let end = Instant::now() + 4 * TIMEOUT;
+        loop {
+            if let Said::Agreed(Some(last)) = block_on(async { Ok(self.ask(last).await) })? {
+                return Ok(last.map_or(Ok(()), |shortlists| shortlists.allow(form))?);
+            }
+            ensure!(Instant::now() < end, Refusal::FateUnknown { id: earlier });
+            std::thread::sleep(TIMEOUT / 25);
+        }
     }
 
     /// Returns once the board has taken the proposal back for good.
@@ -151,4 +176,14 @@ pub fn refuse_if_held(round: Digest, standing: Option<Standing>) -> Result<()> {
         Some(Standing::Sealed | Standing::Retired) => bail!(Refusal::WasHeld { round }),
         _ => Ok(()),
     }
+}
+
+/// Fails if the board has thrown a proposal out.
+pub fn refuse_if_void(id: Digest, standing: Option<Standing>) -> Result<()> {
+    ensure!(
+        standing != Some(Standing::Void),
+        "the board has made {id:.12} void, as it does a correction that may have a candidate who has withdrawn. The \
+         organiser must propose again"
+    );
+    Ok(())
 }

@@ -10,7 +10,7 @@ use parmix_crypto::{
 };
 
 use crate::{
-    Reason, Round,
+    Mark, Reason, Round,
     encode::encode,
     outcome::Candidate,
     register_id::RegisterId,
@@ -44,6 +44,8 @@ pub enum Fact {
     Aborted,
     /// It has a result, and its key is retired.
     Retired,
+    /// It has taken a mark for paper.
+    Marked(Mark),
 }
 
 /// What can be done on a register. An `id` is a round's or a series'.

@@ -26,7 +26,7 @@ impl Entry {
             Self::Submission(submission) => submission.check(roll, board),
             Self::Statement(signed) => Ok(signed.check(board.round())?),
             Self::Change(change) => Ok(change.check(board.round())?),
-            Self::Opening(_) => Ok(()),
+            Self::Opening(_) | Self::Inherited(_) => Ok(()),
             Self::Close(close) => {
                 let manifest = board.round().manifest();
                 let (register, series) =

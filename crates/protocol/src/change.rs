@@ -145,6 +145,17 @@ impl Stub {
     }
 }
 
+/// What outlasts its round of a mark for paper. The later rounds of that vote inherit it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Mark {
+    /// The slot.
+    pub member: MemberId,
+    /// Who marked it.
+    pub issuer: IssuerId,
+    /// The stub that stands for the paper.
+    pub stub: Stub,
+}
+
 /// A change, as its issuer signs it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Change {
@@ -177,6 +188,12 @@ impl Change {
     /// Whether it gives a late slot its first key, on a roll of so many `members`.
     pub fn is_addition(&self, members: u32) -> bool {
         self.action.key().is_some() && self.version == 0 && self.member.0 >= members
+    }
+
+    /// The mark that it makes, if it makes one with a stub.
+    pub fn mark(&self) -> Option<Mark> {
+        let Action::Mark(stub) = self.action else { return None };
+        Some(Mark { member: self.member, issuer: self.issuer, stub })
     }
 
     /// What it does to one slot after another. A move is a revocation and then an addition, and any other is itself.

@@ -5,8 +5,8 @@ use bytes::Bytes;
 use parmix_crypto::Digest;
 
 use crate::{
-    Extension, Invalid, Offer, OfferId, Remix, Round, Signable, Signed, SignedChange, Submission,
-    TwoOffers,
+    Extension, Invalid, Mark, Offer, OfferId, Remix, Round, Signable, Signed, SignedChange,
+    Submission, TwoOffers,
     chain::Extent,
     change,
     encode::encode,
@@ -15,6 +15,7 @@ use crate::{
 
 const STATEMENT_TAG: u8 = 1;
 pub(crate) const OPENING_TAG: u8 = 11;
+pub(crate) const INHERITED_TAG: u8 = 13;
 /// The longest reason that an abort may give.
 pub const MAX_REASON_BYTES: usize = 500;
 /// The length of every part of a deal but the last. It leaves room for the rest of an entry.
@@ -35,6 +36,8 @@ pub enum Entry {
     Close(SignedAct),
     /// From the organiser: an [`Act::WithdrawCandidate`].
     Withdrawal(SignedAct),
+    /// From a leader: an earlier round of this vote has marked a member as voting on paper.
+    Inherited(Mark),
 }
 
 /// What a server can say on the board.
@@ -136,6 +139,9 @@ impl Entry {
             Some((&STATEMENT_TAG, rest)) => {
                 borsh::from_slice(rest).map(Self::Statement).map_err(|_| Invalid::Malformed)
             }
+            Some((&INHERITED_TAG, rest)) => {
+                borsh::from_slice(rest).map(Self::Inherited).map_err(|_| Invalid::Malformed)
+            }
             Some((&OPENING_TAG, _)) => {
                 Self::stage_of_opening(&bytes).map(Self::Opening).ok_or(Invalid::Malformed)
             }
@@ -153,6 +159,11 @@ impl Entry {
     /// The bytes of an [`Entry::Opening`].
     pub fn opening(stage: u32) -> Bytes {
         encode(&(OPENING_TAG, stage)).into()
+    }
+
+    /// The bytes of an [`Entry::Inherited`].
+    pub fn inherited(mark: Mark) -> Bytes {
+        encode(&(INHERITED_TAG, mark)).into()
     }
 
     /// The stage that an entry begins, if it is an opening.

@@ -56,7 +56,7 @@ mod submission;
 mod task;
 
 pub use ballot::{Track, constituency};
-pub use change::{Action, Change, IssuerId, Pseudonym, RequestId, SignedChange, Stamp, Stub};
+pub use change::{Action, Change, IssuerId, Mark, Pseudonym, RequestId, SignedChange, Stamp, Stub};
 pub use entry::{DEAL_PART_BYTES, Entry, GiveUp, MAX_REASON_BYTES, Statement};
 pub use extension::{BadExtension, Consent, Extension, ExtensionState, ServerSignature, Word};
 pub use invalid::{BadBlock, Invalid};

@@ -4,9 +4,10 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use parmix_crypto::{Digest, RoundId};
-use parmix_office::organiser::line;
+use parmix_office::{board::refuse_if_void, organiser::line};
 use parmix_protocol::{
     Round,
+    ballot::Form,
     federation::{Document, Kind, OnRegister, Terms},
     register::{Act, Register, SignedAct, Standing},
 };
@@ -32,6 +33,8 @@ use crate::{
 
 const NO_BACKUP: &str = "No backup was made, since this node lacks the round's secret. If you have an earlier one, \
                          keep it and its key, and restore it.";
+
+const TELL_THE_ORGANISER: &str = "nothing was approved. Tell the organiser";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -75,7 +78,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         if is_real(&round) {
             check_time(&folder.settings()?).context("nothing was approved")?;
         }
-        left = check_vote(&folder, &proposed, on)?;
+        left = check_vote(&folder, &proposed, on, &round.manifest().form)?;
         let register = about_register(&folder, &folder.register(on.register).read()?)?;
         explain::show(&document, args.output, &(register + &notes(&folder, &round, &terms)?))?;
         let as_round = folder.round(RoundId(id));
@@ -100,6 +103,10 @@ pub fn run(args: &Args) -> Result<ExitCode> {
                  board is lost, remove it with `parmix retire --round {old:.12} --remove --unfinished`"
             )
         })?;
+        // A candidate may have withdrawn while the operator was reading.
+        board
+            .check_last_candidates(*old, &explain::typical_round(&document)?.manifest().form)
+            .context(TELL_THE_ORGANISER)?;
     }
     // The backup comes first, so that no round runs on a secret that has none.
     let written = (proposed.kind() == Kind::Round).then(|| folder.back_up(Some(RoundId(id))));
@@ -152,14 +159,21 @@ struct LeftBehind {
 ///
 /// On one register the board gives a vote one result, whatever an operator approves. No board sees two registers, so a
 /// node helps to start a vote on a new one only once that vote is dead on the others.
-fn check_vote(folder: &Folder, proposed: &ItemFolder, on: &OnRegister) -> Result<LeftBehind> {
+fn check_vote(
+    folder: &Folder,
+    proposed: &ItemFolder,
+    on: &OnRegister,
+    form: &Form,
+) -> Result<LeftBehind> {
     let (id, mut left) = (proposed.digest(), LeftBehind::default());
     let standing = |item: &ItemFolder| block_on(async { Ok(on_the_board(folder, item).await) });
     let mut placed = Vec::new();
     for item in folder.items()?.into_iter().filter(|item| item.digest() != id) {
         placed.extend(item.proposal().and_then(|it| it.terms.on).map(|place| (item, place)));
     }
-    if !matches!(standing(proposed)?, None | Some(Standing::Proposed)) {
+    let own_standing = standing(proposed)?;
+    refuse_if_void(id, own_standing)?;
+    if !matches!(own_standing, None | Some(Standing::Proposed)) {
         // The others have started it, so a latecomer has nothing to refuse, and only tidies up.
         for (other, place) in &placed {
             let was_left = place.vote == on.vote && place.register != on.register;
@@ -189,6 +203,11 @@ fn check_vote(folder: &Folder, proposed: &ItemFolder, on: &OnRegister) -> Result
         refuse_if_held(old, standing)?;
         let mut is_dead =
             standing.map_or(!folder.round(RoundId(old)).has_begun(), Standing::is_final);
+        if standing.is_some_and(Standing::is_final) {
+            board.check_last_candidates(old, form).context(TELL_THE_ORGANISER)?;
+        } else {
+            board.check_candidates(old, form).context(TELL_THE_ORGANISER)?;
+        }
         let withdrawal =
             on.withdrawals().into_iter().find(|act| act.body == Act::Withdraw { id: old });
         if let Some(act) = withdrawal.filter(|_| !is_dead && standing.is_some())

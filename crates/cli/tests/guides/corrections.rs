@@ -18,20 +18,20 @@ fn begin_again(federation: &Federation, old: &Desk, name: &str) -> Desk {
 }
 
 /// A copy of the vote's folder and of the federation's, as from a backup.
-fn restored(old: &Desk, name: &str) -> Desk {
+pub fn restored(old: &Desk, name: &str) -> Desk {
     old.expect(0, &format!("cp -r .. ../../{name}"));
     let mut copy = old.clone();
     copy.dir = old.dir.join(format!("../../{name}/vote"));
     copy
 }
 
-fn replace_member(organiser: &Desk, old: &str, new: &str) {
+pub fn replace_member(organiser: &Desk, old: &str, new: &str) {
     let list = organiser.read("members.csv").replace(&format!("\n{old},"), &format!("\n{new},"));
     organiser.write("members.csv", &list);
 }
 
 /// Every body is asked to approve the round in this folder, and says why it does not.
-fn assert_declined(federation: &Federation, organiser: &Desk, why: &str) {
+pub fn assert_declined(federation: &Federation, organiser: &Desk, why: &str) {
     let approve = format!("echo yes | parmix approve node --round {}", organiser.get("ROUND"));
     federation.bodies.iter().for_each(|body| assert!(body.expect(1, &approve).contains(why)));
 }
@@ -64,6 +64,8 @@ fn a_correction_keeps_the_letters_the_pages_and_every_change() {
     organiser.write("round.toml", &plan);
     correct(&organiser);
     assert!(propose(&mut organiser, 0, "").contains("Any letters stay valid"));
+    // This paper is handed out while the correction waits.
+    assert_eq!(issuer(&old, 0, "paper 5")["round"], old.get("ROUND"));
     start(&mut federation, &organiser);
     await_withdrawal(&federation, old.get("ROUND"));
     assert!(old.expect(1, "parmix finish").contains("a correction has replaced"));
@@ -75,7 +77,8 @@ fn a_correction_keeps_the_letters_the_pages_and_every_change() {
     assert!(votes(&organiser, &[&letters["1"]]) && votes(&organiser, &[link(&eve)]));
     await_all_servers(&federation);
     assert_eq!(issuer(&old, 0, "look-up 1")["state"], "voted");
-    assert!(!votes(&organiser, &[&letters["3"]]));
+    assert!(!votes(&organiser, &[&letters["3"]]) && !votes(&organiser, &[&letters["5"]]));
+    assert_eq!(issuer(&old, 0, "look-up 5")["state"], "on-paper");
 }
 
 #[test]

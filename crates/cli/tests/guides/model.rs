@@ -26,7 +26,7 @@ const PEOPLE: [&str; 6] = ["1", "2", "6", "7", "eve", "fay"];
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Right {
     Online(&'static str),
-    Paper(&'static str),
+    Paper,
 }
 
 struct Game {
@@ -119,7 +119,7 @@ impl Game {
     fn revoke(&mut self, id: &str) {
         let code = match self.rights.get(id) {
             Some(Right::Online(_)) => 0,
-            Some(Right::Paper(_)) => 3,
+            Some(Right::Paper) => 3,
             None => return,
         };
         for desk in 0..self.desks.len() {
@@ -178,9 +178,9 @@ impl Game {
 
     fn paper(&mut self, id: &str) {
         let (desk, command) = (self.any_desk(), format!("paper {id}"));
-        if let Some(&Right::Online(region)) = self.rights.get(id) {
+        if let Some(Right::Online(_)) = self.rights.get(id) {
             assert_eq!(self.run(desk, 0, &command)["state"], "hand-out");
-            self.rights.insert(id.into(), Right::Paper(region));
+            self.rights.insert(id.into(), Right::Paper);
         } else {
             self.run(desk, 3, &command);
         }
@@ -190,7 +190,7 @@ impl Game {
         let (desk, is_known) = (self.any_desk(), self.codes.contains_key(id));
         let state = match self.rights.get(id) {
             Some(Right::Online(_)) => "not-voted",
-            Some(Right::Paper(_)) => "on-paper",
+            Some(Right::Paper) => "on-paper",
             None if is_known => "revoked",
             None => "refused",
         };
@@ -200,15 +200,11 @@ impl Game {
         );
     }
 
-    /// Aborts the round, and holds the vote again with the same codes. Those who had paper can use theirs again.
+    /// Aborts the round, and holds the vote again with the same codes. Those who had paper stay marked.
     fn hold_again(&mut self) {
         abort(&self.federation, &self.desks[0]);
         correct(&self.desks[0]);
         self.propose_and_approve();
-        for right in self.rights.values_mut() {
-            let (Right::Online(region) | Right::Paper(region)) = *right;
-            *right = Right::Online(region);
-        }
     }
 
     /// Starts a round, perhaps corrects it, and makes the letters.

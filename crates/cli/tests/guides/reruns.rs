@@ -13,7 +13,7 @@ fn an_aborted_vote_is_held_again_with_its_letters_and_changes_and_none_of_its_ba
     let (mut federation, mut organiser) = invited_vote(toml::Table::new());
     let (old, letters) = (organiser.get("ROUND").to_owned(), links(&organiser, "letters"));
     issuer(&organiser, 0, "revoke 1");
-    issuer(&organiser, 0, "paper 3");
+    let marked = issuer(&organiser, 0, "paper 3");
     let (reissued, eve) =
         (issuer(&organiser, 0, "reissue 4"), issuer(&organiser, 0, "add eve --constituency Isles"));
     open(&federation);
@@ -22,10 +22,13 @@ fn an_aborted_vote_is_held_again_with_its_letters_and_changes_and_none_of_its_ba
     assert!(organiser.expect(5, "parmix finish").contains("with the same letters"));
 
     organiser.follow("set-aside");
-    assert!(propose(&mut organiser, 0, "").contains("HANDED OUT PAPER BALLOTS"));
+    assert!(propose(&mut organiser, 0, "").contains("marked for paper stay marked"));
     start(&mut federation, &organiser);
     open(&federation);
-    assert_eq!(issuer(&organiser, 0, "paper 3")["round"], organiser.get("ROUND"));
+    // The member has a paper already, and only its own stub gets the answer again.
+    issuer(&organiser, 3, "paper 3");
+    let again = issuer(&organiser, 0, &format!("paper 3 --stub {}", marked["stub"]));
+    assert_eq!(again["round"], organiser.get("ROUND"));
     for counted in [&letters["2"], link(&reissued), link(&eve)] {
         assert!(votes(&organiser, &[counted]));
     }

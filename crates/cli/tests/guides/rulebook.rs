@@ -1,10 +1,13 @@
 //! An election by the Scottish count, with a reserved seat, whose favourite withdraws.
 
+use parmix_protocol::register::Register;
 use serde_json::{Value, json};
 
 use crate::{
-    guide::block,
-    office::{correct, invited_vote, links, open, propose},
+    corrections::{assert_declined, replace_member, restored},
+    federation::Federation,
+    guide::{Desk, block},
+    office::{correct, invited_vote, links, open, propose, resume, start, started_vote},
 };
 
 #[test]
@@ -45,23 +48,76 @@ fn the_favourite_withdraws_after_the_ballots_are_cast_and_a_reserved_seat_is_kep
     assert!(organiser.expect(1, "parmix withdraw Bo --yes").contains("voting is over"));
 }
 
+/// Waits until every node shows this in its status of the folder's register.
+fn await_status(federation: &Federation, organiser: &Desk, text: &str) {
+    let register = Register::parse(organiser.read("register.json").as_bytes()).unwrap().id();
+    let shows = format!(r#"curl -f "$URL/registers/{register:.16}/v1/status" | grep -F '{text}'"#);
+    federation.bodies.iter().for_each(|body| body.wait_for(&shows));
+}
+
+fn await_void(federation: &Federation, organiser: &Desk) {
+    let void = format!(r#""id":"{}","standing":"void""#, organiser.get("ROUND"));
+    await_status(federation, organiser, &void);
+}
+
+fn approval(organiser: &Desk) -> String {
+    format!("echo yes | parmix approve node --round {}", organiser.get("ROUND"))
+}
+
+fn without_ann(plan: &str) -> String {
+    plan.replace("\"Ann\",", "").replace("rank_up_to = 5", "rank_up_to = 4")
+}
+
 #[test]
 fn a_correction_brings_back_no_candidate_who_has_withdrawn() {
     let (mut federation, mut organiser) =
         invited_vote(block("file=election.toml").parse().unwrap());
-    organiser.answer(0, "withdraw", "yes");
-    organiser.wait_for("parmix status | grep 'Ann has withdrawn'");
+    let (old, mut backup) = (restored(&organiser, "old"), restored(&organiser, "backup"));
+
+    // The withdrawal comes from an old copy of the folder, while the correction waits.
     correct(&organiser);
-    // An office from a backup has only the board to tell it, and one whose nodes are down has only its notes.
-    let restored = "cp -r .. ../../restored && cd ../../restored/vote && find .. -name withdrawn -prune -exec rm -r {} +";
-    assert!(
-        organiser
-            .expect(1, &format!("{restored} && echo yes | parmix propose"))
-            .contains("\"Ann\" withdrew")
-    );
-    federation.nodes[1..4].fill_with(|| None);
-    assert!(propose(&mut organiser, 1, "").contains("\"Ann\" withdrew"));
-    let plan = organiser.read("round.toml").replace("\"Ann\",", "");
-    organiser.write("round.toml", &plan.replace("rank_up_to = 5", "rank_up_to = 4"));
     propose(&mut organiser, 0, "");
+    federation.bodies[..2].iter().for_each(|body| _ = body.expect(0, &approval(&organiser)));
+    old.answer(0, "withdraw", "yes");
+    await_void(&federation, &organiser);
+    federation.bodies[2].expect(1, &approval(&organiser));
+    assert!(organiser.expect(1, "parmix invite").contains("must propose again"));
+
+    // The name is spelt anew.
+    let plan = organiser.read("round.toml");
+    organiser.write("round.toml", &plan.replace("\"Ann\"", "\"Anne Smith\""));
+    assert!(
+        propose(&mut organiser, 1, "").contains("\"Anne Smith\" is not among those who remain")
+    );
+
+    // Folders from a backup propose that while the nodes are down, so nothing can warn the organiser.
+    federation.nodes[1..4].fill_with(|| None);
+    backup.write("round.toml", &organiser.read("round.toml"));
+    propose(&mut backup, 0, "");
+    federation.bodies[0].expect(0, &approval(&backup));
+    resume(&mut federation);
+    await_void(&federation, &backup);
+
+    backup.write("round.toml", &without_ann(&plan));
+    propose(&mut backup, 0, "");
+    start(&mut federation, &backup);
+}
+
+#[test]
+fn a_correction_on_a_new_register_brings_back_no_candidate_who_has_withdrawn() {
+    let (mut federation, mut organiser) =
+        started_vote(block("file=election.toml").parse().unwrap());
+    let old = restored(&organiser, "old");
+    organiser.answer(0, "withdraw", "yes");
+    federation.nodes[1..4].fill_with(|| None);
+    replace_member(&organiser, "3", "eve");
+    assert!(propose(&mut organiser, 0, "").contains("It takes a new register"));
+    resume(&mut federation);
+    await_status(&federation, &old, "shortlists");
+    assert!(propose(&mut organiser, 0, "").contains("unchanged"));
+    assert_declined(&federation, &organiser, "\"Ann\" is not among those who remain");
+
+    organiser.write("round.toml", &without_ann(&organiser.read("round.toml")));
+    propose(&mut organiser, 0, "");
+    start(&mut federation, &organiser);
 }

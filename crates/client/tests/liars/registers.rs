@@ -108,6 +108,7 @@ impl World {
             follows: round.manifest().follows,
             has_opened: true,
             approvals: vec![],
+            shortlists: None,
             next_call: None,
             ends_ms: None,
             enders: vec![],

@@ -1,8 +1,8 @@
 //! Records of rounds on a register.
 
-use parmix_crypto::{Digest, RoundId};
+use parmix_crypto::{Digest, MemberId, RoundId};
 use parmix_protocol::{
-    Changes, Entry, SignedChange,
+    Changes, Entry, IssuerId, Mark, SignedChange, Stub,
     chain::Finality,
     manifest::Manifest,
     outcome::{Decides, Rule, Turnout},
@@ -22,15 +22,18 @@ pub(super) fn honest() -> Vec<Case> {
     changed.changes =
         Some(Changes { reissued: vec![1], added: 0, revoked: 0, inputs: 0, on_paper: 0 });
     changed.post([changed.parties.issue(12, 0, 0)]);
-    let correction =
-        Parties::edited(PROPOSED, |manifest| manifest.follows = Some(RoundId(Digest::default())));
+    let mut inheriting = correction(1);
+    inheriting.changes =
+        Some(Changes { reissued: vec![0], added: 0, revoked: 0, inputs: 0, on_paper: 2 });
+    inheriting.post([inherited(12, 0), inherited(13, 0)]);
     let mut closed = Play::new(CALLED);
     closed.open().close(EARLIEST_CLOSE_MS);
     let before_first_cutoff = closed.parties.extension(0..4, TIMES.cutoff_ms - 1000);
     let apart = Plan { home: Home::Register, ..Plan::APART };
     vec![
         Case::valid("on-a-register-with-a-change-from-before", changed.finish().files()),
-        Case::valid("correction", Play::of(correction).finish().files()),
+        Case::valid("correction", correction(0).finish().files()),
+        Case::valid("correction-with-inherited-marks", inheriting.finish().files()),
         Case::valid(
             "on-a-register-with-regions",
             Play::new(Plan { home: Home::Register, ..Plan::REGIONS }).finish().files(),
@@ -45,7 +48,10 @@ pub(super) fn honest() -> Vec<Case> {
 }
 
 pub(super) fn forged() -> Vec<Case> {
-    [papers, anchors, openings, closes].into_iter().flat_map(|cases| cases()).collect()
+    [papers, anchors, openings, closes, inherited_marks]
+        .into_iter()
+        .flat_map(|cases| cases())
+        .collect()
 }
 
 fn papers() -> Vec<Case> {
@@ -181,5 +187,43 @@ fn closes() -> Vec<Case> {
         after("entry", &opened(PROPOSED))("closed-without-a-series", "does not allow", &|p| {
             p.close(close_ms)
         }),
+    ]
+}
+
+fn correction(paper: u32) -> Play {
+    let follows = |manifest: &mut Manifest| manifest.follows = Some(RoundId(Digest::default()));
+    Play::of(Parties::edited(Plan { paper, ..PROPOSED }, follows))
+}
+
+fn inherited(member: u32, issuer: u8) -> bytes::Bytes {
+    let stub = Stub::new("hall", member).unwrap();
+    Entry::inherited(Mark { member: MemberId(member), issuer: IssuerId(issuer), stub })
+}
+
+fn inherited_marks() -> Vec<Case> {
+    let entry = after("entry", &correction(1));
+    vec![
+        after("entry", correction(1).post([inherited(0, 0)]))(
+            "ballot-after-an-inherited-mark",
+            "paper",
+            &|p| p,
+        ),
+        entry("mark-inherited-twice", "paper", &|p| p.post([inherited(12, 0), inherited(12, 0)])),
+        entry("inherited-mark-of-no-member", "roll", &|p| p.post([inherited(1000, 0)])),
+        entry("inherited-mark-of-a-revoked-member", "roll", &|p| {
+            p.post([p.parties.revoke(12, 0, 0), inherited(12, 0)])
+        }),
+        entry("inherited-mark-of-no-issuer", "be decoded", &|p| p.post([inherited(12, 1)])),
+        entry("mark-inherited-after-the-opening", "not at the stage", &|p| {
+            p.open().post([inherited(12, 0)])
+        }),
+        after("entry", &correction(0))("mark-inherited-without-paper", "be decoded", &|p| {
+            p.post([inherited(12, 0)])
+        }),
+        after("entry", &Play::new(Plan { paper: 1, ..PROPOSED }))(
+            "mark-inherited-from-no-round",
+            "not at the stage",
+            &|p| p.post([inherited(12, 0)]),
+        ),
     ]
 }

@@ -22,7 +22,7 @@ const ENOUGH_SUBMISSIONS: usize = 64;
 
 /// What a register gives one of its rounds for its next section.
 pub(crate) struct FromRegister {
-    /// The changes, and any close, that the section must repeat.
+    /// The changes, the inherited marks and any act that the section must repeat.
     pub(crate) copies: Vec<Bytes>,
     /// Whether the register lets it take marks after those.
     pub(crate) takes_marks: bool,
@@ -233,8 +233,14 @@ impl Builder<'_> {
 
     fn add_changes(&mut self, intake: &Intake) {
         for change in intake.changes.next() {
-            if !loses_to_ballot(change, &self.draft, intake) {
-                self.add(&Entry::Change(change.clone()), &change.to_entry());
+            // The register's section notes each mark, in a fact that is shorter than the mark.
+            let bytes = change.to_entry();
+            let fact_bytes = bytes.len() + ENTRY_OVERHEAD;
+            if self.room >= 2 * fact_bytes
+                && !loses_to_ballot(change, &self.draft, intake)
+                && self.add(&Entry::Change(change.clone()), &bytes) == Some(true)
+            {
+                self.room -= fact_bytes;
             }
         }
     }

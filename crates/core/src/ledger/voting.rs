@@ -88,7 +88,10 @@ impl Ledger {
                 Entry::Submission(submission) => intake.pool.contains(submission),
                 Entry::Statement(signed) => statements.contains(signed),
                 Entry::Change(change) => intake.changes.contains(change),
-                Entry::Opening(_) | Entry::Close(_) | Entry::Withdrawal(_) => false,
+                Entry::Opening(_)
+                | Entry::Close(_)
+                | Entry::Withdrawal(_)
+                | Entry::Inherited(_) => false,
             };
             entries.iter().filter(|entry| !seen(entry)).collect()
         };

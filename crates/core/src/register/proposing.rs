@@ -97,14 +97,15 @@ impl RegisterCore {
             let from_register = FromRegister {
                 room: (room - left).max(room_for(&copies)),
                 copies,
-                takes_marks: takes_marks(&tip.state, copied),
+                takes_marks: takes_marks(&tip.state, id, copied),
                 opening: stage_to_open(&tip.state, id, copied),
             };
             let drafted =
                 round.core.chain().draft_section(&round.pending, clock_ms, &from_register)?;
             if let Some((section, after)) = drafted.into_section() {
-                room = room.saturating_sub(section.encoded_len() - Header::LEN);
-                own.entries.extend(note_facts(&mut tip.state, &after));
+                let facts = note_facts(&mut tip.state, &section, &after);
+                room = room.saturating_sub(section.encoded_len() - Header::LEN + room_for(&facts));
+                own.entries.extend(facts);
                 sections.push((id.0, section.in_view(tip.next_height)));
             }
         }
@@ -167,10 +168,9 @@ impl Tip {
     ) -> Vec<SignedChange> {
         changes.retain(|change| self.state.allows(&change.body).is_ok());
         for round in self.state.pending_rounds() {
+            let due = self.state.copies_due(round.id());
             match self.rounds.get(&round.id()) {
-                Some(round)
-                    if !changes.is_empty() && round.copied() == self.state.changes().len() =>
-                {
+                Some(round) if !changes.is_empty() && round.copied() == due => {
                     round.core.chain().retain_takeable(&round.pending, &mut changes, clock_ms);
                 }
                 _ => return Vec::new(),
@@ -180,10 +180,10 @@ impl Tip {
         changes
     }
 
-    /// Whether a round has changes to repeat, and time left to do so.
+    /// Whether a round has changes or marks to repeat, and time left to do so.
     fn lags(&self, id: RoundId, round: &RoundTip, clock_ms: u64) -> bool {
         is_pending(&self.state, id)
-            && round.copied() < self.state.changes().len()
+            && round.copied() < self.state.copies_due(id)
             && clock_ms < round.core.ledger().snapshot().progress.cutoff_ms()
     }
 
@@ -194,7 +194,7 @@ impl Tip {
         for (&id, round) in &self.rounds {
             if (own.has_changes && is_pending(&self.state, id)) || self.lags(id, round, clock_ms) {
                 let lacking =
-                    Vec::from_iter(self.state.changes_after(round.copied()).take(left).cloned());
+                    Vec::from_iter(self.state.copies_after(id, round.copied()).take(left));
                 left -= lacking.len();
                 copies.insert(id, lacking);
             }
@@ -212,7 +212,7 @@ impl Tip {
         round.core.chain().section_work(
             &round.pending,
             clock_ms,
-            takes_marks(&self.state, round.copied()),
+            takes_marks(&self.state, id, round.copied()),
         )
     }
 }

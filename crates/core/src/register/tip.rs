@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{
-    Progress, Stage,
+    Progress, SignedChange, Stage,
     chain::{self, Block, ChainError, Section},
     register::{Fact, Kind, RegisterState, Standing},
 };
@@ -64,11 +64,13 @@ pub(super) struct RoundTip {
 }
 
 impl RoundTip {
-    /// How many of the register's changes its chain has repeated.
+    /// How many changes and inherited marks its chain has repeated.
     pub(super) fn copied(&self) -> usize {
         let snapshot = self.core.ledger().snapshot();
         let entries = above(&self.pending, snapshot.height).flat_map(|section| section.entries());
-        snapshot.progress.copied() + entries.filter(|entry| Kind::of(entry) == Kind::Change).count()
+        let copies =
+            entries.filter(|entry| matches!(Kind::of(entry), Kind::Change | Kind::Inherited));
+        snapshot.progress.copied() + copies.count()
     }
 }
 
@@ -107,20 +109,26 @@ pub(super) fn is_pending(state: &RegisterState, round: RoundId) -> bool {
     state.standing(round.0).is_some_and(Standing::is_pending)
 }
 
-/// Whether a round that has `copied` so many changes may take marks.
-pub(super) fn takes_marks(state: &RegisterState, copied: usize) -> bool {
-    state.has_begun() && copied == state.changes().len()
+/// Whether a round that has `copied` so many entries may take marks.
+pub(super) fn takes_marks(state: &RegisterState, round: RoundId, copied: usize) -> bool {
+    state.has_begun() && copied == state.copies_due(round)
 }
 
-/// The stage that an opening of `round` would begin, if the register allows one. The round has `copied` so many changes.
+/// The stage that an opening of `round` would begin, if the register allows one. The round has `copied` so many entries.
 pub(super) fn stage_to_open(state: &RegisterState, round: RoundId, copied: usize) -> Option<u32> {
     let is_ready =
-        state.standing(round.0) == Some(Standing::Approved) && copied == state.changes().len();
+        state.standing(round.0) == Some(Standing::Approved) && copied == state.copies_due(round);
     (is_ready && state.may_open(round)).then_some(state.stage() + 1)
 }
 
 /// Tells the register's draft what a round's section has brought about, and returns those facts as entries.
-pub(super) fn note_facts(state: &mut RegisterState, after: &Progress) -> Vec<Bytes> {
+pub(super) fn note_facts(
+    state: &mut RegisterState,
+    section: &Block,
+    after: &Progress,
+) -> Vec<Bytes> {
+    let marks = section.entries().iter().filter(|entry| Kind::of(entry) == Kind::Mark);
+    let marks = marks.filter_map(|entry| SignedChange::parse(entry).ok()?.body.mark());
     let facts = [
         (Fact::Opened, after.opening().is_some()),
         (Fact::Aborted, after.stage() == Stage::Aborted),
@@ -128,7 +136,7 @@ pub(super) fn note_facts(state: &mut RegisterState, after: &Progress) -> Vec<Byt
         (Fact::Retired, after.is_key_retired()),
     ];
     let mut entries = Vec::new();
-    for (fact, holds) in facts {
+    for (fact, holds) in marks.map(|mark| (Fact::Marked(mark), true)).chain(facts) {
         let act = fact.about(after.round().id());
         // The state refuses a fact that it has already, and any after an abort.
         if holds && state.apply_act(&act).is_ok() {

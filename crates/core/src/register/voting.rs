@@ -79,7 +79,7 @@ impl RegisterCore {
             let round = tip.rounds.get(&id).ok_or(Verdict::NotBefore(clock_ms + LOOK_AGAIN_MS))?;
             check_copies(&tip.state, id, round.copied(), &section.block, &demands)?;
             let after = round.core.chain().judge(&round.pending, &section.block, clock_ms)?;
-            facts.extend(note_facts(&mut tip.state, &after));
+            facts.extend(note_facts(&mut tip.state, &section.block, &after));
         }
         require(sections.next().is_none(), "a section is out of order, or of no live round")?;
         require(facts == demands.facts, "its facts are not those of its sections")
@@ -151,21 +151,21 @@ fn check_copies(
     section: &Block,
     demands: &Demands,
 ) -> Result<(), Verdict> {
-    let (mut lacking, mut act) = (state.changes_after(copied), demands.act_of(id));
-    let all = state.changes().len();
+    let (mut lacking, mut act) = (state.copies_after(id, copied), demands.act_of(id));
+    let all = state.copies_due(id);
     for entry in section.entries() {
         match Kind::of(entry) {
-            Kind::Change => {
+            Kind::Change | Kind::Inherited => {
                 require(
-                    lacking.next() == Some(entry),
-                    "a round has a change that is not the register's next",
+                    lacking.next().as_ref() == Some(entry),
+                    "a round has a copy that is not the register's next",
                 )?;
                 copied += 1;
             }
             Kind::Act => {
                 require(act.take() == Some(entry), "a round has an act that the register lacks")?
             }
-            Kind::Mark => require(takes_marks(state, copied), "a round takes a mark too soon")?,
+            Kind::Mark => require(takes_marks(state, id, copied), "a round takes a mark too soon")?,
             Kind::Opening => {
                 let allowed = stage_to_open(state, id, copied).map(Entry::opening);
                 require(

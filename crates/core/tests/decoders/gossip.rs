@@ -31,7 +31,9 @@ pub fn hear(data: &[u8]) -> usize {
     deliver(play, &leader, data);
     for (number, entry) in next.entries().iter().enumerate() {
         let gossip = match Entry::parse(round, entry.clone()).unwrap() {
-            Entry::Opening(_) | Entry::Close(_) | Entry::Withdrawal(_) => continue,
+            Entry::Opening(_) | Entry::Close(_) | Entry::Withdrawal(_) | Entry::Inherited(_) => {
+                continue;
+            }
             Entry::Submission(_) => Gossip::Submissions(entry.to_vec()),
             Entry::Statement(signed) => Gossip::Statement(signed),
             Entry::Change(change) => Gossip::Changes(vec![change]),

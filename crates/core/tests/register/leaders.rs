@@ -34,8 +34,10 @@ fn a_round_that_lacks_a_change_takes_no_mark() {
     net.change(&change);
     let round = net.approved("A vote", 0, None);
     let (id, mark) = (round.id().0, net.mark(&round, 1).to_entry());
-    assert!(net.takes(vec![(id, vec![change.to_entry(), mark.clone()])]));
-    assert!(!net.takes(vec![(id, vec![mark])]));
+    let fact = Fact::Marked(net.mark(&round, 1).body.mark().unwrap()).about(round.id());
+    let noted = (net.register.id().0, vec![fact.to_entry()]);
+    assert!(net.takes(vec![noted.clone(), (id, vec![change.to_entry(), mark.clone()])]));
+    assert!(!net.takes(vec![noted, (id, vec![mark])]));
 }
 
 #[test]

@@ -11,6 +11,7 @@ mod chair;
 mod changes;
 mod corrections;
 mod leaders;
+mod marks;
 mod net;
 mod officers;
 mod seeded;

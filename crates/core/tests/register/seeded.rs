@@ -96,7 +96,7 @@ impl Run {
                 .iter()
                 .flat_map(|section| section.entries())
                 .filter(|entry| Kind::of(entry) == Kind::Change);
-            assert!(copies.eq(state.changes().take(progress.copied())));
+            assert!(copies.eq(state.changes().take(progress.credentials().register_changes())));
             let is_aborted = progress.stage() == Stage::Aborted;
             assert_eq!(state.standing(round.id().0) == Some(Standing::Aborted), is_aborted);
             let Some(opened) = progress.opening() else { continue };

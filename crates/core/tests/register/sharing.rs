@@ -31,7 +31,8 @@ fn a_flood_of_ballots_leaves_room_for_every_other_chain() {
     let counts = Vec::from_iter(
         chain::split(&block).unwrap().iter().map(|section| section.block.header().count),
     );
-    assert_eq!((counts[0], &counts[2..]), (100, &[101; 6][..]));
+    // The register's section has the changes, and a fact for each mark.
+    assert_eq!((counts[0], &counts[2..]), (106, &[101; 6][..]));
     assert!(
         block.encoded_len() > MAX_BLOCK_BYTES * 7 / 10,
         "ballots waited beside {} bytes",

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use parmix_conformance::{Parties, Plan};
 use parmix_core::ledger::{Admission, Decision};
 use parmix_protocol::{
-    Reason, Round,
+    Reason, Round, Statement,
+    ballot::Question,
     outcome::Candidate,
     register::{Act, SignedAct, Standing},
 };
@@ -79,4 +80,49 @@ fn a_leader_cannot_give_a_withdrawal_to_one_chain_alone() {
     assert!(!net.takes(vec![(own, vec![first.clone()])]));
     assert!(!net.takes(vec![repeated.clone()]));
     assert!(!net.takes(vec![(own, vec![first, second]), repeated]));
+}
+
+/// Proposes a correction whose questions are edited.
+fn correction(net: &mut Net, of: &Arc<Round>, edit: impl FnOnce(&mut Vec<Question>)) -> Arc<Round> {
+    let title = format!("Correction {}", net.state().listed().len());
+    let mut manifest = net.round(&title, 60_000, Some(of)).manifest().clone();
+    edit(&mut manifest.form.questions);
+    let round = Arc::new(Round::new(manifest).unwrap());
+    net.propose(&round);
+    round
+}
+
+#[test]
+fn a_withdrawal_voids_each_correction_that_may_have_the_candidate() {
+    let (mut net, round) = open_election();
+    let strike = |questions: &mut Vec<Question>| _ = questions[2].options.remove(0);
+    let waiting = correction(&mut net, &round, |_| {});
+    assert_eq!(net.standing(&waiting), Standing::Proposed);
+    net.post(&withdrawal(&net, &round, 2, 0));
+    assert_eq!(net.standing(&waiting), Standing::Void);
+
+    net.all_say(&round, Statement::Abort("called off".into()));
+    net.await_standing(&round, Standing::Aborted);
+    let rerun = correction(&mut net, &round, strike);
+    net.approve(rerun.id().0);
+    assert_eq!(net.standing(&rerun), Standing::Approved);
+    net.restart(0);
+
+    // The withdrawal also binds corrections of the rerun, from which nobody has withdrawn.
+    let mut is_void = |edit: &dyn Fn(&mut Vec<Question>)| {
+        let round = correction(&mut net, &rerun, edit);
+        net.standing(&round) == Standing::Void
+    };
+    assert!(is_void(&|_| {}));
+    assert!(is_void(&|questions| questions[2].options[0].title = "Spelt anew".into()));
+    assert!(is_void(&|questions| questions[2].title = "Called anew".into()));
+    assert!(is_void(&|questions| questions.swap(1, 2)));
+    assert!(is_void(&|questions| _ = questions[2].options.remove(1)));
+    assert!(!is_void(&|questions| _ = questions.remove(2)));
+    assert!(!is_void(&|questions| {
+        strike(questions);
+        questions[2].options.reverse();
+        questions[2].title = "Called anew".into();
+        questions[1].options[0].title = "Mended in another election".into();
+    }));
 }

@@ -19,6 +19,7 @@ impl Lie for Censor {
                 Entry::parse(liar.round(), bytes.clone()),
                 Ok(Entry::Statement(_)
                     | Entry::Opening(_)
+                    | Entry::Inherited(_)
                     | Entry::Close(_)
                     | Entry::Withdrawal(_))
             )

@@ -178,11 +178,6 @@ impl Office {
         Ok(lost.into_iter().min_by_key(|terms| terms.on.as_ref().map(|on| on.at_ms)))
     }
 
-    /// The folder with a note for each candidate who has withdrawn from a round.
-    pub fn withdrawals(&self, round: Digest) -> PathBuf {
-        self.dir.join("withdrawn").join(round.to_string())
-    }
-
     pub fn proposed(&self, id: Digest) -> Result<Proposed> {
         read_json(&self.dir.join(PROPOSED).join(id.to_string()))
             .context("this was not proposed from this federation's folder")

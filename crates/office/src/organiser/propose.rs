@@ -26,7 +26,7 @@ use super::{
     explain::{self, Explanation},
     line::{self, Line},
     office::{OfVote, Office, Proposed},
-    pages, withdraw,
+    pages,
 };
 use crate::{
     Folder, Refusal,
@@ -78,7 +78,7 @@ pub struct Review {
     /// The number to compare with the organisation's register, if this makes the roll. A list that has lost or gained
     /// rows may show it only by that.
     pub members: Option<u32>,
-    /// Whether an earlier round may have had paper ballots, which must not be counted.
+    /// Whether a round on another register may have had paper ballots, which must not be counted.
     pub has_papers: bool,
 }
 
@@ -164,24 +164,31 @@ pub fn prepare(folder: &Folder, &Request { replaces, tell_of_lost }: &Request) -
     let vote = office.vote(draft::own_issuer(&plan), replaces)?;
     let home = plan.register.as_ref().map(|_| Folder::silent(plan.home()));
     let line = home.map(|home| Line::find(&home, &office)).transpose()?;
+    let mut left_behind = None;
     if let Some(draft) = Draft::own(folder)? {
         if line.as_ref().is_some_and(|line| !line.keeps(&draft.register)) {
             // Another federation's notes know nothing of this folder's vote.
-            let id = draft.document.id();
-            refuse_if_held(id, Board::of(&draft.register)?.certain_standing(id)?)?;
+            let (id, board) = (draft.document.id(), Board::of(&draft.register)?);
+            refuse_if_held(id, board.certain_standing(id)?)?;
+            left_behind = Some((board, id));
         } else if stands(&draft, &plan, &office, &vote)? {
             return Ok(Prepared::Unchanged(Box::new(Ready { plan, office, draft, _turn })));
         }
     }
     let unsent = Unsent::new(&plan, &office, &vote, has_letters, line.as_ref())?;
     let to_withdraw = check_earlier(&office, &vote, &unsent.draft)?;
-    if let Document::Round(round) = &unsent.draft.document {
-        withdraw::refuse_returns(&office, &vote, round)?;
-    }
     for name in [RECORD, RESULT, TOTALS] {
         ensure!(!folder.has(name)?, Refusal::LeftOver { name });
     }
-    let has_papers = may_have_papers(&office, &vote)?;
+    let mut has_papers = false;
+    for earlier in vote.iter().filter(|it| it.on.register != unsent.draft.register.id()) {
+        has_papers |=
+            may_have_papers(&Board::of(&office.register(earlier.on.register)?)?, earlier.id)?;
+    }
+    if let Some((board, id)) = left_behind {
+        board.check_candidates(id, &unsent.draft.manifest().form)?;
+        has_papers |= may_have_papers(&board, id)?;
+    }
     let mut review = review(&plan, list.as_ref(), &unsent, vote.last(), has_papers)?;
     if let Some(Line { register, to_succeed: Some(_) }) = &line {
         review.words += &line::differences(register, &unsent.draft.register);
@@ -221,6 +228,7 @@ fn check_earlier(office: &Office, vote: &[OfVote], new: &Draft) -> Result<Vec<(B
     let mut to_withdraw = Vec::new();
     for &OfVote { id, ref on } in vote {
         let board = Board::of(&office.register(on.register)?)?;
+        board.check_candidates(id, &new.manifest().form)?;
         let is_round = office.proposed(id)?.terms.kind == Kind::Round;
         let is_same_register = on.register == new.register.id();
         if is_same_register && is_round && new.manifest().follows.is_some() {
@@ -243,26 +251,20 @@ fn check_earlier(office: &Office, vote: &[OfVote], new: &Draft) -> Result<Vec<(B
     Ok(to_withdraw)
 }
 
-/// A mark voids a code in its own round only. Whoever holds a paper ballot of an earlier round could vote twice.
-fn may_have_papers(office: &Office, vote: &[OfVote]) -> Result<bool> {
-    for OfVote { id, on } in vote {
-        let board = Board::of(&office.register(on.register)?)?;
-        let has_marks = async {
-            let client = board.0.round(RoundId(*id)).await?;
-            Ok(client.round().manifest().issuing.paper > 0
-                && client
-                    .overview()
-                    .await
-                    .ok()
-                    .is_none_or(|it| it.roll_changes.iter().any(|&made| made > 0)))
-        };
-        let has_begun =
-            !matches!(board.standing(*id)?.agreed().flatten(), None | Some(Standing::Proposed));
-        if has_begun && block_on(has_marks).unwrap_or(false) {
-            return Ok(true);
-        }
-    }
-    Ok(false)
+/// Marks do not follow a vote to another register. Whoever holds a paper ballot of the round that it leaves could vote twice.
+fn may_have_papers(board: &Board, id: Digest) -> Result<bool> {
+    let has_marks = async {
+        let client = board.0.round(RoundId(id)).await?;
+        Ok(client.round().manifest().issuing.paper > 0
+            && client
+                .overview()
+                .await
+                .ok()
+                .is_none_or(|it| it.roll_changes.iter().any(|&made| made > 0)))
+    };
+    let has_begun =
+        !matches!(board.standing(id)?.agreed().flatten(), None | Some(Standing::Proposed));
+    Ok(has_begun && block_on(has_marks).unwrap_or(false))
 }
 
 fn review(
@@ -293,10 +295,13 @@ fn review(
         let what = draft.document.kind().noun();
         notes += &format!("\nThis replaces {what} {id:.12}. Every body must approve again.\n");
         notes += if on.register == draft.register.id() || plan.register.is_some() {
-            "Any letters stay valid, and so does every change to the roll. Any paper ballots that were handed out become void.\n"
+            "Any letters stay valid, and so does every change to the roll.\n"
         } else {
             "It takes a new register. If any copy of this folder has made letters, they stop working: say no.\n"
         };
+        if draft.manifest().follows.is_some() && draft.manifest().issuing.paper > 0 {
+            notes += "Members who are marked for paper stay marked. If their papers no longer fit the questions, send them new ones.\n";
+        }
     }
     let explanation = Explanation::of(&draft.document)?;
     let (words, members) =

@@ -1,7 +1,10 @@
 //! Telling entries apart without decoding them.
 
 use super::ACT_TAG;
-use crate::{change, entry::OPENING_TAG};
+use crate::{
+    change,
+    entry::{INHERITED_TAG, OPENING_TAG},
+};
 
 /// The second byte of an [`Act::Fact`](super::Act::Fact).
 const FACT_TAG: u8 = 9;
@@ -13,6 +16,8 @@ pub enum Kind {
     Change,
     /// A paper mark.
     Mark,
+    /// A paper mark that a round inherits from an earlier one.
+    Inherited,
     /// A fact about a round.
     Fact,
     /// Any other act.
@@ -31,6 +36,7 @@ impl Kind {
             [change::TAG, ..] => Self::Mark,
             [ACT_TAG, FACT_TAG, ..] => Self::Fact,
             [ACT_TAG, ..] => Self::Act,
+            [INHERITED_TAG, ..] => Self::Inherited,
             [OPENING_TAG, ..] => Self::Opening,
             _ => Self::Other,
         }

@@ -7,6 +7,7 @@
 //! | [`Series`], [`Call`] | rounds that are approved once, and what a chair adds to make one |
 //! | [`RegisterState`] | what that chain has decided |
 
+mod candidates;
 mod kind;
 mod state;
 
@@ -19,6 +20,7 @@ pub use crate::series::{
     Call, LEAST_ANNOUNCE_MS, LEAST_LENGTH_MS, MAX_WORDING_BYTES, Series, SeriesFile, Sort, Wording,
 };
 pub use crate::{manifest::InSeries, register_id::RegisterId};
+pub use candidates::{NotShortlisted, Shortlists};
 pub use kind::Kind;
 pub use state::{
     Handover, Listed, MAX_PREKEYS, MAX_WAITING, Prekeys, RegisterState, Standing, Succession,

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Place, requests::Requests};
 use crate::{
-    Action, Change, Invalid, IssuerId, MAX_VERSION, Pseudonym, Reason, RequestId, Round,
+    Action, Change, Invalid, IssuerId, MAX_VERSION, Mark, Pseudonym, Reason, RequestId, Round,
     SignedChange, Stub, Submission,
     manifest::{Issuing, MAX_ISSUERS, Manifest, is_zero},
 };
@@ -40,6 +40,7 @@ pub struct Credentials {
     /// register keeps this, since no result depends on it.
     requests: Option<Requests>,
     register_changes: usize,
+    inherited_marks: usize,
     /// The late slots to which some issuer has given a key, as runs: the end of each by its start.
     taken: RedBlackTreeMapSync<u32, u32>,
     marks: HashTrieMapSync<MemberId, (Applied, Option<Stub>)>,
@@ -158,6 +159,7 @@ impl Credentials {
             pseudonyms: HashTrieMapSync::new_sync(),
             requests: Some(Requests::default()),
             register_changes: 0,
+            inherited_marks: 0,
             taken: RedBlackTreeMapSync::new_sync(),
             marks: HashTrieMapSync::new_sync(),
             groups: HashTrieMapSync::new_sync(),
@@ -257,6 +259,11 @@ impl Credentials {
     /// How many of the register's changes this holds.
     pub fn register_changes(&self) -> usize {
         self.register_changes
+    }
+
+    /// How many of its marks were made in earlier rounds.
+    pub fn inherited_marks(&self) -> usize {
+        self.inherited_marks
     }
 
     /// The counts for the result, if there has been a change.
@@ -435,6 +442,31 @@ impl Credentials {
             self.store(&part, fingerprint, at);
             self.count(&part);
         }
+    }
+
+    /// Takes over a mark of an earlier round. It uses up its issuer's allowance, which cannot refuse it.
+    pub(super) fn inherit(
+        &mut self,
+        Mark { member, issuer, stub }: Mark,
+        at: Place,
+    ) -> Result<(), Invalid> {
+        if self.most_marks == 0 || issuer.index() >= self.issuers {
+            return Err(Invalid::Malformed);
+        } else if !self.holds_member(member) {
+            return Err(Reason::NotOnRoll.into());
+        } else if self.is_on_paper(member) {
+            return Err(Reason::OnPaper.into());
+        }
+        let mark = Change { stamp: None, member, issuer, version: 0, action: Action::Mark(stub) };
+        self.store(&mark, Default::default(), at);
+        self.count(&mark);
+        self.inherited_marks += 1;
+        Ok(())
+    }
+
+    /// Whether a slot is filled, and not revoked.
+    pub(crate) fn holds_member(&self, member: MemberId) -> bool {
+        self.is_filled(member) && !self.halves(member).all(Half::is_revoked)
     }
 
     fn store(&mut self, part: &Change, fingerprint: [u8; 12], at: Place) {

@@ -263,7 +263,11 @@ impl Draft<'_> {
                 let is_used = self.settled.has_member(member)? || self.added.has_member(member);
                 allows(&self.progress, &change.body, is_used)?;
             }
-            Entry::Statement(_) | Entry::Opening(_) | Entry::Close(_) | Entry::Withdrawal(_) => {}
+            Entry::Statement(_)
+            | Entry::Opening(_)
+            | Entry::Close(_)
+            | Entry::Withdrawal(_)
+            | Entry::Inherited(_) => {}
         }
         self.progress.take(entry, self.next, self.time_ms)?;
         if let Some(submission) = entry.submission() {

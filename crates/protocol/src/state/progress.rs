@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Blamed, Credentials, Keygen, Mix, Offered, Place, early::EarlySeal, speeds::Speeds};
 use crate::{
-    BadExtension, Entry, Extension, Held, Invalid, Loss, MAX_REASON_BYTES, Reason, Remix, Round,
-    Signed, Statement, Submission,
+    BadExtension, Entry, Extension, Held, Invalid, Loss, MAX_REASON_BYTES, Mark, Reason, Remix,
+    Round, Signed, Statement, Submission,
     ballot::Comments,
     constituency::Turnout,
     manifest::Times,
@@ -237,9 +237,9 @@ impl Progress {
         self.close_place
     }
 
-    /// How many of the register's changes its chain has repeated.
+    /// How many of the register's changes and of its vote's earlier marks its chain has repeated.
     pub fn copied(&self) -> usize {
-        self.credentials.register_changes()
+        self.credentials.register_changes() + self.credentials.inherited_marks()
     }
 
     /// The cutoff: that of [`Self::times`], or of the last extension.
@@ -472,6 +472,7 @@ impl Progress {
             Entry::Opening(stage) => self.open(*stage, at, time_ms)?,
             Entry::Close(close) => self.bring_close_forward(&close.body, at)?,
             Entry::Withdrawal(withdrawal) => self.withdraw(&withdrawal.body)?,
+            Entry::Inherited(mark) => self.inherit(*mark, at)?,
             Entry::Change(change) => self.credentials.apply(change, at),
         }
         Ok(())
@@ -570,6 +571,14 @@ impl Progress {
             Times { close_ms, cutoff_ms: close_ms + self.times.closing_ms(), ..self.times };
         self.close_place = Some(at);
         Ok(())
+    }
+
+    fn inherit(&mut self, mark: Mark, at: Place) -> Result<(), Invalid> {
+        // Before the opening no member has voted, so no slot gets both a mark and an input.
+        if self.round.manifest().follows.is_none() || self.opening().is_some() || self.closed() {
+            return Err(Invalid::OutOfTurn);
+        }
+        self.credentials.inherit(mark, at)
     }
 
     /// The candidates who have withdrawn.

@@ -160,6 +160,7 @@ pub(super) async fn register_status(State(api): Shared) -> Json<RegisterStatus> 
             has_opened: listed.has_opened,
             approvals: state.approvals(listed.id).into_iter().collect(),
             next_call: state.next_call(listed.id),
+            shortlists: state.shortlists(RoundId(listed.id)).cloned(),
             enders: state.enders(listed.id).into_iter().collect(),
         };
         if listed.is_series { series.push(item) } else { rounds.push(item) }

@@ -272,6 +272,7 @@ impl Model {
                 assert_eq!(wanted, round);
                 (mark.body.member, Vote::Paper(issuer, stub))
             }
+            Entry::Inherited(mark) => (mark.member, Vote::Paper(mark.issuer.index(), mark.stub)),
             _ => return,
         };
         let has_slot = |person: &&mut Person| {

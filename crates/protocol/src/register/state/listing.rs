@@ -81,6 +81,10 @@ impl RegisterState {
         self.listed.iter().rfind(|listed| listed.id == id)
     }
 
+    pub(super) fn vote_of(&self, round: RoundId) -> Option<u16> {
+        self.find(round.0).map(|listed| listed.vote)
+    }
+
     pub(super) fn find_mut(&mut self, id: Digest) -> Option<&mut Listed> {
         Arc::make_mut(&mut self.listed).iter_mut().rfind(|listed| listed.id == id)
     }

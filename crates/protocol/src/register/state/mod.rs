@@ -3,9 +3,11 @@
 //! It reads no round's chain. [`Fact`]s tell it how far each has come, and voters check those.
 
 mod calls;
+mod copies;
 mod handover;
 mod listing;
 mod proposals;
+mod withdrawals;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,14 +16,15 @@ use std::{
 
 use bytes::Bytes;
 pub use calls::{MAX_PREKEYS, Prekeys};
+use copies::{Inherited, Marks};
 pub use handover::{Handover, Succession};
 pub use listing::{Listed, Standing};
 use parmix_crypto::{Digest, RoundId, ServerId, sign::VerifyingKey};
 pub use proposals::MAX_WAITING;
 use proposals::Partial;
-use rpds::{QueueSync, VectorSync};
+use rpds::{QueueSync, RedBlackTreeMapSync, VectorSync};
 
-use super::{ACT_TAG, Act, Fact, Register, RegisterId, Series, SignedAct};
+use super::{ACT_TAG, Act, Fact, Register, RegisterId, Series, Shortlists, SignedAct};
 use crate::{
     BadBlock, Change, Credentials, Invalid, Place, Reason, Round, SignedChange, chain::Block,
     outcome::Candidate,
@@ -50,6 +53,9 @@ pub struct RegisterState {
     listed: Arc<Vec<Listed>>,
     /// More about those that have not come to their end.
     live: BTreeMap<Digest, Live>,
+    /// Those of each round from which a candidate has withdrawn.
+    shortlists: RedBlackTreeMapSync<RoundId, Shortlists>,
+    marks: Marks,
     proposed_bytes: u64,
     calls: u32,
     prekeys: Arc<Vec<Prekeys>>,
@@ -60,6 +66,7 @@ pub struct RegisterState {
 struct Live {
     file: File,
     approvals: BTreeSet<ServerId>,
+    inherited: Inherited,
 }
 
 #[derive(Clone)]
@@ -89,6 +96,8 @@ impl RegisterState {
             handed_to: None,
             listed: Arc::default(),
             live: BTreeMap::new(),
+            shortlists: RedBlackTreeMapSync::new_sync(),
+            marks: Marks::default(),
             proposed_bytes: 0,
             calls: 0,
             prekeys: Arc::new(vec![Prekeys::default(); register.server_count()]),
@@ -137,9 +146,9 @@ impl RegisterState {
         self.changes.iter()
     }
 
-    /// Those that a round lacks, if it has copied so many.
-    pub fn changes_after(&self, copied: usize) -> impl Iterator<Item = &Bytes> {
-        (copied..).map_while(|position| self.changes.get(position))
+    /// All but the first `count` of them.
+    pub fn changes_after(&self, count: usize) -> impl Iterator<Item = &Bytes> {
+        (count..).map_while(|position| self.changes.get(position))
     }
 
     /// Where this very act is, if it is one of the latest.
@@ -246,6 +255,7 @@ impl RegisterState {
         // The copy leaves the encoder's spare room behind.
         let entry = Bytes::copy_from_slice(&change.to_entry());
         self.credentials.apply(change, self.next);
+        self.marks.follow(&change.body);
         self.changes_digest = handover::link(self.changes_digest, &entry);
         self.changes.push_back_mut(entry);
         self.next.index += 1;
@@ -300,12 +310,20 @@ impl RegisterState {
 
     fn note(&mut self, round: RoundId, fact: Fact) -> Result<(), Invalid> {
         use Standing::{Aborted, Approved, Open, Retired, Sealed};
-        let standing = self.round(round).and(self.standing(round.0)).ok_or(Invalid::OutOfTurn)?;
+        let &Listed { standing, vote, .. } =
+            self.round(round).and(self.find(round.0)).ok_or(Invalid::OutOfTurn)?;
         let next = match (standing, fact) {
+            (Approved | Open, Fact::Marked(mark)) => {
+                self.marks.insert(vote, mark);
+                return Ok(());
+            }
             (Approved, Fact::Opened) if self.may_open(round) => Open,
             (Approved | Open, Fact::Sealed) => Sealed,
             (Approved | Open | Sealed, Fact::Aborted) => Aborted,
-            (Sealed, Fact::Retired) => Retired,
+            (Sealed, Fact::Retired) => {
+                self.marks.forget(vote);
+                Retired
+            }
             _ => return Err(Invalid::OutOfTurn),
         };
         self.set_standing(round.0, next);

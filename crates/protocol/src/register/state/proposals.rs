@@ -5,11 +5,10 @@ use std::{collections::BTreeSet, sync::Arc};
 use bytes::Bytes;
 use parmix_crypto::{Digest, RoundId, ServerId};
 
-use super::{File, Listed, Live, RegisterState, Standing, in_turn, listing::name_of};
+use super::{File, Inherited, Listed, Live, RegisterState, Standing, in_turn, listing::name_of};
 use crate::{
     Invalid, Reason, Round,
     manifest::MAX_MANIFEST_BYTES,
-    outcome::Candidate,
     register::{Series, Subject, TEXT_PART_BYTES},
 };
 
@@ -49,7 +48,8 @@ impl RegisterState {
             name: if let File::Round { round, .. } = &file { name_of(round) } else { None },
         };
         Arc::make_mut(&mut self.listed).push(listed);
-        self.live.insert(id, Live { file, approvals: BTreeSet::new() });
+        self.live
+            .insert(id, Live { file, approvals: BTreeSet::new(), inherited: Inherited::default() });
         Ok(())
     }
 
@@ -119,7 +119,7 @@ impl RegisterState {
         Ok(())
     }
 
-    /// A whole file, if it is what was proposed, and fits this register.
+    /// A whole file, if it is what was proposed, and fits this register and its vote.
     fn read(&self, id: Digest, whole: &Partial) -> Option<File> {
         let bytes = whole.parts.concat();
         let Subject::Round { follows } = whole.subject else {
@@ -132,7 +132,7 @@ impl RegisterState {
         let is_as_proposed =
             round.id().0 == id && manifest.follows == follows && manifest.series.is_none();
         let fits = self.register.fits(manifest).is_ok() && !self.is_name_taken(&round);
-        (is_as_proposed && fits).then_some(File::Round {
+        (is_as_proposed && fits && self.keeps_withdrawals(&round)).then_some(File::Round {
             round,
             has_close: false,
             withdrawn: Arc::default(),
@@ -149,27 +149,6 @@ impl RegisterState {
             _ => return Err(Reason::Settled.into()),
         }
         Ok(())
-    }
-
-    pub(super) fn withdraw_candidate(
-        &mut self,
-        id: RoundId,
-        candidate: Candidate,
-    ) -> Result<(), Invalid> {
-        // A board that may still begin again could forget the withdrawal after its receipt was given.
-        let standing = self.standing(id.0).filter(|_| self.has_begun);
-        match (standing, self.file_mut(id.0)) {
-            (
-                Some(Standing::Approved | Standing::Open),
-                Some(File::Round { round, withdrawn, .. }),
-            ) => {
-                candidate.election(&round.manifest().form).ok_or(Reason::Malformed)?;
-                let is_new = Arc::make_mut(withdrawn).insert(candidate);
-                if is_new { Ok(()) } else { Err(Reason::AlreadyDone.into()) }
-            }
-            (None | Some(Standing::Proposed), _) => Err(Invalid::NotOpen),
-            _ => Err(Reason::Closed.into()),
-        }
     }
 
     /// Whether a correction of this round could be approved now.
@@ -205,6 +184,7 @@ impl RegisterState {
                 self.set_standing(corrected.id, Standing::Withdrawn);
             }
             self.set_standing(id, Standing::Approved);
+            live.inherited = self.inheritance(RoundId(id), vote);
         }
         self.live.insert(id, live);
         Ok(())

@@ -1,0 +1,80 @@
+//! What a round repeats of its register: every change, and the paper marks of its vote's earlier rounds (spec 5.3).
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use parmix_crypto::RoundId;
+use rpds::RedBlackTreeMapSync;
+
+use super::RegisterState;
+use crate::{Action, Change, Entry, Mark};
+
+/// The marks of each vote that may yet have another round, by slot.
+#[derive(Clone, Default)]
+pub(super) struct Marks(BTreeMap<u16, RedBlackTreeMapSync<u32, Mark>>);
+
+/// The marks that a round's vote had when the round was approved.
+#[derive(Clone, Default)]
+pub(super) struct Inherited {
+    /// How many changes the register had then. The marks come before any later one, which they may refuse.
+    after: usize,
+    marks: Arc<[Mark]>,
+}
+
+impl Marks {
+    pub(super) fn insert(&mut self, vote: u16, mark: Mark) {
+        self.0.entry(vote).or_default().insert_mut(mark.member.0, mark);
+    }
+
+    /// A member can be moved between an abort and the next round, and takes their paper along.
+    pub(super) fn follow(&mut self, change: &Change) {
+        let Action::Move { to, .. } = change.action else { return };
+        for marks in self.0.values_mut() {
+            if let Some(&mark) = marks.get(&change.member.0) {
+                marks.insert_mut(to.0, Mark { member: to, ..mark });
+            }
+        }
+    }
+
+    pub(super) fn forget(&mut self, vote: u16) {
+        self.0.remove(&vote);
+    }
+}
+
+impl RegisterState {
+    /// What a round of this vote inherits if it is approved now.
+    pub(super) fn inheritance(&self, id: RoundId, vote: u16) -> Inherited {
+        // A round that takes no paper can count none, so its members need their codes back.
+        let takes_paper = self.round(id).is_some_and(|round| round.manifest().issuing.paper > 0);
+        let marks = self
+            .marks
+            .0
+            .get(&vote)
+            .filter(|_| takes_paper)
+            .into_iter()
+            .flat_map(|marks| marks.values());
+        let marks = marks.filter(|mark| self.credentials.holds_member(mark.member));
+        Inherited { after: self.changes.len(), marks: marks.copied().collect() }
+    }
+
+    fn inherited(&self, id: RoundId) -> (usize, &[Mark]) {
+        self.live.get(&id.0).map_or((0, &[]), |live| (live.inherited.after, &live.inherited.marks))
+    }
+
+    /// How many entries a live round must have repeated to have caught up.
+    pub fn copies_due(&self, id: RoundId) -> usize {
+        self.changes.len() + self.inherited(id).1.len()
+    }
+
+    /// Those that it lacks, in order, if it has `copied` so many.
+    pub fn copies_after(&self, id: RoundId, copied: usize) -> impl Iterator<Item = Bytes> {
+        let (after, marks) = self.inherited(id);
+        (copied..).map_while(move |position| {
+            match position.checked_sub(after).map(|at| marks.get(at)) {
+                None => self.changes.get(position).cloned(),
+                Some(Some(mark)) => Some(Entry::inherited(*mark)),
+                Some(None) => self.changes.get(position - marks.len()).cloned(),
+            }
+        })
+    }
+}
