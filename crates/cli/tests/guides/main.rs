@@ -47,7 +47,7 @@ fn the_guides_lead_through_two_votes_in_a_row_with_a_typo_a_lost_machine_and_an_
     assert!(said.starts_with("The round waits for approvals") && !said.contains("not running"));
     federation.approve(&organiser, [0, 4]);
     let mistaken = federation.bodies[0].expect(0, "ls node/rounds/*/secrets/round.secret");
-    federation.replace(&mut organiser, "in 0s", "in 45s");
+    federation.replace(&mut organiser, "in 0s", "in 20m");
     assert!(federation.bodies[0].answer(4, "approve", "no").contains("any 2 of the 4 servers"));
     federation.approve(&organiser, 0..5);
     for body in &federation.bodies {
@@ -84,6 +84,8 @@ fn the_guides_lead_through_two_votes_in_a_row_with_a_typo_a_lost_machine_and_an_
     assert!(bodies[0].follow("preflight").contains("answers at its public URL"));
     assert_alerts_use_only(&bodies[0].follow("watch"));
 
+    federation.skip_minutes(20);
+    let bodies = &federation.bodies;
     organiser.follow("finish");
     organiser.follow("count-sheet");
     assert!(organiser.follow("finish").contains("The record is right"));

@@ -28,10 +28,10 @@ use super::nodes::{HOUR_MS, MIB, Nodes, SERVERS, WITNESS, eventually};
 use crate::harness::parmix;
 
 const ATTACKERS: Ipv4Addr = Ipv4Addr::new(127, 200, 0, 0);
-const MEMBERS: Ipv4Addr = Ipv4Addr::new(127, 16, 0, 0);
+pub(super) const MEMBERS: Ipv4Addr = Ipv4Addr::new(127, 16, 0, 0);
 const PROXY: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 9);
 
-fn address(first: Ipv4Addr, number: u32) -> Ipv4Addr {
+pub(super) fn address(first: Ipv4Addr, number: u32) -> Ipv4Addr {
     Ipv4Addr::from_bits(first.to_bits() + number)
 }
 
@@ -109,7 +109,7 @@ fn forgery(nodes: &Nodes) -> Vec<u8> {
 }
 
 /// A member looks their code up and then votes. Neither request may be dropped or told "busy".
-fn visit(nodes: &Nodes, from: Ipv4Addr, headers: &str) {
+pub(super) fn visit(nodes: &Nodes, from: Ipv4Addr, headers: &str) {
     let (port, ballot) = (Port::of(nodes), nodes.ballot());
     let ask =
         |path, body| nodes.runtime.block_on(port.ask(from, &port.request(path, headers, body)));
