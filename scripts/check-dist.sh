@@ -1,15 +1,18 @@
 #!/usr/bin/env bash
-# Checks what `make dist` has built. With no argument it does all three parts.
+# Checks what `make dist` has built. With no argument it does all four parts.
 #
-# usage: scripts/check-dist.sh [again] [lint] [round]
+# usage: scripts/check-dist.sh [again] [lint] [round] [upgrade]
 #
-#   again   builds the last commit from nothing in another folder, and expects the same hashes
-#   lint    runs lintian
-#   round   as root: boots a clean Debian with no network, installs the package, and holds a round
+#   again     builds the last commit from nothing in another folder, and expects the same hashes
+#   lint      runs lintian
+#   round     as root: boots a clean Debian with no network, installs the package, and holds a round
+#   upgrade   likewise, on nodes that have held a round with the last release
 #
 # SUITE is the Debian release (bookworm). DEBIAN_MIRROR is where debootstrap gets it.
+# OLD_PACKAGE is the last release's package, which is otherwise built from its commit.
 set -euo pipefail
 cd "$(dirname "$0")/.."
+LAST_RELEASE=3abadb8a
 work=$(mktemp -d --tmpdir=/var/tmp)
 trap 'rm -rf --one-file-system "$work"' EXIT
 
@@ -30,12 +33,44 @@ lint() {
 }
 
 round() {
-    [[ $(id -u) == 0 ]] || exec sudo --preserve-env=SUITE,DEBIAN_MIRROR scripts/check-dist.sh round
-    root=$work/debian
-    # No compiler. Pebble stands in for Let's Encrypt.
-    debootstrap --variant=minbase --include=systemd,ca-certificates,procps,chrony,tzdata,curl,man-db,sudo,pebble \
-        "${SUITE:-bookworm}" "$root" ${DEBIAN_MIRROR:+"$DEBIAN_MIRROR"} >"$work/log" || { cat "$work/log" && exit 1; }
+    copy_debian round
+    boot round
+}
+
+upgrade() {
+    copy_debian upgrade
+    cp "$OLD_PACKAGE" "$root/srv/old.deb"
+    # That release took the time from timesyncd. chrony's package stays in apt's cache, for the upgrade to find.
+    quietly chroot "$root" apt-get install --yes --purge systemd-timesyncd
+    boot upgrade
+}
+
+build_last_release() {
+    git clone --quiet --no-checkout . "$work/old"
+    git -C "$work/old" checkout --quiet $LAST_RELEASE
+    env -u CARGO_TARGET_DIR "$work/old/scripts/dist.sh"
+    OLD_PACKAGE=$(echo "$work"/old/dist/*.deb)
+    export OLD_PACKAGE
+}
+
+as_root() {
+    if [[ $(id -u) == 0 ]]; then "$1"; else sudo --preserve-env=SUITE,DEBIAN_MIRROR,OLD_PACKAGE scripts/check-dist.sh "$1"; fi
+}
+
+quietly() { "$@" >"$work/log" 2>&1 || { cat "$work/log" && exit 1; }; }
+
+# Sets `root` to a clean Debian with no compiler. Pebble stands in for Let's Encrypt, and a copy of chronyd for the time servers.
+copy_debian() {
+    [[ -d $work/debian ]] ||
+        quietly debootstrap --variant=minbase --include=systemd-sysv,ca-certificates,procps,chrony,tzdata,curl,man-db,sudo,pebble \
+            "${SUITE:-bookworm}" "$work/debian" ${DEBIAN_MIRROR:+"$DEBIAN_MIRROR"}
+    root=$work/$1
+    cp --archive "$work/debian" "$root"
+    cp "$root/usr/sbin/chronyd" "$root/srv/time-server"
     cp dist/*.deb dist/*.tar.gz scripts/round-in-debian.sh "$root/srv"
+}
+
+boot() {
     cat >"$root/etc/systemd/system/check.service" <<END
 [Unit]
 Requires=multi-user.target
@@ -45,7 +80,7 @@ FailureAction=exit
 
 [Service]
 Type=oneshot
-ExecStart=/srv/round-in-debian.sh
+ExecStart=/srv/round-in-debian.sh $1
 TimeoutStartSec=15min
 StandardOutput=file:/srv/log
 END
@@ -55,10 +90,15 @@ END
     [[ -e $root/srv/passed ]]
 }
 
-(($#)) || set -- again lint round
+(($#)) || set -- again lint round upgrade
 for part; do
     case $part in
-        again | lint | round) $part ;;
+        again | lint) $part ;;
+        round) as_root round ;;
+        upgrade)
+            [[ ${OLD_PACKAGE:-} ]] || build_last_release
+            as_root upgrade
+            ;;
         *) echo "There is no part $part." >&2 && exit 2 ;;
     esac
 done

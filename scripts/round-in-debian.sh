@@ -1,11 +1,12 @@
 #!/usr/bin/env bash
-# Holds a vote with the packaged parmix, as root inside the throwaway Debian of scripts/check-dist.sh.
-#
+# Holds votes with the packaged parmix, as root inside the throwaway Debian of scripts/check-dist.sh.
 # North's node is the packaged service, on port 443, with a certificate by ACME. Three more servers share its machine.
-# North loses its disk during the vote, and comes back from its backup, installed from the tarball.
+#
+#   round     North loses its disk during a vote, and comes back from its backup, installed from the tarball
+#   upgrade   the last release holds a vote, this one replaces it, and the same nodes hold another
 set -Eeuo pipefail
 [[ $(systemd-detect-virt --container) == systemd-nspawn ]] || { echo "Run \`make check-dist\` instead." >&2 && exit 2; }
-trap 'echo "Failed at $(date +%T): $BASH_COMMAND"; journalctl --no-pager --lines 40 --unit parmix' ERR
+trap 'echo "Failed at $(date +%T): $BASH_COMMAND"; journalctl --no-pager --lines 40 --unit "parmix*" --unit "chrony*"' ERR
 cd /srv
 
 step() { printf '\n== %s\n' "$*"; }
@@ -14,6 +15,7 @@ trust() { cp "$1" /usr/local/share/ca-certificates/ && update-ca-certificates >/
 north() { sudo -iu parmix parmix "$@"; }
 URL=https://vote.north.test
 OTHERS=(south east west)
+all_answer() { for url in $URL http://127.0.0.1:800{0,1,2}; do retry curl -fsS "$url/healthz"; done; }
 
 step "Start a certificate authority"
 echo "127.0.0.1 localhost vote.north.test $(uname -n)" >/etc/hosts
@@ -26,50 +28,54 @@ systemd-run --quiet --setenv=PEBBLE_VA_NOSLEEP=1 --setenv=PEBBLE_WFE_NONCEREJECT
 retry curl -fsS https://127.0.0.1:15000/roots/0 --output root.crt
 trust root.crt
 
-step "Install the package"
-DEBIAN_FRONTEND=noninteractive apt-get install --quiet=2 --no-install-recommends ./parmix_*.deb >/dev/null
-man --where parmix-init
-ls /usr/share/doc/parmix/operator.md
-
-step "Have chrony take the time with NTS, from a server on this machine"
-# Neither daemon sets the clock, which is the host's.
+step "Offer the time with NTS, from a server on this machine"
+# Neither daemon sets the clock, which is the host's. Otherwise chrony's service is as Debian ships it.
 printf '%s\n' 'local stratum 3' 'allow 127.0.0.0/8' 'bindaddress 127.0.0.2' 'cmdport 0' 'bindcmdaddress /' 'pidfile /run/nts.pid' \
     'ntsservercert /srv/nts.crt' 'ntsserverkey /srv/nts.key' >nts.conf
 openssl req -x509 -newkey rsa:2048 -noenc -keyout nts.key -out nts.crt -subj /CN=nts -addext subjectAltName=IP:127.0.0.2 2>/dev/null
 trust nts.crt
-systemd-run --quiet chronyd -x -d -u root -f /srv/nts.conf
+systemd-run --quiet /srv/time-server -x -d -u root -f /srv/nts.conf
+mkdir -p /etc/chrony/sources.d /etc/systemd/system/chrony.service.d
 echo 'server 127.0.0.2 iburst nts' >/etc/chrony/sources.d/local.sources
-systemctl stop chrony
-systemd-run --quiet --property RuntimeDirectory=chrony --property RuntimeDirectoryMode=0700 --property User=root chronyd -x -d -u root
-retry chronyc waitsync 1
+printf '%s\n' '[Unit]' 'ConditionCapability=' '[Service]' 'ExecStart=' 'ExecStart=!/usr/sbin/chronyd -x $DAEMON_OPTS' \
+    >/etc/systemd/system/chrony.service.d/container.conf
+systemctl daemon-reload
+[[ ! -e /usr/sbin/chronyd ]] || systemctl start chrony
 
-step "Set up the federation"
-north init --name North --host vote.north.test --acme-directory https://127.0.0.1:14000/dir
-cp /var/lib/parmix/node/public.json north.json
-for n in "${!OTHERS[@]}"; do
-    parmix init "${OTHERS[n]}" --name "${OTHERS[n]}" --host 127.0.0.1 --port "72${n}0" --url "http://127.0.0.1:800$n" >/dev/null
-done
-cat >federation.toml <<END
+install_package() { DEBIAN_FRONTEND=noninteractive apt-get install --quiet=2 --no-install-recommends "$1"; }
+
+set_up_federation() {
+    step "Set up the federation"
+    north init --name North --host vote.north.test --acme-directory https://127.0.0.1:14000/dir
+    cp /var/lib/parmix/node/public.json north.json
+    for n in "${!OTHERS[@]}"; do
+        parmix init "${OTHERS[n]}" --name "${OTHERS[n]}" --host 127.0.0.1 --port "72${n}0" --url "http://127.0.0.1:800$n" >/dev/null
+    done
+    cat >federation.toml <<END
 name = "The Federation"
 tolerate = 1
 servers = ["north.json", "south/public.json", "east/public.json", "west/public.json"]
 END
-federation=$(parmix federation federation.toml | sed -n 's/^Federation //p')
-cp federation/federation.json .
-north join --federation /srv/federation.json --id "$federation"
-systemctl start parmix
-for body in "${OTHERS[@]}"; do
-    parmix join "$body" --federation federation.json --id "$federation" >/dev/null
-    systemd-run --quiet --unit "$body" parmix serve "/srv/$body"
-done
-for url in $URL http://127.0.0.1:800{0,1,2}; do retry curl -fsS "$url/healthz"; done
-systemctl reload parmix
+    federation=$(parmix federation federation.toml | sed -n 's/^Federation //p')
+    cp federation/federation.json .
+    north join --federation /srv/federation.json --id "$federation"
+    systemctl start parmix
+    for body in "${OTHERS[@]}"; do
+        parmix join "$body" --federation federation.json --id "$federation" >/dev/null
+        systemd-run --quiet --unit "$body" parmix serve "/srv/$body"
+    done
+    all_answer
+    systemctl reload parmix
+}
 
-step "Propose a vote, and approve it"
-printf '%s\n' id 1 2 3 >members.csv
-cat >round.toml <<END
-title = "Annual vote"
-federation = "federation"
+# Works in a new folder of this name, and sets `round`, `paper` and `links`.
+open_vote() {
+    step "Propose a vote, approve it, and make the letters"
+    mkdir "/srv/$1" && cd "/srv/$1"
+    printf '%s\n' id 1 2 3 >members.csv
+    cat >round.toml <<END
+title = "The $1 vote"
+federation = "../federation"
 ballot_page = "https://vote.example.org/"
 checker_page = "https://check.example.org/"
 open = "in 0s"
@@ -79,43 +85,115 @@ fewest_ballots = 3
 title = "Do you accept the agreement?"
 options = ["Yes", "No"]
 END
-round=$(parmix propose <<<yes | sed -n 's/^Round //p')
-north approve <<<yes | tee approval
-paper=$(grep -o 'KEY1[-0-9A-Z]*' approval)
-install --mode=644 "/var/lib/parmix/node/backups/$round.backup" stick.backup
-north backup --check /srv/stick.backup <<<"$paper"
-for body in "${OTHERS[@]}"; do parmix approve "$body" <<<yes >/dev/null 2>&1; done
-retry curl -fsS $URL/readyz
-north preflight
+    round=$(parmix propose <<<yes | sed -n 's/^Round //p')
+    north approve <<<yes | tee approval
+    paper=$(grep -o 'KEY1[-0-9A-Z]*' approval)
+    install --mode=644 "/var/lib/parmix/node/backups/$round.backup" stick.backup
+    north backup --check "$PWD/stick.backup" <<<"$paper"
+    for body in "${OTHERS[@]}"; do parmix approve "/srv/$body" <<<yes >/dev/null 2>&1; done
+    retry curl -fsS $URL/readyz
+    north preflight
+    retry parmix invite
+    mapfile -t links < <(grep -o 'https://vote.example.org/#[^,]*' letters/credentials.csv)
+}
 
-step "Vote"
-retry parmix invite
-mapfile -t links < <(grep -o 'https://vote.example.org/#[^,]*' letters/credentials.csv)
 vote() { parmix submit "${links[$1]}" --manifest manifest.json --answer "$2" --receipt "receipt-$1.bin"; }
-vote 0 Yes
-vote 1 No
 
-step "Lose North's machine, and restore it from the tarball"
-apt-get purge --quiet=2 parmix >/dev/null
-rm -r /var/lib/parmix/node
-tar --extract --file parmix-*-linux.tar.gz --strip-components=1 --no-overwrite-dir --directory /usr/local
-hash -r
-systemd-sysusers && systemd-tmpfiles --create parmix.conf && systemctl enable parmix
-north restore node /srv/stick.backup <<<"$paper"
-systemctl start parmix
-retry curl -fsS $URL/readyz
-vote 2 Yes
+# The record in this folder must hold all three ballots.
+check_record() {
+    for receipt in receipt-{0,1,2}.bin; do parmix verify "$1" --round "$round" --receipt "$receipt"; done
+    parmix result "$1" --csv | tee counts.csv
+    grep -q '"Yes",2' counts.csv
+    grep -q '"No",1' counts.csv
+}
 
-step "Count with only North's share and one other, and verify"
-for body in east west; do parmix retire "$body" --unfinished; done
-parmix status --url $URL --round "$round" --watch
-parmix finish
-for receipt in receipt-*.bin; do parmix verify record --round "$round" --receipt "$receipt"; done
-parmix result record --csv | tee counts.csv
-grep -q '"Yes",2' counts.csv
-grep -q '"No",1' counts.csv
-north retire --record /srv/record
-[[ -z $(find /var/lib/parmix -name round.secret -o -name "$round.backup") ]]
+count() {
+    step "Count, and verify"
+    parmix status --url $URL --round "$round" --watch
+    parmix finish
+    check_record record
+}
 
-step "The packaged parmix has held a vote"
-touch passed
+retire() {
+    north retire --round "$round" --record "$PWD/record"
+    [[ -z $(find /var/lib/parmix -name round.secret -o -name "$round.backup") ]]
+}
+
+round() {
+    step "Install the package"
+    install_package ./parmix_*.deb >/dev/null
+    man --where parmix-init
+    ls /usr/share/doc/parmix/operator.md
+    set_up_federation
+    retry chronyc waitsync 1
+    open_vote first
+    vote 0 Yes
+    vote 1 No
+
+    step "Lose North's machine, and restore it from the tarball"
+    apt-get purge --quiet=2 parmix >/dev/null
+    rm -r /var/lib/parmix/node
+    tar --extract --file /srv/parmix-*-linux.tar.gz --strip-components=1 --no-overwrite-dir --directory /usr/local
+    hash -r
+    systemd-sysusers && systemd-tmpfiles --create parmix.conf && systemctl enable parmix
+    north restore node "$PWD/stick.backup" <<<"$paper"
+    systemctl start parmix
+    retry curl -fsS $URL/readyz
+    vote 2 Yes
+    north preflight
+
+    step "Leave only North's share and one other"
+    for body in east west; do parmix retire "/srv/$body" --unfinished; done
+    count
+    retire
+
+    step "Start the console, as an ordinary user"
+    systemd-run --quiet --property DynamicUser=yes --property StateDirectory=votes parmix console /var/lib/votes
+    retry curl -fsS --compressed http://127.0.0.1:8600/ --output console.html
+    grep -q '<script' console.html
+}
+
+upgrade() {
+    step "Install the last release"
+    install_package ./old.deb >/dev/null
+    old_version=$(parmix --version)
+    set_up_federation
+    open_vote old
+    vote 0 Yes
+    vote 1 No
+
+    step "The package must refuse to replace it during the vote"
+    if install_package /srv/parmix_*.deb >refusal 2>&1; then false; fi
+    grep "parmix was not replaced: this node takes part in round $round" refusal
+    [[ $(parmix --version) == "$old_version" ]]
+    retry curl -fsS $URL/readyz
+    vote 2 Yes
+    count
+
+    step "Upgrade"
+    install_package /srv/parmix_*.deb
+    [[ $(parmix --version) != "$old_version" ]]
+    systemctl restart "${OTHERS[@]}"
+    all_answer
+    cmp /usr/bin/parmix "/proc/$(systemctl show --property MainPID --value parmix)/exe"
+
+    step "The old round is still served, and verifies"
+    retry parmix status --url $URL --round "$round"
+    parmix result --url $URL --round "$round" --csv | diff - counts.csv
+    parmix fetch again --url $URL --round "$round"
+    check_record again
+    north backup --check "$PWD/stick.backup" <<<"$paper"
+    retire
+
+    retry chronyc waitsync 1
+    open_vote new
+    vote 0 Yes
+    vote 1 No
+    vote 2 Yes
+    count
+    retire
+}
+
+"$1"
+step "The packaged parmix has passed: $1"
+touch /srv/passed
