@@ -91,11 +91,9 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let (until, nodes) = (utc(consent.cutoff_ms), round.manifest().node_count());
     let (words, exit) = match outlook {
         Outlook::Certain => {
-            let close = utc(consent.cutoff_ms - times.closing_ms());
-            let words = format!(
-                "The cutoff is now {until}. That is certain.\nTell the members to vote by {close}."
-            );
-            (words, ExitCode::SUCCESS)
+            let now_ms = Timestamp::now().as_millisecond().unsigned_abs();
+            let advice = what_to_announce(consent.cutoff_ms - times.closing_ms(), now_ms);
+            (format!("The cutoff is now {until}. That is certain.\n{advice}"), ExitCode::SUCCESS)
         }
         Outlook::TooLate => {
             ("It is too late: the board takes no more submissions.".to_owned(), Exit::Wrong.into())
@@ -132,6 +130,17 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     };
     args.output.print(json, words)?;
     Ok(exit)
+}
+
+/// The close is a closing period before the cutoff, so a cutoff that is near has its close in the past.
+fn what_to_announce(close_ms: u64, now_ms: u64) -> String {
+    let close = utc(close_ms);
+    if now_ms < close_ms {
+        return format!("Tell the members to vote by {close}.");
+    }
+    format!(
+        "Its close, {close}, has passed. To give members more time, agree on a later cutoff at once."
+    )
 }
 
 /// A time as `--until` takes it. The cutoffs that servers choose by themselves are no whole seconds.
@@ -190,6 +199,14 @@ mod tests {
         assert_eq!(outlook(5, &[(Held, 7), (TooLate, 3)]), Outlook::Certain);
         assert_eq!(outlook(5, &[(OnBoard, 4)]), Outlook::Certain);
         assert_eq!(outlook(5, &[(OnBoard, 3), (TooLate, 4)]), Outlook::TooLate);
+    }
+
+    #[test]
+    fn members_are_not_told_to_vote_by_a_close_that_has_passed() {
+        let close_ms = 1_800_000_020_000;
+        assert!(what_to_announce(close_ms, close_ms - 1).contains("to vote by"));
+        let late = what_to_announce(close_ms, close_ms);
+        assert!(late.contains("has passed") && !late.contains("to vote by"), "{late}");
     }
 
     #[test]

@@ -63,6 +63,23 @@ async fn neither_clocks_nor_any_number_of_servers_words_prove_the_opening() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "bug 581")]
+async fn known_issue_581_a_client_stops_once_every_server_has_removed_the_round() {
+    let nodes = looking_up(|_| say(StatusCode::NOT_FOUND)).await;
+    let client = nodes.client_with(Options { clock: closing, ..untimed() });
+    let servers = client.round().server_count();
+    let has_asked_all_twice = async {
+        while nodes.asked()[..servers].iter().any(|&times| times < 2) {
+            sleep(BRIEF).await;
+        }
+    };
+    tokio::select! {
+        _ = client.opening_until(MemberId(0), sleep(Duration::from_secs(120))) => {}
+        () = has_asked_all_twice => panic!("bug 581: it goes on asking"),
+    }
+}
+
+#[tokio::test]
 async fn one_servers_proof_is_enough_whatever_the_clock_and_the_liars_say() {
     let scripts: [fn(u16) -> _; 2] = [
         |node| match node {

@@ -55,6 +55,20 @@ fn a_server_does_not_hold_back_for_a_rung() {
     assert!(net.is_sealed());
 }
 
+#[test]
+#[should_panic(expected = "bug 580")]
+fn known_issue_580_a_server_does_not_hold_back_for_a_rung_of_an_earlier_ladder() {
+    let (mut net, by_hand_ms) = (Net::well_until(C - G), C + G + 5000);
+    [0, 1].into_iter().for_each(|server| assert!(net.consent(server, [server], C + 6 * G + 1)));
+    assert!(net.consent(0, 0..5, by_hand_ms));
+    net.lead_until(C - G + 200, &HONEST);
+    net.run_until(by_hand_ms - 100, &HONEST);
+    net.lead_until(by_hand_ms + HOLD_MS, &HONEST);
+    assert!(net.is_sealed() && net.cutoff_on_board() == by_hand_ms);
+    let late_ms = net.now_ms - by_hand_ms;
+    assert!(late_ms < 5000, "bug 580: the seal came {late_ms} ms after the cutoff");
+}
+
 /// Each view that fails lengthens the next one's timeout, and the seal would then come long after the hold.
 #[test]
 fn no_leader_proposes_a_seal_that_is_held_back_and_every_node_knows_why_it_waits() {

@@ -1,0 +1,9 @@
+# Bug 581: `submit` keeps trying a round that the nodes have removed
+
+2027-01-08. Open.
+
+**What happens.** Every node answers 404. `parmix submit` says "No answer yet", and tries until a minute after the latest cutoff. Only then does it say what the servers answered. Nothing is lost,
+and `--patience` ends it sooner. `known_issue_581` shows the client asking again after every server has said 404.
+
+**Why it stays.** Stopping at T + 1 such answers would lose ballots. They are unsigned, and a restored node that has not fetched the round yet, or a proxy that is being set up, gives the same.
+A removed round needs a signed answer of its own, which is a change of the wire format.
