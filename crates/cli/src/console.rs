@@ -27,9 +27,13 @@ pub struct Args {
     /// A PEM file with its private key
     #[arg(long, value_name = "FILE", requires = "tls_certificate")]
     tls_key: Option<PathBuf>,
+    // Lets a proxy that you already run hold the certificate. Off, since the console then speaks plain HTTP, and cannot
+    // tell that anything encrypts it. Turn it on only behind such a proxy. See journal/the-console.md.
     /// A proxy serves that address, and passes the header Host on
     #[arg(long)]
     behind_proxy: bool,
+    // Gets you back in once every officer's password is lost. Off, since whoever sees the link can become an officer, and
+    // download every code. Use it for that one start. See journal/the-console.md.
     /// Print a link that makes another officer, for when none can sign in
     #[arg(long)]
     new_officer: bool,

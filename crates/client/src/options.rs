@@ -27,6 +27,8 @@ pub struct Options {
     // See journal/a-smaller-record.md.
     /// With comments apart, get the result and the record of the answers alone, and no comment.
     pub answers_only: bool,
+    // Spares the nodes' links, and works once they are gone. Empty, since only you know of a mirror. Name one for a
+    // large or an old record. See journal/a-folder-is-a-mirror.md.
     /// Addresses of copies of the record's folder, to ask for it before the nodes. They need not be trusted.
     pub mirrors: Vec<String>,
     /// A root certificate, as PEM, to trust in place of the system's.

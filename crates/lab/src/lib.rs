@@ -68,7 +68,7 @@ pub struct NodeOptions {
     #[arg(long)]
     pub no_mirror: bool,
     // Lets a test play the forks that the witness rule prevents. Off, since witnesses can then read
-    // a ballot. Use it only to show that. There is no gain to measure. See journal/forks.md.
+    // a ballot. Use it only to show that. See journal/forks.md.
     /// Play a board with more witnesses than `parmix` allows. Its nodes then run `parmix-liar`
     #[arg(long)]
     pub any_witnesses: bool,
@@ -108,7 +108,7 @@ pub struct Options {
     #[arg(long)]
     pub no_receipts: bool,
     // Keeps the evidence of a failure. Off, since the folders are large. Use it to trace a fault.
-    // There is no gain to measure. See journal/the-lab.md.
+    // See journal/the-lab.md.
     /// Leave the nodes' folders in DIR/nodes
     #[arg(long)]
     pub keep_nodes: bool,

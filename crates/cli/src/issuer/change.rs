@@ -47,6 +47,8 @@ pub struct AddArgs {
     /// The constituency in which they are to vote, if the roll has them. A list has it in the same column as the members' list
     #[arg(long, visible_alias = "to", value_name = "NAME", conflicts_with = "list")]
     constituency: Option<String>,
+    // Admits a member whose id differs from another's only in spelling. Off, since that is usually one person, who would get
+    // two votes. Use it once you have checked that they are two. See journal/bug-180-an-id-without-its-zeros.md.
     /// Add them though another member's id is the same number, as 01041 and 1041.0 are. You have checked that they are two people
     #[arg(long)]
     other_person: bool,

@@ -59,8 +59,8 @@ pub struct Args {
     #[arg(long, visible_alias = "message", value_name = "TEXT")]
     comment: Option<String>,
     // Sends a waiting ballot without its answers being typed again. Off, since they may not be what
-    // the member now means. Use it to finish a run that was cut short. There is no gain to measure.
-    // See journal/bug-09-the-earlier-answers.md.
+    // the member now means. Use it to finish a run that was cut short. See
+    // journal/bug-09-the-earlier-answers.md.
     /// Send what an earlier run has left waiting, whatever its answers were
     #[arg(long, conflicts_with_all = ["answer", "local", "comment"])]
     resend: bool,

@@ -25,8 +25,8 @@ pub struct Args {
     #[command(flatten)]
     round: NodeRound,
     // Lets the public read and search the comments on this node's page. Off, since the operator
-    // answers for what they say. Turn it on once someone has read them. There is no gain to
-    // measure. See journal/hiding-comments.md.
+    // answers for what they say. Turn it on once someone has read them. See
+    // journal/hiding-comments.md.
     /// Show comments, except those that are hidden
     #[arg(long, conflicts_with = "withhold")]
     show: bool,

@@ -33,13 +33,12 @@ pub struct Args {
     #[arg(long)]
     events: bool,
     // Lets a test move one node's clock without root. Off, since whoever writes the file moves the
-    // node's cutoff. Never use it in a real vote. There is no gain to measure. See
-    // journal/bug-56-forged-time.md.
+    // node's cutoff. Never use it in a real vote. See journal/bug-56-forged-time.md.
     /// For rehearsals: a file with the milliseconds to add to the clock
     #[arg(long, value_name = "FILE", hide = true)]
     clock_offset_file: Option<PathBuf>,
     // No failure of a round goes unnoticed. Off, since one round's failure would stop the node's
-    // others. Use it only in rehearsals. There is no gain to measure. See journal/many-rounds.md.
+    // others. Use it only in rehearsals. See journal/many-rounds.md.
     /// For rehearsals: end when a round fails, instead of starting that round again
     #[arg(long, hide = true)]
     stop_on_failure: bool,

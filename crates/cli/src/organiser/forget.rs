@@ -26,8 +26,7 @@ pub struct Args {
     /// Further files to destroy, such as your copies of the letters
     files: Vec<PathBuf>,
     // Leaves a thief nothing to find. Off, since no letter can be replaced afterwards. Use it once
-    // the round is over and the nodes can no longer say so. There is no gain to measure. See
-    // journal/five-commands.md.
+    // the round is over and the nodes can no longer say so. See journal/five-commands.md.
     /// Destroy everything, though a round may still be open. No lost letter can be replaced afterwards
     #[arg(long)]
     everything: bool,

@@ -20,6 +20,8 @@ pub struct Args {
     /// The constituency whose local question it is
     #[arg(long, value_name = "NAME")]
     constituency: Option<String>,
+    // Lets a script declare a withdrawal. Off, since it cannot be undone. Use it only where a person has confirmed the
+    // name already. See journal/the-rulebook.md.
     /// Do not ask first
     #[arg(long)]
     yes: bool,

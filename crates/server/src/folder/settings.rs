@@ -25,9 +25,9 @@ pub struct Settings {
     pub threads: Option<usize>,
     /// The memory that the node may use, in MiB. By default, what its cgroup allows, or three quarters of the machine's.
     pub memory_mib: Option<u64>,
-    /// The operator's word that the time comes from this trusted source, which the node cannot see. It is off, since the
-    /// node then asks no daemon and raises no alarm. Set it for PTP, a receiver or a container's host. See
-    /// journal/authenticated-time.md.
+    /// The operator's word that the time comes from this trusted source, which the node cannot see. With it, a node
+    /// that has no NTS can approve rounds. It is off, since the node then asks no daemon and raises no alarm. Set it for PTP,
+    /// a receiver or a container's host. See journal/authenticated-time.md.
     pub time_source: Option<String>,
     /// Where it listens.
     pub listen: Listen,

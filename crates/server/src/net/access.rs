@@ -22,7 +22,7 @@ pub struct Access {
     /// The networks that may send bundles. They never count as a flood, and their connections are kept open.
     pub bundles_from: Vec<IpNet>,
     // Lets another machine watch the node. Empty, since metrics show an attacker how well a flood
-    // works. List your monitoring host. There is no gain to measure. See journal/the-door.md.
+    // works. List your monitoring host. See journal/the-door.md.
     /// The networks that may read `/metrics`, besides this machine.
     pub metrics_from: Vec<IpNet>,
     // The limits then go by each member's address, and not by the proxy's. Empty, since whoever is
