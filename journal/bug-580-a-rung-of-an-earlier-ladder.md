@@ -1,6 +1,6 @@
 # Bug 580: a rung of an earlier ladder holds up the seal
 
-2027-01-08. Open.
+2027-01-08. In force. Open.
 
 **What happens.** A server holds back the seal while a consent of its operator's lacks a majority. It knows such a consent only by its time, which is not a rung. An extension
 by hand begins a new ladder, so an automatic consent to a later rung of the old one then looks like the operator's. No ballot is lost.

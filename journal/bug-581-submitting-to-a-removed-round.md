@@ -1,6 +1,6 @@
 # Bug 581: `submit` keeps trying a round that the nodes have removed
 
-2027-01-08. Open.
+2027-01-08. In force. Open.
 
 **What happens.** Every node answers 404. `parmix submit` says "No answer yet", and tries until a minute after the latest cutoff. Only then does it say what the servers answered. Nothing is lost,
 and `--patience` ends it sooner. `known_issue_581` shows the client asking again after every server has said 404.
