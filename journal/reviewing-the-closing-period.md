@@ -55,6 +55,6 @@ We read the differences of the simulator's outages, the judges and the checker's
 
 ## Left open
 
-- If honest servers signed a rung that never got its majority, and operators then move the base, that consent looks like one by hand. Those servers hold back the seal, until the rung or for a minute. We only read this.
-- `parmix extend` tells members to vote by a close that may have passed, if the new cutoff is less than a period ahead.
+- If honest servers signed a rung that never got its majority, and operators then move the base, that consent looks like one by hand. Those servers hold back the seal, until the rung or for a minute. We only read this. It is now [bug 580](bug-580-a-rung-of-an-earlier-ladder.md), with a test.
+- `parmix extend` tells members to vote by a close that may have passed, if the new cutoff is less than a period ahead. Since fixed: it says that the close has passed.
 - Not tried: floods of valid gossip from liars, a member who fills peers' queues with ballots that repeat each other's randomness, `latest_cutoff` as the top on real nodes, and a proxy in front.
