@@ -49,4 +49,5 @@ A lower `paper` does not refuse them, or the round could never open. With `paper
 
 A board knows only its own votes. One that is held again on a successor starts with no marks and no shortlists, and only `propose` speaks of them. A member who is revoked and added again between an abort and the rerun loses the mark, since nothing on the board links a slot of the roll to a pseudonym.
 
-**Tests.** `core/tests/register/marks.rs`, `a_withdrawal_voids_each_correction_that_may_have_the_candidate`, and nine records of the corpus. On real nodes, `a_correction_brings_back_no_candidate_who_has_withdrawn` has the three ways that bug 480's first fix missed, and the test after it has a new register.
+**Tests.** `core/tests/register/marks.rs`, `a_withdrawal_voids_each_correction_that_may_have_the_candidate`, and nine records of the corpus. On real nodes, the three tests with `brings_back_no_candidate` in their names have the three ways that bug 480's first fix missed, and a new register.
+One test first played all three ways in a row. Its backup then took a one-time key that a later proposal had used, so the nodes refused it before any board saw it.

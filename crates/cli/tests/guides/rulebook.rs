@@ -70,9 +70,8 @@ fn without_ann(plan: &str) -> String {
 
 #[test]
 fn a_correction_brings_back_no_candidate_who_has_withdrawn() {
-    let (mut federation, mut organiser) =
-        invited_vote(block("file=election.toml").parse().unwrap());
-    let (old, mut backup) = (restored(&organiser, "old"), restored(&organiser, "backup"));
+    let (federation, mut organiser) = invited_vote(block("file=election.toml").parse().unwrap());
+    let old = restored(&organiser, "old");
 
     // The withdrawal comes from an old copy of the folder, while the correction waits.
     correct(&organiser);
@@ -89,10 +88,17 @@ fn a_correction_brings_back_no_candidate_who_has_withdrawn() {
     assert!(
         propose(&mut organiser, 1, "").contains("\"Anne Smith\" is not among those who remain")
     );
+}
 
-    // Folders from a backup propose that while the nodes are down, so nothing can warn the organiser.
+#[test]
+fn a_backup_that_proposes_in_an_outage_brings_back_no_candidate_who_has_withdrawn() {
+    let (mut federation, organiser) = invited_vote(block("file=election.toml").parse().unwrap());
+    let (mut backup, plan) = (restored(&organiser, "backup"), organiser.read("round.toml"));
+    organiser.answer(0, "withdraw", "yes");
+
+    // Nothing can warn the organiser, so only the board can stop this proposal.
     federation.nodes[1..4].fill_with(|| None);
-    backup.write("round.toml", &organiser.read("round.toml"));
+    backup.write("round.toml", &plan.replace("\"Ann\"", "\"Anne Smith\""));
     propose(&mut backup, 0, "");
     federation.bodies[0].expect(0, &approval(&backup));
     resume(&mut federation);
