@@ -70,6 +70,9 @@ test-release: release bins need-python need-debhelper
 	scripts/check-release.sh $(TARGET)/release/parmix $(TARGET)/debug/parmix-liar
 	scripts/test-package.sh $(TARGET)/release/parmix
 
+# Property tests try the same cases in every run. Another PROPTEST_RNG_SEED tries others, and so does cargo without make.
+export PROPTEST_RNG_SEED ?= 1
+
 # .config/nextest.toml says which tests are in each profile.
 NEXTEST := cargo nextest run --workspace --locked --profile
 built-tests: need-rust

@@ -11,10 +11,7 @@ fn a_secret_is_destroyed_only_for_the_whole_record_and_a_damaged_one_is_fetched_
     let mut organiser = federation.new_round("apart");
     write_plan(&organiser, toml::toml! { comments = "apart" });
     propose_from(&mut organiser);
-    // Too few servers verify the record for the board to retire the key.
-    for body in &federation.bodies[1..3] {
-        body.expect(0, "sed -i 's/verify = true/verify = false/' node/node.toml");
-    }
+    federation.keep_keys_from_retiring();
     federation.approve(&organiser, 0..5);
     federation.members(&organiser, 0..5)[0].follow("vote");
     federation.skip_an_hour();

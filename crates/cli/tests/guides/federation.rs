@@ -146,6 +146,13 @@ impl Federation {
         (0..letters.lines().count() - 1).map(member).collect()
     }
 
+    /// In rounds that are approved after this, too few servers verify the record for the board to retire the key.
+    pub fn keep_keys_from_retiring(&self) {
+        for body in &self.bodies[1..3] {
+            body.expect(0, "sed -i 's/verify = true/verify = false/' node/node.toml");
+        }
+    }
+
     /// Moves every node's clock, so that a round which closes in an hour need not race against the test.
     pub fn skip_an_hour(&self) {
         self.skip_minutes(60);

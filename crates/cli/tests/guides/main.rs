@@ -49,7 +49,8 @@ fn the_guides_lead_through_two_votes_in_a_row_with_a_typo_a_lost_machine_and_an_
     let mistaken = federation.bodies[0].expect(0, "ls node/rounds/*/secrets/round.secret");
     federation.replace(&mut organiser, "in 0s", "in 20m");
     assert!(federation.bodies[0].answer(4, "approve", "no").contains("any 2 of the 4 servers"));
-    federation.approve(&organiser, 0..5);
+    // Only a body that approves the correction before it starts removes the mistaken round.
+    federation.approve(&organiser, [0, 4, 1, 2, 3]);
     for body in &federation.bodies {
         body.expect(
             0,
@@ -264,13 +265,18 @@ fn missing_approvals_are_excused_until_an_hour_before_they_are_due() {
 fn a_node_that_missed_a_round_does_not_offer_it_as_a_proposal_once_it_is_over() {
     let mut federation = Federation::set_up();
     let organiser = federation.propose("missed", "in 0s", "in 1h");
+    // A node removes the proposal within seconds of the key's retirement, and an abort retires the key at once.
+    federation.keep_keys_from_retiring();
     federation.approve(&organiser, 0..4);
-    federation.members(&organiser, 0..4);
+    federation.members(&organiser, 0..4)[0].follow("vote");
     federation.skip_an_hour();
     let late = &mut federation.bodies[4];
     late.set("ROUND", organiser.get("ROUND"));
-    late.wait_for("parmix rounds node | grep 'aborted: remove it'");
+    late.wait_for("parmix rounds node | grep 'ended: remove it'");
     late.wait_for("(echo no | parmix approve node 2>&1 || true) | grep 'THIS ROUND IS OVER'");
+    for body in &federation.bodies {
+        body.expect(0, "test ! -e node/rounds/$ROUND/key-retired");
+    }
 }
 
 #[test]
