@@ -6,13 +6,19 @@ from rig import promise, until
 from rig.cluster import Cluster
 
 with Cluster() as cluster:
-    round, links = cluster.open_round("vote", more='comment_bytes = 140\ncomments = "apart"')
-    left = cluster.names[:3]
-    for name in left:
-        until(f"{name} to open the round", lambda: cluster.status(name, "vote").get("phase") == "intake")
+    cluster.new("vote", more='comment_bytes = 140\ncomments = "apart"')
+    round = cluster.propose("vote")
+    left, late = cluster.names[:3], cluster.names[2]
+    # One of those that are left has not begun the round when the board stops.
+    cluster.approve(round, [late])
+    cluster.stop(late)
+    cluster.approve(round, list(cluster.running))
+    cluster.invite("vote")
     for name in cluster.names[3:]:
         cluster.stop(name)
+    cluster.start(late)
     for name in left:
+        until(f"{name} to say that the board has stopped", lambda: cluster.status(name, "vote").get("stalled"))
         cluster.ok("give-up", name, "--round", round, "--reason", "Two machines burnt.")
 
     def standstill(name):
