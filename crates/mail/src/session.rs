@@ -128,8 +128,9 @@ impl Session {
         // A server that will not relay for this sender still takes addresses of its own domain.
         let lower_case = why.to_lowercase();
         let says = |word| lower_case.split(' ').any(|said| said == word);
-        // 5.1.1 is "no such mailbox" (RFC 3463), which Postfix may word as "unknown in relay recipient table".
-        let is_of_relaying = (says("relay") || says("relaying")) && !says("5.1.1");
+        // X.1.1 is "no such mailbox" (RFC 3463), which Postfix may word as "unknown in relay recipient table".
+        let is_of_relaying =
+            (says("relay") || says("relaying")) && !(says("5.1.1") || says("4.1.1"));
         // 421 closes the connection, and 530 asks the sender to sign in.
         if is_of_relaying || matches!(error.status().map(u16::from), None | Some(421 | 530)) {
             return Err(error);

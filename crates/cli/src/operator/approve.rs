@@ -171,6 +171,9 @@ fn check_vote(
     for item in folder.items()?.into_iter().filter(|item| item.digest() != id) {
         placed.extend(item.proposal().and_then(|it| it.terms.on).map(|place| (item, place)));
     }
+    let is_shared = |place: &OnRegister| {
+        placed.iter().any(|(_, it)| it.register == place.register && it.vote != on.vote)
+    };
     let own_standing = standing(proposed)?;
     refuse_if_void(id, own_standing)?;
     if !matches!(own_standing, None | Some(Standing::Proposed)) {
@@ -179,6 +182,11 @@ fn check_vote(
             let was_left = place.vote == on.vote && place.register != on.register;
             if was_left && standing(other)? == Some(Standing::Withdrawn) {
                 left.to_remove.push(other.clone());
+            } else if was_left && never_started(folder, other, place)? {
+                left.to_remove.push(other.clone());
+                if !is_shared(place) {
+                    left.to_remove.push((*folder.register(place.register)).clone());
+                }
             }
         }
         return Ok(left);
@@ -226,13 +234,23 @@ fn check_vote(
             continue;
         }
         left.to_remove.push(other.clone());
-        let is_shared =
-            placed.iter().any(|(_, it)| it.register == place.register && it.vote != on.vote);
-        if standing.is_none() && !is_shared {
+        if standing.is_none() && !is_shared(place) {
             left.to_remove.push((*register).clone());
         }
     }
     Ok(left)
+}
+
+/// Whether this node still holds a proposal whose board, as the servers say, never started.
+fn never_started(folder: &Folder, item: &ItemFolder, on: &OnRegister) -> Result<bool> {
+    let register = folder.register(on.register);
+    if item.state() == RoundState::Removed
+        || matches!(register.state(), RoundState::Fetching | RoundState::Removed)
+        || folder.round(RoundId(item.digest())).has_begun()
+    {
+        return Ok(false);
+    }
+    Ok(Board::of(&register.read()?.into())?.standing(item.digest())? == Said::NotStarted)
 }
 
 /// What the manifest does not show.

@@ -395,3 +395,18 @@ fn a_round_that_was_aborted_before_it_had_a_key_is_not_waited_for() {
     organiser.expect(5, "parmix status --watch");
     assert!(organiser.expect(5, "parmix invite").contains("was aborted"));
 }
+
+#[test]
+fn a_latecomer_to_a_new_register_removes_the_round_that_never_started() {
+    let mut federation = Federation::set_up();
+    let mut organiser = new_vote(&federation, "vote", toml::Table::new());
+    propose(&mut organiser, 0, "");
+    let old = organiser.get("ROUND").to_owned();
+    federation.approve(&organiser, [3]);
+    replace_member(&organiser, "3", "eve");
+    assert!(propose(&mut organiser, 0, "").contains("It takes a new register"));
+    federation.approve(&organiser, [0, 1, 2, 4]);
+    federation.bodies[..3].iter().for_each(|body| body.wait_for(r#"curl -f "$AT/v1/key""#));
+    federation.approve(&organiser, [3]);
+    federation.bodies[3].wait_for(&format!("test ! -e node/rounds/{old}/secrets/round.secret"));
+}

@@ -313,3 +313,11 @@ fn a_hundred_thousand_mails() {
     println!("The server took {} mails in {:.0?}.", summary.sent, start.elapsed());
     assert_eq!(exim.log().matches(" <= ").count(), 100_000);
 }
+
+#[test]
+fn a_mailbox_that_a_relay_does_not_know_for_now_stops_no_run() {
+    let exim = Exim::start(&[]);
+    let letters = [letter("softly-unlisted@members.test", "Bo"), letter("li@members.test", "Li")];
+    let summary = send(&exim, &mailer(&settings(&exim)), letters, drop).0.unwrap();
+    assert_eq!(summary, Summary { sent: 1, deferred: 1, ..Summary::default() });
+}

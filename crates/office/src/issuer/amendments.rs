@@ -38,6 +38,17 @@ struct Amended {
     added: Option<String>,
 }
 
+impl Amended {
+    /// Whether this is a later word than the `cell` that the list has now.
+    fn outranks(&self, cell: &str) -> bool {
+        if !is_blank(cell) {
+            return cell.trim() == self.listed;
+        }
+        // To empty a cell is to mend it. But a member who was added by command needs no row in the list.
+        is_blank(&self.listed) || self.added.is_some()
+    }
+}
+
 impl Amendment {
     /// The cells that are on file, of a member whose row in the list has these.
     pub fn of_row<'a>(
@@ -46,9 +57,7 @@ impl Amendment {
         cells: impl Iterator<Item = &'a str>,
     ) -> Vec<&'a str> {
         let on_file = |(heading, cell): (&String, &'a str)| match self.0.get(&normalised(heading)) {
-            Some(amended) if is_blank(cell) || cell.trim() == amended.listed => {
-                amended.cell.as_str()
-            }
+            Some(amended) if amended.outranks(cell) => amended.cell.as_str(),
             _ => cell,
         };
         headings.iter().zip(cells).map(on_file).collect()
@@ -104,4 +113,19 @@ impl Amendments {
         let heading = list.table().headings().get(list.id_column()).map_or("", String::as_str);
         List::chunk(list.table().amended(cells_of), heading, list.first_row())
     }
+}
+
+#[test]
+fn a_cell_that_the_list_has_emptied_stays_empty() {
+    let headings = ["email".to_owned()];
+    let listed = |cell: &str| Cells::from([(normalised("email"), cell.to_owned())]);
+    let mut amendment = Amendment::default();
+    amendment.set("email", "desk@members.test", &listed("old@members.test"));
+    assert_eq!(
+        amendment.of_row(&headings, ["old@members.test"].into_iter()),
+        ["desk@members.test"]
+    );
+    assert_eq!(amendment.of_row(&headings, [""].into_iter()), [""]);
+    amendment.set("email", "later@members.test", &listed(""));
+    assert_eq!(amendment.of_row(&headings, [""].into_iter()), ["later@members.test"]);
 }
