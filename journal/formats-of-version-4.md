@@ -3,7 +3,7 @@
 2027-01-08. In force. Decided on paper: none of it has run, and no figure here is measured. [the-early-seal](the-early-seal.md) replaces what it says of batches.
 
 **The problem.** Registers, the early seal, static records and the rulebook all change formats, and are to be built side by side in one protocol version. A record of version 3 must stay a special case for one verifier.
-The result was a draft that stood apart from the specification. Most of it is now [registers](../docs/spec-registers.md) and [mirrors](../docs/spec-mirrors.md), and [one format](../docs/spec-next.md) is not built.
+The result was a draft that stood apart from the specification. Most of it is now [registers](../docs/spec-registers.md) and [mirrors](../docs/spec-mirrors.md), and [one format](several-votes.md) is in no release.
 
 | question | options | chosen, and why |
 |---|---|---|
