@@ -35,7 +35,7 @@ The three tests that need every browser served now run with no other Rust test b
 
 **No blob was lost.** Two tests of the remix found nothing to remix. They need a blob of the liars that only one honest server has fetched.
 In these runs the mix took 16 and 21 s, the liars had only 5 and 4 of the 32 accepted shuffles, and the emptied server found all its blobs again.
-The eight tests that need a loss now run alone too. That makes it less likely, we suppose, and does not rule it out. The cure would be a lab that decides who gets a blob.
+The eight tests that need a loss now run alone too. At a load of 30 to 230, they and the hall passed 36 times in 36, which does not rule it out. The cure would be a lab that decides who gets a blob.
 
 We also took the 45 real seconds out of the guides' first vote, and fixed the seed of the property tests under `make`. Neither was seen to fail.
 
