@@ -26,9 +26,9 @@ The test now waits until each attacker has been answered five times, and each me
 **A node tidied away what the test was waiting for.** A witness that missed a round must warn that it is over. But it also removes that proposal within seconds of the key's retirement,
 and an abort retires the key at once. The test's round now ends with a result that too few servers verify, so its key stays.
 
-**A correction started before the last body had approved it.** The guides' test demands that `approve` removes the mistaken round. A latecomer does that only if the old board has withdrawn it,
+**A correction started before the last body had approved it.** The guides' test demands that `approve` removes the mistaken round. A latecomer did that only if the old board had withdrawn it,
 and this one's board had never started. The two bodies that had approved the mistake now approve the correction first.
-The fault in `approve` remains: such a latecomer keeps the old round, until its operator runs `parmix retire --round ID --remove --unfinished`.
+That was a fault in `approve`, which has since been mended, with a test of its own.
 
 **One thread played a hall of 500 browsers.** It fell behind, the pages tried again, and each member made 112 connections. The nodes used 9 s of CPU in all, and the lab called the run void.
 The three tests that need every browser served now run with no other Rust test beside them.

@@ -49,7 +49,7 @@ fn the_guides_lead_through_two_votes_in_a_row_with_a_typo_a_lost_machine_and_an_
     let mistaken = federation.bodies[0].expect(0, "ls node/rounds/*/secrets/round.secret");
     federation.replace(&mut organiser, "in 0s", "in 20m");
     assert!(federation.bodies[0].answer(4, "approve", "no").contains("any 2 of the 4 servers"));
-    // Only a body that approves the correction before it starts removes the mistaken round.
+    // Those who approved the mistake come first. `corrections` has the case of a latecomer.
     federation.approve(&organiser, [0, 4, 1, 2, 3]);
     for body in &federation.bodies {
         body.expect(
