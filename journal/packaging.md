@@ -31,3 +31,16 @@ was made, since it lacked the guide's `status --until ready`; `submit` does not 
 `make test` only packs the release build twice and looks inside, which takes about 20 s.
 
 **Left out.** A signature and an apt repository, which need someone to hold a key for the project. Packages for ARM, which build on ARM but are untried.
+
+## For release 0.4.0
+
+**The time units now run as they ship.** The script had started `chronyd` by hand, as root. But the unit that asks chrony has one capability, just so that it can reach the socket of a
+chrony that is *not* root. So the clean Debian now runs Debian's own service, with a drop-in that keeps it from setting the host's clock. The units worked at once. The first run failed all the same, and rightly:
+it approved a round two seconds after the package had restarted chrony, and `approve` refused. A node that starts in those seconds shows the alarm until it asks again, a minute later.
+The log also showed that the package started the node first and chrony second, so an upgraded node could have found chrony still on plain NTP. chrony now goes first.
+
+**An upgrade is a part of `make check-dist`.** Before, only a stub had played the old program. Now 0.3.0 is installed beside `systemd-timesyncd`, as its users have it, and opens a vote. The new package is refused during
+that vote, which then ends. The upgrade brings chrony. The old round's result and record are fetched again from the upgraded nodes, its three receipts verify, its backup opens, and the same nodes hold a new vote.
+Both failures on the way were the script's: it guessed a round's address from its id, and its Debian lacked `systemd-sysv`, without which Debian starts no service that it installs.
+
+**Not tried:** a reboot, which is when the service waits for chrony; ntpsec under systemd; and the public NTS servers.
