@@ -10,7 +10,7 @@ Five of 22,498 receipts took over 1.5 s. They came 1.4 and 2.6 s after the cutof
 
 **The cause,** as traced in the simulation. Such a ballot can reach a liar before the cutoff, and the honest servers only after it, so that none accepts it. Promise 7 does not cover it.
 The liar hands it to one honest node just before C + δ. Echoes bring it to the others in time to vote for it, but too late to propose it. So it waits for that one node's turn to lead.
-After C + δ a leader also proposes first, in a block of their own, the ballots that voters surely have ([the drain](../docs/spec.md#313-the-drain)). The others wait for its next turn, a whole rotation later.
+After C + δ a leader also proposes first, in a block of their own, the ballots that voters surely have ([the drain](../docs/spec.md#313-the-close-and-the-cutoff)). The others wait for its next turn, a whole rotation later.
 In the traced run, one node's two turns came 1.5 and 2.5 s after the cutoff, and each carried one ballot. That fits the real run, whose views were not recorded.
 
 Two things add to it. Liars who tell half the nodes that they have drained make honest leaders propose the seal too early. In two real runs that were traced, that cost two views of 0.2 s each.

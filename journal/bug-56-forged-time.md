@@ -7,7 +7,7 @@
 **The cause.** No node compared its time of day with anything but other times of day.
 
 **The fix.** A node watches its time of day against the raw monotonic clock, which NTP can neither step nor slew, and keeps what it has seen across restarts. Small steps add up.
-[Section 3.13](../docs/spec.md#313-the-drain) has the rules.
+[Section 3.13](../docs/spec.md#313-the-close-and-the-cutoff) has the rules.
 
 - It logs a jump either way. Status shows one ahead, and it and `preflight` warn if the time is not authenticated.
 - A jump ahead is cause for an extension once the clock is in the last minute, until the members have their time back.

@@ -7,7 +7,7 @@ at full size, 473 when one server was killed 0.9 s before the cutoff, and up to 
 each. Voters waited up to half a view for their clock to reach a forger's early seal, which stopped all receipts just before the cutoff.
 And a server whose clock was fast kept a ballot for 10 s, waiting for a seal that was not coming.
 
-The rules are in [the specification](../docs/spec.md#313-the-drain). The choices below were made by argument: only the chosen
+The rules are in [the specification](../docs/spec.md#313-the-close-and-the-cutoff). The choices below were made by argument: only the chosen
 options were built. [An independent review](review-of-intake-and-keys.md) then found two holes in them, and mended both.
 
 ## Choices
