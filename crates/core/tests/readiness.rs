@@ -94,7 +94,8 @@ fn a_node_that_wakes_from_a_pause_is_not_ready_until_old_news_has_aged() {
     assert!(beat_and_ask(now));
 
     now.uptime += Duration::from_millis(BOARD_STALLED_MS + 1);
-    assert!(!node.core.health(true, now).is_ready(), "it is asked before its first heartbeat");
+    let health = node.core.health(true, now);
+    assert!(health.has_just_woken && !health.is_ready(), "it is asked before its first heartbeat");
     for _ in 0..=BOARD_STALLED_MS / HEARTBEAT_MS {
         assert!(!beat_and_ask(now));
         now.steady += Duration::from_millis(HEARTBEAT_MS);

@@ -1,6 +1,6 @@
 use parmix_conformance::{Attempt, Play};
 use parmix_crypto::{BatchId, ServerId, Step, hazmat};
-use parmix_protocol::{Evidence, Invalid, Offer, Stage, Statement, Task};
+use parmix_protocol::{Entry, Evidence, Invalid, Offer, Stage, Statement, Task};
 
 use crate::{judge, progress, small, stage};
 
@@ -222,10 +222,18 @@ fn a_true_endorsement_that_was_judged_before_lets_no_other_pass() {
     let mut play = mixed_until(6);
     let output = play.output(0, 0);
     play.offer(&output, 0);
+    // One state judges them all, since it is the state that remembers.
+    let state = play.state();
+    let judge = |server, statement| {
+        let entry = Entry::parse(play.round(), play.says(server, statement)).unwrap();
+        let mut draft = state.draft();
+        draft.begin_block(play.now_ms);
+        draft.apply(&entry)
+    };
     for _ in 0..2 {
-        assert_eq!(judge(&play, 2, output.vouch(2)), Ok(()));
-        assert_eq!(judge(&play, 2, output.vouch(1)), Err(Invalid::FalseEndorsement));
-        assert_eq!(judge(&play, 1, output.vouch(2)), Err(Invalid::FalseEndorsement));
+        assert_eq!(judge(2, output.vouch(2)), Ok(()));
+        assert_eq!(judge(2, output.vouch(1)), Err(Invalid::FalseEndorsement));
+        assert_eq!(judge(1, output.vouch(2)), Err(Invalid::FalseEndorsement));
     }
 }
 
