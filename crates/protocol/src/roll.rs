@@ -86,14 +86,25 @@ impl Roll {
         issuer: IssuerId,
         member: MemberId,
     ) -> Result<Option<VerifyingKey>, StoreError> {
-        let position = u64::from(issuer.0) * u64::from(self.members) + u64::from(member.0);
-        let offset = position * KEY_LEN as u64;
-        if member.0 >= self.members || offset >= self.len {
-            return Ok(None);
-        }
+        let Some(offset) = self.offset(issuer, member) else { return Ok(None) };
         let mut key = [0; KEY_LEN];
         self.store.read(offset, &mut key)?;
         Ok(Some(VerifyingKey(key)))
+    }
+
+    /// Asks for all these members' keys at once. A disk finds many together several times as fast as one after another.
+    pub fn prefetch(&self, members: impl IntoIterator<Item = MemberId>) {
+        for member in members {
+            for offset in (0..).map_while(|issuer| self.offset(IssuerId(issuer), member)) {
+                self.store.prefetch(offset);
+            }
+        }
+    }
+
+    fn offset(&self, issuer: IssuerId, member: MemberId) -> Option<u64> {
+        let position = u64::from(issuer.0) * u64::from(self.members) + u64::from(member.0);
+        let offset = position * KEY_LEN as u64;
+        (member.0 < self.members && offset < self.len).then_some(offset)
     }
 
     /// Whether its store still works. One that has failed once fails every read from then on.

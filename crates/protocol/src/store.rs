@@ -64,6 +64,9 @@ pub trait RollStore: Send + Sync {
 
     /// Fills `bytes` from `offset` on. The caller stays within the length.
     fn read(&self, offset: u64, bytes: &mut [u8]) -> Result<(), StoreError>;
+
+    /// Says that the key at `offset` will soon be read. It does not wait for the key.
+    fn prefetch(&self, _offset: u64) {}
 }
 
 impl<T: AsRef<[u8]> + Send + Sync> RollStore for T {

@@ -118,4 +118,13 @@ impl RollStore for DiskRoll {
         }
         Ok(())
     }
+
+    /// This reads just the one page. A plain read beside cached pages makes Linux read ahead, too.
+    #[cfg(target_os = "linux")]
+    fn prefetch(&self, offset: u64) {
+        use rustix::fs::{Advice, fadvise};
+        let (start, len) = (offset - offset % PAGE_BYTES, std::num::NonZero::new(PAGE_BYTES));
+        // If the file has failed, the read that follows says so.
+        let _ = fadvise(&self.file.file, start, len, Advice::WillNeed);
+    }
 }

@@ -67,6 +67,7 @@ impl Ledger {
         let (mut unchecked, mut rest): (Vec<_>, Vec<_>) = (submissions.iter().copied())
             .zip(&mut admissions)
             .partition(|(submission, _)| self.needs_check(submission));
+        self.roll.prefetch(unchecked.iter().map(|(submission, _)| submission.member()));
 
         let parts = unchecked.len().div_ceil(MAX_CHECKED_TOGETHER).max(1);
         let part_len = unchecked.len().div_ceil(parts).max(1);

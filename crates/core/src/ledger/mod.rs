@@ -197,14 +197,21 @@ impl Ledger {
                 unknown.push(entry);
             }
         }
-        let forged = Entry::first_forged(&unknown, &self.roll, &after);
-        let (position, why) = match forged {
+        let (position, why) = match self.first_forged(&unknown, &after) {
             None => return Ok(()),
             Some((_, Invalid::Store(error))) => return Err(error.into()),
             Some(forged) => forged,
         };
         let (height, index) = (block.header().height, indices.get(position).copied().unwrap_or(0));
         Err(BadBlock::Entry { height, index, signer: None, why })
+    }
+
+    /// The ledger prefetches keys and the verifier does not, so that a node's own verifier cannot fill the disk's queue
+    /// while members wait.
+    fn first_forged(&self, entries: &[&Entry], board: &Progress) -> Option<(usize, Invalid)> {
+        let submissions = entries.iter().filter_map(|entry| entry.submission());
+        self.roll.prefetch(submissions.map(Submission::member));
+        Entry::first_forged(entries, &self.roll, board)
     }
 
     /// The ciphertexts that the coin assigned to a batch.

@@ -122,6 +122,7 @@ impl Ledger {
         let (progress, mut seen) = (self.state.read().progress().clone(), HashSet::new());
         let all = unchecked.map(|unchecked| &unchecked.submission);
         let distinct = Vec::from_iter(all.filter(|submission| seen.insert(submission.digest())));
+        self.roll.prefetch(distinct.iter().map(|submission| submission.member()));
         let parts = distinct.par_chunks(Submission::CHECKED_TOGETHER);
         parts.all(|part| Submission::are_authentic(part, &self.roll, &progress))
     }

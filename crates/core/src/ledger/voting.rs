@@ -95,8 +95,7 @@ impl Ledger {
             };
             entries.iter().filter(|entry| !seen(entry)).collect()
         };
-        let forged = Entry::first_forged(&unseen, &self.roll, &after);
-        if let Some((_, error)) = forged {
+        if let Some((_, error)) = self.first_forged(&unseen, &after) {
             tracing::warn!(%error, "refusing a proposed block");
             return Err(Verdict::Reject);
         }

@@ -56,6 +56,33 @@ fn servers_that_lack_words_consent_after_two_seconds_and_the_same_trouble_counts
     assert!(net.run_to_seal(&ALL) == 0 && net.now_ms < FIRST_RUNG + 200);
 }
 
+/// The ports take every ballot and report no trouble, and blocks keep coming. They only hold too few ballots, as when
+/// every node waits for its disk.
+#[test]
+fn a_board_that_is_slower_than_the_members_extends_until_it_has_every_timely_ballot() {
+    let mut net = Net::well_until(CLOSE - 100);
+    let ballots = Vec::from_iter((0..20).map(|member| net.ballot(member, 0)));
+    for server in 0..6 {
+        let admit = |ballot| net.node(server).admit(ballot, net.now_ms);
+        assert!(ballots.iter().all(|ballot| admit(ballot) == Admission::Accepted));
+    }
+    for ballot in &ballots {
+        net.run_until(net.now_ms + 2000, &ALL);
+        // Before the cutoff, the liars' empty block is no seal.
+        assert!(net.now_ms < net.cutoff_on_board() || !net.liars_can_seal());
+        let mut entries = net.node(0).propose(net.now_ms).entries;
+        entries.retain(|entry| ballots.iter().all(|ballot| ballot.bytes() != entry));
+        entries.push(ballot.bytes().clone());
+        let block = net.block(net.now_ms, entries);
+        if net.approvals(&HONEST, &block) == HONEST.len() {
+            net.finalize(block);
+        }
+    }
+    assert!(net.cutoff_on_board() > FIRST_RUNG);
+    net.run_to_seal(&ALL);
+    assert!(ballots.iter().all(|ballot| net.is_input(ballot)));
+}
+
 #[test]
 fn trouble_at_five_servers_moves_nothing_since_four_words_suffice() {
     let mut net = Net::well_until(MIDDLE - 1);
