@@ -94,6 +94,11 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [stand-ins-from-the-far-side](stand-ins-from-the-far-side.md): a fixed order of stand-ins shares out failed neighbours' seats; late batches spare slow servers; fewer relays; the lab's browsers wait for the opening
 - [players-and-a-judge](players-and-a-judge.md): clients on several machines, and the judge's memory
 - [version-3-on-separate-machines](version-3-on-separate-machines.md): version 3 on separate machines
+- [decryption-after-three-losses](decryption-after-three-losses.md): why the survivors' work cannot follow their speed
+- [second-copies-in-a-rush](second-copies-in-a-rush.md): slow receipts during a catch-up came from relays, which now have a ration
+- [several-votes](several-votes.md): a slot for each vote and one link for all; built, unreviewed, and kept as a patch
+- [three-runs-on-separate-machines](three-runs-on-separate-machines.md): the large rounds again, on new seeds
+- [what-a-correction-inherits](what-a-correction-inherits.md): withdrawals and marks for paper, as rules of the board
 
 ## Trade-offs, measured
 
@@ -174,6 +179,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [the-main-job-with-a-closing-period](the-main-job-with-a-closing-period.md): 200,000 with crashes and liars, and a meeting, in turn with 0.3.0
 - [tests-of-the-closing-period](tests-of-the-closing-period.md): each test of the drain, and its successor
 - [tests-that-the-merge-broke](tests-that-the-merge-broke.md): four tests that failed once registers and the faster mix met
+- [tests-that-failed-by-chance](tests-that-failed-by-chance.md): five causes, found by repeating the Rust suites on a crowded host
 
 ## Independent checks
 
@@ -214,6 +220,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [review-of-the-office](review-of-the-office.md): 30,000 elections counted three ways, and what else held and broke
 - [review-of-the-console](review-of-the-console.md): the straight way held, and second visits to a screen did not
 - [review-of-checkpoints-and-laggards](review-of-checkpoints-and-laggards.md): 108 rounds with spoilt checkpoints, power cuts, lagging nodes and full disks, and a reading of the changed tests
+- [reviewing-what-a-correction-inherits](reviewing-what-a-correction-inherits.md): marks held through a restart and a move, but not through a revocation and an addition
 
 ## Bugs
 
@@ -465,4 +472,9 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [511](bug-511-a-replaced-code-that-nobody-could-send.md), fixed: in a vote by post, a replaced code could not be sent
 - [512](bug-512-the-question-form-changed-the-rules.md), fixed: the console's form gave a question rules that nobody chose
 - [513](bug-513-the-projector-ignored-the-room.md), fixed: the projector kept an outcome that votes in the room had overturned
-- [460](bug-460-a-roll-outside-the-cache.md), open: under a hard limit of 2 GiB, intake slows and timely ballots miss the cutoff
+- [460](bug-460-a-roll-outside-the-cache.md), fixed: under a hard limit of 2 GiB, intake slows and timely ballots miss the cutoff
+- [540](bug-540-paper-and-a-correction.md), fixed: after a correction, a member with a paper could vote online too
+- [541](bug-541-an-emptied-address-came-back.md), fixed: a code could go to an address that the list had dropped; with 542 and 543
+- [565](bug-565-the-projector-kept-an-old-outcome.md), fixed: a recount between two requests left "Carried" on the screen
+- [580](bug-580-a-rung-of-an-earlier-ladder.md), fixed: a rung of an earlier ladder holds up the seal
+- [581](bug-581-submitting-to-a-removed-round.md), fixed: `submit` keeps trying a round that the nodes have removed
