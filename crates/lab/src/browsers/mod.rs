@@ -22,7 +22,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use parmix_protocol::Round;
 use rayon::prelude::*;
 use serde::Serialize;
@@ -135,7 +135,9 @@ impl Browsers<'_> {
                 *next_poll = Instant::now() + CUT_POLL;
                 let cuts = self.cluster.map(Cluster::client_cuts).unwrap_or_default();
                 for worker in workers.iter_mut() {
-                    ensure!(!worker.process.has_ended(), "a process of the browsers has died");
+                    if let Some(how) = worker.process.ending() {
+                        bail!("a process of the browsers {how}");
+                    }
                     if cuts != *told {
                         worker.tell(&cuts)?;
                     }

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use rustix::process::{Pid, Signal, WaitId, WaitIdOptions};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, WaitIdStatus};
 
 /// What a process has used.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -136,7 +136,19 @@ impl Process {
 
     /// Whether the process has ended.
     pub fn has_ended(&self) -> bool {
-        self.changed(WaitIdOptions::NOHANG)
+        self.ending().is_some()
+    }
+
+    /// How the process has ended, if it has, as the rest of a sentence about it.
+    pub fn ending(&self) -> Option<String> {
+        let status = self.changed(WaitIdOptions::NOHANG)?;
+        Some(match status.terminating_signal() {
+            Some(signal) if signal == Signal::KILL.as_raw() => {
+                "was killed by signal 9; see in `dmesg` whether the host ran out of memory".into()
+            }
+            Some(signal) => format!("was killed by signal {signal}"),
+            None => format!("ended with exit code {}", status.exit_status()?),
+        })
     }
 
     /// What it has used so far. Once it has ended, its memory is no longer known.
@@ -156,10 +168,9 @@ impl Process {
         status
     }
 
-    fn changed(&self, how: WaitIdOptions) -> bool {
+    fn changed(&self, how: WaitIdOptions) -> Option<WaitIdStatus> {
         let how = how | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
-        let status = rustix::process::waitid(WaitId::Pid(Pid::from_child(&self.child)), how);
-        matches!(status, Ok(Some(_)))
+        rustix::process::waitid(WaitId::Pid(Pid::from_child(&self.child)), how).ok()?
     }
 }
 
@@ -189,21 +200,37 @@ fn die_with_starting_thread(command: &mut Command) {
     unsafe { command.pre_exec(ask) };
 }
 
-#[cfg(all(test, target_os = "linux"))]
+#[cfg(test)]
+#[cfg(target_os = "linux")]
 mod tests {
     use super::*;
 
+    fn shell(script: &str) -> Process {
+        let mut command = Command::new("sh");
+        command.args(["-c", script]);
+        Process::start(command, |_| ()).unwrap()
+    }
+
+    #[test]
+    fn an_ending_names_the_exit_code_or_the_signal() {
+        let ending = |script| {
+            let process = shell(script);
+            process.changed(WaitIdOptions::empty());
+            process.ending().unwrap()
+        };
+        assert_eq!(shell("exec sleep 600").ending(), None);
+        assert_eq!(ending("exit 3"), "ended with exit code 3");
+        assert_eq!(ending("kill -TERM $$"), "was killed by signal 15");
+        assert!(ending("kill -KILL $$").contains("out of memory"));
+    }
+
     #[test]
     fn a_signal_to_a_process_group_ends_no_pause() {
-        let shell = |script| {
-            let mut command = Command::new("sh");
-            command.args(["-c", script]);
-            Process::start(command, |_| ()).unwrap()
-        };
         let paused = shell("exec sleep 600");
         paused.set_stopped(true);
         paused.wait_until_stopped();
         shell("kill -CONT 0").changed(WaitIdOptions::empty());
-        assert!(paused.changed(WaitIdOptions::STOPPED | WaitIdOptions::NOHANG), "it runs again");
+        let stop = paused.changed(WaitIdOptions::STOPPED | WaitIdOptions::NOHANG);
+        assert!(stop.is_some(), "it runs again");
     }
 }
