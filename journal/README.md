@@ -221,6 +221,8 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [review-of-the-console](review-of-the-console.md): the straight way held, and second visits to a screen did not
 - [review-of-checkpoints-and-laggards](review-of-checkpoints-and-laggards.md): 108 rounds with spoilt checkpoints, power cuts, lagging nodes and full disks, and a reading of the changed tests
 - [reviewing-what-a-correction-inherits](reviewing-what-a-correction-inherits.md): marks held through a restart and a move, but not through a revocation and an addition
+- [checking-0-4-0](checking-0-4-0.md): a partial outside check of 24 rounds, and two earlier findings traced
+- [promises-of-0-4-0](promises-of-0-4-0.md): what users gain and lose in the promises of 0.4.0
 
 ## Bugs
 
