@@ -5,7 +5,7 @@ use parmix_core::{
     closing::{Ladder, timers::PATIENCE},
     ledger::Admission,
 };
-use parmix_protocol::manifest::Times;
+use parmix_protocol::{chain::Proposal, manifest::Times};
 
 use crate::net::{ALL, ALLOWANCE, C, CLOSE, G, HONEST, LIARS, MIDDLE, Net, TOP};
 
@@ -70,10 +70,10 @@ fn a_board_that_is_slower_than_the_members_extends_until_it_has_every_timely_bal
         net.run_until(net.now_ms + 2000, &ALL);
         // Before the cutoff, the liars' empty block is no seal.
         assert!(net.now_ms < net.cutoff_on_board() || !net.liars_can_seal());
-        let mut entries = net.node(0).propose(net.now_ms).entries;
+        let Proposal { time_ms, mut entries, .. } = net.node(0).propose(net.now_ms);
         entries.retain(|entry| ballots.iter().all(|ballot| ballot.bytes() != entry));
         entries.push(ballot.bytes().clone());
-        let block = net.block(net.now_ms, entries);
+        let block = net.block(time_ms, entries);
         if net.approvals(&HONEST, &block) == HONEST.len() {
             net.finalize(block);
         }
