@@ -152,7 +152,7 @@ fn check(folder: &Folder, directory: &Directory, change: &Change) -> Result<()> 
         ensure!(!cells.is_empty(), "give the new address");
         ensure!(
             home.is_none(),
-            "a change of address leaves a member in their constituency; to move them, revoke and add them"
+            "a change of address leaves a member in their constituency; to move them, run `parmix issuer move`"
         );
     } else if let Some(column) = &plan.constituency_column {
         let map = Map::open(folder, &folder.register()?)?;
