@@ -478,5 +478,6 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [540](bug-540-paper-and-a-correction.md), fixed: after a correction, a member with a paper could vote online too
 - [541](bug-541-an-emptied-address-came-back.md), fixed: a code could go to an address that the list had dropped; with 542 and 543
 - [565](bug-565-the-projector-kept-an-old-outcome.md), fixed: a recount between two requests left "Carried" on the screen
-- [580](bug-580-a-rung-of-an-earlier-ladder.md), fixed: a rung of an earlier ladder holds up the seal
-- [581](bug-581-submitting-to-a-removed-round.md), fixed: `submit` keeps trying a round that the nodes have removed
+- [580](bug-580-a-rung-of-an-earlier-ladder.md), open: a rung of an earlier ladder holds up the seal
+- [581](bug-581-submitting-to-a-removed-round.md), open: `submit` keeps trying a round that the nodes have removed
+- [550](bug-550-a-mark-lost-by-a-revocation.md), open: a member who is revoked and added again loses their mark for paper
