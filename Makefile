@@ -153,7 +153,7 @@ check-arm: need-arm
 	$(ARM_TEST) --test against_dalek
 
 # Breaks each safety rule in turn, in a copy, and fails unless a test notices.
-mutations: need-rust
+mutations: $(addprefix need-,rust curl nginx exim node z3 valgrind chromium)
 	scripts/mutations.sh
 
 # Rebuilds the pages in web/dist, which are committed so that cargo needs no Node.js.

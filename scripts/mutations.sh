@@ -39,7 +39,9 @@ if ((copies > 1)); then
 fi
 
 rm -rf "$scratch/tree"
-mkdir -p "$scratch/tree"
+mkdir -p "$scratch/tree" "$scratch/target"
+# Tests look for the mail server beside their own build.
+[[ -e $scratch/target/tools ]] || ln -sfT "$(realpath -m "${CARGO_TARGET_DIR:-$root/target}")/tools" "$scratch/target/tools"
 (cd "$root" && git ls-files -z --cached --others --exclude-standard | tar -c --null -T -) |
     tar -x --touch -C "$scratch/tree"
 cd "$scratch/tree"
