@@ -95,7 +95,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [players-and-a-judge](players-and-a-judge.md): clients on several machines, and the judge's memory
 - [version-3-on-separate-machines](version-3-on-separate-machines.md): version 3 on separate machines
 - [decryption-after-three-losses](decryption-after-three-losses.md): why the survivors' work cannot follow their speed
-- [second-copies-in-a-rush](second-copies-in-a-rush.md): slow receipts during a catch-up came from relays, which now have a ration
+- [second-copies-in-a-rush](second-copies-in-a-rush.md): slow receipts during a catch-up came from relays; a ration was built and left out
 - [several-votes](several-votes.md): a slot for each vote and one link for all; built, unreviewed, and kept as a patch
 - [three-runs-on-separate-machines](three-runs-on-separate-machines.md): the large rounds again, on new seeds
 - [what-a-correction-inherits](what-a-correction-inherits.md): withdrawals and marks for paper, as rules of the board
