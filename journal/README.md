@@ -99,6 +99,9 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [several-votes](several-votes.md): a slot for each vote and one link for all; built, unreviewed, and kept as a patch
 - [three-runs-on-separate-machines](three-runs-on-separate-machines.md): the large rounds again, on new seeds
 - [what-a-correction-inherits](what-a-correction-inherits.md): withdrawals and marks for paper, as rules of the board
+- [allocators-and-receipts](allocators-and-receipts.md): more heaps and jemalloc gain little for their memory, so four heaps stay; and 5,000 browsers a second exhaust one host's memory
+- [mutations-of-0-4-0](mutations-of-0-4-0.md): the mutations of 0.4.0
+- [timing-release-0-4-0](timing-release-0-4-0.md): three turns against 0.3.0; 1.6 times as fast at 500,000 and 2.3 with constituencies, with slower receipts
 
 ## Trade-offs, measured
 

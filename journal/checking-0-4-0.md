@@ -48,3 +48,10 @@ With a register, `begin_by_ms` takes the place of `deal_by_ms`, since a later ro
 | counts of connections | The opening's connections are counted exactly, and all others have 0.3.0's bounds again. `connections.test.ts` is exact and unchanged: its old subject, a page that asks one server, is gone |
 | bug 48's case | One node has never begun the round when the board stops. That showed a likely cause of its old failure: if `give-up` runs before its own node has begun the round, only the other nodes keep the notice. The case gives up once each node reports the stall |
 | `absence.test.ts` | **Still looser.** By reading, a page that comes back between two votes passes through the closed one, and drops its note on the member's earlier ballot |
+
+## A second run
+
+After the last fixes, a debug build of `3ea18d9c` played 39 scenarios on seed 318826: 46 rounds with 13,227 receipts, at a load of over 200. One round was aborted, as its scenario intends. The other 45 missed no timely ballot, and `corrected` held.
+With three liars in a meeting, receipts took 1.58 s at p99 in one round, which misses P8. That build still had [the ration of second copies](second-copies-in-a-rush.md), and the release does not.
+
+A second reader found the rig's change as strict as before. The judge's is slightly looser: it excuses one panic at any time on a node whose disk was once full.

@@ -44,3 +44,7 @@ We also took the 45 real seconds out of the guides' first vote, and fixed the se
 - That the `cargo build` inside the rehearsals replaces programs that other tests are running. Their inodes stay the same.
 - That two rigs pick the same port. The lab holds the UDP port of the same number, and no run met a taken port.
 - That a node misreads a half-written clock file. It keeps its last offset.
+
+## What a second reader found
+
+Three tests now cover less. No member comes in the first moments of the flood of bundles. No test expects the warning for a missed round that was aborted. And with a fixed seed, CI tries no new cases of the property tests.
