@@ -41,3 +41,5 @@ A disk with a cap on its reads still limits intake to about that many ballots a 
 
 `a_bundle_a_relay_or_a_block_waits_for_the_disk_once_and_no_key_is_read_again` counts the waits for a modelled disk.
 `a_board_that_is_slower_than_the_members_extends_until_it_has_every_timely_ballot` shows that such a backlog extends the vote, even if no port reports an overload and three liars give their word.
+
+**The failing round has not been played again.** [A shorter one](three-runs-on-separate-machines.md) lost nothing before or after the fix, and had quicker receipts after it, in a build with one more change.
