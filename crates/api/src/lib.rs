@@ -178,6 +178,10 @@ pub struct Status {
     /// The stage of the round.
     #[serde(rename = "phase")]
     pub stage: Stage,
+    /// How the round stands on its register. One that is `withdrawn` never opens, whatever its phase. A round of
+    /// version 3 has no register.
+    #[serde(default)]
+    pub standing: Option<parmix_protocol::register::Standing>,
     /// The cutoff in force at this node.
     pub cutoff_ms: u64,
     /// The extension that set it, which anyone can check. It may not be on the board yet.

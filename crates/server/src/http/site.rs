@@ -37,6 +37,7 @@ use crate::{
 
 const NO_BUNDLES: &str = "this node takes bundles only from the addresses in its `port.bundles_from`; send submissions one by one";
 const NO_METRICS: &str = "this node shows metrics only to its own machine, and to the addresses in its `port.metrics_from`";
+const WITHDRAWN: &str = "withdrawn before it opened";
 /// Room for an operator's statement, and for a submission that is a little too long to get its refusal.
 const SPARE_BODY_BYTES: usize = 4096;
 /// Room for a part of a proposal, and for a chair's call.
@@ -276,7 +277,11 @@ impl Site {
                 name: round_name(manifest.nonce),
                 title: manifest.title.to_string(),
                 open_ms: manifest.times.open_ms,
-                standing: stage.map_or("waiting for the other nodes", standing),
+                standing: match stage {
+                    _ if node.is_withdrawn() => WITHDRAWN,
+                    Some(stage) => standing(stage),
+                    None => "waiting for the other nodes",
+                },
             };
             entries.insert(id, entry);
         }

@@ -37,7 +37,7 @@ pub(crate) use mirror::Mirror;
 pub(crate) use mixing::Mixing;
 use parmix_core::{Core, Health};
 use parmix_crypto::{ServerId, sign::SigningKey};
-use parmix_protocol::{Held, Round, Signable, Signed, chain::NodeId};
+use parmix_protocol::{Held, Round, Signable, Signed, chain::NodeId, register::Standing};
 pub(crate) use register::{RegisterNode, series_file};
 pub(crate) use results::{Published, Results};
 pub(crate) use status::Wait;
@@ -120,7 +120,17 @@ impl Node {
     /// Whether it may answer the public. A node that has seen the round end has missed nothing, so
     /// it goes on serving the record when the other nodes are long gone.
     pub fn may_answer(&self) -> bool {
-        self.caught_up() || self.results.published.get().is_some()
+        self.caught_up() || self.results.published.get().is_some() || self.is_withdrawn()
+    }
+
+    /// How the round stands on its register, unless it is of version 3.
+    pub(crate) fn standing(&self) -> Option<Standing> {
+        self.register.as_ref()?.core.state().standing(self.round().id().0)
+    }
+
+    /// The round's own chain does not show a withdrawal. It only stops.
+    pub(crate) fn is_withdrawn(&self) -> bool {
+        self.standing() == Some(Standing::Withdrawn)
     }
 
     pub(crate) fn health(&self) -> Health {

@@ -94,7 +94,8 @@ impl Node {
         let missing = self.missing(&health);
         let batches = progress.mix().map(|mix| batch_statuses(progress, mix));
         let lost_secret = self.lost_secret();
-        let waiting = waiting(progress, &missing, &health).map(|(need, waiting)| {
+        let waiting = waiting(progress, &missing, &health).filter(|_| !self.is_withdrawn());
+        let waiting = waiting.map(|(need, waiting)| {
             let recent =
                 self.wait.lock().is_recent((progress.stage(), need), self.clock.steady_ms());
             Waiting { recent, ..waiting }
@@ -107,6 +108,7 @@ impl Node {
             now_ms: self.clock.now_ms(),
             height: snapshot.height,
             stage: progress.stage(),
+            standing: self.standing(),
             cutoff_ms: self.ledger.cutoff_ms(),
             extension: self.ledger.extension(),
             inputs: progress.inputs(),
