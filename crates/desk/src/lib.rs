@@ -16,6 +16,7 @@ mod request;
 use std::ops::Range;
 
 pub use job::{Heard, InRound, Job, Step};
+use parmix_api::roll::Facts;
 use parmix_client::Issuer;
 use parmix_crypto::{MemberId, RoundId};
 use parmix_protocol::constituency::ConstituencyId;
@@ -64,6 +65,11 @@ impl Desk {
     /// Who was on the list when the roll was made.
     pub fn people(&self) -> &People {
         &self.people
+    }
+
+    /// How many slots the person with this id has had, their present one included.
+    pub fn slot_count(&self, id: &[u8], facts: &Facts) -> Result<usize, DamagedMap> {
+        Ok(self.person(id, facts)?.slots().count())
     }
 
     /// What the members' list calls the constituency of a slot. It is empty if there are no constituencies.

@@ -57,6 +57,11 @@ pub struct AddArgs {
     /// Add them though no member has an id of that shape, such as M0315 among plain numbers. You have checked the id
     #[arg(long)]
     unusual_id: bool,
+    // Mends a late member's name, or brings back an earlier address. Off, since such a row is usually a newcomer's with a
+    // number that is taken, or comes from an old list. See journal/bug-725-an-old-list-brought-a-mailbox-back.md.
+    /// File a late member's row though it has another name, or a cell that was replaced before. You have checked that it is theirs, and up to date
+    #[arg(long, requires = "list", conflicts_with = "other_person")]
+    overwrite: bool,
 }
 
 #[derive(clap::Args)]
@@ -83,10 +88,10 @@ pub async fn revoke(RevokeArgs { change, to }: RevokeArgs) -> Result<ExitCode> {
 
 /// `change` is an addition or a move.
 pub async fn place(args: AddArgs, change: fn(Destination) -> Change) -> Result<ExitCode> {
-    let AddArgs { issue, number, constituency, other_person, unusual_id } = args;
+    let AddArgs { issue, number, constituency, other_person, unusual_id, overwrite } = args;
     run(
         issue.change,
-        change(Destination { constituency, number, other_person, unusual_id }),
+        change(Destination { constituency, number, other_person, unusual_id, overwrite }),
         issue.out,
     )
     .await

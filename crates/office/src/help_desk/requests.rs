@@ -203,12 +203,13 @@ pub fn confirm(folder: &Folder, by: &str, ticket: Digest) -> Result<Outcome> {
                 number: None,
                 other_person: *other_person,
                 unusual_id: false,
+                overwrite: false,
             })
         }
-        Change::Address { id, cells } => {
+        Change::Address { cells, .. } => {
             let begun = ticket.entry(folder, Some(by), Step::Begun)?;
             log::append(folder, std::slice::from_ref(&begun))?;
-            amend(folder, &path, id, cells)?;
+            amend(folder, &path, &ticket.change, cells)?;
             log::append_outcomes(folder, &[begun.then(Step::Done)]);
             return settle(&path).map(|()| Outcome::Done);
         }
@@ -231,7 +232,7 @@ pub fn confirm(folder: &Folder, by: &str, ticket: Digest) -> Result<Outcome> {
         // The form begins empty, so a member who is added again keeps the cells that were left so.
         let mut given = cells.clone();
         given.retain(|_, cell| !is_blank(cell));
-        amend(folder, &path, ticket.change.id(), &given)?;
+        amend(folder, &path, &ticket.change, &given)?;
     }
     if !matches!(outcome, Outcome::Uncertain) {
         settle(&path)?;
@@ -256,7 +257,8 @@ async fn in_effect(counter: &Counter, outcome: Result<Done, Setback>) -> Outcome
     Outcome::of(outcome)
 }
 
-fn amend(folder: &Folder, request: &Path, id: &str, cells: &Cells) -> Result<()> {
+fn amend(folder: &Folder, request: &Path, change: &Change, cells: &Cells) -> Result<()> {
+    let id = change.id();
     let (plan, issuer) = (Plan::read(folder)?, Map::open(folder, &folder.register()?)?.id());
     let listed = members::listed_cells(&plan, issuer, &List::of_ids([id], &plan.id_column)?)?;
     let listed = listed.first().context("a member has no row")?;
@@ -265,6 +267,10 @@ fn amend(folder: &Folder, request: &Path, id: &str, cells: &Cells) -> Result<()>
     files::replace(&sign_of_sending(request), b"")?;
     Amendments::update(folder, |amendments| {
         let amendment = amendments.of(id);
+        let name = cells.iter().find(|(heading, _)| names::same(heading, "name"));
+        if let (Change::Add { .. }, Some((_, name))) = (change, name) {
+            amendment.pass_to(name, &plan.id_column, listed);
+        }
         cells.iter().for_each(|(heading, cell)| amendment.set(heading, cell, listed));
     })?;
     block_on(post::follow(folder, [id]))

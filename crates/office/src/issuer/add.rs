@@ -20,6 +20,8 @@ pub struct Destination {
     pub other_person: bool,
     /// Someone has checked their id, though no member has one of its shape.
     pub unusual_id: bool,
+    /// Someone has checked that each row is its member's, and is newer than all that is on file.
+    pub overwrite: bool,
 }
 
 impl Destination {

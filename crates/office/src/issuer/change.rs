@@ -2,7 +2,7 @@
 
 use std::{iter::repeat_n, path::PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use parmix_client::Purpose;
 use parmix_desk::{Ask, Desk, Done, Placing, Refusal, Request};
 use parmix_pages::Hosts;
@@ -12,8 +12,7 @@ use super::{
     add::Destination,
     desk::{Counter, Setback, each},
     desk_list,
-    filing::{file_rows, refuse_other_cells, refuse_other_headings},
-    members,
+    filing::{file_moves, file_rows, refuse_other_headings, take_rows_on_file},
     newcomers::Newcomers,
     out::{self, Out},
     paper::Pad,
@@ -23,7 +22,6 @@ use super::{
 use crate::{
     log::{self, Act, Authors, Entry, Step, Subject},
     output::count,
-    table::is_blank,
 };
 
 pub enum Change {
@@ -89,18 +87,23 @@ pub async fn carry_out(counter: &mut Counter, order: &Order) -> Result<Carried> 
             note: None,
         });
     }
+    let addition = match &order.change {
+        Change::Add(to) => {
+            Some((counter.list.table().amended(|_| None), to.overwrite, requests.clone()))
+        }
+        _ => None,
+    };
     let (mut hosts, mut out) = (None, None);
     if matches!(order.change, Change::Reissue | Change::Add(_) | Change::Move(_)) {
         let links = counter.plan.hosts_in_use(&out::undated(counter)?.manifest)?;
         if let Some(name) = &order.out {
-            add_rows_on_file(counter, &order.change)?;
+            take_rows_on_file(counter, addition.is_some()).await?;
             out = Some((Out::try_out(name, counter, &links).await?, links));
         } else {
             hosts = Some(links);
         }
     }
 
-    let additions = matches!(order.change, Change::Add(_)).then(|| requests.clone());
     let (note, requests) =
         if matches!(order.change, Change::Reissue) && order.name.trim().is_empty() {
             let (note, named) = unfinished::name(counter, requests).await?;
@@ -113,8 +116,10 @@ pub async fn carry_out(counter: &mut Counter, order: &Order) -> Result<Carried> 
         _ => Newcomers::default(),
     };
     let mut outcomes = send(counter, order, &newcomers, requests).await?;
-    if let Some(additions) = additions {
-        file_rows(counter, &additions, &mut outcomes).await?;
+    if let Some((given, overwrites, requests)) = addition {
+        file_rows(counter, (&given, overwrites), &requests, &mut outcomes).await?;
+    } else if matches!(order.change, Change::Move(_) | Change::Revoke { to: Some(_) }) {
+        file_moves(counter, &order.name, &outcomes)?;
     }
     let credential = |row: usize| match outcomes.get(row)? {
         Ok(Done::Code { credential, .. }) => Some(credential.clone()),
@@ -122,7 +127,7 @@ pub async fn carry_out(counter: &mut Counter, order: &Order) -> Result<Carried> 
     };
     let mut letters = match out.filter(|_| (0..outcomes.len()).any(|row| credential(row).is_some()))
     {
-        Some((out, links)) => out.write(counter, &links, credential),
+        Some((out, links)) => out.write(counter, &links, credential).await,
         None => Ok(()),
     };
     if letters.is_err() {
@@ -210,35 +215,6 @@ fn asks(counter: &Counter, change: &Change) -> Result<Vec<Ask>> {
         }
         Change::Paper(pad) => pad.asks(counter)?,
     })
-}
-
-/// A letter may use any column of the members' list. Only an addition can bring an address of its own.
-fn add_rows_on_file(counter: &mut Counter, change: &Change) -> Result<()> {
-    const WAY_OUT: &str = "nothing was changed, since a new code goes only to the address on file. Mend the members' \
-                           list, or leave out --out and send the code yourself";
-    let (folder, is_addition) = (&counter.plan.folder, matches!(change, Change::Add(_)));
-    if is_addition && counter.list.table().headings().len() > 1 {
-        return Ok(());
-    }
-    let list = match members::with_rows(&counter.plan, counter.map.id(), &counter.list) {
-        Err(error) if is_addition => {
-            folder.say(format!("Warning: the letters will have only ids: {error:#}"));
-            return Ok(());
-        }
-        list => list.context(WAY_OUT)?,
-    };
-    refuse_other_cells(counter, &list)?;
-    for (at, (id, row)) in list.ids().into_iter().zip(list.table().rows()).enumerate() {
-        // A row from no file has no line.
-        let is_missing = row.line() == 0 && row.cells().filter(|it| !is_blank(it)).count() == 1;
-        if is_missing && !is_addition && list.table().headings().len() > 1 {
-            let missing = format!("nothing is on file for {:?}", list.given_id(at));
-            ensure!(!counter.map.has(id), "{missing}; {WAY_OUT}");
-            folder.say(format!("Warning: {missing}, so a letter would have only that id."));
-        }
-    }
-    counter.list = list;
-    Ok(())
 }
 
 /// A whole list is refused unless all its revocations fit. Two issuers would spend what is left on different members,

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use anyhow::{Result, bail};
+use parmix_api::roll::Facts;
 use parmix_client::{Credential, Issuer};
 use parmix_crypto::{MemberId, RoundId};
 use parmix_desk::{Ask, Desk, Refusal, Request};
@@ -104,11 +105,22 @@ impl<'a> Codes<'a> {
         half.is_some_and(|half| half.is_revoked())
     }
 
+    /// Whether a member has been moved, or revoked and added again, so that an earlier code of theirs is void.
+    pub fn has_had_other_slot(&self, id: &[u8]) -> bool {
+        let count = self.facts(id).and_then(|(_, facts)| Ok(self.desk.slot_count(id, &facts)?));
+        count.is_ok_and(|count| count > 1)
+    }
+
     fn slot_of(&self, id: &[u8]) -> Result<MemberId, Refusal> {
+        let (request, facts) = self.facts(id)?;
+        self.desk.slot_for_letter(&request, &facts)
+    }
+
+    fn facts(&self, id: &[u8]) -> Result<(Request, Facts), Refusal> {
         let request =
             Request { id: id.to_vec(), name: String::new(), ask: Ask::LookUp { in_round: false } };
         let findings = self.desk.inquiry(&request)?.answer(&self.changes, 0, 0);
-        self.desk.slot_for_letter(&request, &findings.facts)
+        Ok((request, findings.facts))
     }
 
     fn in_slot(&self, slot: MemberId) -> Option<Held> {

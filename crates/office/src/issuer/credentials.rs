@@ -17,6 +17,7 @@ use parmix_protocol::{Action, register::Register};
 use rayon::prelude::*;
 
 use super::{
+    amendments::{Amendments, OnFile},
     letters::{self, Occasion},
     list::{Chunks, List, Member},
     map::Map,
@@ -75,8 +76,9 @@ impl Credentials {
             plan,
             occasion,
             hosts,
-            &self.list,
+            &OnFile(&Amendments::read(folder)?, &self.list),
             credential,
+            |_| false,
         )?;
         let mut left_out = Vec::new();
         if !void.is_empty() {

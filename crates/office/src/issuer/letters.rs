@@ -65,6 +65,7 @@ pub fn lock(folder: &Folder) -> Result<Option<File>> {
 }
 
 /// Writes the letters of the rows for which `credential` gives one, in place of any that `dir` holds.
+/// `had_other_slot` is asked about normalised ids.
 pub fn write(
     dir: &Path,
     plan: &Plan,
@@ -72,6 +73,7 @@ pub fn write(
     hosts: &Hosts,
     list: &impl Chunks,
     credential: impl Fn(usize) -> Option<Credential> + Sync,
+    had_other_slot: impl Fn(&[u8]) -> bool + Sync,
 ) -> Result<()> {
     let folder = &plan.folder;
     let made = DirBuilder::new().recursive(true).mode(0o700).create(dir);
@@ -79,7 +81,8 @@ pub fn write(
     destroy(dir)?;
     let layout = plan.printed_letters.then(|| Layout::new(plan, list.head())).transpose()?;
     let values = Values::new(plan, occasion, hosts)?;
-    let printer = layout.map(|layout| Printer { layout, values });
+    let printer =
+        layout.map(|layout| Printer { layout, values: &values, had_other_slot: &had_other_slot });
     let path = &dir.join(MERGE_FILE);
     let mut merged =
         MergeFile::begin(dir, list.head()).with_context(|| files::cannot_write(path))?;
@@ -88,7 +91,7 @@ pub fn write(
         let rows = (0..chunk.row_count()).into_par_iter();
         let rows: Vec<_> =
             rows.filter_map(|at| Some((at, credential(chunk.first_row() + at)?))).collect();
-        bytes += merged.add(chunk, &rows, hosts).with_context(|| files::cannot_write(path))?;
+        bytes += merged.add(chunk, &rows, &values).with_context(|| files::cannot_write(path))?;
         if let Some(printer) = &printer {
             let print = |(number, rows)| {
                 let (html, number) = (printer.render(chunk, rows)?, printed_files + number + 1);
@@ -322,7 +325,8 @@ fn prints_a_way_to_vote(template: &str) -> bool {
 
 struct Printer<'a> {
     layout: Layout,
-    values: Values<'a>,
+    values: &'a Values<'a>,
+    had_other_slot: &'a (dyn Fn(&[u8]) -> bool + Sync),
 }
 
 impl Printer<'_> {
@@ -346,7 +350,10 @@ impl Printer<'_> {
     ) -> Result<BTreeMap<String, Value>> {
         let Layout { variables, address, .. } = &self.layout;
         let half = (credential.issuer(), credential.member());
-        let mut values = self.values.of_member((list, at), variables, half, Some(credential))?;
+        let had_other_slot =
+            || (self.had_other_slot)(names::normalised(list.given_id(at)).as_bytes());
+        let mut values =
+            self.values.of_member((list, at), variables, half, Some(credential), had_other_slot)?;
         let qr = qr_image(&credential.link(self.values.hosts.ballot()))?;
         values.insert("qr".into(), Value::from_safe_string(qr));
         values.insert("address".into(), list.table().row(at).map(|row| address.lines(row)).into());

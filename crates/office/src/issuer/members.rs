@@ -15,7 +15,7 @@ use parmix_crypto::Digest;
 use parmix_protocol::{IssuerId, constituency::ConstituencyId};
 
 use super::{
-    amendments::{Amendments, Cells},
+    amendments::{Amendments, Cells, cells_of},
     census::Census,
     list::{self, Chunks, List, STATE_THE_COUNT, Twins},
     map::Map,
@@ -336,9 +336,7 @@ pub(super) fn scan(
 /// The `wanted` members' cells as the list itself has them, by normalised headings.
 pub fn listed_cells(plan: &Plan, issuer: IssuerId, wanted: &List) -> Result<Vec<Cells>> {
     let list = as_listed(plan, issuer, wanted)?;
-    let headings = || list.table().headings().iter().map(|heading| normalised(heading));
-    let rows = list.table().rows();
-    Ok(rows.map(|row| headings().zip(row.cells().map(|it| it.trim().into())).collect()).collect())
+    Ok(list.table().rows().map(|row| cells_of(list.table(), row)).collect())
 }
 
 /// About how large the list's files are. It reads none of them.

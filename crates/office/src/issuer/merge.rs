@@ -10,7 +10,10 @@ use rayon::prelude::*;
 use tempfile::NamedTempFile;
 use zeroize::Zeroizing;
 
-use super::list::{ADDED_COLUMNS, List};
+use super::{
+    list::{ADDED_COLUMNS, List},
+    values::Values,
+};
 use crate::{
     csv_file::{Dialect, Writer},
     table::Table,
@@ -49,15 +52,15 @@ impl MergeFile {
         &mut self,
         chunk: &List,
         rows: &[(usize, Credential)],
-        hosts: &Hosts,
+        values: &Values<'_>,
     ) -> Result<usize> {
         let table = chunk.table();
         let texts = rows.par_chunks(ROWS_AT_ONCE).map(|rows| {
             let mut text = Zeroizing::new(Vec::with_capacity(rows.len() * 512));
             let mut csv = Writer::new(&mut *text, Dialect { is_marked: false, ..table.dialect() })?;
             for (at, credential) in rows {
-                let added = cells(credential, hosts);
-                let given = table.row(*at).into_iter().flat_map(|row| row.cells());
+                let added = cells(credential, values.hosts);
+                let given = values.cells(chunk, *at, credential.member())?;
                 csv.row(given.chain(added.iter().map(|it| it.as_str())))?;
             }
             csv.finish()?;

@@ -5,6 +5,7 @@
 
 pub mod add;
 pub(crate) mod address;
+mod amendment;
 pub mod amendments;
 pub mod attendance;
 mod census;

@@ -13,6 +13,7 @@ use parmix_protocol::{Stage, Stamp};
 use parmix_server::unix_ms;
 
 use super::{
+    codes::Codes,
     desk::Counter,
     letters::{self, Occasion},
 };
@@ -79,21 +80,28 @@ impl Out {
             (counter.register.register().line(), Stamp { stage: 0, request: [0; 16] });
         let (useless, _) =
             Issuer::at(counter.map.id(), &[0; 32]).issue(line.as_round(), stamp, MemberId(0), 0);
-        let tried = out.write_draft(counter, hosts, |_| Some(useless.clone()));
+        let tried = out.write_draft(counter, hosts, |_| Some(useless.clone()), None);
         tried.and(letters::destroy_draft(folder))?;
         Ok(out)
     }
 
     /// When this returns, the folder is on the disk. It never appears half written, so a command that was cut short
     /// can be run again with the same name.
-    pub fn write(
+    pub async fn write(
         self,
         counter: &Counter,
         hosts: &Hosts,
         credential: impl Fn(usize) -> Option<Credential> + Sync,
     ) -> Result<()> {
         let folder = &counter.plan.folder;
-        self.write_draft(counter, hosts, credential)?;
+        let first_late = counter.desk().people().count();
+        let mut all = (0..counter.list.members().len()).filter_map(&credential);
+        // Only the register knows whether the first code of a late slot replaces one of another.
+        let codes = match all.any(|it| it.member().0 >= first_late && it.version() == 1) {
+            true => Some(Codes::fetch(counter).await?),
+            false => None,
+        };
+        self.write_draft(counter, hosts, credential, codes.as_ref())?;
         letters::publish_draft(folder, &self.name)
     }
 
@@ -102,9 +110,19 @@ impl Out {
         counter: &Counter,
         hosts: &Hosts,
         credential: impl Fn(usize) -> Option<Credential> + Sync,
+        codes: Option<&Codes<'_>>,
     ) -> Result<()> {
         let folder = &counter.plan.folder;
+        let had_other_slot = |id: &[u8]| codes.is_some_and(|it| it.has_had_other_slot(id));
         let draft = &folder.path(letters::DRAFT);
-        letters::write(draft, &counter.plan, &self.occasion, hosts, &counter.list, credential)
+        letters::write(
+            draft,
+            &counter.plan,
+            &self.occasion,
+            hosts,
+            &counter.list,
+            credential,
+            had_other_slot,
+        )
     }
 }

@@ -77,7 +77,10 @@ impl<'a> Post<'a> {
         }
         let (draft, hosts) =
             (plan.folder.path(letters::DRAFT), plan.hosts_in_use(&occasion.manifest)?);
-        letters::write(&draft, plan, occasion, &hosts, &list, |row| held.get(row)?.clone())?;
+        let credential = |row: usize| held.get(row)?.clone();
+        letters::write(&draft, plan, occasion, &hosts, &list, credential, |id| {
+            codes.has_had_other_slot(id)
+        })?;
         letters::replace_with_draft(&plan.folder, name)
     }
 }

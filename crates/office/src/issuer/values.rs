@@ -13,7 +13,7 @@ use parmix_protocol::{
 };
 
 use super::list::List;
-use crate::plan::Plan;
+use crate::{names::same, plan::Plan};
 
 const MINUTE_MS: u64 = 60_000;
 
@@ -44,6 +44,7 @@ pub struct Values<'a> {
     pub occasion: &'a Occasion,
     pub hosts: &'a Hosts,
     constituencies: Constituencies,
+    constituency_column: Option<String>,
     zone: TimeZone,
     of_round: Value,
 }
@@ -51,8 +52,14 @@ pub struct Values<'a> {
 impl<'a> Values<'a> {
     pub fn new(plan: &Plan, occasion: &'a Occasion, hosts: &'a Hosts) -> Result<Self> {
         let (manifest, constituencies) = (&occasion.manifest, occasion.manifest.constituencies());
-        let values =
-            Self { occasion, hosts, constituencies, zone: plan.zone(), of_round: Value::UNDEFINED };
+        let values = Self {
+            occasion,
+            hosts,
+            constituencies,
+            constituency_column: plan.constituency_column.clone(),
+            zone: plan.zone(),
+            of_round: Value::UNDEFINED,
+        };
         let of_round = context! {
             title => &*manifest.title,
             help => manifest.help.as_deref(),
@@ -74,14 +81,13 @@ impl<'a> Values<'a> {
         variables: &[String],
         (issuer, slot): (IssuerId, MemberId),
         code: Option<&Credential>,
+        had_other_slot: impl FnOnce() -> bool,
     ) -> Result<BTreeMap<String, Value>> {
         let (manifest, page) = (&self.occasion.manifest, self.hosts.ballot());
         let issuer_at = |at: usize| manifest.issuing.issuers.get(at).map(|it| it.name.as_str());
         let is_late = slot.0 >= manifest.members;
-        let home = self
-            .constituencies
-            .of(slot)
-            .and_then(|id| manifest.form.constituencies.get(id.index()));
+        let replaces =
+            code.is_some_and(|it| it.version() > is_late.into() || (is_late && had_other_slot()));
         let added = [
             ("link", code.map(|it| it.link(page)).unwrap_or_default().as_str().into()),
             ("code", code.map(Credential::code).unwrap_or_default().as_str().into()),
@@ -89,16 +95,36 @@ impl<'a> Values<'a> {
             ("checker", self.hosts.checker().into()),
             ("audit", self.hosts.audit().to_string().into()),
             ("member_id", list.given_id(at).into()),
-            ("votes_in", home.map(|constituency| &*constituency.name).into()),
+            ("votes_in", self.home(slot).into()),
             ("page", page.into()),
             ("issuer", issuer_at(issuer.index()).into()),
             ("other_issuer", issuer_at(issuer.index() ^ 1).into()),
-            ("replaces", code.is_some_and(|it| it.version() > is_late.into()).into()),
+            ("replaces", replaces.into()),
         ];
-        let row = list.table().row(at).context("a letter has no row")?;
-        let given =
-            variables.iter().map(String::as_str).zip(row.cells().map(|cell| cell.trim().into()));
+        let cells = self.cells(list, at, slot)?.map(|cell| cell.trim().into());
+        let given = variables.iter().map(String::as_str).zip(cells);
         Ok(given.chain(added).map(|(name, value)| (name.to_owned(), value)).collect())
+    }
+
+    /// A row's cells. A member who has moved is still listed in their old constituency, so that comes from the slot.
+    pub fn cells<'b>(
+        &'b self,
+        list: &'b List,
+        at: usize,
+        slot: MemberId,
+    ) -> Result<impl Iterator<Item = &'b str>> {
+        let row = list.table().row(at).context("a letter has no row")?;
+        let is_late = slot.0 >= self.occasion.manifest.members;
+        let home = self.constituency_column.as_deref().filter(|_| is_late).zip(self.home(slot));
+        Ok(list.table().headings().iter().zip(row.cells()).map(move |(heading, cell)| match home {
+            Some((column, name)) if same(heading, column) => name,
+            _ => cell,
+        }))
+    }
+
+    fn home(&self, slot: MemberId) -> Option<&str> {
+        let id = self.constituencies.of(slot)?;
+        Some(&self.occasion.manifest.form.constituencies.get(id.index())?.name)
     }
 
     fn dates(&self) -> Result<Value> {

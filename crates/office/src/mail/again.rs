@@ -1,6 +1,6 @@
 //! Sending some members their codes again: by email, or else by a letter in the day's folder for the post.
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use parking_lot::Mutex;
 use parmix_client::printable;
 use parmix_mail::{Fate, Mailer, Summary};
@@ -9,6 +9,7 @@ use super::{Mailing, present::Present};
 use crate::{
     Refusal,
     issuer::{
+        amendments::Amendments,
         desk::Counter,
         members,
         post::{self, Post},
@@ -39,7 +40,16 @@ impl Mailing<'_> {
             }
         };
         // One id that is wrong stops all before any is sent.
-        (0..list.members().len()).try_for_each(|row| letter_of(row).map(drop))?;
+        let amendments = Amendments::read(folder)?;
+        for row in 0..list.members().len() {
+            letter_of(row)?;
+            ensure!(
+                !amendments.lack_row(&list, row),
+                "nothing is on file for {:?}, so nothing was sent. Mend the members' list, or use the desk that has a \
+                 late member's row",
+                list.given_id(row)
+            );
+        }
 
         let mut summary = Summary::default();
         for row in 0..list.members().len() {

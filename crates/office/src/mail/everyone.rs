@@ -100,6 +100,7 @@ impl Mailing<'_> {
             for member in chunk.members() {
                 late.remove(str::from_utf8(&member.id)?);
             }
+            amendments.yield_to(&plan.folder, chunk)?;
             run.send(chunk, &mut tally)
         })?;
         if !late.is_empty() {

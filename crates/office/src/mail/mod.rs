@@ -180,10 +180,22 @@ impl Mailing<'_> {
         );
         let amended = present.amended(list, row)?;
         let (list, row) = amended.as_ref().map_or((list, row), |alone| (alone, 0));
-        self.letter(list, row, &held, present.of_round.clone()).map(Some)
+        let id = normalised(id);
+        let had_other_slot = || {
+            present.codes.has_had_other_slot(id.as_bytes())
+                && !present.codes.is_half_moved(id.as_bytes())
+        };
+        self.letter(list, row, &held, had_other_slot, present.of_round.clone()).map(Some)
     }
 
-    fn letter(&self, list: &List, row: usize, held: &Held, of_round: Value) -> Result<Letter> {
+    fn letter(
+        &self,
+        list: &List,
+        row: usize,
+        held: &Held,
+        had_other_slot: impl FnOnce() -> bool,
+        of_round: Value,
+    ) -> Result<Letter> {
         let (table, counter) = (list.table(), self.counter);
         let (cells, member) =
             table.row(row).zip(list.members().get(row)).context("a mail has no row")?;
@@ -198,6 +210,7 @@ impl Mailing<'_> {
             &variables,
             (counter.map.id(), held.slot),
             held.code.as_ref(),
+            had_other_slot,
         )?;
 
         // The rank is a keyed hash. Once its key is forgotten, the outbox cannot show who was reminded.
@@ -218,8 +231,13 @@ impl Mailing<'_> {
         let (line, slot) = (self.counter.register.register().line().as_round(), MemberId(0));
         let code = Issuer::at(self.counter.map.id(), &[0; 32]).credential(line, slot);
         let secrets = [code.code(), code.link(self.values.hosts.ballot())];
-        let letter =
-            self.letter(list, 0, &Held { slot, code: Some(code) }, self.values.of_round())?;
+        let letter = self.letter(
+            list,
+            0,
+            &Held { slot, code: Some(code) },
+            || false,
+            self.values.of_round(),
+        )?;
         let (_, body) = self.template.render(&letter.values)?;
         ensure!(
             matches!(self.kind, Kind::Reminder(_))

@@ -1,0 +1,367 @@
+//! What is on file about one member besides their row in the list, and which rows of an addition may change it.
+//!
+//! A cell can be mended in the list, at a desk, or in a late member's row. The latest of those holds. Officers run old
+//! lists again and give one number to two people, so every row is kept, and one that may be either slip is refused.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use parmix_crypto::MemberId;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    names::{normalised, same},
+    table::is_blank,
+};
+
+const NAME: &str = "name";
+
+/// A row's cells, by their headings.
+pub type Cells = BTreeMap<String, String>;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Amendment {
+    /// By their normalised headings.
+    cells: BTreeMap<String, Amended>,
+    /// Oldest first.
+    rows: Vec<Row>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Amended {
+    cell: String,
+    /// What the list had then. If it has something else now, it was mended later.
+    listed: String,
+    /// What was on file before.
+    former: BTreeSet<String>,
+}
+
+/// What an addition or a move gave for a member.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Row {
+    /// The member's slot then. Version 1 kept none, nor any row but the last.
+    slot: Option<MemberId>,
+    request: String,
+    /// Whether the officer has vouched for it, against any [`Doubt`].
+    overwrites: bool,
+    /// By their normalised headings.
+    cells: Cells,
+}
+
+/// Why a row might send a member's code to someone else.
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub enum Doubt {
+    #[error("that id is on file as {0:?}, so the row may be a newcomer's, who needs another id")]
+    OtherName(String),
+    #[error("its {0} was replaced before, so it may come from an old list")]
+    Outdated(String),
+    #[error("parmix 0.4.0 kept only the member's last row, so this one may come from an old list")]
+    NoHistory,
+}
+
+/// A cell in version 1 of the file.
+#[derive(Deserialize)]
+pub struct OldCell {
+    cell: String,
+    listed: String,
+    /// What the last addition by command gave.
+    added: Option<String>,
+}
+
+impl From<BTreeMap<String, OldCell>> for Amendment {
+    fn from(old: BTreeMap<String, OldCell>) -> Self {
+        let (mut amendment, mut cells) = (Self::default(), Cells::new());
+        for (heading, OldCell { cell, listed, added }) in old {
+            cells.extend(added.map(|added| (heading.clone(), added)));
+            amendment.cells.insert(heading, Amended { cell, listed, former: BTreeSet::new() });
+        }
+        if !cells.is_empty() {
+            amendment.rows.push(Row {
+                slot: None,
+                request: String::new(),
+                overwrites: false,
+                cells,
+            });
+        }
+        amendment
+    }
+}
+
+impl Row {
+    pub fn new(slot: MemberId, request: &str, overwrites: bool, cells: &[(&str, &str)]) -> Self {
+        let cells = cells.iter().map(|(heading, cell)| (normalised(heading), cell.trim().into()));
+        Self { slot: Some(slot), request: request.into(), overwrites, cells: cells.collect() }
+    }
+
+    pub fn name(&self) -> &str {
+        self.cells.get(NAME).map_or("", String::as_str)
+    }
+
+    /// Whether it is a list's row that version 1 kept. The console and a bare id left only the id.
+    fn is_of_version_1(&self) -> bool {
+        self.slot.is_none() && self.cells.len() > 1
+    }
+
+    fn gave(&self, heading: &str) -> Option<&str> {
+        // Version 1 has no note of a row's empty cells.
+        self.cells.get(heading).map(String::as_str).or(self.is_of_version_1().then_some(""))
+    }
+}
+
+impl Amendment {
+    /// The cells that are on file, of a member whose row in the list has these.
+    pub fn of_row<'a>(
+        &'a self,
+        headings: &'a [String],
+        cells: impl Iterator<Item = &'a str>,
+    ) -> Vec<&'a str> {
+        headings.iter().zip(cells).map(|(heading, cell)| self.on_file(heading, cell)).collect()
+    }
+
+    /// One cell that is on file, of a member with the `listed` row.
+    pub fn cell<'a>(&'a self, heading: &str, listed: &'a Cells) -> &'a str {
+        self.on_file(heading, listed.get(&normalised(heading)).map_or("", String::as_str))
+    }
+
+    fn on_file<'a>(&'a self, heading: &str, listed: &'a str) -> &'a str {
+        let heading = normalised(heading);
+        let Some(amended) = self.cells.get(&heading) else { return listed };
+        let is_later = if is_blank(listed) {
+            // To empty a cell is to mend it. But a member who was added by command needs no row in the list.
+            is_blank(&amended.listed) || self.given(&heading).any(|cell| !cell.is_empty())
+        } else {
+            listed.trim() == amended.listed
+        };
+        if is_later { &amended.cell } else { listed }
+    }
+
+    /// What the rows gave for a cell, newest first.
+    fn given(&self, heading: &str) -> impl Iterator<Item = &str> {
+        self.rows.iter().rev().filter_map(move |row| row.gave(heading))
+    }
+
+    /// Sets a cell, in place of the one in the `listed` row.
+    pub fn set(&mut self, heading: &str, cell: &str, listed: &Cells) {
+        let before = self.cell(heading, listed).to_owned();
+        let amended = self.cells.entry(normalised(heading)).or_default();
+        let replaced = [before, std::mem::replace(&mut amended.cell, cell.to_owned())];
+        amended.former.extend(replaced.into_iter().filter(|it| !is_blank(it) && it != cell));
+        amended.listed = listed.get(&normalised(heading)).cloned().unwrap_or_default();
+    }
+
+    /// Gives up each cell that the list has mended since, so that it stays away whatever the list has later. Returns
+    /// whether there was one.
+    pub fn yield_to(&mut self, listed: &Cells) -> bool {
+        let mut has_yielded = false;
+        for (heading, cell) in listed {
+            if self.cells.get(heading).is_some_and(|own| own.cell != self.on_file(heading, cell)) {
+                self.set(heading, cell, listed);
+                has_yielded = true;
+            }
+        }
+        has_yielded
+    }
+
+    /// Whether the rows on file are about the addition or the move that gave this slot.
+    pub fn is_for(&self, slot: MemberId) -> bool {
+        self.rows.last().is_some_and(|row| row.slot.is_none_or(|own| own == slot))
+    }
+
+    /// Empties every cell if the id passes to someone of another name, who must not inherit an address. Returns whether
+    /// it does.
+    pub fn pass_to(&mut self, name: &str, id_heading: &str, listed: &Cells) -> bool {
+        let before = self.cell(NAME, listed);
+        if is_blank(name) || is_blank(before) || same(name, before) {
+            return false;
+        }
+        let headings = BTreeSet::from_iter(self.cells.keys().chain(listed.keys()).cloned());
+        for heading in headings.iter().filter(|it| !same(it, id_heading)) {
+            self.set(heading, "", listed);
+        }
+        true
+    }
+
+    /// Files the row that has just given the member their slot. One who is added again, as after a revocation by mistake,
+    /// keeps what the row leaves empty, and gets back no address that was replaced.
+    pub fn admit(&mut self, row: Row, listed: &Cells) {
+        // The next holder of an id may well live in the same town as the last.
+        let is_known = row.name().is_empty() || same(row.name(), self.cell(NAME, listed));
+        for (heading, cell) in &row.cells {
+            let is_kept = is_known && !row.overwrites && self.was_replaced(heading, cell, listed);
+            if !(cell.is_empty() || is_kept) {
+                self.set(heading, cell, listed);
+            }
+        }
+        self.rows.push(row);
+    }
+
+    /// Files a further row for the same slot, whole or not at all. Returns whether that has changed what is on file.
+    pub fn mend(&mut self, row: Row, listed: &Cells) -> Result<bool, Doubt> {
+        // An overwrite is carried out once, like any request.
+        let overwrites = row.overwrites && !self.rows.contains(&row);
+        let is_change = |&(heading, cell): &(&String, &String)| {
+            self.cell(heading, listed) != *cell && (overwrites || self.is_news(heading, cell))
+        };
+        let changes = Vec::from_iter(row.cells.iter().filter(is_change));
+        if !overwrites && !changes.is_empty() {
+            self.check(&row, &changes, listed)?;
+        }
+        let has_changed = !changes.is_empty();
+        for (heading, cell) in changes {
+            self.set(heading, cell, listed);
+        }
+        self.rows.retain(|earlier| *earlier != row);
+        self.rows.push(row);
+        Ok(has_changed)
+    }
+
+    /// A cell that the last row had too undoes no later change, and a column that was never filled in empties none of
+    /// the list's.
+    fn is_news(&self, heading: &str, cell: &str) -> bool {
+        match self.given(heading).next() {
+            Some(last) => last != cell,
+            None => {
+                !cell.is_empty() || self.cells.get(heading).is_some_and(|it| !it.cell.is_empty())
+            }
+        }
+    }
+
+    fn check(
+        &self,
+        row: &Row,
+        changes: &[(&String, &String)],
+        listed: &Cells,
+    ) -> Result<(), Doubt> {
+        let name = self.cell(NAME, listed);
+        let names_someone = !row.name().is_empty() || changes.iter().any(|it| it.0 == NAME);
+        if names_someone && !is_blank(name) && !same(name, row.name()) {
+            return Err(Doubt::OtherName(name.into()));
+        }
+        if let Some((heading, _)) = changes.iter().find(|it| self.was_replaced(it.0, it.1, listed))
+        {
+            return Err(Doubt::Outdated(heading.to_string()));
+        }
+        if self.rows.iter().any(Row::is_of_version_1) {
+            return Err(Doubt::NoHistory);
+        }
+        Ok(())
+    }
+
+    fn was_replaced(&self, heading: &str, cell: &str, listed: &Cells) -> bool {
+        let former = self.cells.get(heading).into_iter().flat_map(|it| &it.former);
+        !same(cell, self.cell(heading, listed))
+            && former.map(String::as_str).chain(self.given(heading)).any(|it| same(it, cell))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const UNLISTED: &Cells = &Cells::new();
+
+    fn row(name: &str, email: &str) -> Row {
+        Row::new(MemberId(11), "", false, &[("id", "11"), ("name", name), ("email", email)])
+    }
+
+    fn added(name: &str, email: &str) -> Amendment {
+        let mut amendment = Amendment::default();
+        amendment.admit(row(name, email), UNLISTED);
+        amendment
+    }
+
+    fn listed(email: &str) -> Cells {
+        Cells::from([("email".into(), email.into())])
+    }
+
+    #[test]
+    fn a_cell_that_the_list_has_emptied_stays_empty() {
+        let mut amendment = Amendment::default();
+        amendment.set("email", "desk@", &listed("old@"));
+        assert_eq!(amendment.cell("email", &listed("old@")), "desk@");
+        assert_eq!(amendment.cell("email", &listed("")), "");
+        amendment.set("email", "later@", &listed(""));
+        assert_eq!(amendment.cell("email", &listed("")), "later@");
+    }
+
+    #[test]
+    fn a_cell_that_the_list_changes_back_brings_back_no_address_of_the_desk() {
+        let mut amendment = Amendment::default();
+        amendment.set("email", "desk@", &listed("old@"));
+        assert!(!amendment.yield_to(&listed("old@")) && amendment.yield_to(&listed("new@")));
+        assert_eq!(amendment.cell("email", &listed("old@")), "old@");
+    }
+
+    #[test]
+    fn a_mended_row_empties_a_cell_and_its_repeat_undoes_no_later_change() {
+        let mut by_clerk = Amendment::default();
+        by_clerk.set("email", "wrong@", UNLISTED);
+        for mut amendment in [added("", "wrong@"), by_clerk] {
+            assert_eq!(amendment.mend(row("", ""), UNLISTED), Ok(true));
+            assert_eq!(amendment.cell("email", UNLISTED), "");
+            amendment.set("email", "later@", UNLISTED);
+            assert_eq!(amendment.mend(row("", ""), UNLISTED), Ok(false));
+            assert_eq!(amendment.cell("email", UNLISTED), "later@");
+        }
+    }
+
+    #[test]
+    fn a_member_who_is_added_again_with_empty_cells_keeps_their_row() {
+        let on_list =
+            &Cells::from([("name".into(), "Ann".into()), ("email".into(), "old@".into())]);
+        let mut of_roll = Amendment::default();
+        of_roll.set("email", "ann@", on_list);
+        for (mut amendment, listed) in [(of_roll, on_list), (added("Ann", "ann@"), UNLISTED)] {
+            assert!(!amendment.pass_to("", "id", listed));
+            amendment.admit(row("", ""), listed);
+            assert_eq!(amendment.mend(row("", ""), listed), Ok(false));
+            assert_eq!(["name", "email"].map(|it| amendment.cell(it, listed)), ["Ann", "ann@"]);
+        }
+    }
+
+    #[test]
+    fn another_person_gets_neither_a_members_row_nor_a_revoked_members_address() {
+        let mut amendment = added("Ann", "ann@");
+        for other in [row("Bob", "ann@"), row("Bob", "bob@"), row("", "bob@")] {
+            assert_eq!(amendment.mend(other, UNLISTED), Err(Doubt::OtherName("Ann".into())));
+        }
+        assert!(amendment.pass_to("Bob", "id", UNLISTED));
+        amendment.admit(row("Bob", ""), UNLISTED);
+        assert_eq!(
+            ["id", "name", "email"].map(|it| amendment.cell(it, UNLISTED)),
+            ["11", "Bob", ""]
+        );
+    }
+
+    #[test]
+    fn an_overwrite_holds_once() {
+        let mut amendment = added("An", "first@");
+        amendment.mend(row("An", "second@"), UNLISTED).unwrap();
+        let back = Row { overwrites: true, ..row("Ann", "first@") };
+        assert_eq!(amendment.mend(back.clone(), UNLISTED), Ok(true));
+        assert_eq!(amendment.mend(row("Ann", "third@"), UNLISTED), Ok(true));
+        assert_eq!(amendment.mend(back, UNLISTED), Err(Doubt::Outdated("email".into())));
+    }
+
+    proptest! {
+        #[test]
+        fn no_order_of_lists_and_requests_brings_back_an_address_that_was_replaced(
+            steps in prop::collection::vec((any::<bool>(), 0..5, "[ab]?"), 0..20)
+        ) {
+            let (mut amendment, mut had) = (added("Ann", "0@"), vec!["0@".to_owned()]);
+            for (is_by_clerk, number, request) in steps {
+                let email = format!("{number}@");
+                if is_by_clerk {
+                    amendment.set("email", &email, UNLISTED);
+                } else {
+                    _ = amendment.mend(Row { request, ..row("Ann", &email) }, UNLISTED);
+                }
+                if is_by_clerk || !had.contains(&email) {
+                    had.push(email);
+                }
+                prop_assert_eq!(amendment.cell("email", UNLISTED), had.last().unwrap());
+            }
+        }
+    }
+}

@@ -1,0 +1,16 @@
+# Bug 739: a live code could go to an address that had been replaced
+
+2027-01-09. In force.
+
+**How it showed.** We had noted three ways while fixing [bug 541](bug-541-an-emptied-address-came-back.md).
+
+| the way | its cause | now |
+|---|---|---|
+| `invite` is run again after a clerk has changed an address | It read only the list | It uses the rows on file |
+| A cell of the list changes, and changes back | The desk's change held whenever the list had the value that it replaced | A mailing that sees the list's change drops the desk's for good. One that nothing saw counts as none |
+| Mail goes from another copy of the folder | Each copy has its own amendments | **Open** |
+
+**Why the third is open.** Copies share only the board, which is public for ever, so addresses do not belong there even encrypted. A sign on the board that a row has changed would do, but is a new kind of signed change.
+Holding back every code that another desk issued would break the promise that an old backup can do all the work.
+
+**Tests.** `a_cell_that_the_list_changes_back_brings_back_no_address_of_the_desk`, and the case `bug_725_letters_have_the_row_that_is_on_file`. The case `bug_739_*` is expected to fail.
