@@ -1,12 +1,17 @@
-# Bug 688: in a meeting a restored node copies the records again, but says "ready" before it has them
+# Bug 688: a restored node was ready before it had its records
 
-2027-01-09. In force. The bug is open.
+2027-01-09. In force.
 
-A tester of the core found it in 0.4.0, and the line numbers are of that release.
+**How it showed.** A tester of the core restored each node of a meeting in turn, each once all passed `/readyz`. Servers were ready while they lacked up to all 36 blobs, and in one run no node had vote 5 in the end.
 
-- **Steps.** Six votes of a meeting. Each node is restored and approves the series, each only once every node has caught up and passes `/readyz`.
-- **Came.** Each is ready while it lacks 24 to 35 of the 36 blobs. At the end no node has any blob of vote 5, all stay ready, and `chair result 5` waits for ever. These records are 4 kB. Real ones are copied one at a time, and not at all while any round is closing or mixing, so the gap is minutes or more.
-- **Promise.** P56 ("a node that lacks blocks, blobs or its secret ... is not ready"), P402 ("holds ... all that it signed for"), B10, P57.
-- **Cause.** `/readyz` looks only at live rounds. Finished ones are completed in the background (`turn_to_complete`, crates/server/src/host/finished.rs), and nothing reports those that wait or cannot be completed.
+**Cause.** `/readyz` looked only at live rounds. Finished ones are completed in the background, and nothing said which still waited.
 
-`tests/known-issues/bug_688_…` shows what is open, as an expected failure. No fix of that has been tried.
+**Fix.** The register's state says which records a node keeps: every retired or aborted round that its operator has not removed. Rounds of version 3 come from the folder. A server is unready until each of those is listed, and known to hold what it signed for.
+A server whose `Archived` is on the board has signed for the whole record, unless it has no room or its mirror is now off. `verdict.json` is written only once nothing is owed, so that a plain restart is ready at once.
+That file counted blobs, and a stray file could stand in for a lost one. It now names each with its length. One of 0.4.0 still counts, unless it is of a partial copy.
+
+**Not done.** Waiting for the whole mirror on every node would make healthy nodes unready after each vote, since the key is retired once six have it. So a witness, or a server that was not among the six, is ready while it still copies.
+
+**Tests.** `mended/bug_688_…`, and `no_other_file_stands_in_for_a_blob_that_is_lost_or_cut_short`.
+
+**Cost.** A restored server is unready for as long as the copy takes, and no copy runs while a vote is closing or mixing. After an upgrade from 0.3.0 it is unready until it has read each old round. If no node has a record any more, its operator must remove the round.

@@ -1,12 +1,13 @@
-# Bug 689: with `mirror = false`, a server never fetches again what it signed for in a finished round
+# Bug 689: a server without a mirror never fetched what it had signed for
 
-2027-01-09. In force. The bug is open.
+2027-01-09. In force.
 
-A tester of the core found it in 0.4.0, and the line numbers are of that release.
+**How it showed.** A tester of the core deleted a finished round's `data` on a server with `mirror = false`. Its status said for ever that it was fetching its blobs.
 
-- **Steps.** After the key is retired, delete the round's `data` while the node is stopped (P382), or restore it in a meeting.
-- **Came.** The round's status says for ever "this server lacks blobs that it signed for ... and is fetching them". It fetches only the outputs. `/readyz` says ready.
-- **Promise.** P382, P384, P402, P55.
-- **Cause.** Only the mixer fetches owed blobs (crates/core/src/mixer/repair.rs), and a finished round has none. `is_final` takes `Partial` for done (host/finished.rs). By the code the same holds for a server with no room for the record (P389).
+**Cause.** Only the mixer asked for owed blobs, and a finished round has none. Nor has a server that has lost its secret, or was retired by hand.
 
-`tests/known-issues/bug_689_…` shows what is open, as an expected failure. No fix of that has been tried.
+**Fix.** `fetch_owed` asks for them whenever the server has no worker. A finished round is complete only once none is owed ([688](bug-688-in-a-meeting-a-restored-node-copies.md)).
+
+**Test.** `mended/bug_689_…`.
+
+**Cost.** One look through the record a second, while such a round is in memory.

@@ -1,14 +1,14 @@
-# Bug 710: after restores in a meeting, the chair's call takes the lost keys, and the vote never opens
+# Bug 710: a call took the prekeys that restored servers had lost
 
-2027-01-09. In force. The bug is open.
+2027-01-09. In force.
 
-A tester of the operator's tools found it in 0.4.0, and the line numbers are of that release.
+**How it showed.** A tester of the operator's tools restored four servers of nine while the chair's call waited. The vote never opened.
 
-- **It takes** T + 1 servers that are restored at once (four of nine, which the guide allows), and a call that waits as the board gets its quorum back.
-- **Steps.** Restore n5 to n8. The chair calls. They approve the series again.
-- **What came.** `chair call` says "It opens now", with exit 0. With all eleven nodes up, the vote stays in key generation. `status` tells the four to restore a backup that cannot exist. A further call is refused, since the vote "has not ended". `chair close` is refused, and blames the clock. In one run with `--for 40s` the vote sealed at its cutoff, and the chair could then call again.
-- **Promise.** P125: a restored node takes part from the next call on. P28 and P25: four restored at once rejoin, and the round resumes.
-- **Cause.** crates/protocol/src/register/state/calls.rs:97 takes each server's oldest posted prekey. A restored server replaces its list only once it has caught up (server/src/host/acts.rs, `offer_prekeys`), and its first vote finalises the waiting call.
-- **How bad.** Medium: no ballot is lost, but the meeting stands still for the whole window, five minutes by default. Same mistake: with one restored server the advice in `/readyz` and `status` (LOST_SECRET) is impossible for a called vote.
+**Cause.** A call takes each server's oldest listed prekey. A restored server's first vote made the call final, before its new list was on the board.
 
-`tests/known-issues/bug_710_…` shows what is open, as an expected failure. No fix of that has been tried.
+**Fix.** The register's core knows which prekeys its server holds. It neither proposes nor votes for a call that would take another, and leaders put new lists first. A quorum leaves out too few servers to stop the key.
+The rule is the voter's, so stored boards replay as they did. A server that cannot replace its list, for a full disk or the board's limit on lists, votes as before: otherwise it would block every call.
+
+**Tests.** `a_call_waits_for_the_new_prekeys_of_a_restored_server`, and `mended/bug_710_…`.
+
+**Cost.** A call that needs a restored server's vote may lose a view.

@@ -1,14 +1,15 @@
-# Bug 719: a server that was away for a vote keeps that vote's secret after a change of bodies, and shows the round as retired
+# Bug 719: a server that was away kept a retired round's secret
 
-2027-01-09. In force. The bug is open.
+2027-01-09. In force.
 
-A tester of the core found it in 0.4.0, and the line numbers are of that release.
+**How it showed.** A tester of the core kept a server down for a whole vote and a change of bodies. It then showed the round as retired, and still held and offered its key.
 
-- **Steps.** n0 is down from before a later vote is proposed until after its key is retired. `propose` takes one of its one-time keys from its peers, as designed. The bodies then change. n0 stays: its operator runs `join`, which succeeds, and starts the node.
-- **Came.** n0 follows the old board, and `parmix rounds` says "retired". The round's secret is still in `secrets/box-keys`, where it stays for up to 360 days, and it opens n0's share in the public deals. Nothing shows it as overdue. n0 also goes on offering that key for new rounds. In 2 tries `propose` chose another of its 16, so reuse was not seen.
-- **Promise.** P388 ("a node that was away destroys a retired round's secret when it is back"), P59, P411. P60 and P109 if the key is taken again.
-- **Cause.** A proposed round takes its key only with its proposal (`begin_round`, crates/server/src/folder/register.rs; `settle`, folder/proposals.rs). Peers list and accept only proposals of the present federation (`recent_proposals`). `follow_retired_key` (folder/round.rs) destroys only what is in the round's folder, though the manifest names the key.
-- **Same mistake,** from the code only: a leaver that was away, since the others no longer take its pass.
-- **How bad.** Up to T shares of a finished vote outlive their destruction in silence. One ordinary fault.
+**Cause.** A round takes its key with its proposal, which no peer offers after the change. Retiring destroyed only what was in the round's folder.
 
-`tests/known-issues/bug_719_…` shows what is open, as an expected failure. No fix of that has been tried.
+**Fix.** Destroying a round's secrets also destroys the unused key that its manifest lists for this server, if a board has approved that round. Without that condition an organiser could name a live round's key in a decoy.
+
+**Rejected.** `join` could destroy every unused key. But the new federation's first vote may have taken one already, while the node was down.
+
+**Tests.** `mended/bug_719_…`, and `a_key_is_destroyed_when_the_board_retires_its_round_though_the_proposal_comes_later`, which had asserted that the key outlives the retirement.
+
+**Cost.** None.

@@ -302,7 +302,7 @@ pub struct Stalled {
     pub for_ms: u64,
     /// The nodes that take no part, if they explain it.
     pub nodes: Vec<NodeId>,
-    /// Whether those nodes have lost their journals, and are so many that waiting will not help.
+    /// Whether waiting will not help: too many nodes have lost their journals, or the round is of version 3.
     #[serde(default)]
     pub for_good: bool,
     /// A sentence that says so, and names them.
@@ -322,7 +322,8 @@ pub struct LostBlobs {
 
 /// What is wrong with a server that has [lost its secret](Status::lost_secret), and what to do.
 pub const LOST_SECRET: &str = "this server lacks the round's secret, so it cannot mix or decrypt; \
-    restore that round's backup with `parmix restore`, or `parmix retire` the round if it has ended";
+    restore that round's backup with `parmix restore`, or `parmix retire` the round if it has ended. \
+    A vote that a chair called has no backup: the server takes part again from the next one";
 
 /// What is wrong with a server whose [secret is overdue](Status::secret_overdue), and what to do.
 pub const SECRET_OVERDUE: &str = "this server still has the round's secret, long after the round should have ended; \

@@ -15,11 +15,14 @@ pub enum Note {
     Fork,
     /// The extension of the cutoff that it holds, and whether it has voted to seal.
     Extensions,
+    /// The flaw that it has found in the record.
+    Refutation,
 }
 
 impl Note {
     /// Every note.
-    pub const ALL: [Self; 3] = [Self::Confirmations, Self::Fork, Self::Extensions];
+    pub const ALL: [Self; 4] =
+        [Self::Confirmations, Self::Fork, Self::Extensions, Self::Refutation];
 }
 
 /// One of the two halves in which a shuffle is released. Each has its own entry in the journal.
@@ -41,6 +44,11 @@ pub trait Disk: Send + Sync + 'static {
 
     /// Stores `bytes`, whose name the caller has computed.
     fn write(&self, blob: Blob, bytes: &[u8]) -> io::Result<()>;
+
+    /// Whether the blob has arrived whole since this was last asked, and was not stored for want of room.
+    fn take_sighting(&self, _: Blob) -> bool {
+        false
+    }
 
     /// The digest of what this server has released of a shuffle. One that is returned survives a power cut.
     fn released(&self, release: Release) -> io::Result<Option<Digest>>;

@@ -35,9 +35,9 @@ use support::Node;
 const ME: ServerId = ServerId(6);
 const CLOCK_MS: u64 = 1 << 41;
 
-/// Holds every blob but these.
+/// Holds every blob but these. The last are those that it has seen, and had no room for.
 #[derive(Default)]
-struct Lacks(Mutex<Vec<Blob>>, Mutex<BTreeMap<Note, Bytes>>);
+struct Lacks(Mutex<Vec<Blob>>, Mutex<BTreeMap<Note, Bytes>>, Mutex<BTreeSet<Blob>>);
 
 impl Disk for Lacks {
     fn holds(&self, blob: Blob) -> bool {
@@ -48,6 +48,9 @@ impl Disk for Lacks {
     }
     fn write(&self, _: Blob, _: &[u8]) -> io::Result<()> {
         Ok(())
+    }
+    fn take_sighting(&self, blob: Blob) -> bool {
+        self.2.lock().remove(&blob)
     }
     fn released(&self, _: Release) -> io::Result<Option<Digest>> {
         Ok(None)
@@ -81,7 +84,7 @@ impl Server {
 
     fn lacking(play: Play, batches: &[u32]) -> Self {
         let lacked = batches.iter().map(|&batch| play.loss(batch).blob).collect();
-        let disk = Arc::new(Lacks(Mutex::new(lacked), Mutex::default()));
+        let disk = Arc::new(Lacks(Mutex::new(lacked), Mutex::default(), Mutex::default()));
         let mixer = Mixer::new(
             ME,
             disk.clone(),
@@ -123,6 +126,16 @@ fn only_time_with_a_quorum_counts_towards_consent() {
     server.contact.in_step = true;
     assert!(!server.consents_after(500));
     assert!(server.consents_after(500));
+}
+
+#[test]
+fn a_server_with_no_room_for_a_named_blob_consents_only_if_nobody_serves_it() {
+    let mut server = Server::new();
+    let blob = server.play.loss(0).blob;
+    assert!(server.after(0).probes.iter().any(|held| held.blob == blob));
+    server.disk.2.lock().insert(blob);
+    assert!(!server.consents_after(PATIENCE_MS));
+    assert!(server.consents_after(PATIENCE_MS), "it may have been lost since");
 }
 
 #[test]

@@ -70,7 +70,8 @@ impl Roll {
         Ok(Self { store: Arc::new(store), len, members })
     }
 
-    pub(crate) fn len_for(members: u32, issuers: usize) -> u64 {
+    /// The length of the file for so many members and issuers.
+    pub fn len_for(members: u32, issuers: usize) -> u64 {
         KEY_LEN as u64 * u64::from(members) * issuers as u64
     }
 

@@ -29,6 +29,8 @@ pub struct Files {
     held_at_start: HashSet<Digest>,
     /// Blobs whose last read failed. Their files stay, but they do not count as held until a read succeeds.
     unreadable: Mutex<HashSet<Blob>>,
+    /// See [`Disk::take_sighting`].
+    sightings: Mutex<HashSet<Blob>>,
     /// Copies of stored blobs, newest first.
     cache: Mutex<VecDeque<(Blob, Bytes)>>,
     cache_bytes: AtomicUsize,
@@ -71,6 +73,7 @@ impl Files {
             held_at_start: held.keys().copied().collect(),
             held: RwLock::new(held),
             unreadable: Mutex::default(),
+            sightings: Mutex::default(),
             cache: Mutex::default(),
             cache_bytes: AtomicUsize::new(0),
             notes,
@@ -105,6 +108,11 @@ impl Files {
             total += blob.len;
             total <= self.cache_bytes.load(Relaxed) as u64
         });
+    }
+
+    /// Notes that a peer has served a blob for which there is no room here.
+    pub fn note_sighting(&self, blob: Blob) {
+        self.sightings.lock().insert(blob);
     }
 
     /// The blobs that this process has stored. One that was there when it started may belong to blocks that it
@@ -219,6 +227,10 @@ impl Disk for Files {
         Ok(())
     }
 
+    fn take_sighting(&self, blob: Blob) -> bool {
+        self.sightings.lock().remove(&blob)
+    }
+
     fn released(&self, release: Release) -> io::Result<Option<Digest>> {
         let digest = match patiently(|| fs::read_to_string(self.release_path(release))) {
             Ok(text) => text.parse().map_err(io::Error::other)?,
@@ -261,6 +273,7 @@ pub(crate) fn note_path(journal_dir: &Path, note: Note) -> PathBuf {
         Note::Confirmations => "confirmations".to_owned(),
         Note::Extensions => "extensions".to_owned(),
         Note::Fork => "fork".to_owned(),
+        Note::Refutation => "refutation".to_owned(),
     })
 }
 

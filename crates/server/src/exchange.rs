@@ -7,6 +7,7 @@
 //! That port is plain HTTP, and a node destroys secrets when its peers say that a key is retired. So news travels behind its
 //! author's signature, which covers a nonce that the asker has just drawn.
 
+mod earlier;
 mod link;
 mod old_rounds;
 mod successions;
@@ -15,6 +16,7 @@ mod turns;
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
+    path::PathBuf,
     sync::Arc,
     time::Duration,
 };
@@ -51,7 +53,9 @@ use crate::{
     Error,
     clock::Clock,
     disk::free_bytes,
-    folder::{Folder, FolderError, ItemFolder, Membership, RoundState, Settings, random_seed},
+    folder::{
+        Earlier, Folder, FolderError, ItemFolder, Membership, RoundState, Settings, random_seed,
+    },
     net::Quota,
     transfer::PASS_HEADER,
 };
@@ -88,6 +92,8 @@ pub(crate) struct Exchange {
     sending_old: Quota<NodeId>,
     /// The rounds whose keys each peer called retired, in its last news.
     retired_by: parking_lot::Mutex<BTreeMap<NodeId, BTreeSet<RoundId>>>,
+    /// The old rounds and registers that each peer keeps, and in which this node had a part.
+    kept_by: parking_lot::Mutex<BTreeMap<NodeId, Earlier>>,
     /// The successors that each node, this one too, has approved and waits to run.
     awaited_by: parking_lot::Mutex<BTreeMap<NodeId, BTreeSet<RegisterId>>>,
     /// Why each proposal that the log has told of was refused. Peers offer it again with every news.
@@ -105,6 +111,8 @@ struct News {
     /// The successors that it has approved, and waits to run.
     #[serde(default)]
     awaited: BTreeSet<RegisterId>,
+    #[serde(default)]
+    earlier: Earlier,
 }
 
 /// Why a proposal was not stored.
@@ -134,6 +142,7 @@ impl Exchange {
             serving,
             sending_old: Quota::new(usize::MAX, 2),
             retired_by,
+            kept_by: Default::default(),
             awaited_by,
             refusals,
         }
@@ -210,8 +219,8 @@ impl Exchange {
         self.blocking(|it| it.folder.waiting_proposals(it.clock.now_ms())).await.ok()?.ok()
     }
 
-    pub(crate) async fn idle_overdue_secrets(self: &Arc<Self>) -> Option<Vec<RoundId>> {
-        self.blocking(|it| it.folder.idle_overdue_secrets(it.clock.now_ms())).await.ok()?.ok()
+    pub(crate) async fn overdue_secrets(self: &Arc<Self>) -> Option<Vec<RoundId>> {
+        self.blocking(|it| it.folder.overdue_secrets(it.clock.now_ms())).await.ok()?.ok()
     }
 
     async fn store(
@@ -234,11 +243,7 @@ impl Exchange {
         let (folder, _permit) =
             (self.blocking(store.clone()).await??, self.receiving.acquire().await);
         if folder.state() == RoundState::Fetching {
-            // The roll is received into one file, and copied from there.
-            let needed = file_bytes + 2 * roll_bytes + SPARE_DISK_BYTES;
-            if free_bytes(self.folder.path())? < needed {
-                return Err(NotStored::DiskFull);
-            }
+            self.require_room(file_bytes, roll_bytes)?;
             let file = read(source, file_bytes).await?;
             let Some(roll) = spool(source, roll_bytes, &folder, turn).await? else {
                 return Ok(folder.state());
@@ -253,11 +258,18 @@ impl Exchange {
         Ok(folder.state())
     }
 
+    fn require_room(&self, file_bytes: u64, roll_bytes: u64) -> Result<(), NotStored> {
+        // The roll is received into one file, and copied from there.
+        let needed = file_bytes + 2 * roll_bytes + SPARE_DISK_BYTES;
+        if free_bytes(self.folder.path())? < needed { Err(NotStored::DiskFull) } else { Ok(()) }
+    }
+
     /// What peers can ask.
     pub(crate) fn router(self: &Arc<Self>) -> Router {
         let routes =
             Router::new().route("/news", get(news)).route("/proposals/{id}", get(proposal));
         let routes = routes.route("/old-rounds/{id}/{part}", get(old_rounds::send));
+        let routes = routes.route("/old-registers/{id}", get(earlier::send));
         routes.route("/successions/{id}", get(successions::send)).with_state(self.clone())
     }
 
@@ -296,7 +308,7 @@ impl Exchange {
     }
 
     pub(crate) fn tidy(&self) -> Result<(), FolderError> {
-        let followed = self.follow_retired_keys();
+        let followed = self.follow_retired_keys().and(self.recall_earlier());
         let now_ms = self.clock.now_ms();
         let mut tidied = self.folder.tidy(now_ms);
         if self.clock.is_trusted() {
@@ -329,7 +341,10 @@ impl Exchange {
         let is_retired = |id: &RoundId| self.folder.round(*id).is_key_retired();
         let retired = proposals.iter().copied().map(RoundId).filter(is_retired).collect();
         let awaited = self.awaited_by.lock().entry(self.membership.me).or_default().clone();
-        let news = News { box_keys: self.folder.unused_keys()?, proposals, retired, awaited };
+        let asking = self.membership.federation.nodes.get(asker.index());
+        let earlier = self.folder.earlier_with(asking.ok_or(FolderError::NotListed)?.key)?;
+        let news =
+            News { box_keys: self.folder.unused_keys()?, proposals, retired, awaited, earlier };
         let json = serde_json::json!(news).to_string().into_bytes();
         let signed = self.news_digest(self.membership.me, asker, nonce, &json);
         Ok([&self.membership.key.sign(&signed.0).0[..], &json].concat())
@@ -371,6 +386,7 @@ impl Exchange {
                         Ok(_) => {}
                     }
                 }
+                self.mend_earlier_registers(&link).await;
                 self.fetch_successions(|path| link.get(&path)).await;
             }
             let is_awaited =
@@ -391,7 +407,8 @@ impl Exchange {
         timeout(PATIENCE, source.take(MOST_NEWS_BYTES).read_to_end(&mut answer)).await??;
         let json = self.signed_part(peer, nonce, &answer);
         let json = json.ok_or_else(|| io::Error::other("the peer has not signed this news"))?;
-        let News { box_keys, proposals, retired, awaited } = serde_json::from_slice(json)?;
+        let News { box_keys, proposals, retired, awaited, earlier } = serde_json::from_slice(json)?;
+        self.kept_by.lock().insert(peer, earlier);
         self.awaited_by.lock().insert(peer, awaited);
         self.retired_by.lock().insert(peer, retired);
         self.blocking(move |it| {
@@ -482,12 +499,16 @@ async fn proposal(
         Some((item.proposal()?, item.proposed_files()))
     });
     let (proposal, paths) = found.await.ok().flatten().ok_or(StatusCode::NOT_FOUND)?;
-    let head = Bytes::from(proposal.framed());
+    Ok(files_behind(proposal.framed().into(), paths, permit))
+}
+
+/// `head`, and then those of the files that are there. The `permit` is held to the end.
+fn files_behind(head: Bytes, paths: Vec<PathBuf>, permit: impl Send + 'static) -> Body {
     let files = stream::iter(paths).filter_map(async |path| File::open(path).await.ok());
     let files = files.flat_map(|file| ReaderStream::with_capacity(file, 1 << 18));
-    Ok(Body::from_stream(stream::iter([Ok(head)]).chain(files).inspect(move |_| {
+    Body::from_stream(stream::iter([Ok(head)]).chain(files).inspect(move |_| {
         let _held = &permit;
-    })))
+    }))
 }
 
 /// Reads exactly `len` bytes into a nameless file, of which a broken transfer or a crash leaves nothing. It stops, and

@@ -92,8 +92,10 @@ impl Losses {
         let elapsed_ms = if contact.in_step { elapsed_ms } else { 0 };
         self.counted_ms += elapsed_ms;
         // A remix takes a blob out of the record.
-        self.missing
-            .retain(|&loss, _| !disk.holds(loss.blob) && progress.find_recorded(loss).is_some());
+        self.missing.retain(|&loss, _| {
+            let has_come = disk.take_sighting(loss.blob) || disk.holds(loss.blob);
+            !has_come && progress.find_recorded(loss).is_some()
+        });
         for missing in self.missing.values_mut() {
             missing.tried_ms += elapsed_ms;
         }
@@ -115,6 +117,9 @@ impl Losses {
         }
 
         for Missing { held, tried_ms } in self.missing.values() {
+            if plan.fetch.iter().all(|needed| needed.blob != held.blob) {
+                plan.probes.push(held.clone());
+            }
             // Anyone can name a blob, so at first the mix's own downloads go ahead. Later they must not, or a
             // full link would look like a loss.
             let is_urgent = *tried_ms >= self.patience_ms / URGENT_DIVISOR;

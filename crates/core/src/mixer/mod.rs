@@ -49,6 +49,8 @@ pub struct Plan {
     pub early_outputs: Vec<EarlyOutput>,
     /// The blobs that some server has named as lost, and that this one lacks. A remix may follow.
     pub missing: Vec<Held>,
+    /// Those of them that it fetches only to learn whether they are lost. It need not keep them.
+    pub probes: Vec<Held>,
 }
 
 /// The outcome of a job.

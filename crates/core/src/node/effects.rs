@@ -36,6 +36,8 @@ pub struct Assignments {
     pub start: Vec<(Job, Lane)>,
     /// Every blob that the server lacks and wants, most urgent first. Other downloads may be dropped.
     pub fetch: Vec<Held>,
+    /// Those of them that it fetches only to learn whether they are lost.
+    pub probes: Vec<Held>,
     /// Its statements and appeals.
     pub effects: Effects,
 }

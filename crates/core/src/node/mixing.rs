@@ -37,12 +37,13 @@ impl Core {
         let (round, mut effects) = (self.ledger.round(), Effects::default());
         let (Some(mixer), Some(me)) = (&self.mixer, round.as_server(self.ledger.me())) else {
             let progress = self.ledger.snapshot().progress;
-            return Assignments { progress, start: Vec::new(), fetch: Vec::new(), effects };
+            let (start, fetch, probes) = Default::default();
+            return Assignments { progress, start, fetch, probes, effects };
         };
         let mut mixer = mixer.lock();
         let progress = self.ledger.snapshot().progress;
         mixer.expect(self.ledger.expected_mix());
-        let Plan { fetch, start, post, early_outputs, appeal, missing } =
+        let Plan { fetch, start, post, early_outputs, appeal, missing, probes } =
             mixer.poll(&progress, contact, now.steady_ms());
         drop(mixer);
         self.notices.lock().missing_blobs = missing.iter().map(|held| held.blob.digest).collect();
@@ -55,6 +56,6 @@ impl Core {
         }
         let sign = |statement| Signed::new(round.id(), me, &self.key, statement);
         self.add_posts(post.into_iter().map(sign).collect(), &mut effects);
-        Assignments { progress, start, fetch, effects }
+        Assignments { progress, start, fetch, probes, effects }
     }
 }

@@ -4,7 +4,7 @@ use parmix_crypto::BoxKey;
 use parmix_protocol::{
     Invalid, Place, Reason, SignedChange,
     chain::NodeId,
-    register::{Act, MAX_PREKEYS, SignedAct},
+    register::{Act, MAX_PREKEYS, RegisterState, SignedAct},
 };
 
 use super::{Board, RegisterCore, acts::Deadline};
@@ -175,12 +175,28 @@ impl RegisterCore {
         Effects { wake_board: !send.is_empty(), send, ..Effects::default() }
     }
 
+    /// Says which prekeys this server holds. It must then [offer](Self::offer_prekeys) them while a series runs, since it
+    /// votes for no call that takes another. With `None` it votes for any.
+    pub fn note_held_prekeys(&self, keys: Option<Vec<BoxKey>>) {
+        *self.held_prekeys.lock() = keys;
+    }
+
+    /// Whether `act` is a call that would take a prekey which this server has lost. A round with T+1 such keys never opens.
+    pub(super) fn takes_lost_prekey(&self, state: &RegisterState, act: &SignedAct) -> bool {
+        let posted = self.register.as_server(self.me).and_then(|me| state.prekeys(me));
+        match (&act.body, posted.and_then(|it| it.keys.first()), &*self.held_prekeys.lock()) {
+            (Act::Call(_), Some(oldest), Some(held)) => !held.contains(oldest),
+            _ => false,
+        }
+    }
+
     /// Pools a list of this server's prekeys, oldest first, unless the board has just these. The next tick relays it.
     pub fn offer_prekeys(&self, mut keys: Vec<BoxKey>) -> Effects {
         let (state, server) = (self.state(), self.register.as_server(self.me));
         let Some((server, posted)) = server.zip(server.and_then(|me| state.prekeys(me))) else {
             return Effects::default();
         };
+        self.note_held_prekeys(Some(keys.clone()));
         // A call may have taken a key since the driver read them.
         for round in state.live_rounds() {
             keys.retain(|&key| round.node(self.me).and_then(|me| me.box_key) != Some(key));
@@ -191,6 +207,10 @@ impl RegisterCore {
         }
         let act = Act::Prekeys { server, calls: state.calls(), serial: posted.serial, keys };
         let admission = self.take_act(&act.sign(self.register.id(), &self.key), 0, true);
+        if admission != Admission::Accepted {
+            // The board limits a server's lists, and only a further call makes room for another.
+            self.note_held_prekeys(None);
+        }
         Effects { wake_board: admission == Admission::Accepted, ..Effects::default() }
     }
 }

@@ -18,7 +18,7 @@ use std::{collections::BTreeMap, io, sync::Arc};
 use acts::ActPool;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use parmix_crypto::{Digest, RoundId, sign::SigningKey};
+use parmix_crypto::{BoxKey, Digest, RoundId, sign::SigningKey};
 use parmix_protocol::{
     BadBlock, Entry, Round,
     chain::{Block, ChainError, NodeId, Section},
@@ -55,6 +55,8 @@ pub struct RegisterCore {
     /// It is replaced after the rounds have applied a block, so a round may be ahead of it, and is never behind.
     board: RwLock<Arc<Board>>,
     splits: Splits,
+    /// The prekeys whose secrets this server has, if it knows them and could replace any others on the board.
+    held_prekeys: Mutex<Option<Vec<BoxKey>>>,
 }
 
 /// The final state as of one block.
@@ -126,6 +128,7 @@ impl RegisterCore {
             pools: Mutex::default(),
             board: RwLock::new(Arc::new(board)),
             splits: Splits::default(),
+            held_prekeys: Mutex::default(),
         })
     }
 

@@ -10,7 +10,7 @@ use parmix_protocol::{
         self, Block, ENTRY_OVERHEAD, Header, MARKER_BYTES, MAX_BLOCK_BYTES, MAX_ENTRY_BYTES,
         Proposal, Work,
     },
-    register::SignedAct,
+    register::{Act, SignedAct},
 };
 
 use super::{
@@ -118,16 +118,19 @@ impl RegisterCore {
 
     /// Applies to the tip the waiting acts and changes that can go in the next block.
     fn draft_own(&self, tip: &mut Tip, clock_ms: u64) -> Own {
-        let (acts, changes) = {
+        let (mut acts, changes) = {
             let pools = self.pools.lock();
             (pools.acts.all(), Vec::from_iter(pools.changes.next().cloned()))
         };
         let had_begun = tip.state.has_begun();
         tip.state.begin_section(clock_ms);
         let mut own = Own { begins: tip.state.has_begun() != had_begun, ..Own::default() };
+        // A restored server's new prekeys go ahead of a call, which would take one that it has lost.
+        acts.sort_by_key(|(act, _)| !matches!(act.body, Act::Prekeys { .. }));
         for (act, entry) in acts {
             let must_wait = act.body.repeated_in().is_some_and(|it| own.repeated.contains_key(&it));
             if !must_wait
+                && !self.takes_lost_prekey(&tip.state, &act)
                 && room_for(&own.entries) + entry.len() <= ACT_BYTES
                 && tip.take_act(&act, clock_ms)
             {

@@ -62,7 +62,7 @@ impl RegisterCore {
         let sections = self.splits.of(block).map_err(reject)?;
         let mut sections = sections.iter().peekable();
         let demands = match sections.next_if(|section| section.chain == self.register.id().0) {
-            Some(own) => judge_own(&mut tip.state, &own.block, clock_ms)?,
+            Some(own) => judge_own(self, &mut tip.state, &own.block, clock_ms)?,
             None => Demands::default(),
         };
         let mut facts = Vec::new();
@@ -94,6 +94,7 @@ impl Demands<'_> {
 
 /// Applies the register's section to a draft, as far as its facts.
 fn judge_own<'a>(
+    core: &RegisterCore,
     state: &mut RegisterState,
     section: &'a Block,
     clock_ms: u64,
@@ -112,12 +113,13 @@ fn judge_own<'a>(
     let (entries, facts) = entries.split_at(first_fact.unwrap_or(entries.len()));
     let mut demands = Demands { facts, ..Demands::default() };
     for entry in entries {
-        judge_entry(state, entry, clock_ms, &mut demands).map_err(reject)?;
+        judge_entry(core, state, entry, clock_ms, &mut demands).map_err(reject)?;
     }
     Ok(demands)
 }
 
 fn judge_entry<'a>(
+    core: &RegisterCore,
     state: &mut RegisterState,
     entry: &'a Bytes,
     clock_ms: u64,
@@ -132,6 +134,9 @@ fn judge_entry<'a>(
     // A leader can date its block as it likes, so only this node's clock shows that members get their notice.
     if Deadline::of(state, &act).is_some_and(|deadline| deadline.stops_voter(clock_ms)) {
         return Err(Reason::TooLate.into());
+    }
+    if core.takes_lost_prekey(state, &act) {
+        return Err(Invalid::OutOfTurn);
     }
     if let Some(round) = act.body.repeated_in() {
         // Or else a second withdrawal could get its receipt, and be left out of the round.

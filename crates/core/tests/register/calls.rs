@@ -116,3 +116,23 @@ fn a_late_call_is_not_refused_while_its_block_may_yet_become_final() {
     net.first().finalize(&block, |_| net.now()).unwrap();
     assert!(net.state().place_of(&call).is_some());
 }
+
+#[test]
+fn a_call_waits_for_the_new_prekeys_of_a_restored_server() {
+    let mut net = Net::new(FOUR);
+    let series = net.sit(net.series_file());
+    net.offers_prekeys = false;
+    net.nodes[1].core.note_held_prekeys(Some(Vec::new()));
+    let call = net.call(series, net.now_ms, net.now_ms + 60_000);
+    assert_eq!(net.admit(&call), Admission::Accepted);
+    net.gossip();
+    assert_eq!(net.votes_for(&net.proposal(0, net.now_ms)), net.nodes.len() - 1);
+    assert!(net.proposal(1, net.now_ms).entries().is_empty());
+
+    let new_key = crate::net::prekey(1, 1).box_key();
+    drop(net.nodes[1].core.offer_prekeys(vec![new_key]));
+    net.run_until(|net| net.state().live_rounds().next().is_some());
+    let round = net.state().live_rounds().next().unwrap().clone();
+    assert_eq!(round.manifest().servers[1].box_key, Some(new_key));
+    net.await_standing(&round, Standing::Open);
+}

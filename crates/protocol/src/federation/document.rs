@@ -141,7 +141,7 @@ impl Document {
 
 impl Federation {
     /// The servers and the witnesses, as a register lists them.
-    pub(super) fn register_nodes(&self) -> (Vec<NodeInfo>, Vec<NodeInfo>) {
+    pub fn register_nodes(&self) -> (Vec<NodeInfo>, Vec<NodeInfo>) {
         let (mut servers, mut witnesses) = (Vec::new(), Vec::new());
         for node in self.nodes.iter().cloned() {
             let super::Identity { name, key, witness, board, blobs, url } = node;

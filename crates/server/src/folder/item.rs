@@ -197,6 +197,14 @@ impl ItemFolder {
         if is_own_backup || destroyed {
             destroy_seed(&self.node.backup_file(Some(RoundId(self.digest))))?;
         }
+        // A round takes its key with its proposal, which a node that was away may never get. Only a board's approval
+        // shows that the key was this round's to take.
+        if self.try_has(BEGUN)?
+            && !self.try_has(APPROVED)?
+            && let Some(Document::Round(round)) = self.document_if_sound()?
+        {
+            self.node.destroy_keys_of(&round)?;
+        }
         Ok(destroyed)
     }
 

@@ -15,6 +15,7 @@
 //! | `rounds/ID/` | a [`RoundFolder`] | see there |
 
 mod backup;
+mod earlier;
 mod encrypted;
 mod error;
 mod files;
@@ -38,6 +39,7 @@ use std::{
 };
 
 pub use backup::WrittenBackup;
+pub(crate) use earlier::Earlier;
 pub use encrypted::{Backup, BackupKey, Label};
 pub use error::FolderError;
 pub use files::Lock;
@@ -46,7 +48,7 @@ pub use item::ItemFolder;
 pub use moderation::Moderation;
 pub(crate) use moderation::ModerationStamp;
 pub use parmix_api::RoundState;
-use parmix_crypto::{RoundId, sign::SigningKey};
+use parmix_crypto::{Digest, RoundId, sign::SigningKey};
 use parmix_protocol::{
     chain::NodeId,
     federation::{Federation, Identity, Kind, OneTimeKey},
@@ -167,10 +169,13 @@ impl Folder {
             self.check_peers(Federation::parse(&earlier).ok().as_ref(), federation)?;
             let mut proposals = Vec::new();
             for item in self.items()? {
-                // A register goes on serving its records. It holds secrets only while a series is under way.
+                // A register goes on serving its records. Its only secrets are prekeys, for a series that is approved here.
                 let is_under_way = match item.kind() {
                     Kind::Round => !item.is_retired(),
-                    Kind::Register | Kind::Series => !item.is_secret_gone(),
+                    Kind::Register => {
+                        !item.is_secret_gone() && self.has_series_on(item.digest())?
+                    }
+                    Kind::Series => false,
                 };
                 if !item.was_approved()? {
                     // A restored node holds its registers as proposals until they are approved again.
@@ -180,8 +185,24 @@ impl Folder {
                 }
             }
             proposals.iter().try_for_each(ItemFolder::remove)?;
+            self.registers()?.iter().try_for_each(RegisterFolder::destroy_prekeys)?;
         }
         write(&self.federation_file(), &federation.to_bytes()).map(|()| me)
+    }
+
+    /// Whether a series on this register is approved here, and not retired.
+    fn has_series_on(&self, register: Digest) -> Result<bool, FolderError> {
+        for id in self.ids_of(Kind::Series)? {
+            let series = self.item(Kind::Series, id);
+            let on = series.read_proposal()?.and_then(|proposal| proposal.terms.on);
+            if series.was_approved()?
+                && !series.is_retired()
+                && on.is_none_or(|on| on.register.0 == register)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Refuses a change of federation after which a `[peers.N]` would send calls to another body's machine.

@@ -9,7 +9,10 @@ use parmix_crypto::{
     BoxKey, Digest, RoundSecret,
     sign::{SigningKey, VerifyingKey},
 };
-use parmix_protocol::federation::{KEY_LIFE_MS, OneTimeKey};
+use parmix_protocol::{
+    Round,
+    federation::{KEY_LIFE_MS, OneTimeKey},
+};
 
 use super::{
     Folder, create_private_dir,
@@ -48,6 +51,21 @@ impl Folder {
 
     pub(super) fn destroy_unused_keys(&self) -> Result<(), FolderError> {
         list(&self.keys_dir())?.iter().try_for_each(|path| destroy_seed(path).map(drop))
+    }
+
+    /// Destroys the key that `round` lists for this server, if that is still among the unused ones.
+    pub(super) fn destroy_keys_of(&self, round: &Round) -> Result<(), FolderError> {
+        // A liar could list this node's key as its own.
+        let own_key = SigningKey::from_seed(&*self.key_seed()?).public();
+        let own = round.manifest().servers.iter().find(|server| server.key == own_key);
+        for path in list(&self.keys_dir())? {
+            if let Some((_, key)) = read_name(&path)
+                && own.is_some_and(|server| server.box_key == Some(key))
+            {
+                destroy_seed(&path)?;
+            }
+        }
+        Ok(())
     }
 
     /// Destroys the keys that are damaged, and makes new ones until there are enough.

@@ -91,13 +91,23 @@ impl Folder {
         &self,
         item: &ItemFolder,
         file: &[u8],
-        mut roll: impl Read,
+        roll: impl Read,
     ) -> Result<(), FolderError> {
         let document = Document::parse(item.kind(), file)?;
         self.make_way_for_true_terms(item, &document)?;
         self.check_proposed(item, &document)?;
+        self.write_files(item, &document, roll)
+    }
+
+    /// Stores a file that is known to be the item's, and a register's roll if that is the one which the file names.
+    pub(super) fn write_files(
+        &self,
+        item: &ItemFolder,
+        document: &Document,
+        mut roll: impl Read,
+    ) -> Result<(), FolderError> {
         let (path, mut draft) = (item.path().join(ROLL), None);
-        if let Document::Register(register) = &document {
+        if let Document::Register(register) = document {
             // The roll may be larger than the memory, so it is checked in the file that will hold it.
             remove_abandoned_rolls(item.path())?;
             let draft = draft.insert(Draft::beside(&path).at(&path)?);
@@ -108,7 +118,7 @@ impl Folder {
         let _lock = self.lock_rounds()?;
         if item.state() == RoundState::Fetching {
             draft.map_or(Ok(()), |draft| draft.persist(&path)).at(&path)?;
-            write(&item.document_file(), file)?;
+            write(&item.document_file(), &document.to_bytes())?;
             // A damaged roll was kept only in case there should be no other, and may be large.
             let _ = std::fs::remove_file(path.with_extension("damaged"));
         }
@@ -159,6 +169,20 @@ impl Folder {
     pub fn is_corrected(&self, id: Digest) -> Result<bool, FolderError> {
         let known = self.proposals()?;
         Ok(known.iter().any(|(_, terms)| terms.id == id && is_corrected(terms, &known)))
+    }
+
+    /// Whether a later proposal for the same vote is approved, by this operator or by a board that the node follows.
+    pub fn is_replaced(&self, id: Digest) -> Result<bool, FolderError> {
+        let known = self.proposals()?;
+        let Some((_, terms)) = known.iter().find(|(_, terms)| terms.id == id) else {
+            return Ok(false);
+        };
+        for (other, later) in &known {
+            if corrects(later, terms) && other.was_approved()? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// How many proposals wait for the operator: those that are not corrected, and have their cutoffs ahead.

@@ -229,6 +229,11 @@ impl RegisterFolder {
         Ok(keys)
     }
 
+    /// The prekeys that it holds now.
+    pub(crate) fn prekeys_at_hand(&self) -> Result<Vec<BoxKey>, FolderError> {
+        Ok(self.held_prekeys()?.into_iter().map(|(_, key, _)| key).collect())
+    }
+
     /// Destroys the prekeys, once no series is left to take them.
     pub fn destroy_prekeys(&self) -> Result<(), FolderError> {
         let _lock = self.node.lock_rounds()?;

@@ -89,13 +89,10 @@ impl Folder {
         Ok(self.ids_of(Kind::Round)?.into_iter().map(|id| self.round(RoundId(id))).collect())
     }
 
-    /// The rounds whose secrets are overdue, and which have no status to say so: above all, those never approved here.
-    pub(crate) fn idle_overdue_secrets(&self, now_ms: u64) -> Result<Vec<RoundId>, FolderError> {
-        let is_overdue = |round: &&RoundFolder| {
-            round.state() != RoundState::Approved
-                && round.has_secret()
-                && round.is_idle_secret_overdue(now_ms)
-        };
+    /// The rounds whose secrets are overdue, as far as their folders show.
+    pub(crate) fn overdue_secrets(&self, now_ms: u64) -> Result<Vec<RoundId>, FolderError> {
+        let is_overdue =
+            |round: &&RoundFolder| round.has_secret() && round.is_idle_secret_overdue(now_ms);
         Ok(self.rounds()?.iter().filter(is_overdue).map(RoundFolder::id).collect())
     }
 }
@@ -218,7 +215,12 @@ impl RoundFolder {
     /// As [`is_secret_overdue`](Self::is_secret_overdue), for a round that does not run here, and may lack its manifest.
     fn is_idle_secret_overdue(&self, now_ms: u64) -> bool {
         match self.manifest() {
-            Ok(round) => self.is_secret_overdue(round.manifest().times, None, now_ms),
+            Ok(round) => {
+                // No board runs a round of version 3 any more, so nothing can move its cutoff.
+                let times = round.manifest().times;
+                let cutoff_ms = round.manifest().register.is_none().then_some(times.cutoff_ms);
+                self.is_secret_overdue(times, cutoff_ms, now_ms)
+            }
             Err(_) => self
                 .proposal()
                 .is_some_and(|it| now_ms > it.terms.until_ms.saturating_add(OVERDUE_AFTER_MS)),

@@ -98,6 +98,22 @@ impl Folder {
 }
 
 impl RegisterFolder {
+    /// Whether it is of a federation that the node has left, and no successor that is approved here waits for its roll.
+    pub(crate) fn is_left_behind(&self) -> Result<bool, FolderError> {
+        if self.is_of_present_federation()? {
+            return Ok(false);
+        }
+        for other in self.node.registers()? {
+            if other.state() == RoundState::Approved
+                && other.awaits_succession()
+                && other.read()?.file().previous.is_some_and(|it| it.register == self.id())
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     /// Whether this is a successor whose board cannot start here, since the node has no proof that the roll is its.
     pub fn awaits_succession(&self) -> bool {
         !self.node.succession_file(self.id()).exists()

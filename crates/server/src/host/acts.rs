@@ -1,6 +1,13 @@
 //! What a node puts on a register's chain: the acts that its folder holds, and its prekeys.
 
-use std::{fs, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    ffi::OsString,
+    fs,
+    path::Path,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use bytes::Bytes;
 use parmix_core::ledger::Admission;
@@ -18,22 +25,36 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 const COARSEST_STAMP: Duration = Duration::from_secs(2);
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(5);
 
+/// What shows that a folder has changed. Some file systems keep no time of change for one.
+#[derive(PartialEq, Eq)]
+struct Stamp {
+    changed_at: Option<SystemTime>,
+    names: BTreeSet<OsString>,
+}
+
+impl Stamp {
+    fn of(dir: &Path) -> Option<Self> {
+        let changed_at = fs::metadata(dir).and_then(|dir| dir.modified()).ok();
+        let names = fs::read_dir(dir).ok()?.flatten().map(|entry| entry.file_name()).collect();
+        Some(Self { changed_at, names })
+    }
+
+    fn is_recent(&self) -> bool {
+        self.changed_at.is_some_and(|at| at.elapsed().is_ok_and(|age| age < COARSEST_STAMP))
+    }
+}
+
 /// Posts each act in the folder until the board has decided it. The operator's commands only write there.
 pub(super) async fn post(node: Arc<RegisterNode>, rounds: Arc<LiveRounds>) -> Result<(), Error> {
     let (dir, mut blocks) = (node.folder.path().join("acts"), node.subscribe());
     let (mut read_at, mut undecided) = (None, Vec::new());
     let mut looked = tokio::time::Instant::now() - LOOK_EVERY;
     loop {
-        let changed_at = fs::metadata(&dir).and_then(|dir| dir.modified()).ok();
-        if changed_at != read_at && looked.elapsed() >= LOOK_EVERY {
+        let stamp = Stamp::of(&dir);
+        if stamp != read_at && looked.elapsed() >= LOOK_EVERY {
             looked = tokio::time::Instant::now();
             match block_in_place(|| read(&node, &rounds)) {
-                Ok(acts) => {
-                    let is_recent = |at: &std::time::SystemTime| {
-                        at.elapsed().is_ok_and(|age| age < COARSEST_STAMP)
-                    };
-                    (undecided, read_at) = (acts, changed_at.filter(|at| !is_recent(at)));
-                }
+                Ok(acts) => (undecided, read_at) = (acts, stamp.filter(|it| !it.is_recent())),
                 Err(error) => {
                     tracing::warn!(%error, "cannot read the operator's approvals");
                     sleep(TRY_AGAIN_AFTER).await;
@@ -74,14 +95,15 @@ pub(super) async fn offer_prekeys(node: Arc<RegisterNode>) -> Result<(), Error> 
         return Ok(());
     }
     loop {
-        // A node that is behind would destroy the key of a round that it has yet to hear of.
-        while !node.caught_up() {
-            sleep(LOOK_EVERY).await;
+        // A node that is behind would destroy the key of a round that it has yet to hear of. No call follows a handover.
+        while !node.caught_up() && node.core.state().successor().is_none() {
+            sleep(LOOK_EVERY / 10).await;
         }
         let state = node.core.state();
         let is_running = |it: &Listed| it.is_series && it.standing == Standing::Approved;
         let offered = block_in_place(|| {
             if !state.listed().iter().any(is_running) {
+                node.core.note_held_prekeys(Some(Vec::new()));
                 return node.folder.destroy_prekeys();
             }
             let keys = node.folder.prekeys()?;
@@ -91,9 +113,24 @@ pub(super) async fn offer_prekeys(node: Arc<RegisterNode>) -> Result<(), Error> 
         match offered {
             Ok(()) => node.section_after(state.height()).await,
             Err(error) => {
+                node.core.note_held_prekeys(None);
                 tracing::warn!(%error, "cannot renew this server's prekeys");
                 sleep(TRY_AGAIN_AFTER).await;
             }
         }
     }
+}
+
+#[test]
+fn a_new_act_is_noticed_in_a_folder_whose_time_stands_still() -> std::io::Result<()> {
+    let dir = tempfile::tempdir()?;
+    let stamp = || {
+        let stopped = fs::File::open(dir.path())?.set_modified(SystemTime::UNIX_EPOCH);
+        stopped.map(|()| Stamp::of(dir.path()))
+    };
+    let before = stamp()?;
+    assert!(stamp()? == before);
+    fs::write(dir.path().join("approval"), b"")?;
+    assert!(stamp()? != before);
+    Ok(())
 }

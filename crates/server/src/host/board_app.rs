@@ -1,6 +1,7 @@
 //! The board's [`App`]: it hands the board's calls to the register's core, and its gossip to the chain that it is for.
 
 use std::{
+    collections::BTreeSet,
     io,
     sync::{Arc, OnceLock},
     thread::{self, JoinHandle},
@@ -35,7 +36,7 @@ use crate::{
     clock::RoundClock,
     durable::write_durably,
     folder::{RegisterFolder, RoundState},
-    node::{Heights, section_of, series_file},
+    node::{Heights, kept_series, section_of, series_file},
 };
 
 /// What the board's threads tell the register's tasks.
@@ -88,7 +89,15 @@ impl BoardApp {
                 || (folder.manifest().is_ok() && self.checkpoints.heights_of(id).is_some())
         };
         let block = stored.block(checkpoint.height)?.map(|block| block.digest());
-        let is_sound = block == Some(checkpoint.block) && checkpoint.finished.iter().all(is_whole);
+        // Only a replay can write the file of a series again, once that has ended.
+        let mut series = BTreeSet::new();
+        for id in checkpoint.live.keys().map(|&id| RoundId(id)).chain(checkpoint.finished.clone()) {
+            let round = self.common.resources.folder.round(id).manifest().ok();
+            series.extend(round.and_then(|round| Some(round.manifest().series?.id)));
+        }
+        let is_sound = block == Some(checkpoint.block)
+            && checkpoint.finished.iter().all(is_whole)
+            && series.into_iter().all(|id| kept_series(&self.folder, id).is_some());
         Ok(is_sound.then_some(checkpoint))
     }
 
@@ -131,6 +140,7 @@ impl BoardApp {
         let core =
             RegisterCore::start(setup, Box::new(move |it| begin(it).map_err(io::Error::other)));
         let core = Arc::new(core.map_err(Error::from_disk)?);
+        core.note_held_prekeys(self.folder.prekeys_at_hand().ok());
         self.blocks.send_replace(height);
         self.tell(Notice::Resumed(self.core.get_or_init(|| core).clone()));
         finished.iter().for_each(|&id| self.tell(Notice::FinishedEarlier(id)));
@@ -207,7 +217,7 @@ impl BoardApp {
     fn keep_series(&self, core: &RegisterCore, round: &Round) -> io::Result<()> {
         let Some(id) = round.manifest().series.as_ref().map(|it| it.id) else { return Ok(()) };
         match (core.state().series(id), series_file(&self.folder, id)) {
-            (Some(series), path) if !path.exists() => {
+            (Some(series), path) if kept_series(&self.folder, id).is_none() => {
                 write_durably(&path, &series.file().to_bytes())
             }
             _ => Ok(()),

@@ -3,12 +3,13 @@
 //! A finished round is in memory only while someone reads it, or while this node still copies and verifies its record.
 //! To bring it back, the node replays that round's chain and no other. Only a few are in memory at once.
 
-use std::{collections::BTreeSet, fs, path::PathBuf, sync::Arc, time::Duration};
+use std::{fs, sync::Arc, time::Duration};
 
 use parmix_api::Mirror as Verdict;
 use parmix_board::Stored;
-use parmix_core::{disk::Disk, job::JobError};
+use parmix_core::{Event, disk::Disk, job::JobError};
 use parmix_crypto::sign::SigningKey;
+use parmix_protocol::{GiveUp, Round, Signed};
 use tokio::{
     runtime::Handle,
     sync::{Mutex, MutexGuard, Notify, Semaphore, SemaphorePermit},
@@ -21,20 +22,18 @@ use super::{
     checkpoint::Checkpoints,
     followed::{Common, Followed, Purpose},
     own_board::OwnBoard,
+    own_copy::OwnCopy,
     round::RunningRound,
     wiring::Plain,
 };
 use crate::{
     Error,
     disk::free_bytes,
-    durable::write_durably,
-    folder::{Opened, RoundFolder},
+    folder::{Opened, RoundFolder, Settings},
     http::OnDisk,
-    node::{Chain, RegisterNode, section_of},
+    node::{Chain, Node, RegisterNode, section_of},
 };
 
-/// The file of an [`OwnCopy`], in the round's folder for data.
-pub(super) const VERDICT: &str = "verdict.json";
 /// The most finished rounds that are in memory at once. A meeting has readers of its last two.
 const MAX_IN_MEMORY: usize = 4;
 const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -87,17 +86,6 @@ pub(super) enum Source {
     OwnBoard(Arc<OwnBoard>),
 }
 
-/// What a node notes once it has done all that its settings ask and its disk allows for a round's record.
-#[derive(serde::Serialize, serde::Deserialize)]
-struct OwnCopy {
-    verdict: Verdict,
-    /// How many of the record's blobs it held.
-    blobs: usize,
-    /// The free space that it would take to go on, if there was too little.
-    #[serde(default)]
-    awaited_bytes: u64,
-}
-
 pub(super) struct Finished {
     pub resources: Arc<Resources>,
     pub folder: RoundFolder,
@@ -110,10 +98,15 @@ impl Finished {
         let (listing, _listed) = loop {
             match self.folder.manifest() {
                 _ if self.is_removed() => return Ok(()),
-                Ok(round) => break self.resources.site.list_on_disk(&round, &self.folder),
+                Ok(round) => {
+                    // A round that is in memory shows at once what it lacks.
+                    let is_owed = running.is_none() && self.may_owe(&round);
+                    break self.resources.site.list_on_disk(&round, &self.folder, is_owed);
+                }
                 Err(error) => self.complain(error.into()).await,
             }
         };
+        let mut notices = Vec::new();
         while !self.is_removed() {
             let _turn = tokio::select! {
                 () = async {}, if running.is_some() => None,
@@ -121,7 +114,7 @@ impl Finished {
                 turn = self.turn_to_complete() => Some(turn),
             };
             let place = self.resources.room.take_place().await;
-            let outcome = self.hold(running.take(), &listing).await;
+            let outcome = self.visit(running.take(), &listing, &mut notices).await;
             // The round's tasks need a moment to end and let go of it.
             sleep(LOOK_EVERY / 10).await;
             drop(place);
@@ -147,6 +140,13 @@ impl Finished {
         self.folder.is_let_go()
     }
 
+    /// Whether this is a server that has yet to find out if it holds what it signed for.
+    fn may_owe(&self, round: &Round) -> bool {
+        let own_key = self.resources.site.exchange.membership.key.public();
+        let is_server = round.manifest().servers.iter().any(|server| server.key == own_key);
+        is_server && !self.is_withdrawn() && self.verdict().is_none()
+    }
+
     /// Waits until there is more to do for the record, and no live round needs this node's link and cores.
     async fn turn_to_complete(&self) -> MutexGuard<'_, ()> {
         while let Some(verdict) = self.verdict() {
@@ -157,7 +157,7 @@ impl Finished {
             sleep(TRY_AGAIN_AFTER).await;
         }
         let is_behind = || match &self.source {
-            Source::Register { register, .. } => !register.caught_up(),
+            Source::Register { register, .. } => !register.caught_up() && register.needs_quorum(),
             Source::OwnBoard(board) => board.lacks_end(),
         };
         while is_behind() {
@@ -170,46 +170,59 @@ impl Finished {
         turn
     }
 
-    /// Keeps the round in memory for as long as it is needed there.
-    async fn hold(&self, running: Option<RunningRound>, listing: &OnDisk) -> Result<(), Error> {
-        let mut running = match running {
+    /// Brings the round into memory for a while. Servers' `notices` of giving up are on no board, so they are carried
+    /// from one stay to the next.
+    async fn visit(
+        &self,
+        running: Option<RunningRound>,
+        listing: &OnDisk,
+        notices: &mut Vec<Signed<GiveUp>>,
+    ) -> Result<(), Error> {
+        let running = match running {
             Some(running) => {
                 listing.note_read();
                 running
             }
-            None => self.load().await?,
+            None => self.load(notices).await?,
         };
+        let node = running.node().clone();
+        let outcome = self.hold(running, listing).await;
+        *notices = node.health().gave_up;
+        outcome
+    }
+
+    /// Keeps the round in memory for as long as it is needed there.
+    async fn hold(&self, mut running: RunningRound, listing: &OnDisk) -> Result<(), Error> {
         let node = running.node().clone();
         let (progress, height) = (node.ledger.snapshot().progress, node.ledger.snapshot().height);
         let least_stay = LEAST_STAY + STAY_PER_INPUT * progress.inputs();
+        let is_noted = self.verdict().is_some();
         let complete = async {
             if let Source::OwnBoard(board) = &self.source
                 && progress.ending().is_none()
             {
                 board.note_no_end_by(height);
                 // Any verdict was on blocks that are now lost.
-                let _ = fs::remove_file(self.verdict_file());
-                return Ok(());
-            }
-            if self.verdict().is_some() {
+                let _ = fs::remove_file(OwnCopy::file(&self.folder));
+                listing.set_owed(false);
                 return Ok(());
             }
             let mirror = &node.results.mirror;
             // A round that was withdrawn has no record.
-            while progress.ending().is_some()
-                && !(node.results.published.get().is_some()
-                    && (self.is_final(&mirror.status()) || mirror.room.awaited_bytes() > 0))
-            {
+            while progress.ending().is_some() {
+                let lacks_room = mirror.room.awaited_bytes() > 0;
+                let owes = self.owes_blobs(&node, lacks_room || is_noted);
+                listing.set_owed(owes);
+                let is_done = is_noted || lacks_room || self.is_final(&mirror.status());
+                if is_done && !owes && node.results.published.get().is_some() {
+                    break;
+                }
                 sleep(LOOK_EVERY / 5).await;
             }
-            let record = progress.record_blobs().into_iter().map(|held| held.blob);
-            let blobs = BTreeSet::from_iter(record.filter(|&blob| node.files.holds(blob))).len();
-            let verdict = serde_json::to_vec(&OwnCopy {
-                verdict: mirror.status(),
-                blobs,
-                awaited_bytes: mirror.room.awaited_bytes(),
-            })?;
-            block_in_place(|| write_durably(&self.verdict_file(), &verdict))
+            if is_noted {
+                return Ok(());
+            }
+            block_in_place(|| OwnCopy::of(&node).write(&self.folder))
         };
         let needed = async {
             let completed = timeout(least_stay * COPYING_STAYS, complete).await;
@@ -243,7 +256,7 @@ impl Finished {
         }
     }
 
-    async fn load(&self) -> Result<RunningRound, Error> {
+    async fn load(&self, notices: &[Signed<GiveUp>]) -> Result<RunningRound, Error> {
         let (folder, verdict) = (self.folder.clone(), self.verdict());
         let purpose = if verdict.is_some() { Purpose::Serve } else { Purpose::Complete };
         let (common, round, chain, sections, register) = block_in_place(|| match &self.source {
@@ -287,6 +300,15 @@ impl Finished {
         let has_ended = round.ledger.snapshot().progress.ending().is_some();
         let mut running = RunningRound::start(round, &common, chain, register, verdict)?;
         let results = running.node().results.clone();
+        // A refutation stands, whatever has become of the copy.
+        if let Some(refuted @ Verdict::Refuted(_)) =
+            OwnCopy::read(&self.folder).map(|it| it.verdict)
+        {
+            results.mirror.set_status(refuted);
+        }
+        for notice in notices {
+            running.node().driver.handle(Event::GiveUp(notice.clone()))?;
+        }
         let published = async {
             while has_ended && results.published.get().is_none() {
                 sleep(Duration::from_millis(2)).await;
@@ -299,14 +321,28 @@ impl Finished {
 
     /// How this node's copy of the record stands, if there is no more to do for it.
     fn verdict(&self) -> Option<Verdict> {
-        let OwnCopy { verdict, blobs, awaited_bytes } =
-            serde_json::from_slice(&fs::read(self.verdict_file()).ok()?).ok()?;
-        let files = fs::read_dir(self.folder.data_dir().join("blobs")).map_or(0, Iterator::count);
-        // A refutation stands, whatever has become of the copy.
-        let is_whole = files >= blobs || matches!(verdict, Verdict::Refuted(_));
-        let lacks_room = free_bytes(self.folder.path()).is_ok_and(|free| free < awaited_bytes);
-        (is_whole && (self.is_final(&verdict) || lacks_room || self.is_withdrawn()))
-            .then_some(verdict)
+        let copy = OwnCopy::read(&self.folder)?;
+        let lacks_room = free_bytes(self.folder.path()).is_ok_and(|free| free < copy.awaited_bytes);
+        let is_done = self.is_final(&copy.verdict) || lacks_room;
+        (self.is_withdrawn() || (is_done && copy.is_whole(&self.folder))).then_some(copy.verdict)
+    }
+
+    /// Whether it lacks blobs that it signed for. A server that has said on the board that it holds the record has signed
+    /// for them all, unless it is `excused` or its operator has since turned the mirror off.
+    fn owes_blobs(&self, node: &Node, excused: bool) -> bool {
+        let progress = node.ledger.snapshot().progress;
+        let is_archive = node.server().is_some_and(|me| progress.archived_by().contains(&me));
+        if is_archive && self.settings().mirror && !excused {
+            return progress.record_blobs().iter().any(|held| !node.files.holds(held.blob));
+        }
+        !node.owed_blobs().is_empty()
+    }
+
+    fn settings(&self) -> &Settings {
+        match &self.source {
+            Source::Register { common, .. } => &common.settings,
+            Source::OwnBoard(board) => &board.settings,
+        }
     }
 
     fn is_withdrawn(&self) -> bool {
@@ -317,18 +353,11 @@ impl Finished {
 
     /// Whether the operator's settings ask for no more than this.
     fn is_final(&self, verdict: &Verdict) -> bool {
-        let settings = match &self.source {
-            Source::Register { common, .. } => &common.settings,
-            Source::OwnBoard(board) => &board.settings,
-        };
+        let settings = self.settings();
         match verdict {
             Verdict::Verified | Verdict::Refuted(_) => true,
             Verdict::Partial => !settings.mirror,
             Verdict::Complete | Verdict::AnswersVerified => !(settings.mirror && settings.verify),
         }
-    }
-
-    fn verdict_file(&self) -> PathBuf {
-        self.folder.data_dir().join(VERDICT)
     }
 }

@@ -12,6 +12,7 @@ mod kept_inputs;
 mod live_rounds;
 mod old_rounds;
 mod own_board;
+mod own_copy;
 mod own_sections;
 mod register;
 mod retiring;

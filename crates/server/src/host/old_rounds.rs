@@ -10,8 +10,9 @@ use tokio::{
 
 use super::{
     Resources,
-    finished::{Finished, Source, VERDICT},
+    finished::{Finished, Source},
     own_board::OwnBoard,
+    own_copy::OwnCopy,
 };
 use crate::{
     Error,
@@ -78,7 +79,7 @@ async fn mend(
     board: &OwnBoard,
     has_files: watch::Sender<bool>,
 ) {
-    let (mut copy, verdict) = (OldRound::new(folder.clone()), folder.data_dir().join(VERDICT));
+    let (mut copy, verdict) = (OldRound::new(folder.clone()), OwnCopy::file(folder));
     has_files.send_replace(copy.has_files());
     let (mut unasked, mut warned, mut pause) = (Vec::from_iter(links), BTreeSet::new(), PAUSES.0);
     while !unasked.is_empty() {

@@ -32,12 +32,16 @@ use crate::{
     node::{Chain, QUEUED_MESSAGES, RegisterNode},
 };
 
-/// Stops the board, which request handlers may still hold.
-struct Stopper(Board);
+/// Stops the board, which request handlers may still hold, and waits for its last checkpoint. That must not be written
+/// into the register's next run.
+struct Stopper(Board, Arc<BoardApp>);
 
 impl Drop for Stopper {
     fn drop(&mut self) {
         self.0.stop();
+        if let Some(saver) = self.1.saver.lock().take() {
+            let _ = saver.join();
+        }
     }
 }
 
@@ -105,7 +109,7 @@ pub(super) async fn run(
         clock_offset_ms: resources.clock.offset_ms.clone(),
         timeouts: Timeouts::default(),
     };
-    let Stopper(board) = &Stopper(common.wiring.board(config, app.clone())?);
+    let Stopper(board, _) = &Stopper(common.wiring.board(config, app.clone())?, app.clone());
     let mut next_notice = async || {
         tokio::select! {
             biased;

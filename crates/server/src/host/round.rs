@@ -64,6 +64,7 @@ impl RunningRound {
         tasks.spawn(retry_unreadable(node.clone()));
         tasks.spawn(node.clone().log_trouble());
         tasks.spawn(until_let_go(node.clone(), node.fetcher.clone().run()));
+        tasks.spawn(until_let_go(node.clone(), fetch_owed(node.clone())));
         let results = node.results.clone().run(common.settings.mirror, verify);
         tasks.spawn(until_let_go(node.clone(), results));
         if let Some(unread) = followed.unread.lock().take() {
@@ -133,6 +134,13 @@ impl RunningRound {
         blobs.extend(lasting.into_iter().map(|held| held.blob.digest));
         block_in_place(|| node.files.discard(&blobs));
         self.failed().await
+    }
+}
+
+impl Drop for RunningRound {
+    fn drop(&mut self) {
+        // A reader's fetch outlives its request, and would keep the round in memory while it waited for ever.
+        self.node.fetcher.close();
     }
 }
 
@@ -273,6 +281,17 @@ async fn work(
         _ = is_finished.wait_for(|&is_finished| is_finished) => {}
     }
     node.driver.has_worker.store(false, SeqCst);
+    Ok(())
+}
+
+/// Fetches what this server signed for and has lost, whenever it has no worker to do that.
+async fn fetch_owed(node: Arc<Node>) -> Result<(), Error> {
+    while node.server().is_some() {
+        if !node.driver.has_worker.load(SeqCst) {
+            node.fetcher.want(node.owed_blobs());
+        }
+        sleep(4 * LOOK_EVERY).await;
+    }
     Ok(())
 }
 

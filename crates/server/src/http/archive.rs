@@ -27,7 +27,7 @@ use tokio_util::io::ReaderStream;
 use super::{
     Api, BUSY, Binary, Origin, Quota, Shared, Unavailable,
     parts::{Part, in_chunks, result_content},
-    record::{NO_RESULT, may_serve},
+    record::{NO_RESULT, NO_SERIES, may_serve},
 };
 use crate::Node;
 
@@ -80,14 +80,22 @@ pub(super) async fn record(
         Entry::new(ROLL, roll_len, api.record.roll_content(0..roll_len, origin)),
         Entry::new(RESULT, published.json_len, result_content(published)),
         Entry::new(BOARD, layout.log_len(), layout.clone().log(&api, origin)),
-        Entry::whole(SIGNATURES, node.result_signatures().into()),
     ];
     files.extend(node.register_file().map(|bytes| Entry::whole(REGISTER, bytes)));
-    files.extend(node.series_file().await.map(|bytes| Entry::whole(SERIES, bytes)));
-    files.extend(layout.index.iter().map(|(name, bytes)| Entry::whole(name, bytes.clone())));
-    let (shared, roll) = (api.clone(), roll_of(node.round()));
-    files.extend(Entry::tree(roll, async move { shared.record.roll_tree(&shared.node).await }));
-    let with_tree = |held: &Held| Tree::len_for(held.blob).into_iter().chain([held.blob.len]);
+    if node.round().manifest().series.is_some() {
+        files.push(Entry::whole(SERIES, node.series_file().await.ok_or(NO_SERIES)?));
+    }
+    // The verifiers of version 3 refuse any file that they do not know, and a vote's audit page has one built in.
+    let has_index = node.round().manifest().version > 3;
+    if has_index {
+        files.push(Entry::whole(SIGNATURES, node.result_signatures().into()));
+        files.extend(layout.index.iter().map(|(name, bytes)| Entry::whole(name, bytes.clone())));
+        let (shared, roll) = (api.clone(), roll_of(node.round()));
+        files.extend(Entry::tree(roll, async move { shared.record.roll_tree(&shared.node).await }));
+    }
+    let with_tree = |held: &Held| {
+        Tree::len_for(held.blob).filter(|_| has_index).into_iter().chain([held.blob.len])
+    };
     let lens = files.iter().map(|file| file.len).chain(layout.blobs.iter().flat_map(with_tree));
     let len = lens.map(|len| SECTOR + len.next_multiple_of(SECTOR)).sum::<u64>() + 2 * SECTOR;
 
@@ -97,7 +105,11 @@ pub(super) async fn record(
     let blobs = blobs.flat_map(move |held| {
         let (blob, content) = (held.blob, blob_content(shared.clone(), held.clone()));
         let tree = Entry::tree(blob, open(shared.clone(), held).map_ok(|(_, tree)| tree));
-        tree.into_iter().chain([Entry::new(&blob_name(blob.digest), blob.len, content)])
+        tree.filter(|_| has_index).into_iter().chain([Entry::new(
+            &blob_name(blob.digest),
+            blob.len,
+            content,
+        )])
     });
     let entries = stream::iter(files.into_iter().chain(blobs));
     let end = stream::iter([Ok(zeros(2 * SECTOR))]);

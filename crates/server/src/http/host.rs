@@ -1,7 +1,12 @@
 //! What the public port answers outside any round: which rounds there are, the health of them all, and the
 //! organiser's requests.
 
-use std::{collections::BTreeMap, fmt::Write, io, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt::Write,
+    io,
+    sync::Arc,
+};
 
 use axum::{
     Json, Router,
@@ -29,6 +34,9 @@ use super::{
 use crate::{exchange::NotStored, folder::FolderError, net::Service, unix_ms};
 
 type Shared = State<Arc<Site>>;
+
+const OWED_RECORD: &str = "this node is still fetching or checking its part of the record, so restore no other node yet. \
+    If no node has that any more, drop the round with `parmix retire --remove`";
 
 pub(super) fn routes() -> OpenApiRouter<Arc<Site>> {
     OpenApiRouter::new()
@@ -62,13 +70,27 @@ impl Site {
             let membership = &self.exchange.membership;
             let is_server = membership.me.index() < membership.federation.server_count();
             let mut survey = Survey::default();
+            let served = BTreeSet::from_iter(self.rounds().into_iter().map(|entry| entry.id));
             for round in self.folder.rounds().unwrap_or_default() {
-                if round.is_retired() || round.register().is_none() {
+                // Most rounds are these, and their manifests need not be read.
+                if round.is_retired() && served.contains(&round.id()) {
+                    continue;
+                }
+                if round.register().is_none() {
+                    if round.was_approved().unwrap_or(true) {
+                        survey.without_register.push(round.id());
+                    }
+                    continue;
+                }
+                if round.is_retired() {
                     continue;
                 }
                 if round.has_begun() {
                     survey.begun.push(round.id());
-                } else if is_server && round.state() == RoundState::Proposed && !round.has_secret()
+                } else if is_server
+                    && round.state() == RoundState::Proposed
+                    && !round.has_secret()
+                    && !self.folder.is_replaced(round.id().0).unwrap_or(false)
                 {
                     survey.without_secret.push(round.id());
                 }
@@ -200,7 +222,7 @@ async fn alive() -> &'static str {
     "alive\n"
 }
 
-/// Whether every approved register, and each of its rounds that has not finished, is running and ready, and no proposed round lacks its secret.
+/// Whether every approved register, and each of its rounds that has not finished, is running and ready, the node holds what it signed for in each finished round, and no proposed round lacks its secret.
 #[utoipa::path(get, path = "/readyz", tag = "operator",
     responses((status = OK, body = String), Unavailable),
 )]
@@ -211,7 +233,7 @@ async fn all_ready(State(site): Shared) -> Response {
         // A live round says all that its register would.
         if live.iter().all(|served| served.round.manifest().register != Some(id)) {
             let stopped = || Some("it is starting, or has stopped; see the log".into());
-            let trouble = node.map_or_else(stopped, |node| node.trouble());
+            let trouble = node.map_or_else(stopped, |node| node.why_unready());
             troubles.extend(trouble.map(|trouble| format!("register {:.12}: {trouble}", id.0)));
         }
     }
@@ -220,6 +242,11 @@ async fn all_ready(State(site): Shared) -> Response {
         if let Ok(Problem { error }) = serde_json::from_str(&answer) {
             troubles.push(format!("round {:.12}: {error}", served.round.id()));
         }
+    }
+    if let owed @ [first, ..] = site.owed_records(&site.survey().without_register).as_slice() {
+        let more =
+            if owed.len() > 1 { format!(" and {} more", owed.len() - 1) } else { String::new() };
+        troubles.push(format!("round {first:.12}{more}: {OWED_RECORD}"));
     }
     for id in &site.survey().without_secret {
         troubles.push(format!("round {id:.12}: {LOST_SECRET}"));
@@ -248,7 +275,10 @@ async fn all_metrics(State(site): Shared) -> impl IntoResponse {
             ("parmix_proposals_waiting", "Proposals that wait for `parmix approve`.");
         pages.push(format!("# HELP {name} {help}\n# TYPE {name} gauge\n{name} {waiting}\n"));
     }
-    for id in site.exchange.idle_overdue_secrets().await.unwrap_or_default() {
+    let mut overdue = site.exchange.overdue_secrets().await.unwrap_or_default();
+    // A live round says so itself.
+    overdue.retain(|&id| site.live_rounds().iter().all(|live| live.round.id() != id));
+    for id in overdue {
         let (name, help) = ("parmix_secret_overdue", super::monitoring::SECRET_OVERDUE_HELP);
         pages.push(format!(
             "# HELP {name} {help}.\n# TYPE {name} gauge\n{name}{{round=\"{id:.12}\"}} 1\n"
@@ -270,7 +300,7 @@ async fn all_metrics(State(site): Shared) -> impl IntoResponse {
              # TYPE {awaiting} gauge\n{awaiting}{{register=\"{:.12}\"}} {awaits}\n",
             id.0
         ));
-        let is_ready = u8::from(node.is_some_and(|node| node.trouble().is_none()));
+        let is_ready = u8::from(node.is_some_and(|node| node.why_unready().is_none()));
         pages.push(format!(
             "# HELP {name} {help}\n# TYPE {name} gauge\n{name}{{register=\"{:.12}\"}} {is_ready}\n",
             id.0

@@ -1,6 +1,9 @@
 //! All that a host keeps in memory of a finished round that nobody is reading.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
+    time::{Duration, Instant},
+};
 
 use parking_lot::Mutex;
 use parmix_protocol::Round;
@@ -13,17 +16,24 @@ pub(crate) struct OnDisk {
     pub(super) title: String,
     pub(super) open_ms: u64,
     pub(super) longest_body: usize,
+    is_owed: AtomicBool,
     last_read: Mutex<Option<Instant>>,
     wanted: Notify,
 }
 
 impl OnDisk {
-    pub(super) fn new(round: &Round, folder: RoundFolder, longest_body: usize) -> Self {
+    pub(super) fn new(
+        round: &Round,
+        folder: RoundFolder,
+        longest_body: usize,
+        is_owed: bool,
+    ) -> Self {
         Self {
             folder,
             title: round.manifest().title.to_string(),
             open_ms: round.manifest().times.open_ms,
             longest_body,
+            is_owed: is_owed.into(),
             last_read: Mutex::default(),
             wanted: Notify::new(),
         }
@@ -31,6 +41,15 @@ impl OnDisk {
 
     pub(super) fn is_removed(&self) -> bool {
         self.folder.state() == RoundState::Removed
+    }
+
+    /// Whether this server lacks blobs of the record that it signed for, or has yet to find out.
+    pub(super) fn is_owed(&self) -> bool {
+        self.is_owed.load(SeqCst)
+    }
+
+    pub(crate) fn set_owed(&self, is_owed: bool) {
+        self.is_owed.store(is_owed, SeqCst);
     }
 
     pub(crate) fn note_read(&self) {

@@ -15,7 +15,7 @@ use axum::{
 };
 use parmix_api::{Problem, register::Opening};
 use parmix_crypto::RoundId;
-use parmix_protocol::{Place, Receipt, federation::round_name};
+use parmix_protocol::{Entry, Place, Receipt, federation::round_name, register::Fact};
 use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 
@@ -25,7 +25,10 @@ use super::{
     openapi::JSON,
     register::{News, RegisterApi, Shared},
 };
-use crate::{Error, Node};
+use crate::{
+    Error, Node,
+    node::{Chain, RegisterNode},
+};
 
 /// Shorter than the idle timeouts of proxies and of mobile networks.
 const LONGEST_WAIT: Duration = Duration::from_secs(20);
@@ -66,6 +69,12 @@ pub(super) async fn follow(api: Arc<RegisterApi>, site: Arc<Site>) -> Result<(),
 async fn report(api: &RegisterApi, site: &Site, stage: u32, round: RoundId) -> Option<()> {
     let state = api.node.core.state();
     let name = state.listed().iter().find(|listed| listed.id == round.0)?.name()?;
+    if site.folder.round(round).is_let_go() {
+        let receipt = Some(receipt_from_the_board(&api.node, round).await?);
+        let news = Opening::ENDED;
+        api.openings.publish(&Opening { stage, round, name, news, receipt, close: None });
+        return Some(());
+    }
     let node = site.await_round(&name).await?.node.clone();
     let mut blocks = node.ledger.subscribe();
     let place = node.ledger.snapshot().progress.opening()?.place;
@@ -98,8 +107,26 @@ async fn report(api: &RegisterApi, site: &Site, stage: u32, round: RoundId) -> O
     }
 }
 
+/// The receipt of the opening of a round that this node has removed. The register notes an opening in the same block.
+async fn receipt_from_the_board(register: &RegisterNode, round: RoundId) -> Option<String> {
+    let (fact, state) = (Fact::Opened.about(round).to_entry(), register.core.state());
+    let opening = Entry::opening(state.opening()?.0);
+    for number in (1..=state.height()).rev() {
+        if register.chain.block(number).await?.entries().contains(&fact) {
+            let chain = register.chain.beside(number, round.0)?;
+            let index = chain.block(1).await?.entries().iter().position(|it| *it == opening)?;
+            return receipt_on(&chain, Place { height: 1, index: index.try_into().ok()? }).await;
+        }
+    }
+    None
+}
+
 pub(super) async fn receipt_in_hex(node: &Node, place: Place) -> Option<String> {
-    let (section, finality) = node.chain.finalized(place.height).await?;
+    receipt_on(&node.chain, place).await
+}
+
+async fn receipt_on(chain: &Chain, place: Place) -> Option<String> {
+    let (section, finality) = chain.finalized(place.height).await?;
     Some(hex::encode(Receipt::new(&section, &section.tree(), place.index, finality)?.to_bytes()))
 }
 

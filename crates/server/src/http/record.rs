@@ -66,6 +66,8 @@ const MIXING: Unavailable =
     Unavailable("the mix needs the links; ask a server that signed for this blob");
 pub(super) const NOT_HERE: Unavailable =
     Unavailable("this node is still fetching that blob; retry");
+pub(super) const NO_SERIES: Unavailable =
+    Unavailable("this node's copy of series.json is damaged until it starts again; ask another");
 const NO_ROOM: Unavailable = Unavailable("this node has no room for the whole record; ask another");
 
 /// What auditors' requests share.

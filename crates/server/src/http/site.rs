@@ -2,7 +2,12 @@
 
 mod finder;
 
-use std::{collections::BTreeMap, num::NonZeroU32, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    num::NonZeroU32,
+    sync::Arc,
+    time::Duration,
+};
 
 use axum::{
     Json, Router,
@@ -12,7 +17,11 @@ use finder::{Finder, Scope};
 use parking_lot::RwLock;
 use parmix_api::{Problem, bundle, standing};
 use parmix_crypto::RoundId;
-use parmix_protocol::{Round, Submission, federation::round_name, register::RegisterId};
+use parmix_protocol::{
+    Round, Submission,
+    federation::round_name,
+    register::{RegisterId, Standing},
+};
 use tokio::{runtime::Handle, sync::Notify, time::timeout};
 
 use super::{
@@ -24,7 +33,7 @@ use super::{
 use crate::{
     Error,
     exchange::Exchange,
-    folder::{Folder, RoundFolder, Settings},
+    folder::{Folder, RoundFolder, RoundState, Settings},
     memory::Budget,
     net::{
         Access, Accounts, InCredit, Lane, Origin, RequestBody, Rights, Route, Season, Service,
@@ -136,6 +145,8 @@ pub(super) struct Survey {
     /// The proposed rounds in which this server could not work. A server that is restored without a round's
     /// backup hears of that round as a proposal, although it may be open.
     pub without_secret: Vec<RoundId>,
+    /// The rounds of version 3 that it keeps, retired or not.
+    pub without_register: Vec<RoundId>,
 }
 
 /// A line in the host's list of rounds.
@@ -202,9 +213,10 @@ impl Site {
         self: &Arc<Self>,
         round: &Round,
         folder: &RoundFolder,
+        is_owed: bool,
     ) -> (Arc<OnDisk>, Listed) {
         let name = round_name(round.manifest().nonce);
-        let on_disk = Arc::new(OnDisk::new(round, folder.clone(), longest_body(round)));
+        let on_disk = Arc::new(OnDisk::new(round, folder.clone(), longest_body(round), is_owed));
         self.on_disk.write().insert(name.clone(), on_disk.clone());
         let unlist = |site: &Self, name: &str| drop(site.on_disk.write().remove(name));
         (on_disk, Listed { site: self.clone(), name, unlist })
@@ -288,6 +300,27 @@ impl Site {
         let mut entries = Vec::from_iter(entries.into_values());
         entries.sort_by_key(|entry| std::cmp::Reverse(entry.open_ms));
         entries
+    }
+
+    /// The finished rounds of which this node may lack what it signed for. It keeps those of its boards, and `others`.
+    pub(super) fn owed_records(&self, others: &[RoundId]) -> Vec<RoundId> {
+        let mut owed = BTreeSet::from_iter(others.iter().copied());
+        for node in self.expected().into_iter().filter_map(|(_, node)| node) {
+            let state = node.core.state();
+            let ended = state.listed().iter();
+            let ended =
+                ended.filter(|it| matches!(it.standing, Standing::Retired | Standing::Aborted));
+            owed.extend(ended.map(|listed| RoundId(listed.id)));
+        }
+        // A round that has just finished is in memory a moment before it is listed as on the disk.
+        let mut is_owed = BTreeMap::from_iter(
+            self.running().iter().map(|it| (it.round.id(), !it.node.owed_blobs().is_empty())),
+        );
+        is_owed.extend(self.on_disk.read().values().map(|it| (it.folder.id(), it.is_owed())));
+        owed.retain(|id| is_owed.get(id) != Some(&false));
+        owed.into_iter()
+            .filter(|&id| self.folder.round(id).state() != RoundState::Removed)
+            .collect()
     }
 
     /// Each register that should be running, and its node if it is.

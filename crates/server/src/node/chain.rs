@@ -68,6 +68,14 @@ impl Chain {
         }
     }
 
+    /// The chain `other`, with only the section that shares a block with this chain's section `number`.
+    pub(crate) fn beside(&self, number: u64, other: Digest) -> Option<Self> {
+        let Self::Sections { board, heights: own, .. } = self else { return None };
+        let heights = Heights::default();
+        heights.push(own.of_section(number)?);
+        Some(Self::Sections { id: other, board: board.clone(), heights })
+    }
+
     /// Sends gossip to this chain's core on other nodes.
     pub(crate) fn send(&self, Outgoing { to, gossip }: &Outgoing) {
         if let Self::Sections { id, board, .. } = self {

@@ -4,7 +4,10 @@ use std::{collections::BTreeSet, io, ops::RangeInclusive, sync::Arc, time::Durat
 
 use parking_lot::Mutex;
 use parmix_api::Mirror as Status;
-use parmix_core::{disk::Disk, job::JobError};
+use parmix_core::{
+    disk::{Disk, Note},
+    job::JobError,
+};
 use parmix_protocol::{Attempt, Held, Offered, Progress, State, store::StoreError};
 use parmix_record::{
     Check, Checked, Error as RecordError, Replay, Size, Verifier, run_as_blobs_arrive,
@@ -88,8 +91,9 @@ impl Mirror {
         peers: Arc<SharedPeers>,
         (inputs, budget, remix_after_ms): (Arc<DiskInputs>, Budget, u64),
     ) -> Self {
-        let (fetches, status) =
-            (Turns::new(FETCHES_AT_ONCE, remix_after_ms), Mutex::new(Status::Partial));
+        let flaw = files.note(Note::Refutation).map(|flaw| String::from_utf8_lossy(&flaw).into());
+        let status = Mutex::new(flaw.map_or(Status::Partial, Status::Refuted));
+        let fetches = Turns::new(FETCHES_AT_ONCE, remix_after_ms);
         let verified_to = watch::Sender::new(None);
         Self {
             room: DiskRoom::new(files.clone()),
@@ -197,7 +201,7 @@ impl Mirror {
                 Err(Stop::Record(RecordError::Flaw(flaw))) => {
                     tracing::error!(%flaw, "the record does not verify");
                     *self.status.lock() = Status::Refuted(flaw.to_string());
-                    return Ok(());
+                    return self.keep_refutation(flaw.to_string()).await;
                 }
                 // Part of the copy was damaged, and has been dropped to be fetched again.
                 Err(Stop::Record(RecordError::Io { .. } | RecordError::OtherVersion(_))) => {
@@ -209,6 +213,20 @@ impl Mirror {
                 }
                 Err(Stop::Node(error)) => return Err(error),
             }
+        }
+    }
+
+    /// A failed write must not stop the round, whose next start would then serve the false result again.
+    async fn keep_refutation(&self, flaw: String) -> Result<(), Error> {
+        loop {
+            let (files, flaw) = (self.files.clone(), flaw.clone());
+            match spawn_blocking(move || files.write_note(Note::Refutation, flaw.as_bytes()))
+                .await?
+            {
+                Ok(()) => return Ok(()),
+                Err(error) => tracing::warn!(%error, "cannot note that the record is refuted"),
+            }
+            tokio::time::sleep(RETRY_AFTER_STORE_FAILED).await;
         }
     }
 

@@ -14,8 +14,13 @@ use parmix_protocol::{Progress, Stage};
 use rayon::ThreadPool;
 use tokio::task::{JoinSet, spawn_blocking};
 
-use super::{driver::Driver, events::Events, ledger::WatchedLedger, speed};
-use crate::{Error, breather::Pass, threads::Threads, transfer::Fetcher};
+use super::{disk_room::DiskRoom, driver::Driver, events::Events, ledger::WatchedLedger, speed};
+use crate::{
+    Error,
+    breather::Pass,
+    threads::Threads,
+    transfer::{Fetcher, Probes},
+};
 
 /// The mixer is polled at least this often, so that its timeouts run.
 const TICK: Duration = Duration::from_millis(50);
@@ -66,7 +71,10 @@ impl Mixing {
                     spawn_blocking(work).await
                 });
             }
-            self.fetcher.want(plan.fetch);
+            // A liar can name one blob after another, until a small disk is full.
+            let has_room = DiskRoom::new(self.driver.files.clone()).allows(&progress, &plan.probes);
+            let blobs = plan.probes.iter().map(|held| held.blob).collect();
+            self.fetcher.want_with(plan.fetch, Probes { blobs, has_room });
             let has_begun = progress.seal().is_some()
                 || progress.mix().is_some_and(|mix| mix.due().next().is_some());
             let is_mixing = has_begun && progress.ending().is_none();

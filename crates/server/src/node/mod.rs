@@ -35,10 +35,10 @@ pub use ledger::WatchedLedger;
 pub(crate) use meters::Meters;
 pub(crate) use mirror::Mirror;
 pub(crate) use mixing::Mixing;
-use parmix_core::{Core, Health};
+use parmix_core::{Core, Health, mixer::owed};
 use parmix_crypto::{ServerId, sign::SigningKey};
 use parmix_protocol::{Held, Round, Signable, Signed, chain::NodeId, register::Standing};
-pub(crate) use register::{RegisterNode, series_file};
+pub(crate) use register::{RegisterNode, kept_series, series_file};
 pub(crate) use results::{Published, Results};
 pub(crate) use status::Wait;
 use tokio::{sync::watch, task::JoinSet};
@@ -144,6 +144,12 @@ impl Node {
                 (false, false, false);
         }
         health
+    }
+
+    /// The blobs of the record that it signed for, and does not hold.
+    pub(crate) fn owed_blobs(&self) -> Vec<Held> {
+        let progress = self.ledger.snapshot().progress;
+        self.server().map(|me| owed(&progress, me, self.files.as_ref())).unwrap_or_default()
     }
 
     /// Whether the round's chain takes nothing more.

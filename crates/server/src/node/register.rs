@@ -9,7 +9,7 @@ use parmix_crypto::{Digest, RoundId, ServerId, sign::SigningKey};
 use parmix_protocol::{
     Signable, Signed,
     chain::NodeId,
-    register::{Register, Standing},
+    register::{Register, Series, Standing},
 };
 use tokio::{
     sync::{Notify, mpsc, watch},
@@ -46,6 +46,12 @@ pub(crate) struct RegisterNode {
 /// Where the file of a series is kept for its rounds' records, which outlast it.
 pub(crate) fn series_file(folder: &RegisterFolder, series: Digest) -> PathBuf {
     folder.data_dir().join(format!("chains/{series}.json"))
+}
+
+/// That file, unless it is missing or damaged.
+pub(crate) fn kept_series(folder: &RegisterFolder, id: Digest) -> Option<Bytes> {
+    let bytes = std::fs::read(series_file(folder, id)).ok()?;
+    Series::parse(&bytes).is_ok_and(|series| series.id() == id).then(|| bytes.into())
 }
 
 impl RegisterNode {
@@ -100,12 +106,24 @@ impl RegisterNode {
         if let Some(series) = state.series(id) {
             return Some(series.file().to_bytes().into());
         }
-        let path = if state.listed().iter().find(|listed| listed.id == id)?.is_series {
-            series_file(&self.folder, id)
-        } else {
-            self.host_folder.round(RoundId(id)).manifest_file()
-        };
+        if state.listed().iter().find(|listed| listed.id == id)?.is_series {
+            let folder = self.folder.clone();
+            return spawn_blocking(move || kept_series(&folder, id)).await.ok()?;
+        }
+        let path = self.host_folder.round(RoundId(id)).manifest_file();
         tokio::fs::read(path).await.ok().map(Bytes::from)
+    }
+
+    /// Whether the board has anything left to decide. If not, bodies that have left may stop their nodes, and the others
+    /// only serve its records.
+    pub(crate) fn needs_quorum(&self) -> bool {
+        self.core.state().successor().is_none()
+            && (self.core.height() == 0 || !self.folder.is_left_behind().unwrap_or(false))
+    }
+
+    /// The [trouble](Self::trouble), if it makes this node unready.
+    pub(crate) fn why_unready(&self) -> Option<String> {
+        self.trouble().filter(|_| self.needs_quorum())
     }
 
     /// Why the board could take no entry from this node now, in words for its operator.

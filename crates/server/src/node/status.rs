@@ -24,6 +24,9 @@ pub(super) const STRANDED: &str = "they have lost their journals, and too few no
                         vote safely. Waiting will not help: start them from the disks that they last ran \
                         on, or hold a new round";
 
+const OLD_BOARD: &str = "the board has stopped for good: this round is of parmix 0.3.0, whose boards no longer run. \
+                         Unless another node has its end, hold a new round";
+
 /// The nodes that cannot play their part, as this node sees it.
 struct Missing {
     absent: Vec<NodeId>,
@@ -239,6 +242,16 @@ impl Node {
     }
 
     fn stalled(&self, health: &Health) -> Option<Stalled> {
+        let progress = self.ledger.snapshot().progress;
+        if self.register.is_none() && progress.ending().is_none() {
+            let for_ms = self.clock.now_ms().saturating_sub(progress.passed_ms());
+            return Some(Stalled {
+                for_ms,
+                nodes: Vec::new(),
+                for_good: true,
+                message: OLD_BOARD.into(),
+            });
+        }
         let for_ms = health.stalled_for_ms?;
         if let stranded @ [_, ..] = self.chain.health().stranded.as_slice() {
             let Waiting { nodes, message, .. } =

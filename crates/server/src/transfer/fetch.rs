@@ -43,11 +43,33 @@ struct Endpoint {
 /// What a request has brought: a true piece with its path, or `None` when it fails.
 type Delivery = (Request, Option<(usize, Piece)>);
 
+/// The blobs that the mix asks for only to learn whether any peer serves them.
+#[derive(Default)]
+pub(crate) struct Probes {
+    pub blobs: BTreeSet<Blob>,
+    /// Whether to keep them, and so pass them on to the server that has named them.
+    pub has_room: bool,
+}
+
 #[derive(Default)]
 struct Wanted {
     for_mix: Vec<Held>,
+    probes: Probes,
+    /// Whether downloads have ended for good.
+    is_closed: bool,
     /// What callers of [`Fetcher::fetch`] wait for.
     awaited: Vec<(Held, oneshot::Sender<io::Result<()>>)>,
+}
+
+impl Wanted {
+    fn mix_needs(&self, blob: Blob) -> bool {
+        self.for_mix.iter().any(|held| held.blob == blob) && !self.probes.blobs.contains(&blob)
+    }
+
+    fn is_to_keep(&self, blob: Blob) -> bool {
+        let is_awaited = self.awaited.iter().any(|(held, _)| held.blob == blob);
+        is_awaited || self.probes.has_room || !self.probes.blobs.contains(&blob)
+    }
 }
 
 pub(crate) struct Fetcher {
@@ -113,8 +135,21 @@ impl Fetcher {
 
     /// Replaces the list of blobs that the mix needs.
     pub(crate) fn want(&self, blobs: Vec<Held>) {
-        self.wanted.lock().for_mix = blobs;
+        self.want_with(blobs, Probes::default());
+    }
+
+    /// The same, where some of them are `probes`.
+    pub(crate) fn want_with(&self, blobs: Vec<Held>, probes: Probes) {
+        let mut wanted = self.wanted.lock();
+        (wanted.for_mix, wanted.probes) = (blobs, probes);
         self.wanted_changed.notify_one();
+    }
+
+    /// Fails every [`fetch`](Self::fetch) that would wait, from now on.
+    pub(crate) fn close(&self) {
+        let mut wanted = self.wanted.lock();
+        wanted.is_closed = true;
+        wanted.awaited.clear();
     }
 
     /// Says that there may be more to ask for, or less: a peer has announced pieces, or a blob has turned up.
@@ -131,13 +166,19 @@ impl Fetcher {
         self.stored.notified().await;
     }
 
-    /// Returns once the blob is stored durably. Fails only if this node's disk does.
+    /// Returns once the blob is stored durably. Fails only if this node's disk does, or the round has stopped.
     pub(crate) async fn fetch(&self, held: &Held) -> io::Result<()> {
         if self.files.holds(held.blob) {
             return Ok(());
         }
         let (sender, outcome) = oneshot::channel();
-        self.wanted.lock().awaited.push((held.clone(), sender));
+        {
+            let mut wanted = self.wanted.lock();
+            if wanted.is_closed {
+                return Err(io::Error::other("the round has stopped"));
+            }
+            wanted.awaited.push((held.clone(), sender));
+        }
         self.wanted_changed.notify_one();
         outcome.await.map_err(io::Error::other)?
     }
@@ -225,7 +266,7 @@ impl Fetcher {
 
     /// The blobs to download for the mix, and for others. Callers whose blobs are on the disk are answered.
     fn lacking(&self, storing: &BTreeSet<Blob>) -> (Vec<Held>, Vec<Held>) {
-        let Wanted { for_mix, awaited } = &mut *self.wanted.lock();
+        let Wanted { for_mix, awaited, .. } = &mut *self.wanted.lock();
         let is_held = |held: &Held| self.files.holds(held.blob);
         let over = awaited.extract_if(.., |(held, caller)| caller.is_closed() || is_held(held));
         over.for_each(|(_, caller)| _ = caller.send(Ok(())));
@@ -278,22 +319,38 @@ impl Fetcher {
         // Vouches rest on the blob's name, so it is checked once more, without the code for pieces.
         let join = move || arriving.join(blob).filter(|bytes| Blob::of(bytes) == blob);
         let Some(bytes) = spawn_blocking(join).await? else { return Ok(blob) };
-        if self.wanted.lock().for_mix.iter().any(|held| held.blob == blob) {
+        if !self.wanted.lock().is_to_keep(blob) {
+            self.end_probe(blob);
+            return Ok(blob);
+        }
+        if self.wanted.lock().mix_needs(blob) {
             files.cache(blob, bytes.clone());
         }
         if let Err(error) = spawn_blocking(move || files.write(blob, &bytes)).await? {
             tracing::warn!(%error, "cannot write a blob to the disk");
             let copy = || io::Error::new(error.kind(), error.to_string());
-            self.first_failed_write.lock().get_or_insert_with(copy);
-            let Wanted { for_mix, awaited } = &mut *self.wanted.lock();
-            for (_, caller) in awaited.extract_if(.., |(held, _)| held.blob == blob) {
+            let mut wanted = self.wanted.lock();
+            for (_, caller) in wanted.awaited.extract_if(.., |(held, _)| held.blob == blob) {
                 let _ = caller.send(Err(copy()));
             }
-            if for_mix.iter().any(|held| held.blob == blob) {
+            if wanted.probes.blobs.contains(&blob) {
+                drop(wanted);
+                self.end_probe(blob);
+                return Ok(blob);
+            }
+            self.first_failed_write.lock().get_or_insert_with(copy);
+            if wanted.mix_needs(blob) {
                 return Err(JobError::Disk(error).into());
             }
         }
         self.stored.notify_one();
         Ok(blob)
+    }
+
+    /// Tells the mix that a blob is not lost, although it is not kept here.
+    fn end_probe(&self, blob: Blob) {
+        self.wanted.lock().for_mix.retain(|held| held.blob != blob);
+        self.files.note_sighting(blob);
+        self.stored.notify_one();
     }
 }

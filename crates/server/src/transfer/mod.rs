@@ -15,7 +15,7 @@ mod tests;
 mod tree;
 
 pub(crate) use arriving::Arriving;
-pub(crate) use fetch::{Fetcher, client};
+pub(crate) use fetch::{Fetcher, Probes, client};
 use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::chain::NodeId;
 pub(crate) use serve::router;

@@ -183,3 +183,33 @@ async fn false_pieces_of_the_right_length_are_neither_stored_nor_passed_on() {
     }
     assert_eq!(fs::read(files[0].path(blob.digest)).unwrap(), bytes);
 }
+
+#[tokio::test]
+async fn a_probe_takes_no_room_and_its_failed_write_stops_nothing() {
+    for has_room in [false, true] {
+        let Three { dirs, files, fetcher, held, .. } = Three::start().await;
+        let blobs = dirs[0].path().join("blobs");
+        if has_room {
+            fs::remove_dir(&blobs).unwrap();
+        }
+        fetcher
+            .want_with(vec![held.clone()], super::Probes { blobs: [held.blob].into(), has_room });
+        tokio::time::timeout(PATIENCE, fetcher.stored()).await.expect("the probe never ended");
+        assert!(files[0].take_sighting(held.blob) && !files[0].holds(held.blob));
+        fs::create_dir_all(&blobs).unwrap();
+        tokio::time::timeout(PATIENCE, fetcher.fetch(&held)).await.unwrap().unwrap();
+        fetcher.finish_writes().await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_fetch_of_a_blob_that_nobody_has_ends_with_its_round() {
+    use futures::FutureExt;
+    let three = Three::start().await;
+    let lost = Held { blob: Blob::of(b"lost"), ..three.held.clone() };
+    let mut waiting = Box::pin(three.fetcher.fetch(&lost));
+    assert!((&mut waiting).now_or_never().is_none());
+    three.fetcher.close();
+    assert!(matches!(waiting.now_or_never(), Some(Err(_))));
+    assert!(matches!(three.fetcher.fetch(&lost).now_or_never(), Some(Err(_))));
+}

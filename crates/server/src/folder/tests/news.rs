@@ -109,3 +109,24 @@ async fn a_stranger_cannot_make_a_node_forget_the_keys_of_an_absent_peer() {
     let _ = exchange.read_news(NodeId(1), NONCE, &forged[..]).await;
     assert!(bodies.folders[0].peers_keys() == known, "forged news changed the keys on offer");
 }
+
+#[tokio::test]
+async fn a_lost_round_or_register_is_fetched_again_on_the_word_of_t_plus_one_servers() {
+    let bodies = Bodies::new();
+    let exchange = bodies.exchange_at(0, bodies.now_ms);
+    let (round, register) = (Digest::of(b"round"), Digest::of(b"register"));
+    let declined = bodies.deliver(&bodies.propose(), &bodies.folders[0]).unwrap();
+    let earlier =
+        serde_json::json!({"rounds": [round, declined.digest()], "registers": [register]});
+    let news = serde_json::json!({"box_keys": [], "proposals": [], "earlier": earlier}).to_string();
+    for (peer, is_enough) in [(1, false), (WITNESS as u16, false), (2, true)] {
+        let answer = bodies.signed_by(peer, news.as_bytes());
+        exchange.read_news(NodeId(peer), NONCE, &answer[..]).await.unwrap();
+        exchange.tidy().unwrap();
+        for id in [round, register] {
+            let item = bodies.folders[0].find_item(id);
+            assert_eq!(item.is_some_and(|item| item.was_approved().unwrap()), is_enough);
+        }
+    }
+    assert_eq!(declined.state(), RoundState::Proposed);
+}

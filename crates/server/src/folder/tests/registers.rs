@@ -73,15 +73,16 @@ fn the_board_s_approval_is_not_the_operator_s_and_still_keeps_the_record() {
 }
 
 #[test]
-fn a_key_is_destroyed_when_its_proposal_arrives_after_the_board_has_retired_the_round() {
+fn a_key_is_destroyed_when_the_board_retires_its_round_though_the_proposal_comes_later() {
     let bodies = Bodies::new();
     let (folder, first) = (&bodies.folders[0], bodies.propose());
     let late = bodies.propose_with(bodies.new_keys(), Some(&first), |_| ());
     let register = bodies.approve(&first, 0).register().unwrap();
     let round = register.begin_round(&Round::new(late.manifest.clone()).unwrap()).unwrap();
-    round.follow_retired_key().unwrap();
     let unused = folder.unused_key_file(&late.proposal.terms.keys.of_nodes[0].unwrap());
     assert!(unused.exists());
+    round.follow_retired_key().unwrap();
+    assert!(!unused.exists());
     bodies.deliver(&late, folder).unwrap();
     assert!(!unused.exists() && round.is_secret_gone());
 }

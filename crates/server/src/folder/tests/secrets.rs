@@ -91,16 +91,17 @@ fn a_date_that_is_not_authenticated_expires_no_key_that_a_proposal_may_have_take
 #[test]
 fn a_secret_is_overdue_too_in_a_round_that_does_not_run() {
     let bodies = Bodies::new();
-    let (folder, [proposed, fetching, running]) =
+    let (folder, [proposed, fetching, approved]) =
         (&bodies.folders[0], [(); 3].map(|()| bodies.propose()));
     bodies.deliver(&proposed, folder).unwrap();
     folder.store_proposal(&fetching.proposal, bodies.now_ms).unwrap();
-    bodies.approve(&running, 0);
+    bodies.approve(&approved, 0);
     let due_ms = proposed.manifest.times.latest_cutoff_ms + DAY_MS;
-    assert_eq!(folder.idle_overdue_secrets(due_ms).unwrap(), []);
-    assert_eq!(folder.idle_overdue_secrets(due_ms + 1).unwrap().len(), 2);
+    assert_eq!(folder.overdue_secrets(due_ms).unwrap(), []);
+    assert_eq!(folder.overdue_secrets(due_ms + 1).unwrap().len(), 3);
     folder.round(proposed.id()).remove().unwrap();
-    assert_eq!(folder.idle_overdue_secrets(due_ms + 1).unwrap(), [fetching.id()]);
+    folder.round(approved.id()).retire().unwrap();
+    assert_eq!(folder.overdue_secrets(due_ms + 1).unwrap(), [fetching.id()]);
 }
 
 #[test]

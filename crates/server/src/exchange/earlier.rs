@@ -1,0 +1,95 @@
+//! How a node gets back what no proposal brings: it learns from its peers what it has lost, and fetches the files of an
+//! earlier federation's register by their id.
+
+use std::{collections::BTreeMap, io, sync::Arc};
+
+use axum::{
+    body::Body,
+    extract::{Path, State},
+    http::{HeaderMap, StatusCode},
+};
+use bytes::Bytes;
+use parmix_protocol::{
+    Roll,
+    federation::{Document, Kind},
+    manifest::MAX_MANIFEST_BYTES,
+    register::{Register, RegisterId},
+};
+use tokio::{io::AsyncReadExt, time::timeout};
+
+use super::{Exchange, Link, NotStored, PATIENCE, files_behind, read, spool};
+use crate::folder::{FolderError, RegisterFolder, RoundState};
+
+impl Exchange {
+    /// Takes back each old round and register that T+1 servers keep. A liar alone could make one up.
+    pub(super) fn recall_earlier(&self) -> Result<(), FolderError> {
+        let federation = &self.membership.federation;
+        for kind in [Kind::Round, Kind::Register] {
+            let mut servers = BTreeMap::<_, usize>::new();
+            for (peer, earlier) in self.kept_by.lock().iter() {
+                let ids = if kind == Kind::Round { &earlier.rounds } else { &earlier.registers };
+                if peer.index() < federation.server_count() {
+                    ids.iter().for_each(|&id| *servers.entry(id).or_default() += 1);
+                }
+            }
+            servers.retain(|_, count| *count > federation.tolerate.into());
+            servers.into_keys().try_for_each(|id| self.folder.recall(kind, id))?;
+        }
+        Ok(())
+    }
+
+    /// Asks one peer for the files that the registers of earlier federations lack.
+    pub(super) async fn mend_earlier_registers(self: &Arc<Self>, link: &Link) {
+        let lacking = self.blocking(|it| {
+            let mut registers = it.folder.registers().unwrap_or_default();
+            registers.retain(|it| it.is_approved() && it.state() == RoundState::Fetching);
+            registers.retain(|it| it.is_of_present_federation().is_ok_and(|is| !is));
+            registers
+        });
+        for register in lacking.await.unwrap_or_default() {
+            let id = register.id();
+            if let Err(error) = self.mend_register(register, link).await {
+                tracing::debug!(peer = %link.peer, %id, %error, "a register was not mended");
+            }
+        }
+    }
+
+    async fn mend_register(
+        self: &Arc<Self>,
+        folder: RegisterFolder,
+        link: &Link,
+    ) -> Result<(), NotStored> {
+        let turn = self.turns.wait(folder.digest()).await;
+        let _permit = self.receiving.acquire().await;
+        if folder.state() != RoundState::Fetching {
+            return Ok(());
+        }
+        let source = &mut link.get(&format!("/old-registers/{}", folder.id())).await?;
+        let len = timeout(PATIENCE, source.read_u64_le()).await.map_err(io::Error::from)??;
+        let file = read(source, len.min(MAX_MANIFEST_BYTES as u64)).await?;
+        let register = Register::parse(&file).ok().filter(|it| it.id() == folder.id());
+        let register = register.ok_or(FolderError::OtherFile(folder.digest()))?;
+        let roll_bytes =
+            Roll::len_for(register.file().members, register.file().issuing.issuers.len());
+        self.require_room(len, roll_bytes)?;
+        if let Some(roll) = spool(source, roll_bytes, &folder, &turn).await? {
+            self.blocking(move |_| folder.mend(&Document::Register(register.into()), roll))
+                .await??;
+        }
+        Ok(())
+    }
+}
+
+/// Sends a register's file behind its length, and then its roll.
+pub(super) async fn send(
+    State(exchange): State<Arc<Exchange>>,
+    Path(id): Path<RegisterId>,
+    headers: HeaderMap,
+) -> Result<Body, StatusCode> {
+    let from = exchange.sender(&headers).ok_or(StatusCode::FORBIDDEN)?;
+    let permit = exchange.sending_old.take(from).ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
+    let paths = exchange.folder.register(id).proposed_files();
+    let file = tokio::fs::metadata(paths.first().ok_or(StatusCode::NOT_FOUND)?).await;
+    let len = file.or(Err(StatusCode::NOT_FOUND))?.len();
+    Ok(files_behind(Bytes::copy_from_slice(&len.to_le_bytes()), paths, permit))
+}

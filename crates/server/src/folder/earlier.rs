@@ -1,0 +1,90 @@
+//! What a node keeps from earlier times, and no proposal can bring back: the rounds of version 3, and the registers of
+//! federations that it has left.
+
+use std::{collections::BTreeSet, io::Read};
+
+use parmix_api::RoundState;
+use parmix_board::Stored;
+use parmix_crypto::{Digest, sign::VerifyingKey};
+use parmix_protocol::federation::{Document, Kind};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Folder, ItemFolder, RegisterFolder,
+    error::{At, FolderError},
+    item::{APPROVED, BEGUN, PROPOSAL, REMOVED, RETIRED},
+};
+use crate::durable::create_dir_durably;
+
+/// The ids of such rounds and registers.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Earlier {
+    pub rounds: BTreeSet<Digest>,
+    pub registers: BTreeSet<Digest>,
+}
+
+impl Folder {
+    /// Those that have run here, and in which the node with the key `peer` had a part.
+    pub(crate) fn earlier_with(&self, peer: VerifyingKey) -> Result<Earlier, FolderError> {
+        let mut earlier = Earlier::default();
+        for round in self.rounds()? {
+            if Stored::exists(&round.data_dir())
+                && round.state() != RoundState::Removed
+                && round.manifest().is_ok_and(|it| it.manifest().nodes().any(|it| it.key == peer))
+            {
+                earlier.rounds.insert(round.digest());
+            }
+        }
+        for register in self.registers()? {
+            if register.state() == RoundState::Approved
+                && !register.is_of_present_federation()?
+                && Stored::exists(&register.data_dir())
+                && register.read().is_ok_and(|it| it.file().nodes().any(|it| it.key == peer))
+            {
+                earlier.registers.insert(register.digest());
+            }
+        }
+        Ok(earlier)
+    }
+
+    /// Has the node fetch and keep one that it has lost with its disk. Whatever it has a proposal or a decision for stays
+    /// as it is.
+    pub(crate) fn recall(&self, kind: Kind, id: Digest) -> Result<(), FolderError> {
+        let (item, _lock) = (self.item(kind, id), self.lock_rounds()?);
+        if item.was_approved()? || item.try_has(PROPOSAL)? || item.try_has(REMOVED)? {
+            return Ok(());
+        }
+        tracing::info!("fetching {} {id:.12} again, which this node has lost", kind.noun());
+        create_dir_durably(item.path()).at(item.path())?;
+        if kind == Kind::Register {
+            return item.mark(APPROVED);
+        }
+        item.mark(RETIRED)?;
+        item.mark(BEGUN)
+    }
+}
+
+impl ItemFolder {
+    pub(crate) fn is_of_present_federation(&self) -> Result<bool, FolderError> {
+        let federation = self.node.membership()?.federation;
+        if let Some(proposal) = self.read_proposal()? {
+            return Ok(proposal.terms.federation == federation.id());
+        }
+        let Some(Document::Register(register)) = self.document_if_sound()? else {
+            return Ok(false);
+        };
+        let (file, (servers, witnesses)) = (register.file(), federation.register_nodes());
+        Ok((file.organiser, &file.servers, &file.witnesses)
+            == (federation.organiser, &servers, &witnesses))
+    }
+}
+
+impl RegisterFolder {
+    /// Stores the file and the roll of a register that is approved here. Its id proves both.
+    pub(crate) fn mend(&self, document: &Document, roll: impl Read) -> Result<(), FolderError> {
+        if document.id() != self.digest() {
+            return Err(FolderError::OtherFile(self.digest()));
+        }
+        self.node.write_files(self, document, roll)
+    }
+}

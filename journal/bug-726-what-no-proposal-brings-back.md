@@ -1,0 +1,14 @@
+# Bug 726: a restored node never got its rounds of 0.3.0 back
+
+2027-01-09. In force.
+
+**How it showed.** A tester of the fix of bug 667 restored an upgraded node from `identity.backup`. It never served the old round again, so single restores would wear the record away.
+
+**Cause.** A node learns what exists from proposals, and peers offer none of version 3 or of an earlier federation. So the same befell a node that was restored after a change of bodies, and its old register.
+
+**Fix.** News now names the old rounds and registers that its author keeps, and that list the asker. A node that has neither a proposal nor a decision for one takes it back once T + 1 servers name it: an id proves its files, but a liar could make up a whole round.
+The round is marked as retired. The register runs, with no journal, as any restored one does.
+
+**Tests.** `mended/bug_726_…`, and `a_lost_round_or_register_is_fetched_again_on_the_word_of_t_plus_one_servers`.
+
+**Cost.** A removal is lost with the disk, and must be repeated. What fewer than T + 1 of the present servers keep does not come back.
