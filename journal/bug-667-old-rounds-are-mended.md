@@ -18,4 +18,4 @@ A tester of the fix found both. Now a verdict goes only when the replay of an ol
 
 **Cost.** After the upgrade a node verifies each old record once, when no live round needs it. For a round that never ended, each start has every peer read its blocks once. Peers must run this release.
 
-**What is left.** A node that is restored from its identity's backup alone does not know of the round, and does not fetch it. The other nodes go on serving it.
+A node that was restored from its identity's backup alone still did not know of the round. That was [bug 726](bug-726-what-no-proposal-brings-back.md).

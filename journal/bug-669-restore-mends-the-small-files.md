@@ -12,4 +12,5 @@
 
 **Cost.** An old backup brings back the federation of its day. `restore` names it, as it does for a new folder.
 
-**What is left.** A `federation.json` that is damaged and still parses cannot be told from a later federation, and stays. `restore` prints its id. Delete the file and restore again.
+**A second fix.** A `federation.json` that was damaged and still parsed could not be told from a later federation, and stayed. `join` now leaves a mark for each id in `joined/`, and `restore` replaces a file whose id has none. An older folder gets its mark when the node first runs.
+`public.json` must describe the node just as the backup does. The test is `a_restore_tells_a_damaged_federation_that_parses_from_a_later_one`.

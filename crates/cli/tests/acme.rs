@@ -365,3 +365,27 @@ async fn a_node_that_is_told_to_wait_does_so_across_a_crash_and_keeps_its_order(
     until("the node showed the certificate", async || site.shown(Some(&root)).await).await;
     assert_eq!(mock.orders(), [1, 1]);
 }
+
+#[tokio::test]
+async fn an_order_that_a_crash_has_left_is_not_taken_for_a_renewal() {
+    let mut site = Site::new().await;
+    let mock = Mock::before(&mut site, Mood::FailsDownloads).await;
+    let (_pebble, _) = site.pebble(site.public.port(), 6).await;
+    let node = site.serve();
+    until("the node tried twice", async || (mock.count("/certZ/") >= 2).then_some(())).await;
+    drop(node);
+    let file = site.dir.path().join("node/acme");
+    let file =
+        fs::read_dir(file).unwrap().next().unwrap().unwrap().path().join(format!("{DOMAIN}.order"));
+    let order = fs::read(&file).unwrap();
+
+    *mock.mood.lock().unwrap() = Mood::Well;
+    let mut shown = Vec::new();
+    for _ in 0..2 {
+        fs::write(&file, &order).unwrap();
+        let _node = site.serve();
+        site.logs("got a TLS certificate").await;
+        shown.push(until("the node showed a certificate", async || site.shown(None).await).await);
+    }
+    assert_ne!(shown[0], shown[1]);
+}

@@ -119,6 +119,9 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         ("members", members(&folder, &settings).await),
     ];
     for round in folder.rounds()? {
+        if !round.was_approved()? && folder.is_replaced(round.digest())? {
+            continue;
+        }
         if matches!(round.state(), RoundState::Proposed | RoundState::Approved) {
             match of_round(&folder, &round, Turnout(args.turnout)).await {
                 Ok(more) => findings.extend(more),

@@ -186,7 +186,7 @@ impl Folder {
         let node: Identity =
             serde_json::from_str(&contents.identity).map_err(|_| FolderError::BadBackup)?;
         let is_own = |bytes: &[u8]| {
-            serde_json::from_slice::<PublicFile>(bytes).is_ok_and(|held| held.node.key == node.key)
+            serde_json::from_slice::<PublicFile>(bytes).is_ok_and(|held| held.node == node)
         };
         if needs_mending(&self.public_file(), is_own)? {
             write_json(
@@ -197,12 +197,15 @@ impl Folder {
         if needs_mending(&self.settings_file(), |bytes| from_toml::<Settings>(bytes).is_ok())? {
             write(&self.settings_file(), &contents.settings)?;
         }
-        let lists_node = |bytes: &[u8]| {
-            Federation::parse(bytes).is_ok_and(|it| it.number_of(node.key).is_some())
+        let joined = self.joined()?;
+        let is_joined = |bytes: &[u8]| {
+            let Ok(held) = Federation::parse(bytes) else { return false };
+            held.number_of(node.key).is_some() && (joined.is_empty() || joined.contains(&held.id()))
         };
         if let Some(federation) = &contents.federation
-            && needs_mending(&self.federation_file(), lists_node)?
+            && needs_mending(&self.federation_file(), is_joined)?
         {
+            self.note_joined(&Federation::parse(federation)?)?;
             write(&self.federation_file(), federation)?;
         }
         Ok(())

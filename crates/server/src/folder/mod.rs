@@ -6,6 +6,7 @@
 //! | `secrets/box-keys/` | one-time keys that no round has taken yet. No backup holds them | it makes new ones |
 //! | `public.json` | what the body gives to the organiser, once | restore a backup |
 //! | `federation.json`, `node.toml` | the nodes and the organiser, and local settings | restore a backup |
+//! | `joined/` | a mark for each federation that it has joined | made again |
 //! | `peers-keys.json` | the one-time keys that other nodes offer | fetched again |
 //! | `backups/` | encrypted backups, for the operator to copy elsewhere | `parmix backup` |
 //! | `acme/` | the TLS certificate, and the account that ordered it | ordered again |
@@ -61,9 +62,11 @@ pub use settings::{LETS_ENCRYPT, Listen, Peer, Settings, Tls};
 
 use self::{
     error::At,
-    files::{Seed, read_if_there, read_seed, write, write_json},
+    files::{Seed, list, read_if_there, read_seed, write, write_json},
 };
 use crate::durable::{create_dir_durably, sync_parent, write_secret};
+
+const JOINED: &str = "joined";
 
 /// Where a node keeps everything.
 #[derive(Clone, Debug)]
@@ -187,7 +190,26 @@ impl Folder {
             proposals.iter().try_for_each(ItemFolder::remove)?;
             self.registers()?.iter().try_for_each(RegisterFolder::destroy_prekeys)?;
         }
+        self.note_joined(federation)?;
         write(&self.federation_file(), &federation.to_bytes()).map(|()| me)
+    }
+
+    fn note_joined(&self, federation: &Federation) -> Result<(), FolderError> {
+        let dir = self.0.join(JOINED);
+        create_dir_durably(&dir).at(&dir)?;
+        write(&dir.join(federation.id().to_string()), b"")
+    }
+
+    /// Gives a folder of version 0.4.0 or earlier the mark of its federation.
+    pub(crate) fn note_first_federation(&self, federation: &Federation) -> Result<(), FolderError> {
+        if self.joined()?.is_empty() { self.note_joined(federation) } else { Ok(()) }
+    }
+
+    /// The ids of the federations that the node has joined. A damaged `federation.json` may still parse, and only these
+    /// tell it from a later one.
+    fn joined(&self) -> Result<Vec<Digest>, FolderError> {
+        let marks = list(&self.0.join(JOINED))?;
+        Ok(marks.iter().filter_map(|path| path.file_name()?.to_str()?.parse().ok()).collect())
     }
 
     /// Whether a series on this register is approved here, and not retired.

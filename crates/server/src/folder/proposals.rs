@@ -205,7 +205,8 @@ impl Folder {
     /// the others from being tidied.
     pub fn tidy(&self, now_ms: u64) -> Result<(), FolderError> {
         let (membership, lock) = (self.membership()?, self.lock_rounds()?);
-        let (known, mut outcome) = (self.proposals()?, Ok(()));
+        let known = self.proposals()?;
+        let mut outcome = self.note_first_federation(&membership.federation);
         for (item, terms) in &known {
             outcome = outcome.and(self.settle(&membership, item, terms, &known, now_ms));
             let never_approved = || item.was_approved().is_ok_and(|was| !was);

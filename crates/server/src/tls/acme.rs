@@ -99,7 +99,10 @@ impl Renewer {
                 challenge: &certificate.challenge,
                 last_answer: Arc::default(),
             };
+            let held = certificate.validity().filter(|_| notes.progress.order.is_some());
             match self.obtain(&attempt, &mut notes).await {
+                // A crash has left the order of a certificate that was stored. It is cleared now, and the next is a new one.
+                Ok(issued) if held.is_some_and(|it| issued.validity.until_ms <= it.until_ms) => {}
                 Ok(issued) => {
                     let validity = issued.validity;
                     *certificate.current.write() = Some(issued);

@@ -450,3 +450,25 @@ fn a_backup_from_another_federation_passes_no_check_and_adds_no_round() {
         assert_eq!(all_files(restored.path()), before);
     }
 }
+
+#[test]
+fn a_restore_tells_a_damaged_federation_that_parses_from_a_later_one() {
+    let bodies = Bodies::new();
+    let (folder, first) = (&bodies.folders[0], &bodies.federation);
+    let other = Federation { name: "Other".into(), ..first.clone() };
+    let (backup, key) = back_up(folder, None);
+    let restored = || {
+        folder.restore(&backup, &key).unwrap();
+        folder.membership().unwrap().federation.id()
+    };
+    for is_of_an_older_version in [false, true] {
+        if is_of_an_older_version {
+            fs::remove_dir_all(folder.path().join(JOINED)).unwrap();
+            folder.tidy(bodies.now_ms).unwrap();
+        }
+        fs::write(folder.federation_file(), other.to_bytes()).unwrap();
+        assert_eq!(restored(), first.id());
+    }
+    folder.join(&other).unwrap();
+    assert_eq!(restored(), other.id());
+}
