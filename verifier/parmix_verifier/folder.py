@@ -48,9 +48,7 @@ class Folder:
         if (self.path / "index").is_dir():
             strays = (name for name in os.listdir(self.path / "index") if not INDEX.fullmatch(name))
             found = found - {"index"} | {f"index/{name}" for name in strays}
-        if extra := found - wanted:
-            if _is_litter(min(extra)):
-                raise FileExistsError(f"a file manager has left {min(extra)!a} in it; remove that, and run this again")
+        if extra := {name for name in found - wanted if not _is_litter(name)}:
             raise Flaw("files", f"{min(extra)!a} does not belong in the record")
         for name in sorted(wanted):
             self._file(name)

@@ -292,9 +292,9 @@ class Edges(BothVerifiers):
                     (record / "index" / name).write_text("damaged")
                 self.assert_both(3 if stray else 0, "files" if stray else None, record)
 
-    def test_a_file_managers_litter_is_named_and_decides_nothing(self):
+    def test_a_file_managers_litter_is_passed_over_and_hides_no_other_file(self):
         record = self.record()
         (record / ".DS_Store").touch()
-        for verifier, command in VERIFIERS.items():
-            done = subprocess.run([*command, record], capture_output=True, text=True)
-            self.assertEqual((done.returncode, ".DS_Store" in done.stderr), (1, True), verifier)
+        self.assert_both(0, None, record)
+        (record / "notes.txt").touch()
+        self.assert_both(3, "files", record)

@@ -63,13 +63,26 @@ fn a_right_record_gives_its_result_the_receipts_place_and_the_exact_anonymity() 
 }
 
 #[test]
-fn a_parent_folder_or_a_file_managers_litter_is_named_and_not_called_wrong() {
+fn verify_and_report_name_a_parent_folder_and_pass_over_a_file_managers_litter() {
+    for command in ["verify", "report"] {
+        let desk = Desk::with_record(Play::new(Plan::SMALL).finish());
+        let (code, words) = desk.run(&format!("{command} ."));
+        assert!(code == 1 && words.contains("name ./record"), "{words}");
+        desk.write("record/.DS_Store", "");
+        desk.write("record/blobs/._ab", "");
+        assert_eq!(desk.run(&format!("{command} record")).0, 0);
+        desk.write("record/notes.txt", "");
+        let (code, words) = desk.run(&format!("{command} record"));
+        assert!(code == 3 && words.contains("notes.txt"), "{words}");
+    }
+}
+
+#[test]
+fn a_report_is_never_written_into_its_record() {
     let desk = Desk::with_record(Play::new(Plan::SMALL).finish());
-    let (code, words) = desk.words(".");
-    assert!(code == 1 && words.contains("name ./record"), "{words}");
-    desk.write("record/.DS_Store", "");
-    let (code, words) = desk.words("record");
-    assert!(code == 1 && words.contains("a file manager has left \".DS_Store\""), "{words}");
+    let (code, words) = desk.run("report record --out record/report.html");
+    assert!(code == 1 && words.contains("--out"), "{words}");
+    assert_eq!(desk.words("record").0, 0);
 }
 
 #[test]

@@ -114,3 +114,14 @@ fn a_whole_text_cannot_pass_for_one_that_broke_off() {
         assert!(check(&result, &lie).is_err(), "{rankings}");
     }
 }
+
+#[test]
+fn another_services_answer_at_a_nodes_address_is_no_false_result() {
+    let result = Play::new(Plan::SMALL).finish().result();
+    let long_page = format!("<!doctype html>{}", "<p>[a, b]".repeat(500_000));
+    for page in ["<p>The vote is over.", &long_page, "Not found", r#"{"error": "gone"}"#] {
+        assert_eq!(check(&result, page), Ok(()), "{page:.30}");
+    }
+    let lie = text_of(&result).replacen("\"inputs\":", "\"inputs\":1", 1);
+    assert!(check(&result, &lie).is_err() && check(&result, &format!("\u{feff}{lie}")).is_err());
+}

@@ -45,6 +45,13 @@ pub fn roll_of(round: &Round) -> Blob {
     Blob { digest: round.manifest().roll, len: Roll::file_len(round) }
 }
 
+/// Whether macOS, Windows or KDE makes such a file by itself, in a folder that someone has looked at.
+pub(crate) fn is_litter(path: &str) -> bool {
+    let name = path.rsplit('/').next().unwrap_or_default().to_ascii_lowercase();
+    name.starts_with("._")
+        || [".ds_store", "thumbs.db", "desktop.ini", ".directory"].contains(&&*name)
+}
+
 /// Where a record's files are: in a folder on a disk, or among those that a browser was given.
 pub trait Files {
     /// An open file.
@@ -174,7 +181,7 @@ impl<F: Files> Folder<F> {
         LogReader::new(self.open(BOARD)?, self.path(BOARD), round)
     }
 
-    /// Checks that the folder holds the record's files, and nothing else but an index.
+    /// Checks that the folder holds the record's files, and nothing else but an index and a file manager's litter.
     pub fn check_names(&self, progress: &Progress) -> Result<(), Error> {
         let blobs = progress.record_blobs().into_iter().map(|held| blob_name(held.blob.digest));
         let papers = Paper::of(progress.round()).map(Paper::file_name);
@@ -183,7 +190,7 @@ impl<F: Files> Folder<F> {
         files.iter().try_for_each(|name| self.len(name).map(drop))?;
 
         let mut found = self.0.names()?;
-        found.retain(|name| !index::is_own(name));
+        found.retain(|name| !index::is_own(name) && !is_litter(name));
         found.difference(&files).next().map_or(Ok(()), |name| Err(Flaw::Added(name.clone()).into()))
     }
 

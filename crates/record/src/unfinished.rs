@@ -16,7 +16,7 @@ use crate::{
     Error, Paper,
     error::at,
     folder::{
-        BLOBS, BOARD, Files, Folder, MANIFEST, REGISTER, RESULT, ROLL, SERIES, blob_name, roll_of,
+        BLOBS, BOARD, Files, Folder, MANIFEST, REGISTER, RESULT, ROLL, SERIES, blob_name, is_litter, roll_of,
     },
     index::{self, INDEX, Tree, tree_name},
 };
@@ -38,6 +38,7 @@ pub fn reopen(dir: &Path, round: &Round) -> Result<bool, Error> {
         [MANIFEST, REGISTER, SERIES, ROLL, BOARD, RESULT].contains(&name.as_str())
             || blob_called(name).is_some()
             || index::is_own(name)
+            || is_litter(name)
     };
     let manifest = fs::read(folder.path(MANIFEST)).map_err(at(folder.path(MANIFEST)))?;
     // A power cut leaves a file short, or fills it up with zeros.
@@ -66,8 +67,10 @@ impl Unfinished {
         // Whoever holds the lock may finish the record, which must then be left as it is. The lock is not on the mark,
         // since some file systems keep a name for a file that is removed while it is open.
         let lock = Arc::new(File::open(dir).map_err(at(dir))?);
-        let is_empty =
-            || fs::read_dir(dir).map(|mut names| names.next().is_none()).map_err(at(dir));
+        let is_empty = || {
+            let mut entries = fs::read_dir(dir).map_err(at(dir))?;
+            Ok::<_, Error>(entries.all(|it| it.is_ok_and(|it| is_litter(&it.file_name().to_string_lossy()))))
+        };
         if lock.try_lock().is_err() {
             // A node holds the lock on its folder for as long as it runs. A writer makes the mark before any other file.
             if !is_empty()? && !folder.path(UNFINISHED).exists() {

@@ -1,12 +1,13 @@
 //! `parmix report`.
 
-use std::{fs, path::PathBuf, process::ExitCode};
+use std::{fs, path::{self, Path, PathBuf}, process::ExitCode};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use parmix_client::excerpt;
 use parmix_crypto::RoundId;
 use parmix_office::log::Log;
 use parmix_office::result::{follow::verify_offline, report::html};
+use parmix_record::folder::BOARD;
 use serde_json::json;
 
 use super::added;
@@ -59,6 +60,11 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<ExitCode> {
+    ensure!(
+        !args.record.join(BOARD).exists() || is_within(&args.out, &args.record) != Some(true),
+        "{} would be a file too many in the record; give --out a place outside it, such as ../report.html",
+        args.out.display()
+    );
     // A slip in the totals should not cost a whole verification.
     if let Ok(round) = files::read_round(&args.record.join(MANIFEST)) {
         added::read(args.add.as_deref(), round.id())?;
@@ -81,4 +87,9 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         .with_context(|| format!("cannot write {out}"))?;
     let words = format!("The record is right. Open {out} in a browser, and print it.");
     args.output.done(json!({"valid": true, "report": args.out}), words)
+}
+
+fn is_within(file: &Path, dir: &Path) -> Option<bool> {
+    let home = path::absolute(file).ok()?.parent()?.canonicalize().ok()?;
+    Some(home.starts_with(dir.canonicalize().ok()?))
 }

@@ -12,7 +12,7 @@ use parmix_crypto::{Digest, RoundId};
 use parmix_office::result::follow::{self, Followed, Keep, Request, verify_share_offline};
 use parmix_protocol::{Receipt, Round, anonymity::Figures, chain::Extent, result::RoundResult};
 use parmix_record::{
-    Flaw, Known, Mixed, NotMixed, Share, TrackAnonymity, Verified, VerifiedShare, folder::BOARD,
+    Flaw, Known, Mixed, NotMixed, Share, TrackAnonymity, Verified, VerifiedShare,
 };
 use parmix_server::memory::Budget;
 use parmix_stv::Count;
@@ -183,25 +183,9 @@ fn check(args: &Args) -> Result<Verdict<VerifiedShare>> {
     limit_memory();
     match &args.record {
         Some(dir) if !args.follow => {
-            refuse_parent(dir)?;
-            match verify_share_offline(
-                &here(),
-                dir,
-                args.round,
-                args.share.unwrap_or(Share::WHOLE),
-            )? {
-                Err(Flaw::Added(name)) if is_litter(&name) => bail!(
-                    "a file manager has left {name:?} in {}, which says nothing against the record; remove it, and \
-                     run this again",
-                    dir.display()
-                ),
-                verdict => conclude(
-                    verdict,
-                    args.round.or_else(|| round_in(dir)),
-                    true,
-                    args.output_of_flaws(),
-                ),
-            }
+            let share = args.share.unwrap_or(Share::WHOLE);
+            let verdict = verify_share_offline(&here(), dir, args.round, share)?;
+            conclude(verdict, args.round.or_else(|| round_in(dir)), true, args.output_of_flaws())
         }
         _ => block_on(follow(args)),
     }
@@ -209,26 +193,6 @@ fn check(args: &Args) -> Result<Verdict<VerifiedShare>> {
 
 fn round_in(dir: &Path) -> Option<RoundId> {
     files::read_round(&dir.join(files::MANIFEST)).ok().map(|round| round.id())
-}
-
-/// A folder that only holds a record is no wrong record.
-fn refuse_parent(dir: &Path) -> Result<()> {
-    let is_record = |dir: &Path| dir.join(BOARD).exists();
-    let mut below =
-        std::fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path());
-    match below.find(|path| is_record(path)).filter(|_| !is_record(dir)) {
-        Some(record) => {
-            bail!("{} is no record, but holds one; name {}", dir.display(), record.display())
-        }
-        None => Ok(()),
-    }
-}
-
-/// Whether macOS, Windows or KDE makes such a file by itself, in a folder that someone has looked at.
-fn is_litter(path: &str) -> bool {
-    let name = path.rsplit('/').next().unwrap_or_default().to_lowercase();
-    name.starts_with("._")
-        || [".ds_store", "thumbs.db", "desktop.ini", ".directory"].contains(&&*name)
 }
 
 fn conclude<T>(

@@ -24,8 +24,12 @@ fn a_secret_is_destroyed_only_for_the_whole_record_and_a_damaged_one_is_fetched_
         organiser.expect(0, "parmix verify record");
     }
     organiser.write("record/.DS_Store", "");
-    assert!(organiser.expect(1, "parmix finish").contains(".DS_Store"));
-    organiser.expect(0, "rm record/.DS_Store");
+    organiser.follow("finish");
+    organiser.write("record/notes.txt", "");
+    assert!(organiser.expect(1, "parmix finish").contains("notes.txt"));
+    // The same file, put there while the record was still arriving.
+    assert!(organiser.expect(1, "touch record/unfinished; parmix finish").contains("notes.txt"));
+    organiser.expect(0, "rm record/.DS_Store record/notes.txt");
     assert!(organiser.read("result/comments.csv").contains("pensions"));
 
     // An auditor who has put the manifest in the record's folder, and one whose `fetch` was stopped.

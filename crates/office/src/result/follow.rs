@@ -12,7 +12,7 @@ use parmix_api::Status;
 use parmix_client::{Client, Fetched, GivenUp, NodeError, Options};
 use parmix_crypto::RoundId;
 use parmix_protocol::{Round, Stage, chain::Extent};
-use parmix_record::{Error, Flaw, Part, Share, Size, Verified, VerifiedShare};
+use parmix_record::{Error, Flaw, Part, Share, Size, Verified, VerifiedShare, folder::BOARD};
 use tokio::time::sleep;
 
 use crate::Folder;
@@ -131,6 +131,10 @@ async fn unless_given_up<T>(
     };
     match verdict {
         Ok(verified) => Ok(Followed::Right(verified.into())),
+        // Every file was checked as it came, so only something on this machine can have changed the folder.
+        Err(parmix_client::Error::Record(Error::Flaw(flaw))) if flaw.check() == "files" => {
+            bail!("the record's folder was changed meanwhile, which says nothing against the record: {flaw}")
+        }
         Err(parmix_client::Error::Record(Error::Flaw(flaw))) => Ok(Followed::Wrong(flaw)),
         Err(error) => Err(error.into()),
     }
@@ -181,7 +185,7 @@ pub fn verify_offline(
     dir: &Path,
     round: Option<RoundId>,
 ) -> Result<Result<Verified, Flaw>> {
-    with_progress(folder, |progress| parmix_record::verify(dir, round, progress))
+    judge(folder, dir, |progress| parmix_record::verify(dir, round, progress))
 }
 
 pub fn verify_share_offline(
@@ -190,13 +194,16 @@ pub fn verify_share_offline(
     round: Option<RoundId>,
     share: Share,
 ) -> Result<Result<VerifiedShare, Flaw>> {
-    with_progress(folder, |progress| parmix_record::verify_share(dir, round, share, progress))
+    judge(folder, dir, |progress| parmix_record::verify_share(dir, round, share, progress))
 }
 
-fn with_progress<T>(
+/// Every command's verdict on the record in `dir`. The inner error says that it is wrong, and the outer one is no verdict.
+fn judge<T>(
     folder: &Folder,
+    dir: &Path,
     verify: impl FnOnce(&(dyn Fn(Part, u64, u64) + Sync)) -> Result<T, Error>,
 ) -> Result<Result<T, Flaw>> {
+    refuse_parent(dir)?;
     let verdict = verify(&|part, done, all| {
         folder.advance(if part == Part::Board { "blocks" } else { "proofs" }, done, all);
     });
@@ -208,6 +215,21 @@ fn with_progress<T>(
         Ok(verified) => Ok(Ok(verified)),
         Err(Error::Flaw(flaw)) => Ok(Err(flaw)),
         Err(error) => Err(error.into()),
+    }
+}
+
+/// A folder that only holds a record is no wrong record.
+fn refuse_parent(dir: &Path) -> Result<()> {
+    let is_record = |dir: &Path| dir.join(BOARD).exists();
+    let mut below =
+        std::fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path());
+    match below.find(|path| is_record(path)).filter(|_| !is_record(dir)) {
+        Some(record) => bail!(
+            "{} holds no sound record itself, but a folder in it has one; name {}",
+            dir.display(),
+            record.display()
+        ),
+        None => Ok(()),
     }
 }
 

@@ -69,6 +69,11 @@ impl Outline {
         (self.weight <= self.max_weight).then_some(&self.text)
     }
 
+    /// Whether the text begins as a JSON object does, after any byte-order mark.
+    pub(super) fn opens_an_object(&self) -> bool {
+        self.text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&self.text).starts_with(b"{")
+    }
+
     /// Takes the next bytes of the text.
     pub fn read(&mut self, bytes: &[u8]) {
         for &byte in bytes {

@@ -52,17 +52,24 @@ impl RightResult {
 
     /// Checks the result that a node serves. After a remix, an honest node may be serving that of another record.
     pub fn check_served(&self, served: &Outline) -> Result<(), Flaw> {
+        // Once a node is gone, an ordinary web page may answer every request at its address.
+        if !served.opens_an_object() {
+            return Ok(());
+        }
         let (served, right) = (text_of(served)?, text_of(&self.outline)?);
-        if served != right && (breaks_off(served) || is_of_another_attempt(served, right)) {
+        if served != right && (announces_nothing(served) || is_of_another_attempt(served, right)) {
             return Ok(());
         }
         check_result(served, right)
     }
 }
 
-/// Whether `text` ends before its JSON does. It then announces no result, and an honest node's download can end so.
-fn breaks_off(text: &[u8]) -> bool {
-    serde_json::from_slice::<Value>(text).is_err_and(|error| error.is_eof())
+/// Whether `text` ends before its JSON does, as an honest node's download can, or is some other service's answer.
+fn announces_nothing(text: &[u8]) -> bool {
+    match serde_json::from_slice::<Value>(text) {
+        Ok(json) => ["round", "outcome", "tally"].iter().all(|key| json.get(key).is_none()),
+        Err(error) => error.is_eof(),
+    }
 }
 
 fn text_of(outline: &Outline) -> Result<&[u8], Flaw> {
