@@ -26,6 +26,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The board of register {{ $labels.register }} is not healthy on {{ $labels.instance }}. Its /readyz says why."}
 
+      - alert: ApprovalsMissing
+        expr: parmix_approvals_urgent > 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Too few bodies have approved, and under an hour is left. /readyz names the others."}
+
       - alert: RoundWaiting
         expr: parmix_waiting == 1 and parmix_phase > 0
         for: 1m
@@ -77,20 +83,20 @@ groups:
         annotations: {summary: "{{ $labels.instance }} sends members on to other servers."}
 
       - alert: ClockOff
-        expr: parmix_clock_wrong == 1 or abs(parmix_clock_seconds - timestamp(parmix_clock_seconds)) > 0.5
+        expr: parmix_clock_wrong{round=""} == 1 or abs(parmix_clock_seconds{round=""} - timestamp(parmix_clock_seconds{round=""})) > 0.5
         for: 5m
         labels: {severity: warn}
         annotations: {summary: "The clock of {{ $labels.instance }} differs from the other nodes', or from that of Prometheus."}
 
       - alert: TimeNotAuthenticated
-        expr: parmix_time_unauthenticated == 1 and parmix_phase < 6
+        expr: parmix_time_unauthenticated{round=""} == 1
         for: 10m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} has lost its authenticated time. parmix preflight says why."}
 
       - alert: OwnCallFails
-        expr: parmix_own_call_failed == 1
-        for: 5m
+        # A meeting's vote may be over before a `for` is.
+        expr: parmix_own_call_failed == 1 and (min_over_time(parmix_own_call_failed[5m]) == 1 or parmix_cutoff_seconds - time() < 600)
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} gets no answer when it calls itself, and will ask to extend the vote. Its log says why."}
 
@@ -107,7 +113,7 @@ groups:
         annotations: {summary: "The certificate of {{ $labels.instance }} should have been renewed. Its log says why not."}
 
       - alert: DiskFilling
-        expr: parmix_disk_free_bytes < 5000 * parmix_inputs + 1e9 and parmix_phase < 4
+        expr: parmix_disk_free_bytes < 5000 * parmix_inputs + 1e9 and parmix_phase < 4 or parmix_disk_free_bytes{round=""} < 1e9
         for: 5m
         labels: {severity: warn}
         annotations: {summary: "{{ $labels.instance }} may have too little room for the mix."}

@@ -1,14 +1,13 @@
-# Bug 713: `preflight` passes a clock that is a minute off, before a round begins and for a meeting
+# Bug 713: `preflight` passed a wrong clock, and skipped meetings
 
-2027-01-09. In force. The bug is open.
+2027-01-09. In force.
 
-A tester of the operator's tools found it in 0.4.0, and the line numbers are of that release.
+**How it showed.** A tester of the operator's tools ran it with a clock that was a minute off, just after a proposal and for a meeting. It exited with 0.
 
-- **It takes** plain use.
-- **Steps.** (a) Approve a round before the others, and run `preflight`. (b) Run it with an approved series.
-- **What came.** Exit 0 in both. (a) "WARN clock no other node answers yet; check again when they run", while all run. (b) No line on the clock, space, memory, journal or speed.
-- **Promise.** P414, P415. operator.md: "most useful when a round has just been proposed".
-- **Cause.** crates/cli/src/operator/preflight.rs:369 asks only the round's address, which exists once the board has approved it. Line 121 looks at no series and no register. It is not bug 678, whose false FAIL hides (a) for an unapproved proposal.
-- **How bad.** Low to medium.
+**Cause.** It read the others' clocks from a round's status, which exists only once the board has begun the round. It never looked at a series.
 
-`tests/known-issues/bug_713_…` shows what is open, as an expected failure. No fix of that has been tried.
+**Fix.** Every node answers `GET /v1/node` with its clock, whatever it runs. The clock is now checked once, against the strictest tolerance of what is proposed. A series is checked by a vote with one motion, and its space by the most votes that the chair may call.
+
+**Tests.** `mended/bug_713_*`.
+
+**Cost.** One more public request. Peers on 0.4.0 do not answer it, so they are left out of the comparison.

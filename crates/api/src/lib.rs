@@ -5,6 +5,7 @@
 //! open yet, not there yet, or catching up.
 
 pub mod bundle;
+pub mod host;
 pub mod register;
 pub mod roll;
 pub mod shortage;

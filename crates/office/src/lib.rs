@@ -6,6 +6,7 @@
 #![allow(missing_docs, reason = "only this workspace's fronts use the crate")]
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
+pub mod approvals;
 pub mod blocking;
 pub mod board;
 pub mod chair;

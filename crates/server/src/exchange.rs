@@ -80,7 +80,7 @@ const SPARE_DISK_BYTES: u64 = 1 << 30;
 pub(crate) struct Exchange {
     folder: Folder,
     pub(crate) membership: Membership,
-    clock: Arc<Clock>,
+    pub(crate) clock: Arc<Clock>,
     /// Bounds how many rolls are received at once, since each takes disk space. There are T+1 permits, so
     /// peers that send slowly on purpose cannot hold them all.
     receiving: Semaphore,

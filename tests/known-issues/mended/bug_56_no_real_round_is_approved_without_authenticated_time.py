@@ -1,6 +1,7 @@
 """One node has an address beyond loopback, so the round is real. A stand-in for `chronyc` says what the daemon does."""
 
 import os
+import shutil
 import subprocess
 import tempfile
 from pathlib import Path
@@ -53,3 +54,10 @@ with Real() as cluster:
     chrony_says("S", "Y")
     promise(within(90, lambda: cluster.status("n1", "vote")["time_unauthenticated"]), "a node that lost its source raises no alarm")
     promise(cluster.vote("vote", links["1"]).code == 0, "the loss of a time source stopped intake")
+
+    cluster.stop("n2")
+    shutil.rmtree(cluster.dir / "n2")
+    said, mark = cluster.restore("n2", round), cluster.dir / "n2/rounds" / round / "approved"
+    promise(said.code == 1 and not mark.exists(), f"a round was restored without authenticated time: {said}")
+    chrony_says("*", "Y")
+    assert cluster.restore("n2", round).code == 0 and mark.exists()

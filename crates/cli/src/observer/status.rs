@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, fmt, process::ExitCode, time::Duration};
 use anyhow::Result;
 use parmix_api::{LOST_SECRET, Mirror, NOT_RUNNING, SECRET_OVERDUE, Status, TaskStatus};
 use parmix_client::{Client, Error, NodeError, excerpt, printable};
+use parmix_office::approvals::Approvals;
 use parmix_protocol::{
     Round, Stage,
     chain::{Fork, NodeId},
@@ -61,10 +62,17 @@ fn not_approved(error: &Error) -> Option<String> {
     })
 }
 
+fn has_begun(statuses: &[Result<Status, NodeError>]) -> bool {
+    statuses.iter().flatten().any(|status| status.stage > Stage::KeyGeneration)
+}
+
+async fn missing_approvals(round: &Round) -> Result<String> {
+    Ok(Approvals::ask(round.manifest().nodes(), round.id().0).await?.missing())
+}
+
 /// Why there is no overview, and what the nodes that answered say on their own word.
 fn unconfirmed(round: &Round, statuses: &[Result<Status, NodeError>], error: &Error) -> String {
-    let has_begun = statuses.iter().flatten().any(|status| status.stage > Stage::KeyGeneration);
-    let awaits_approvals = not_approved(error).filter(|_| !has_begun);
+    let awaits_approvals = not_approved(error).filter(|_| !has_begun(statuses));
     let mut words = awaits_approvals.unwrap_or_else(|| format!("UNCONFIRMED: {error}"));
     let mut notices = BTreeMap::new();
     for status in statuses.iter().flatten() {
@@ -109,7 +117,10 @@ async fn show(args: Args) -> Result<ExitCode> {
         let status = match client.overview_of(&statuses) {
             Ok(status) => status,
             Err(error) => {
-                let words = unconfirmed(client.round(), &statuses, &error);
+                let mut words = unconfirmed(client.round(), &statuses, &error);
+                if not_approved(&error).is_some() && !has_begun(&statuses) {
+                    words += &missing_approvals(client.round()).await?;
+                }
                 if std::mem::replace(&mut last, words) != last {
                     eprintln!("{last}");
                 }

@@ -11,9 +11,8 @@ use parmix_protocol::{
     register::Register,
 };
 use parmix_server::{
-    check_time,
     folder::{Folder, FolderError, ItemFolder, RoundState},
-    is_real, unix_ms,
+    unix_ms,
 };
 use serde_json::{Value, json};
 
@@ -64,6 +63,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     }
     let proposed = find(RoundState::Proposed)?;
     let (id, what, document) = (proposed.digest(), proposed.kind().noun(), proposed.document()?);
+    super::clock::require_authenticated(&folder).context("nothing was approved")?;
     let mut left = LeftBehind::default();
     if let Document::Register(register) = &document {
         args.output.print(register.file(), about_register(&folder, register)?.trim_start())?;
@@ -72,9 +72,6 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         let on = terms.on.as_ref().ok_or(FolderError::OldVersion(RoundId(id)))?;
         let round = explain::typical_round(&document)?;
         round.check_witnesses().context("do not approve it, and tell the organiser")?;
-        if is_real(&round) {
-            check_time(&folder.settings()?).context("nothing was approved")?;
-        }
         left = check_vote(&folder, &proposed, on, &round.manifest().form)?;
         let register = about_register(&folder, &folder.register(on.register).read()?)?;
         explain::show(&document, args.output, &(register + &notes(&folder, &round, &terms)?))?;

@@ -59,11 +59,17 @@ pub fn restore(args: &Restore) -> Result<ExitCode> {
     let (backup, key) = read_with_key(&args.file)?;
     let folder = Folder::new(&args.dir);
     let had_bad_settings = folder.settings_file().exists() && folder.settings().is_err();
-    folder.restore(&backup, &key)?;
+    folder.restore_identity(&backup, &key)?;
     if had_bad_settings {
         eprintln!(
             "\nnode.toml could not be used, and is now the backup's. Yours is kept as node.damaged."
         );
+    }
+    if backup.label.round.is_some() {
+        // The identity came first, so that there is a node.toml in which to name a time source.
+        super::clock::require_authenticated(&folder)
+            .context("the round is NOT restored yet. Mend the time, and run this again")?;
+        folder.restore(&backup, &key)?;
     }
     let federation = match folder.membership() {
         Ok(it) => format!(

@@ -1,9 +1,9 @@
 //! `parmix hand-over`: a body that leaves agrees to pass the roll on. One that stays does so with `parmix approve`.
 
-use std::{path::PathBuf, process::ExitCode};
+use std::{path::PathBuf, process::ExitCode, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use parmix_office::organiser::line::differences;
+use parmix_office::{approvals::Approvals, organiser::line::differences};
 use parmix_protocol::register::Register;
 use serde_json::json;
 
@@ -12,6 +12,7 @@ use crate::{
     exit::Exit,
     files,
     output::{Output, confirm},
+    source::block_on,
 };
 
 #[derive(clap::Args)]
@@ -38,8 +39,29 @@ pub fn run(Args { node, to, output }: &Args) -> Result<ExitCode> {
         eprintln!("\nNothing was signed. Run this again when you have decided.");
         return Ok(Exit::Unavailable.into());
     }
+    // A board that never starts cannot give the roll back. This comes last, since a body may drop out meanwhile.
+    let approvals = block_on(approvals_of(&successor))?;
+    if !approvals.suffice_for(&successor) {
+        eprintln!(
+            "\nNothing was signed: too few of the new bodies are ready to run the new board. Run this again once they \
+             have approved.{}",
+            approvals.missing()
+        );
+        return Ok(Exit::Unavailable.into());
+    }
     ensure!(folder.hand_over(&successor)?, "only a server can say this, not a witness");
     let words =
         "Agreed. Keep the node running until the organiser says that the new register has started.";
     output.done(json!({"successor": id}), words)
+}
+
+async fn approvals_of(successor: &Register) -> Result<Approvals> {
+    let ask = || Approvals::ask(successor.file().nodes(), successor.id().0);
+    let approvals = ask().await?;
+    if approvals.suffice_for(successor) {
+        return Ok(approvals);
+    }
+    // A node shows an approval up to a second late.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    ask().await
 }

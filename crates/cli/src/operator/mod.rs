@@ -2,6 +2,7 @@
 
 mod approve;
 mod backup;
+mod clock;
 mod comments;
 mod extend;
 mod hand_over;

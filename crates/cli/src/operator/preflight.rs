@@ -19,7 +19,7 @@ use parmix_client::{Client, FederationClient, Options, printable};
 use parmix_crypto::{
     BatchId, MemberId, PublicKey, RoundSecret, ServerId, Step, shuffle, submission,
 };
-use parmix_protocol::{Roll, Round, Stage, Submission};
+use parmix_protocol::{Roll, Round, Stage, Submission, chain::NodeId, federation::{Document, Kind}, register::Standing};
 use parmix_record::Size;
 use parmix_server::{
     MOST_IO_THREADS,
@@ -27,7 +27,7 @@ use parmix_server::{
     check_time,
     disk::free_bytes,
     durable::write_durably,
-    folder::{Folder, FolderError, Joined, Listen, Membership, RoundFolder, RoundState, Settings},
+    folder::{Folder, FolderError, ItemFolder, Joined, Listen, Membership, RoundFolder, RoundState, Settings},
     is_trial,
     memory::{Budget, most_bytes_of_changes},
     needs::{Needs, with_slack},
@@ -41,7 +41,7 @@ use tokio::{
     time::timeout,
 };
 
-use super::place::{NodeDir, in_one_line};
+use super::{place::{NodeDir, in_one_line}, rounds::on_the_board};
 use crate::{
     exit::Exit,
     output::{Output, utc},
@@ -58,6 +58,11 @@ const ENOUGH_MEMBERS_PER_SECOND: f64 = 250.0;
 /// For the logs, the changes to the roll, and whatever else does not follow the turnout.
 const SPARE_BYTES: u64 = 1 << 30;
 const ENOUGH_FILES: u64 = 16_384;
+/// A round's tolerance for clocks, unless its organiser sets another.
+const USUAL_TOLERANCE_MS: u64 = 500;
+const HAS_JOURNAL: &str = "the node has the record of its own votes";
+const NO_JOURNAL: &str = "the node was restored, or has lost the record of its votes";
+const NEEDS_JOURNALS: &str = "it can vote only if about two thirds of the nodes have kept theirs";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -118,6 +123,13 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         ("time", Ok(time_source(&membership, &settings))),
         ("members", members(&folder, &settings).await),
     ];
+    findings.push(("clock", clock(&folder, &membership).await));
+    for series in folder.items()?.iter().filter(|item| item.kind() == Kind::Series) {
+        match of_series(&folder, series, Turnout(args.turnout)).await {
+            Ok(more) => findings.extend(more),
+            Err(error) => findings.push(("series", Err(error))),
+        }
+    }
     for round in folder.rounds()? {
         if !round.was_approved()? && folder.is_replaced(round.digest())? {
             continue;
@@ -155,19 +167,61 @@ async fn of_round(
     host: &Folder,
     folder: &RoundFolder,
     turnout: Turnout,
-) -> Result<[(&'static str, Result<Finding>); 8]> {
+) -> Result<[(&'static str, Result<Finding>); 7]> {
     let node = folder.read()?;
     let client = Client::new(node.round.clone(), vec![], Options::default())?;
     Ok([
         ("round", Ok((Grade::Ok, in_one_line(folder)))),
         ("secrets", Ok(secrets(folder, &node))),
         ("journal", journal(folder, &node, &client).await),
-        ("clock", Ok(clock(&node, &client).await)),
         ("space", space(host, folder, &node, turnout).await),
-        ("memory", Ok(memory(&node, turnout))),
+        ("memory", Ok(memory(&node.round, &node.settings, turnout))),
         ("link", Ok(link(&node.round, turnout))),
-        ("speed", speed(&node, turnout)),
+        ("speed", speed(&node.round, node.me, &node.settings, turnout)),
     ])
+}
+
+/// Checks a meeting that may yet hold votes, by a vote with one motion.
+async fn of_series(
+    host: &Folder,
+    item: &ItemFolder,
+    turnout: Turnout,
+) -> Result<Vec<(&'static str, Result<Finding>)>> {
+    if !is_ahead(item) || on_the_board(host, item).await.is_some_and(Standing::is_final) {
+        return Ok(Vec::new());
+    }
+    let Document::Series(series) = item.document()? else { return Ok(Vec::new()) };
+    let (round, settings) = (Round::new(series.file().smallest_round())?, host.settings()?);
+    let has_journal = round.manifest().register.map(|id| host.register(id).has_journal());
+    let journal = if has_journal.transpose()? == Some(true) {
+        (Grade::Ok, HAS_JOURNAL.into())
+    } else {
+        (Grade::Warn, format!("{NO_JOURNAL}; {NEEDS_JOURNALS}"))
+    };
+    let (free, votes) = (free_bytes(item.path())?, series.file().most_rounds);
+    let each = Needs::of(&round, turnout.of(&round)).with_record();
+    let all = each * u64::from(votes) + SPARE_BYTES;
+    let fact = format!(
+        "{} free; at {} all {votes} votes need {}",
+        HumanBytes(free),
+        turnout.in_words(&round),
+        HumanBytes(all)
+    );
+    let otherwise = if free < each + SPARE_BYTES { Grade::Fail } else { Grade::Warn };
+    Ok(vec![
+        ("series", Ok((Grade::Ok, in_one_line(item)))),
+        ("journal", Ok(journal)),
+        ("space", Ok(grade(free >= all, otherwise, fact, "make room"))),
+        ("memory", Ok(memory(&round, &settings, turnout))),
+        ("link", Ok(link(&round, turnout))),
+        ("speed", speed(&round, host.membership()?.me, &settings, turnout)),
+    ])
+}
+
+/// Whether a round or a series is proposed or approved here, and its last moment has not passed.
+fn is_ahead(item: &ItemFolder) -> bool {
+    matches!(item.state(), RoundState::Proposed | RoundState::Approved)
+        && item.proposal().is_none_or(|it| unix_ms() <= it.terms.until_ms)
 }
 
 /// A restored node has approved a round, and has yet to get its manifest and its roll.
@@ -229,7 +283,7 @@ async fn journal(folder: &RoundFolder, node: &Joined, client: &Client) -> Result
         return Ok((Grade::Ok, "a round of version 3 is only served, and needs none".into()));
     };
     if register.has_journal()? {
-        return Ok((Grade::Ok, "the node has the record of its own votes".into()));
+        return Ok((Grade::Ok, HAS_JOURNAL.into()));
     }
     let probes = node.round.nodes().map(|id| timeout(WAIT, client.status(id)));
     let statuses = Vec::from_iter(join_all(probes).await.into_iter().flatten().flatten());
@@ -241,7 +295,7 @@ async fn journal(folder: &RoundFolder, node: &Joined, client: &Client) -> Result
     } else if has_started {
         (
             Grade::Warn,
-            "it can vote only if about two thirds of the nodes have kept theirs".to_owned(),
+            NEEDS_JOURNALS.to_owned(),
         )
     } else if unix_ms() < open_ms {
         (Grade::Warn, format!("start it before the round opens, at {}", utc(open_ms)))
@@ -250,7 +304,7 @@ async fn journal(folder: &RoundFolder, node: &Joined, client: &Client) -> Result
                       start it all the same, and tell the organiser";
         (Grade::Fail, advice.to_owned())
     };
-    Ok((grade, format!("the node was restored, or has lost the record of its votes; {advice}")))
+    Ok((grade, format!("{NO_JOURNAL}; {advice}")))
 }
 
 fn ports(settings: &Settings) -> Finding {
@@ -361,24 +415,16 @@ async fn call(address: &str) -> Call {
 }
 
 /// Compares with the median of the other nodes' clocks, which a minority cannot move far.
-async fn clock(node: &Joined, client: &Client) -> Finding {
-    let probes = node.round.nodes().filter(|&id| id != node.me).map(|id| async move {
-        // The first request pays for the handshakes, which would blur the comparison.
-        client.status(id).await.ok()?;
-        let sent = unix_ms();
-        let theirs = client.status(id).await.ok()?.now_ms;
-        // Only the part of the difference that the round trip cannot explain counts.
-        Some(i128::from(theirs.clamp(sent, unix_ms().max(sent))) - i128::from(theirs))
-    });
-    let answers = join_all(probes.map(|probe| timeout(WAIT, probe))).await;
-    let mut offsets: Vec<_> = answers.into_iter().flatten().flatten().collect();
-    offsets.sort_unstable();
+async fn clock(folder: &Folder, node: &Membership) -> Result<Finding> {
+    let offsets = super::clock::offsets(node).await?;
     let Some(ahead) = offsets.get(offsets.len() / 2) else {
-        return (Grade::Warn, "no other node answers yet; check again when they run".into());
+        return Ok((Grade::Warn, "no other node answers yet; check again when they run".into()));
     };
     let fact = format!("{ahead:+} ms from the median of {} other nodes", offsets.len());
-    let allowed = node.round.manifest().times.tolerance_ms / 2;
-    grade(ahead.unsigned_abs() <= allowed.into(), Grade::Fail, fact, "turn on NTP, with NTS")
+    let tolerance = |item: &ItemFolder| Some(item.document().ok()?.manifest()?.times.tolerance_ms);
+    let strictest = folder.items()?.iter().filter(|it| !it.is_retired()).filter_map(tolerance).min();
+    let allowed = strictest.unwrap_or(USUAL_TOLERANCE_MS) / 2;
+    Ok(grade(ahead.unsigned_abs() <= allowed.into(), Grade::Fail, fact, "turn on NTP, with NTS"))
 }
 
 /// All rounds share one disk, so it must also have room for each other round that is approved and has not ended.
@@ -476,8 +522,8 @@ fn bytes_in(dir: &Path) -> u64 {
     bytes
 }
 
-fn memory(node: &Joined, turnout: Turnout) -> Finding {
-    let (budget, round) = (Budget::new(node.settings.memory_mib), &node.round);
+fn memory(round: &Round, settings: &Settings, turnout: Turnout) -> Finding {
+    let budget = Budget::new(settings.memory_mib);
     let (has, needs) = (budget.bytes(), budget.peak_up_to(round, turnout.of(round)));
     let (what, for_changes) = (turnout.in_words(round), most_bytes_of_changes(round));
     let mut fact =
@@ -557,9 +603,8 @@ async fn members(folder: &Folder, settings: &Settings) -> Result<Finding> {
 }
 
 /// Times a small shuffle under a throwaway key, and scales it to this server's part of the mix.
-fn speed(node: &Joined, turnout: Turnout) -> Result<Finding> {
-    let round = &node.round;
-    if round.as_server(node.me).is_none() {
+fn speed(round: &Round, me: NodeId, settings: &Settings, turnout: Turnout) -> Result<Finding> {
+    if round.as_server(me).is_none() {
         return Ok((Grade::Ok, "a witness mixes nothing".into()));
     }
     let secret = RoundSecret::from_bytes([0; 32]);
@@ -572,7 +617,7 @@ fn speed(node: &Joined, turnout: Turnout) -> Result<Finding> {
         shuffle::Slot { round: round.id(), batch: BatchId(0), step: Step(0), server: ServerId(0) };
 
     let pool =
-        rayon::ThreadPoolBuilder::new().num_threads(node.settings.threads.unwrap_or(0)).build()?;
+        rayon::ThreadPoolBuilder::new().num_threads(settings.threads.unwrap_or(0)).build()?;
     let (proving, checking) = pool.install(|| -> Result<_> {
         shuffle::prepare(key, SAMPLE_ROWS);
         let start = Instant::now();

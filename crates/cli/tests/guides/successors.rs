@@ -47,6 +47,9 @@ fn two_bodies_are_replaced_and_every_code_and_change_stays_in_force() {
     federation.approve(&organiser, [0, 1, 4]);
     let has_agreed_to_first = has_agreed(&home);
     federation.bodies[0].expect(0, &format!("sleep 6; ! {has_agreed_to_first}"));
+    home.send("successor.json", &leavers[0].0, "successor.json");
+    assert!(leavers[0].0.answer(4, "hand-over", "yes").contains("Not approved by"));
+    leavers[0].0.expect(0, "! ls node/registers/*/acts/*.handover");
     federation.approve(&organiser, [2, 3]);
     federation.bodies[..2].iter().for_each(|body| body.wait_for(&has_agreed_to_first));
     // Two of the four old servers have agreed, which is one too few. So the old board still takes a change.

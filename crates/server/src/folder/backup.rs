@@ -110,6 +110,15 @@ impl Folder {
     /// The round's register gets no journal, so the node knows that it may have voted there. Once it runs, it fetches the
     /// register, the manifest and the roll from its peers, and makes new one-time keys.
     pub fn restore(&self, backup: &Backup, key: &BackupKey) -> Result<(), FolderError> {
+        self.restore_with(backup, key, backup.label.round)
+    }
+
+    /// The same, but it leaves out the backup's round, and so approves nothing.
+    pub fn restore_identity(&self, backup: &Backup, key: &BackupKey) -> Result<(), FolderError> {
+        self.restore_with(backup, key, None)
+    }
+
+    fn restore_with(&self, backup: &Backup, key: &BackupKey, round: Option<RoundId>) -> Result<(), FolderError> {
         let contents = Contents::open(backup, key)?;
         let mut damaged = Vec::new();
         if self.key_file().try_exists().at(&self.key_file())? {
@@ -141,7 +150,7 @@ impl Folder {
         for path in [self.key_file(), self.federation_file()] {
             sync_parent(&path).at(&path)?;
         }
-        let Some(round) = backup.label.round.map(|id| self.round(id)) else { return Ok(()) };
+        let Some(round) = round.map(|id| self.round(id)) else { return Ok(()) };
         // A node that is restored without this backup drops the round as a stale proposal, though it may be live.
         round.reinstate()?;
         // The backup shows that the round was approved. If this disk says otherwise it is an old one, and so is its

@@ -27,6 +27,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::{
     Unavailable,
+    approvals::Awaited,
     monitoring::OPEN_METRICS,
     openapi::{Binary, JSON},
     site::{Entry, Served, Site, Survey},
@@ -42,6 +43,7 @@ pub(super) fn routes() -> OpenApiRouter<Arc<Site>> {
     OpenApiRouter::new()
         .routes(routes!(rounds))
         .routes(routes!(find_manifest))
+        .routes(routes!(super::machine::host_status))
         .routes(routes!(box_keys))
         .routes(routes!(propose))
         .routes(routes!(alive))
@@ -155,8 +157,11 @@ struct Wanted {
     responses((status = OK, body = Manifest), (status = NOT_FOUND, body = Problem)),
 )]
 async fn find_manifest(State(site): Shared, Query(Wanted { round }): Query<Wanted>) -> Response {
-    let listed = site.rounds().into_iter().find(|entry| Some(entry.id) == round);
-    match listed.and_then(|entry| std::fs::read(site.folder.round(entry.id).manifest_file()).ok()) {
+    // With the manifest of a round that still waits, `parmix status` can name the bodies that have not approved it.
+    let known = round.map(|id| site.folder.round(id)).filter(|folder| {
+        site.rounds().iter().any(|entry| entry.id == folder.id()) || folder.state() == RoundState::Approved
+    });
+    match known.and_then(|folder| std::fs::read(folder.manifest_file()).ok()) {
         Some(manifest) => (JSON, manifest).into_response(),
         None if round.is_some() => problem(StatusCode::NOT_FOUND, NOT_RUNNING),
         None => problem(
@@ -252,7 +257,9 @@ async fn all_ready(State(site): Shared) -> Response {
         troubles.push(format!("round {id:.12}: {LOST_SECRET}"));
     }
     if troubles.is_empty() {
-        return "ready\n".into_response();
+        // The node serves its other votes meanwhile, so a proposal that waits leaves it ready.
+        let notes = String::from_iter(Awaited::all(&site).iter().map(|it| format!("{it}\n")));
+        return format!("ready\n{notes}").into_response();
     }
     problem(StatusCode::SERVICE_UNAVAILABLE, troubles.join("; "))
 }
@@ -314,6 +321,8 @@ async fn all_metrics(State(site): Shared) -> impl IntoResponse {
         let _ = writeln!(all, "parmix_running{{round=\"{:.12}\"}} 1", served.round.id());
         pages.push(text(ask(&served, "/metrics").await).await);
     }
+    pages.extend(super::machine::metrics(&site));
+    pages.push(Awaited::metric(&Awaited::all(&site)));
     ([(header::CONTENT_TYPE, OPEN_METRICS)], all + &merge_metrics(&pages))
 }
 

@@ -1,5 +1,6 @@
 //! The public HTTP interface. `docs/openapi.json` is made from the handlers.
 
+mod approvals;
 mod archive;
 mod blob_index;
 mod bundles;
@@ -11,6 +12,7 @@ mod crowd;
 mod extension;
 mod host;
 mod intake;
+mod machine;
 mod members;
 mod monitoring;
 mod on_disk;

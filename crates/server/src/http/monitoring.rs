@@ -29,7 +29,7 @@ pub(super) const SECRET_OVERDUE_HELP: &str =
 
 pub(super) const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 /// Alerts about missing approvals begin this long before they are due, which leaves time to ring the others.
-const APPROVALS_NOTICE_MS: u64 = 3_600_000;
+pub(super) const APPROVALS_NOTICE_MS: u64 = 3_600_000;
 
 /// What is counted as it happens. All else is read from the node's status when asked for.
 pub(super) struct Traffic {

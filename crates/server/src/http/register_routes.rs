@@ -23,6 +23,7 @@ pub(crate) fn serve_register(
     let changing = Quota::new(changes::MOST_AT_ONCE, changes::MAX_PER_ADDRESS);
     let api = Arc::new(RegisterApi::new(node.clone(), site.limits.clone(), budget, changing));
     tasks.spawn(opening::follow(api.clone(), site.clone()));
+    tasks.spawn(super::approvals::keep_logging(node.clone()));
     let router = Router::from(routes()).route("/", get(pages::public)).with_state(api);
     site.list_register(ServedRegister { node: node.clone(), public: for_the_public(router) })
 }

@@ -82,6 +82,7 @@ pub(crate) struct Site {
     expected: RwLock<Vec<RegisterId>>,
     /// What the folder says of its rounds, by the second in which it was read.
     pub(super) survey: Kept<u64, Survey>,
+    pub(super) machine: super::machine::Machine,
 }
 
 /// A running register's routes.
@@ -183,6 +184,7 @@ impl Site {
             registers: RwLock::default(),
             listed: Notify::new(),
             survey: Kept::default(),
+            machine: Default::default(),
         }
     }
 
@@ -203,7 +205,9 @@ impl Site {
         let unlist = |site: &Self, name: &str| {
             // Freeing a round takes a while, which no request should wait for.
             let served = site.running.write().remove(name);
-            drop(served);
+            if let Some(served) = served {
+                site.machine.note(&served);
+            }
         };
         Listed { site: self.clone(), name, unlist }
     }

@@ -1,0 +1,101 @@
+//! What a node says about itself, and the metrics that must not come and go with a live round.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use axum::{Json, extract::State};
+use parking_lot::Mutex;
+use parmix_api::{Mirror, host::HostStatus};
+use parmix_crypto::{Digest, RoundId};
+
+use super::{
+    cached::Kept,
+    site::{Served, Site},
+};
+use crate::{disk::free_bytes, unix_ms};
+
+/// Blame is shown for this long after a round's work was due. An old round that a reader loads raises no new alert.
+const BLAME_SHOWN_MS: u64 = 24 * 3_600_000;
+
+#[derive(Default)]
+pub(super) struct Machine {
+    /// Anyone may ask for this, so the folder is read once a second at most.
+    approved: Kept<u64, Vec<Digest>>,
+    /// A round may finish, and leave the memory, between two scrapes.
+    findings: Mutex<BTreeMap<RoundId, Findings>>,
+}
+
+#[derive(Clone, Copy)]
+struct Findings {
+    blamed: usize,
+    shown_until_ms: u64,
+    is_refuted: bool,
+}
+
+impl Machine {
+    /// Remembers what the alerts must know of a round, if it has finished.
+    pub(super) fn note(&self, Served { round, node, .. }: &Served) {
+        if !node.is_finished() {
+            return;
+        }
+        let status = node.status();
+        let due_ms = status.cutoff_ms.max(round.manifest().times.reveal_ms);
+        let findings = Findings {
+            blamed: status.blamed.len(),
+            shown_until_ms: due_ms + BLAME_SHOWN_MS,
+            is_refuted: matches!(status.mirror, Mirror::Refuted(_)),
+        };
+        if findings.blamed > 0 || findings.is_refuted {
+            self.findings.lock().insert(round.id(), findings);
+        }
+    }
+}
+
+/// This node's clock, and what its operator has approved.
+#[utoipa::path(get, path = "/v1/node", tag = "host", responses((status = OK, body = HostStatus)))]
+pub(super) async fn host_status(State(site): State<Arc<Site>>) -> Json<HostStatus> {
+    let approved = site.machine.approved.get(unix_ms() / 1000, || {
+        let mut items = site.folder.items().unwrap_or_default();
+        items.retain(|item| item.is_approved() && !item.is_retired());
+        items.iter().map(|item| item.digest()).collect()
+    });
+    let boards = site.expected().into_iter().filter_map(|(_, node)| node);
+    let lost = boards.filter(|node| !node.board.health().stranded.is_empty());
+    Json(HostStatus {
+        now_ms: site.exchange.clock.now_ms(),
+        approved: approved.to_vec(),
+        lost: lost.map(|node| node.register.id().0).collect(),
+    })
+}
+
+/// One sample with its description. `labels` has its braces.
+pub(super) fn gauge(name: &str, labels: &str, help: &str, value: f64) -> String {
+    format!("# HELP parmix_{name} {help}.\n# TYPE parmix_{name} gauge\nparmix_{name}{labels} {value}\n")
+}
+
+/// The machine's own metrics, which have no label, and what finished rounds have found.
+pub(super) fn metrics(site: &Site) -> Vec<String> {
+    let (clock, mut pages) = (&site.exchange.clock, Vec::new());
+    let mut boards = site.expected().into_iter().filter_map(|(_, node)| node);
+    let is_wrong = boards.any(|node| node.board.health().clock_error_ms.is_some());
+    let is_unauthenticated = clock.fault.lock().is_some();
+    for (name, help, value) in [
+        ("clock_seconds", "This node's clock", clock.now_ms() as f64 / 1e3),
+        ("clock_wrong", "1 while it differs from most nodes'", is_wrong.into()),
+        ("time_unauthenticated", "1 while its time daemon follows no authenticated source", is_unauthenticated.into()),
+        ("disk_free_bytes", "Room for data", free_bytes(site.folder.path()).unwrap_or(0) as f64),
+    ] {
+        pages.push(gauge(name, "", help, value));
+    }
+    site.running().iter().for_each(|served| site.machine.note(served));
+    for (id, findings) in site.machine.findings.lock().iter() {
+        let round = format!("{{round=\"{id:.12}\"}}");
+        if findings.blamed > 0 && clock.now_ms() < findings.shown_until_ms {
+            let blamed = findings.blamed as f64;
+            pages.push(gauge("blamed_servers", &round, "Servers proved to have lied", blamed));
+        }
+        if findings.is_refuted {
+            pages.push(gauge("record_refuted", &round, "1 if its copy does not verify", 1.0));
+        }
+    }
+    pages
+}

@@ -1,0 +1,11 @@
+# Bug 732: a restored node voted without authenticated time
+
+2027-01-09. In force.
+
+**How it showed.** A reader of the journal saw that only the approval of a round or a series asked where the time comes from. A restore, most often on a new machine, approves its round without that. So did approving a register.
+
+**Fix.** All three make the same check. `restore` first puts back the identity and the settings, so that there is a `node.toml` in which to name a source, and then stops before the round.
+
+**Test.** `mended/bug_56_*`, which now restores a node too.
+
+**Cost.** A machine must have its time daemon synchronised before a round is restored on it.
