@@ -83,7 +83,7 @@ groups:
         annotations: {summary: "{{ $labels.instance }} sends members on to other servers."}
 
       - alert: ClockOff
-        expr: parmix_clock_wrong{round=""} == 1 or abs(parmix_clock_seconds{round=""} - timestamp(parmix_clock_seconds{round=""})) > 0.5
+        expr: parmix_clock_wrong == 1 or abs(parmix_clock_seconds{round=""} - timestamp(parmix_clock_seconds{round=""})) > 0.5
         for: 5m
         labels: {severity: warn}
         annotations: {summary: "The clock of {{ $labels.instance }} differs from the other nodes', or from that of Prometheus."}

@@ -13,4 +13,4 @@ The same steps now leave the roll where it was, and the bodies opened the vote o
 
 Telling newcomers to approve first would have cost no code, but one hasty operator could still have lost the roll.
 
-**What remains.** `parmix hand-over` signs at once, since a body that leaves hears no news of the new federation. If those that leave are M − T by themselves, they can still pass the roll too early. A liar can say that it is ready, and then stay away.
+**What remained,** as bugs [730](bug-730-a-leaver-signed-at-once.md) and [731](bug-731-a-newcomer-that-stays-away.md). `parmix hand-over` signs at once, since a body that leaves hears no news of the new federation. If those that leave are M − T by themselves, they can still pass the roll too early. A liar can say that it is ready, and then stay away.

@@ -13,4 +13,5 @@
 
 **Cost.** None.
 
-**What is left.** A node that does not run the register passes no consent on when it starts, which matters if every node was down. A tester found that `extend` promised it all the same. It now says how to have the node run the register.
+**A node outside the board.** A tester found that a node which does not run the register passed no consent on, which matters if every node was down. It now posts the consent to the round's nodes every five seconds, until that cutoff.
+`mended/bug_589_a_node_outside_the_board_passes_its_consent_on.py` shows it.

@@ -12,5 +12,8 @@
 
 **Cost.** Approving such a replacement needs the board's word, or M − T servers that have not started it.
 
-**What is left.** Suppose that M − T servers have approved the old series, and its board lacks only a quorum. If another body is the first to approve the replacement, its node starts the board, and the old series comes into force.
-Its chair can call votes until the bodies end it, which their `approve` then demands. A tester of the fix showed this. A node that posted the withdrawal would only race those approvals. A sure mend needs the board to link a series to its replacement.
+**A second way in.** A tester of the fix had M − T servers approve the old series, on a board that lacked only a quorum. Another body was the first to approve the replacement. Its node started the board, and the old series came into force.
+Posting the withdrawal would only race those approvals, and a new register would void any letters. So while the board does not list the old series, a body that never approved it may approve the replacement only if M − T servers say the same.
+Otherwise `approve` names the bodies that must go first, and each of those takes its approval back. It also waits for a board that has lost its quorum, which may hold approvals that it has heard.
+
+The price is an order among the approvals. A liar can hide its approval, and so put in force a series that M − T servers did approve. The replacement is then refused until the bodies end it. `mended/bug_593_*` show both ways.

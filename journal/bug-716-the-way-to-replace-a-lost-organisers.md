@@ -1,14 +1,13 @@
-# Bug 716: the way to replace a lost organiser's key fails if its folder is lost with it
+# Bug 716: a lost organiser's folder could not be replaced
 
-2027-01-09. In force. The bug is open.
+2027-01-09. In force.
 
-A tester of the operator's tools found it in 0.4.0, and the line numbers are of that release.
+**How it showed.** A tester of the operator's tools deleted the folder `federation`, and followed the guide. `parmix new --after` said that it cannot find it.
 
-- **It takes** the loss of the folder `federation`.
-- **Steps.** Make `federation-2`, and run `parmix new autumn --after annual`, as changing-bodies.md says.
-- **What came.** Exit 1: "cannot find annual/../federation".
-- **Promise.** P147.
-- **Cause.** crates/office/src/organiser/new.rs:83 resolves a path that the organiser is about to replace.
-- **How bad.** Low: by the code an empty folder of that name gets past it, but nothing says so.
+**Cause.** It resolved a path that the organiser was about to replace.
 
-`tests/known-issues/bug_716_…` shows what is open, as an expected failure. No fix of that has been tried.
+**Fix.** Only the place where that folder was must exist.
+
+**Test.** `mended/bug_716_*`.
+
+**Cost.** None.

@@ -1,14 +1,13 @@
-# Bug 717: the guide's remedy for a lost board proposes the vote on the lost board again
+# Bug 717: a vote was proposed again on its lost board
 
-2027-01-09. In force. The bug is open.
+2027-01-09. In force.
 
-A tester of the operator's tools found it in 0.4.0, and the line numbers are of that release.
+**How it showed.** A tester of the operator's tools restored three nodes of five at once, and proposed again as the guide says. Everything exited with 0, and the round never began. With a new list, `approve` asked for more nodes while all were up.
 
-- **It takes** a board that is lost for good before the letters: here three nodes of five, restored at once.
-- **Steps.** The nodes say "Waiting will not help: ... hold a new round". Change a time, run `propose`, and have all approve.
-- **What came.** `propose` and every `approve` exit with 0, and warn of nothing. The new round is on the same register. `status` says that it "waits for approvals". That is so before and after `approve_by`. A changed list does get a new register, but `approve` then fails: "too few nodes say what has become of ... run this again when more of them are up", while all are up.
-- **Promise.** P145. organiser.md: "The nodes have lost the board for good | Before the letters, change a time and run `parmix propose`."
-- **Cause.** crates/office/src/organiser/draft.rs:264-268 keeps the register unless `begin_by_ms` has passed and the board is `NotStarted`. A lost board has blocks, so it is `Unknown`. Behind that, `certain_standing` in `check_vote` (crates/cli/src/operator/approve.rs) fails before the advice to remove the old round. Both need mending. K5 is the loss itself, and not this remedy.
-- **How bad.** Medium: a dead end with false answers, and no loss.
+**Cause.** A lost board has blocks, so it did not count as one that had not started. Only a sentence for people said that it was lost.
 
-`tests/known-issues/bug_717_…` shows what is open, as an expected failure. No fix of that has been tried.
+**Fix.** `GET /v1/node` lists lost boards. If T + 1 servers name one, `propose` founds a new register, or refuses if there are letters. `approve` asks its operator to remove the old round first, which destroys its secret. It still refuses if the servers show that the vote has opened.
+
+**Test.** `mended/bug_717_*`.
+
+**Cost.** One command for each operator.

@@ -13,3 +13,8 @@ pub struct HostStatus {
     /// The registers whose boards can never make another block, since too many nodes have lost their journals.
     pub lost: Vec<Digest>,
 }
+
+impl HostStatus {
+    /// How old its list of approvals can be.
+    pub const MAX_AGE_MS: u64 = 200;
+}

@@ -9,6 +9,7 @@ use parmix_protocol::chain::NodeId;
 use crate::{
     Error, NodeError, Options,
     http::{Endpoint, SMALL},
+    register::Address,
 };
 
 /// How long to wait for a node that may be down.
@@ -18,10 +19,11 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 pub struct Hosts(Vec<Endpoint>);
 
 impl Hosts {
-    /// The nodes are numbered in the order of their `urls`.
+    /// The nodes are numbered in the order of their `urls`, which may be a round's.
     pub fn new<'a>(urls: impl Iterator<Item = &'a String>) -> Result<Self, Error> {
         let options = Options { timeout: TIMEOUT, ..Options::default() };
-        Endpoint::all(&Vec::from_iter(urls.cloned()), &options).map(Self)
+        Endpoint::all(&Vec::from_iter(urls.map(|url| Address::of(url).host.to_owned())), &options)
+            .map(Self)
     }
 
     /// What one node says about itself.

@@ -1,6 +1,9 @@
 //! Which bodies have approved something, by their nodes' own word. No board need run for that.
 
+use std::time::Duration;
+
 use anyhow::Result;
+use parmix_api::host::HostStatus;
 use parmix_client::{Hosts, printable};
 use parmix_crypto::Digest;
 use parmix_protocol::{manifest::NodeInfo, register::Register};
@@ -12,6 +15,8 @@ impl Approvals {
     pub async fn ask<'a>(nodes: impl Iterator<Item = &'a NodeInfo>, id: Digest) -> Result<Self> {
         let (names, urls): (Vec<_>, Vec<_>) =
             nodes.map(|node| (printable(&node.name), &node.url)).unzip();
+        // Whatever an operator did before this call must show in the answers.
+        tokio::time::sleep(Duration::from_millis(HostStatus::MAX_AGE_MS)).await;
         let statuses = Hosts::new(urls.into_iter())?.statuses().await;
         let answers = statuses.into_iter().map(|status| Some(status?.approved.contains(&id)));
         Ok(Self(names.into_iter().zip(answers).collect()))

@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parmix_api::{NOT_RUNNING_REGISTER, register::RegisterStatus};
-use parmix_client::{NodeError, Options, Outcome, RegisterClient};
+use parmix_client::{Hosts, NodeError, Options, Outcome, RegisterClient};
 use parmix_crypto::{Digest, sign::SigningKey};
 use parmix_protocol::{
     Reason,
@@ -16,7 +16,7 @@ use parmix_protocol::{
     register::{Act, Register, SignedAct, Standing},
 };
 
-use crate::{Refusal, blocking::block_on};
+use crate::{Refusal, approvals::Approvals, blocking::block_on};
 
 /// A person waits for each answer, and some nodes may be down.
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -78,6 +78,27 @@ impl Board {
     pub async fn trouble(&self) -> Option<String> {
         let statuses = self.0.register().servers().map(|it| self.0.status(it.into()));
         join_all(statuses).await.into_iter().find_map(|status| status.ok()?.trouble)
+    }
+
+    /// Whether T+1 servers say that too many journals are lost for the board ever to make another block.
+    pub fn is_lost(&self) -> Result<bool> {
+        let register = self.0.register();
+        let servers = register.file().nodes().take(register.server_count());
+        let hosts = Hosts::new(servers.map(|node| &node.url))?;
+        let statuses = block_on(async { Ok(hosts.statuses().await) })?.into_iter().flatten();
+        Ok(statuses.filter(|it| it.lost.contains(&register.id().0)).count() >= register.threshold())
+    }
+
+    /// Whether so many nodes say that they do not run the board that the rest are no quorum.
+    pub fn is_deserted(&self) -> Result<bool> {
+        let (register, committee) = (self.0.register(), self.0.register().committee());
+        let gone = self.approvals(register.id().0)?.count(false, usize::MAX);
+        Ok(committee.keys().len() - gone < committee.quorum())
+    }
+
+    /// Which of its nodes have approved `id`, by their own word.
+    pub fn approvals(&self, id: Digest) -> Result<Approvals> {
+        block_on(Approvals::ask(self.0.register().file().nodes(), id))
     }
 
     /// How a round or a series stands, if the board has it.

@@ -75,6 +75,14 @@ pub fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
     write_durably(path, bytes).with_context(|| cannot_write(path))
 }
 
+/// Removes a public file, if it is there. A kill leaves it whole or gone.
+pub fn remove(path: &Path) -> Result<()> {
+    if !exists(path)? {
+        return Ok(());
+    }
+    remove_durably(path).with_context(|| format!("cannot remove {}", path.display()))
+}
+
 /// Overwrites a file and removes it, if it is there.
 pub fn destroy(path: &Path) -> Result<()> {
     if !exists(path)? {

@@ -11,6 +11,7 @@ pub mod blocking;
 pub mod board;
 pub mod chair;
 pub mod csv_file;
+pub mod fate;
 pub mod files;
 mod folder;
 pub mod help_desk;

@@ -16,7 +16,8 @@ use crate::{
     Error, Paper,
     error::at,
     folder::{
-        BLOBS, BOARD, Files, Folder, MANIFEST, REGISTER, RESULT, ROLL, SERIES, blob_name, is_litter, roll_of,
+        BLOBS, BOARD, Files, Folder, MANIFEST, REGISTER, RESULT, ROLL, SERIES, blob_name,
+        is_litter, roll_of,
     },
     index::{self, INDEX, Tree, tree_name},
 };
@@ -69,7 +70,9 @@ impl Unfinished {
         let lock = Arc::new(File::open(dir).map_err(at(dir))?);
         let is_empty = || {
             let mut entries = fs::read_dir(dir).map_err(at(dir))?;
-            Ok::<_, Error>(entries.all(|it| it.is_ok_and(|it| is_litter(&it.file_name().to_string_lossy()))))
+            Ok::<_, Error>(
+                entries.all(|it| it.is_ok_and(|it| is_litter(&it.file_name().to_string_lossy()))),
+            )
         };
         if lock.try_lock().is_err() {
             // A node holds the lock on its folder for as long as it runs. A writer makes the mark before any other file.

@@ -7,6 +7,8 @@
 //! That port is plain HTTP, and a node destroys secrets when its peers say that a key is retired. So news travels behind its
 //! author's signature, which covers a nonce that the asker has just drawn.
 
+mod clocks;
+mod consents;
 mod earlier;
 mod link;
 mod old_rounds;
@@ -81,6 +83,7 @@ pub(crate) struct Exchange {
     folder: Folder,
     pub(crate) membership: Membership,
     pub(crate) clock: Arc<Clock>,
+    pub(crate) clocks: clocks::PeerClocks,
     /// Bounds how many rolls are received at once, since each takes disk space. There are T+1 permits, so
     /// peers that send slowly on purpose cannot hold them all.
     receiving: Semaphore,
@@ -103,6 +106,7 @@ pub(crate) struct Exchange {
 /// What a node tells a peer that asks.
 #[derive(Serialize, Deserialize)]
 struct News {
+    now_ms: Option<u64>,
     box_keys: Vec<OneTimeKey>,
     proposals: Vec<Digest>,
     /// Those of them whose boards have retired the key.
@@ -136,6 +140,7 @@ impl Exchange {
             folder,
             membership,
             clock,
+            clocks: Default::default(),
             receiving,
             turns,
             box_keys,
@@ -155,6 +160,7 @@ impl Exchange {
         tasks: &mut JoinSet<Result<(), Error>>,
     ) -> io::Result<()> {
         tasks.spawn(self.clone().keep_tidy());
+        tasks.spawn(self.clone().keep_passing_consents_on());
         for link in self.links(settings)? {
             tasks.spawn(self.clone().keep_asking(link));
         }
@@ -343,8 +349,8 @@ impl Exchange {
         let awaited = self.awaited_by.lock().entry(self.membership.me).or_default().clone();
         let asking = self.membership.federation.nodes.get(asker.index());
         let earlier = self.folder.earlier_with(asking.ok_or(FolderError::NotListed)?.key)?;
-        let news =
-            News { box_keys: self.folder.unused_keys()?, proposals, retired, awaited, earlier };
+        let (now_ms, box_keys) = (Some(self.clock.now_ms()), self.folder.unused_keys()?);
+        let news = News { now_ms, box_keys, proposals, retired, awaited, earlier };
         let json = serde_json::json!(news).to_string().into_bytes();
         let signed = self.news_digest(self.membership.me, asker, nonce, &json);
         Ok([&self.membership.key.sign(&signed.0).0[..], &json].concat())
@@ -407,7 +413,11 @@ impl Exchange {
         timeout(PATIENCE, source.take(MOST_NEWS_BYTES).read_to_end(&mut answer)).await??;
         let json = self.signed_part(peer, nonce, &answer);
         let json = json.ok_or_else(|| io::Error::other("the peer has not signed this news"))?;
-        let News { box_keys, proposals, retired, awaited, earlier } = serde_json::from_slice(json)?;
+        let News { now_ms, box_keys, proposals, retired, awaited, earlier } =
+            serde_json::from_slice(json)?;
+        if let Some(theirs_ms) = now_ms {
+            self.clocks.note(peer, theirs_ms.abs_diff(self.clock.now_ms()), self.clock.uptime_ms());
+        }
         self.kept_by.lock().insert(peer, earlier);
         self.awaited_by.lock().insert(peer, awaited);
         self.retired_by.lock().insert(peer, retired);

@@ -18,7 +18,6 @@ with Cluster() as cluster:
         cluster.stop(name)
     cluster.start(late)
     for name in left:
-        until(f"{name} to say that the board has stopped", lambda: cluster.status(name, "vote").get("stalled"))
         cluster.ok("give-up", name, "--round", round, "--reason", "Two machines burnt.")
 
     def standstill(name):

@@ -15,8 +15,9 @@ with Bodies() as cluster:
         cluster.stop("n2")
         cluster.stop("n3")
 
-    is_named = within(15, lambda: "n3" in cluster.run("status", cwd="autumn").text)
+    is_named = within(15, lambda: ("n3" if CONTROL else "Not approved by n2, n3, n4.") in cluster.run("status", cwd="autumn").text)
     print(cluster.run("status", cwd="autumn"))
     print("/readyz:", cluster.ask("n0", "/readyz"))
     print(*(line for line in cluster.get("n0", "/metrics").decode().splitlines() if "waiting" in line and line[0] != "#"), sep="\n")
     promise(is_named, "`status` names none of the bodies that have yet to approve")
+    promise(CONTROL or within(15, lambda: b"for n2, n3 to approve" in cluster.ask("n0", "/readyz")[1]), "/readyz names nobody")

@@ -15,3 +15,4 @@ with Life() as cluster:
     has_series = within(20, lambda: re.search(rb"^parmix_clock_(wrong|seconds)", cluster.get("n0", "/metrics"), re.M))
     print(cluster.ask("n0", "/readyz"))
     promise(has_series, "between a meeting's votes ClockOff has nothing to fire on")
+    promise(within(60, lambda: b"\nparmix_clock_wrong 1" in cluster.get("n0", "/metrics")), "the node takes its clock for right")

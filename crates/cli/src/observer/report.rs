@@ -1,6 +1,10 @@
 //! `parmix report`.
 
-use std::{fs, path::{self, Path, PathBuf}, process::ExitCode};
+use std::{
+    fs,
+    path::{self, Path, PathBuf},
+    process::ExitCode,
+};
 
 use anyhow::{Context, Result, ensure};
 use parmix_client::excerpt;

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt, process::ExitCode, time::Duration};
 use anyhow::Result;
 use parmix_api::{LOST_SECRET, Mirror, NOT_RUNNING, SECRET_OVERDUE, Status, TaskStatus};
 use parmix_client::{Client, Error, NodeError, excerpt, printable};
-use parmix_office::approvals::Approvals;
+use parmix_office::{approvals::Approvals, fate::Fate};
 use parmix_protocol::{
     Round, Stage,
     chain::{Fork, NodeId},
@@ -114,12 +114,22 @@ async fn show(args: Args) -> Result<ExitCode> {
         {
             return given_up::report(client.round(), &given_up, args.output);
         }
-        let status = match client.overview_of(&statuses) {
+        let overview = client.overview_of(&statuses);
+        let may_be_dead = match &overview {
+            Ok(status) => status.stage <= Stage::Intake && status.inputs == 0,
+            Err(error) => not_approved(error).is_some(),
+        };
+        let fate = if may_be_dead { Fate::ask(client.round()).await } else { None };
+        fate.map_or(Ok(()), Fate::refuse_if_dead)?;
+        let status = match overview {
             Ok(status) => status,
             Err(error) => {
                 let mut words = unconfirmed(client.round(), &statuses, &error);
                 if not_approved(&error).is_some() && !has_begun(&statuses) {
                     words += &missing_approvals(client.round()).await?;
+                }
+                if let Some((other, _)) = fate.and_then(|fate| fate.in_force) {
+                    words += &format!("\n  The round in force is {other}.");
                 }
                 if std::mem::replace(&mut last, words) != last {
                     eprintln!("{last}");

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, bail};
 use jiff::Timestamp;
 use parmix_client::{Client, Options};
 use parmix_crypto::ServerId;
+use parmix_office::fate;
 use parmix_protocol::{BadExtension, Consent, ExtensionState, Round, Signed, Stage, chain::NodeId};
 use serde::Serialize;
 use serde_json::json;
@@ -19,9 +20,6 @@ use crate::{
 
 /// The command is run during outages, and must not wait long for nodes that are down.
 const TIMEOUT: Duration = Duration::from_secs(3);
-const NOT_PASSED_ON: &str = "This server's node does NOT run the round's board, so it cannot pass its consent on. To have \
-                             it do so, give `parmix approve --round` the register's id, which `parmix rounds` shows. \
-                             That approves no vote.";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -59,9 +57,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     }
     let signed = Signed::new(round.id(), server, &key, consent);
     // A full disk may be the very outage, and the other nodes can take the consent all the same.
-    let runs_board = folder.register().is_some_and(|register| register.is_approved());
     let kept = match folder.keep_consent(&signed) {
-        Ok(()) if !runs_board => NOT_PASSED_ON,
         Ok(()) => "This server's own node will pass its consent on whenever it runs.",
         Err(error) => {
             eprintln!("Warning: {:#}.", anyhow::Error::from(error));
@@ -71,7 +67,10 @@ pub async fn run(args: Args) -> Result<ExitCode> {
 
     let client =
         Client::new(round.clone(), vec![], Options { timeout: TIMEOUT, ..Options::default() })?;
-    let (consents, states) = client.extend(signed).await;
+    // A withdrawn round is never sealed, so its nodes would hold any extension.
+    let ((consents, states), is_alive) =
+        tokio::join!(client.extend(signed), fate::refuse_if_dead(&round));
+    is_alive.context("no cutoff has moved")?;
     let signers: BTreeSet<ServerId> = consents.iter().map(|consent| consent.server).collect();
     let mut outlook = outlook(&round, signers.len(), &states);
     // Nodes answer alike for this time and for any later one, and also once the round is aborted.

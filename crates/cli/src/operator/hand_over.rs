@@ -1,6 +1,6 @@
 //! `parmix hand-over`: a body that leaves agrees to pass the roll on. One that stays does so with `parmix approve`.
 
-use std::{path::PathBuf, process::ExitCode, time::Duration};
+use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::{Context, Result, ensure};
 use parmix_office::{approvals::Approvals, organiser::line::differences};
@@ -40,7 +40,7 @@ pub fn run(Args { node, to, output }: &Args) -> Result<ExitCode> {
         return Ok(Exit::Unavailable.into());
     }
     // A board that never starts cannot give the roll back. This comes last, since a body may drop out meanwhile.
-    let approvals = block_on(approvals_of(&successor))?;
+    let approvals = block_on(Approvals::ask(successor.file().nodes(), id.0))?;
     if !approvals.suffice_for(&successor) {
         eprintln!(
             "\nNothing was signed: too few of the new bodies are ready to run the new board. Run this again once they \
@@ -53,15 +53,4 @@ pub fn run(Args { node, to, output }: &Args) -> Result<ExitCode> {
     let words =
         "Agreed. Keep the node running until the organiser says that the new register has started.";
     output.done(json!({"successor": id}), words)
-}
-
-async fn approvals_of(successor: &Register) -> Result<Approvals> {
-    let ask = || Approvals::ask(successor.file().nodes(), successor.id().0);
-    let approvals = ask().await?;
-    if approvals.suffice_for(successor) {
-        return Ok(approvals);
-    }
-    // A node shows an approval up to a second late.
-    tokio::time::sleep(Duration::from_secs(1)).await;
-    ask().await
 }

@@ -5,11 +5,12 @@
 
 use anyhow::{Context, Result, ensure};
 use parmix_crypto::{Digest, RoundId};
-use parmix_office::board::refuse_if_void;
+use parmix_office::{Refusal, board::refuse_if_void};
 use parmix_protocol::{
     ballot::Form,
     federation::{Kind, OnRegister},
     register::{Act, SignedAct, Standing},
+    result::{Outcome, RoundResult},
 };
 use parmix_server::folder::{Folder, ItemFolder, RoundFolder, RoundState};
 
@@ -73,6 +74,9 @@ pub fn check_vote(
             let said = board.standing(other.digest())?;
             said == Said::Agreed(Some(Standing::Withdrawn))
                 || (said == Said::NotStarted && !has_run)
+        } else if place.register != on.register && is_written_off(&board, &other, has_run)? {
+            board.check_candidates(other.digest(), form).context(TELL_THE_ORGANISER)?;
+            true
         } else {
             left.require_dead(board, &other, has_run, on, form)?
         };
@@ -102,6 +106,9 @@ impl LeftBehind {
              first run `parmix end-series --round {old:.12}`"
         );
         let is_same_register = board.0.register().id() == on.register;
+        if is_same_register && (other.kind(), standing) == (Kind::Series, None) {
+            refuse_to_start(&board, other)?;
+        }
         let mut is_dead = standing.map_or(!has_run, Standing::is_final);
         if standing.is_some_and(Standing::is_final) {
             board.check_last_candidates(old, form).context(TELL_THE_ORGANISER)?;
@@ -110,8 +117,18 @@ impl LeftBehind {
         }
         let withdrawal =
             on.withdrawals().into_iter().find(|act| act.body == Act::Withdraw { id: old });
-        if let Some(act) = withdrawal.filter(|_| !is_dead && standing.is_some())
-            && (is_same_register || board.has_changes()? == Said::Agreed(false))
+        // A status is unsigned. Where this node has seen the round begin, only signatures show that it has no result.
+        let needs_proof = has_run && other.kind() == Kind::Round;
+        match standing {
+            Some(Standing::Aborted) if needs_proof => require_signed_abort(&board, old)?,
+            Some(Standing::Void) if needs_proof => is_dead = false,
+            Some(_) if needs_proof && !other.is_retired() => is_dead = false,
+            _ => {}
+        }
+        let is_withdrawn = standing == Some(Standing::Withdrawn);
+        if let Some(act) =
+            withdrawal.filter(|_| standing.is_some() && (!is_dead || (is_withdrawn && needs_proof)))
+            && (is_same_register || is_withdrawn || board.has_changes()? == Said::Agreed(false))
         {
             self.to_withdraw.push((board, old, act));
             is_dead = true;
@@ -126,6 +143,56 @@ impl LeftBehind {
         // An aborted round has a record, and the records of a series' votes need its file.
         Ok(!matches!(standing, Some(Standing::Aborted | Standing::Ended)))
     }
+}
+
+/// Whether `other` can be left on a board that will never withdraw it. One that was in force takes the operator's own
+/// word for that, which is its removal.
+fn is_written_off(board: &Board, other: &ItemFolder, has_run: bool) -> Result<bool> {
+    let old = other.digest();
+    let standing = board.standing(old)?.agreed().flatten();
+    refuse_if_held(old, standing)?;
+    let is_listed = standing.is_some_and(|it| !it.is_final());
+    if !(board.is_lost()? || (is_listed && board.is_deserted()?)) {
+        return Ok(false);
+    }
+    ensure!(
+        other.state() == RoundState::Removed || (!has_run && standing != Some(Standing::Approved)),
+        "nothing was approved. {old:.12}, of the same vote, is on a board that can make no block. Only if its board is lost \
+         or left for good, run `parmix retire --round {old:.12} --remove --unfinished`, and then this again"
+    );
+    Ok(true)
+}
+
+/// Fails if one more node on the board could put a `series` in force, whose approvals have not reached the board yet.
+fn refuse_to_start(board: &Board, series: &ItemFolder) -> Result<()> {
+    let (id, register) = (series.digest(), board.0.register());
+    // A board that has run keeps the approvals that it has heard, even if their servers take them back.
+    let is_stopped = block_on(async { Ok(board.ask(|status| status.trouble.is_some()).await) })?;
+    ensure!(is_stopped != Said::Agreed(true), Refusal::FateUnknown { id });
+    let approvals = board.approvals(id)?;
+    // A node that has approved it runs the board already, and is about to take that approval back.
+    ensure!(
+        series.is_approved()
+            || approvals.count(false, register.server_count()) >= register.approvals_needed(),
+        "nothing was approved, since this node could start the board with series {id:.12}, which this replaces. The bodies \
+         that approved that one must approve this one first, with their nodes running: {}",
+        [Some(true), None].map(|answer| approvals.names(answer)).join(" ").trim()
+    );
+    Ok(())
+}
+
+fn require_signed_abort(board: &Board, id: Digest) -> Result<()> {
+    let signed = block_on(async { Ok(board.0.round(RoundId(id)).await?.result().await?) });
+    let signed = signed.with_context(|| {
+        format!(
+            "nothing was approved, since too few servers sign that {id:.12}, of the same vote, was aborted. If they have \
+             removed it, do so too, with `parmix retire --round {id:.12} --remove`"
+        )
+    })?;
+    let is_published =
+        matches!(RoundResult::from_bytes(&signed)?.outcome, Outcome::Published { .. });
+    ensure!(!is_published, Refusal::WasHeld { round: id });
+    Ok(())
 }
 
 fn standing(folder: &Folder, item: &ItemFolder) -> Result<Option<Standing>> {

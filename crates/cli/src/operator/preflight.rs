@@ -19,7 +19,12 @@ use parmix_client::{Client, FederationClient, Options, printable};
 use parmix_crypto::{
     BatchId, MemberId, PublicKey, RoundSecret, ServerId, Step, shuffle, submission,
 };
-use parmix_protocol::{Roll, Round, Stage, Submission, chain::NodeId, federation::{Document, Kind}, register::Standing};
+use parmix_protocol::{
+    Roll, Round, Stage, Submission,
+    chain::NodeId,
+    federation::{Document, Kind},
+    register::Standing,
+};
 use parmix_record::Size;
 use parmix_server::{
     MOST_IO_THREADS,
@@ -27,7 +32,10 @@ use parmix_server::{
     check_time,
     disk::free_bytes,
     durable::write_durably,
-    folder::{Folder, FolderError, ItemFolder, Joined, Listen, Membership, RoundFolder, RoundState, Settings},
+    folder::{
+        Folder, FolderError, ItemFolder, Joined, Listen, Membership, RoundFolder, RoundState,
+        Settings,
+    },
     is_trial,
     memory::{Budget, most_bytes_of_changes},
     needs::{Needs, with_slack},
@@ -41,7 +49,10 @@ use tokio::{
     time::timeout,
 };
 
-use super::{place::{NodeDir, in_one_line}, rounds::on_the_board};
+use super::{
+    place::{NodeDir, in_one_line},
+    rounds::on_the_board,
+};
 use crate::{
     exit::Exit,
     output::{Output, utc},
@@ -293,10 +304,7 @@ async fn journal(folder: &RoundFolder, node: &Joined, client: &Client) -> Result
     let (grade, advice) = if let Some(stalled) = stalls.find(|it| it.for_good) {
         (Grade::Fail, format!("a node says that {}", parmix_client::excerpt(&stalled.message)))
     } else if has_started {
-        (
-            Grade::Warn,
-            NEEDS_JOURNALS.to_owned(),
-        )
+        (Grade::Warn, NEEDS_JOURNALS.to_owned())
     } else if unix_ms() < open_ms {
         (Grade::Warn, format!("start it before the round opens, at {}", utc(open_ms)))
     } else {
@@ -422,7 +430,8 @@ async fn clock(folder: &Folder, node: &Membership) -> Result<Finding> {
     };
     let fact = format!("{ahead:+} ms from the median of {} other nodes", offsets.len());
     let tolerance = |item: &ItemFolder| Some(item.document().ok()?.manifest()?.times.tolerance_ms);
-    let strictest = folder.items()?.iter().filter(|it| !it.is_retired()).filter_map(tolerance).min();
+    let strictest =
+        folder.items()?.iter().filter(|it| !it.is_retired()).filter_map(tolerance).min();
     let allowed = strictest.unwrap_or(USUAL_TOLERANCE_MS) / 2;
     Ok(grade(ahead.unsigned_abs() <= allowed.into(), Grade::Fail, fact, "turn on NTP, with NTS"))
 }

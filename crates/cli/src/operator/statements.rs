@@ -1,21 +1,30 @@
 //! The statements that an operator can sign with the server's key: `abort`, `give-up` and `end-series`.
 
-use std::{pin::pin, process::ExitCode, time::Duration};
+use std::{
+    pin::pin,
+    process::ExitCode,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use parmix_client::{Client, Options};
 use parmix_crypto::{Digest, ServerId};
+use parmix_office::fate;
 use parmix_protocol::{
     GiveUp, MAX_REASON_BYTES, Signable, Signed, Stage, Statement, federation::Kind, register::Act,
 };
-use parmix_server::{folder::RoundState, unix_ms};
+use parmix_server::{
+    folder::{FolderError, RoundState},
+    unix_ms,
+};
 use serde_json::json;
 
 use super::place::NodeRound;
 use crate::{board::Board, exit::Exit, output::Output};
 
 const PAUSE: Duration = Duration::from_millis(250);
+const OWN_NODE_WAIT: Duration = Duration::from_secs(30);
 const LOOKS: usize = 40;
 
 #[derive(clap::Args)]
@@ -32,7 +41,9 @@ pub struct Args {
 pub async fn abort(args: Args) -> Result<ExitCode> {
     let (client, request) = sign(&args, Statement::Abort)?;
     let needed = client.round().majority();
-    let posted = client.post_statement(&request).await;
+    let (posted, is_alive) =
+        tokio::join!(client.post_statement(&request), fate::refuse_if_dead(client.round()));
+    is_alive.context("nothing was aborted")?;
     let mut views = pin!(client.follow(PAUSE).take(LOOKS));
     while let Some(status) = views.next().await {
         let status = match status {
@@ -67,7 +78,27 @@ pub async fn abort(args: Args) -> Result<ExitCode> {
 
 pub async fn give_up(args: Args) -> Result<ExitCode> {
     let (client, notice) = sign(&args, |reason| GiveUp { reason, time_ms: unix_ms() })?;
-    let nodes = client.post_give_up(&notice).await?;
+    // A node that has just started takes no notice until it has begun the round.
+    let register = args.round.find_for_statement()?.register();
+    let is_running = register.is_some_and(|it| it.is_approved())
+        && matches!(args.round.node.folder().lock(), Err(FolderError::InUse(_)));
+    let is_at_home = async || {
+        client.status(notice.server.into()).await.is_ok_and(|own| own.gave_up.contains(&notice))
+    };
+    let mut nodes = client.post_give_up(&notice).await;
+    let end = Instant::now() + OWN_NODE_WAIT;
+    let mut has_own = is_at_home().await;
+    while is_running && !has_own && Instant::now() < end {
+        tokio::time::sleep(PAUSE).await;
+        nodes = client.post_give_up(&notice).await.or(nodes);
+        has_own = is_at_home().await;
+    }
+    let nodes = nodes?;
+    if !has_own {
+        eprintln!(
+            "This server's own node does NOT show the notice. Run this again once it serves the round."
+        );
+    }
     let words = format!(
         "{nodes} nodes now show the notice. It lapses in a day, so run this again each day for as long as it holds. \
          Keep the node running: a result overrides it."

@@ -34,6 +34,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
 }
 
 pub fn run_in(folder: &Folder, mirrors: &[String], output: Output) -> Result<ExitCode> {
+    parmix_office::organiser::in_force::settle(folder)?;
     let round = Arc::new(folder.round()?);
     let [record, result, totals_file] =
         [RECORD, RESULT, TOTALS].map(|name| folder.path(name).display().to_string());

@@ -1,14 +1,17 @@
 //! `parmix withdraw`.
 
-use std::process::ExitCode;
+use std::{process::ExitCode, time::Duration};
 
 use anyhow::{Result, ensure};
 use parmix_office::organiser::withdraw::{self, Request};
+use parmix_server::unix_ms;
 
 use crate::{
     output::{Output, confirm},
     terminal,
 };
+
+const PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -30,11 +33,26 @@ pub struct Args {
 }
 
 pub fn run(Args { candidate, question, constituency, yes, output }: Args) -> Result<ExitCode> {
-    let withdrawal =
-        withdraw::prepare(&terminal::here(), &Request { candidate, question, constituency })?;
+    let request = Request { candidate, question, constituency };
+    let mut withdrawal = withdraw::prepare(&terminal::here(), &request)?;
     let question = format!("{} That is public, and cannot be undone. Go on?", withdrawal.words);
     ensure!(yes || confirm(&question)?, "nobody was withdrawn; answer yes, or add --yes");
-    withdrawal.post()?;
+    while let Err(error) = withdrawal.post() {
+        let is_outage =
+            matches!(error.downcast_ref(), Some(parmix_client::Error::Unavailable { .. }));
+        if !is_outage || withdrawal.until_ms.is_none_or(|until_ms| unix_ms() > until_ms) {
+            return Err(error);
+        }
+        eprintln!("The withdrawal is NOT on the board yet, and this keeps trying: {error}");
+        std::thread::sleep(PAUSE);
+        // The nodes may only now be able to say which round is in force.
+        let again = withdraw::prepare(&terminal::here(), &request)?;
+        ensure!(
+            again.words == withdrawal.words,
+            "the round in force has another ballot; run this again"
+        );
+        withdrawal = again;
+    }
     let words =
         format!("{}\nThe ballot still shows the name, so tell the members.", withdrawal.words);
     output.done(withdrawal.candidate, words)

@@ -108,7 +108,7 @@ fn a_body_that_has_not_approved_a_round_or_has_declined_it_can_extend_and_abort_
     other.set("UNTIL", until.strftime("%F %R[UTC]"));
     let said = other.expect(4, block("step=extend"));
     assert!(
-        said.contains("1 of the 3 servers needed") && said.contains("cannot pass its consent on")
+        said.contains("1 of the 3 servers needed") && said.contains("will pass its consent on")
     );
     assert!(other.follow("give-up").contains("4 nodes now show"));
     abort(&federation, &organiser);

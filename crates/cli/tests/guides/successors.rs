@@ -57,7 +57,8 @@ fn two_bodies_are_replaced_and_every_code_and_change_stays_in_force() {
     assert!(propose(&mut organiser, 0, "").contains("This replaces round"));
     federation.approve(&organiser, 0..5);
     federation.bodies[..2].iter().for_each(|body| body.wait_for(&has_agreed(&home)));
-    assert!(propose(&mut organiser, 0, "").contains("unchanged"));
+    let said = propose(&mut organiser, 0, "");
+    assert!(said.contains("unchanged") && said.contains("The roll has NOT passed yet"), "{said}");
     federation.bodies[0].expect(0, r#"! curl -f "$AT/v1/key""#);
 
     let (leaver, _) = &leavers[0];

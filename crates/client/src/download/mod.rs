@@ -34,7 +34,7 @@ use parmix_record::{
     VerifiedShare, Verifier, Writer, run_as_blobs_arrive,
 };
 use parts::{Parts, off_thread};
-use remixes::Wanted;
+use remixes::{Pulse, Wanted};
 use tokio::{sync::mpsc, time::timeout};
 use transport::Sources;
 use window::{Keep, Window};
@@ -87,8 +87,10 @@ impl Client {
         tell: impl Fn(Fetched<'_>) + Sync,
     ) -> Result<Record, Error> {
         let first = first.into();
+        let pulse = Pulse::default();
+        let tell = |news: Fetched<'_>| tell(pulse.note(news));
         let fetch = |wanted| self.fetch_record_from(wanted, first, dir, &tell);
-        let writer = self.through_remixes(fetch).await?;
+        let writer = self.through_remixes(&pulse, fetch).await?;
         let (record, signed) = tokio::join!(
             off_thread(|| writer.finish()),
             timeout(RESULT_WAIT, self.certain_result())
@@ -133,8 +135,10 @@ impl Client {
         dir: &Path,
         tell: impl Fn(Fetched<'_>) + Sync,
     ) -> Result<Verified, Error> {
+        let pulse = Pulse::default();
+        let tell = |news: Fetched<'_>| tell(pulse.note(news));
         let follow = |wanted| self.follow_from(wanted, cache, dir, Keep::Record, &tell);
-        let followed = self.through_remixes(follow).await?;
+        let followed = self.through_remixes(&pulse, follow).await?;
         // People wait for the verdict, and it does not wait for the servers' signatures.
         let mut signed = pin!(maybe_done(self.certain_result()));
         let verified = tokio::select! {
@@ -169,6 +173,8 @@ impl Client {
         share: Share,
         tell: impl Fn(Fetched<'_>) + Sync,
     ) -> Result<VerifiedShare, Error> {
+        let pulse = Pulse::default();
+        let tell = |news: Fetched<'_>| tell(pulse.note(news));
         let stream = async |wanted| {
             let dir = tempfile::Builder::new().prefix("parmix-verify-").tempdir_in(scratch);
             let dir =
@@ -178,7 +184,7 @@ impl Client {
                 dir,
             ))
         };
-        let (followed, _holds_the_tallies) = self.through_remixes(stream).await?;
+        let (followed, _holds_the_tallies) = self.through_remixes(&pulse, stream).await?;
         self.conclude(followed).await
     }
 

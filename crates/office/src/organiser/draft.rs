@@ -94,7 +94,7 @@ impl Draft {
         files::replace(&folder.path(REGISTER), &self.register.file().to_bytes())?;
         let kind = self.document.kind();
         let other = if kind == Kind::Round { Kind::Series } else { Kind::Round };
-        files::destroy(&folder.path(other.file_name()))?;
+        files::remove(&folder.path(other.file_name()))?;
         files::replace(&folder.path(kind.file_name()), &self.document.to_bytes())
     }
 
@@ -104,6 +104,9 @@ impl Draft {
         let Ok(Proposed { terms, .. }) = office.proposed(self.document.id()) else {
             return Ok(false);
         };
+        if plan.series.is_some() != (self.document.kind() == Kind::Series) {
+            return Ok(false);
+        }
         let at_ms = terms.on.as_ref().map_or(0, |on| on.at_ms);
         // A plan whose cutoff lies before the proposal cannot be the one that was proposed.
         if !has_issuers(plan, &self.register) || plan.times(at_ms).is_err() {
@@ -280,6 +283,15 @@ fn register_to_keep(
             bail!(Refusal::FixedByLetters { register: register.id(), what })
         }
         Some(_) => Ok(None),
+        None if Board::of(&register)?.is_lost()? => {
+            anyhow::ensure!(
+                !has_letters,
+                "nothing was sent. The nodes have lost the board of register {:.12} for good, and its letters with it. Begin \
+                 a new vote with `parmix new FOLDER`",
+                register.id()
+            );
+            Ok(None)
+        }
         None if has_letters || unix_ms() < file.begin_by_ms => Ok(Some(register)),
         None => {
             // A board that has missed its beginning may never start, if nodes have lost their journals since.

@@ -101,6 +101,7 @@ pub fn finish(folder: &Folder) -> Result<Ending> {
         Fetched::Proofs { done, total } => folder.advance("Checking the proofs", done, total),
         _ => {}
     };
+    super::in_force::settle(folder)?;
     let declaration = match verify(folder, &[], show)? {
         Followed::Right(verified) => Declaration::new(folder, verified)?,
         Followed::Wrong(flaw) => return Ok(Ending::Wrong { flaw: flaw.to_string() }),

@@ -14,6 +14,7 @@ use parmix_server::durable::create_dir_durably;
 use super::office::Office;
 use crate::{
     Folder,
+    approvals::Approvals,
     blocking::block_on,
     board::Board,
     files::{self, SUCCESSOR},
@@ -87,6 +88,43 @@ fn fate_of(register: &Arc<Register>) -> Result<Option<Fate>> {
     block_on(async { Ok(fate.await.agreed()) })
 }
 
+/// Whether the register before a `successor` says that it has not passed the roll to it. Its own nodes need not answer.
+pub(super) fn never_started(home: &Folder, office: &Office, successor: &Register) -> Result<bool> {
+    let Some(previous) = successor.file().previous else { return Ok(false) };
+    let Ok(old) = load(home, office, previous.register) else { return Ok(false) };
+    Ok(fate_of(&old)?.is_some_and(|fate| fate.successor != Some(successor.id())))
+}
+
+/// Who must still act before the roll passes to a `successor`, unless it has passed.
+pub(super) fn awaited_handover(
+    home: &Folder,
+    office: &Office,
+    successor: &Register,
+) -> Result<Option<String>> {
+    let Some(previous) = successor.file().previous else { return Ok(None) };
+    if !never_started(home, office, successor)? {
+        return Ok(None);
+    }
+    let old = load(home, office, previous.register)?;
+    let servers = || old.file().nodes().take(old.server_count());
+    let mut words = format!(
+        "The roll has NOT passed yet, and nothing starts until {} of the old servers have agreed.",
+        old.approvals_needed()
+    );
+    let leavers = servers().filter(|node| office.federation.number_of(node.key).is_none());
+    let leavers = Vec::from_iter(leavers.map(|node| printable(&node.name))).join(", ");
+    if !leavers.is_empty() {
+        words += &format!("\n  These leave, and can agree with `parmix hand-over`: {leavers}.");
+    }
+    let without = block_on(Approvals::ask(servers(), old.id().0))?.names(Some(false));
+    if !without.is_empty() {
+        words += &format!(
+            "\n  These do not run the old register, as after a restore, and CANNOT agree: {without}."
+        );
+    }
+    Ok(Some(words))
+}
+
 /// The proposed successor that runs and has not handed over, if any. No board starts without proof that the roll is its.
 fn running_successor(home: &Folder) -> Result<Option<(Arc<Register>, Fate)>> {
     for entry in std::fs::read_dir(home.path(SUCCESSORS)).into_iter().flatten() {
@@ -145,7 +183,7 @@ fn load(home: &Folder, office: &Office, id: RegisterId) -> Result<Arc<Register>>
 /// Has the desks of `home` use this register from now on.
 pub(super) fn note(home: &Folder, register: &Register) -> Result<()> {
     if register.file().previous.is_none() {
-        return files::destroy(&home.path(SUCCESSOR)).map(drop);
+        return files::remove(&home.path(SUCCESSOR));
     }
     let (dir, bytes) = (home.path(SUCCESSORS), register.file().to_bytes());
     create_dir_durably(&dir).with_context(|| files::cannot_write(&dir))?;

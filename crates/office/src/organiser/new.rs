@@ -82,8 +82,12 @@ fn plan_after(earlier: &Path, folder: &Path, template: &str) -> Result<String> {
     let (mut shared, folder) = (toml::Table::new(), folder.canonicalize()?);
     for (setting, usual) in [("register", "."), ("federation", "../federation")] {
         let named = earlier.join(old.get(setting).and_then(toml::Value::as_str).unwrap_or(usual));
-        let whole =
-            named.canonicalize().with_context(|| format!("cannot find {}", named.display()))?;
+        // A federation's folder that is lost is about to be replaced, so only the place where it was must exist.
+        let lost = || Some(named.parent()?.canonicalize().ok()?.join(named.file_name()?));
+        let whole = named
+            .canonicalize()
+            .or_else(|error| lost().filter(|_| setting == "federation").ok_or(error));
+        let whole = whole.with_context(|| format!("cannot find {}", named.display()))?;
         // Folders that stand side by side can then be moved together.
         let beside = folder.parent().and_then(|parent| whole.strip_prefix(parent).ok());
         let path = beside.map_or(whole.clone(), |name| Path::new("..").join(name));

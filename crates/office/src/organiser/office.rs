@@ -183,6 +183,14 @@ impl Office {
             .context("this was not proposed from this federation's folder")
     }
 
+    /// The terms of every round and series that was proposed on a register.
+    pub fn proposed_on(&self, register: RegisterId) -> Result<Vec<Terms>> {
+        let all = notes_in(&self.dir)?.into_iter().map(|proposed| proposed.terms);
+        Ok(all
+            .filter(|terms| terms.on.as_ref().is_some_and(|on| on.register == register))
+            .collect())
+    }
+
     pub fn register(&self, id: RegisterId) -> Result<Arc<Register>> {
         Ok(Register::new(self.proposed(id.0)?.register.context("it is no register")?)?.into())
     }
@@ -258,7 +266,7 @@ pub fn read_federation(plan: &Plan) -> Result<Federation> {
     Ok(Federation::parse(&bytes)?)
 }
 
-fn notes_in(folder: &Path) -> Result<Vec<Proposed>> {
+pub(super) fn notes_in(folder: &Path) -> Result<Vec<Proposed>> {
     let (dir, mut notes) = (folder.join(PROPOSED), Vec::new());
     if files::exists(&dir)? {
         for entry in fs::read_dir(dir)? {

@@ -26,7 +26,7 @@ use super::{
     explain::{self, Explanation},
     line::{self, Line},
     office::{OfVote, Office, Proposed},
-    pages,
+    other_votes, pages,
 };
 use crate::{
     Folder, Refusal,
@@ -167,16 +167,18 @@ pub fn prepare(folder: &Folder, &Request { replaces, tell_of_lost }: &Request) -
     let mut left_behind = None;
     if let Some(draft) = Draft::own(folder)? {
         if line.as_ref().is_some_and(|line| !line.keeps(&draft.register)) {
-            // Another federation's notes know nothing of this folder's vote.
-            let (id, board) = (draft.document.id(), Board::of(&draft.register)?);
-            refuse_if_held(id, board.certain_standing(id)?)?;
-            left_behind = Some((board, id));
+            if !line::never_started(&Folder::silent(plan.home()), &office, &draft.register)? {
+                // Another federation's notes know nothing of this folder's vote.
+                let (id, board) = (draft.document.id(), Board::of(&draft.register)?);
+                refuse_if_held(id, board.certain_standing(id)?)?;
+                left_behind = Some((board, id));
+            }
         } else if stands(&draft, &plan, &office, &vote)? {
             return Ok(Prepared::Unchanged(Box::new(Ready { plan, office, draft, _turn })));
         }
     }
     let unsent = Unsent::new(&plan, &office, &vote, has_letters, line.as_ref())?;
-    let to_withdraw = check_earlier(&office, &vote, &unsent.draft)?;
+    let mut to_withdraw = check_earlier(&office, &vote, &unsent.draft)?;
     for name in [RECORD, RESULT, TOTALS] {
         ensure!(!folder.has(name)?, Refusal::LeftOver { name });
     }
@@ -192,6 +194,12 @@ pub fn prepare(folder: &Folder, &Request { replaces, tell_of_lost }: &Request) -
     let mut review = review(&plan, list.as_ref(), &unsent, vote.last(), has_papers)?;
     if let Some(Line { register, to_succeed: Some(_) }) = &line {
         review.words += &line::differences(register, &unsent.draft.register);
+    }
+    if let Some(last) = vote.last()
+        && line.is_none()
+        && last.on.register != unsent.draft.register.id()
+    {
+        review.words += &other_votes::stranded(&office, last, &mut to_withdraw)?;
     }
     let ready = Ready { plan, office, draft: unsent.draft, _turn };
     Ok(Prepared::New(Box::new(Proposal { review, ready, notes: unsent.notes, to_withdraw })))
@@ -244,7 +252,10 @@ fn check_earlier(office: &Office, vote: &[OfVote], new: &Draft) -> Result<Vec<(B
             is_same_register || board.has_changes()? != Said::Agreed(true),
             Refusal::RollHasChanged { register: on.register }
         );
-        if matches!(standing, Some(Standing::Proposed | Standing::Approved)) {
+        // A board that is lost or left withdraws nothing. Each `parmix approve` then sees to the old proposal.
+        if matches!(standing, Some(Standing::Proposed | Standing::Approved))
+            && (is_same_register || !(board.is_lost()? || board.is_deserted()?))
+        {
             to_withdraw.push((board, id));
         }
     }
@@ -345,7 +356,15 @@ impl Ready {
         if self.plan.register.is_some() {
             line::note(&Folder::silent(self.plan.home()), self.register())?;
         }
-        block_on(send(self, heard))
+        let sent = block_on(send(self, heard))?;
+        if sent.is_spread {
+            other_votes::make_room(&self.plan.folder, &self.office, &self.draft)?;
+        }
+        let home = Folder::silent(self.plan.home());
+        if let Some(words) = line::awaited_handover(&home, &self.office, self.register())? {
+            self.plan.folder.say(words);
+        }
+        Ok(sent)
     }
 }
 

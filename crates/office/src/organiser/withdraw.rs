@@ -9,11 +9,11 @@ use parmix_protocol::{
     Reason, Round,
     constituency::ConstituencyId,
     outcome::Candidate,
-    register::{Act, SignedAct},
+    register::{Act, SignedAct, Standing},
 };
 use serde::Deserialize;
 
-use super::office::Office;
+use super::{in_force, office::Office};
 use crate::{
     Folder,
     blocking::block_on,
@@ -35,13 +35,19 @@ pub struct Request {
 pub struct Withdrawal {
     pub candidate: Candidate,
     pub words: String,
+    /// Until when it is worth sending again. It is not if the bodies have approved no round of the vote.
+    pub until_ms: Option<u64>,
     round: RoundId,
     act: SignedAct,
     board: Board,
 }
 
 pub fn prepare(folder: &Folder, request: &Request) -> Result<Withdrawal> {
-    let (round, register) = (folder.round()?, Arc::new(folder.register()?));
+    let (own, register) = (folder.round()?, Arc::new(folder.register()?));
+    let board = Board::of(&register)?;
+    let fate = in_force::fate(folder, &board, &own)?;
+    let earlier = fate.and_then(in_force::uncorrected);
+    let round = earlier.map_or(Ok(own), |(id, _)| in_force::fetch(&board, id))?;
     ensure!(
         round.manifest().withdrawals.is_some(),
         "no candidate can withdraw from this round: it has no election, or was proposed with withdrawals = false"
@@ -49,9 +55,18 @@ pub fn prepare(folder: &Folder, request: &Request) -> Result<Withdrawal> {
     let (candidate, words) = find(&round, request)?;
     let key = Office::open(&Plan::read(folder)?)?.key()?;
     let act = Act::WithdrawCandidate { round: round.id(), candidate }.sign(register.id(), &key);
-    let board = Board::of(&register)?;
     board.refuse_if_withdrawn(round.id().0)?;
-    Ok(Withdrawal { candidate, words, round: round.id(), act, board })
+    if earlier.is_some() {
+        folder.say(format!(
+            "Round {:.12} is in force, since its correction is not approved. If that names this candidate too, take the name \
+             out and propose again.",
+            round.id()
+        ));
+    }
+    let is_unapproved = earlier.is_none()
+        && fate.is_some_and(|it| matches!(it.standing, None | Some(Standing::Proposed)));
+    let until_ms = (!is_unapproved).then_some(round.manifest().times.latest_cutoff_ms);
+    Ok(Withdrawal { candidate, words, until_ms, round: round.id(), act, board })
 }
 
 impl Withdrawal {

@@ -1,6 +1,7 @@
 //! Following a round to its end, and verifying its record.
 
 use std::{
+    io::ErrorKind,
     path::Path,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::Duration,
@@ -15,7 +16,7 @@ use parmix_protocol::{Round, Stage, chain::Extent};
 use parmix_record::{Error, Flaw, Part, Share, Size, Verified, VerifiedShare, folder::BOARD};
 use tokio::time::sleep;
 
-use crate::Folder;
+use crate::{Folder, fate};
 
 const LOOK_EVERY: Duration = Duration::from_secs(20);
 const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(5);
@@ -58,24 +59,39 @@ pub async fn follow(
     Request { keep, cache, answers_only }: Request<'_>,
     show: impl Fn(Fetched<'_>) + Sync,
 ) -> Result<Followed> {
-    if let Keep::In(dir) = keep
-        && parmix_record::is_complete(dir)
-        && let Some(verdict) = verify_or_reopen(folder, dir, client.round(), answers_only)?
-    {
-        return Ok(
-            verdict.map_or_else(Followed::Wrong, |verified| Followed::Right(verified.into()))
-        );
-    }
-    folder.say(forecast(client.round(), answers_only, matches!(keep, Keep::In(_))));
-    let reached = Reached::default();
-    let show = |news: Fetched<'_>| show(reached.note(news));
-    let download = async {
-        match keep {
-            Keep::In(dir) => client.follow_record(cache, dir, show).await,
-            Keep::Nothing { scratch } => client.stream_record(cache, scratch, show).await,
+    loop {
+        if let Keep::In(dir) = keep
+            && parmix_record::is_complete(dir)
+            && let Some(verdict) = verify_or_reopen(folder, dir, client.round(), answers_only)?
+        {
+            return Ok(
+                verdict.map_or_else(Followed::Wrong, |verified| Followed::Right(verified.into()))
+            );
         }
-    };
-    unless_given_up(client, download, &reached, answers_only).await
+        folder.say(forecast(client.round(), answers_only, matches!(keep, Keep::In(_))));
+        let reached = Reached::default();
+        let show = |news: Fetched<'_>| show(reached.note(news));
+        let download = async {
+            match keep {
+                Keep::In(dir) => client.follow_record(cache, dir, show).await,
+                Keep::Nothing { scratch } => client.stream_record(cache, scratch, show).await,
+            }
+        };
+        match (unless_given_up(client, download, &reached, answers_only).await, keep) {
+            (Err(error), Keep::In(dir)) if is_taken(&error) && parmix_record::is_complete(dir) => {
+                folder.say("Another command has fetched the record meanwhile. Checking that.");
+            }
+            (followed, _) => return followed,
+        }
+    }
+}
+
+/// Whether a download found its folder full, as it does after it has waited for another one's lock.
+fn is_taken(error: &anyhow::Error) -> bool {
+    matches!(
+        error.downcast_ref(),
+        Some(parmix_client::Error::Record(Error::Io { error, .. })) if error.kind() == ErrorKind::DirectoryNotEmpty
+    )
 }
 
 /// As [`follow`], for one share of the work.
@@ -96,13 +112,15 @@ pub async fn follow_share(
 /// How far the certified board has come.
 #[derive(Default)]
 struct Reached {
+    has_ballots: AtomicBool,
     has_answers: AtomicBool,
     has_ended: AtomicBool,
 }
 
 impl Reached {
     fn note<'a>(&self, news: Fetched<'a>) -> Fetched<'a> {
-        if let Fetched::Blocks { stage, .. } = news {
+        if let Fetched::Blocks { stage, inputs, .. } = news {
+            self.has_ballots.fetch_or(inputs > 0, Relaxed);
             self.has_answers.fetch_or(stage >= Stage::AnswersPublished, Relaxed);
             self.has_ended.fetch_or(stage >= Stage::Published, Relaxed);
         }
@@ -113,7 +131,7 @@ impl Reached {
 async fn unless_given_up<T>(
     client: &Client,
     download: impl Future<Output = Result<T, parmix_client::Error>>,
-    Reached { has_answers, has_ended }: &Reached,
+    Reached { has_ballots, has_answers, has_ended }: &Reached,
     answers_only: bool,
 ) -> Result<Followed<T>> {
     let abandonment = async {
@@ -125,7 +143,16 @@ async fn unless_given_up<T>(
         }
         given_up
     };
+    let withdrawal = async {
+        // A round that has opened cannot be withdrawn.
+        while !has_ballots.load(Relaxed) {
+            fate::refuse_if_dead(client.round()).await?;
+            sleep(LOOK_EVERY).await;
+        }
+        anyhow::Ok(())
+    };
     let verdict = tokio::select! {
+        Err(error) = withdrawal => return Err(error),
         verdict = download => verdict,
         given_up = abandonment => return Ok(Followed::GivenUp(given_up)),
     };
@@ -133,7 +160,9 @@ async fn unless_given_up<T>(
         Ok(verified) => Ok(Followed::Right(verified.into())),
         // Every file was checked as it came, so only something on this machine can have changed the folder.
         Err(parmix_client::Error::Record(Error::Flaw(flaw))) if flaw.check() == "files" => {
-            bail!("the record's folder was changed meanwhile, which says nothing against the record: {flaw}")
+            bail!(
+                "the record's folder was changed meanwhile, which says nothing against the record: {flaw}"
+            )
         }
         Err(parmix_client::Error::Record(Error::Flaw(flaw))) => Ok(Followed::Wrong(flaw)),
         Err(error) => Err(error.into()),

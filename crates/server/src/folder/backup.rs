@@ -118,7 +118,12 @@ impl Folder {
         self.restore_with(backup, key, None)
     }
 
-    fn restore_with(&self, backup: &Backup, key: &BackupKey, round: Option<RoundId>) -> Result<(), FolderError> {
+    fn restore_with(
+        &self,
+        backup: &Backup,
+        key: &BackupKey,
+        round: Option<RoundId>,
+    ) -> Result<(), FolderError> {
         let contents = Contents::open(backup, key)?;
         let mut damaged = Vec::new();
         if self.key_file().try_exists().at(&self.key_file())? {

@@ -20,7 +20,11 @@ pub(super) struct Awaited {
 
 impl Awaited {
     pub(super) fn all(site: &Site) -> Vec<Self> {
-        site.expected().into_iter().filter_map(|(_, node)| node).flat_map(|node| Self::on(&node)).collect()
+        site.expected()
+            .into_iter()
+            .filter_map(|(_, node)| node)
+            .flat_map(|node| Self::on(&node))
+            .collect()
     }
 
     fn on(node: &RegisterNode) -> Vec<Self> {
@@ -32,10 +36,13 @@ impl Awaited {
             let span = times.map(|times| (times.deal_by_ms, times.cutoff_ms));
             let span = span.or_else(|| Some((hours?.first()?[0], hours?.last()?[1])));
             let own = node.host_folder.find_item(id).map(|item| item.state());
-            let (Some((due_ms, end_ms)), Some(RoundState::Approved)) = (span, own) else { continue };
+            let (Some((due_ms, end_ms)), Some(RoundState::Approved)) = (span, own) else {
+                continue;
+            };
             let approvals = state.approvals(id);
             let missing = node.register.servers().filter(|server| !approvals.contains(server));
-            let servers = missing.filter_map(|it| Some(node.register.node(it.into())?.name.clone()));
+            let servers =
+                missing.filter_map(|it| Some(node.register.node(it.into())?.name.clone()));
             if now_ms < end_ms {
                 let is_urgent = now_ms + APPROVALS_NOTICE_MS >= due_ms;
                 awaited.push(Self { id, servers: servers.collect(), is_urgent });
@@ -45,7 +52,8 @@ impl Awaited {
     }
 
     pub(super) fn metric(all: &[Self]) -> String {
-        let help = "Proposals that this node has approved, and too few others, with under an hour left";
+        let help =
+            "Proposals that this node has approved, and too few others, with under an hour left";
         gauge("approvals_urgent", "", help, all.iter().filter(|it| it.is_urgent).count() as f64)
     }
 }

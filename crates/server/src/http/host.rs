@@ -159,7 +159,8 @@ struct Wanted {
 async fn find_manifest(State(site): Shared, Query(Wanted { round }): Query<Wanted>) -> Response {
     // With the manifest of a round that still waits, `parmix status` can name the bodies that have not approved it.
     let known = round.map(|id| site.folder.round(id)).filter(|folder| {
-        site.rounds().iter().any(|entry| entry.id == folder.id()) || folder.state() == RoundState::Approved
+        site.rounds().iter().any(|entry| entry.id == folder.id())
+            || folder.state() == RoundState::Approved
     });
     match known.and_then(|folder| std::fs::read(folder.manifest_file()).ok()) {
         Some(manifest) => (JSON, manifest).into_response(),

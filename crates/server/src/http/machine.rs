@@ -18,7 +18,7 @@ const BLAME_SHOWN_MS: u64 = 24 * 3_600_000;
 
 #[derive(Default)]
 pub(super) struct Machine {
-    /// Anyone may ask for this, so the folder is read once a second at most.
+    /// Anyone may ask for this, so the folder is not read each time.
     approved: Kept<u64, Vec<Digest>>,
     /// A round may finish, and leave the memory, between two scrapes.
     findings: Mutex<BTreeMap<RoundId, Findings>>,
@@ -53,7 +53,7 @@ impl Machine {
 /// This node's clock, and what its operator has approved.
 #[utoipa::path(get, path = "/v1/node", tag = "host", responses((status = OK, body = HostStatus)))]
 pub(super) async fn host_status(State(site): State<Arc<Site>>) -> Json<HostStatus> {
-    let approved = site.machine.approved.get(unix_ms() / 1000, || {
+    let approved = site.machine.approved.get(unix_ms() / HostStatus::MAX_AGE_MS, || {
         let mut items = site.folder.items().unwrap_or_default();
         items.retain(|item| item.is_approved() && !item.is_retired());
         items.iter().map(|item| item.digest()).collect()
@@ -69,19 +69,24 @@ pub(super) async fn host_status(State(site): State<Arc<Site>>) -> Json<HostStatu
 
 /// One sample with its description. `labels` has its braces.
 pub(super) fn gauge(name: &str, labels: &str, help: &str, value: f64) -> String {
-    format!("# HELP parmix_{name} {help}.\n# TYPE parmix_{name} gauge\nparmix_{name}{labels} {value}\n")
+    format!(
+        "# HELP parmix_{name} {help}.\n# TYPE parmix_{name} gauge\nparmix_{name}{labels} {value}\n"
+    )
 }
 
 /// The machine's own metrics, which have no label, and what finished rounds have found.
 pub(super) fn metrics(site: &Site) -> Vec<String> {
     let (clock, mut pages) = (&site.exchange.clock, Vec::new());
-    let mut boards = site.expected().into_iter().filter_map(|(_, node)| node);
-    let is_wrong = boards.any(|node| node.board.health().clock_error_ms.is_some());
+    let is_wrong = site.exchange.clocks.most_differ(clock.uptime_ms());
     let is_unauthenticated = clock.fault.lock().is_some();
     for (name, help, value) in [
         ("clock_seconds", "This node's clock", clock.now_ms() as f64 / 1e3),
         ("clock_wrong", "1 while it differs from most nodes'", is_wrong.into()),
-        ("time_unauthenticated", "1 while its time daemon follows no authenticated source", is_unauthenticated.into()),
+        (
+            "time_unauthenticated",
+            "1 while its time daemon follows no authenticated source",
+            is_unauthenticated.into(),
+        ),
         ("disk_free_bytes", "Room for data", free_bytes(site.folder.path()).unwrap_or(0) as f64),
     ] {
         pages.push(gauge(name, "", help, value));

@@ -12,7 +12,11 @@ with Life() as cluster:
     shutil.move(cluster.dir / "congress/chair", cluster.dir / "old-chair")
     (cluster.dir / "congress/series.json").unlink()
     new = cluster.propose_series("congress")
-    cluster.approve_series(new, ["n0", "n1", "n2", "n3"] if CONTROL else ["n3"])
+    if CONTROL:
+        cluster.approve_series(new, ["n0", "n1", "n2"])
+    cluster.await_series("n3", new)
+    said = cluster.run("approve", "n3", "--round", new, say="yes\n")
+    assert said.code == 0 or (not CONTROL and "n0, n1, n2" in said.text), said
     print("the old series is in force:", within(30, lambda: cluster.standing(register, old) == "approved"))
     called = within(30, lambda: cluster.run("chair", "call", "The old chair's motion", cwd="old-chair").code == 0)
     promise(not called, "a yes to the replacement put the replaced series in force, and its chair has opened a vote")

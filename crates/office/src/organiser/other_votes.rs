@@ -1,0 +1,91 @@
+//! What a proposal means for the other votes of its register, and they for it.
+
+use anyhow::{Result, bail};
+use parmix_api::{RoundState, register::RegisterStatus};
+use parmix_client::FederationClient;
+use parmix_crypto::Digest;
+use parmix_protocol::{
+    federation::{Kind, SignedTerms},
+    register::{MAX_WAITING, Standing},
+};
+
+use super::{
+    draft::Draft,
+    office::{OfVote, Office},
+};
+use crate::{Folder, Refusal, blocking::block_on, board::Board};
+
+/// The later votes on the register of the `last` proposal, which a correction leaves without letters. Returns a warning
+/// that names them, and adds those that the board holds to `to_withdraw`.
+pub(super) fn stranded(
+    office: &Office,
+    last: &OfVote,
+    to_withdraw: &mut Vec<(Board, Digest)>,
+) -> Result<String> {
+    let (register, mut words) = (office.register(last.on.register)?, String::new());
+    for terms in office.proposed_on(register.id())? {
+        if terms.on.is_some_and(|on| on.vote == last.on.vote) {
+            continue;
+        }
+        let (id, board) = (terms.id, Board::of(&register)?);
+        let fate = match (terms.kind, board.certain_standing(id).unwrap_or(None)) {
+            (Kind::Series, Some(Standing::Approved)) => bail!(Refusal::SeriesInForce { id }),
+            (_, Some(Standing::Proposed | Standing::Approved)) => {
+                to_withdraw.push((board, id));
+                "A yes withdraws it"
+            }
+            (_, Some(standing)) if standing.is_final() => continue,
+            _ => "It must not be held there",
+        };
+        words += &format!(
+            "\nWARNING: the later vote {id:.12} is on the old register, which gets no letters. {fate}. Run `parmix propose` \
+             in its folder next.\n"
+        );
+    }
+    Ok(words)
+}
+
+/// A board holds few proposals that wait, and never hears that one is declined. If it has no room for the `draft`, this
+/// withdraws those that too many servers have removed for them ever to be approved.
+pub(super) fn make_room(folder: &Folder, office: &Office, draft: &Draft) -> Result<()> {
+    let (board, key) = (Board::of(&draft.register)?, office.key()?);
+    let own = [Some(draft.document.id()), draft.manifest().follows.map(|id| id.0)];
+    let others = |status: &RegisterStatus| {
+        let waiting = status
+            .rounds
+            .iter()
+            .chain(&status.series)
+            .filter(|it| it.standing == Standing::Proposed);
+        Vec::from_iter(waiting.map(|it| it.id).filter(|&id| !own.contains(&Some(id))))
+    };
+    let waiting = block_on(async { Ok(board.ask(others).await.agreed()) })?.unwrap_or_default();
+    if waiting.len() < MAX_WAITING {
+        return Ok(());
+    }
+    let (client, mut kept) = (FederationClient::new(&office.federation)?, Vec::new());
+    for id in waiting {
+        let mut answers = Vec::new();
+        if let Ok(proposed) = office.proposed(id) {
+            let terms = SignedTerms::new(proposed.terms, &key);
+            answers = block_on(async { Ok(client.mention(&terms, &key).await) })?;
+        }
+        answers.truncate(draft.register.server_count());
+        answers.retain(|it| matches!(it, Ok(RoundState::Removed | RoundState::Retired)));
+        if answers.len() >= draft.register.threshold() {
+            board.withdraw(id, &key)?;
+            folder.say(format!(
+                "Withdrew {id:.12}, which the bodies have declined, to make room on the board."
+            ));
+        } else {
+            kept.push(format!("{id:.12}"));
+        }
+    }
+    if kept.len() >= MAX_WAITING {
+        folder.say(format!(
+            "WARNING: THE BOARD HAS NO ROOM FOR THIS, since {} wait there. Have the bodies approve or decline one, and then \
+             propose this again.",
+            kept.join(", ")
+        ));
+    }
+    Ok(())
+}

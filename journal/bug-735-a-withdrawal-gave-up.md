@@ -1,0 +1,11 @@
+# Bug 735: `withdraw` gave up in an outage
+
+2027-01-09. In force.
+
+**How it showed.** A review had noted it. If all nodes were down for 20 s, the command ended, and the candidate stayed unless somebody ran it again.
+
+**Fix.** It says that the withdrawal is not on the board yet, and keeps trying until the latest cutoff. Before each try it asks again which round is in force.
+
+**Test.** `mended/bug_735_*`.
+
+**Cost.** A script must set its own time limit. The console still makes one try, and shows the failure.
