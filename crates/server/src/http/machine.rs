@@ -1,59 +1,17 @@
 //! What a node says about itself, and the metrics that must not come and go with a live round.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use axum::{Json, extract::State};
-use parking_lot::Mutex;
-use parmix_api::{Mirror, host::HostStatus};
-use parmix_crypto::{Digest, RoundId};
+use parmix_api::host::HostStatus;
 
-use super::{
-    cached::Kept,
-    site::{Served, Site},
-};
+use super::site::Site;
 use crate::{disk::free_bytes, unix_ms};
-
-/// Blame is shown for this long after a round's work was due. An old round that a reader loads raises no new alert.
-const BLAME_SHOWN_MS: u64 = 24 * 3_600_000;
-
-#[derive(Default)]
-pub(super) struct Machine {
-    /// Anyone may ask for this, so the folder is not read each time.
-    approved: Kept<u64, Vec<Digest>>,
-    /// A round may finish, and leave the memory, between two scrapes.
-    findings: Mutex<BTreeMap<RoundId, Findings>>,
-}
-
-#[derive(Clone, Copy)]
-struct Findings {
-    blamed: usize,
-    shown_until_ms: u64,
-    is_refuted: bool,
-}
-
-impl Machine {
-    /// Remembers what the alerts must know of a round, if it has finished.
-    pub(super) fn note(&self, Served { round, node, .. }: &Served) {
-        if !node.is_finished() {
-            return;
-        }
-        let status = node.status();
-        let due_ms = status.cutoff_ms.max(round.manifest().times.reveal_ms);
-        let findings = Findings {
-            blamed: status.blamed.len(),
-            shown_until_ms: due_ms + BLAME_SHOWN_MS,
-            is_refuted: matches!(status.mirror, Mirror::Refuted(_)),
-        };
-        if findings.blamed > 0 || findings.is_refuted {
-            self.findings.lock().insert(round.id(), findings);
-        }
-    }
-}
 
 /// This node's clock, and what its operator has approved.
 #[utoipa::path(get, path = "/v1/node", tag = "host", responses((status = OK, body = HostStatus)))]
 pub(super) async fn host_status(State(site): State<Arc<Site>>) -> Json<HostStatus> {
-    let approved = site.machine.approved.get(unix_ms() / HostStatus::MAX_AGE_MS, || {
+    let approved = site.approved.get(unix_ms() / HostStatus::MAX_AGE_MS, || {
         let mut items = site.folder.items().unwrap_or_default();
         items.retain(|item| item.is_approved() && !item.is_retired());
         items.iter().map(|item| item.digest()).collect()
@@ -91,8 +49,8 @@ pub(super) fn metrics(site: &Site) -> Vec<String> {
     ] {
         pages.push(gauge(name, "", help, value));
     }
-    site.running().iter().for_each(|served| site.machine.note(served));
-    for (id, findings) in site.machine.findings.lock().iter() {
+    site.running().iter().for_each(|served| site.findings.note(&served.node));
+    for (id, findings) in site.findings.0.lock().iter() {
         let round = format!("{{round=\"{id:.12}\"}}");
         if findings.blamed > 0 && clock.now_ms() < findings.shown_until_ms {
             let blamed = findings.blamed as f64;

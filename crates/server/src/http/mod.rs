@@ -10,6 +10,7 @@ mod changes;
 mod comments;
 mod crowd;
 mod extension;
+mod findings;
 mod host;
 mod intake;
 mod machine;

@@ -82,7 +82,9 @@ pub(crate) struct Site {
     expected: RwLock<Vec<RegisterId>>,
     /// What the folder says of its rounds, by the second in which it was read.
     pub(super) survey: Kept<u64, Survey>,
-    pub(super) machine: super::machine::Machine,
+    /// What the operator has approved. Anyone may ask, so the folder is not read each time.
+    pub(super) approved: Kept<u64, Vec<parmix_crypto::Digest>>,
+    pub(super) findings: super::findings::Findings,
 }
 
 /// A running register's routes.
@@ -184,7 +186,8 @@ impl Site {
             registers: RwLock::default(),
             listed: Notify::new(),
             survey: Kept::default(),
-            machine: Default::default(),
+            approved: Kept::default(),
+            findings: Default::default(),
         }
     }
 
@@ -206,7 +209,7 @@ impl Site {
             // Freeing a round takes a while, which no request should wait for.
             let served = site.running.write().remove(name);
             if let Some(served) = served {
-                site.machine.note(&served);
+                site.findings.note(&served.node);
             }
         };
         Listed { site: self.clone(), name, unlist }
