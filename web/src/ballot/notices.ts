@@ -6,7 +6,7 @@ import type { Standing } from "../member/screen.ts";
 import { t } from "../member/text.ts";
 import { closeOf } from "../protocol/round.ts";
 import { type Child, fill, h, note } from "../ui/dom.ts";
-import { duration, moment } from "../ui/language.ts";
+import { duration, moment, quantity } from "../ui/language.ts";
 import type { Knowledge } from "./knowledge.ts";
 
 const MINUTE_MS = 60_000;
@@ -51,7 +51,7 @@ export class Notices {
       return {
         unknown: note("warn", t("choose.unchecked")),
         unknownLate: note("warn", t("choose.unchecked")),
-        open: servers.cutoff.isBroughtForward
+        open: this.#isClosingEarly()
           ? note("bad", t("left.chair", { close: moment(servers.cutoff.closeMs, "2-digit") }))
           : isShort && note("bad", t("left.hurry")),
         late: note("bad", t("left.late")),
@@ -59,13 +59,19 @@ export class Notices {
     });
   }
 
-  /** The time left. It is empty unless a server has borne out the time, and names the clock unless T+1 have. */
+  /**
+   * The time left, once a server has borne out the time. It names the clock unless T+1 have. Only this
+   * stays in view on a long ballot, so it also has a chair's warning, in words that fit on its line.
+   */
   timer(): HTMLElement {
     return this.#follow(h("p", { role: "timer", class: "timer" }), () => {
       const { outlook, servers } = this.knowledge;
       const { isChecked, isAgreed } = servers.clock;
-      if (!isChecked || (outlook !== "open" && outlook !== "late")) return;
-      return [h("span", {}, inWords(this.#leftMs())), !isAgreed && ` ${t("left.byDevice")}`];
+      const early = this.#isClosingEarly() && h("strong", {}, t("left.early"));
+      if (!isChecked || (outlook !== "open" && outlook !== "late")) return early;
+      const seconds = Math.floor(this.#leftMs() / 1000);
+      const left = early ? [early, " ", seconds < 60 && quantity(seconds, "second", "short")] : inWords(this.#leftMs());
+      return [h("span", {}, left), !isAgreed && !early && ` ${t("left.byDevice")}`];
     });
   }
 
@@ -107,6 +113,11 @@ export class Notices {
     this.#live.set(element, draw);
     fill(element, draw());
     return element;
+  }
+
+  #isClosingEarly(): boolean {
+    const { cutoff } = this.knowledge.servers;
+    return cutoff.isBroughtForward && !cutoff.extendedToMs && this.#leftMs() > 0;
   }
 
   #leftMs(): number {
