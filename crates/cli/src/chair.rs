@@ -5,7 +5,7 @@ use std::{path::PathBuf, process::ExitCode};
 use anyhow::{Context, Result};
 use parmix_client::printable;
 use parmix_office::{
-    chair::{Called, Chair, Closed},
+    chair::{Called, Chair, Closed, Which},
     files,
     plan::Vote,
     time::duration,
@@ -24,7 +24,12 @@ pub enum Command {
     /// Put a vote to the members
     Call(CallArgs),
     /// Close the open vote as soon as the series allows
-    Close(Output),
+    Close {
+        /// The vote's number, so that no later vote is closed in its place [default: the latest]
+        number: Option<u32>,
+        #[command(flatten)]
+        output: Output,
+    },
     /// Wait for a vote's result, verify it, and write it to votes/NUMBER
     Result {
         /// The vote's number [default: the latest]
@@ -58,11 +63,12 @@ pub struct CallArgs {
 impl Command {
     pub fn run(self) -> Result<ExitCode> {
         let chair = Chair::open(&here())?;
+        let which = |number: Option<u32>| number.map_or(Which::Latest, Which::Number);
         match self {
             Self::Call(args) => call(&chair, &args),
-            Self::Close(output) => close(&chair, output),
+            Self::Close { number, output } => close(&chair, which(number), output),
             Self::Result { number, output } => {
-                let (number, folder) = chair.vote_folder(number)?;
+                let (number, folder) = chair.vote_folder(which(number))?;
                 eprintln!("Vote {number} is kept in {}.", folder.dir().display());
                 finish::run_in(&folder, &[], output)
             }
@@ -82,7 +88,7 @@ fn call(chair: &Chair, args: &CallArgs) -> Result<ExitCode> {
         )?,
     };
     let Called { number, round, title, ahead_ms, open_ms, close_ms } =
-        chair.call(&vote, duration(&args.length)?)?;
+        chair.call(&vote, duration(&args.length)?, None)?;
     let opens = if ahead_ms > 0 { format!("in {} s", ahead_ms / 1000) } else { "now".into() };
     let words = format!(
         "Vote {number}: {}\nRound {round}\nIt opens {opens}, and closes at {}.\n\
@@ -96,14 +102,18 @@ fn call(chair: &Chair, args: &CallArgs) -> Result<ExitCode> {
     )
 }
 
-fn close(chair: &Chair, output: Output) -> Result<ExitCode> {
-    let Closed { number, round, close_ms, is_sooner } = chair.close()?;
+fn close(chair: &Chair, which: Which, output: Output) -> Result<ExitCode> {
+    let Closed { number, round, close_ms, is_sooner } = chair.close(which)?;
     let words = match close_ms {
+        Some(ms) if ms <= unix_ms() => format!(
+            "had its close at {}. The servers have not sealed it yet, and extend it if they were out of reach",
+            utc(ms)
+        ),
         Some(ms) if is_sooner => {
             format!("closes in {} s, at {}", ms.saturating_sub(unix_ms()).div_ceil(1000), utc(ms))
         }
         Some(ms) => format!("has its close at {}, and can have none sooner", utc(ms)),
-        None => "is closed already, or is closing".into(),
+        None => "is closed already".into(),
     };
     let words = format!("Vote {number} {words}.\nNext: `parmix chair result`.");
     output.done(json!({"number": number, "round": round, "close_ms": close_ms}), words)

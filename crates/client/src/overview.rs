@@ -46,21 +46,24 @@ impl Views<'_> {
         status.tallies_differ = self.listed(|view| &view.tallies_differ, MAX_LISTED);
 
         // Signatures are not enough: liars can complete an extension, and keep it from every honest node.
-        let cutoff_of = |view: &Status| match &view.extension {
-            Some(extension) => extension.check(round).ok().map(|()| extension.cutoff_ms),
-            // A chair may have brought it forward.
-            None if round.manifest().series.is_some() => {
-                Some(view.cutoff_ms.min(round.manifest().times.cutoff_ms))
+        let cutoff_of = |view: &Status| {
+            let mut unextended_ms = round.manifest().times.cutoff_ms;
+            if round.manifest().series.is_some() {
+                // A chair may have brought it forward.
+                unextended_ms = unextended_ms.min(view.cutoff_ms);
             }
-            None => Some(round.manifest().times.cutoff_ms),
+            let Some(extension) = &view.extension else { return Some(unextended_ms) };
+            extension.check(round).ok().map(|()| extension.cutoff_ms.max(unextended_ms))
         };
         status.cutoff_ms = if stage >= Stage::Sealed {
             self.agreed(|view| cutoff_of(view).filter(|_| view.stage >= Stage::Sealed))?
         } else {
             self.reached(cutoff_of)?
         };
-        let holder = self.of_servers.iter().find(|view| cutoff_of(view) == Some(status.cutoff_ms));
-        status.extension = holder?.extension.clone();
+        let cutoff_ms = status.cutoff_ms;
+        let holders = self.of_servers.iter().filter(|view| cutoff_of(view) == Some(cutoff_ms));
+        let mut held = holders.filter_map(|view| view.extension.as_ref());
+        status.extension = held.find(|extension| extension.cutoff_ms == cutoff_ms).cloned();
 
         status.gave_up.clear();
         for view in any {

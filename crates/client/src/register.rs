@@ -14,7 +14,7 @@ use parmix_protocol::{
     register::{Register, RegisterId},
 };
 use reqwest::StatusCode;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{
     Client, Error, Failures, NodeError, Options,
@@ -22,6 +22,7 @@ use crate::{
     http::Endpoint,
     listed::{ListedRound, listed_in},
     receipt_limit::ReceiptLimit,
+    slots::unconfirmed,
 };
 
 pub(crate) const MAX_STATUS_BYTES: usize = 16 << 20;
@@ -161,6 +162,28 @@ impl RegisterClient {
             }
         }
         Err(failures.of("the latest opening"))
+    }
+
+    /// When the board opened this round, which must be the latest that it has opened.
+    pub async fn opened_ms(&self, round: RoundId) -> Result<u64, Error> {
+        let ask = async |node: &Endpoint| {
+            let answer = node.ask("/v1/opening").await?.accepted()?;
+            let opening: Opening = serde_json::from_slice(&answer).map_err(NodeError::lie)?;
+            let receipt = receipt_in(&opening.receipt.unwrap_or_default())?;
+            if opening.round != round {
+                return Err(unconfirmed());
+            }
+            receipt.opening(&self.register, round).map_err(NodeError::lie)?;
+            Ok(receipt.inclusion.header.time_ms)
+        };
+        // A node serves an opening a moment after its status shows it.
+        let give_up = Instant::now() + self.options.patience;
+        loop {
+            match first_good(&self.nodes, self.options.hedge, self.register.threshold(), &ask).await {
+                Err(_) if Instant::now() < give_up => sleep(self.options.retry / 16).await,
+                found => return found.map_err(|failures| failures.of("the round's opening")),
+            }
+        }
     }
 
     /// Waits, however long it takes, until some server shows an opening above the stage `after`.

@@ -9,7 +9,7 @@ use crate::{
     access::{Chair, Gate},
     download,
     jobs::JobStatus,
-    meeting::{Call, Sitting},
+    meeting::{Call, Close, Sitting},
     problem::{Answer, Problem, blocking},
 };
 
@@ -32,8 +32,8 @@ async fn call(chair: Chair, Path(vote): Path<String>, Json(call): Json<Call>) ->
 }
 
 #[utoipa::path(post, path = "/api/votes/{vote}/meeting/close", tag = "chair", responses((status = OK)))]
-async fn close(chair: Chair, Path(vote): Path<String>) -> Answer<()> {
-    blocking(move || Ok(chair.meeting(&vote)?.close()?)).await
+async fn close(chair: Chair, Path(vote): Path<String>, Json(close): Json<Close>) -> Answer<()> {
+    blocking(move || Ok(chair.meeting(&vote)?.close(&close)?)).await
 }
 
 /// Verifies a vote again, after that has failed.
@@ -48,5 +48,5 @@ async fn report(
     chair: Chair,
     Path((vote, number)): Path<(String, u32)>,
 ) -> Result<Response, Problem> {
-    download::send(&chair.meeting(&vote)?.report(number)).await
+    download::send(&chair.meeting(&vote)?.report(number).ok_or(Problem::missing("report"))?).await
 }

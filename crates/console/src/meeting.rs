@@ -3,12 +3,16 @@
 use std::{path::PathBuf, sync::Arc};
 
 use anyhow::Result;
-use parmix_crypto::Digest;
+use parmix_crypto::RoundId;
 use parmix_office::{
-    Folder,
-    chair::{self, Chair, State},
+    chair::{Chair, State, Which},
     organiser::chair_folder,
     plan,
+};
+use parmix_protocol::{
+    ballot::Kind,
+    outcome::{Decides, Method, Turnout},
+    register::SeriesFile,
 };
 use parmix_server::unix_ms;
 use serde::{Deserialize, Serialize};
@@ -19,13 +23,11 @@ use crate::{
     download::REPORT,
     jobs::{JobState, JobStatus},
     problem::Problem,
-    settings::Settings,
     workspace::Vote,
 };
 
 pub struct Meeting {
     vote: Arc<Vote>,
-    series: Digest,
     chair: Chair,
 }
 
@@ -40,9 +42,40 @@ pub struct Sitting {
     count: Option<JobStatus>,
     /// The numbers of the votes that have a report.
     reports: Vec<u32>,
-    /// The table `[series]` of `round.toml`, so that the form offers only what the bodies have approved.
-    #[schema(value_type = Option<Object>)]
-    rules: Option<toml::Value>,
+    /// Why the latest vote's verification cannot begin, such as a full disk.
+    trouble: Option<String>,
+    rules: Allowed,
+}
+
+/// What the bodies have approved, in the words of the table `[series]`.
+#[derive(Default, Serialize, ToSchema)]
+struct Allowed {
+    majorities: Vec<String>,
+    elections: Vec<&'static str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    quorum: Option<String>,
+}
+
+impl Allowed {
+    fn by(series: &SeriesFile) -> Self {
+        let mut allowed = Self::default();
+        for sort in &series.sorts {
+            let Some(rule) = &sort.rule else { continue };
+            allowed.quorum = rule.least_turnout.map(|turnout| match turnout {
+                Turnout::Share(share) => share.to_string(),
+                Turnout::Members(_) => turnout.to_string(),
+            });
+            match (rule.decides, sort.kind, rule.method) {
+                (Decides::Motion(majority), ..) => allowed.majorities.push(majority.to_string()),
+                (_, Kind::One, _) => allowed.elections.push("one"),
+                (_, Kind::UpTo { .. }, _) => allowed.elections.push("several"),
+                (_, Kind::Ranked { .. }, None) => allowed.elections.push("meek"),
+                (_, Kind::Ranked { .. }, Some(Method::Scottish)) => allowed.elections.push("scottish"),
+            }
+        }
+        allowed
+    }
 }
 
 /// A vote to put to the members.
@@ -52,64 +85,79 @@ pub struct Call {
     #[schema(value_type = Object)]
     vote: plan::Vote,
     seconds: u32,
+    /// The number that the chair expects it to get. A request that was held up then calls no further vote.
+    number: Option<u32>,
+}
+
+/// A vote to close.
+#[derive(Deserialize, ToSchema)]
+pub struct Close {
+    /// The one on the chair's screen. Without it, the latest is closed.
+    round: Option<RoundId>,
 }
 
 impl Meeting {
     pub fn open(vote: Arc<Vote>) -> Result<Self> {
         let folder = vote.folder().within(chair_folder::FOLDER);
-        Ok(Self { chair: Chair::open(&folder)?, series: folder.series()?.id(), vote })
+        Ok(Self { chair: Chair::open(&folder)?, vote })
     }
 
     /// Also sees that the latest vote is verified, even if it was called elsewhere, or the console has been stopped since.
     pub fn sitting(&self) -> Result<Sitting, Problem> {
-        let (latest, mut count) = (self.chair.state()?, None);
-        let number = latest.as_ref().map_or(0, |state| state.number);
-        if latest.is_some() {
-            let known = self.vote.jobs.status(&self.task(number))?;
-            let still_holds = |it: &JobStatus| {
-                it.state != JobState::Interrupted
-                    && !announcement::is_outdated(it, &self.folder_of(number))
+        let latest = self.chair.state()?;
+        // The vote is on the board whatever this disk does, so the chair must see it all the same.
+        let to_count = latest.as_ref().filter(|state| !state.is_withdrawn);
+        let (count, trouble) = match to_count.map(|state| self.counted(state.number)).transpose() {
+            Ok(count) => (count, None),
+            Err(problem) => (None, Some(problem.message)),
+        };
+        let numbers = 1..=latest.as_ref().map_or(0, |state| state.number);
+        let reports = numbers.filter(|&number| self.report(number).is_some()).collect();
+        let rules = Allowed::by(self.chair.series().file());
+        Ok(Sitting { now_ms: unix_ms(), latest, count, reports, trouble, rules })
+    }
+
+    pub fn call(&self, Call { vote, seconds, number }: &Call) -> Result<(), Problem> {
+        let called = self.chair.call(vote, u64::from(*seconds) * 1000, *number)?;
+        // The call has succeeded. If the count cannot begin, the sitting tries again, and says why.
+        let _ = self.count(called.number);
+        Ok(())
+    }
+
+    pub fn close(&self, Close { round }: &Close) -> Result<()> {
+        self.chair.close(round.map_or(Which::Latest, Which::Round)).map(drop)
+    }
+
+    /// A vote's verification, which is begun unless there is one that still holds.
+    fn counted(&self, number: u32) -> Result<JobStatus, Problem> {
+        let still_holds = |it: &JobStatus| {
+            let is_outdated = match self.chair.kept_folder(number) {
+                Some(folder) => announcement::is_outdated(it, &folder),
+                None => it.outcome.is_some(),
             };
-            count = Some(match known.filter(still_holds) {
-                Some(status) => status,
-                None => self.count(number)?,
-            });
-        }
-        let reports = (1..=number).filter(|&number| self.report(number).exists()).collect();
-        let rules = Settings::read(self.vote.folder().dir())?.values.remove("series");
-        Ok(Sitting { now_ms: unix_ms(), latest, count, reports, rules })
-    }
-
-    pub fn call(&self, Call { vote, seconds }: &Call) -> Result<(), Problem> {
-        let called = self.chair.call(vote, u64::from(*seconds) * 1000)?;
-        self.count(called.number).map(drop)
-    }
-
-    pub fn close(&self) -> Result<()> {
-        self.chair.close().map(drop)
+            it.state != JobState::Interrupted && !is_outdated
+        };
+        let known = self.vote.jobs.status(&self.task(number))?.filter(still_holds);
+        known.map_or_else(|| self.count(number), Ok)
     }
 
     pub fn count(&self, number: u32) -> Result<JobStatus, Problem> {
         let task = self.task(number);
         let started = self.vote.start(&task, move |folder, _| {
             let chair = Chair::open(&folder.within(chair_folder::FOLDER))?;
-            announcement::verify(&chair.vote_folder(Some(number))?.1)
+            announcement::verify(&chair.vote_folder(Which::Number(number))?.1)
         });
         // The chair's screen and the projector may both ask at once.
         let running = self.vote.jobs.status(&task)?.filter(|it| it.state == JobState::Running);
         running.map_or(started, Ok)
     }
 
-    pub fn report(&self, number: u32) -> PathBuf {
-        self.folder_of(number).path(REPORT)
-    }
-
-    fn folder_of(&self, number: u32) -> Folder {
-        self.vote.folder().within(format!("{}/{}/{number}", chair_folder::FOLDER, chair::VOTES))
+    pub fn report(&self, number: u32) -> Option<PathBuf> {
+        Some(self.chair.kept_folder(number)?.path(REPORT)).filter(|path| path.exists())
     }
 
     /// A corrected series numbers its votes from 1 again.
     fn task(&self, number: u32) -> String {
-        format!("count-{:.16}-{number}", self.series)
+        format!("count-{:.16}-{number}", self.chair.series().id())
     }
 }

@@ -1,7 +1,7 @@
 // The chair's screen, and the projector's view of the same vote.
 
 import { bar } from "../ui/counts.ts";
-import { type Child, fill, foreign, h } from "../ui/dom.ts";
+import { type Child, fill, foreign, h, note } from "../ui/dom.ts";
 import { number, share } from "../ui/language.ts";
 import { declared, verdict } from "./announcement.ts";
 import { get, linkTo, post, votePath } from "./api.ts";
@@ -23,6 +23,9 @@ import { type Screen, href, redraw, update, whileShown } from "./screen.ts";
 
 const POLL_MS = 500;
 const TICK_MS = 200;
+const STALLED =
+  "The servers have stopped. This vote is not over, and may be extended. Keep your page open.";
+const WITHDRAWN = "This vote was withdrawn, since the meeting was ended before it opened.";
 const LENGTHS: [string, string][] = [
   ["30", "30 seconds"],
   ["60", "1 minute"],
@@ -34,19 +37,23 @@ const LENGTHS: [string, string][] = [
 export function chair(name: string, menu: Child): Screen {
   const path = `${votePath(name)}/meeting`;
   const [controls, calling, past] = [h("div"), h("div"), h("div")];
-  let shown = "";
+  let [shown, offered, next] = ["", "", 1];
   const follow = (sitting: Sitting) => {
     const { latest, count, reports, rules } = sitting;
-    if (!calling.hasChildNodes()) fill(calling, callCard(path, rules ?? {}));
-    const [canClose, hasFailed] = [takesBallots(sitting), count?.state === "failed"];
+    next = (latest?.number ?? 0) + 1;
+    // Another series may allow other things.
+    if (offered !== JSON.stringify(rules)) fill(calling, callCard(path, rules, () => next));
+    offered = JSON.stringify(rules);
+    const [canClose, hasFailed] = [latest?.stage === "intake", count?.state === "failed"];
     // Drawing the buttons again with every ballot would take the focus from them.
-    const state = JSON.stringify([latest?.number, canClose, hasFailed, reports]);
+    const state = JSON.stringify([latest?.round, isUnderWay(sitting), canClose, hasFailed, reports]);
     if (state === shown) return;
-    [shown, calling.hidden] = [state, canClose];
+    [shown, calling.hidden] = [state, isUnderWay(sitting)];
+    const close = () => post<void>(`${path}/close`, { round: latest?.round });
     const verify = (n?: number) => () => post<unknown>(`${path}/reports/${n}`).then(redraw);
     fill(
       controls,
-      canClose && actions(action("primary", "Close the vote", () => post(`${path}/close`))),
+      canClose && actions(action("primary", "Close the vote", close)),
       hasFailed && actions(action("plain", "Verify it again", verify(latest?.number))),
     );
     const report = (n: number) =>
@@ -78,17 +85,18 @@ export async function projector(name: string): Promise<Screen> {
   return { title, body: latestVote(`${votePath(name)}/meeting`), isBare: true };
 }
 
-const takesBallots = ({ latest }: Sitting) =>
-  !!latest && ["key-generation", "ready", "intake"].includes(latest.stage);
+/** By the board, and not by a clock: after an outage a vote stays open past its close. */
+const isUnderWay = ({ latest }: Sitting) =>
+  !!latest && !latest.is_withdrawn && ["key-generation", "ready", "intake"].includes(latest.stage);
 
-function callCard(path: string, series: Allowed): HTMLElement {
+function callCard(path: string, series: Allowed, next: () => number): HTMLElement {
   const [{ fields, read }, length] = [
     editor(NEW_MOTION, undefined, series),
     select(LENGTHS, "300"),
   ];
   const call = async () => {
     const vote = { title: read().title, question: [read()] };
-    await post(`${path}/call`, { vote, seconds: Number(length.value) });
+    await post(`${path}/call`, { vote, seconds: Number(length.value), number: next() });
     redraw();
   };
   return card(
@@ -103,8 +111,7 @@ function latestVote(path: string, follow?: (sitting: Sitting) => void): HTMLElem
   let [sitting, aheadMs] = [undefined as Sitting | undefined, 0];
   function tick() {
     if (!sitting) return;
-    const time = timeOf(sitting, Date.now() + aheadMs);
-    update(place, draw(sitting, time));
+    update(place, draw(sitting, timeOf(sitting, Date.now() + aheadMs)));
   }
   whileShown(place, TICK_MS, tick);
   whileShown(place, POLL_MS, async () => {
@@ -116,29 +123,42 @@ function latestVote(path: string, follow?: (sitting: Sitting) => void): HTMLElem
   return place;
 }
 
-/** The countdown under its label, until the close. */
+/** The countdown under its label, until the opening or the close is due. */
 function timeOf(sitting: Sitting, nowMs: number): Record<string, string> | undefined {
-  const { open_ms = 0, close_ms = 0 } = sitting.latest ?? {};
-  if (!takesBallots(sitting) || nowMs >= close_ms) return;
-  const [label, endMs] = nowMs < open_ms ? ["Opens in", open_ms] : ["Closes in", close_ms];
+  const { open_ms = 0, close_ms = 0, stage } = sitting.latest ?? {};
+  const [label, endMs] = stage === "intake" ? ["Closes in", close_ms] : ["Opens in", open_ms];
+  if (!isUnderWay(sitting) || nowMs >= endMs) return;
   const seconds = Math.ceil((endMs - nowMs) / 1000);
   return { [label]: `${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, "0")}` };
 }
 
-function draw({ latest, count }: Sitting, time?: Record<string, string>): Child {
+/** What the hall waits for, apart from a countdown. */
+function awaited(sitting: Sitting, hasCountdown: boolean): Child {
+  const working = (text: string) => h("p", { class: "working" }, text);
+  if (!isUnderWay(sitting)) return working("Closed. Counting, and checking every proof");
+  const { stage, is_stalled } = sitting.latest!;
+  if (is_stalled) return note("warn", STALLED);
+  const step = stage === "intake" ? "take the last ballots" : "open the vote";
+  return !hasCountdown && working(`Waiting for the servers to ${step}`);
+}
+
+function draw(sitting: Sitting, time?: Record<string, string>): Child {
+  const { latest, count } = sitting;
   if (!latest) return h("h2", {}, "No vote has been called yet");
   const { voted, electorate } = latest;
   const heading = h("h2", {}, `Vote ${latest.number}: `, foreign(latest.title));
+  if (latest.is_withdrawn) return [heading, note("warn", WITHDRAWN)];
   const turnout = hint(`${number(voted)} of ${number(electorate)} members have voted.`);
   const result = count?.outcome as Announcement | null | undefined;
   const once = (it: Declared) => declared(it.title === latest.title ? { ...it, title: "" } : it);
   if (result) return [heading, verdict(result), result.questions.map(once), turnout];
-  const counting = h("p", { class: "working" }, "Closed. Counting, and checking every proof");
+  const failure = count?.error ?? sitting.trouble;
   return [
     heading,
     figures({ ...time, Ballots: number(voted) }),
     bar(share(voted, electorate)),
     turnout,
-    count?.state === "failed" ? trouble(count.error) : !time && counting,
+    (!failure || isUnderWay(sitting)) && awaited(sitting, !!time),
+    failure ? trouble(`This machine cannot verify the vote: ${failure}`) : undefined,
   ];
 }

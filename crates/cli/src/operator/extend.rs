@@ -40,7 +40,7 @@ enum Outlook {
     Uncertain,
     Certain,
     TooLate,
-    /// A majority has agreed to a later time than this.
+    /// The cutoff in force is later than this, by a majority's consent or by a chair's call.
     Overtaken,
 }
 
@@ -102,10 +102,17 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         }
         Outlook::Overtaken => {
             let later = later_ms.map_or("`parmix status` shows it".into(), exact);
-            let words = format!(
-                "{until} is NOT the cutoff: a majority has agreed to a later one ({later}).\n\
-                 Run this with that time, to learn whether it is certain."
-            );
+            let words = if later_ms.unwrap_or(consent.cutoff_ms) <= times.cutoff_ms {
+                format!(
+                    "{until} is NOT the cutoff: this vote has a later one ({later}). To give members more time, \
+                     name a time after that.\nIf a majority agrees to yours, the chair can set no earlier cutoff."
+                )
+            } else {
+                format!(
+                    "{until} is NOT the cutoff: a majority has agreed to a later one ({later}).\n\
+                     Run this with that time, to learn whether it is certain."
+                )
+            };
             (words, Exit::Unavailable.into())
         }
         Outlook::Incomplete => {

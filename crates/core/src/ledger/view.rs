@@ -68,7 +68,9 @@ impl LedgerView {
         if progress.closed() {
             return progress.extensions().last().cloned();
         }
-        self.0.intake.lock().closing.extensions().complete().cloned()
+        // In a meeting, one to an earlier time takes effect only if the chair brings the cutoff before it.
+        let held = self.0.intake.lock().closing.extensions().complete().cloned();
+        held.filter(|extension| extension.cutoff_ms > progress.times().cutoff_ms)
     }
 
     /// The cutoff in force at this node.

@@ -3,32 +3,37 @@
 //! The chair's folder holds the chair's key, `series.json` and `register.json`. Which vote is under way is read from the
 //! board, so a copy of the folder on a spare machine can take over at any moment.
 
+mod closing;
+mod folders;
+
 use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use parmix_client::{Error, Outcome, printable};
+use parmix_api::register::RegisterStatus;
+use parmix_client::{Error, Failures, printable};
 use parmix_crypto::{RoundId, sign::SigningKey};
 use parmix_protocol::{
-    Reason, Round, Stage,
-    register::{Act, Call, Register, Series, Standing},
+    Round, Stage,
+    register::{Call, Register, Series, Standing},
 };
-use parmix_server::{durable::create_dir_durably, unix_ms};
+use parmix_server::unix_ms;
 use serde::Serialize;
 
+pub use self::closing::Closed;
+use self::folders::VoteFolders;
 use crate::{
     Folder, Refusal,
     blocking::block_on,
     board::{Board, Said},
-    files::{self, MANIFEST, SERIES},
+    files::{self, RESULT, SERIES},
     organiser::chair_folder::KEY,
     output::utc,
     plan::Vote,
 };
 
-pub const VOTES: &str = "votes";
 /// The least window runs from the real opening, which waits for the round's key.
 const OPENING_SLACK_MS: u64 = 5000;
 /// The notice runs from the block that holds the close.
@@ -49,16 +54,6 @@ pub struct Called {
     pub close_ms: u64,
 }
 
-#[derive(Serialize)]
-pub struct Closed {
-    pub number: u32,
-    pub round: RoundId,
-    /// `None` if it had been closed before.
-    pub close_ms: Option<u64>,
-    /// Whether this has brought the close forward.
-    pub is_sooner: bool,
-}
-
 /// How the latest vote stands, as T + 1 servers say.
 #[derive(Serialize, utoipa::ToSchema)]
 pub struct State {
@@ -66,11 +61,61 @@ pub struct State {
     pub round: RoundId,
     pub title: String,
     pub stage: Stage,
+    /// Whether its series ended before it opened. It then never will.
+    pub is_withdrawn: bool,
+    /// Whether the board has stopped. The close may move once it goes on.
+    pub is_stalled: bool,
     pub open_ms: u64,
     /// The close in force, which the chair or an extension may have moved.
     pub close_ms: u64,
     pub voted: u32,
     pub electorate: u32,
+}
+
+/// One of the series' votes.
+#[derive(Clone, Copy)]
+pub enum Which {
+    Latest,
+    Number(u32),
+    Round(RoundId),
+}
+
+/// A vote of the series, as the board has it.
+struct Listed {
+    number: u32,
+    round: Arc<Round>,
+    standing: Standing,
+}
+
+impl Listed {
+    fn title(&self) -> String {
+        printable(&self.round.manifest().title)
+    }
+
+    fn refuse_if_withdrawn(&self) -> Result<()> {
+        ensure!(
+            self.standing != Standing::Withdrawn,
+            "vote {}, {:?}, was withdrawn, since its series ended before it opened. It has no ballots and no result",
+            self.number,
+            self.title()
+        );
+        Ok(())
+    }
+}
+
+/// The rounds that may be a chair's, oldest first. A call makes an approved round.
+fn callable_in(status: &RegisterStatus) -> Vec<(RoundId, Standing)> {
+    let mut rounds = Vec::new();
+    for item in &status.rounds {
+        let may_be_called = match item.standing {
+            Standing::Proposed | Standing::Void => false,
+            // A proposal can be withdrawn before any node has its manifest.
+            Standing::Withdrawn => item.title.is_some(),
+            _ => true,
+        };
+        rounds.extend(may_be_called.then_some((RoundId(item.id), item.standing)));
+    }
+    rounds
 }
 
 pub struct Chair {
@@ -91,48 +136,94 @@ impl Chair {
         Ok(Self { folder: folder.clone(), board: Board::of(&register)?, register, series, key })
     }
 
-    /// Puts a vote to the members.
-    pub fn call(&self, vote: &Vote, length_ms: u64) -> Result<Called> {
-        block_on(self.post_call(vote, length_ms))
+    /// What the bodies have approved.
+    pub fn series(&self) -> &Series {
+        &self.series
     }
 
-    /// Closes the open vote as soon as the series allows.
-    pub fn close(&self) -> Result<Closed> {
-        block_on(self.post_close())
+    /// Puts a vote to the members. Given a `number`, it refuses unless the vote would get that one.
+    pub fn call(&self, vote: &Vote, length_ms: u64, number: Option<u32>) -> Result<Called> {
+        block_on(self.post_call(vote, length_ms, number))
+    }
+
+    /// Closes a vote as soon as the series allows.
+    pub fn close(&self, which: Which) -> Result<Closed> {
+        block_on(self.post_close(which))
     }
 
     /// `None` before the first call.
     pub fn state(&self) -> Result<Option<State>> {
         block_on(async {
-            let (number, round) = match self.vote(None).await {
+            let Listed { number, round, standing } = match self.vote(Which::Latest).await {
                 Err(error) if Refusal::of(&error) == Some(&Refusal::NoSuchVote) => return Ok(None),
                 found => found?,
             };
-            let (status, times) =
-                (self.board.0.round(round.id()).await?.overview().await?, round.manifest().times);
-            Ok(Some(State {
+            let times = round.manifest().times;
+            let as_called = State {
                 number,
                 round: round.id(),
                 title: round.manifest().title.to_string(),
-                stage: status.stage,
+                stage: Stage::KeyGeneration,
+                is_withdrawn: standing == Standing::Withdrawn,
+                is_stalled: false,
                 open_ms: times.open_ms,
+                close_ms: times.close_ms,
+                voted: 0,
+                electorate: 0,
+            };
+            if as_called.is_withdrawn {
+                return Ok(Some(as_called));
+            }
+            let status = self.board.0.round(round.id()).await?.overview().await?;
+            Ok(Some(State {
+                stage: status.stage,
+                is_stalled: status.stalled.is_some(),
                 close_ms: status.cutoff_ms.saturating_sub(times.closing_ms()),
                 voted: status.inputs,
                 electorate: status.electorate,
+                ..as_called
             }))
         })
     }
 
-    /// The folder in which to [finish](crate::organiser::finish) the vote with this number, or else the latest.
-    pub fn vote_folder(&self, wanted: Option<u32>) -> Result<(u32, Folder)> {
-        let (number, round) = block_on(self.await_vote(wanted))?;
-        let folder = self.folder.within(VOTES).within(number.to_string());
-        create_dir_durably(folder.dir()).with_context(|| files::cannot_write(folder.dir()))?;
-        files::replace(&folder.path(MANIFEST), &round.manifest().to_bytes())?;
-        Ok((number, folder))
+    /// A vote's number, and the folder in which to [finish](crate::organiser::finish) it.
+    pub fn vote_folder(&self, which: Which) -> Result<(u32, Folder)> {
+        let mut has_said = false;
+        // The wait for a result must outlast an outage.
+        loop {
+            let vote = match block_on(self.vote(which)) {
+                Err(error) if matches!(error.downcast_ref(), Some(Error::Unavailable { .. })) => {
+                    // After a change of bodies, this board may never answer again.
+                    if let Which::Number(number) = which
+                        && let Some(kept) = self.kept_folder(number)
+                        && kept.has(RESULT)?
+                    {
+                        return Ok((number, kept));
+                    }
+                    if !std::mem::replace(&mut has_said, true) {
+                        self.folder.say("Too few nodes answer. This waits for them.");
+                    }
+                    std::thread::sleep(ASK_AGAIN_AFTER);
+                    continue;
+                }
+                found => found?,
+            };
+            vote.refuse_if_withdrawn()?;
+            let folder = self.folders().make(vote.number, &vote.round.manifest().to_bytes())?;
+            return Ok((vote.number, folder));
+        }
     }
 
-    async fn post_call(&self, vote: &Vote, length_ms: u64) -> Result<Called> {
+    /// The folder of this series' vote, if it has one. It asks no node.
+    pub fn kept_folder(&self, number: u32) -> Option<Folder> {
+        self.folders().kept(number)
+    }
+
+    fn folders(&self) -> VoteFolders<'_> {
+        VoteFolders { chair: &self.folder, series: self.series.id() }
+    }
+
+    async fn post_call(&self, vote: &Vote, length_ms: u64, meant: Option<u32>) -> Result<Called> {
         let rules = self.series.file();
         let wording = vote.wording(rules)?;
         ensure!(
@@ -141,6 +232,10 @@ impl Chair {
             rules.least_window_ms / 1000
         );
         let number = self.next_number().await?;
+        ensure!(
+            meant.is_none_or(|meant| meant == number),
+            "nothing was called, since the meeting has gone on meanwhile. Look at its latest vote first"
+        );
         let ahead_ms = if rules.announce_ms > 0 { rules.announce_ms + CLOSING_SLACK_MS } else { 0 };
         let open_ms = unix_ms() + ahead_ms;
         let Some(&[_, end_ms]) =
@@ -191,11 +286,12 @@ impl Chair {
     /// Fails unless the board would take a call now. So a call that is repeated after a lost answer makes no second vote.
     async fn next_number(&self) -> Result<u32> {
         let id = self.series.id();
+        // One answer has both the number and the standing of the vote before it. The board refuses an old number.
         let said = self.board.ask(|status| {
             let series = status.item(id).map(|series| (series.standing, series.next_call));
-            (series, status.stage % 2 == 1)
+            (series, callable_in(status), status.stage % 2 == 1)
         });
-        let (series, is_one_open) = said.await.agreed().context(
+        let (series, rounds, is_one_open) = said.await.agreed().context(
             "too few servers run this series; see that the bodies have approved it and that their nodes are up",
         )?;
         let number = match series {
@@ -206,10 +302,10 @@ impl Chair {
             _ => bail!("this series has ended, or was withdrawn"),
         };
         if number > 1 {
-            let (last, round) = self.vote(None).await?;
+            let last = self.find(&rounds, Which::Number(number - 1)).await?;
             ensure!(
-                !matches!(self.standing(&round).await, Some(Standing::Approved | Standing::Open)),
-                Refusal::VoteUnderWay { number: last, title: printable(&round.manifest().title) }
+                !matches!(last.standing, Standing::Approved | Standing::Open),
+                Refusal::VoteUnderWay { number: last.number, title: last.title() }
             );
         }
         ensure!(
@@ -248,57 +344,21 @@ impl Chair {
         }
     }
 
-    async fn post_close(&self) -> Result<Closed> {
-        let ((number, round), rules) = (self.vote(None).await?, self.series.file());
-        let closed =
-            |close_ms, is_sooner| Ok(Closed { number, round: round.id(), close_ms, is_sooner });
-        let times = round.manifest().times;
-        let close_ms = (unix_ms() + rules.notice_ms + CLOSING_SLACK_MS)
-            .max(times.open_ms + rules.least_window_ms + OPENING_SLACK_MS);
-        if close_ms >= times.close_ms {
-            return closed(Some(times.close_ms), false);
-        }
-        let act = Act::Close { round: round.id(), close_ms }.sign(self.register.id(), &self.key);
-        match self.board.0.post(&act).await {
-            Outcome::Receipt(_) => closed(Some(close_ms), true),
-            Outcome::Refused(Reason::AlreadyDone | Reason::Closed) => closed(None, false),
-            Outcome::Refused(reason) => bail!(
-                "the board refuses to close vote {number}: {reason}. Check this machine's clock, and try again"
-            ),
-            Outcome::Unknown(failures) => {
-                Err(failures.of("an answer to the close")).context(UNCERTAIN)
+    async fn vote(&self, which: Which) -> Result<Listed> {
+        let unheard = || Failures::default().of("a list of rounds that enough others confirm");
+        self.find(&self.board.ask(callable_in).await.agreed().ok_or_else(unheard)?, which).await
+    }
+
+    async fn find(&self, rounds: &[(RoundId, Standing)], which: Which) -> Result<Listed> {
+        for &(id, standing) in rounds.iter().rev() {
+            if matches!(which, Which::Round(wanted) if wanted != id) {
+                continue;
             }
-        }
-    }
-
-    async fn standing(&self, round: &Round) -> Option<Standing> {
-        self.board.ask(|status| Some(status.item(round.id().0)?.standing)).await.agreed()?
-    }
-
-    /// Finds a vote however long the nodes are away, since the wait for its result must outlast an outage.
-    async fn await_vote(&self, wanted: Option<u32>) -> Result<(u32, Arc<Round>)> {
-        let mut has_said = false;
-        loop {
-            match self.vote(wanted).await {
-                Err(error) if matches!(error.downcast_ref(), Some(Error::Unavailable { .. })) => {
-                    if !std::mem::replace(&mut has_said, true) {
-                        self.folder.say("Too few nodes answer. This waits for them.");
-                    }
-                    tokio::time::sleep(ASK_AGAIN_AFTER).await;
-                }
-                found => return found,
-            }
-        }
-    }
-
-    /// The series' vote with this number, or else its latest.
-    async fn vote(&self, wanted: Option<u32>) -> Result<(u32, Arc<Round>)> {
-        for listed in self.board.0.rounds().await?.iter().rev() {
-            let round = self.board.0.round(listed.id).await?.round().clone();
+            let round = self.board.0.round(id).await?.round().clone();
             if let Some(own) = round.manifest().series.filter(|of| of.id == self.series.id())
-                && wanted.is_none_or(|wanted| wanted == own.number)
+                && !matches!(which, Which::Number(wanted) if wanted != own.number)
             {
-                return Ok((own.number, round));
+                return Ok(Listed { number: own.number, round, standing });
             }
         }
         bail!(Refusal::NoSuchVote)

@@ -1,0 +1,13 @@
+# Bug 633: `chair result` gave the previous vote, and failed in a second series
+
+2027-01-09. In force.
+
+A tester of a round's life found both, and they have two causes.
+
+**A withdrawn vote.** The bodies ended a series while vote 2 was announced, and `chair result` printed vote 1. The chair used a list of rounds that leaves out withdrawn ones.
+It now reads each round's standing from the board. The commands and the projector say that the vote was withdrawn.
+
+**A second series.** Each series counts from 1, and `votes/1` was named by the number alone. Now the first result of a series moves every other series' folders to `votes-ID`.
+We kept `votes/N` for the present series, since the guide promises that path. Release 0.4.0 left the new manifest beside the old record, so a folder's owner is read from its record first, and the move mends the manifest.
+
+**The tests.** `mended/bug_633_*`, and `a_second_series_moves_the_first_ones_votes_aside_whole`. The fix costs nothing.

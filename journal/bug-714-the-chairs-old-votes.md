@@ -1,0 +1,11 @@
+# Bug 714: after a change of bodies the chair could not show an earlier vote
+
+2027-01-09. In force.
+
+A tester of the operator's tools ran `chair result 1` once the old board had lost its quorum. It waited for ever, though `votes/1` held the record.
+
+**The cause.** It always asked that board which round has the number.
+
+**The fix.** If the board does not answer, a vote that is named by its number and has a result in its folder is verified from there. The desk's half of this bug has another cause.
+
+**The test.** `mended/bug_714_chair_*`. The fix costs nothing.
