@@ -108,6 +108,9 @@ pub fn blt_of_rankings(
     blt_chunks(question, rankings, withdrawn, seats).collect()
 }
 
+const WITHOUT_RESERVED: &str =
+    " (this file leaves out the reserved seats, so its winners may not be the true ones)";
+
 fn blt_chunks(
     question: &Question,
     rankings: &Rankings,
@@ -121,7 +124,10 @@ fn blt_chunks(
         head += &(Vec::from_iter(negated).join(" ") + "\n");
     }
     let mut tail = String::from("0\n");
-    for name in question.options.iter().map(|option| &option.title).chain([&question.title]) {
+    // The format has no place for reserved seats, and counting programs print the title above their winners.
+    let has_reserved = question.rule.iter().any(|rule| !rule.reserved.is_empty());
+    let title = format!("{}{}", &*question.title, if has_reserved { WITHOUT_RESERVED } else { "" });
+    for name in question.options.iter().map(|option| &*option.title).chain([&*title]) {
         // The format has no escapes.
         tail += &format!("\"{}\"\n", name.replace('"', "'").replace(char::is_control, " "));
     }
@@ -177,7 +183,10 @@ pub fn is_formula(text: &str) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use parmix_protocol::ballot::{Ballot, Comments, Kind};
+    use parmix_protocol::{
+        ballot::{Ballot, Comments, Kind},
+        outcome::{Reserved, Rule},
+    };
 
     use super::*;
 
@@ -236,5 +245,14 @@ mod tests {
         let expected = "2 1\n1 1 0\n2 2 1 0\n0\n\"Ann 'A'\"\n\"=Bo\"\n\"Chair, 2030\"\n";
         assert_eq!(blt(&form, &tally, 1, None).as_deref(), Some(expected));
         assert_eq!((blt(&form, &tally, 0, None), blt(&form, &tally, 2, None)), (None, None));
+    }
+
+    #[test]
+    fn a_blt_file_says_that_it_leaves_out_reserved_seats() {
+        let (mut form, tally) = example();
+        let reserved = vec![Reserved { category: "Young".into(), seats: 1, options: vec![0] }];
+        form.questions[1].rule = Some(Rule { reserved, ..Rule::seats(1) });
+        let file = blt(&form, &tally, 1, None).unwrap();
+        assert!(file.lines().last().unwrap().contains("leaves out the reserved seats"));
     }
 }

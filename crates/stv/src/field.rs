@@ -134,7 +134,10 @@ impl Field {
 
     fn exclude(&mut self, option: usize, tied_with: Vec<usize>) -> Stage {
         self.set(option, Status::Excluded);
-        Stage::Excluded { option, votes: self.votes_of(option), tied_with }
+        let votes = self.votes_of(option);
+        let is_below = |(other, theirs)| theirs < votes && !tied_with.contains(&other);
+        let is_last = !self.all(Status::Hopeful).any(is_below);
+        Stage::Excluded { option, votes, tied_with, is_last }
     }
 
     /// Excludes each hopeful for which all the seats that are left are reserved for others.

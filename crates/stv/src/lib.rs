@@ -123,14 +123,17 @@ impl Count {
     /// What the lot did, if it was needed.
     pub fn lot_in_words(&self, question: &Question) -> Option<String> {
         if self.won_by_lot.is_empty() {
-            let of = if self.stages().any(Stage::used_the_lot) {
-                "last place"
-            } else {
-                "the largest surplus"
+            let is_above_last =
+                |stage: &Stage| matches!(stage, Stage::Excluded { is_last: false, .. });
+            let lots = Vec::from_iter(self.stages().filter(|stage| stage.used_the_lot()));
+            let tie = match lots.as_slice() {
+                [] => "a tie for the largest surplus",
+                lots if lots.iter().copied().any(is_above_last) => "a tie",
+                _ => "a tie for last place",
             };
             return self
                 .tied
-                .then(|| format!("At one stage of the count, a tie for {of} was broken by lot."));
+                .then(|| format!("At one stage of the count, {tie} was broken by lot."));
         }
         Some(Vec::from_iter(self.won_by_lot.iter().map(|tie| tie.in_words(question))).join(" "))
     }

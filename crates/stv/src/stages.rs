@@ -16,8 +16,8 @@ const MAX_NAMED: usize = 10;
 pub enum Stage {
     /// It reached the quota.
     Elected { option: usize, votes: u64, quota: u64 },
-    /// `tied_with` is empty unless the lot chose it.
-    Excluded { option: usize, votes: u64, tied_with: Vec<usize> },
+    /// `tied_with` is empty unless the lot chose it. It `is_last` unless reserved seats keep one with fewer votes.
+    Excluded { option: usize, votes: u64, tied_with: Vec<usize>, is_last: bool },
     /// The seats that were left were reserved for others.
     PassedOver { option: usize, votes: u64 },
     /// No more options were left than seats.
@@ -47,6 +47,10 @@ pub enum Fate {
     Excluded,
     /// It was tied for the fewest, and the lot chose it.
     ExcludedByLot,
+    /// It had the fewest votes of those that no reserved seat needed.
+    ExcludedUnreserved,
+    /// It lost a tie by lot, while reserved seats kept an option with fewer votes.
+    LostByLot,
     /// The seats that were left were reserved for others.
     PassedOver,
 }
@@ -63,9 +67,12 @@ pub struct WonByLot {
 impl WonByLot {
     /// Every tie among `stages` whose survivors all have seats. Exclusions by lot that follow each other are one tie.
     pub(crate) fn all(stages: &[&Stage], winners: &[u16]) -> Vec<Self> {
-        let (mut ties, mut tied) = (Vec::new(), BTreeSet::new());
+        let (mut ties, mut tied) = (Vec::<Self>::new(), BTreeSet::new());
+        // The votes in the tie that the stage before has settled.
+        let mut settled = None;
         for stage in stages {
-            let Stage::Excluded { option, tied_with, .. } = stage else {
+            let settled_before = settled.take();
+            let Stage::Excluded { option, votes, tied_with, .. } = stage else {
                 tied.clear();
                 continue;
             };
@@ -75,10 +82,21 @@ impl WonByLot {
                 tied = own;
             }
             if !spared.is_empty() && spared.iter().all(|it| winners.contains(it)) {
+                let mut spared = BTreeSet::from_iter(spared);
+                // Several who reach the quota for one seat each lose to its winner, in one lot.
+                let is_same_lot = |last: &mut Self| {
+                    settled_before == Some(votes)
+                        && last.winners.iter().any(|it| spared.contains(it))
+                };
+                if let Some(last) = ties.pop_if(is_same_lot) {
+                    tied.extend(last.tied);
+                    spared.extend(last.winners);
+                }
                 ties.push(Self {
                     tied: Vec::from_iter(std::mem::take(&mut tied)),
-                    winners: spared,
+                    winners: Vec::from_iter(spared),
                 });
+                settled = Some(votes);
             }
         }
         ties
@@ -86,9 +104,8 @@ impl WonByLot {
 
     /// "Ann and Bo tied, and Ann won by lot."
     pub fn in_words(&self, question: &Question) -> String {
-        let [tied, winners] = [&self.tied, &self.winners].map(|options| {
-            Vec::from_iter(options.iter().map(|&it| title(question, it.into()))).join(" and ")
-        });
+        let [tied, winners] = [&self.tied, &self.winners]
+            .map(|options| listed(question, options.iter().map(|&it| it.into())));
         format!("{tied} tied, and {winners} won by lot.")
     }
 }
@@ -181,15 +198,15 @@ impl Stage {
         | &Self::Remaining { option, votes }) = self;
         let fate = match self {
             Self::Elected { .. } | Self::Remaining { .. } => Fate::Elected,
-            Self::Excluded { .. } if self.used_the_lot() => Fate::ExcludedByLot,
-            Self::Excluded { .. } => Fate::Excluded,
+            Self::Excluded { is_last, .. } => match (is_last, self.used_the_lot()) {
+                (true, false) => Fate::Excluded,
+                (true, true) => Fate::ExcludedByLot,
+                (false, false) => Fate::ExcludedUnreserved,
+                (false, true) => Fate::LostByLot,
+            },
             Self::PassedOver { .. } => Fate::PassedOver,
         };
-        Step {
-            option: option as u16,
-            votes: (votes as f64 / (ONE / 100) as f64).round() / 100.0,
-            fate,
-        }
+        Step { option: option as u16, votes: hundredths(votes) as f64 / 100.0, fate }
     }
 
     pub(crate) fn used_the_lot(&self) -> bool {
@@ -225,12 +242,14 @@ impl Stage {
                 rounded(*quota),
                 then(" What is not needed of those passes to the next preferences.")
             ),
-            Self::Excluded { option, votes, tied_with } => {
-                let mut why = "the fewest".to_owned();
-                if !tied_with.is_empty() {
-                    let others = named(question, tied_with);
-                    why = format!("by lot, being tied for last place with {others}");
-                }
+            Self::Excluded { option, votes, tied_with, is_last } => {
+                let others = named(question, tied_with);
+                let why = match (is_last, self.used_the_lot()) {
+                    (true, false) => "the fewest".to_owned(),
+                    (true, true) => format!("by lot, being tied for last place with {others}"),
+                    (false, false) => "the fewest of those whom no reserved seat needs".to_owned(),
+                    (false, true) => format!("by lot, being tied with {others}"),
+                };
                 let (title, votes) = (title(question, *option), as_votes(*votes));
                 format!(
                     "{title} is excluded with {votes}, {why}. Those pass to the next preferences."
@@ -258,7 +277,16 @@ fn named(question: &Question, options: &[usize]) -> String {
     if options.len() > MAX_NAMED {
         return format!("{} others", options.len());
     }
-    Vec::from_iter(options.iter().map(|&option| title(question, option))).join(" and ")
+    listed(question, options.iter().copied())
+}
+
+/// "Ann, Bo and Cy".
+fn listed(question: &Question, options: impl Iterator<Item = usize>) -> String {
+    let titles = Vec::from_iter(options.map(|option| title(question, option)));
+    match titles.split_last() {
+        Some((last, others @ [_, ..])) => format!("{} and {last}", others.join(", ")),
+        _ => titles.concat(),
+    }
 }
 
 fn as_votes(votes: u64) -> String {
@@ -268,7 +296,13 @@ fn as_votes(votes: u64) -> String {
 
 /// To two decimal places, with none for a whole number.
 fn rounded(votes: u64) -> String {
-    format!("{:.2}", votes as f64 / ONE as f64).trim_end_matches(".00").to_owned()
+    let hundredths = hundredths(votes);
+    format!("{}.{:02}", hundredths / 100, hundredths % 100).trim_end_matches(".00").to_owned()
+}
+
+/// A half is rounded up.
+fn hundredths(votes: u64) -> u64 {
+    (votes + ONE / 200) / (ONE / 100)
 }
 
 fn exact(votes: u64) -> String {

@@ -141,7 +141,7 @@ fn a_seat_that_the_lot_gave_is_told_as_such_and_no_other_is() {
     let expected = r#"[{"option":1,"votes":5.0,"fate":"excludedByLot"},{"option":0,"votes":5.0,"fate":"elected"}]"#;
     assert_eq!(steps, expected);
     let three = told(3, &[(5, &[0]), (5, &[1]), (5, &[2])], &[2, 0, 1]).0;
-    assert_eq!(three, "Ann and Bo and Cy tied, and Bo won by lot.");
+    assert_eq!(three, "Ann, Bo and Cy tied, and Bo won by lot.");
     let losers = told(3, &[(5, &[0]), (3, &[1]), (3, &[2])], &[2, 0, 1]).0;
     assert!(losers.contains("a tie for last place"), "{losers}");
 }

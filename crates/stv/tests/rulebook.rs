@@ -12,7 +12,7 @@ use parmix_protocol::{
     outcome::{Method, Reserved, Rule},
     tally::{QuestionTally, Rankings},
 };
-use parmix_stv::{Count, Fate};
+use parmix_stv::{Count, Fate, WonByLot};
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use serde_json::json;
@@ -174,6 +174,35 @@ fn the_votes_of_one_who_is_passed_over_help_to_fill_the_reserved_seat() {
         election.piles[1].1 = 45;
         let tied = election.count();
         assert_eq!((&tied.won_by_lot[0].tied, &tied.winners), (&vec![0, 1], &vec![1, 3]));
+    }
+}
+
+#[test]
+fn an_exclusion_is_put_down_to_the_fewest_votes_only_if_nobody_has_fewer() {
+    for method in METHODS {
+        let told = |piles: &[(u64, &[u16])], fate| {
+            let mut election = Election::scottish(4, 2, piles).reserving(1, &[3]);
+            election.rule.method = method;
+            let count = election.count();
+            assert!(count.steps.iter().any(|step| step.fate == fate), "{:?}", count.steps);
+            count.in_words(&election.question()).concat()
+        };
+        let words =
+            told(&[(3, &[0]), (3, &[1]), (2, &[2, 0]), (1, &[3])], Fate::ExcludedUnreserved);
+        assert!(!words.contains("2 votes, the fewest."), "{words}");
+        let words = told(&[(4, &[0]), (4, &[1]), (1, &[3])], Fate::LostByLot);
+        assert!(!words.contains("last place"), "{words}");
+    }
+}
+
+#[test]
+fn one_lot_among_three_who_have_the_quota_is_one_tie() {
+    for method in METHODS {
+        let piles: [(u64, &[u16]); 3] = [(1, &[0]), (1, &[1]), (1, &[2])];
+        let mut election = Election::scottish(5, 3, &piles).reserving(2, &[3, 4]);
+        election.rule.method = method;
+        let ties = election.count().won_by_lot;
+        assert_eq!(ties, [WonByLot { tied: vec![0, 1, 2], winners: vec![2] }]);
     }
 }
 

@@ -147,6 +147,9 @@ fn show<'a>(
             } else if item.total.is_none() && has_totals_beside(args) {
                 sheets += "This count is of the online ballots alone.\n";
             }
+            if let Some(constituency) = item.constituency {
+                sheets += &format!("Constituency: {}\n", declare::names(round, &[constituency]));
+            }
             sheets += &count.sheet(item.question);
         }
         ensure!(!sheets.is_empty(), "no question was counted by single transferable vote");

@@ -156,8 +156,11 @@ pub fn counts_of(tally: &Tally, question: usize) -> Option<Counts> {
     Some(Counts { ballots: tally.ballots, spoiled: tally.spoiled, tally: counted })
 }
 
+/// A half is rounded up, as on the pages.
 pub fn percent(part: u64, whole: u64) -> String {
-    format!("{:.1}%", 100.0 * part as f64 / whole.max(1) as f64)
+    let (part, whole) = (u128::from(part), u128::from(whole.max(1)));
+    let tenths = (2000 * part + whole) / (2 * whole);
+    format!("{}.{}%", tenths / 10, tenths % 10)
 }
 
 /// Fewer paper ballots than this hardly hide each other.
@@ -294,7 +297,9 @@ impl Item<'_> {
                     (_, true) if open == 0 => (elected(winners), String::new()),
                     (_, true) => (
                         elected(winners),
-                        format!("Nobody else had a vote, which leaves {seats} unfilled."),
+                        format!(
+                            "Nobody else who still stands had a vote, which leaves {seats} unfilled."
+                        ),
                     ),
                     (true, false) => (ties, rule),
                     (false, false) => (format!("{}. {ties}", elected(winners)), rule),
