@@ -91,6 +91,9 @@ pub struct NoBallot {
     /// Proof that voting has opened: the receipt of the round's opening, in hexadecimal.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub opened: Option<String>,
+    /// The candidates on the member's own ballot who have withdrawn.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub withdrawn: Vec<Candidate>,
 }
 
 /// What one issuer has done with a member's slot on the roll.

@@ -75,7 +75,7 @@ enum Request<'a> {
     /// With a helper's answer to its last message, if any. Answered with its next.
     Job,
     Tell(News),
-    Estimates([Estimate; 2]),
+    Estimates(Option<[Estimate; 2]>),
     Verdict(Verdict),
     /// With the winners' JSON, unless they could not be counted.
     Winners,
@@ -186,11 +186,14 @@ fn read<T: DeserializeOwned>(answer: Vec<Bytes>) -> Option<(T, Bytes)> {
 
 async fn work() {
     let (order, manifest) = read(ask(&Request::Order, &[]).await).expect("the page sends an order");
-    let round = || Arc::new(Round::parse(&manifest).expect("`parmix invite` checked the manifest"));
+    let round = || Arc::new(Round::parse(&manifest).expect("its estimate has checked it"));
     let (host, outcome) = match order {
         Order::Help => return help().await,
         Order::Estimate { inputs } => {
-            let both = [false, true].map(|answers| Estimate::of(&round(), inputs, answers));
+            // The page learns here whether a saved record's own manifest is one, before it orders anything else.
+            let estimate =
+                |round| [false, true].map(|answers| Estimate::of(&round, inputs, answers));
+            let both = Round::parse(&manifest).ok().map(estimate);
             return drop(ask(&Request::Estimates(both), &[]).await);
         }
         Order::Served { helpers, from } => {

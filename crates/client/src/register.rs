@@ -22,7 +22,6 @@ use crate::{
     http::Endpoint,
     listed::{ListedRound, listed_in},
     receipt_limit::ReceiptLimit,
-    slots::unconfirmed,
 };
 
 pub(crate) const MAX_STATUS_BYTES: usize = 16 << 20;
@@ -171,7 +170,8 @@ impl RegisterClient {
             let opening: Opening = serde_json::from_slice(&answer).map_err(NodeError::lie)?;
             let receipt = receipt_in(&opening.receipt.unwrap_or_default())?;
             if opening.round != round {
-                return Err(unconfirmed());
+                let message = "its latest opening is another round's".to_owned();
+                return Err(NodeError::Declined { status: 200, message });
             }
             receipt.opening(&self.register, round).map_err(NodeError::lie)?;
             Ok(receipt.inclusion.header.time_ms)
@@ -179,7 +179,8 @@ impl RegisterClient {
         // A node serves an opening a moment after its status shows it.
         let give_up = Instant::now() + self.options.patience;
         loop {
-            match first_good(&self.nodes, self.options.hedge, self.register.threshold(), &ask).await {
+            match first_good(&self.nodes, self.options.hedge, self.register.threshold(), &ask).await
+            {
                 Err(_) if Instant::now() < give_up => sleep(self.options.retry / 16).await,
                 found => return found.map_err(|failures| failures.of("the round's opening")),
             }

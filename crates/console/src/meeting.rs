@@ -71,7 +71,9 @@ impl Allowed {
                 (_, Kind::One, _) => allowed.elections.push("one"),
                 (_, Kind::UpTo { .. }, _) => allowed.elections.push("several"),
                 (_, Kind::Ranked { .. }, None) => allowed.elections.push("meek"),
-                (_, Kind::Ranked { .. }, Some(Method::Scottish)) => allowed.elections.push("scottish"),
+                (_, Kind::Ranked { .. }, Some(Method::Scottish)) => {
+                    allowed.elections.push("scottish")
+                }
             }
         }
         allowed

@@ -3,7 +3,7 @@
 // Its host could make it say anything, so it is the scrutineer's, and no server's.
 
 import { roundPicker, titleOf } from "../member/picker.ts";
-import { builtIn } from "../member/round.ts";
+import { builtIn, speakFor } from "../member/round.ts";
 import { actions, show, showWaiting, working } from "../member/screen.ts";
 import { t } from "../member/text.ts";
 import { RegisterServers } from "../net/register.ts";
@@ -11,6 +11,7 @@ import { rememberedUnfinished } from "../net/unfinished.ts";
 import { isAborted } from "../protocol/agenda.ts";
 import type { Round } from "../protocol/round.ts";
 import { type Child, button, fill, h, note } from "../ui/dom.ts";
+import { speakOf } from "../ui/language.ts";
 import { spoken, words } from "../ui/wording.ts";
 import { size, time } from "./amounts.ts";
 import type { Order, SavedFiles } from "./messages.ts";
@@ -53,6 +54,7 @@ async function offerLatest(module: WebAssembly.Module, servers: RegisterServers)
 
 function showStart(module: WebAssembly.Module): void {
   const round = chosen;
+  speakFor(round?.manifest ?? manifest, round ? undefined : false);
   const offer = round && servedOffer(module, round);
   const choose = (other: Round, isOtherCalledOff: boolean) => {
     [chosen, isCalledOff] = [other, isOtherCalledOff];
@@ -92,7 +94,7 @@ async function servedOffer(module: WebAssembly.Module, round: Round): Promise<()
     return () => [note("calm", t(isSure ? "audit.notYet" : "news.unclear")), again()];
   }
 
-  const needs = await new Workers(module, round).estimate(inputs);
+  const needs = (await new Workers(module, round).estimate(inputs))!;
   const choice = (kind: "whole" | "answers", least_height: number) => {
     const from = { answers_only: kind === "answers", least_height, inputs };
     const isFirst = kind === "answers" || answers === undefined;
@@ -160,17 +162,24 @@ function savedCard(module: WebAssembly.Module): HTMLElement {
 async function showSaved(module: WebAssembly.Module, files: SavedFiles | Mischoice): Promise<void> {
   const back = () => showStart(module);
   const backButton = () => button("plain", t("back"), back);
-  // A record that is not this register's is judged as a copy of the chosen round's, and so fails.
-  const round = (register && Array.isArray(files) && (await roundIn(register, files))) || chosen;
-  if (!Array.isArray(files) || !round) {
-    const wrong: Mischoice = Array.isArray(files) ? { cause: "otherRegister", names: [] } : files;
-    const names = wrong.names.slice(0, MOST_NAMES_SHOWN).join(", ");
-    const body = () => [note("warn", t(`audit.${wrong.cause}`, { names })), actions(backButton())];
-    return show(() => ({ title: t("audit.saved"), back, body: body() }));
-  }
+  const refuse = ({ cause, names: all }: Mischoice) => {
+    const names = all.slice(0, MOST_NAMES_SHOWN).join(", ");
+    const body = () => [note("warn", t(`audit.${cause}`, { names })), actions(backButton())];
+    show(() => ({ title: t("audit.saved"), back, body: body() }));
+  };
+  if (!Array.isArray(files)) return refuse(files);
   const { inputs, answersOnly, bytes } = await claimsOf(files);
-  const { whole, answers } = await new Workers(module, round).estimate(inputs);
-  const needs = { ...(answersOnly ? answers : whole), bytes };
+  const weigh = async (round: Round | undefined) => {
+    const both = round && (await new Workers(module, round).estimate(inputs));
+    return both && { round, needs: { ...both[answersOnly ? "answers" : "whole"], bytes } };
+  };
+  // A record with no valid manifest of this register is judged as a copy of the chosen round's, and so fails.
+  const found =
+    (await weigh(register && (await roundIn(register, files)))) ?? (await weigh(chosen));
+  if (!found) return refuse({ cause: "otherRegister", names: [] });
+  const { round, needs } = found;
+  // Anyone could have written this manifest, so the page takes its languages, and not its contact.
+  speakOf(round.manifest);
   const start = starter(module, round, { order: "saved", files }, needs);
   show(() => ({
     title: t("audit.saved"),

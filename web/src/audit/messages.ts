@@ -82,7 +82,7 @@ export type Report =
   | Parcel
   | { news: "transfer"; order: TransferOrder }
   | { news: "close"; id: number }
-  | { news: "estimates"; estimates: [Estimate, Estimate]; sampleMs: number }
+  | { news: "estimates"; estimates: [Estimate, Estimate] | null; sampleMs: number }
   | { news: "verdict"; verdict: Verdict }
   | { news: "winners"; winners: Count[] | undefined }
   | { news: "answer"; answer: unknown }

@@ -69,12 +69,13 @@ export class Workers {
     readonly round: Round,
   ) {}
 
-  /** What it takes to verify everything, and the answers alone. */
-  estimate(inputs: number): Promise<{ whole: Needs; answers: Needs }> {
+  /** What it takes to verify everything, and the answers alone. It gives nothing if the verifier refuses the manifest. */
+  estimate(inputs: number): Promise<{ whole: Needs; answers: Needs } | undefined> {
     return new Promise((resolve, reject) => {
       const worker = this.#start({ order: "estimate", inputs }, 0, (report) => {
         worker.terminate();
         if (report.news !== "estimates") return reject(new Error(JSON.stringify(report)));
+        if (!report.estimates) return resolve(undefined);
         const [whole, answers] = report.estimates.map((it) => needsOf(it, report.sampleMs));
         resolve({ whole: whole!, answers: answers! });
       });

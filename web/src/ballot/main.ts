@@ -27,10 +27,12 @@ forgetLastVisit();
 void obtainCredential({ line: register.line, manifest }).then((credential) => {
   const servers = new RegisterServers(register, credential.member, ready);
   let visit: Visit | undefined;
+  let last: Visit | undefined;
   follow(servers, (round, firstServer) => {
     speakFor(round.manifest);
     offerOthers(() => earlierVotes(servers, round, credential.member));
-    visit = new Visit(round, credential, firstServer, farewell(visit, round, credential));
+    if (!last || !visit?.wasMissed) last = visit;
+    visit = new Visit(round, credential, firstServer, farewell(last, round, credential));
     void visit.begin();
     return visit;
   });

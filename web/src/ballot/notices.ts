@@ -4,9 +4,12 @@
 
 import type { Standing } from "../member/screen.ts";
 import { t } from "../member/text.ts";
+import type { Question } from "../protocol/api.ts";
+import { type Ballot, localQuestions } from "../protocol/form.ts";
 import { closeOf } from "../protocol/round.ts";
 import { type Child, fill, h, note } from "../ui/dom.ts";
 import { duration, moment, quantity } from "../ui/language.ts";
+import { namesOf } from "../ui/outcome.ts";
 import type { Knowledge } from "./knowledge.ts";
 
 const MINUTE_MS = 60_000;
@@ -70,9 +73,38 @@ export class Notices {
       const early = this.#isClosingEarly() && h("strong", {}, t("left.early"));
       if (!isChecked || (outlook !== "open" && outlook !== "late")) return early;
       const seconds = Math.floor(this.#leftMs() / 1000);
-      const left = early ? [early, " ", seconds < 60 && quantity(seconds, "second", "short")] : inWords(this.#leftMs());
+      const left = early
+        ? [early, " ", seconds < 60 && quantity(seconds, "second", "short")]
+        : inWords(this.#leftMs());
       return [h("span", {}, left), !isAgreed && !early && ` ${t("left.byDevice")}`];
     });
+  }
+
+  /** Which of a question's `options` have withdrawn. `strike` is called with each. */
+  withdrawals = (
+    question: Question,
+    [isLocal, number]: [boolean, number],
+    options: number[],
+    strike?: (option: number) => void,
+  ): HTMLElement =>
+    this.#follow(h("div"), () => {
+      const gone = options.filter((it) =>
+        this.knowledge.servers.withdrawals.has(isLocal, number, it),
+      );
+      if (strike) gone.forEach(strike);
+      return (
+        gone.length > 0 && note("warn", t("result.withdrawn", { names: namesOf(question, gone) }))
+      );
+    });
+
+  /** Those whom a ballot names. The page may learn of one only after the member has chosen. */
+  withdrawalsIn({ choices, local = [] }: Ballot, constituency: number): Child {
+    const { form } = this.knowledge.servers.round.manifest;
+    const own = localQuestions(form, constituency);
+    return [
+      choices.map((chosen, n) => this.withdrawals(form.questions[n]!, [false, n], chosen)),
+      local.map((chosen, n) => this.withdrawals(own[n]!, [true, n], chosen)),
+    ];
   }
 
   /** Who says that the code is unused. One server may lie, so the member can then ask for `more`. */

@@ -17,6 +17,7 @@ import { optionTitle, prose, spoken, words } from "../ui/wording.ts";
 import { t } from "../member/text.ts";
 import { commentField, fits } from "./comment.ts";
 import { commentCrowd, commonIntro, localIntro } from "./crowd.ts";
+import type { Notices } from "./notices.ts";
 import { inShownOrder } from "./order.ts";
 import type { Draft } from "./storage.ts";
 
@@ -29,6 +30,7 @@ export function ballotForm(
   draft: Draft,
   changed: () => void,
   done: () => void,
+  withdrawals?: Notices["withdrawals"],
 ): HTMLElement {
   const submit = (event: Event) => {
     event.preventDefault();
@@ -38,7 +40,11 @@ export function ballotForm(
   const own = form.constituencies?.[constituency];
   const ask = (questions: Question[], prefix: string, answers: number[][] = []) =>
     questions.map((question, n) =>
-      fieldset(question, `${prefix}${n}`, answers[n]!, draft.orderSeed),
+      fieldset(question, `${prefix}${n}`, answers[n]!, draft.orderSeed, (rows) =>
+        withdrawals?.(question, [prefix === "local", n], [...rows.keys()], (it) =>
+          strike(rows[it]!),
+        ),
+      ),
     );
   return h(
     "form",
@@ -52,7 +58,20 @@ export function ballotForm(
   );
 }
 
-function fieldset(question: Question, name: string, answer: number[], seed: string): HTMLElement {
+/** The page never changes an answer by itself, so a choice that is made stays until the member undoes it. */
+function strike(row: HTMLElement): void {
+  const input = row.querySelector("input")!;
+  input.disabled = !input.checked;
+  row.classList.add("withdrawn");
+}
+
+function fieldset(
+  question: Question,
+  name: string,
+  answer: number[],
+  seed: string,
+  withdrawn: (rows: HTMLElement[]) => Child,
+): HTMLElement {
   const kind = byKind(question, { one: "one", up_to: "upTo", ranked: "ranked" } as const);
   const seats = seatsOf(question);
   const rule = majorityOf(t, question);
@@ -71,6 +90,7 @@ function fieldset(question: Question, name: string, answer: number[], seed: stri
     { class: `card ${kind}`, "aria-describedby": `${name}-hint` },
     h("legend", {}, h("h2", spoken(), words(question.title))),
     h("div", { id: `${name}-hint` }, prose(question.description), h("p", { class: "hint" }, hint)),
+    withdrawn(rows),
     inShownOrder(question, rows, `${seed}/${name}`),
     last,
   );

@@ -22,11 +22,12 @@ import type { Credential } from "../protocol/credential.ts";
 import { blankBallot, constituencyOf } from "../protocol/form.ts";
 import type { Round } from "../protocol/round.ts";
 import { SealedBallot } from "../protocol/sealed.ts";
-import { type Child, button, h, note } from "../ui/dom.ts";
+import { button, h, note } from "../ui/dom.ts";
 import { moment } from "../ui/language.ts";
 import { prose, words } from "../ui/wording.ts";
 import { Casting } from "./casting.ts";
 import { showChanged } from "./changed.ts";
+import type { Farewell } from "./farewell.ts";
 import { Knowledge } from "./knowledge.ts";
 import { Notices } from "./notices.ts";
 import { offerTest } from "./opening.ts";
@@ -45,6 +46,7 @@ export class Visit implements Shown {
   readonly #constituency: number;
   #draft: Draft;
   #connectedAtMs = -Infinity;
+  #hasOffered = false;
   #hasReviewed = false;
   /** A part of the banner that is on the screen only with an uncast ballot. */
   #uncast: HTMLElement | undefined;
@@ -56,7 +58,7 @@ export class Visit implements Shown {
     private readonly round: Round,
     entered: Credential,
     firstServer: number,
-    private readonly before: () => Child,
+    private readonly before: Farewell,
   ) {
     const credential = (this.credential = { ...entered, round: round.id });
     this.servers = new Servers(round, credential.member, TIMING, firstServer);
@@ -99,6 +101,11 @@ export class Visit implements Shown {
   /** What this browser knows to have become of the member's ballot. */
   get fate() {
     return this.#casting.fate;
+  }
+
+  /** Whether the round came and went with no ballot on this page. */
+  get wasMissed(): boolean {
+    return !this.#hasOffered && this.fate === "uncast";
   }
 
   /** Waits a little for the servers' word on this member. The look-up goes on after that. */
@@ -150,7 +157,11 @@ export class Visit implements Shown {
       showOutcome(this.servers, () => ({
         standing: "unused",
         title: t("refused.closed.title"),
-        body: [h("p", {}, t("closed.text")), newsCard(this.servers, true, member)],
+        body: [
+          h("p", {}, t("closed.text")),
+          this.wasMissed && this.before(true),
+          newsCard(this.servers, true, member),
+        ],
       }));
     }
   }
@@ -167,6 +178,7 @@ export class Visit implements Shown {
 
   #choose(key: PublicKey): void {
     const { title, description, form } = this.round.manifest;
+    this.#hasOffered = true;
     const keep = () => keepDraft(this.credential, this.#draft);
     const askMore = () => void this.#consult("full").then(() => this.#choose(key));
     // The order must survive a reload even before there is an answer.
@@ -179,7 +191,14 @@ export class Visit implements Shown {
         this.#notices.close(),
         this.#notices.warning(),
         allQuestions(form).length === 0 && senderNote(this.round),
-        ballotForm(form, this.#constituency, this.#draft, keep, () => this.#review(key)),
+        ballotForm(
+          form,
+          this.#constituency,
+          this.#draft,
+          keep,
+          () => this.#review(key),
+          this.#notices.withdrawals,
+        ),
         this.#notices.unused(() => button("plain", t("unused.ask"), askMore)),
         this.#notices.smallPrint(),
         limits(this.round),
@@ -212,6 +231,7 @@ export class Visit implements Shown {
         ),
         // Above the buttons, a warning that comes or goes would hold them up.
         this.#notices.warning(),
+        this.#notices.withdrawalsIn(this.#draft, this.#constituency),
         codeCard(
           sealed.code,
           t("review.codeHint"),

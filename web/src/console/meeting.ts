@@ -42,11 +42,21 @@ export function chair(name: string, menu: Child): Screen {
     const { latest, count, reports, rules } = sitting;
     next = (latest?.number ?? 0) + 1;
     // Another series may allow other things.
-    if (offered !== JSON.stringify(rules)) fill(calling, callCard(path, rules, () => next));
+    if (offered !== JSON.stringify(rules))
+      fill(
+        calling,
+        callCard(path, rules, () => next),
+      );
     offered = JSON.stringify(rules);
     const [canClose, hasFailed] = [latest?.stage === "intake", count?.state === "failed"];
     // Drawing the buttons again with every ballot would take the focus from them.
-    const state = JSON.stringify([latest?.round, isUnderWay(sitting), canClose, hasFailed, reports]);
+    const state = JSON.stringify([
+      latest?.round,
+      isUnderWay(sitting),
+      canClose,
+      hasFailed,
+      reports,
+    ]);
     if (state === shown) return;
     [shown, calling.hidden] = [state, isUnderWay(sitting)];
     const close = () => post<void>(`${path}/close`, { round: latest?.round });

@@ -12,6 +12,7 @@ import { CLOSELY_MS, type Clock, ROUGHLY_MS } from "./clock.ts";
 import type { Cutoff } from "./cutoff.ts";
 import type { Refuse, Reply } from "./delivery.ts";
 import { type Answer, NOT_FOUND, json } from "./request.ts";
+import type { Withdrawals } from "./withdrawals.ts";
 
 const MINUTE_MS = 60_000;
 
@@ -40,6 +41,7 @@ export interface RoundState {
   round: Round;
   clock: Clock;
   cutoff: Cutoff;
+  withdrawals: Withdrawals;
 }
 
 /** What one server says of a member who has no ballot. */
@@ -48,6 +50,7 @@ interface Word {
   /** How far its clock is ahead of this device's. */
   aheadMs: number;
   cutoffMs: number;
+  withdrawn: string[];
 }
 
 const knownFrom = (standing: Word["standing"], isAgreed: boolean): Known =>
@@ -84,8 +87,8 @@ export class Inquiry {
   }
 
   #read(answer: Answer): Word {
-    const { clock, cutoff } = this.state;
-    const { voting, halves, now_ms, extension } = json<NoBallot>(answer);
+    const { clock, cutoff, withdrawals } = this.state;
+    const { voting, halves, now_ms, extension, withdrawn } = json<NoBallot>(answer);
     ensure(
       (voting === "open" || voting === "closed") && Number.isSafeInteger(now_ms),
       "not an answer",
@@ -95,11 +98,18 @@ export class Inquiry {
     const change = this.credential && changeTo(this.credential, halves);
     // After the seal, only a member on paper needs to know why the board has no ballot of theirs.
     const changed = (voting !== "closed" || change === "on-paper") && change;
-    return { standing: changed || voting, aheadMs, cutoffMs: cutoff.shownBy(extension) };
+    return {
+      standing: changed || voting,
+      aheadMs,
+      cutoffMs: cutoff.shownBy(extension),
+      withdrawn: withdrawals.shownBy(withdrawn),
+    };
   }
 
   /** Whether a server says only what the page took to be so. */
   #isPlain({ standing, aheadMs, cutoffMs }: Word, tookMs: number): boolean {
+    // Once any server has told of a withdrawal, a liar must not end the look-up by denying it.
+    if ([...this.#words.values()].some(({ withdrawn }) => withdrawn.length > 0)) return false;
     const { clock, cutoff } = this.state;
     const nowMs = clock.nowMs();
     if (nowMs >= cutoff.atMs || cutoffMs > cutoff.atMs) return false;
@@ -110,14 +120,15 @@ export class Inquiry {
     return theirsMs >= nowMs - tookMs - slackMs && theirsMs <= nowMs + slackMs;
   }
 
-  /** Takes the time and the cutoff that T+1 agree on, and returns whether more answers could change neither. */
+  /** Takes the time, cutoff and withdrawals that T+1 agree on, and returns whether more answers could change none. */
   #settle(): boolean {
-    const { round, clock, cutoff } = this.state;
+    const { round, clock, cutoff, withdrawals } = this.state;
     const words = [...this.#words.values()];
     const aheadMs = words.map((word) => word.aheadMs);
     const hasTime = clock.set(aheadMs, CLOSELY_MS);
     if (!hasTime) clock.set(aheadMs, ROUGHLY_MS);
     const hasCutoff = cutoff.follow(words.map(({ cutoffMs }) => cutoffMs));
-    return (hasTime && hasCutoff) || words.length === round.manifest.servers.length;
+    const hasField = withdrawals.follow(words.map(({ withdrawn }) => withdrawn));
+    return (hasTime && hasCutoff && hasField) || words.length === round.manifest.servers.length;
   }
 }

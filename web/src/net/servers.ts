@@ -16,6 +16,7 @@ import { Schedule, orderOf } from "./schedule.ts";
 import { survey } from "./survey.ts";
 import { DEFAULT_CLOSING_MS, TIMING } from "./timing.ts";
 import { rememberedUnfinished } from "./unfinished.ts";
+import { Withdrawals } from "./withdrawals.ts";
 
 /** For a file that the member has chosen. */
 export const MOST_RECEIPT_BYTES = 1 << 28;
@@ -34,6 +35,7 @@ export interface LookUpOptions {
 export class Servers {
   readonly clock: Clock;
   readonly cutoff: Cutoff;
+  readonly withdrawals: Withdrawals;
   /** Whether T+1 servers have said that the round takes no more ballots. */
   isClosed = false;
   /** Whether T+1 servers have said that it has a result, or is aborted. */
@@ -61,6 +63,7 @@ export class Servers {
   ) {
     this.clock = new Clock(round.threshold);
     this.cutoff = new Cutoff(round);
+    this.withdrawals = new Withdrawals(round.threshold);
     this.unfinished = rememberedUnfinished(round, round.manifest.servers.length);
     this.#receiptLimit = new ReceiptLimit(round.threshold);
     this.#first = first;

@@ -29,6 +29,8 @@ export class Watch {
   latest: Latest = { stage: 0, decidedBy: new Set() };
   /** When each server last answered. */
   readonly #heardMs = new Map<number, number>();
+  /** The servers that could not be reached since the last answer from any. */
+  readonly #unreached = new Set<number>();
   /** The servers that were of no use: until when each is left alone, and how long that pause is. */
   readonly #pauses = new Map<number, { untilMs: number; lengthMs: number }>();
   readonly #sleepers = new Set<() => void>();
@@ -115,9 +117,10 @@ export class Watch {
     const atOnce = server === this.servers.order[0] ? "?keep" : "";
     const url = `${urls[server]}/v1/opening${mayWait ? `?after=${stage}&news=${news}&keep` : atOnce}`;
     let [isOfUse, isTrue, waitMs] = [false, false, 0];
+    let answer: Answer | undefined;
     try {
       const limit = this.servers.receiptLimit.of(server);
-      const answer = await request(url, limit, timing.timeoutMs, stopped, unfinished[server]);
+      answer = await request(url, limit, timing.timeoutMs, stopped, unfinished[server]);
       if (stopped.aborted) return false;
       waitMs = Math.min(answer.retryMs ?? 0, LONGEST_WAIT_MS);
       const said = this.#take(server, answer);
@@ -127,6 +130,7 @@ export class Watch {
     } catch {
       if (stopped.aborted) return false;
     }
+    this.#noteReach(server, !!answer);
     if (!isOfUse) this.#pause(server, waitMs);
     else if (mayWait) this.#pauses.delete(server);
     if (!isTrue) return false;
@@ -134,6 +138,13 @@ export class Watch {
     for (const wake of this.#sleepers) wake();
     if (this.isCurrent) this.#changing = this.changed();
     return isOfUse;
+  }
+
+  /** Once too few servers are left to make T+1, earlier answers no longer show that the page would hear of a vote. */
+  #noteReach(server: number, isReached: boolean): void {
+    const { order, threshold } = this.servers;
+    if (isReached) this.#unreached.clear();
+    else if (order.length - this.#unreached.add(server).size < threshold) this.#heardMs.clear();
   }
 
   /** Learns from an answer, and returns how far it shows the register to be. It throws on a false one. */

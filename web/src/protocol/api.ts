@@ -61,6 +61,9 @@ export const standsStill = ({ stalled, waiting }: Status) =>
 export const hasEnded = ({ phase, end_height }: Status) =>
   !!end_height || phase === "published" || phase === "aborted";
 
+/** Its own chain does not show that, so its phase stays what it was. */
+export const isWithdrawn = ({ standing }: Status) => standing === "withdrawn";
+
 /** Whether this is the result of the answers alone, while the comments are still being mixed. */
 export const awaitsComments = (result: api.Summary) =>
   result.outcome === "published" &&

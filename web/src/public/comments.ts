@@ -7,11 +7,14 @@ import { section } from "./parts.ts";
 import { t } from "./text.ts";
 
 const PAGE = 8;
+/** The most that a node gives at once. */
+const LONGEST_PAGE = 200;
 const WITHHELD = 403;
 
 interface Page {
   total: number;
   hidden: number;
+  edition: string;
   comments: string[];
 }
 
@@ -22,14 +25,14 @@ export function comments(count: number): HTMLElement {
   const list = h("ul", { class: "comments" });
   const input = h("input", { type: "search", "aria-label": t("comments.searchLabel") });
   const more = button("plain", t("comments.more"), () => void load(query, list.children.length));
-  let query = "";
+  let [query, edition] = ["", ""];
   let latest = 0;
   let hasLoaded = false;
   const pace = new Pace();
 
-  async function load(q: string, offset: number) {
+  async function load(q: string, offset: number, limit = PAGE): Promise<void> {
     const mine = ++latest;
-    const parameters = new URLSearchParams({ q, offset: `${offset}`, limit: `${PAGE}` });
+    const parameters = new URLSearchParams({ q, offset: `${offset}`, limit: `${limit}` });
     const page = await fetchJson<Page>(`comments?${parameters}`);
     if (mine !== latest) return;
     if (page === WITHHELD) return fill(card, note("calm", t("comments.withheld")));
@@ -39,7 +42,10 @@ export function comments(count: number): HTMLElement {
       if (!hasLoaded) setTimeout(retry, pace.next("failure"));
       return fill(status, t("comments.failed"));
     }
-    [query, hasLoaded] = [q, true];
+    // The operator has hidden others since, so the list on the screen is no longer the start of this one.
+    if (offset > 0 && page.edition !== edition)
+      return load(q, 0, Math.min(offset + PAGE, LONGEST_PAGE));
+    [query, edition, hasLoaded] = [q, page.edition, true];
     const { total, hidden } = page;
     const items = page.comments.map((text) => h("li", { class: "comment", dir: "auto" }, text));
     fill(list, [...list.children].slice(0, offset), items);

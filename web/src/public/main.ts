@@ -14,7 +14,7 @@ import { masthead } from "../ui/masthead.ts";
 import { words } from "../ui/wording.ts";
 import { ask, nodeNowMs } from "./node.ts";
 import { currencyOf } from "./overview.ts";
-import { type Heard, Pace } from "./pace.ts";
+import { type Heard, Pace, holdsForMs } from "./pace.ts";
 import { type Page, page } from "./page.ts";
 import { Live } from "./parts.ts";
 import { roundList } from "./rounds.ts";
@@ -38,12 +38,13 @@ let status: Status | undefined;
 let result: Result | undefined;
 let elected: Count[] | undefined;
 let shown: Page | undefined;
-/** Whether the node answered when it was last asked. */
-let isHeard = false;
+/** When the node was last asked, if it answered. */
+let heardAtMs = -Infinity;
 
 function tellPhase() {
-  if (manifest && status)
-    shown?.headline(status, currencyOf(manifest, status, isHeard, nodeNowMs()));
+  if (!manifest || !status) return;
+  const isHeard = Date.now() - heardAtMs < holdsForMs(manifest, status.phase);
+  shown?.headline(status, currencyOf(manifest, status, isHeard, nodeNowMs()));
 }
 
 function redraw() {
@@ -73,9 +74,10 @@ async function pollRegister(): Promise<Heard> {
 
 async function poll(): Promise<Heard> {
   manifest ??= await ask<Manifest>("manifest");
+  const askedAtMs = Date.now();
   const latest = manifest && (await ask<Status>("overview"));
   contact.update(latest ? "" : t("trouble.lost"));
-  isHeard = latest !== undefined;
+  heardAtMs = latest ? askedAtMs : -Infinity;
   if (!manifest || !latest) return "failure";
   const isNews = JSON.stringify(latest) !== JSON.stringify(status);
   status = latest;
@@ -100,7 +102,9 @@ async function poll(): Promise<Heard> {
 async function follow() {
   const pace = new Pace();
   for (;;) {
-    const wait = pace.next(await (isRegister ? pollRegister() : poll()), status?.phase);
+    const heard = await (isRegister ? pollRegister() : poll());
+    const dueMs = heard === "failure" ? Infinity : holdsForMs(manifest, status?.phase) / 2;
+    const wait = Math.min(pace.next(heard, status?.phase), dueMs);
     tellPhase();
     await new Promise((resolve) => setTimeout(resolve, wait));
     // A hidden tab gets no frames, and so asks nothing.

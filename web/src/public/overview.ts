@@ -6,6 +6,7 @@ import {
   type Status,
   type TurnedAway,
   hasEnded,
+  isWithdrawn,
   partsOf,
   standsStill,
 } from "../protocol/api.ts";
@@ -60,6 +61,7 @@ export function closeAndCutoff(manifest: Manifest, cutoffMs: number): Child {
 export function stages(manifest: Manifest, status: Status, currency: Currency): Child {
   const { times, servers } = manifest;
   const { phase } = status;
+  if (isWithdrawn(status)) return h("p", { class: "lead" }, t("phase.withdrawn"));
   if (isGivenUp(servers.length, status)) {
     const what = phase === "answers-published" ? "answersStand" : "givenUp";
     return h("p", { class: "lead" }, t(`phase.${what}`));
@@ -127,6 +129,8 @@ export function alarms(status: Status): Child {
 }
 
 export function troubles(manifest: Manifest, status: Status): Child {
+  // Its chain has stopped for good, so nothing holds it up.
+  if (isWithdrawn(status)) return;
   const names = (nodes: number[]) => nodes.map((node) => nameOf(manifest, node)).join(", ");
   const going = status.phase !== "published" && status.phase !== "aborted";
   const gaveUp = ({ server, body }: Status["gave_up"][number]) =>

@@ -1,6 +1,7 @@
 // How long the public page waits before it asks again. Every member may be watching.
 
-import type { Phase } from "../protocol/api.ts";
+import type { Manifest, Phase } from "../protocol/api.ts";
+import { closeOf } from "../protocol/round.ts";
 
 /** The wait after news. It is short only while the result is on its way. */
 const USUAL_MS: Record<Phase, number> = {
@@ -21,6 +22,12 @@ const LONGEST_RETRY_MS = 60_000;
 const QUIET_FACTOR = 4;
 /** A result that the node has verified changes only if it is mixed again. */
 const SETTLED_MS = 300_000;
+
+/** For how long an answer in this phase can be relied on. A chair can end a vote long before its planned cutoff. */
+export function holdsForMs(manifest: Manifest | undefined, phase: Phase | undefined): number {
+  if (!manifest?.series || phase !== "intake") return Infinity;
+  return manifest.series.notice_ms + manifest.times.cutoff_ms - closeOf(manifest);
+}
 
 /** What came of asking. */
 export type Heard = "news" | "no-news" | "settled" | "failure";

@@ -1,6 +1,13 @@
 // The public page's sections, in order, and what each of them follows.
 
-import type { Aborted, Count, Manifest, Result, Status } from "../protocol/api.ts";
+import {
+  type Aborted,
+  type Count,
+  type Manifest,
+  type Result,
+  type Status,
+  isWithdrawn,
+} from "../protocol/api.ts";
 import { type Child, h } from "../ui/dom.ts";
 import { prose, spoken, words } from "../ui/wording.ts";
 import { anonymity } from "./anonymity.ts";
@@ -35,7 +42,11 @@ export function page(manifest: Manifest, { round, node }: Status): Page {
   const nodes = new Live((data: Presence) => nodeList(manifest, data));
   const checked = new Live(verdict, announced());
   const aborted = new Live((data?: Aborted) => data && abortNotice(manifest, data));
-  const outcome = new Live((data?: Counted) => data && counts(manifest, data, checked.element));
+  const counted = new Live((data: Counted) => counts(manifest, data));
+  // It is drawn once. A second draft would take these two elements away with it.
+  const outcome = new Live<true>(() =>
+    section("result", t("result.title"), checked.element, counted.element),
+  );
   const regional = new Live((data?: Regional) => data && regions(manifest, data));
   const background = new Live((result?: Result) => result && afterOutcome(manifest, result));
   const files = new Live((result?: Result) => result && downloads(manifest, round, result));
@@ -74,6 +85,7 @@ export function page(manifest: Manifest, { round, node }: Status): Page {
     update(status, result, elected) {
       const { batches, tasks, blamed, absent, mirror } = status;
       times.update(status.cutoff_ms);
+      times.element.hidden = isWithdrawn(status);
       alarm.update(status);
       trouble.update(status);
       inputs.update(status);
@@ -90,7 +102,8 @@ export function page(manifest: Manifest, { round, node }: Status): Page {
         // Only what these draw, so that the comments' result does not close what the reader has opened.
         const { tally, declarations = [], constituencies = [], by_track = [] } = result;
         const decided = { declarations, elected: elected ?? [] };
-        outcome.update({ ...decided, tally, onPaper: result.changes?.on_paper ?? 0 });
+        outcome.update(true);
+        counted.update({ ...decided, tally, onPaper: result.changes?.on_paper ?? 0 });
         regional.update({ ...decided, constituencies, by_track });
       }
       background.update(result);

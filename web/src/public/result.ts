@@ -8,11 +8,10 @@ import { t } from "./text.ts";
 
 export type Counted = Decided & { tally: Tally; onPaper: number };
 
-export function counts({ form }: Manifest, counted: Counted, verdict: Child) {
+export function counts({ form }: Manifest, counted: Counted): Child {
   const { tally, onPaper } = counted;
   const paper = onPaper > 0 && note("warn", t("result.paper", { members: onPaper }));
-  const cards = charts(t, form.questions, tally, counted);
-  return section("result", t("result.title"), verdict, paper, cards);
+  return [paper, charts(t, form.questions, tally, counted)];
 }
 
 const TONES = {

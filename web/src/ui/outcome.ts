@@ -64,7 +64,7 @@ export function outcomeOf(
   return { ...outcome, reason: reasons.join(" ").trim() };
 }
 
-const namesOf = (question: Question, options: number[]) =>
+export const namesOf = (question: Question, options: number[]) =>
   listed(options.map((option) => words(partsOf(question.options[option]!).title)));
 
 /** Which of an election's seats are reserved, and for whom. */

@@ -24,7 +24,7 @@ import {
 const PAGE = "https://vote.example";
 const BALLOT = { choices: [[1]], comment: "" };
 const SERIES = { id: "", number: 1, chair: "", least_window_ms: 1_000, notice_ms: 1_000 };
-const ROUNDS = ["First motion", "Second motion"].map((title) =>
+const ROUNDS = ["First motion", "Second motion", "Third motion"].map((title) =>
   roundCalled(title, { series: SERIES }),
 );
 
@@ -48,6 +48,7 @@ async function visit(t: TestContext, rounds = ROUNDS, name: "ballot" | "checker"
     takesBallots: true,
     shown: new Set<string>(),
     sayEnded: [] as string[],
+    lookedUp: {},
     says: {} as Record<string, object>,
   };
   const openings = rounds.map((round, at) => opening(round, 2 * at + 1));
@@ -66,7 +67,7 @@ async function visit(t: TestContext, rounds = ROUNDS, name: "ballot" | "checker"
       return give(certifyIn(keyed, route.request().postDataBuffer()!));
     if (what === "members") {
       const json = { voting: "open", now_ms: Date.now(), halves: [{ version: 0 }] };
-      return route.fulfill({ status: 404, json, headers });
+      return route.fulfill({ status: 404, json: { ...json, ...board.lookedUp }, headers });
     }
     if (board.says[what!]) return route.fulfill({ json: board.says[what!], headers });
     if (what !== "opening") return route.fulfill({ status: 503, headers });
@@ -119,6 +120,29 @@ test("a ballot that is on its way gets its receipt before the next motion takes 
     (await stored()).filter((name) => !name.includes("unfinished")),
     [],
   );
+});
+
+test("a vote that the page has missed does not drop its note on the ballot before", async (t) => {
+  const { page, board } = await visit(t);
+  await review(page, BALLOT);
+  const lost = page.getByText("“First motion”, is over, and this page cast no ballot in it");
+  [board.latest, board.lookedUp] = [1, { voting: "closed" }];
+  await heading(page, "Voting has closed");
+  await lost.waitFor();
+  [board.latest, board.lookedUp] = [2, {}];
+  await heading(page, "Third motion");
+  await lost.waitFor();
+});
+
+test("a candidate who withdraws is named on the review, and can no longer be chosen", async (t) => {
+  const { page, board } = await visit(t);
+  board.lookedUp = { withdrawn: [0, 1].map((option) => ({ question: 0, option })) };
+  await review(page, BALLOT);
+  await page.getByText("Withdrew: Reject.").waitFor();
+  await press(page, "Change my answers");
+  await page.getByText("Withdrew: Accept and Reject.").waitFor();
+  assert.ok(await page.getByLabel("Accept", { exact: true }).isDisabled());
+  assert.ok(await page.getByLabel("Reject").isChecked());
 });
 
 const SAYS_ABORTED = { caught_up: true, phase: "aborted" };

@@ -109,6 +109,22 @@ test("voting is called open only before the close, and while the node answers", 
   await lead(/^This page cannot tell whether voting is open/);
 });
 
+test("a meeting's vote is not called open on an answer from before a close that the chair could have made", async (t) => {
+  const series = { id: "", number: 1, chair: "", least_window_ms: 1_000, notice_ms: 5_000 };
+  const page = await visit(t, { status: { ...STATUS, phase: "intake" } });
+  await page.route("**/v1/manifest", (route) => route.fulfill({ json: { ...manifest, series } }));
+  const nowMs = manifest.times.close_ms! - 60_000;
+  await page.clock.setFixedTime(nowMs);
+  await page.reload();
+  await page.getByText(/^Voting is open until/).waitFor();
+  const asked = page.waitForRequest("**/v1/overview");
+  await page.route("**/v1/overview", () => {});
+  await page.clock.setFixedTime(nowMs + 16_000);
+  const request = await asked;
+  await page.getByText(/^This page cannot tell whether voting is open/).waitFor();
+  assert.equal(request.failure(), null, "it must not take the request's timeout");
+});
+
 test("a round that stands still is given up once a majority of the servers says so", async (t) => {
   const gave_up = [0, 1, 2, 3, 4].map((server) => notice(server));
   const stalled = { nodes: [], for_ms: 0, message: "" };

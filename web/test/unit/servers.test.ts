@@ -271,3 +271,18 @@ test("a look-up finds a long receipt", async (t) => {
   const known = await new Servers(round, 0, TIMING).lookUp(credential.member, "full");
   assert.equal(known.is === "voted" && known.receipt.bytes.length, long.length);
 });
+
+test("a candidate has withdrawn only if T+1 servers say so, and T cannot then deny it", async (t) => {
+  const believes = async (sayers: number[]) => {
+    serve(t, (server) => {
+      const withdrawn = sayers.includes(server) ? [{ question: 0, option: 1 }] : [];
+      const said = { voting: "open", now_ms: Date.now(), halves: [], withdrawn };
+      return Response.json(said, { status: 404 });
+    });
+    const servers = new Servers(round, 0, TIMING);
+    await servers.lookUp(credential.member, "quick");
+    return [false, true].map((isLocal) => servers.withdrawals.has(isLocal, 0, 1));
+  };
+  assert.deepEqual(await believes([0, 1, 2]), [false, false]);
+  assert.deepEqual(await believes([0, 4, 5, 6, 7, 8]), [true, false]);
+});

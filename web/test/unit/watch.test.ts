@@ -8,6 +8,7 @@ import { Servers } from "../../src/net/servers.ts";
 import { Watch } from "../../src/net/watch.ts";
 import { checkOpening } from "../../src/protocol/receipt.ts";
 import { roundOf } from "../../src/protocol/register.ts";
+import { knownIssue } from "../support/known.ts";
 import { certify, manifest } from "../support/pretend.ts";
 import {
   certifyIn,
@@ -200,4 +201,29 @@ test("a chair's close moves the cutoff with it", () => {
   const servers = new Servers(roundCalled("Fourth"), 0);
   assert.deepEqual([servers.hear(CLOSE_MS, false), servers.hear(CLOSE_MS, false)], [true, false]);
   assert.deepEqual([servers.cutoff.closeMs, servers.cutoff.atMs], [CLOSE_MS, CLOSE_MS + 10_000]);
+});
+
+test("a page whose requests all fail is no longer current, and is again once they work", async (t) => {
+  const room = new Room(t);
+  await room.pass(2_000);
+  room.fault = () => "down";
+  room.announce(NEXT);
+  await room.pass(2_000);
+  assert.ok(!room.watch.isCurrent);
+  room.fault = () => undefined;
+  await room.pass(5_000);
+  assert.ok(room.watch.isCurrent);
+});
+
+test("known_issue_743: a page whose network falls silent takes itself for current", async (t) => {
+  const room = new Room(t);
+  await room.pass(2_000);
+  room.fault = () => "silent";
+  room.announce(NEXT);
+  await room.pass(20_000);
+  knownIssue(
+    743,
+    "a page knows within the shortest vote that it is cut off",
+    !room.watch.isCurrent,
+  );
 });

@@ -116,7 +116,10 @@ fn the_guides_lead_through_two_votes_in_a_row_with_a_typo_a_lost_machine_and_an_
     let without_record = "parmix result --manifest manifest.json --comments";
     assert!(organiser.expect(1, without_record).contains("run `parmix fetch record`"));
     let found: Value = get(&bodies[1], "/v1/comments?q=PENSIONS&limit=1").parse().unwrap();
-    assert_eq!(found, json!({"total": 2, "hidden": 0, "comments": ["More on pensions, please."]}));
+    assert_eq!(
+        found,
+        json!({"total": 2, "hidden": 0, "edition": found["edition"], "comments": ["More on pensions, please."]})
+    );
 
     for body in bodies.iter() {
         body.follow("verify");
@@ -169,7 +172,10 @@ fn hide_a_comment(body: &Desk) {
     body.follow("show-comments");
     body.expect(0, "parmix comments node --withhold && parmix comments node --show");
     let found: Value = get(body, "/v1/comments?q=1%2B1").parse().unwrap();
-    assert_eq!(found, json!({"total": 0, "hidden": 1, "comments": []}));
+    assert_eq!(
+        found,
+        json!({"total": 0, "hidden": 1, "edition": found["edition"], "comments": []})
+    );
     assert_eq!(get(body, "/v1/comments.csv").lines().count(), 3);
     let from_record = r#"curl -fsS "$AT/v1/record.tar" | grep -ac =1+1"#;
     body.expect(0, from_record);

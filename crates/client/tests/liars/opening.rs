@@ -24,7 +24,8 @@ fn proof(play: &Play, time_ms: u64) -> Option<String> {
 }
 
 fn no_ballot(voting: Voting, now_ms: u64, opened: Option<String>) -> Option<Response> {
-    let answer = NoBallot { voting, halves: vec![], now_ms, extension: None, opened };
+    let answer =
+        NoBallot { voting, halves: vec![], now_ms, extension: None, opened, withdrawn: vec![] };
     say((StatusCode::NOT_FOUND, Json(answer)))
 }
 

@@ -152,8 +152,14 @@ impl World {
             ("key", Some(at)) => say(self.receipt(&self.rounds[at], key_entry(&PLAY))),
             ("members", Some(at)) => {
                 let (voting, opened) = (Voting::Open, self.opening(at).receipt);
-                let answer =
-                    NoBallot { voting, halves: vec![], now_ms: 0, extension: None, opened };
+                let answer = NoBallot {
+                    voting,
+                    halves: vec![],
+                    now_ms: 0,
+                    extension: None,
+                    opened,
+                    withdrawn: vec![],
+                };
                 say((StatusCode::NOT_FOUND, Json(answer)))
             }
             _ => say(StatusCode::NOT_FOUND),

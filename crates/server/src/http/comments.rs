@@ -3,11 +3,13 @@
 //! A page costs one or two reads. A search reads them all, which is quick enough to need no index of words.
 
 use std::{
+    borrow::Cow,
     fs::File,
     io::{self, Write},
     os::unix::fs::FileExt,
 };
 
+use icu_normalizer::DecomposingNormalizerBorrowed;
 use parmix_crypto::Digest;
 use parmix_protocol::ballot::Form;
 use regex::{Regex, RegexBuilder};
@@ -26,6 +28,7 @@ pub(super) struct Comments {
     chunks: Vec<Chunk>,
     shown: usize,
     hidden: usize,
+    edition: Digest,
 }
 
 /// Where [`COMMENTS_A_CHUNK`] comments are in the file. Only the last chunk has fewer.
@@ -49,13 +52,16 @@ pub(super) struct Found {
     total: usize,
     /// How many the operator has hidden, whether or not they match.
     hidden: usize,
+    /// It changes whenever the operator hides other comments. Offsets hold only within one edition.
+    edition: Digest,
     /// Those on this page.
     comments: Vec<String>,
 }
 
 impl<'a> Writer<'a> {
     pub(super) fn new(file: File, moderation: &'a Moderation) -> Self {
-        let written = Comments { file, chunks: Vec::new(), shown: 0, hidden: 0 };
+        let written =
+            Comments { file, chunks: Vec::new(), shown: 0, hidden: 0, edition: Digest::of(&[]) };
         Self { moderation, written, unwritten: Vec::new() }
     }
 
@@ -84,11 +90,13 @@ impl<'a> Writer<'a> {
     }
 
     fn write_chunk(&mut self) -> io::Result<()> {
-        let Comments { file, chunks, shown, .. } = &mut self.written;
+        let Comments { file, chunks, shown, edition, .. } = &mut self.written;
         let bytes = borsh::to_vec(&self.unwritten)?;
         file.write_all(&bytes)?;
         let start = chunks.last().map_or(0, |last| last.start + last.len as u64);
-        chunks.push(Chunk { start, len: bytes.len(), digest: Digest::of(&bytes) });
+        let digest = Digest::of(&bytes);
+        chunks.push(Chunk { start, len: bytes.len(), digest });
+        *edition = Digest::of(&[edition.0, digest.0].concat());
         *shown += self.unwritten.len();
         self.unwritten.clear();
         Ok(())
@@ -120,12 +128,18 @@ impl Comments {
             nearby.extend(self.chunk(number)?);
         }
         let comments = nearby.into_iter().skip(offset % COMMENTS_A_CHUNK).take(limit).collect();
-        Ok(Found { total: self.shown, hidden: self.hidden, comments })
+        Ok(Found { total: self.shown, hidden: self.hidden, edition: self.edition, comments })
     }
 
     /// A page of the comments that match.
-    pub(super) fn search(&self, pattern: &Regex, offset: usize, limit: usize) -> io::Result<Found> {
-        let mut found = Found { total: 0, hidden: self.hidden, comments: Vec::new() };
+    pub(super) fn search(
+        &self,
+        pattern: &Pattern,
+        offset: usize,
+        limit: usize,
+    ) -> io::Result<Found> {
+        let mut found =
+            Found { total: 0, hidden: self.hidden, edition: self.edition, comments: Vec::new() };
         for number in 0..self.chunks.len() {
             for comment in self.chunk(number)?.into_iter().filter(|it| pattern.is_match(it)) {
                 if found.total >= offset && found.comments.len() < limit {
@@ -138,34 +152,39 @@ impl Comments {
     }
 }
 
-/// What people type, and what they may mean by it.
-const TYPED_FOR: [&str; 13] = [
-    "aàáâãäåą",
-    "cçćč",
-    "eèéêëęě",
-    "iìíîï",
-    "lł",
-    "nñńň",
-    "oòóôõöøő",
-    "sśşš",
-    "uùúûüůű",
-    "yýÿ",
-    "zźżž",
-    "'‘’",
-    "\"“”",
-];
+/// What a reader searches for.
+pub(super) struct Pattern(Regex);
 
-/// Takes `text` literally, but for its case, the spaces round it, and the accents and curly quotes that it lacks.
-pub(super) fn pattern(text: &str) -> Option<Regex> {
-    let mut pattern = String::new();
-    for typed in text.trim().replace(['‘', '’'], "'").chars() {
-        pattern +=
-            &match TYPED_FOR.iter().find(|meant| meant.starts_with(typed.to_ascii_lowercase())) {
-                Some(meant) => format!("[{meant}]"),
-                None => regex::escape(&typed.to_string()),
-            };
+impl Pattern {
+    fn is_match(&self, comment: &str) -> bool {
+        self.0.is_match(&plain(comment))
     }
-    RegexBuilder::new(&pattern).case_insensitive(true).build().ok()
+}
+
+/// Takes `text` literally, but for its case, the spaces round it, accents and curly quotes.
+pub(super) fn pattern(text: &str) -> Option<Pattern> {
+    let literal = regex::escape(&plain(text.trim()));
+    RegexBuilder::new(&literal).case_insensitive(true).build().ok().map(Pattern)
+}
+
+/// The text as someone would type it who has no accents or curly quotes.
+fn plain(text: &str) -> Cow<'_, str> {
+    if text.is_ascii() {
+        return text.into();
+    }
+    let parts = DecomposingNormalizerBorrowed::new_nfd().normalize_iter(text.chars());
+    let typed = parts.filter_map(|part| match part {
+        '\u{300}'..='\u{36f}' => None,
+        // Unicode does not take these apart.
+        'ł' | 'Ł' => Some('l'),
+        'ø' | 'Ø' => Some('o'),
+        'đ' | 'Đ' => Some('d'),
+        'ı' => Some('i'),
+        '‘' | '’' => Some('\''),
+        '“' | '”' => Some('"'),
+        other => Some(other),
+    });
+    typed.collect()
 }
 
 #[cfg(test)]
@@ -196,6 +215,19 @@ mod tests {
         for (typed, written) in
             [("ecole", "L’École"), ("don't", "don’t"), ("don’t", "don't"), ("merger ", "merger.")]
         {
+            assert!(pattern(typed).unwrap().is_match(written), "{typed}");
+        }
+    }
+
+    #[test]
+    fn a_search_finds_any_accent_however_it_was_typed() {
+        for (typed, written) in [
+            ("caf\u{e9} ouvert", "cafe\u{301} ouvert"),
+            ("cafe\u{301}", "caf\u{e9}"),
+            ("Dvorak", "Dvořák"),
+            ("Bucuresti", "București"),
+            ("lodz", "Łódź"),
+        ] {
             assert!(pattern(typed).unwrap().is_match(written), "{typed}");
         }
     }

@@ -8,6 +8,7 @@ use axum::{
 };
 use parmix_api::{HalfState, NoBallot, Voting};
 use parmix_crypto::MemberId;
+use parmix_protocol::outcome::Candidate;
 
 use super::{Api, BUSY, Origin, Shared, Unavailable, openapi::Binary, opening::receipt_in_hex};
 
@@ -43,7 +44,11 @@ pub(super) async fn member(
         Voting::Open
     };
     let halves = progress.credentials().halves(MemberId(member)).map(HalfState::from).collect();
-    let answer = NoBallot { voting, halves, now_ms, extension: node.ledger.extension(), opened };
+    let own = progress.round().constituencies().of(MemberId(member));
+    let on_ballot = |it: &&Candidate| it.constituency.is_none() || it.constituency == own;
+    let withdrawn = progress.withdrawn().iter().filter(on_ballot).copied().collect();
+    let answer =
+        NoBallot { voting, halves, now_ms, extension: node.ledger.extension(), opened, withdrawn };
     Ok((StatusCode::NOT_FOUND, Json(answer)).into_response())
 }
 

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use axum::{
     Extension, Router,
     extract::Request,
-    http::{Uri, request::Parts},
-    response::{IntoResponse, Redirect},
+    http::{StatusCode, Uri, request::Parts},
+    response::{IntoResponse, Redirect, Response},
 };
 use tower::ServiceExt;
 
@@ -61,7 +61,9 @@ impl Finder {
         of_round: fn(&Served) -> &Router,
         with_layers: fn(Router) -> Router,
     ) -> Self {
-        let say = |answer: Unavailable| with_layers(Router::new().fallback(async || answer));
+        let say = |answer: Unavailable| {
+            with_layers(Router::new().fallback(async move |uri: Uri| for_reader(answer, &uri)))
+        };
         // The public page has relative links, so its address must end with a slash.
         let to_page = with_layers(Router::new().fallback(async |uri: Uri| {
             let name = uri.path().rsplit('/').next().unwrap_or_default();
@@ -121,9 +123,37 @@ impl Finder {
     }
 }
 
+/// A person who follows a link to a public page gets the reason as text, and a program as JSON.
+fn for_reader(answer: Unavailable, uri: &Uri) -> Response {
+    let named = named(uri, "/rounds/").or_else(|| named(uri, "/registers/"));
+    if named.is_some_and(|(_, rest)| rest.is_none_or(|rest| rest.path() == "/")) {
+        let text = format!("This page is not here, since {}.\n", answer.0);
+        return (StatusCode::SERVICE_UNAVAILABLE, text).into_response();
+    }
+    answer.into_response()
+}
+
 /// The name that follows `prefix`, and the path after it if there is one.
 fn named(uri: &Uri, prefix: &str) -> Option<(String, Option<Uri>)> {
     let named = uri.path_and_query()?.as_str().strip_prefix(prefix)?;
     let (name, rest) = named.split_at(named.find(['/', '?']).unwrap_or(named.len()));
     Some((name.to_owned(), rest.parse().ok().filter(|_| rest.starts_with('/'))))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_missing_page_is_answered_in_plain_text() {
+        for (path, kind) in [
+            ("/rounds/ab/", "text/plain"),
+            ("/registers/ab", "text/plain"),
+            ("/rounds/ab/v1/status", "application/json"),
+        ] {
+            let answer = for_reader(NO_SUCH_ROUND, &Uri::from_static(path));
+            assert_eq!(answer.status(), StatusCode::SERVICE_UNAVAILABLE);
+            assert!(answer.headers()["content-type"].to_str().unwrap().starts_with(kind), "{path}");
+        }
+    }
 }

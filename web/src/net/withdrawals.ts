@@ -1,0 +1,38 @@
+// The candidates on a member's ballot who have withdrawn. One server's word would let it strike out a rival.
+
+import type { NoBallot } from "../protocol/api.ts";
+
+const nameOf = (isLocal: boolean, question: number, option: number) =>
+  [isLocal, question, option].join();
+
+/** No ballot has more options, and a liar's list must cost the page little. */
+const MOST_READ = 1024;
+
+export class Withdrawals {
+  readonly #agreed = new Set<string>();
+
+  constructor(private readonly threshold: number) {}
+
+  has(isLocal: boolean, question: number, option: number): boolean {
+    return this.#agreed.has(nameOf(isLocal, question, option));
+  }
+
+  /** Those in one server's answer that are news. */
+  shownBy(withdrawn: NoBallot["withdrawn"] = []): string[] {
+    const names = withdrawn
+      .slice(0, MOST_READ)
+      .map(({ constituency, question, option }) => nameOf(constituency != null, question, option));
+    return names.filter((name) => !this.#agreed.has(name));
+  }
+
+  /** Takes what each of some servers showed, and returns whether T+1 affirm or deny each of those. */
+  follow(shown: string[][]): boolean {
+    let isSettled = true;
+    for (const name of shown.flat()) {
+      const sayers = shown.filter((names) => names.includes(name)).length;
+      if (sayers >= this.threshold) this.#agreed.add(name);
+      else if (shown.length - sayers < this.threshold) isSettled = false;
+    }
+    return isSettled;
+  }
+}
