@@ -13,3 +13,6 @@
 **Cost.** None.
 
 `propose` also says now when a successor still waits for the roll, who can run `hand-over`, and which old servers cannot agree since they were restored. Before, it said only that every body had approved.
+
+**A removed series blocked `join`,** the same tester found. A server keeps prekeys for as long as the board calls a series approved, and `join` refused while any were left. It now destroys them unless a series is still approved on that node.
+`mended/bug_676_a_removed_series_does_not_block_join.py` shows it.
