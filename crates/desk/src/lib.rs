@@ -67,9 +67,9 @@ impl Desk {
         &self.people
     }
 
-    /// How many slots the person with this id has had, their present one included.
-    pub fn slot_count(&self, id: &[u8], facts: &Facts) -> Result<usize, DamagedMap> {
-        Ok(self.person(id, facts)?.slots().count())
+    /// The slots that the person with this id has had, oldest first.
+    pub fn slots_of(&self, id: &[u8], facts: &Facts) -> Result<Vec<MemberId>, DamagedMap> {
+        Ok(self.person(id, facts)?.slots().map(|slot| slot.member).collect())
     }
 
     /// What the members' list calls the constituency of a slot. It is empty if there are no constituencies.

@@ -10,6 +10,7 @@ mod run;
 mod session;
 mod settings;
 mod template;
+mod witnesses;
 
 use std::{io, path::PathBuf};
 
@@ -18,6 +19,9 @@ pub use outbox::Outbox;
 use serde::Serialize;
 pub use settings::{Security, Settings};
 pub use template::Template;
+
+/// Says whether the user wants the work to end. It is asked before each mail, and throughout each wait.
+pub type ShouldStop<'a> = &'a (dyn Fn() -> bool + Sync);
 
 /// One member's mail, before the template is filled in.
 #[derive(Clone)]
@@ -79,6 +83,8 @@ pub struct Summary {
     pub sent_before: u64,
     pub for_post: u64,
     pub deferred: u64,
+    /// Members with a code, for whom no letter could be made since no row is on file.
+    pub without_row: u64,
 }
 
 impl Summary {

@@ -15,13 +15,30 @@ use lettre::{
 use parking_lot::Mutex;
 
 use crate::{
-    Error, Fate, Letter, Settings, Template,
-    session::{Answer, Server, Session},
+    Error, Fate, Letter, Outbox, Settings, ShouldStop, Template,
+    session::{Rebuff, Reply, Server, Session},
     template::header_text,
+    witnesses::Witnesses,
 };
 
 /// RFC 5321 allows no longer address.
 const MAX_ADDRESS_BYTES: usize = 254;
+
+/// So many other members' addresses are not all bad by chance.
+const ENOUGH_WITNESSES: usize = 8;
+const STOP_POLL: Duration = Duration::from_millis(100);
+
+/// What became of one try. If any other member's would end the same way, that is an [`Error`].
+pub(crate) enum Answer {
+    Taken,
+    AddressRefused(String),
+    AddressDeferred(String),
+    /// Nothing shows whether this refusal of an address is about the member or about the sender.
+    Unexplained(String),
+    TextRefused(String),
+    /// The server may have kept the mail.
+    Unconfirmed(String),
+}
 
 /// A sender of mail through one server.
 pub struct Mailer {
@@ -30,8 +47,7 @@ pub struct Mailer {
     reply_to: Option<Mailbox>,
     gap: Duration,
     next_turn: Mutex<Instant>,
-    /// The last address that the server took, and at first the sender's own.
-    good_address: Mutex<Address>,
+    pub(crate) witnesses: Mutex<Witnesses>,
     pub(crate) connections: u8,
     pub(crate) pauses: Vec<Duration>,
 }
@@ -42,7 +58,7 @@ impl Mailer {
         let from = own_mailbox(&settings.from)?;
         Ok(Self {
             server: Server::new(settings, password)?,
-            good_address: Mutex::new(from.email.clone()),
+            witnesses: Mutex::default(),
             from,
             reply_to: settings.reply_to.as_deref().map(own_mailbox).transpose()?,
             gap: Duration::from_secs(60) / settings.per_minute(),
@@ -66,44 +82,141 @@ impl Mailer {
         self.server.connect()
     }
 
-    /// Tries once to send one letter, for somebody who is waiting. Nothing is recorded, and it waits for no turn.
-    pub fn send_one(&self, template: &Template, letter: &Letter) -> Result<Fate, Error> {
-        Ok(match self.offer(&mut None, template, letter)? {
+    /// Names some members' addresses from all over the list. If the server refuses a mail, these show whether it would
+    /// take any. They are sent nothing for that.
+    pub fn compare_with<'a>(&self, addresses: impl IntoIterator<Item = &'a str>) {
+        let usable = addresses.into_iter().filter_map(|it| recipient(it).ok());
+        self.witnesses.lock().untried = usable.filter(|it| it.user().is_ascii()).collect();
+    }
+
+    pub(crate) fn note_taken(&self, letter: &Letter) {
+        if let Some(address) = recipient(&letter.address).ok().filter(|it| it.user().is_ascii()) {
+            self.witnesses.lock().note_taken(address);
+        }
+    }
+
+    /// Tries once to send one letter, for somebody who is waiting, whatever was sent before. It waits for no turn.
+    pub fn send_one(
+        &self,
+        template: &Template,
+        letter: &Letter,
+        outbox: Option<&Outbox>,
+    ) -> Result<Fate, Error> {
+        Ok(match self.offer(&mut None, template, letter, outbox, &|| false)? {
             Answer::Taken => Fate::Sent,
             Answer::AddressRefused(why) => Fate::ForPost(why),
-            Answer::AddressDeferred(why) | Answer::TextRefused(why) => Fate::Deferred(why),
+            Answer::AddressDeferred(why)
+            | Answer::Unexplained(why)
+            | Answer::TextRefused(why)
+            | Answer::Unconfirmed(why) => Fate::Deferred(why),
         })
     }
 
-    /// Offers a letter in this session, or in a new one. After an error there is no session.
+    /// Offers a letter in this session, or in a new one, and records it if it is taken.
     pub(crate) fn offer(
         &self,
         session: &mut Option<Session>,
         template: &Template,
         letter: &Letter,
+        outbox: Option<&Outbox>,
+        should_stop: ShouldStop<'_>,
     ) -> Result<Answer, Error> {
-        let to = match recipient(letter) {
+        let to = match recipient(&letter.address) {
             Ok(to) => to,
             Err(answer) => return Ok(answer),
         };
         let text = self.compose(template, letter, &to)?;
+        outbox.map(Outbox::reserve).transpose()?;
         let mut open = session.take().map_or_else(|| self.connect(), Ok)?;
-        let good = self.good_address.lock().clone();
-        let answer = open.offer(&self.from.email, &to, &text, &good)?;
-        if matches!(answer, Answer::Taken) {
-            *self.good_address.lock() = to;
-        }
-        *session = Some(open);
+        let was_used = open.is_used();
+        let answer = if text.is_ascii() || open.takes_any_script() {
+            match open.offer(&self.from.email, &to, &text)? {
+                Reply::Taken => {
+                    outbox.map(|outbox| outbox.note(letter)).transpose()?;
+                    self.note_taken(letter);
+                    Answer::Taken
+                }
+                Reply::NotTheAddress(rebuff) => {
+                    self.judge(&mut open, was_used, &to, rebuff, should_stop)?
+                }
+                Reply::NotTheText(why) => Answer::TextRefused(why),
+                Reply::Unconfirmed(why) => Answer::Unconfirmed(format!(
+                    "the server may have taken it, but did not say so ({why})"
+                )),
+            }
+        } else {
+            Answer::AddressRefused("the server takes only ASCII addresses".into())
+        };
+        *session = Some(open).filter(|open| !open.is_broken());
         Ok(answer)
     }
 
+    /// Blames an address only if the server takes another member's in its place.
+    fn judge(
+        &self,
+        session: &mut Session,
+        was_used: bool,
+        refused: &Address,
+        Rebuff { why, is_lasting }: Rebuff,
+        should_stop: ShouldStop<'_>,
+    ) -> Result<Answer, Error> {
+        let witnesses = self.witnesses.lock().about(refused, &self.from.email);
+        let mut fallen = 0;
+        for witness in &witnesses {
+            wait(Duration::ZERO, should_stop)?;
+            let mut is_taken = || match was_used {
+                // The refusal may be for a limit of this connection, which a new one would not show.
+                true if !session.is_broken()
+                    && session.would_take(&self.from.email, &witness.address)? =>
+                {
+                    Ok(true)
+                }
+                true => Err(Error::Unavailable(why.clone())),
+                false => self.would_take(session, &witness.address),
+            };
+            // A quota that refills may let one address through by chance.
+            if is_taken()? && (!is_lasting || is_taken()?) {
+                // If addresses that it took before are refused too, this witness may be one that a quota spares.
+                return Ok(if is_lasting && fallen < 2 {
+                    Answer::AddressRefused(why)
+                } else {
+                    Answer::AddressDeferred(why)
+                });
+            }
+            fallen += u32::from(witness.is_proven);
+        }
+        if witnesses.len() >= ENOUGH_WITNESSES {
+            return Err(if is_lasting { Error::Refused(why) } else { Error::Unavailable(why) });
+        }
+        // With so few to compare, RFC 3463's codes for an unknown mailbox and an unknown domain are all the evidence.
+        let is_unknown = why.split(' ').any(|word| ["5.1.1", "5.1.2"].contains(&word));
+        Ok(if is_lasting && is_unknown {
+            Answer::AddressRefused(why)
+        } else {
+            Answer::Unexplained(why)
+        })
+    }
+
+    /// Asks in a new session if this one has ended.
+    fn would_take(&self, session: &mut Session, address: &Address) -> Result<bool, Error> {
+        if !session.is_broken() {
+            let answer = session.would_take(&self.from.email, address);
+            if matches!(answer, Ok(true)) || !session.is_broken() {
+                return answer;
+            }
+        }
+        session.close();
+        *session = self.connect()?;
+        session.would_take(&self.from.email, address)
+    }
+
     /// Waits until the rate allows one more mail. Turns that nobody used are not saved up, so no burst follows a pause.
-    pub fn wait_for_turn(&self) {
+    pub fn wait_for_turn(&self, should_stop: ShouldStop<'_>) -> Result<(), Error> {
         let mut next_turn = self.next_turn.lock();
         let turn = Instant::now().max(*next_turn);
         *next_turn = turn + self.gap;
         drop(next_turn);
-        thread::sleep(turn.saturating_duration_since(Instant::now()));
+        wait(turn.saturating_duration_since(Instant::now()), should_stop)
     }
 
     fn compose(
@@ -137,16 +250,35 @@ impl Mailer {
     }
 }
 
-/// The letter's address, or the answer for one that no server need be asked about.
-pub(crate) fn recipient(letter: &Letter) -> Result<Address, Answer> {
-    let address = letter.address.trim();
-    match address.parse() {
-        Ok(to) if address.len() <= MAX_ADDRESS_BYTES && !address.contains(char::is_control) => {
+pub(crate) fn wait(time: Duration, should_stop: ShouldStop<'_>) -> Result<(), Error> {
+    let end = Instant::now() + time;
+    while !should_stop() {
+        match end.saturating_duration_since(Instant::now()) {
+            Duration::ZERO => return Ok(()),
+            left => thread::sleep(left.min(STOP_POLL)),
+        }
+    }
+    Err(Error::Stopped)
+}
+
+/// A cell's address, or the answer for one that no server need be asked about.
+pub(crate) fn recipient(cell: &str) -> Result<Address, Answer> {
+    let address = cell.trim();
+    match address.parse().ok().and_then(with_ascii_domain) {
+        Some(to) if address.len() <= MAX_ADDRESS_BYTES && !address.contains(char::is_control) => {
             Ok(to)
         }
         _ if address.is_empty() => Err(Answer::AddressRefused("no email address".into())),
         _ => Err(Answer::AddressRefused("not an email address".into())),
     }
+}
+
+/// Every server takes this form of a domain, and only some the other.
+fn with_ascii_domain(address: Address) -> Option<Address> {
+    if address.domain().is_ascii() {
+        return Some(address);
+    }
+    Address::new(address.user(), idna::domain_to_ascii(address.domain()).ok()?).ok()
 }
 
 fn own_mailbox(text: &str) -> Result<Mailbox, Error> {

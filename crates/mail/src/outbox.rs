@@ -3,11 +3,12 @@
 use std::{
     collections::HashSet,
     fs::{File, TryLockError},
-    io::{self, Read, Write},
-    os::unix::fs::OpenOptionsExt,
+    io::{self, Write},
+    os::unix::fs::{FileExt, OpenOptionsExt},
     path::{self, Path, PathBuf},
 };
 
+use parking_lot::Mutex;
 use rustix::{
     fs::{FallocateFlags, fallocate},
     io::Errno,
@@ -27,30 +28,58 @@ type Mark = [u8; MARK_BYTES];
 pub struct Outbox {
     path: PathBuf,
     file: File,
-    sent_before: HashSet<Mark>,
+    sent: Mutex<Sent>,
+}
+
+#[derive(Default)]
+struct Sent {
+    marks: HashSet<Mark>,
+    /// How much of the file they come from.
+    bytes: u64,
 }
 
 impl Outbox {
     /// Opens or makes the file, and keeps other runs from it.
     pub fn open(path: &Path) -> Result<Self, Error> {
-        let failed = |source| Error::Outbox { path: path.into(), source };
-        let file = File::options().read(true).append(true).create(true).mode(0o600).open(path);
-        let file = file.map_err(failed)?;
-        file.try_lock().map_err(|error| match error {
+        let outbox = Self::beside_any_run(path)?;
+        outbox.file.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => Error::Busy,
-            TryLockError::Error(error) => failed(error),
+            TryLockError::Error(error) => outbox.failed(error),
         })?;
-        let sent_before = read(path, &file).map_err(failed)?;
-        Ok(Self { path: path.into(), file, sent_before })
+        outbox.catch_up().map(|()| outbox)
     }
 
-    pub(crate) fn had_sent(&self, letter: &Letter) -> bool {
-        self.sent_before.contains(&mark(letter))
+    /// Opens or makes the file, to record single letters. A run that is under way learns of those.
+    pub fn beside_any_run(path: &Path) -> Result<Self, Error> {
+        let file = open(path).map_err(|source| Error::Outbox { path: path.into(), source })?;
+        Ok(Self { path: path.into(), file, sent: Mutex::default() })
+    }
+
+    /// Reads the marks that have been added since the last time.
+    pub(crate) fn catch_up(&self) -> Result<(), Error> {
+        let mut sent = self.sent.lock();
+        let end = self.file.metadata().map_err(|error| self.failed(error))?.len();
+        let mut marks = vec![Mark::default(); end.saturating_sub(sent.bytes) as usize / MARK_BYTES];
+        self.file
+            .read_exact_at(marks.as_flattened_mut(), sent.bytes)
+            .map_err(|error| self.failed(error))?;
+        sent.bytes += marks.as_flattened().len() as u64;
+        sent.marks.extend(marks);
+        Ok(())
+    }
+
+    pub(crate) fn has_sent(&self, letter: &Letter) -> bool {
+        let mark = mark(letter);
+        self.sent.lock().marks.contains(&mark)
+    }
+
+    fn failed(&self, source: io::Error) -> Error {
+        Error::Outbox { path: self.path.clone(), source }
     }
 
     /// Takes room on the disk for the next marks. A mail whose mark finds none would go again in every run.
     pub(crate) fn reserve(&self) -> Result<(), Error> {
-        let failed = |source| Error::Outbox { path: self.path.clone(), source };
+        let failed = |error| self.failed(error);
         let end = self.file.metadata().map_err(failed)?.len();
         match fallocate(&self.file, FallocateFlags::KEEP_SIZE, end, RESERVED_BYTES) {
             Ok(()) | Err(Errno::OPNOTSUPP) => Ok(()),
@@ -60,7 +89,7 @@ impl Outbox {
 
     pub(crate) fn note(&self, letter: &Letter) -> Result<(), Error> {
         let written = (&self.file).write_all(&mark(letter)).and_then(|()| self.file.sync_data());
-        written.map_err(|source| Error::Outbox { path: self.path.clone(), source })
+        written.map_err(|error| self.failed(error))
     }
 }
 
@@ -71,15 +100,15 @@ impl Drop for Outbox {
     }
 }
 
-fn read(path: &Path, mut file: &File) -> io::Result<HashSet<Mark>> {
-    let mut bytes = Vec::new();
-    file.read_to_end(&mut bytes)?;
-    let (marks, torn) = bytes.as_chunks::<MARK_BYTES>();
-    file.set_len((bytes.len() - torn.len()) as u64)?;
+fn open(path: &Path) -> io::Result<File> {
+    let mut file = File::options().read(true).append(true).create(true).mode(0o600).open(path)?;
+    // A torn mark is filled up, since cutting it off could take another writer's with it.
+    let bytes = file.metadata()?.len() as usize;
+    file.write_all(&vec![0; bytes.next_multiple_of(MARK_BYTES) - bytes])?;
     if let Some(folder) = path::absolute(path)?.parent() {
         File::open(folder)?.sync_all()?;
     }
-    Ok(marks.iter().copied().collect())
+    Ok(file)
 }
 
 fn mark(letter: &Letter) -> Mark {

@@ -1,6 +1,11 @@
-//! One connection to the mail server, and whose fault it is when a mail does not go.
+//! One connection to the mail server, by RFC 5321.
 
-use std::{fs, net::IpAddr, time::Duration};
+use std::{
+    fs,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, ToSocketAddrs, UdpSocket},
+    str::Utf8Error,
+    time::Duration,
+};
 
 use lettre::{
     Address,
@@ -10,12 +15,16 @@ use lettre::{
         client::{Certificate, SmtpConnection, TlsParameters},
         commands::{Data, Mail, Rcpt, Rset},
         extension::{ClientId, Extension, MailBodyParameter, MailParameter},
+        response::Severity,
     },
 };
 
 use crate::{Error, Security, Settings, template::header_text};
 
-const TIMEOUT: Duration = Duration::from_secs(60);
+/// Section 4.5.3.2 asks for no more at any step but the last.
+const TIMEOUT: Duration = Duration::from_secs(5 * 60);
+/// The server may have kept the mail by now, so giving up early sends it twice (section 4.5.3.2.6).
+const TEXT_TIMEOUT: Duration = Duration::from_secs(10 * 60);
 
 /// How to reach the server.
 pub struct Server {
@@ -26,16 +35,27 @@ pub struct Server {
     credentials: Option<Credentials>,
 }
 
-/// What the server said to one mail. If it would say the same to any other, that is an [`Error`].
-pub enum Answer {
+/// What the server did with one mail, once it had accepted the sender.
+pub enum Reply {
     Taken,
-    AddressRefused(String),
-    AddressDeferred(String),
-    /// It took the address, and then refused the text.
-    TextRefused(String),
+    NotTheAddress(Rebuff),
+    /// It took the address, and not the text.
+    NotTheText(String),
+    /// The whole text went out, and no answer came. The server may have kept it.
+    Unconfirmed(String),
 }
 
-pub struct Session(SmtpConnection);
+/// How an address was not taken. That may be no fault of the address.
+pub struct Rebuff {
+    pub why: String,
+    pub is_lasting: bool,
+}
+
+pub struct Session {
+    connection: SmtpConnection,
+    is_used: bool,
+    is_broken: bool,
+}
 
 impl Server {
     pub fn new(settings: &Settings, password: Option<&str>) -> Result<Self, Error> {
@@ -68,90 +88,158 @@ impl Server {
     }
 
     pub fn connect(&self) -> Result<Session, Error> {
-        let (place, client) = ((&*self.host, self.port), ClientId::default());
+        let (place, client) = ((&*self.host, self.port), self.own_name().unwrap_or_default());
         let tls_at_once = (self.security == Security::Tls).then_some(&self.tls);
         let connected = SmtpConnection::connect(place, Some(TIMEOUT), &client, tls_at_once, None);
-        let mut session = Session(connected.map_err(|error| failure(&error, Error::Refused))?);
+        let connection = connected.map_err(|error| failure(&error, Error::Refused))?;
+        let mut session = Session { connection, is_used: false, is_broken: false };
         if self.security == Security::StartTls {
-            let upgraded = session.0.starttls(&self.tls, &client);
+            let upgraded = session.connection.starttls(&self.tls, &client);
             upgraded.map_err(|error| failure(&error, Error::Insecure))?;
         }
         if let Some(credentials) = &self.credentials {
-            let signed_in = session.0.auth(DEFAULT_MECHANISMS, credentials);
+            let signed_in = session.connection.auth(DEFAULT_MECHANISMS, credentials);
             signed_in.map_err(|error| failure(&error, Error::SignIn))?;
         }
         Ok(session)
     }
+
+    /// This machine's full name, or else its address on the way to the server (section 4.1.4).
+    fn own_name(&self) -> Option<ClientId> {
+        let name = rustix::system::uname().nodename().to_string_lossy().into_owned();
+        if name.contains('.') && Address::new("postmaster", &name).is_ok() {
+            return Some(ClientId::Domain(name));
+        }
+        let server = (&*self.host, self.port).to_socket_addrs().ok()?.next()?;
+        let any: IpAddr = if server.is_ipv4() {
+            Ipv4Addr::UNSPECIFIED.into()
+        } else {
+            Ipv6Addr::UNSPECIFIED.into()
+        };
+        // Connecting such a socket picks a route, and sends nothing.
+        let socket = UdpSocket::bind((any, 0)).ok()?;
+        socket.connect(server).ok()?;
+        Some(match socket.local_addr().ok()?.ip() {
+            IpAddr::V4(own) => ClientId::Ipv4(own),
+            IpAddr::V6(own) => ClientId::Ipv6(own),
+        })
+    }
 }
 
 impl Session {
-    /// Offers one mail. `good` is an address that the server should take, and gets no mail.
-    pub fn offer(
+    /// Servers limit the mails, the errors and the idle time of a connection. So only what a new one says is final.
+    pub fn is_used(&self) -> bool {
+        self.is_used
+    }
+
+    pub fn is_broken(&self) -> bool {
+        self.is_broken
+    }
+
+    /// Offers one mail.
+    pub fn offer(&mut self, from: &Address, to: &Address, text: &[u8]) -> Result<Reply, Error> {
+        // Only an address is left beyond ASCII: all else is encoded.
+        let options = match text.is_ascii() {
+            true => Vec::new(),
+            false => vec![
+                MailParameter::SmtpUtfEight,
+                MailParameter::Body(MailBodyParameter::EightBitMime),
+            ],
+        };
+        let reply = match self.begin(from, to, options)? {
+            Ok(()) => self.send(text),
+            Err(rebuff) => Reply::NotTheAddress(rebuff),
+        };
+        if !matches!(reply, Reply::Taken) {
+            self.reset();
+        }
+        Ok(reply)
+    }
+
+    pub fn takes_any_script(&self) -> bool {
+        self.connection.server_info().supports_feature(Extension::SmtpUtfEight)
+    }
+
+    /// Asks whether the server would take a mail for an address in ASCII, and sends none.
+    pub fn would_take(&mut self, from: &Address, to: &Address) -> Result<bool, Error> {
+        let answer = self.begin(from, to, Vec::new())?;
+        self.reset();
+        Ok(answer.is_ok())
+    }
+
+    fn begin(
         &mut self,
         from: &Address,
         to: &Address,
-        text: &[u8],
-        good: &Address,
-    ) -> Result<Answer, Error> {
-        let refused = |error| failure(&error, Error::Refused);
-        let mut options = Vec::new();
-        // Only an address is left beyond ASCII: all else is encoded.
-        if !text.is_ascii() {
-            if !self.0.server_info().supports_feature(Extension::SmtpUtfEight) {
-                return Ok(Answer::AddressRefused("the server takes only ASCII addresses".into()));
-            }
-            options.push(MailParameter::SmtpUtfEight);
-            options.push(MailParameter::Body(MailBodyParameter::EightBitMime));
+        options: Vec<MailParameter>,
+    ) -> Result<Result<(), Rebuff>, Error> {
+        let was_used = std::mem::replace(&mut self.is_used, true);
+        if let Err(error) = self.connection.command(Mail::new(Some(from.clone()), options)) {
+            self.is_broken = true;
+            return Err(if was_used {
+                Error::Unavailable(words(&error))
+            } else {
+                failure(&error, Error::Refused)
+            });
         }
-        self.0.command(Mail::new(Some(from.clone()), options)).map_err(refused)?;
-        if let Err(error) = self.0.command(Rcpt::new(to.clone(), vec![])) {
-            return self.judge_refusal(error, (good != to).then_some(good)).map_err(refused);
-        }
-        match self.0.command(Data).and_then(|_| self.0.message(text)) {
-            Ok(_) => Ok(Answer::Taken),
-            Err(error) if error.status().is_some() => {
-                self.0.command(Rset).map_err(|_| Error::Unavailable(words(&error)))?;
-                Ok(Answer::TextRefused(words(&error)))
+        let Err(error) = self.connection.command(Rcpt::new(to.clone(), vec![])) else {
+            return Ok(Ok(()));
+        };
+        // The library drops the code of an answer that is not UTF-8. A letter by post is right whatever that was.
+        let is_unreadable =
+            std::error::Error::source(&error).is_some_and(|it| it.is::<Utf8Error>());
+        // Section 4.5.3.1.10 has 552 taken for 452.
+        let is_lasting =
+            is_unreadable || (error.is_permanent() && error.status().map(u16::from) != Some(552));
+        let why = self.note(&error);
+        let why =
+            if is_unreadable { "the server's answer is not in ASCII or UTF-8".into() } else { why };
+        Ok(Err(Rebuff { why, is_lasting }))
+    }
+
+    fn send(&mut self, text: &[u8]) -> Reply {
+        match self.connection.command(Data) {
+            Ok(answer) if answer.code().severity == Severity::PositiveIntermediate => {}
+            // The text would be read as commands.
+            Ok(answer) => {
+                return Reply::NotTheText(format!("it answered DATA with {}", answer.code()));
             }
-            Err(error) => Err(refused(error)),
+            Err(error) => return Reply::NotTheText(self.note(&error)),
+        }
+        self.connection.set_timeout(Some(TEXT_TIMEOUT)).ok();
+        let answer = self.connection.message(text);
+        self.connection.set_timeout(Some(TIMEOUT)).ok();
+        match answer {
+            Ok(answer) if answer.code().severity == Severity::PositiveCompletion => Reply::Taken,
+            Ok(answer) => {
+                self.is_broken = true;
+                Reply::Unconfirmed(format!("it answered the text with {}", answer.code()))
+            }
+            Err(error) if error.status().is_some() => Reply::NotTheText(self.note(&error)),
+            Err(error) => Reply::Unconfirmed(self.note(&error)),
         }
     }
 
-    /// Servers put off most refusals until they hear a recipient, also those that are about the sender or a quota.
-    /// So an address is blamed only if the server takes a good one in its place.
-    fn judge_refusal(
-        &mut self,
-        error: smtp::Error,
-        good: Option<&Address>,
-    ) -> Result<Answer, smtp::Error> {
-        let why = words(&error);
-        // A server that will not relay for this sender still takes addresses of its own domain.
-        let lower_case = why.to_lowercase();
-        let says = |word| lower_case.split(' ').any(|said| said == word);
-        // X.1.1 is "no such mailbox" (RFC 3463), which Postfix may word as "unknown in relay recipient table".
-        let is_of_relaying =
-            (says("relay") || says("relaying")) && !(says("5.1.1") || says("4.1.1"));
-        // 421 closes the connection, and 530 asks the sender to sign in.
-        if is_of_relaying || matches!(error.status().map(u16::from), None | Some(421 | 530)) {
-            return Err(error);
-        }
-        if let Some(good) = good {
-            self.0.command(Rcpt::new(good.clone(), vec![]))?;
-        }
-        self.0.command(Rset)?;
-        Ok(if error.is_permanent() {
-            Answer::AddressRefused(why)
-        } else {
-            Answer::AddressDeferred(why)
-        })
+    /// The words for an error. After one with no code, the next answer might be the rest of this one.
+    fn note(&mut self, error: &smtp::Error) -> String {
+        self.is_broken |= error.status().is_none();
+        words(error)
+    }
+
+    pub fn close(&mut self) {
+        // A server that has hung would not answer the goodbye either.
+        self.connection.set_timeout(Some(Duration::from_secs(1))).ok();
+        self.connection.abort();
+    }
+
+    fn reset(&mut self) {
+        self.is_broken = self.is_broken || self.connection.command(Rset).is_err();
     }
 }
 
 impl Drop for Session {
     fn drop(&mut self) {
-        // A server that has hung would not answer the goodbye either.
-        self.0.set_timeout(Some(Duration::from_secs(1))).ok();
-        self.0.abort();
+        self.close();
     }
 }
 

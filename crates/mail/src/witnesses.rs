@@ -60,7 +60,8 @@ impl Witnesses {
             if is_spared || is_listed || address == refused {
                 continue;
             }
-            let list = if is_neighbour && first.len() < NEIGHBOURS_FIRST { &mut first } else { &mut rest };
+            let list =
+                if is_neighbour && first.len() < NEIGHBOURS_FIRST { &mut first } else { &mut rest };
             list.push(Witness { address: address.clone(), is_proven });
         }
         [first, rest].concat()

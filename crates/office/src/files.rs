@@ -24,8 +24,10 @@ pub const RECORD: &str = "record";
 pub const TOTALS: &str = "totals.toml";
 /// The folder that `parmix finish` writes, once the record has verified.
 pub const RESULT: &str = "result";
-/// Whom the last mailing to everyone did not reach, and why. After a reminder, none of them had voted.
+/// Whom the last mailing of the codes did not reach, and why.
 pub const NOT_MAILED: &str = "not-mailed.csv";
+/// The same for the last reminder, so none of them had voted.
+pub const NOT_REMINDED: &str = "not-reminded.csv";
 
 /// The folder of the help desk's requests that wait for a second person.
 pub const REQUESTS: &str = "requests";

@@ -89,6 +89,10 @@ pub enum Refusal {
     HalfMoved { id: String },
     #[error("the first codes are forgotten, so {id:?} needs a reissue; nothing was sent")]
     CodeForgotten { id: String },
+    #[error(
+        "{id:?} is marked as voting on paper, so their code is void for this vote; nothing was sent"
+    )]
+    OnPaper { id: String },
     #[error("no mail went to {id:?}: {why}")]
     MailDeferred { id: String, why: String },
     #[error("{title:?} opens at {}, and this vote must be over by then", utc(*open_ms))]

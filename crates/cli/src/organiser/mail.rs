@@ -3,7 +3,11 @@
 use std::{env, process::ExitCode};
 
 use anyhow::Result;
-use parmix_office::mail::{self, Kind, POST_FOLDER, Request, Summary, UNREACHED_FILE};
+use parmix_crypto::RoundId;
+use parmix_office::{
+    issuer::which::Which,
+    mail::{self, Kind, POST_FOLDER, Request, Summary},
+};
 use serde_json::json;
 
 use crate::{
@@ -24,6 +28,9 @@ pub struct Args {
     /// Remind those who have not voted. The same number goes on with that reminder, and a new one begins another
     #[arg(long, value_name = "NUMBER")]
     reminder: Option<u32>,
+    /// The round that the reminder is about [default: the one that is open]
+    #[arg(long, value_name = "ID", requires = "reminder")]
+    round: Option<RoundId>,
     /// Send these members their codes again, at the address on file
     #[arg(long, value_name = "ID", num_args = 1..)]
     again: Option<Vec<String>>,
@@ -34,7 +41,9 @@ pub struct Args {
     output: Output,
 }
 
-pub fn run(Args { sample, reminder, again, show_template, output }: Args) -> Result<ExitCode> {
+pub fn run(
+    Args { sample, reminder, round, again, show_template, output }: Args,
+) -> Result<ExitCode> {
     if show_template {
         return output.done(json!({"template": mail::TEMPLATE}), mail::TEMPLATE.trim_end());
     }
@@ -45,8 +54,13 @@ pub fn run(Args { sample, reminder, again, show_template, output }: Args) -> Res
         (None, None, None) => Kind::Codes,
     };
     let password = env::var("PARMIX_MAIL_PASSWORD").ok();
-    let request = Request { kind, password: password.as_deref(), should_stop: &|| false };
-    let summary @ Summary { sent, sent_before, for_post, deferred } =
+    let request = Request {
+        kind,
+        password: password.as_deref(),
+        should_stop: &|| false,
+        round: round.map_or(Which::Meant, Which::Id),
+    };
+    let summary @ Summary { sent, sent_before, for_post, deferred, without_row } =
         mail::send(&terminal::here(), &request)?;
     let mut words = format!("The mail server took {}.", count(sent, "mail"));
     if sent_before > 0 {
@@ -58,10 +72,11 @@ pub fn run(Args { sample, reminder, again, show_template, output }: Args) -> Res
             count(for_post, "member"),
             mail::todays_post()
         );
-    } else if for_post + deferred > 0 {
+    } else if for_post + deferred + without_row > 0 {
         words += &format!(
-            "\nNo mail went to {}: {UNREACHED_FILE} says why.",
-            count(for_post + deferred, "member")
+            "\nNo mail went to {}: {} says why.",
+            count(for_post + deferred + without_row, "member"),
+            request.kind.unreached_file()
         );
     }
     if for_post > 0 && request.kind == Kind::Codes {
@@ -71,5 +86,11 @@ pub fn run(Args { sample, reminder, again, show_template, output }: Args) -> Res
         words += &format!("\nThe server may take {deferred} of them later, so run this again.");
     }
     output.print(summary, words)?;
-    Ok(if deferred > 0 { Exit::Unavailable.into() } else { ExitCode::SUCCESS })
+    Ok(if deferred > 0 {
+        Exit::Unavailable.into()
+    } else if without_row > 0 {
+        Exit::Wrong.into()
+    } else {
+        ExitCode::SUCCESS
+    })
 }

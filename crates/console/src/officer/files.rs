@@ -10,7 +10,12 @@ use axum::{
     response::Response,
 };
 use futures::TryStreamExt;
-use parmix_office::{Folder, files::TOTALS, issuer::roll, mail};
+use parmix_office::{
+    Folder,
+    files::{NOT_MAILED, NOT_REMINDED, TOTALS},
+    issuer::roll,
+    mail,
+};
 use parmix_server::durable::{UNFINISHED, remove_durably, sync_parent};
 use tokio::io::AsyncWriteExt;
 use tokio_util::io::StreamReader;
@@ -27,10 +32,11 @@ const MAX_UPLOAD_GIB: u64 = 8;
 /// The uploads that decide who may vote, and so are fixed once there are letters.
 const OF_THE_ROLL: [&str; 5] =
     ["members.csv", "members.xlsx", "members.xlsm", "roll.bin", "roll.json"];
-const DOWNLOADS: [&str; 8] = [
+const DOWNLOADS: [&str; 9] = [
     TOTALS,
     "round.toml",
-    mail::UNREACHED_FILE,
+    NOT_MAILED,
+    NOT_REMINDED,
     "acts.log",
     "manifest.json",
     "series.json",

@@ -5,6 +5,7 @@ use axum::{Json, extract::Path};
 use parmix_mail::Template;
 use parmix_office::{
     files,
+    issuer::which::Which,
     mail::{self, Kind, SETTINGS_FILE, Settings, TEMPLATE_FILE},
 };
 use serde::{Deserialize, Serialize};
@@ -87,6 +88,7 @@ pub fn start(vote: &Vote, task: &str, kind: Kind) -> Result<JobStatus, Problem> 
             kind,
             password: password.as_deref(),
             should_stop: &|| job.should_stop(),
+            round: Which::Meant,
         };
         mail::send(folder, &request).map(Some)
     })

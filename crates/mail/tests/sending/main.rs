@@ -6,9 +6,9 @@ mod exim;
 use std::{
     collections::BTreeSet,
     env, fs,
-    ops::ControlFlow::{Break, Continue},
     path::Path,
     process::Command,
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
     time::{Duration, Instant},
 };
 
@@ -65,13 +65,17 @@ fn send(
     mut after_each: impl FnMut(usize) + Send,
 ) -> (Result<Summary, Error>, BTreeSet<String>) {
     let (mut for_post, mut settled) = (BTreeSet::new(), 0);
-    let summary =
-        mailer.send_all(&template(), &outbox(exim), letters.into_iter(), |letter, fate| {
+    let summary = mailer.send_all(
+        &template(),
+        &outbox(exim),
+        letters.into_iter(),
+        &|| false,
+        |letter, fate| {
             for_post.extend(matches!(fate, Fate::ForPost(_)).then(|| letter.address.clone()));
             settled += 1;
             after_each(settled);
-            Continue(())
-        });
+        },
+    );
     (summary, for_post)
 }
 
@@ -224,7 +228,7 @@ fn after_a_kill_nobody_is_missed_and_only_mails_in_flight_go_twice() {
             None
         }));
         let outbox = Outbox::open(Path::new("outbox")).unwrap();
-        panic!("{:?}", mailer.send_all(&template(), &outbox, letters, |_, _| Continue(())));
+        panic!("{:?}", mailer.send_all(&template(), &outbox, letters, &|| false, |_, _| ()));
     }
     let exim = Exim::start(&[]);
     let kills = [20, 70, 120];
@@ -245,9 +249,11 @@ fn after_a_kill_nobody_is_missed_and_only_mails_in_flight_go_twice() {
 fn a_stopped_run_goes_on_and_a_torn_outbox_costs_one_mail() {
     let exim = Exim::start(&[]);
     let mailer = mailer(&settings(&exim));
-    let stopped = mailer.send_all(&template(), &outbox(&exim), members(20), |_, _| {
+    let has_sent = AtomicBool::new(false);
+    let should_stop = &|| has_sent.load(SeqCst);
+    let stopped = mailer.send_all(&template(), &outbox(&exim), members(20), should_stop, |_, _| {
         assert!(matches!(Outbox::open(&exim.path("outbox")), Err(Error::Busy)));
-        Break(())
+        has_sent.store(true, SeqCst);
     });
     assert!(matches!(stopped, Err(Error::Stopped)));
     let whole = fs::read(exim.path("outbox")).unwrap();
@@ -320,4 +326,59 @@ fn a_mailbox_that_a_relay_does_not_know_for_now_stops_no_run() {
     let letters = [letter("softly-unlisted@members.test", "Bo"), letter("li@members.test", "Li")];
     let summary = send(&exim, &mailer(&settings(&exim)), letters, drop).0.unwrap();
     assert_eq!(summary, Summary { sent: 1, deferred: 1, ..Summary::default() });
+}
+
+#[test]
+fn no_number_or_kind_of_bad_addresses_at_the_top_of_a_list_stops_a_run() {
+    let exim = Exim::start(&[]);
+    let mailer = mailer(&settings(&exim));
+    let kinds = |at| {
+        [
+            format!("m{at}@dead.test"),
+            format!("gone{at}@members.test"),
+            format!("dropped{at}@members.test"),
+        ]
+    };
+    let bad = BTreeSet::from_iter((0..20).flat_map(kinds));
+    let letters =
+        Vec::from_iter(bad.iter().map(|address| letter(address, "Bo")).chain(members(10)));
+    mailer.compare_with(letters.iter().step_by(7).map(|it| &*it.address));
+    let (summary, for_post) = send(&exim, &mailer, letters, drop);
+    assert_eq!((summary.unwrap().sent, for_post), (10, bad));
+}
+
+#[test]
+fn a_quota_that_spares_some_members_domains_blames_no_other_member() {
+    let exim = Exim::start(&[]);
+    let letters = |count| {
+        ["a@union.test", "b@branch.test"]
+            .map(|it| letter(it, "Bo"))
+            .into_iter()
+            .chain(members(count))
+    };
+    send(&exim, &mailer(&settings(&exim)), letters(3), drop).0.unwrap();
+    fs::write(exim.path("outside-quota"), "").unwrap();
+    let summary = send(&exim, &mailer(&settings(&exim)), letters(8), drop).0.unwrap();
+    assert_eq!(summary, Summary { sent_before: 5, deferred: 5, ..Summary::default() });
+}
+
+#[test]
+fn a_letter_that_a_desk_sends_during_a_run_does_not_go_again() {
+    let exim = Exim::start(&[]);
+    let mailer = mailer(&Settings { connections: 1.try_into().ok(), ..settings(&exim) });
+    let resend = |settled| {
+        if settled == 1 {
+            let outbox = Outbox::beside_any_run(&exim.path("outbox")).unwrap();
+            mailer.send_one(&template(), &members(3).last().unwrap(), Some(&outbox)).unwrap();
+        }
+    };
+    assert_eq!(send(&exim, &mailer, members(3), resend).0.unwrap().sent_before, 1);
+    assert_eq!(all_have_their_codes(&exim, 3), 3);
+}
+
+#[test]
+fn a_domain_with_accents_goes_in_its_ascii_form() {
+    let exim = Exim::start(&[]);
+    send(&exim, &mailer(&settings(&exim)), [letter("bo@blåbær.test", "Bo")], drop).0.unwrap();
+    assert_eq!(exim.delivered()[0].0, "bo@xn--blbr-roah.test");
 }

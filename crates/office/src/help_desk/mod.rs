@@ -137,10 +137,12 @@ fn look_up_in_each(folder: &Folder, id: &str, Several(rounds): Several) -> Resul
 
 /// Sends a member the code that is in force, at the address on file. `password` is the mail server's.
 pub fn resend(folder: &Folder, by: &str, id: &str, password: Option<&str>) -> Result<Outcome> {
-    use crate::Refusal::{CodeForgotten, HalfMoved, MailDeferred, NoVote, RevokedHere};
+    use crate::Refusal::{CodeForgotten, HalfMoved, MailDeferred, NoVote, OnPaper, RevokedHere};
     let kind = mail::Kind::Again { ids: vec![id.to_owned()], by: by.to_owned() };
-    let error = match mail::send(folder, &mail::Request { kind, password, should_stop: &|| false })
-    {
+    let error = match mail::send(
+        folder,
+        &mail::Request { kind, password, should_stop: &|| false, round: Which::Meant },
+    ) {
         Ok(summary) => {
             return Ok(if summary.for_post > 0 { Outcome::ForPost } else { Outcome::Done });
         }
@@ -148,6 +150,7 @@ pub fn resend(folder: &Folder, by: &str, id: &str, password: Option<&str>) -> Re
     };
     let why = match crate::Refusal::of(&error) {
         Some(NoVote { .. }) => "this member has no vote",
+        Some(OnPaper { .. }) => "this member votes on paper, so their code is void for this vote",
         Some(RevokedHere { .. }) => {
             "this member was removed here, and can vote only until the other issuer does the same"
         }

@@ -107,8 +107,24 @@ impl<'a> Codes<'a> {
 
     /// Whether a member has been moved, or revoked and added again, so that an earlier code of theirs is void.
     pub fn has_had_other_slot(&self, id: &[u8]) -> bool {
-        let count = self.facts(id).and_then(|(_, facts)| Ok(self.desk.slot_count(id, &facts)?));
-        count.is_ok_and(|count| count > 1)
+        self.slots_of(id).len() > 1
+    }
+
+    /// Every slot that a member has had.
+    pub fn slots_of(&self, id: &[u8]) -> Vec<MemberId> {
+        self.facts(id)
+            .and_then(|(_, facts)| Ok(self.desk.slots_of(id, &facts)?))
+            .unwrap_or_default()
+    }
+
+    /// The slots that have a code of this issuer's, and that no issuer has revoked.
+    pub fn held_slots(&self) -> impl Iterator<Item = MemberId> {
+        let on_roll = self.desk.people().count();
+        let all = self.desk.slots_by_constituency().flatten().flatten().map(MemberId);
+        all.filter(move |&slot| {
+            (slot.0 < on_roll || self.last_keys.contains_key(&slot))
+                && !self.changes.halves(slot).any(|half| half.is_revoked())
+        })
     }
 
     fn slot_of(&self, id: &[u8]) -> Result<MemberId, Refusal> {

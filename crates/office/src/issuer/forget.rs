@@ -80,6 +80,7 @@ pub fn prepare(folder: &Folder, files: &[PathBuf], everything: bool) -> Result<F
         map::FILE,
         roll::LETTERS_NOTE,
         files::NOT_MAILED,
+        files::NOT_REMINDED,
         amendments::FILE,
         files::REQUESTS,
         files::TO_POST,

@@ -307,7 +307,7 @@ fn refuse_respelt(plan: &Plan, roll: &Map, missing: &HashSet<&[u8]>) -> Result<(
 }
 
 /// Gives `visit` the list's rows unchecked, for as long as it returns true.
-pub(super) fn scan(
+pub(crate) fn scan(
     plan: &Plan,
     issuer: IssuerId,
     mut visit: impl FnMut(&List) -> Result<bool>,

@@ -26,7 +26,7 @@ pub mod merge;
 mod newcomers;
 pub mod old_secret;
 mod order;
-mod out;
+pub(crate) mod out;
 pub mod paper;
 mod people_file;
 pub mod post;

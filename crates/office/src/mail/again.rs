@@ -3,9 +3,10 @@
 use anyhow::{Result, bail, ensure};
 use parking_lot::Mutex;
 use parmix_client::printable;
-use parmix_mail::{Fate, Mailer, Summary};
+use parmix_desk::{Ask, Done, Request, Turnout};
+use parmix_mail::{Fate, Mailer, Outbox, Summary};
 
-use super::{Mailing, present::Present};
+use super::{Mailing, OUTBOX_FILE, SETTINGS_FILE, present::Present};
 use crate::{
     Refusal,
     issuer::{
@@ -16,6 +17,7 @@ use crate::{
     },
     log::{self, Act, Authors, Entry, Step, Subject},
     names::normalised,
+    table::is_blank,
 };
 
 impl Mailing<'_> {
@@ -40,9 +42,10 @@ impl Mailing<'_> {
             }
         };
         // One id that is wrong stops all before any is sent.
-        let amendments = Amendments::read(folder)?;
+        let (amendments, mut has_address) = (Amendments::read(folder)?, false);
         for row in 0..list.members().len() {
-            letter_of(row)?;
+            has_address |= !is_blank(&letter_of(row)?.address);
+            self.refuse_if_on_paper(list.given_id(row))?;
             ensure!(
                 !amendments.lack_row(&list, row),
                 "nothing is on file for {:?}, so nothing was sent. Mend the members' list, or use the desk that has a \
@@ -51,9 +54,13 @@ impl Mailing<'_> {
             );
         }
 
+        // A vote by post has no mail server, and its help desk must still deliver the codes that it makes.
+        let by_mail =
+            (has_address && folder.has(SETTINGS_FILE)?).then(|| self.open_mail()).transpose()?;
+
         let mut summary = Summary::default();
         for row in 0..list.members().len() {
-            self.mailer.iter().for_each(Mailer::wait_for_turn);
+            by_mail.iter().try_for_each(|(mailer, _)| mailer.wait_for_turn(self.should_stop))?;
             self.catch_up(&present)?;
             let (letter, id) = (letter_of(row)?, list.given_id(row));
             let begun = Entry::new(
@@ -61,11 +68,14 @@ impl Mailing<'_> {
                 &Authors::alone(by),
                 Act::Resend,
                 Step::Begun,
-                &Subject { id: id.into(), details: letter.address.clone() },
+                &Subject {
+                    id: id.into(),
+                    details: by_mail.as_ref().map(|_| letter.address.clone()).unwrap_or_default(),
+                },
             )?;
             log::append(folder, std::slice::from_ref(&begun))?;
-            let fate = match &self.mailer {
-                Some(mailer) => mailer.send_one(&self.template, &letter)?,
+            let fate = match &by_mail {
+                Some((mailer, outbox)) => mailer.send_one(&self.template, &letter, Some(outbox))?,
                 None => Fate::ForPost("no mail server".into()),
             };
             match &fate {
@@ -80,6 +90,34 @@ impl Mailing<'_> {
             summary.add(&fate);
         }
         Ok(summary)
+    }
+
+    fn open_mail(&self) -> Result<(Mailer, Outbox)> {
+        let (Counter { plan, map, .. }, mailer) = (self.counter, self.mailer()?);
+        members::scan(plan, map.id(), |chunk| self.name_witnesses(&mailer, chunk).map(|()| false))?;
+        Ok((mailer, Outbox::beside_any_run(&plan.folder.path(OUTBOX_FILE))?))
+    }
+
+    /// The mail would invite them to a vote in which their code is void.
+    fn refuse_if_on_paper(&self, id: &str) -> Result<()> {
+        let occasion = self.values.occasion;
+        if occasion.cutoff_ms.is_none() || occasion.manifest.issuing.paper == 0 {
+            return Ok(());
+        }
+        let request = Request {
+            id: normalised(id).into(),
+            name: String::new(),
+            ask: Ask::LookUp { in_round: true },
+        };
+        match self.runtime.block_on(self.counter.carry_out(request)) {
+            Ok(Done::Found { turnout: Turnout::OnPaper(_), .. }) => bail!(Refusal::OnPaper { id: id.into() }),
+            Ok(_) => {}
+            // Their last code may be void, so they are not left without one.
+            Err(_) => self.counter.plan.folder.say(format!(
+                "Warning: the servers do not say whether {id:?} votes on paper. If so, this code is void for this vote."
+            )),
+        }
+        Ok(())
     }
 
     fn add_to_post(&self, id: &str) -> Result<()> {

@@ -1,21 +1,22 @@
 //! A mailing to the whole list, a chunk at a time, and the papers for those whom it does not reach.
 
-use std::{collections::BTreeSet, ops::ControlFlow};
+use std::collections::BTreeSet;
 
 use anyhow::Result;
 use parking_lot::Mutex;
 use parmix_client::printable;
-use parmix_mail::{Addressee, Fate, Letter, Outbox, Summary};
+use parmix_crypto::MemberId;
+use parmix_mail::{Addressee, Fate, Letter, Mailer, Outbox, Summary};
 use parmix_server::durable::write_secret;
 
-use super::{Kind, Mailing, POST_FOLDER, UNREACHED_FILE, present::Present};
+use super::{Kind, Mailing, OUTBOX_FILE, POST_FOLDER, present::Present};
 use crate::{
     csv_file::Writer,
     issuer::{
         amendments::Amendments,
         attendance::Attendance,
         codes::Codes,
-        desk::Counter,
+        desk::{Counter, place},
         list::{Chunks, List},
         members::{self, Members},
         post::Post,
@@ -24,11 +25,11 @@ use crate::{
     output::count,
 };
 
-const OUTBOX_FILE: &str = "mail.sent";
 const TASK: &str = "Sending mail";
 
 struct Run<'a> {
     mailing: &'a Mailing<'a>,
+    mailer: Mailer,
     outbox: Outbox,
     /// The run is for those who had a code when it began.
     at_start: Codes<'a>,
@@ -40,11 +41,23 @@ struct Tally {
     summary: Summary,
     /// The members whom it is for and whose rows it has found, whether or not they were due a mail.
     holders: u64,
+    /// For each slot, whether it has found the row of someone who has had it.
+    has_row: Vec<bool>,
     half_revoked: u64,
     half_moved: Vec<String>,
     unreached: Writer<Vec<u8>>,
     /// Normalised ids.
     for_post: Vec<String>,
+}
+
+impl Tally {
+    fn found(&mut self, slots: impl IntoIterator<Item = MemberId>) {
+        for slot in slots {
+            if let Some(has_row) = self.has_row.get_mut(slot.index()) {
+                *has_row = true;
+            }
+        }
+    }
 }
 
 /// A member whose turn is to come.
@@ -73,6 +86,7 @@ impl Mailing<'_> {
     pub(super) fn to_everyone(&self) -> Result<Summary> {
         let counter @ Counter { plan, map, .. } = self.counter;
         self.require_first_codes()?;
+        let mailer = self.mailer()?;
         let outbox = Outbox::open(&plan.folder.path(OUTBOX_FILE))?;
         let at_start = self.runtime.block_on(Codes::fetch(counter))?;
         at_start.check(counter)?;
@@ -84,10 +98,14 @@ impl Mailing<'_> {
             let attendance = Attendance::fetch(&plan.folder, &counter.register, round);
             present.attendance = Some(self.runtime.block_on(attendance)?);
         }
-        let run = Run { mailing: self, outbox, at_start, present: present.into() };
+        let run = Run { mailing: self, mailer, outbox, at_start, present: present.into() };
         let mut tally = Tally {
             summary: Summary::default(),
             holders: 0,
+            has_row: vec![
+                false;
+                counter.desk().slots_by_constituency().flatten().map(|it| it.len()).sum()
+            ],
             half_revoked: 0,
             half_moved: Vec::new(),
             unreached: Writer::new(Vec::new(), list.head().dialect())?,
@@ -100,6 +118,7 @@ impl Mailing<'_> {
             for member in chunk.members() {
                 late.remove(str::from_utf8(&member.id)?);
             }
+            self.name_witnesses(&run.mailer, chunk)?;
             amendments.yield_to(&plan.folder, chunk)?;
             run.send(chunk, &mut tally)
         })?;
@@ -114,9 +133,10 @@ impl Mailing<'_> {
 impl Run<'_> {
     fn send(&self, chunk: &List, tally: &mut Tally) -> Result<()> {
         let Mailing { template, counter, should_stop, .. } = self.mailing;
-        let (mailer, mut members) = (self.mailing.mailer()?, Vec::new());
+        let (mailer, mut members) = (&self.mailer, Vec::new());
         for (row, member) in chunk.members().iter().enumerate() {
-            if self.at_start.of(&member.id)?.is_none() {
+            let Some(held) = self.at_start.of(&member.id)? else {
+                tally.found(self.at_start.slots_of(&member.id));
                 if self.at_start.is_half_revoked(&member.id) {
                     let why = "revoked by you, and can vote until the other issuer does the same";
                     tally.unreached.row([
@@ -129,9 +149,11 @@ impl Run<'_> {
                     tally.half_revoked += 1;
                 }
                 continue;
-            }
+            };
             tally.holders += 1;
+            tally.found([held.slot]);
             if self.at_start.is_half_moved(&member.id) {
+                tally.found(self.at_start.slots_of(&member.id));
                 tally.half_moved.push(printable(chunk.given_id(row)));
             }
             if self.present.lock().due(&member.id)?.is_some() {
@@ -145,16 +167,26 @@ impl Run<'_> {
 
         let (mut unreached, holders) = (Vec::new(), self.at_start.holders());
         let mut done = tally.holders - members.len() as u64;
-        mailer.send_all(template, &self.outbox, members.into_iter(), |member, fate| {
-            tally.summary.add(fate);
-            done += 1;
-            counter.plan.folder.advance(TASK, done, holders);
-            if let Fate::ForPost(why) | Fate::Deferred(why) = fate {
-                let is_for_post = matches!(fate, Fate::ForPost(_));
-                unreached.push((member.row, member.written_to.clone(), is_for_post, why.clone()));
-            }
-            if should_stop() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-        })?;
+        mailer.send_all(
+            template,
+            &self.outbox,
+            members.into_iter(),
+            *should_stop,
+            |member, fate| {
+                tally.summary.add(fate);
+                done += 1;
+                counter.plan.folder.advance(TASK, done, holders);
+                if let Fate::ForPost(why) | Fate::Deferred(why) = fate {
+                    let is_for_post = matches!(fate, Fate::ForPost(_));
+                    unreached.push((
+                        member.row,
+                        member.written_to.clone(),
+                        is_for_post,
+                        why.clone(),
+                    ));
+                }
+            },
+        )?;
         unreached.sort_by_key(|&(row, ..)| row);
         for (row, (name, address), is_for_post, why) in unreached {
             let (id, next) = (chunk.given_id(row), if is_for_post { "post" } else { "send again" });
@@ -164,19 +196,30 @@ impl Run<'_> {
         Ok(())
     }
 
-    fn write_papers(&self, tally: Tally) -> Result<Summary> {
+    fn write_papers(&self, mut tally: Tally) -> Result<Summary> {
         let Mailing { counter, values, kind, runtime, .. } = self.mailing;
         let (folder, holders) = (&counter.plan.folder, self.at_start.holders());
         folder.advance(TASK, holders, holders);
-        if let unlisted @ 1.. = holders.saturating_sub(tally.holders) {
+        let file = kind.unreached_file();
+        // The map has only hashes of the ids.
+        for slot in
+            self.at_start.held_slots().filter(|slot| tally.has_row.get(slot.index()) != Some(&true))
+        {
+            let why =
+                format!("no row is on file for {}", place(counter.desk(), counter.terms(), slot));
+            tally.unreached.row(["", "", "", "mend the list", &why])?;
+            tally.summary.without_row += 1;
+        }
+        if tally.summary.without_row > 0 {
             folder.say(format!(
-                "Warning: there is no row on file for {} with a code, so no mail went to them.",
-                count(unlisted, "member")
+                "Warning: there is no row on file for {} with a code, so no mail went to them. {file} has the numbers that \
+                 their letters bear. Put their rows in the members' list, or revoke them.",
+                count(tally.summary.without_row, "member")
             ));
         }
         if tally.half_revoked > 0 {
             folder.say(format!(
-                "Warning: no mail went to {} whom you have revoked and the other issuer has not. {UNREACHED_FILE} names them.",
+                "Warning: no mail went to {} whom you have revoked and the other issuer has not. {file} names them.",
                 count(tally.half_revoked, "member")
             ));
         }
@@ -187,7 +230,7 @@ impl Run<'_> {
                 tally.half_moved.join(", ")
             ));
         }
-        write_secret(&folder.path(UNREACHED_FILE), &tally.unreached.finish()?)?;
+        write_secret(&folder.path(file), &tally.unreached.finish()?)?;
         if **kind == Kind::Codes && (tally.summary.for_post > 0 || folder.has(POST_FOLDER)?) {
             let mut post = Post::lock(counter)?;
             self.mailing.require_first_codes()?;

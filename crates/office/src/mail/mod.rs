@@ -11,7 +11,7 @@ use minijinja::{Value, context};
 use parking_lot::Mutex;
 use parmix_client::{Issuer, Purpose, printable};
 use parmix_crypto::{Digest, MemberId};
-use parmix_mail::{Fate, Letter, Mailer, Template};
+use parmix_mail::{Fate, Letter, Mailer, ShouldStop, Template};
 pub use parmix_mail::{Security, Settings, Summary};
 use parmix_protocol::Stage;
 use tokio::runtime::Runtime;
@@ -27,27 +27,30 @@ use crate::{
         letters::Occasion,
         list::{Chunks, List},
         members::Members,
-        roll,
+        out, roll,
         values::Values,
         which::Which,
     },
     names::normalised,
+    output::utc,
 };
 
 pub const SETTINGS_FILE: &str = "mail.toml";
 pub const TEMPLATE_FILE: &str = "mail.txt";
 /// The words of a folder that has no [`TEMPLATE_FILE`].
 pub const TEMPLATE: &str = include_str!("mail.txt");
-/// Whom the last mailing to everyone did not reach, and why.
-pub const UNREACHED_FILE: &str = files::NOT_MAILED;
 
+const OUTBOX_FILE: &str = "mail.sent";
+/// So many addresses of the list show whether a refusal is about one member.
+const WITNESSES: usize = 32;
 const PATIENCE: Duration = Duration::from_secs(30);
 
 pub struct Request<'a> {
     pub kind: Kind,
     pub password: Option<&'a str>,
-    /// Asked after each mail to everyone. A stopped run ends in [`parmix_mail::Error::Stopped`].
-    pub should_stop: &'a (dyn Fn() -> bool + Sync),
+    /// A stopped run ends in [`parmix_mail::Error::Stopped`].
+    pub should_stop: ShouldStop<'a>,
+    pub round: Which,
 }
 
 /// No kind changes the roll, so none voids a letter. Each carries the code that is in force as it is sent.
@@ -64,6 +67,13 @@ pub enum Kind {
     Sample { to: String },
 }
 
+impl Kind {
+    /// The file that says whom the last such mailing to everyone did not reach, and why.
+    pub fn unreached_file(&self) -> &'static str {
+        if let Self::Reminder(_) = self { files::NOT_REMINDED } else { files::NOT_MAILED }
+    }
+}
+
 pub fn settings(folder: &Folder) -> Result<Settings> {
     ensure!(
         folder.has(SETTINGS_FILE)?,
@@ -76,24 +86,20 @@ pub fn settings(folder: &Folder) -> Result<Settings> {
 
 pub fn send(
     folder: &Folder,
-    &Request { ref kind, password, should_stop }: &Request<'_>,
+    &Request { ref kind, password, should_stop, ref round }: &Request<'_>,
 ) -> Result<Summary> {
-    // A vote by post has no mail server, and its help desk must still deliver the codes that it makes.
-    let is_by_post = matches!(kind, Kind::Again { .. }) && !folder.has(SETTINGS_FILE)?;
-    let mailer = (!is_by_post).then(|| checked_mailer(folder, password)).transpose()?;
-
     let members =
         if let Kind::Again { ids, .. } = kind { Named::Ids(ids.clone()) } else { Named::Nobody };
-    let visit = Visit { members, round: Which::Meant, patience: PATIENCE };
+    let visit = Visit { members, round: round.clone(), patience: PATIENCE };
     let runtime = Runtime::new()?;
     let purpose = if let Kind::Reminder(_) = kind { Purpose::Ballots } else { Purpose::Invitation };
     let counter = runtime.block_on(Counter::open(folder, &visit, purpose))?;
     ensure!(roll::has_given_letters(folder)?, Refusal::NoLetters);
-    let occasion = runtime.block_on(occasion(&counter, kind))?;
+    let occasion = runtime.block_on(occasion(&counter, &visit, kind))?;
     let hosts = counter.plan.hosts_in_use(&occasion.manifest)?;
     let values = Values::new(&counter.plan, &occasion, &hosts)?;
     let mailing = Mailing {
-        mailer,
+        password,
         template: template(folder)?,
         counter: &counter,
         values,
@@ -108,14 +114,6 @@ pub fn send(
     }
 }
 
-fn checked_mailer(folder: &Folder, password: Option<&str>) -> Result<Mailer> {
-    let mut settings = settings(folder)?;
-    settings.certificates = settings.certificates.map(|name| folder.path(name));
-    let mailer = Mailer::new(&settings, password)?;
-    mailer.check()?;
-    Ok(mailer)
-}
-
 fn template(folder: &Folder) -> Result<Template> {
     if !folder.has(TEMPLATE_FILE)? {
         return Ok(Template::parse(TEMPLATE)?);
@@ -125,30 +123,72 @@ fn template(folder: &Folder) -> Result<Template> {
 }
 
 /// The round with the cutoff in force. A meeting's codes serve all its votes, so they name none.
-async fn occasion(counter: &Counter, kind: &Kind) -> Result<Occasion> {
+async fn occasion(counter: &Counter, visit: &Visit, kind: &Kind) -> Result<Occasion> {
+    let folder = &counter.plan.folder;
     if counter.plan.series.is_some() && !matches!(kind, Kind::Reminder(_)) {
-        return Ok(Occasion::of_series(&counter.plan.folder.series()?));
+        return Ok(Occasion::of_series(&folder.series()?));
+    }
+    // A code serves the register's whole term, and the desk may have voided the last one.
+    if let Kind::Again { .. } = kind {
+        return out::dated(counter).await;
     }
     let round = counter.round.as_ref().context("no vote has been called, so nothing was sent")?;
     let status = round.overview().await?;
-    ensure!(status.stage < Stage::Sealed, "voting is over, so nothing was sent");
-    Ok(Occasion::of_round(round.round(), status.cutoff_ms))
+    if status.stage < Stage::Sealed {
+        return Ok(Occasion::of_round(round.round(), status.cutoff_ms));
+    }
+    // A reminder that comes a minute late must not reach every member, about another vote.
+    let next =
+        Counter::open(&Folder::silent(folder.dir()), visit, Purpose::Invitation).await?.round;
+    let Some(next) = next.as_ref().map(|it| it.round()).filter(|it| it.id() != round.round().id())
+    else {
+        bail!("voting is over, so nothing was sent");
+    };
+    bail!(
+        "nothing was sent, since {:?} has closed, and {:?} opens only at {}. Remind the members then, or now with \
+         `parmix mail --reminder NUMBER --round {}`",
+        printable(&round.round().manifest().title),
+        printable(&next.manifest().title),
+        utc(next.manifest().times.open_ms),
+        next.id()
+    )
 }
 
 struct Mailing<'a> {
-    /// `None` if every code goes by post.
-    mailer: Option<Mailer>,
+    password: Option<&'a str>,
     template: Template,
     counter: &'a Counter,
     values: Values<'a>,
     kind: &'a Kind,
-    should_stop: &'a (dyn Fn() -> bool + Sync),
+    should_stop: ShouldStop<'a>,
     runtime: &'a Runtime,
 }
 
 impl Mailing<'_> {
-    fn mailer(&self) -> Result<&Mailer> {
-        self.mailer.as_ref().context("no mail server is set up")
+    /// Fails unless the server can be reached, and accepts the password.
+    fn mailer(&self) -> Result<Mailer> {
+        let folder = &self.counter.plan.folder;
+        let mut settings = settings(folder)?;
+        settings.certificates = settings.certificates.map(|name| folder.path(name));
+        let mailer = Mailer::new(&settings, self.password)?;
+        mailer.check()?;
+        Ok(mailer)
+    }
+
+    fn email_column(&self, list: &impl Chunks) -> Result<usize> {
+        list.head()
+            .column(&self.counter.plan.email_column)
+            .context("set email_column in round.toml")
+    }
+
+    /// Gives the mailer addresses from all over a part of the list.
+    fn name_witnesses(&self, mailer: &Mailer, chunk: &List) -> Result<()> {
+        let column = self.email_column(chunk)?;
+        let addresses =
+            chunk.table().rows().map(|row| row.cell(column)).filter(|it| it.contains('@'));
+        let step = addresses.clone().count().div_ceil(WITNESSES).max(1);
+        mailer.compare_with(addresses.step_by(step));
+        Ok(())
     }
 
     fn require_first_codes(&self) -> Result<()> {
@@ -199,9 +239,7 @@ impl Mailing<'_> {
         let (table, counter) = (list.table(), self.counter);
         let (cells, member) =
             table.row(row).zip(list.members().get(row)).context("a mail has no row")?;
-        let column =
-            table.column(&counter.plan.email_column).context("set email_column in round.toml");
-        let address = if self.mailer.is_some() { cells.cell(column?) } else { "" };
+        let address = table.position(&counter.plan.email_column)?.map_or("", |at| cells.cell(at));
         let name = table.position("name")?.map_or("", |at| cells.cell(at));
         let reminder = if let Kind::Reminder(number) = self.kind { Some(number) } else { None };
         let variables = Vec::from_iter(table.headings().iter().map(|it| address::variable(it)));
@@ -248,28 +286,22 @@ impl Mailing<'_> {
     }
 
     fn sample(&self, to: &str) -> Result<Summary> {
-        let mut first = None;
+        let (mailer, mut first) = (self.mailer()?, None);
         Members::of_issuer(&self.counter.plan, self.counter.map.id())?.for_each_chunk(
             "Reading the list",
             |chunk| {
                 if first.is_none() && chunk.row_count() > 0 {
+                    self.email_column(chunk)?;
                     first = Some(self.tried_out(chunk)?);
                 }
                 Ok(())
             },
         )?;
-        self.send_now(
-            &Letter { address: to.into(), ..first.context("the list has no member")? },
-            to,
-        )?;
-        Ok(Summary { sent: 1, ..Summary::default() })
-    }
-
-    fn send_now(&self, letter: &Letter, whom: &str) -> Result<()> {
-        match self.mailer()?.send_one(&self.template, letter)? {
-            Fate::Sent | Fate::SentBefore => Ok(()),
+        let letter = Letter { address: to.into(), ..first.context("the list has no member")? };
+        match mailer.send_one(&self.template, &letter, None)? {
+            Fate::Sent | Fate::SentBefore => Ok(Summary { sent: 1, ..Summary::default() }),
             Fate::ForPost(why) | Fate::Deferred(why) => {
-                bail!("no mail went to {whom:?}: {}", printable(&why))
+                bail!("no mail went to {to:?}: {}", printable(&why))
             }
         }
     }
