@@ -111,7 +111,7 @@ test-models: need-python need-tlc
 test-web: bins web/node_modules/.package-lock.json need-chromium need-firefox
 	cd web && npm test
 
-test-console: bins web/node_modules/.package-lock.json need-chromium
+test-console: bins web/node_modules/.package-lock.json need-chromium need-firefox need-nginx need-namespaces
 	cd web && npm run test:console
 
 # The audit page on the conformance corpus, in two browsers. All of it takes half an hour of CPU, so this takes every

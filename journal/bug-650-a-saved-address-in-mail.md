@@ -8,7 +8,7 @@
 
 **Fix.** `Plan::hosts_in_use` takes them from `pages/pages.json`, which only `parmix invite` writes.
 
-**What is left.** A folder without the pages, such as a second issuer's, still goes by its `round.toml`. No signed file has the addresses, so mending that needs a new format.
+**A folder without the pages,** such as a second issuer's, at first still went by its `round.toml`. We thought that this needed a signed format. It does not: what counts is where that issuer's own letters lead, so `invite` notes that in `page-addresses.json`. A folder of 0.4.0 gets the note at its next `invite`.
 
 **Cost.** To move the pages, run `parmix invite` after the edit.
 

@@ -1,11 +1,13 @@
-# Bug 724: between two votes, a reminder takes the finished one
+# Bug 724: between two votes, a reminder said that voting is over
 
-2027-01-09. In force. The bug is open.
+2027-01-09. In force.
 
-A tester of [the rule for which vote is meant](one-rule-for-which-vote-is-meant.md) sent a reminder after one vote had ended, and before the next opened. The command named the old vote, said that voting is over, and sent nothing. Release 0.4.0 refuses too.
+**How it showed.** A tester of [the rule for which vote is meant](one-rule-for-which-vote-is-meant.md) sent a reminder after one vote had ended, and before the next opened.
 
-**The cause.** A reminder means the vote that opened last.
+**Cause.** A reminder means the vote that opened last, and could not be told otherwise.
 
-**Why it is open.** Taking the coming vote is a change of one word. But a reminder that is run a minute after a close would then reach every member, about another vote. `mail` should ask which is meant, and has no way yet to be told.
+**Fix.** It names both votes, sends nothing, and gives the `--round` for the coming one. We did not simply take that one: a reminder that is run a minute after a close would then reach every member, about another vote.
 
-**The test.** `tests/known-issues/bug_724_*` is expected to fail.
+**Cost.** None.
+
+**Tests.** The case `bug_724_*`.

@@ -1,6 +1,6 @@
 # Sending the codes by mail
 
-2027-01-08. In force.
+2027-01-08. In force, but for [whose fault a refusal is](whose-fault-a-refusal-is.md).
 
 **The problem.** An officer had to hand every code to an outside mail merge, and had no way to remind only those who had not voted.
 

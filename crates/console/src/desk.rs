@@ -30,6 +30,8 @@ pub struct DeskTop {
     headings: Vec<String>,
     id_column: String,
     region_column: Option<String>,
+    /// A search gives one more than this, if it has left any out.
+    most_found: usize,
     pending: Vec<Ticket>,
     /// The latest acts, newest first.
     log: Vec<Logged>,
@@ -52,13 +54,14 @@ impl Desk {
             headings: self.directory.headings().to_vec(),
             id_column: plan.id_column,
             region_column: plan.constituency_column,
+            most_found: MAX_FOUND,
             pending: help_desk::pending(&self.folder)?,
             log: help_desk::history(&self.folder)?.into_iter().rev().take(MAX_LOGGED).collect(),
         })
     }
 
     pub fn search(&self, words: &str) -> Result<Vec<Found>> {
-        self.directory.search(&self.folder, words, MAX_FOUND)
+        self.directory.search(&self.folder, words, MAX_FOUND + 1)
     }
 
     pub fn look_up(&self, id: &str) -> Result<Outcome> {

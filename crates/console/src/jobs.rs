@@ -13,10 +13,7 @@ use std::{
 
 use anyhow::{Result, anyhow};
 use parking_lot::{Condvar, Mutex};
-use parmix_server::{
-    durable::{create_dir_durably, remove_durably},
-    unix_ms,
-};
+use parmix_server::{durable::create_dir_durably, unix_ms};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -41,6 +38,9 @@ pub enum JobState {
 pub struct JobStatus {
     pub state: JobState,
     pub began_ms: u64,
+    /// What it was started with. The type depends on the task.
+    #[serde(default)]
+    given: serde_json::Value,
     /// What it has said so far.
     remarks: Vec<String>,
     progress: Option<Progress>,
@@ -183,6 +183,7 @@ impl Jobs {
     pub fn start<T: Serialize>(
         &self,
         task: &str,
+        given: serde_json::Value,
         work: impl FnOnce(&Arc<Job>) -> Result<T> + Send + 'static,
     ) -> Result<JobStatus, Problem> {
         let mut latest = self.latest.lock();
@@ -190,6 +191,7 @@ impl Jobs {
         let status = JobStatus {
             state: JobState::Running,
             began_ms: unix_ms(),
+            given,
             remarks: Vec::new(),
             progress: None,
             question: None,
@@ -212,17 +214,6 @@ impl Jobs {
         })?;
         latest.insert(task.to_owned(), job);
         Ok(status)
-    }
-
-    /// Drops an outcome that no longer holds.
-    pub fn clear(&self, task: &str) -> Result<(), Problem> {
-        let mut latest = self.latest.lock();
-        refuse_if_running(latest.get(task))?;
-        latest.remove(task);
-        if self.path(task).exists() {
-            remove_durably(&self.path(task))?;
-        }
-        Ok(())
     }
 
     fn path(&self, task: &str) -> PathBuf {
@@ -259,10 +250,11 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let restarted = || Jobs::new(dir.path().into());
         let jobs = restarted();
-        jobs.start("task", |job| job.ask("Sure?")).unwrap();
+        jobs.start("task", 2.into(), |job| job.ask("Sure?")).unwrap();
         let question = wait_for(&jobs, |status| status.question).id;
-        assert!(jobs.start("task", |_| Ok(())).is_err());
+        assert!(jobs.start("task", ().into(), |_| Ok(())).is_err());
         assert_eq!(restarted().status("task").unwrap().unwrap().state, JobState::Interrupted);
+        assert_eq!(restarted().status("task").unwrap().unwrap().given, 2);
 
         let job = jobs.get("task").unwrap().unwrap();
         assert!(job.reply(&Reply { question: question ^ 1, yes: false }).is_err());
@@ -275,8 +267,8 @@ mod tests {
     fn a_job_that_panics_has_failed_and_can_run_again() {
         let dir = tempfile::tempdir().unwrap();
         let jobs = Jobs::new(dir.path().into());
-        jobs.start::<()>("task", |_| panic!("on purpose")).unwrap();
+        jobs.start::<()>("task", ().into(), |_| panic!("on purpose")).unwrap();
         wait_for(&jobs, |status| status.error);
-        jobs.start("task", |_| Ok(())).unwrap();
+        jobs.start("task", ().into(), |_| Ok(())).unwrap();
     }
 }

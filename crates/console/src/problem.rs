@@ -35,6 +35,13 @@ impl Problem {
         Self::new(StatusCode::CONFLICT, message)
     }
 
+    /// For a save that began from another version than the folder has now.
+    pub fn stale(what: &str) -> Self {
+        Self::conflict(format!(
+            "Nothing was saved: {what} has been changed elsewhere. Copy what you wrote, and reload the page."
+        ))
+    }
+
     pub fn missing(what: &str) -> Self {
         Self::new(StatusCode::NOT_FOUND, format!("There is no such {what}."))
     }

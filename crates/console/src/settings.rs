@@ -3,7 +3,10 @@
 use std::{collections::BTreeMap, path::Path};
 
 use anyhow::Result;
-use parmix_office::{files, plan::FILE};
+use parmix_office::{
+    files,
+    plan::{FILE, Plan},
+};
 use serde::{Deserialize, Serialize};
 use toml_edit::DocumentMut;
 use utoipa::ToSchema;
@@ -12,6 +15,11 @@ use crate::problem::Problem;
 
 /// The settings that name files or folders, at any depth.
 const PATHS: [&str; 5] = ["federation", "register", "members", "words", "options_from"];
+/// The settings that say who the members are.
+const OF_THE_LIST: [&str; 5] =
+    ["members", "id_column", "constituency_column", "member_count", "register"];
+/// What the list may be called if no setting names it.
+pub const USUAL_LISTS: [&str; 3] = ["members.csv", "members.xlsx", "members.xlsm"];
 const DATA_EXTENSIONS: [&str; 4] = ["csv", "xlsx", "xlsm", "json"];
 
 /// A vote's `round.toml`.
@@ -41,7 +49,7 @@ impl Settings {
         files::read_text(&dir.join(FILE)).map(Self::of)
     }
 
-    fn of(text: String) -> Self {
+    pub fn of(text: String) -> Self {
         let version = blake3::hash(text.as_bytes()).to_string();
         Self { values: text.parse().unwrap_or_default(), text, version }
     }
@@ -50,6 +58,42 @@ impl Settings {
     pub fn first_list(&self) -> Option<&str> {
         let members = self.values.get("members")?;
         members.get(0).unwrap_or(members).as_str()
+    }
+
+    /// It changes with the members' list, whoever saves that, and with the way in which it is read.
+    pub fn list_version(&self, dir: &Path) -> String {
+        let of_list = self.of_list();
+        let stamp = |name| {
+            dir.join(name)
+                .metadata()
+                .ok()
+                .filter(|it| it.is_file())
+                .map(|it| (it.len(), it.modified().ok()))
+        };
+        let stamps = Vec::from_iter(paths(&of_list).into_iter().chain(USUAL_LISTS).map(stamp));
+        blake3::hash(format!("{of_list}{stamps:?}").as_bytes()).to_string()
+    }
+
+    fn of_list(&self) -> toml::Table {
+        let mut values = self.values.clone();
+        values.retain(|name, _| OF_THE_LIST.contains(&name));
+        values
+    }
+
+    /// Refuses settings with which the help desk could not go on. It must read its list as one of the `known` does.
+    pub fn check_for_desk(&self, known: &[&Self]) -> Result<(), Problem> {
+        if let Err(error) = toml::from_str::<Plan>(&self.text) {
+            return Err(Problem::invalid(format!(
+                "Nothing was saved, since the help desk needs these settings.\n{error}"
+            )));
+        }
+        if known.iter().all(|it| !it.values.is_empty() && it.of_list() != self.of_list()) {
+            return Err(Problem::conflict(format!(
+                "Nothing was saved. The codes are made, so these settings are fixed: {}.",
+                OF_THE_LIST.join(", ")
+            )));
+        }
+        Ok(())
     }
 
     pub fn edited(&self, edit: Edit) -> Result<Self, Problem> {

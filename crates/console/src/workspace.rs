@@ -15,7 +15,7 @@ use parmix_office::{
     plan,
 };
 use serde::{Deserialize, Serialize};
-use serde_json::json;
+use serde_json::{Value, json};
 use utoipa::ToSchema;
 
 use crate::{
@@ -39,7 +39,8 @@ pub struct Vote {
     pub jobs: Jobs,
     /// It is in no file, so an officer gives it again after each start.
     pub mail_password: Arc<Mutex<Option<String>>>,
-    directory: Mutex<Option<Arc<Directory>>>,
+    /// With the version of the list that it was read from.
+    directory: Mutex<Option<(String, Arc<Directory>)>>,
     editing: Mutex<()>,
 }
 
@@ -169,24 +170,61 @@ impl Vote {
         task: &str,
         work: impl FnOnce(&Folder, &Job) -> Result<T> + Send + 'static,
     ) -> Result<JobStatus, Problem> {
-        let dir = self.dir.clone();
-        self.jobs.start(task, |job| work(&Folder::new(dir, job.clone()), job))
+        self.start_with(task, Value::Null, work)
     }
 
-    pub fn edit(&self, version: &str, edit: Edit) -> Result<Settings, Problem> {
+    /// The same for a job that keeps what it was `given`, so that a page can go on with just that.
+    pub fn start_with<T: Serialize>(
+        &self,
+        task: &str,
+        given: Value,
+        work: impl FnOnce(&Folder, &Job) -> Result<T> + Send + 'static,
+    ) -> Result<JobStatus, Problem> {
+        let dir = self.dir.clone();
+        self.jobs.start(task, given, |job| work(&Folder::new(dir, job.clone()), job))
+    }
+
+    /// `as_proposed` is the text to which an officer can always go back.
+    pub fn edit(
+        &self,
+        version: &str,
+        edit: Edit,
+        as_proposed: Option<String>,
+    ) -> Result<Settings, Problem> {
         let _editing = self.editing.lock();
         let settings = Settings::read(&self.dir)?;
         if settings.version != version {
-            return Err(Problem::conflict(
-                "Nothing was saved: this vote has been changed elsewhere. Copy what you wrote, and reload the page.",
-            ));
+            return Err(Problem::stale("this vote"));
         }
         let edited = settings.edited(edit)?;
+        if has_desk(&self.folder())? {
+            edited.check_for_desk(&[
+                &settings,
+                as_proposed.map(Settings::of).as_ref().unwrap_or(&settings),
+            ])?;
+        }
         edited.write(&self.dir)?;
         Ok(edited)
     }
 
-    /// The members, for the help desk. Their list is fixed by the time there is a desk, so it is read once.
+    /// Makes the file that `put` stores the members' list, unless that is no longer at this `version`.
+    pub fn replace_list(
+        &self,
+        version: &str,
+        name: &str,
+        put: impl FnOnce() -> Result<()>,
+    ) -> Result<(), Problem> {
+        let _editing = self.editing.lock();
+        let settings = Settings::read(&self.dir)?;
+        if settings.list_version(&self.dir) != version {
+            return Err(Problem::stale("the list"));
+        }
+        let edited = settings.edited(Edit::Set([("members".into(), Some(name.into()))].into()))?;
+        put()?;
+        Ok(edited.write(&self.dir)?)
+    }
+
+    /// The members, for the help desk. Addresses are mended in their list, so it is read again once it has changed.
     pub fn directory(&self) -> Result<Arc<Directory>, Problem> {
         let mut kept = self.directory.lock();
         if !has_desk(&self.folder())? {
@@ -195,9 +233,11 @@ impl Vote {
                 "This vote has no help desk. It opens once the codes are made, and ends with its secrets.",
             ));
         }
+        let version = Settings::read(&self.dir)?.list_version(&self.dir);
+        kept.take_if(|(own, _)| *own != version);
         match &*kept {
-            Some(directory) => Ok(directory.clone()),
-            None => Ok(kept.insert(Directory::load(&self.folder())?.into()).clone()),
+            Some((_, directory)) => Ok(directory.clone()),
+            None => Ok(kept.insert((version, Directory::load(&self.folder())?.into())).1.clone()),
         }
     }
 }

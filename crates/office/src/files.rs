@@ -36,6 +36,8 @@ pub const TO_POST: &str = "to-post.json";
 pub const PAGES: &str = "pages";
 /// In [`PAGES`], the file that lists them.
 pub const PAGES_LISTING: &str = "pages.json";
+/// Where the letters' links lead, for a folder that has no [`PAGES`].
+pub const PAGE_ADDRESSES: &str = "page-addresses.json";
 
 pub fn read(path: &Path) -> Result<Vec<u8>> {
     fs::read(path).with_context(|| format!("cannot read {}", path.display()))

@@ -119,7 +119,12 @@ impl Folder {
     /// Keeps every other thread and process from changing the folder, until the result is dropped.
     pub fn lock(&self) -> Result<File> {
         let dir = File::open(self.dir()).context("cannot open this folder")?;
-        ensure!(!matches!(dir.try_lock(), Err(TryLockError::WouldBlock)), Refusal::Busy);
-        Ok(dir)
+        match dir.try_lock() {
+            Ok(()) => Ok(dir),
+            Err(TryLockError::WouldBlock) => Err(Refusal::Busy.into()),
+            Err(TryLockError::Error(error)) => {
+                Err(error).context("cannot lock this folder; move it to a local disk")
+            }
+        }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use jiff::Timestamp;
+use jiff::{Timestamp, tz::TimeZone};
 use parmix_client::printable;
 use parmix_protocol::{Round, chain::NodeId};
 
@@ -26,6 +26,15 @@ pub fn some_of(names: &[String]) -> String {
 pub fn utc(ms: u64) -> String {
     let time = i64::try_from(ms).ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
     time.map_or("the far future".into(), |time| time.strftime("%a %F %T UTC").to_string())
+}
+
+/// A time as its author knows it, and as the bodies will read it.
+pub fn local_and_utc(ms: u64, zone: &TimeZone) -> String {
+    let time = i64::try_from(ms).ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
+    match time.map(|time| time.to_zoned(zone.clone())).filter(|time| !time.offset().is_zero()) {
+        Some(local) => format!("{} ({})", local.strftime("%a %F %T %:Q"), utc(ms)),
+        None => utc(ms),
+    }
 }
 
 pub fn node_name(round: &Round, node: impl Into<NodeId>) -> String {

@@ -14,6 +14,7 @@ import {
   textarea,
   ticked,
 } from "./forms.ts";
+import { Statements } from "./statements.ts";
 
 /** A `[[question]]` of round.toml. */
 export interface Asked {
@@ -172,15 +173,17 @@ export function editor(asked: Asked, regions?: Regions, series?: Allowed): Edito
     }),
   );
 
-  const statements = new Map(
-    given.map((it) => [words(it.title), textarea(words(it.description ?? ""), 2)]),
+  const statements = new Statements(
+    given.map((it) => [words(it.title), words(it.description ?? "")]),
   );
-  const statementOf = (option: string) => {
-    if (!statements.has(option)) statements.set(option, textarea("", 2));
-    return statements.get(option)!;
-  };
+  const folded = h("details", {});
   const isLocal = checkbox(!!asked.options_from);
   const ofOptions = field("Options, one on each line", options);
+  const ofPlaces = h(
+    "div",
+    {},
+    places.map(({ name, box }) => ticked(box, `Ask it only in ${name}`)),
+  );
   const aboutOptions = h("div");
   const ofMotion = field("It is carried by", majority);
   const ofElection = field("Seats", seats);
@@ -201,7 +204,7 @@ export function editor(asked: Asked, regions?: Regions, series?: Allowed): Edito
     follow();
     return note("good", "The candidates are uploaded. Save the questions to use them.");
   };
-  const columns = `A CSV file with a row for each, and the columns “${regions?.column}”, “name” and perhaps “description”.`;
+  const columns = `A CSV file with a row for each, and the columns “${regions?.column}”, “name” and perhaps “description”. Just the regions in it are asked.`;
   const ofCandidates = h(
     "div",
     {},
@@ -218,9 +221,12 @@ export function editor(asked: Asked, regions?: Regions, series?: Allowed): Edito
     ofOptions.hidden = options.disabled = isLocal.checked;
     ofChoice.hidden = kind.value === "motion";
     ofElection.hidden = ["motion", "poll"].includes(kind.value);
+    ofPlaces.hidden = isLocal.checked;
+    // The new name may be another person's, so the officer must see whose statement it now is.
+    if (statements.follow(linesOf(options))) folded.open = true;
     fill(
       aboutOptions,
-      linesOf(options).map((it) => field(`About “${it}”`, statementOf(it))),
+      linesOf(options).map((it) => field(`About “${it}”`, statements.of(it))),
     );
   }
   isLocal.addEventListener("change", follow);
@@ -248,7 +254,7 @@ export function editor(asked: Asked, regions?: Regions, series?: Allowed): Edito
       scottish: { ...ranked, method: "scottish" },
     };
     const choice = (title: string) => {
-      const description = statementOf(title).value.trim();
+      const description = statements.of(title).value.trim();
       return description ? { title, description } : title;
     };
     const only = places.filter(({ box }) => box.checked).map(({ name }) => name);
@@ -276,9 +282,10 @@ export function editor(asked: Asked, regions?: Regions, series?: Allowed): Edito
       "Such as 10%, or 50 members. With a lower turnout, it decides nothing.",
     ),
     ticked(shuffled, "Show each member the options in an order of their own"),
-    places.map(({ name, box }) => ticked(box, `Ask it only in ${name}`)),
+    ofPlaces,
     aboutOptions,
   ];
+  fill(folded, h("summary", {}, "More"), more);
   const fields = [
     field("The question", title),
     row(field("Kind", kind), ofMotion),
@@ -289,7 +296,7 @@ export function editor(asked: Asked, regions?: Regions, series?: Allowed): Edito
     order,
     ofOrder,
     row(ofElection, ofChoice),
-    h("details", {}, h("summary", {}, "More"), more),
+    folded,
   ];
   return { fields, read };
 }

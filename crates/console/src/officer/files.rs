@@ -1,11 +1,14 @@
 //! Uploads to a vote's folder, and downloads from it. Only the files that are named here can go either way.
 
-use std::{fs, io};
+use std::{
+    fs,
+    io::{self, BufRead},
+};
 
 use anyhow::Result;
 use axum::{
     body::{Body, HttpBody},
-    extract::Path,
+    extract::{Path, Query},
     http::StatusCode,
     response::Response,
 };
@@ -13,25 +16,23 @@ use futures::TryStreamExt;
 use parmix_office::{
     Folder,
     files::{NOT_MAILED, NOT_REMINDED, TOTALS},
-    issuer::roll,
+    issuer::{letters::MERGE_FILE, roll},
     mail,
 };
 use parmix_server::durable::{UNFINISHED, remove_durably, sync_parent};
+use serde::Deserialize;
 use tokio::io::AsyncWriteExt;
 use tokio_util::io::StreamReader;
 
-use super::tasks::Task;
 use crate::{
     access::Officer,
     download::send,
     problem::{Answer, Problem, blocking},
+    settings::USUAL_LISTS,
 };
 
 /// A list of 52 million members with their addresses is about 5 GB.
 const MAX_UPLOAD_GIB: u64 = 8;
-/// The uploads that decide who may vote, and so are fixed once there are letters.
-const OF_THE_ROLL: [&str; 5] =
-    ["members.csv", "members.xlsx", "members.xlsm", "roll.bin", "roll.json"];
 const DOWNLOADS: [&str; 9] = [
     TOTALS,
     "round.toml",
@@ -50,7 +51,8 @@ pub fn available(folder: &Folder) -> Result<Vec<String>> {
     let mut names = Vec::from(DOWNLOADS.map(String::from));
     for entry in fs::read_dir(folder.dir())? {
         let dir = entry?.file_name().display().to_string();
-        let is_offered = DOWNLOAD_FOLDERS.contains(&&*dir) || dir.starts_with(mail::POST_FOLDER);
+        let is_offered = DOWNLOAD_FOLDERS.contains(&&*dir)
+            || (dir.starts_with(mail::POST_FOLDER) && !has_no_letter(folder, &dir));
         if is_offered && folder.path(&dir).is_dir() {
             for entry in fs::read_dir(folder.path(&dir))? {
                 names.push(format!("{dir}/{}", entry?.file_name().display()));
@@ -60,6 +62,19 @@ pub fn available(folder: &Folder) -> Result<Vec<String>> {
     names.retain(|name| !name.contains("/.") && folder.path(name).is_file());
     names.sort();
     Ok(names)
+}
+
+/// A folder for the post keeps its list's headings when the last letter has left it.
+fn has_no_letter(folder: &Folder, dir: &str) -> bool {
+    let list = fs::File::open(folder.path(dir).join(MERGE_FILE));
+    list.is_ok_and(|file| io::BufReader::new(file).lines().nth(1).is_none())
+}
+
+#[derive(Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Replacing {
+    /// Makes a file of members the vote's list, in place of the one with this version and no other.
+    list_version: Option<String>,
 }
 
 #[utoipa::path(get, path = "/api/votes/{vote}/files/{name}", tag = "officer", responses((status = OK)))]
@@ -75,11 +90,12 @@ pub async fn download(
 }
 
 /// The file takes the place of the old one only once all of it is on the disk.
-#[utoipa::path(put, path = "/api/votes/{vote}/files/{name}", tag = "officer",
+#[utoipa::path(put, path = "/api/votes/{vote}/files/{name}", tag = "officer", params(Replacing),
     request_body(content = String, content_type = "application/octet-stream"), responses((status = OK)))]
 pub async fn upload(
     officer: Officer,
     Path((vote, name)): Path<(String, String)>,
+    Query(replacing): Query<Replacing>,
     body: Body,
 ) -> Answer<()> {
     let vote = officer.workspace().vote(&vote)?;
@@ -100,13 +116,16 @@ pub async fn upload(
     file.sync_all().await?;
     blocking(move || {
         // The letters may have been made while the file was on its way.
-        let _lock = OF_THE_ROLL.contains(&&*name).then(|| folder.lock()).transpose()?;
+        let _lock = is_of_the_roll(&name).then(|| folder.lock()).transpose()?;
         check_upload(&folder, &name)?;
-        if name.starts_with("members.") {
-            vote.jobs.clear(Task::Check.name())?;
+        let put = || {
+            draft.persist(folder.path(&name))?;
+            anyhow::Ok(sync_parent(&folder.path(&name))?)
+        };
+        match replacing.list_version.filter(|_| USUAL_LISTS.contains(&&*name)) {
+            Some(version) => vote.replace_list(&version, &name, put),
+            None => Ok(put()?),
         }
-        draft.persist(folder.path(&name))?;
-        Ok(sync_parent(&folder.path(&name))?)
     })
     .await
 }
@@ -124,10 +143,15 @@ fn is_of_candidates(name: &str) -> bool {
     number.is_some_and(|number| number.parse::<u64>().is_ok())
 }
 
+/// These uploads decide who may vote, and so are fixed once there are letters.
+fn is_of_the_roll(name: &str) -> bool {
+    USUAL_LISTS.contains(&name) || [roll::ROLL_FILE, roll::SUMMARY_FILE].contains(&name)
+}
+
 fn check_upload(folder: &Folder, name: &str) -> Result<(), Problem> {
     if name == TOTALS || is_of_candidates(name) {
         Ok(())
-    } else if !OF_THE_ROLL.contains(&name) {
+    } else if !is_of_the_roll(name) {
         Err(Problem::invalid("That kind of file cannot be used. Save it as .xlsx or as CSV."))
     } else if roll::has_given_letters(folder)? {
         Err(Problem::conflict("The codes are made, so the list is fixed. Use the help desk."))

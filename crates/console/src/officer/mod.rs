@@ -27,7 +27,7 @@ pub fn routes() -> OpenApiRouter<Arc<Gate>> {
         .routes(routes!(votes::turnout))
         .routes(routes!(files::download, files::upload))
         .routes(routes!(files::remove_totals))
-        .routes(routes!(mail::mail_setup, mail::save_mail_setup))
+        .routes(routes!(mail::mail_setup, mail::save_mail_setup, mail::remove_mail_setup))
         .routes(routes!(tasks::start, tasks::status))
         .routes(routes!(tasks::reply))
         .routes(routes!(tasks::stop))

@@ -15,6 +15,7 @@ use parmix_office::{
         withdraw,
     },
     output::{count, some_of, utc},
+    plan::Plan,
 };
 use serde::Deserialize;
 use utoipa::ToSchema;
@@ -56,12 +57,16 @@ impl Task {
         Self::Forget,
     ];
 
-    /// What its job is kept under. A correction is another round, which the old one's wait or result is not about.
+    /// What its job is kept under, which names the round or the list that it is about. No outcome is shown for another.
     pub fn key(self, folder: &Folder) -> String {
-        match matches!(self, Self::Finish).then(|| folder.read(files::MANIFEST)) {
-            Some(Ok(manifest)) => format!("{}-{:.16}", self.name(), Digest::of(&manifest)),
-            _ => self.name().to_owned(),
-        }
+        let about = match self {
+            Self::Check => Settings::read(folder.dir()).map(|it| it.list_version(folder.dir())),
+            Self::Remind | Self::Withdraw | Self::Finish => {
+                folder.read(files::MANIFEST).map(|it| Digest::of(&it).to_string())
+            }
+            _ => return self.name().to_owned(),
+        };
+        about.map_or(self.name().to_owned(), |about| format!("{}-{about:.16}", self.name()))
     }
 
     pub fn name(self) -> &'static str {
@@ -89,7 +94,7 @@ pub struct Particulars {
     reminder: u32,
     /// Who withdraws.
     candidate: String,
-    /// The election, for a candidate who stands in several. The first is 1.
+    /// The election, for a candidate who stands in several. The first in `round.toml` is 1.
     question: Option<u32>,
     /// Whose own question that is, unless it is a common one.
     region: Option<String>,
@@ -262,6 +267,14 @@ fn invite(folder: &Folder) -> Result<Option<String>> {
 /// Returns whether the officer said yes.
 fn withdraw(folder: &Folder, job: &Job, given: Particulars) -> Result<bool> {
     let Particulars { candidate, question, region, .. } = given;
+    let on_ballot = |number| {
+        Plan::read(folder)?.number_on_ballot(
+            number,
+            &folder.round()?.manifest().form,
+            region.as_deref(),
+        )
+    };
+    let question = question.map(on_ballot).transpose()?;
     let withdrawal = withdraw::prepare(
         folder,
         &withdraw::Request { candidate, question, constituency: region },

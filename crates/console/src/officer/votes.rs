@@ -30,6 +30,8 @@ use crate::{
 pub struct VoteFolder {
     listed: Listed,
     settings: Settings,
+    /// An upload of members names the version that it replaces.
+    list_version: String,
     /// Their text when the vote was proposed, if the console did that.
     as_proposed: Option<String>,
     /// What can be downloaded.
@@ -76,12 +78,14 @@ pub async fn vote_folder(officer: Officer, Path(name): Path<String>) -> Answer<V
             jobs.extend(status.map(|status| (task.name().to_owned(), status)));
         }
         let (folder, all) = (vote.folder(), officer.workspace().list()?);
+        let settings = Settings::read(folder.dir())?;
         Ok(VoteFolder {
             listed: all
                 .into_iter()
                 .find(|it| it.name == name)
                 .ok_or_else(|| Problem::missing("vote"))?,
-            settings: Settings::read(folder.dir())?,
+            list_version: settings.list_version(folder.dir()),
+            settings,
             as_proposed: as_proposed::text(&folder),
             files: files::available(&folder)?,
             pages: hosted_pages(&folder).unwrap_or_default(),
@@ -114,7 +118,11 @@ pub async fn edit(
     Path(vote): Path<String>,
     Json(editing): Json<Editing>,
 ) -> Answer<Settings> {
-    blocking(move || officer.workspace().vote(&vote)?.edit(&editing.version, editing.edit)).await
+    blocking(move || {
+        let vote = officer.workspace().vote(&vote)?;
+        vote.edit(&editing.version, editing.edit, as_proposed::text(&vote.folder()))
+    })
+    .await
 }
 
 /// The top of each sheet of the members' list.

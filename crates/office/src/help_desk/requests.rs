@@ -299,7 +299,8 @@ fn settle(request: &Path) -> Result<()> {
 
 /// Waits until nobody else is settling the request, and keeps the next one waiting.
 fn take(path: &Path) -> Result<(File, Ticket)> {
-    let file = match File::open(path) {
+    // NFS locks only a file that is open for writing.
+    let file = match File::options().write(true).open(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Err(Refusal::Settled.into()),
         file => file?,
     };
@@ -340,5 +341,25 @@ impl Ticket {
         let subject =
             Subject { id: self.change.id().to_owned(), details: Vec::from_iter(cells).join("; ") };
         Entry::new(&key(folder)?, &self.authors(second), act, step, &subject)
+    }
+}
+
+#[test]
+fn the_files_that_a_desk_locks_are_open_for_writing_as_nfs_demands() {
+    let dir = tempfile::tempdir().unwrap();
+    let (folder, change) = (Folder::silent(dir.path()), Change::Revoke { id: "3".into() });
+    let ticket = Ticket {
+        ticket: Digest::of(b""),
+        by: "Ann".into(),
+        at_ms: 0,
+        change,
+        before: Cells::new(),
+        is_sent: false,
+    };
+    fs::write(folder.path("request"), serde_json::to_vec(&ticket).unwrap()).unwrap();
+    fs::write(folder.path(crate::issuer::map::FILE), "").unwrap();
+    let of_letters = crate::issuer::letters::lock(&folder).unwrap().unwrap();
+    for locked in [take(&folder.path("request")).unwrap().0, of_letters] {
+        assert!(locked.set_len(0).is_ok());
     }
 }

@@ -84,16 +84,25 @@ impl Address {
     }
 }
 
-/// What a template calls the column with this heading.
-pub fn variable(heading: &str) -> String {
-    crate::names::normalised(heading)
+/// What a template may call the column with this heading: a name that Jinja can spell, and the heading in lower case.
+pub fn variables(heading: &str) -> [String; 2] {
+    let exact = crate::names::normalised(heading);
+    let words = exact.split(|it: char| !it.is_alphanumeric()).filter(|word| !word.is_empty());
+    [Vec::from_iter(words).join("_"), exact]
 }
 
 /// Whether a template uses the column with this heading.
 pub fn prints(template: &str, heading: &str) -> bool {
-    let name = variable(heading);
     let is_whole = |rest: &str| !rest.starts_with(|it: char| it.is_alphanumeric() || it == '_');
-    let uses =
-        [format!("letter.{name}"), format!("letter[\"{name}\"]"), format!("letter['{name}']")];
-    !name.is_empty() && uses.iter().any(|it| template.split(it).skip(1).any(is_whole))
+    let mut uses = Vec::new();
+    for name in variables(heading).iter().filter(|name| !name.is_empty()) {
+        for map in ["letter", "letter.cells"] {
+            uses.extend([
+                format!("{map}.{name}"),
+                format!("{map}[\"{name}\"]"),
+                format!("{map}['{name}']"),
+            ]);
+        }
+    }
+    uses.iter().any(|it| template.split(it).skip(1).any(is_whole))
 }

@@ -56,12 +56,26 @@ pub struct Forgetting {
     #[serde(skip)]
     folder: Folder,
     #[serde(skip)]
-    _locks: (File, Option<File>),
+    written: Written,
+    #[serde(skip)]
+    _lock: File,
+}
+
+/// The folders of letters, and whom those for the post are for.
+#[derive(PartialEq)]
+struct Written(Vec<PathBuf>, Option<Vec<u8>>);
+
+impl Written {
+    /// With the lock that keeps it so.
+    fn now(folder: &Folder) -> Result<(Self, Option<File>)> {
+        let lock = letters::lock(folder)?;
+        Ok((Self(letters_and_drafts(folder)?, folder.read(files::TO_POST).ok()), lock))
+    }
 }
 
 /// `files` are further ones to destroy. With `everything`, the last vote is taken to be over.
 pub fn prepare(folder: &Folder, files: &[PathBuf], everything: bool) -> Result<Forgetting> {
-    let _locks = (folder.lock()?, letters::lock(folder)?);
+    let _lock = folder.lock()?;
     let is_over = everything || block_on(are_all_votes_over(folder))?;
     ensure!(is_over || roll::has_given_letters(folder)?, Refusal::NothingToForget);
     let mut letters = files.to_vec();
@@ -69,7 +83,9 @@ pub fn prepare(folder: &Folder, files: &[PathBuf], everything: bool) -> Result<F
         ensure!(folder.path(path).is_file(), "there is no file {}", path.display());
     }
     letters.extend([LETTERS_SECRET, HANDOVER_FILE].map(PathBuf::from));
-    letters.extend(letters_and_drafts(folder)?);
+    // A person may take an hour to answer, and the desk goes on writing letters meanwhile.
+    let (written, _) = Written::now(folder)?;
+    letters.extend(written.0.clone());
     // A file that cannot be looked at stays on the list, and destroying it gives the error.
     let is_there = |path: &PathBuf| folder.has(path).unwrap_or(true);
     letters.retain(is_there);
@@ -88,12 +104,17 @@ pub fn prepare(folder: &Folder, files: &[PathBuf], everything: bool) -> Result<F
     .map(PathBuf::from);
     let desk = Vec::from_iter(desk.into_iter().filter(|path| is_over && is_there(path)));
     let term_ends_ms = folder.register().map_or(0, |register| register.file().ends_ms);
-    Ok(Forgetting { letters, desk, is_over, term_ends_ms, folder: folder.clone(), _locks })
+    Ok(Forgetting { letters, desk, is_over, term_ends_ms, folder: folder.clone(), written, _lock })
 }
 
 impl Forgetting {
     /// Overwrites and removes the letters, and perhaps the desk's files. Returns what it has destroyed.
     pub fn destroy(mut self, with_desk: bool) -> Result<Vec<PathBuf>> {
+        let (written, _lock) = Written::now(&self.folder)?;
+        ensure!(
+            written == self.written,
+            "nothing was destroyed, since new letters have been written meanwhile. Send those, and then do this again"
+        );
         if with_desk {
             self.letters.append(&mut self.desk);
         }

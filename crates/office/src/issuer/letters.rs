@@ -53,15 +53,20 @@ pub fn lock(folder: &Folder) -> Result<Option<File>> {
     if !folder.has(map::FILE)? {
         return Ok(None);
     }
-    let file = File::open(folder.path(map::FILE)).and_then(|file| {
-        // The other command may be waiting for a person, who must know that it holds this one up.
-        if matches!(file.try_lock(), Err(fs::TryLockError::WouldBlock)) {
-            folder
-                .say(format!("Waiting for another parmix command, which is using {}.", map::FILE));
-        }
-        file.lock().map(|()| Some(file))
-    });
-    file.with_context(|| format!("cannot read {}", map::FILE))
+    // NFS locks only a file that is open for writing. Elsewhere a secret may well be read-only.
+    let path = &folder.path(map::FILE);
+    let file =
+        File::options().write(true).open(path).or_else(|_| File::open(path)).and_then(|file| {
+            // The other command may be waiting for a person, who must know that it holds this one up.
+            if matches!(file.try_lock(), Err(fs::TryLockError::WouldBlock)) {
+                folder.say(format!(
+                    "Waiting for another parmix command, which is using {}.",
+                    map::FILE
+                ));
+            }
+            file.lock().map(|()| Some(file))
+        });
+    file.with_context(|| format!("cannot lock {}", map::FILE))
 }
 
 /// Writes the letters of the rows for which `credential` gives one, in place of any that `dir` holds.
@@ -274,7 +279,7 @@ struct Layout {
     template: String,
     templates: Environment<'static>,
     /// What the template calls each column.
-    variables: Vec<String>,
+    variables: Vec<[String; 2]>,
     address: Address,
 }
 
@@ -295,7 +300,7 @@ impl Layout {
         let mut templates = Environment::new();
         templates.set_undefined_behavior(UndefinedBehavior::SemiStrict);
         templates.add_template_owned(TEMPLATE_FILE, template.clone())?;
-        let variables = Vec::from_iter(table.headings().iter().map(|it| address::variable(it)));
+        let variables = Vec::from_iter(table.headings().iter().map(|it| address::variables(it)));
         Ok(Self { address: Address::of(plan, table, &template)?, template, templates, variables })
     }
 }

@@ -4,20 +4,23 @@
 //! and are made again whenever this desk changes one of those members.
 
 use std::{
-    collections::{BTreeMap, HashSet},
+    cell::LazyCell,
+    collections::{BTreeMap, HashMap, HashSet},
     fs::File,
     time::Duration,
 };
 
 use anyhow::{Context, Result};
-use parmix_client::Purpose;
+use parmix_client::{Credential, Purpose};
+use parmix_crypto::MemberId;
 use parmix_server::durable::write_secret;
 
 use super::{
+    amendments::Amendments,
     codes::Codes,
     desk::{Counter, Named, Visit},
     letters::{self, Occasion},
-    list::List,
+    list::{self, List},
     members, out,
     which::Which,
 };
@@ -72,8 +75,20 @@ impl<'a> Post<'a> {
         )?;
         let list = members::with_rows(plan, map.id(), &List::chunk(ids, &plan.id_column, 0)?)?;
         let (codes, mut held) = (Codes::fetch(self.counter).await?, Vec::new());
-        for member in list.members() {
-            held.push(codes.of(&member.id)?.and_then(|held| held.code));
+        let (amendments, earlier) =
+            (Amendments::read(&plan.folder)?, LazyCell::new(|| first_codes(&plan.folder, name)));
+        for (row, member) in list.members().iter().enumerate() {
+            let mut code = codes
+                .of(&member.id)?
+                .and_then(|held| held.code.or_else(|| earlier.get(&held.slot).cloned()));
+            if code.take_if(|_| amendments.lack_row(&list, row)).is_some() {
+                plan.folder.say(format!(
+                    "Warning: {name}/ has no letter for {:?}, whose row has left the members' list. Put it back, and send \
+                     their code again.",
+                    list.given_id(row)
+                ));
+            }
+            held.push(code);
         }
         let (draft, hosts) =
             (plan.folder.path(letters::DRAFT), plan.hosts_in_use(&occasion.manifest)?);
@@ -115,6 +130,20 @@ pub async fn follow(folder: &Folder, ids: impl IntoIterator<Item = &str>) -> Res
     rewrite.await.context(
         "a letter that waits for the post is now out of date, and could not be written again",
     )
+}
+
+/// The first codes in a folder of letters. A desk without the letters' secret cannot make them again.
+fn first_codes(folder: &Folder, name: &str) -> HashMap<MemberId, Credential> {
+    let read = Table::read(
+        &Folder::silent(folder.path(name)),
+        letters::MERGE_FILE.as_ref(),
+        list::key("link"),
+    );
+    let Ok((column, table)) = read.and_then(|table| Ok((table.column("link")?, table))) else {
+        return HashMap::new();
+    };
+    let codes = table.rows().filter_map(|row| row.cell(column).parse::<Credential>().ok());
+    codes.filter(|code| code.version() == 0).map(|code| (code.member(), code)).collect()
 }
 
 fn read(folder: &Folder) -> Result<Waiting> {

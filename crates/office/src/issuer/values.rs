@@ -78,7 +78,7 @@ impl<'a> Values<'a> {
     pub fn of_member(
         &self,
         (list, at): (&List, usize),
-        variables: &[String],
+        variables: &[[String; 2]],
         (issuer, slot): (IssuerId, MemberId),
         code: Option<&Credential>,
         had_other_slot: impl FnOnce() -> bool,
@@ -101,9 +101,16 @@ impl<'a> Values<'a> {
             ("other_issuer", issuer_at(issuer.index() ^ 1).into()),
             ("replaces", replaces.into()),
         ];
-        let cells = self.cells(list, at, slot)?.map(|cell| cell.trim().into());
-        let given = variables.iter().map(String::as_str).zip(cells);
-        Ok(given.chain(added).map(|(name, value)| (name.to_owned(), value)).collect())
+        let mut cells = BTreeMap::<String, Value>::new();
+        for ([spelt, exact], cell) in variables.iter().zip(self.cells(list, at, slot)?) {
+            cells.insert(exact.clone(), cell.trim().into());
+            cells.entry(spelt.clone()).or_insert_with(|| cell.trim().into());
+        }
+        // Under this name no column is hidden by another value's.
+        let mut values = BTreeMap::from([("cells".to_owned(), cells.clone().into())]);
+        values.extend(cells);
+        values.extend(added.map(|(name, value)| (name.to_owned(), value)));
+        Ok(values)
     }
 
     /// A row's cells. A member who has moved is still listed in their old constituency, so that comes from the slot.

@@ -92,6 +92,7 @@ impl Mailing<'_> {
         at_start.check(counter)?;
         let (list, amendments) =
             (Members::of_issuer(plan, map.id())?, Amendments::read(&plan.folder)?);
+        self.warn_of_hidden_columns(&list);
         let mut present =
             self.runtime.block_on(Present::fetch(counter, &self.values, list.head()))?;
         if let (Kind::Reminder(_), Some(round)) = (self.kind, &counter.round) {

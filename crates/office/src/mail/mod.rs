@@ -181,6 +181,27 @@ impl Mailing<'_> {
             .context("set email_column in round.toml")
     }
 
+    /// Warns of each column that a template of the user's may mean by a name that gives something else.
+    fn warn_of_hidden_columns(&self, list: &impl Chunks) {
+        let folder = &self.counter.plan.folder;
+        let Ok(text) = files::read_text(&folder.path(TEMPLATE_FILE)) else { return };
+        for heading in list.head().headings() {
+            let [name, _] = address::variables(heading);
+            let is_hidden =
+                self.values.of_round().get_attr(&name).is_ok_and(|it| !it.is_undefined());
+            if is_hidden
+                && text.contains(&name)
+                && !text.contains("cells")
+                && text.trim() != TEMPLATE.trim()
+            {
+                folder.say(format!(
+                    "Warning: in {TEMPLATE_FILE}, {{{{ {name} }}}} is the vote's. For the list's column {heading:?}, write \
+                     {{{{ cells.{name} }}}}."
+                ));
+            }
+        }
+    }
+
     /// Gives the mailer addresses from all over a part of the list.
     fn name_witnesses(&self, mailer: &Mailer, chunk: &List) -> Result<()> {
         let column = self.email_column(chunk)?;
@@ -242,7 +263,7 @@ impl Mailing<'_> {
         let address = table.position(&counter.plan.email_column)?.map_or("", |at| cells.cell(at));
         let name = table.position("name")?.map_or("", |at| cells.cell(at));
         let reminder = if let Kind::Reminder(number) = self.kind { Some(number) } else { None };
-        let variables = Vec::from_iter(table.headings().iter().map(|it| address::variable(it)));
+        let variables = Vec::from_iter(table.headings().iter().map(|it| address::variables(it)));
         let own = self.values.of_member(
             (list, row),
             &variables,
@@ -292,6 +313,7 @@ impl Mailing<'_> {
             |chunk| {
                 if first.is_none() && chunk.row_count() > 0 {
                     self.email_column(chunk)?;
+                    self.warn_of_hidden_columns(chunk);
                     first = Some(self.tried_out(chunk)?);
                 }
                 Ok(())

@@ -3,6 +3,7 @@
 use std::{fmt, sync::Arc};
 
 use anyhow::Result;
+use jiff::tz::TimeZone;
 use parmix_client::printable;
 use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{
@@ -23,7 +24,7 @@ use super::{
     wording::{self, Wording},
 };
 use crate::{
-    output::{count, node_name, utc},
+    output::{count, local_and_utc, node_name, utc},
     plan::LEAST_PERIODS,
     terms::Terms,
 };
@@ -39,6 +40,8 @@ pub struct Explanation {
     of: Arc<Round>,
     #[serde(skip)]
     rules: Option<Arc<Series>>,
+    #[serde(skip)]
+    zone: TimeZone,
     #[serde(skip_serializing_if = "Option::is_none")]
     round: Option<RoundId>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -80,6 +83,15 @@ impl Explanation {
         Ok(Self::new(typical_round(document)?, rules))
     }
 
+    /// The same, with each time also as it is in this zone.
+    pub fn in_zone(self, zone: TimeZone) -> Self {
+        Self { zone, ..self }
+    }
+
+    fn time(&self, ms: u64) -> String {
+        local_and_utc(ms, &self.zone)
+    }
+
     fn new(of: Arc<Round>, rules: Option<Arc<Series>>) -> Self {
         let (nodes, quorum) = (of.manifest().node_count(), of.committee().quorum());
         let tolerate = usize::from(of.manifest().tolerate);
@@ -90,6 +102,7 @@ impl Explanation {
             round: rules.is_none().then(|| of.id()),
             series: rules.as_deref().map(Series::id),
             rules,
+            zone: TimeZone::UTC,
             quorum,
             secret_against: tolerate,
             unless_witnesses: Some(overlap - tolerate)
@@ -209,26 +222,26 @@ impl Explanation {
 
     fn write_times_and_wording(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (manifest, times) = (self.of.manifest(), self.of.manifest().times);
-        writeln!(f, "  Opens           {}", utc(times.open_ms))?;
+        writeln!(f, "  Opens           {}", self.time(times.open_ms))?;
         if times.closing_ms() > 0 {
             writeln!(
                 f,
                 "  Close           {}, the time that members are told",
-                utc(times.close_ms)
+                self.time(times.close_ms)
             )?;
         }
-        writeln!(f, "  Cutoff          {}", utc(times.cutoff_ms))?;
+        writeln!(f, "  Cutoff          {}", self.time(times.cutoff_ms))?;
         let tolerance_s = times.tolerance_ms as f64 / 1000.0;
         writeln!(
             f,
             "  Tolerance       what reaches a server up to {tolerance_s} s after the cutoff may still count"
         )?;
-        let (latest, majority) = (utc(times.latest_cutoff_ms), self.of.majority());
+        let (latest, majority) = (self.time(times.latest_cutoff_ms), self.of.majority());
         if times.latest_cutoff_ms > times.cutoff_ms {
             writeln!(f, "  At the latest   {latest}, if {majority} servers agree to extend it")?;
         }
         if times.auto_extend_ms > 0 {
-            let top = utc(times.cutoff_ms + times.auto_extend_ms);
+            let top = self.time(times.cutoff_ms + times.auto_extend_ms);
             writeln!(f, "  By themselves   servers extend it, as far as {top}, after an outage")?;
             writeln!(
                 f,
@@ -236,7 +249,11 @@ impl Explanation {
             )?;
         }
         if times.reveal_ms > 0 {
-            writeln!(f, "  Embargo         nothing is decrypted before {}", utc(times.reveal_ms))?;
+            writeln!(
+                f,
+                "  Embargo         nothing is decrypted before {}",
+                self.time(times.reveal_ms)
+            )?;
         }
         write!(f, "\nWhat members read\n{}", Wording(manifest))
     }
@@ -271,7 +288,7 @@ impl Explanation {
             }
         }
         for &[from_ms, to_ms] in &rules.hours {
-            writeln!(f, "  Hours           {} to {}", utc(from_ms), utc(to_ms))?;
+            writeln!(f, "  Hours           {} to {}", self.time(from_ms), self.time(to_ms))?;
         }
         writeln!(
             f,
@@ -396,7 +413,7 @@ impl fmt::Display for Explanation {
                 "                  Their totals and voter numbers are public, so a few of them are not secret."
             )?;
         }
-        writeln!(f, "  Approve by      {}", utc(manifest.times.deal_by_ms))?;
+        writeln!(f, "  Approve by      {}", self.time(manifest.times.deal_by_ms))?;
         match &self.rules {
             Some(series) => self.write_rules(f, series)?,
             None => self.write_times_and_wording(f)?,

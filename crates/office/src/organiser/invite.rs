@@ -134,6 +134,7 @@ pub fn invite(folder: &Folder, unapproved: bool) -> Result<Invited> {
 
     let write_pages = || pages::write(&plan, propose::basis(&draft), &hosts, found.key_receipt);
     let pages = is_organiser.then(write_pages).transpose()?;
+    plan.note_hosts(&hosts)?;
     let letters = match &map {
         None => Letters::OfEarlierVote,
         Some(_) if roll::letters_are_forgotten(folder)? => Letters::Forgotten,

@@ -314,7 +314,7 @@ fn review(
             notes += "Members who are marked for paper stay marked. If their papers no longer fit the questions, send them new ones.\n";
         }
     }
-    let explanation = Explanation::of(&draft.document)?;
+    let explanation = Explanation::of(&draft.document)?.in_zone(plan.zone());
     let (words, members) =
         (format!("{explanation}{notes}"), list.map(|_| draft.manifest().members));
     Ok(Review { explanation, words, members, has_papers })

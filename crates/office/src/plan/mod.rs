@@ -304,9 +304,14 @@ impl Plan {
     }
 
     /// Where the pages were made for, which is where a code's link must lead. The plan may have been edited since, so it
-    /// counts only in a copy of the folder that lacks the pages.
+    /// counts only in a folder that has neither the pages nor the note of [`Self::note_hosts`].
     pub fn hosts_in_use(&self, manifest: &Manifest) -> Result<Hosts> {
-        let path = self.folder.path(files::PAGES).join(files::PAGES_LISTING);
+        let listing = self.folder.path(files::PAGES).join(files::PAGES_LISTING);
+        let path = if files::exists(&listing)? {
+            listing
+        } else {
+            self.folder.path(files::PAGE_ADDRESSES)
+        };
         if !files::exists(&path)? {
             return self.hosts(manifest);
         }
@@ -316,6 +321,12 @@ impl Plan {
         let url = |page| listing.pointer(page).and_then(|url| url.as_str()).with_context(damaged);
         Hosts::new(manifest, url("/ballot/url")?, url("/checker/url")?)
             .with_context(|| format!("cannot use {}", path.display()))
+    }
+
+    /// Notes where the letters that are about to be written lead.
+    pub fn note_hosts(&self, hosts: &Hosts) -> Result<()> {
+        let note = serde_json::json!({"ballot": {"url": hosts.ballot()}, "checker": {"url": hosts.checker()}});
+        files::replace(&self.folder.path(files::PAGE_ADDRESSES), &serde_json::to_vec_pretty(&note)?)
     }
 
     fn text(&self, text: &Text) -> Text {

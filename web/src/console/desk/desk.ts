@@ -1,6 +1,6 @@
 // The help desk: finding a member, the requests that wait, and the log.
 
-import { type Child, fill, foreign, h } from "../../ui/dom.ts";
+import { type Child, fill, foreign, h, note } from "../../ui/dom.ts";
 import { get, post, votePath } from "../api.ts";
 import { card, field, form, hint, input, table } from "../forms.ts";
 import type { DeskTop, Found, Logged, Person } from "../schema.ts";
@@ -74,10 +74,13 @@ function search(desk: Desk): Child {
     ...member.cells.map(foreign),
   ];
   const find = async () => {
-    const members = await post<Found[]>(`${desk.path}/search`, { words: words.value });
+    const matches = await post<Found[]>(`${desk.path}/search`, { words: words.value });
+    const members = matches.slice(0, desk.top.most_found);
     fill(chosen);
     fill(
       found,
+      matches.length > members.length &&
+        note("warn", `Only the first ${members.length} matches are shown. Search with more words.`),
       members.length > 0 && table("Members", ["Member", ...desk.top.headings], members.map(line)),
     );
     return members.length === 0 && hint("Nobody matches. Try fewer words.");

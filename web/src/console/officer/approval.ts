@@ -18,7 +18,7 @@ const STANCES: Record<RoundState, [Tone, string]> = {
 };
 
 export function approval(vote: Vote, next: () => void): StepScreen {
-  const { is_proposed } = vote.folder.listed;
+  const { is_proposed, has_letters } = vote.folder.listed;
   const label = is_proposed ? "Propose again" : "Review the proposal";
   const job = vote.job("propose", label, "Preparing the proposal");
   const proposing = is_proposed
@@ -39,7 +39,7 @@ export function approval(vote: Vote, next: () => void): StepScreen {
     body: [
       isShown && card("Who has approved", live(`${vote.path}/approvals`, POLL_MS, draw)),
       proposing,
-      vote.has("for-second-issuer.secret") && !is_proposed && secondIssuer(vote),
+      vote.has("for-second-issuer.secret") && !has_letters && secondIssuer(vote),
     ],
   };
 }

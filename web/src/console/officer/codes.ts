@@ -43,7 +43,7 @@ export async function codes(vote: Vote, next: () => void): Promise<StepScreen> {
 
 /** It goes by the files, which outlast the mailing's outcome and the mail password. */
 function missedByMail(vote: Vote): Child {
-  if (!vote.has(POST_FILE) || vote.outcome<Mailed>("mail")?.for_post === 0) return;
+  if (!vote.has(POST_FILE)) return;
   return card(
     "Mail did not reach everyone",
     note("warn", "These members have no code until you post them their letters."),

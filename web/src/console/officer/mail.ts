@@ -3,7 +3,19 @@
 import { type Child, h, note } from "../../ui/dom.ts";
 import { number } from "../../ui/language.ts";
 import { ask, get } from "../api.ts";
-import { card, count, field, figures, form, hint, input, row, select, textarea } from "../forms.ts";
+import {
+  action,
+  card,
+  count,
+  field,
+  figures,
+  form,
+  hint,
+  input,
+  row,
+  select,
+  textarea,
+} from "../forms.ts";
 import { isRunning, jobPanel, jobWithButton, start } from "../job.ts";
 import type { MailSetup, Mailed } from "../schema.ts";
 import { redraw } from "../screen.ts";
@@ -44,6 +56,7 @@ export function settingsCard(vote: Vote, setup: MailSetup): Child {
       settings: edited,
       template: template.value,
       password: password.value || null,
+      version: setup.version,
     });
     redraw();
   };
@@ -73,7 +86,9 @@ export function settingsCard(vote: Vote, setup: MailSetup): Child {
       ),
     ),
   ];
-  const editor = form(fields, "Save the mail settings", save);
+  const remove = () => ask("DELETE", `${vote.path}/mail`).then(redraw);
+  const byPost = settings && action("plain", "Forget this server, and use the post", remove);
+  const editor = form(fields, "Save the mail settings", save, byPost);
   if (!isReady(setup)) {
     return card(
       "By mail",
@@ -110,14 +125,23 @@ function sending(vote: Vote): Child {
     mailed
       ? summary(mailed, job.button)
       : hint("Send every member their code. You are asked first."),
+    mailed &&
+      mailed.deferred + mailed.without_row > 0 &&
+      vote.download("not-mailed.csv", "Who has no mail yet"),
     jobWithButton(job, mailed ? "plain" : "primary"),
   ];
 }
 
-function summary({ sent, sent_before, for_post, deferred }: Mailed, button: string): Child {
+function summary(mailed: Mailed, button: string): Child {
+  // An outcome that 0.4.0 stored lacks the last.
+  const { sent, sent_before, for_post, deferred, without_row } = mailed;
   const again = `Press “${button}” to send the rest.`;
   return [
-    figures({ Sent: number(sent + sent_before), "Not reached": number(for_post) }),
+    figures({
+      Sent: number(sent + sent_before),
+      "Not reached": number(for_post + (without_row || 0)),
+    }),
+    sent_before > 0 && hint(`Of those sent, ${number(sent_before)} had gone in an earlier run.`),
     deferred > 0 && note("warn", `The mail server put off ${count(deferred, "mail")}. ${again}`),
   ];
 }
@@ -130,12 +154,16 @@ export async function reminders(vote: Vote): Promise<Child> {
   const mailed = vote.outcome<Mailed>("remind");
   const which = select(
     ["first", "second", "third"].map((word, at) => [`${at + 1}`, `The ${word}`]),
+    JSON.stringify(job.status?.given),
   );
   const fields = field("Which reminder?", which, "Nobody gets the same one twice.");
   return card(
     "Reminders",
     hint("A reminder goes only to members who have not voted. Their codes stay the same."),
     mailed && summary(mailed, job.button),
+    mailed &&
+      mailed.for_post + mailed.deferred + mailed.without_row > 0 &&
+      vote.download("not-reminded.csv", "Who got no reminder"),
     jobPanel(job),
     !isRunning(job.status) &&
       form(fields, job.button, () => start(job.path, { reminder: Number(which.value) })),

@@ -39,8 +39,7 @@ export async function members(vote: Vote, next: () => void): Promise<StepScreen>
   const upload = async (file: File) => {
     const extension = file.name.split(".").at(-1)!.toLowerCase();
     const name = `members.${["txt", "tsv"].includes(extension) ? "csv" : extension}`;
-    await vote.upload(name, file);
-    if (vote.plan.members !== name) await vote.save({ set: { members: name } });
+    await vote.upload(`${name}?list_version=${vote.folder.list_version}`, file);
     redraw();
   };
   const hasList = !!vote.plan.members;

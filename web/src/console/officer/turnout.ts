@@ -69,8 +69,8 @@ function withdrawal(vote: Vote): Child {
     });
   const fields = row(
     field("Their name, as on the ballot", name),
-    field("The question's number", question, "Only if they stand in several."),
-    regions.length > 0 && field("Its region", region, "A region's own questions count from 1."),
+    field("The question's number", question, "As under Questions. Only if they stand in several."),
+    regions.length > 0 && field("Its region", region),
   );
   return card(
     "A candidate stands down",
