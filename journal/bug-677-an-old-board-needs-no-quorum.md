@@ -6,8 +6,8 @@
 
 **Cause.** Every register that runs was asked for a quorum. The copying of finished records waited for one too.
 
-**Fix.** A register needs none once it has handed its roll over. Nor does one of an earlier federation, unless a successor that is approved here waits for its roll. Its own status still says that it has no quorum.
+**Fix.** A register needs none once it has handed its roll over. Nor does one of an earlier federation, unless it has a successor that is approved here: the handover is then still to be made, or to be fetched. Its own status still says that it has no quorum.
 
 **Test.** `mended/bug_677_…`.
 
-**Cost.** Without a quorum a node cannot know that it has all of such a board. While it fetches that again, it may pass `/readyz` too soon.
+**Cost.** Without a quorum a node cannot know that it has all of a board that ended with no handover. While it fetches that again, it may pass `/readyz` too soon.

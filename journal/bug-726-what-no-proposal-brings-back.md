@@ -8,7 +8,8 @@
 
 **Fix.** News now names the old rounds and registers that its author keeps, and that list the asker. A node that has neither a proposal nor a decision for one takes it back once T + 1 servers name it: an id proves its files, but a liar could make up a whole round.
 The round is marked as retired. The register runs, with no journal, as any restored one does.
+A node that knows of nothing has nothing to be unready for. So `restore` leaves a mark, and `/readyz` fails until the news of M − T servers, counting itself, has been followed up.
 
-**Tests.** `mended/bug_726_…`, and `a_lost_round_or_register_is_fetched_again_on_the_word_of_t_plus_one_servers`.
+**Tests.** `mended/bug_726_…`, `mended/bug_668_each_remedy_…`, `a_restored_node_knows_its_losses_once_all_but_t_servers_have_told_it` and `a_lost_round_or_register_is_fetched_again_on_the_word_of_t_plus_one_servers`.
 
 **Cost.** A removal is lost with the disk, and must be repeated. What fewer than T + 1 of the present servers keep does not come back.

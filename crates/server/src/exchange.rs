@@ -97,6 +97,8 @@ pub(crate) struct Exchange {
     retired_by: parking_lot::Mutex<BTreeMap<NodeId, BTreeSet<RoundId>>>,
     /// The old rounds and registers that each peer keeps, and in which this node had a part.
     kept_by: parking_lot::Mutex<BTreeMap<NodeId, Earlier>>,
+    /// The nodes whose news it has followed up since its start, and itself.
+    asked: parking_lot::Mutex<BTreeSet<NodeId>>,
     /// The successors that each node, this one too, has approved and waits to run.
     awaited_by: parking_lot::Mutex<BTreeMap<NodeId, BTreeSet<RegisterId>>>,
     /// Why each proposal that the log has told of was refused. Peers offer it again with every news.
@@ -148,6 +150,7 @@ impl Exchange {
             sending_old: Quota::new(usize::MAX, 2),
             retired_by,
             kept_by: Default::default(),
+            asked: Default::default(),
             awaited_by,
             refusals,
         }
@@ -315,6 +318,8 @@ impl Exchange {
 
     pub(crate) fn tidy(&self) -> Result<(), FolderError> {
         let followed = self.follow_retired_keys().and(self.recall_earlier());
+        // A federation's only server has nobody else to ask.
+        let followed = followed.and(self.note_asked(self.membership.me));
         let now_ms = self.clock.now_ms();
         let mut tidied = self.folder.tidy(now_ms);
         if self.clock.is_trusted() {
@@ -394,6 +399,8 @@ impl Exchange {
                 }
                 self.mend_earlier_registers(&link).await;
                 self.fetch_successions(|path| link.get(&path)).await;
+                // The next news tries again, and tidying logs its own failures.
+                let _ = self.blocking(move |it| it.note_asked(peer)).await;
             }
             let is_awaited =
                 self.clock.uptime_ms() < STARTING_MS && !self.retired_by.lock().contains_key(&peer);

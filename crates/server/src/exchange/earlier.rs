@@ -11,6 +11,7 @@ use axum::{
 use bytes::Bytes;
 use parmix_protocol::{
     Roll,
+    chain::NodeId,
     federation::{Document, Kind},
     manifest::MAX_MANIFEST_BYTES,
     register::{Register, RegisterId},
@@ -18,7 +19,7 @@ use parmix_protocol::{
 use tokio::{io::AsyncReadExt, time::timeout};
 
 use super::{Exchange, Link, NotStored, PATIENCE, files_behind, read, spool};
-use crate::folder::{FolderError, RegisterFolder, RoundState};
+use crate::folder::{FolderError, Membership, RegisterFolder, RoundState};
 
 impl Exchange {
     /// Takes back each old round and register that T+1 servers keep. A liar alone could make one up.
@@ -34,6 +35,23 @@ impl Exchange {
             }
             servers.retain(|_, count| *count > federation.tolerate.into());
             servers.into_keys().try_for_each(|id| self.folder.recall(kind, id))?;
+        }
+        Ok(())
+    }
+
+    /// Notes that this node has asked `peer` for all that its news named. M − T servers are all that it can wait for.
+    pub(crate) fn note_asked(&self, peer: NodeId) -> Result<(), FolderError> {
+        let Membership { federation, me, .. } = &self.membership;
+        let servers = {
+            let mut asked = self.asked.lock();
+            asked.extend([*me, peer]);
+            asked.iter().filter(|node| node.index() < federation.server_count()).count()
+        };
+        if self.folder.is_newly_restored()
+            && servers + usize::from(federation.tolerate) >= federation.server_count()
+        {
+            self.recall_earlier()?;
+            self.folder.note_losses_known()?;
         }
         Ok(())
     }

@@ -145,6 +145,7 @@ impl Folder {
             write_json(&self.public_file(), &PublicFile { node, box_keys: Vec::new() })?;
             write(&self.settings_file(), &contents.settings)?;
             self.write_key(&contents.key_seed)?;
+            write(&self.restored_mark(), b"")?;
         }
         let _lock = self.lock_rounds()?;
         if damaged.contains(&self.key_file()) {

@@ -1,7 +1,7 @@
 //! What a node keeps from earlier times, and no proposal can bring back: the rounds of version 3, and the registers of
 //! federations that it has left.
 
-use std::{collections::BTreeSet, io::Read};
+use std::{collections::BTreeSet, io::Read, path::PathBuf};
 
 use parmix_api::RoundState;
 use parmix_board::Stored;
@@ -12,9 +12,10 @@ use serde::{Deserialize, Serialize};
 use super::{
     Folder, ItemFolder, RegisterFolder,
     error::{At, FolderError},
+    files::unless_missing,
     item::{APPROVED, BEGUN, PROPOSAL, REMOVED, RETIRED},
 };
-use crate::durable::create_dir_durably;
+use crate::durable::{create_dir_durably, remove_durably};
 
 /// The ids of such rounds and registers.
 #[derive(Default, Serialize, Deserialize)]
@@ -45,6 +46,20 @@ impl Folder {
             }
         }
         Ok(earlier)
+    }
+
+    /// Whether the node was restored, and has yet to hear from its peers what it has lost.
+    pub(crate) fn is_newly_restored(&self) -> bool {
+        self.restored_mark().exists()
+    }
+
+    pub(crate) fn note_losses_known(&self) -> Result<(), FolderError> {
+        let mark = self.restored_mark();
+        unless_missing(remove_durably(&mark)).map(drop).at(&mark)
+    }
+
+    pub(super) fn restored_mark(&self) -> PathBuf {
+        self.0.join("restored")
     }
 
     /// Has the node fetch and keep one that it has lost with its disk. Whatever it has a proposal or a decision for stays

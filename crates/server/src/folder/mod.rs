@@ -7,6 +7,7 @@
 //! | `public.json` | what the body gives to the organiser, once | restore a backup |
 //! | `federation.json`, `node.toml` | the nodes and the organiser, and local settings | restore a backup |
 //! | `joined/` | a mark for each federation that it has joined | made again |
+//! | `restored` | marks that its peers have yet to tell it what it has lost | it may call itself ready too soon |
 //! | `peers-keys.json` | the one-time keys that other nodes offer | fetched again |
 //! | `backups/` | encrypted backups, for the operator to copy elsewhere | `parmix backup` |
 //! | `acme/` | the TLS certificate, and the account that ordered it | ordered again |

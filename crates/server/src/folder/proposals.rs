@@ -35,7 +35,7 @@ use crate::durable::{Draft, create_dir_durably};
 const OVER_AFTER_MS: u64 = 7 * 24 * 3_600_000;
 /// The most proposals that wait for approval: not corrected, and with their cutoffs ahead.
 pub(super) const MOST_WAITING: usize = 8;
-/// The most unapproved proposals of one kind that keep their files, whether or not they still wait.
+/// The most unapproved proposals of one kind that keep their files and are not over, whether or not they still wait.
 pub(super) const MOST_HELD: usize = 8 * MOST_WAITING;
 /// The most of one kind that are taken although they were never approved: of those that are over, and of the others.
 const MOST_UNAPPROVED: usize = 256;
@@ -311,9 +311,9 @@ impl Folder {
         let unapproved = known.iter().filter(|(item, it)| {
             (it.kind, it.federation) == (terms.kind, terms.federation) && !item.is_approved()
         });
-        // A restored node holds every register of past votes as a proposal, for good.
-        let is_past = |it: &Terms| it.kind == Kind::Register && is_over(it, now_ms);
-        let held = unapproved.clone().filter(|(item, it)| !item.is_retired() && !is_past(it));
+        // No date removes a register, or a round with a secret, so those that are over would pile up for good.
+        let held =
+            unapproved.clone().filter(|(item, it)| !item.is_retired() && !is_over(it, now_ms));
         // A restored node hears again of last week's rounds, which wait for nobody.
         let waiting =
             held.clone().filter(|other| waits(other, &known, now_ms) && !corrects(terms, &other.1));

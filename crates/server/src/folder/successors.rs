@@ -98,14 +98,13 @@ impl Folder {
 }
 
 impl RegisterFolder {
-    /// Whether it is of a federation that the node has left, and no successor that is approved here waits for its roll.
+    /// Whether it is of a federation that the node has left, and its roll goes to no register that is approved here.
     pub(crate) fn is_left_behind(&self) -> Result<bool, FolderError> {
         if self.is_of_present_federation()? {
             return Ok(false);
         }
         for other in self.node.registers()? {
             if other.state() == RoundState::Approved
-                && other.awaits_succession()
                 && other.read()?.file().previous.is_some_and(|it| it.register == self.id())
             {
                 return Ok(false);

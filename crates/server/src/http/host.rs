@@ -71,7 +71,14 @@ impl Site {
         self.survey.get(unix_ms() / 1000, || {
             let membership = &self.exchange.membership;
             let is_server = membership.me.index() < membership.federation.server_count();
-            let mut survey = Survey::default();
+            // This is read first, since the mark goes only once the folders below are made.
+            let is_newly_restored = self.folder.is_newly_restored();
+            let mut survey = Survey { is_newly_restored, ..Survey::default() };
+            for register in self.folder.registers().unwrap_or_default() {
+                if register.is_approved() && register.state() == RoundState::Fetching {
+                    survey.unfetched.push(register.id());
+                }
+            }
             let served = BTreeSet::from_iter(self.rounds().into_iter().map(|entry| entry.id));
             for round in self.folder.rounds().unwrap_or_default() {
                 // Most rounds are these, and their manifests need not be read.
@@ -111,10 +118,10 @@ pub(super) fn problem(status: StatusCode, error: impl ToString) -> Response {
     (status, Json(Problem { error: error.to_string() })).into_response()
 }
 
-/// The rounds that this node serves, the latest first.
+/// The rounds that this node serves, the latest first, but for those that were withdrawn.
 #[utoipa::path(get, path = "/v1/rounds", tag = "host", responses((status = OK, body = Vec<ListedRound>)))]
 async fn rounds(State(site): Shared) -> Json<Vec<ListedRound>> {
-    Json(site.rounds().iter().map(|entry| site.listed_round(entry)).collect())
+    Json(site.offered_rounds().iter().map(|entry| site.listed_round(entry)).collect())
 }
 
 const FRONT_STYLE: &str = include_str!("front.css");
@@ -127,7 +134,7 @@ async fn front_page(State(site): Shared) -> impl IntoResponse {
     let (name, federation) =
         (escape(own.map_or("", |it| &it.name)), escape(&membership.federation.name));
     let mut items = String::new();
-    for entry in site.rounds() {
+    for entry in site.offered_rounds() {
         let (ListedRound { round, title, url }, stage) =
             (site.listed_round(&entry), entry.standing);
         let (url, title) = (escape(&url), escape(&title));
@@ -233,7 +240,16 @@ async fn alive() -> &'static str {
     responses((status = OK, body = String), Unavailable),
 )]
 async fn all_ready(State(site): Shared) -> Response {
-    let mut troubles = Vec::new();
+    let (mut troubles, survey) = (Vec::new(), site.survey());
+    if survey.is_newly_restored {
+        troubles.push(
+            "this node was restored, and has yet to hear from enough servers what it has lost"
+                .into(),
+        );
+    }
+    for id in &survey.unfetched {
+        troubles.push(format!("register {:.12}: this node is fetching its files", id.0));
+    }
     let live = site.live_rounds();
     for (id, node) in site.expected() {
         // A live round says all that its register would.
@@ -249,12 +265,12 @@ async fn all_ready(State(site): Shared) -> Response {
             troubles.push(format!("round {:.12}: {error}", served.round.id()));
         }
     }
-    if let owed @ [first, ..] = site.owed_records(&site.survey().without_register).as_slice() {
+    if let owed @ [first, ..] = site.owed_records(&survey.without_register).as_slice() {
         let more =
             if owed.len() > 1 { format!(" and {} more", owed.len() - 1) } else { String::new() };
         troubles.push(format!("round {first:.12}{more}: {OWED_RECORD}"));
     }
-    for id in &site.survey().without_secret {
+    for id in &survey.without_secret {
         troubles.push(format!("round {id:.12}: {LOST_SECRET}"));
     }
     if troubles.is_empty() {

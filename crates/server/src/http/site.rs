@@ -46,7 +46,6 @@ use crate::{
 
 const NO_BUNDLES: &str = "this node takes bundles only from the addresses in its `port.bundles_from`; send submissions one by one";
 const NO_METRICS: &str = "this node shows metrics only to its own machine, and to the addresses in its `port.metrics_from`";
-const WITHDRAWN: &str = "withdrawn before it opened";
 /// Room for an operator's statement, and for a submission that is a little too long to get its refusal.
 const SPARE_BODY_BYTES: usize = 4096;
 /// Room for a part of a proposal, and for a chair's call.
@@ -148,6 +147,9 @@ pub(super) struct Survey {
     /// The proposed rounds in which this server could not work. A server that is restored without a round's
     /// backup hears of that round as a proposal, although it may be open.
     pub without_secret: Vec<RoundId>,
+    pub is_newly_restored: bool,
+    /// The approved registers that lack their files.
+    pub unfetched: Vec<RegisterId>,
     /// The rounds of version 3 that it keeps, retired or not.
     pub without_register: Vec<RoundId>,
 }
@@ -296,11 +298,7 @@ impl Site {
                 name: round_name(manifest.nonce),
                 title: manifest.title.to_string(),
                 open_ms: manifest.times.open_ms,
-                standing: match stage {
-                    _ if node.is_withdrawn() => WITHDRAWN,
-                    Some(stage) => standing(stage),
-                    None => "waiting for the other nodes",
-                },
+                standing: stage.map_or("waiting for the other nodes", standing),
             };
             entries.insert(id, entry);
         }
@@ -309,16 +307,36 @@ impl Site {
         entries
     }
 
+    /// The same, without those that were withdrawn. Whoever has the address of one of those learns so there.
+    pub(super) fn offered_rounds(&self) -> Vec<Entry> {
+        let withdrawn = self.standing_as(&[Standing::Withdrawn]);
+        // The organiser can list any id on any board, so only the one that the manifest names counts.
+        let is_withdrawn = |id| {
+            let mut boards = withdrawn.iter().filter(|(round, _)| *round == id);
+            boards.any(|&(_, board)| {
+                self.folder.round(id).register().is_some_and(|it| it.id() == board)
+            })
+        };
+        self.rounds().into_iter().filter(|entry| !is_withdrawn(entry.id)).collect()
+    }
+
+    /// The ids that have one of these standings on a running register, each with that register.
+    fn standing_as(&self, standings: &[Standing]) -> Vec<(RoundId, RegisterId)> {
+        let mut found = Vec::new();
+        for served in self.registers.read().values() {
+            let state = served.node.core.state();
+            for listed in state.listed().iter().filter(|it| standings.contains(&it.standing)) {
+                found.push((RoundId(listed.id), served.node.register.id()));
+            }
+        }
+        found
+    }
+
     /// The finished rounds of which this node may lack what it signed for. It keeps those of its boards, and `others`.
     pub(super) fn owed_records(&self, others: &[RoundId]) -> Vec<RoundId> {
         let mut owed = BTreeSet::from_iter(others.iter().copied());
-        for node in self.expected().into_iter().filter_map(|(_, node)| node) {
-            let state = node.core.state();
-            let ended = state.listed().iter();
-            let ended =
-                ended.filter(|it| matches!(it.standing, Standing::Retired | Standing::Aborted));
-            owed.extend(ended.map(|listed| RoundId(listed.id)));
-        }
+        let ended = self.standing_as(&[Standing::Retired, Standing::Aborted]);
+        owed.extend(ended.into_iter().map(|(id, _)| id));
         // A round that has just finished is in memory a moment before it is listed as on the disk.
         let mut is_owed = BTreeMap::from_iter(
             self.running().iter().map(|it| (it.round.id(), !it.node.owed_blobs().is_empty())),

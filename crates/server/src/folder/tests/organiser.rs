@@ -251,6 +251,20 @@ fn corrections_that_pile_up_keep_out_no_new_round_and_cannot_fill_the_disk() {
 }
 
 #[test]
+fn abandoned_proposals_keep_out_no_new_round_once_they_are_over() {
+    let mut bodies = Bodies::new();
+    let (folder, mut last) = (bodies.folders[0].clone(), bodies.propose());
+    let first = bodies.deliver(&last, &folder).unwrap();
+    for _ in 1..MOST_HELD {
+        last = bodies.propose_with(bodies.new_keys(), Some(&last), |_| ());
+        bodies.deliver(&last, &folder).unwrap();
+    }
+    bodies.now_ms += 10 * DAY_MS;
+    folder.tidy(bodies.now_ms).unwrap();
+    assert!(bodies.deliver(&bodies.propose(), &folder).unwrap().has_secret() && first.has_secret());
+}
+
+#[test]
 fn a_restored_node_takes_a_new_round_though_many_have_just_ended() {
     let mut bodies = Bodies::new();
     let later = |it: &mut Manifest| it.times.latest_cutoff_ms = it.times.cutoff_ms + DAY_MS;

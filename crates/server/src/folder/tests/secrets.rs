@@ -472,3 +472,18 @@ fn a_restore_tells_a_damaged_federation_that_parses_from_a_later_one() {
     folder.join(&other).unwrap();
     assert_eq!(restored(), other.id());
 }
+
+#[test]
+fn a_restored_node_knows_its_losses_once_all_but_t_servers_have_told_it() {
+    let bodies = Bodies::new();
+    let folder = &bodies.folders[0];
+    let (backup, key) = back_up(folder, None);
+    fs::remove_dir_all(folder.path()).unwrap();
+    folder.restore(&backup, &key).unwrap();
+    let exchange = bodies.exchange_at(0, bodies.now_ms);
+    for peer in [1, 1, WITNESS as u16, 2] {
+        assert!(folder.is_newly_restored());
+        exchange.note_asked(NodeId(peer)).unwrap();
+    }
+    assert!(!folder.is_newly_restored());
+}
