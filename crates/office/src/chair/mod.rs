@@ -5,6 +5,7 @@
 
 mod closing;
 mod folders;
+mod lists;
 
 use std::{
     sync::Arc,
@@ -118,6 +119,10 @@ fn callable_in(status: &RegisterStatus) -> Vec<(RoundId, Standing)> {
     rounds
 }
 
+fn no_list() -> Error {
+    Failures::default().of("a list of rounds that enough others confirm")
+}
+
 pub struct Chair {
     folder: Folder,
     register: Arc<Register>,
@@ -154,7 +159,9 @@ impl Chair {
     /// `None` before the first call.
     pub fn state(&self) -> Result<Option<State>> {
         block_on(async {
-            let Listed { number, round, standing } = match self.vote(Which::Latest).await {
+            // A screen asks again at once, and must keep moving in an outage. So the first T + 1 do here.
+            let rounds = self.board.ask(callable_in).await.agreed().ok_or_else(no_list)?;
+            let Listed { number, round, standing } = match self.find(&rounds, Which::Latest).await {
                 Err(error) if Refusal::of(&error) == Some(&Refusal::NoSuchVote) => return Ok(None),
                 found => found?,
             };
@@ -345,8 +352,8 @@ impl Chair {
     }
 
     async fn vote(&self, which: Which) -> Result<Listed> {
-        let unheard = || Failures::default().of("a list of rounds that enough others confirm");
-        self.find(&self.board.ask(callable_in).await.agreed().ok_or_else(unheard)?, which).await
+        let rounds = lists::newest(&self.board.0, callable_in).await.ok_or_else(no_list)?;
+        self.find(&rounds, which).await
     }
 
     async fn find(&self, rounds: &[(RoundId, Standing)], which: Which) -> Result<Listed> {
