@@ -19,6 +19,6 @@ A tester of the fix opened the link afresh in a rerun that had itself been corre
 
 **The tests.** "A receipt gives way to its vote's abort", "one server cannot hide an abort" and "a page that missed an abort" in `web/test/browser/following.test.ts`, and `mended/bug_626_*` on real nodes.
 
-**What stays.** Outside a meeting, a receipt that is left alone asks only every 10 to 20 minutes until the cutoff, since millions of them may be open. It can miss a rerun that is shorter than that.
+**What stays.** Outside a meeting, a receipt that is left alone asks only every 10 to 20 minutes until the cutoff, since millions of them may be open. It can miss a rerun that is shorter than that, as `known_issue_626` shows.
 
 **The cost.** The pages have eleven new sentences, so an organiser's own translation needs those before `parmix pages` takes it again. With bugs 625 and 627 the ballot page grew by 5.6 KB, or 1.9 KB compressed.

@@ -9,6 +9,6 @@ A tester of the results aborted a vote and held it again under the same title. T
 **The fix.** The lists, the checker and the audit page add "called off" to such a round, on the word of T + 1 servers. The audit page has verified one record, and may have no network, so it still judges a receipt only in that one.
 It now says that the receipt may be for another vote or for one that was called off, and sends the reader to the checker, which [finds its round](bug-625-the-checker-denied-a-counted-ballot.md).
 
-**The tests.** `mended/bug_639_*`.
+Two rounds with the same title that ended in the same way are numbered under *Other votes*, as "(1/2)" and "(2/2)".
 
-**What stays.** Two rounds with the same title that ended in the same way differ only by their places in the list. The fix costs nothing.
+**The tests.** `mended/bug_639_*`, and "two votes with one title" in `following.test.ts`. The fix costs nothing.

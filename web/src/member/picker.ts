@@ -13,6 +13,16 @@ import { t } from "./text.ts";
 export const titleOf = (title: string, isCalledOff?: boolean) =>
   isCalledOff ? t("others.aborted", { title }) : title;
 
+const nameOf = (listed: ListedRound) =>
+  titleOf(listed.title ?? listed.id.slice(0, 16), isAborted(listed));
+
+/** A motion can be put twice. Rounds that would look alike are numbered in the order in which they `opened`. */
+function nameAmong(opened: ListedRound[], listed: ListedRound): string {
+  const name = nameOf(listed);
+  const alike = opened.filter((other) => nameOf(other) === name);
+  return alike.length > 1 ? `${name} (${alike.indexOf(listed) + 1}/${alike.length})` : name;
+}
+
 /** It is folded, and asks the servers only once it is opened. It shows whatever `chosen` returns. */
 export function roundPicker(
   register: RegisterServers,
@@ -20,6 +30,7 @@ export function roundPicker(
   chosen: (round: Round, isAborted: boolean) => Child | void,
 ): HTMLElement {
   const [list, detail] = [h("div", { role: "status" }), h("div")];
+  let opened: ListedRound[] | undefined;
   let fetching = new AbortController();
   const choose = async (listed: ListedRound) => {
     fetching.abort();
@@ -34,14 +45,13 @@ export function roundPicker(
     h(
       "button",
       { type: "button", class: "plain", dir: "auto", click: () => void choose(listed) },
-      titleOf(listed.title ?? listed.id.slice(0, 16), isAborted(listed)),
+      nameAmong(opened!, listed),
     );
   const toggle = async () => {
     if (!fold.open) return;
     fill(list, working(t("news.asking")));
-    const others = (await register.agenda(true))?.opened.filter(
-      ({ id }) => !shown || id !== toHex(shown.id),
-    );
+    opened = (await register.agenda(true))?.opened;
+    const others = opened?.filter(({ id }) => !shown || id !== toHex(shown.id));
     if (!others) fill(list, note("warn", t("news.unclear")));
     else if (others.length === 0) fill(list, h("p", {}, t("others.none")));
     else fill(list, h("div", { class: "actions" }, others.reverse().map(item)));

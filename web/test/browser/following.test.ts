@@ -7,8 +7,9 @@ import { concat, toBase64Url, toHex } from "../../src/crypto/bytes.ts";
 import { tagged } from "../../src/crypto/hash.ts";
 import type { Round } from "../../src/protocol/round.ts";
 import { builtPage } from "../support/built.ts";
-import { PHONE, device, heading, inspect, launch, press } from "../support/browser.ts";
+import { PHONE, device, heading, inspect, launch, press, read } from "../support/browser.ts";
 import { until } from "../support/cluster.ts";
+import { knownIssue } from "../support/known.ts";
 import { cast, code, fillIn, lookUp, review, standing, submissions } from "../support/member.ts";
 import { keyBytes, manifest, statement } from "../support/pretend.ts";
 import {
@@ -159,6 +160,30 @@ test("a receipt gives way to its vote's abort, announces the rerun, and then sho
   await inspect(page, "called-off");
   board.latest = 1;
   await page.getByText("This is a new vote, so you must vote again").waitFor();
+});
+
+test("two votes with one title and one end can be told apart", async (t) => {
+  const twice = [roundCalled("First motion"), roundCalled("First motion", { min_inputs: 99 })];
+  const { page, board } = await visit(t);
+  board.says = { status: status(twice.map((round, at) => listed(round, at, "sealed", at + 1))) };
+  await (await read(page, page.getByText("Other votes"))).click();
+  for (const name of ["First motion (1/2)", "First motion (2/2)"])
+    await page.getByRole("button", { name }).waitFor();
+});
+
+test("known_issue_626: a receipt that is left open hears of no rerun for minutes", async (t) => {
+  const { page, board } = await visit(t, HELD_AGAIN);
+  await review(page, BALLOT);
+  await cast(page);
+  await page.clock.install();
+  await page.reload();
+  await press(page, "Yes, carry on");
+  await page.getByText("Cast and confirmed").waitFor();
+  board.latest = 1;
+  await page.clock.fastForward(300_000);
+  await page.clock.runFor(2_000);
+  await press(page, "Look for the result");
+  knownIssue(626, "an open receipt shows a rerun of five minutes", board.shown.size > 0);
 });
 
 test("one server cannot hide an abort from a member who comes back to their receipt", async (t) => {

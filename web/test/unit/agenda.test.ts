@@ -93,3 +93,15 @@ test("an idle page in a meeting asks only once", async (t) => {
   assert.deepEqual(await questions(t, [], true), [0]);
   assert.deepEqual((await questions(t, [1000], true)).slice(0, 2), [0, 1010]);
 });
+
+test("a page that gets no agreed agenda asks again", async (t) => {
+  let nowMs = 0;
+  t.mock.method(Date, "now", () => nowMs);
+  const servers = serving(t, () => ({ ...status([]), caught_up: nowMs > 0 }));
+  const prospects = new Prospects(servers, new AbortController().signal);
+  await prospects.refresh();
+  assert.equal(prospects.agenda, undefined);
+  nowMs = 10_000;
+  await prospects.refresh();
+  assert.deepEqual(prospects.agenda, agendaOf(status([])));
+});
