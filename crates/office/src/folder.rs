@@ -111,6 +111,11 @@ impl Folder {
         Ok(successor)
     }
 
+    /// Whether what was proposed from here is a series. `round.toml` may have been edited since.
+    pub fn is_of_series(&self) -> Result<bool> {
+        Ok(self.has(SERIES)? && !self.has(MANIFEST)?)
+    }
+
     /// The series that was proposed from here.
     pub fn series(&self) -> Result<Series> {
         Series::parse(&self.read(SERIES)?).with_context(|| format!("cannot use {SERIES}"))

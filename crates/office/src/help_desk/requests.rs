@@ -267,9 +267,8 @@ fn amend(folder: &Folder, request: &Path, change: &Change, cells: &Cells) -> Res
     files::replace(&sign_of_sending(request), b"")?;
     Amendments::update(folder, |amendments| {
         let amendment = amendments.of(id);
-        let name = cells.iter().find(|(heading, _)| names::same(heading, "name"));
-        if let (Change::Add { .. }, Some((_, name))) = (change, name) {
-            amendment.pass_to(name, &plan.id_column, listed);
+        if let Change::Add { .. } = change {
+            amendment.pass_to(cells, &plan.id_column, listed);
         }
         cells.iter().for_each(|(heading, cell)| amendment.set(heading, cell, listed));
     })?;

@@ -9,11 +9,22 @@ use parmix_crypto::MemberId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    names::{normalised, same},
+    names::{normalised, same, skeleton},
     table::is_blank,
 };
 
-const NAME: &str = "name";
+/// Headings of a person's name or a part of it, as [skeletons](skeleton).
+const NAMES: [&str; 9] = [
+    "name",
+    "fullname",
+    "membername",
+    "firstname",
+    "forename",
+    "givenname",
+    "lastname",
+    "surname",
+    "familyname",
+];
 
 /// A row's cells, by their headings.
 pub type Cells = BTreeMap<String, String>;
@@ -92,8 +103,8 @@ impl Row {
         Self { slot: Some(slot), request: request.into(), overwrites, cells: cells.collect() }
     }
 
-    pub fn name(&self) -> &str {
-        self.cells.get(NAME).map_or("", String::as_str)
+    pub fn cells(&self) -> &Cells {
+        &self.cells
     }
 
     /// Whether it is a list's row that version 1 kept. The console and a bare id left only the id.
@@ -105,6 +116,10 @@ impl Row {
         // Version 1 has no note of a row's empty cells.
         self.cells.get(heading).map(String::as_str).or(self.is_of_version_1().then_some(""))
     }
+}
+
+fn names(cells: &Cells) -> impl Iterator<Item = (&String, &String)> {
+    cells.iter().filter(|(heading, _)| NAMES.contains(&&*skeleton(heading)))
 }
 
 impl Amendment {
@@ -168,9 +183,10 @@ impl Amendment {
 
     /// Empties every cell if the id passes to someone of another name, who must not inherit an address. Returns whether
     /// it does.
-    pub fn pass_to(&mut self, name: &str, id_heading: &str, listed: &Cells) -> bool {
-        let before = self.cell(NAME, listed);
-        if is_blank(name) || is_blank(before) || same(name, before) {
+    pub fn pass_to(&mut self, cells: &Cells, id_heading: &str, listed: &Cells) -> bool {
+        if !names(cells)
+            .any(|(heading, name)| !is_blank(name) && self.has_other(heading, name, listed))
+        {
             return false;
         }
         let headings = BTreeSet::from_iter(self.cells.keys().chain(listed.keys()).cloned());
@@ -184,7 +200,8 @@ impl Amendment {
     /// keeps what the row leaves empty, and gets back no address that was replaced.
     pub fn admit(&mut self, row: Row, listed: &Cells) {
         // The next holder of an id may well live in the same town as the last.
-        let is_known = row.name().is_empty() || same(row.name(), self.cell(NAME, listed));
+        let is_known = names(&row.cells)
+            .all(|(heading, name)| name.is_empty() || same(name, self.cell(heading, listed)));
         for (heading, cell) in &row.cells {
             let is_kept = is_known && !row.overwrites && self.was_replaced(heading, cell, listed);
             if !(cell.is_empty() || is_kept) {
@@ -231,10 +248,12 @@ impl Amendment {
         changes: &[(&String, &String)],
         listed: &Cells,
     ) -> Result<(), Doubt> {
-        let name = self.cell(NAME, listed);
-        let names_someone = !row.name().is_empty() || changes.iter().any(|it| it.0 == NAME);
-        if names_someone && !is_blank(name) && !same(name, row.name()) {
-            return Err(Doubt::OtherName(name.into()));
+        for given @ (heading, name) in names(&row.cells) {
+            if (!name.is_empty() || changes.contains(&given))
+                && self.has_other(heading, name, listed)
+            {
+                return Err(Doubt::OtherName(self.cell(heading, listed).into()));
+            }
         }
         if let Some((heading, _)) = changes.iter().find(|it| self.was_replaced(it.0, it.1, listed))
         {
@@ -244,6 +263,11 @@ impl Amendment {
             return Err(Doubt::NoHistory);
         }
         Ok(())
+    }
+
+    fn has_other(&self, heading: &str, cell: &str, listed: &Cells) -> bool {
+        let own = self.cell(heading, listed);
+        !is_blank(own) && !same(own, cell)
     }
 
     fn was_replaced(&self, heading: &str, cell: &str, listed: &Cells) -> bool {
@@ -313,7 +337,7 @@ mod tests {
         let mut of_roll = Amendment::default();
         of_roll.set("email", "ann@", on_list);
         for (mut amendment, listed) in [(of_roll, on_list), (added("Ann", "ann@"), UNLISTED)] {
-            assert!(!amendment.pass_to("", "id", listed));
+            assert!(!amendment.pass_to(row("", "").cells(), "id", listed));
             amendment.admit(row("", ""), listed);
             assert_eq!(amendment.mend(row("", ""), listed), Ok(false));
             assert_eq!(["name", "email"].map(|it| amendment.cell(it, listed)), ["Ann", "ann@"]);
@@ -326,12 +350,21 @@ mod tests {
         for other in [row("Bob", "ann@"), row("Bob", "bob@"), row("", "bob@")] {
             assert_eq!(amendment.mend(other, UNLISTED), Err(Doubt::OtherName("Ann".into())));
         }
-        assert!(amendment.pass_to("Bob", "id", UNLISTED));
+        assert!(amendment.pass_to(row("Bob", "").cells(), "id", UNLISTED));
         amendment.admit(row("Bob", ""), UNLISTED);
         assert_eq!(
             ["id", "name", "email"].map(|it| amendment.cell(it, UNLISTED)),
             ["11", "Bob", ""]
         );
+    }
+
+    #[test]
+    fn a_name_in_two_columns_shows_another_person_too() {
+        let row =
+            |first| Row::new(MemberId(11), "", false, &[("First Name", first), ("Surname", "Lee")]);
+        let mut amendment = Amendment::default();
+        amendment.admit(row("Ann"), UNLISTED);
+        assert_eq!(amendment.mend(row("Bob"), UNLISTED), Err(Doubt::OtherName("Ann".into())));
     }
 
     #[test]

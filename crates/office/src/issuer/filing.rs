@@ -242,7 +242,7 @@ impl Filing<'_> {
             (amendments.of(id), Row::new(slot, &request.name, overwrites, &cells));
         // A first try may have filed nothing, and left the row of whoever had this id before.
         let has_changed = if is_new || (is_own && !amendment.is_for(slot)) {
-            if amendment.pass_to(row.name(), &plan.id_column, listed) {
+            if amendment.pass_to(row.cells(), &plan.id_column, listed) {
                 plan.folder.say(format!("Warning: {shown} was on file under another name, so nothing of that row is kept."));
             }
             amendment.admit(row, listed);

@@ -36,7 +36,7 @@ pub fn undated(counter: &Counter) -> Result<Occasion> {
     let folder = &counter.plan.folder;
     Ok(match named_round(counter) {
         Some(client) => Occasion::of_round(client.round(), None),
-        None if counter.plan.series.is_some() => Occasion::of_series(&folder.series()?),
+        None if folder.is_of_series()? => Occasion::of_series(&folder.series()?),
         None => Occasion::of_round(&folder.round()?, None),
     })
 }

@@ -125,7 +125,7 @@ fn template(folder: &Folder) -> Result<Template> {
 /// The round with the cutoff in force. A meeting's codes serve all its votes, so they name none.
 async fn occasion(counter: &Counter, visit: &Visit, kind: &Kind) -> Result<Occasion> {
     let folder = &counter.plan.folder;
-    if counter.plan.series.is_some() && !matches!(kind, Kind::Reminder(_)) {
+    if folder.is_of_series()? && !matches!(kind, Kind::Reminder(_)) {
         return Ok(Occasion::of_series(&folder.series()?));
     }
     // A code serves the register's whole term, and the desk may have voided the last one.
