@@ -130,7 +130,7 @@ $(OLD_PARMIX): | need-rust
 # Rehearsals judged by the checker: small ones that attack the deadlines or mix faults, a federation, and four with 200,000 submissions.
 # `make check-promises RUN=liars N=50000 SEED=7` runs one.
 PLAY = checker/play --parmix $(TARGET)/release/parmix $(if $(N),--submissions $(N)) $(if $(SEED),--seed $(SEED))
-check-promises: need-rust need-python need-namespaces
+check-promises: need-rust need-python need-namespaces need-chrony
 	cargo build --release --locked
 ifdef RUN
 	$(PLAY) $(RUN) --flags='$(FLAGS)'

@@ -45,7 +45,7 @@ groups:
         annotations: {summary: "{{ $labels.instance }} sees a board that cannot make blocks, so it gives no receipts."}
 
       - alert: NoNodeToSpare
-        expr: parmix_absent_nodes > 0 and parmix_absent_nodes >= parmix_spare_nodes and parmix_phase < 7 unless parmix_awaiting_approvals == 1
+        expr: parmix_absent_nodes > 0 and parmix_absent_nodes >= parmix_spare_nodes and parmix_phase < 7 unless parmix_awaiting_approvals == 1 or parmix_meeting_has_no_spare_node == 1
         for: 2m
         labels: {severity: page}
         annotations: {summary: "One more failure will stop the board."}

@@ -7,7 +7,7 @@
 **Cause.** Every metric belonged to a live round, also those about the machine, and each short vote's label began an alert's wait anew.
 
 **Fix.** The clock, its source and the disk have series without a label, which the alerts now use. The node remembers a finished round's blame for a day, and a refuted record for as long as it runs.
-`OwnCallFails` fires at once within ten minutes of a cutoff, since the call is made only during a vote.
+`NoNodeToSpare` has a series for a meeting's hours. `OwnCallFails` fires at once within ten minutes of a cutoff, since the call is made only during a vote.
 
 **Tests.** `mended/bug_712_*`.
 

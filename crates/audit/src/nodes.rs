@@ -89,7 +89,7 @@ impl<'a> Nodes<'a> {
     /// Witnesses may lie beside T servers, so they are not asked.
     pub async fn check_served(&self, path: &str, right: &RoundResult) -> Result<(), Flaw> {
         let right = RightResult::new(right);
-        let limit = right.max_len().min(right.text_len() + SPARE_RESULT_BYTES);
+        let limit = right.text_len() + SPARE_RESULT_BYTES;
         let ask = async |node| {
             let answer =
                 self.host.get(node, Get { path: path.into(), range: None, limit }, &|_| ());

@@ -286,9 +286,18 @@ fn white_space_hides_no_false_result() {
     // The host hands over only the start of so long an answer.
     let padded: Conduct = &|node, path, bytes| {
         let is_padded = node < 3 && path == "/v1/result";
-        Some(if is_padded { vec![b' '; 16 * bytes.len() + 1] } else { bytes })
+        Some(if is_padded { vec![b' '; bytes.len() + (16 << 20) + 1] } else { bytes })
     };
     assert_eq!(World::new(&play, padded).flaw().check(), "result");
+}
+
+#[test]
+fn a_long_web_page_in_place_of_the_result_is_no_flaw() {
+    let play = honest();
+    let pages: Conduct = &|node, path, bytes| {
+        Some(if node < 3 && path == "/v1/result" { b"<p>Thank you.".repeat(50_000) } else { bytes })
+    };
+    World::new(&play, pages).audit(FromNodes::default()).unwrap().map(drop).unwrap();
 }
 
 #[test]

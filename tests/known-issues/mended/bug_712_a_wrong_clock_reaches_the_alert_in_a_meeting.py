@@ -16,3 +16,6 @@ with Life() as cluster:
     print(cluster.ask("n0", "/readyz"))
     promise(has_series, "between a meeting's votes ClockOff has nothing to fire on")
     promise(within(60, lambda: b"\nparmix_clock_wrong 1" in cluster.get("n0", "/metrics")), "the node takes its clock for right")
+    cluster.stop("n3")
+    is_short = within(30, lambda: re.search(rb"^parmix_meeting_has_no_spare_node\S* 1", cluster.get("n1", "/metrics"), re.M))
+    promise(is_short, "between a meeting's votes NoNodeToSpare has nothing to fire on")

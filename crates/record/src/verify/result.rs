@@ -40,11 +40,6 @@ impl RightResult {
         self.len
     }
 
-    /// The longest that a node may serve it, with room to indent it.
-    pub fn max_len(&self) -> u64 {
-        16 * self.len
-    }
-
     /// An outline to read another's text into. It stops growing once it cannot be of this round's result.
     pub fn empty_outline(&self) -> Outline {
         self.outline.rival()

@@ -49,6 +49,16 @@ pub(super) fn metrics(site: &Site) -> Vec<String> {
     ] {
         pages.push(gauge(name, "", help, value));
     }
+    for node in site.expected().into_iter().filter_map(|(_, node)| node) {
+        let (committee, absent) = (node.register.committee(), node.board.health().unheard.len());
+        let is_short = absent > 0 && committee.keys().len() - absent <= committee.quorum();
+        pages.push(gauge(
+            "meeting_has_no_spare_node",
+            &format!("{{register=\"{:.12}\"}}", node.register.id().0),
+            "1 in a meeting's hours, while one more failure would stop its board",
+            (is_short && node.is_sitting()).into(),
+        ));
+    }
     site.running().iter().for_each(|served| site.findings.note(&served.node));
     for (id, findings) in site.findings.0.lock().iter() {
         let round = format!("{{round=\"{id:.12}\"}}");
