@@ -33,7 +33,7 @@ And a reissue during a meeting rewrote every waiting letter as for one motion, b
 **Cost.** Each mail waits for one round trip to the sixth fastest server, and each server gets up to one small request for it. Mails that went before, and members with no address, cost none.
 A mailing stops if four servers of nine are away for 30 s. A change of a member whose letter waits takes as long as writing that folder, and a change of their address then needs the servers.
 
-**What is left.** Each copy of a folder has its own addresses, and its own letters for the post. A `letters-by-post/` of 0.4.0 is followed only after the next `parmix mail`.
+**What is left.** Each copy of a folder has its own addresses, and its own letters for the post.
 A rewrite drops a member whose row has left the list, and says so. Without `letters.secret` it takes first codes from the letters that it replaces.
 `not-mailed.csv` tells what happened in its run, and is not changed later.
 

@@ -13,4 +13,6 @@
 **Why the third is open.** Copies share only the board, which is public for ever, so addresses do not belong there even encrypted. A sign on the board that a row has changed would do, but is a new kind of signed change.
 Holding back every code that another desk issued would break the promise that an old backup can do all the work.
 
+A tester of the clients showed the same with a newcomer whom a second desk adds under a late member's id. Putting the name into the request would refuse that, but a repeat by id alone, or of a request of 0.4.0, would then no longer give the same code.
+
 **Tests.** `a_cell_that_the_list_changes_back_brings_back_no_address_of_the_desk`, and the case `bug_725_letters_have_the_row_that_is_on_file`. The case `bug_739_*` is expected to fail.

@@ -51,6 +51,7 @@ mod overview;
 mod receipt_limit;
 mod register;
 pub mod schedule;
+mod series_file;
 mod slots;
 mod statements;
 mod submit;

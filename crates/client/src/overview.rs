@@ -33,6 +33,11 @@ impl Views<'_> {
             let inputs = self.reached(|view| Some(view.inputs))?;
             (inputs, self.reached(|view| Some(view.late_inputs))?.min(inputs), electorate)
         };
+        if stage >= Stage::Sealed {
+            let changes =
+                |view: &Status| (view.stage >= Stage::Sealed).then(|| view.roll_changes.clone());
+            status.roll_changes = self.agreed(changes)?;
+        }
         status.stage = stage;
         status.height = self.reached(|view| Some(view.height))?;
         status.end_height = self.agreed(|view| view.end_height);

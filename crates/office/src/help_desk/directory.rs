@@ -178,9 +178,10 @@ impl Directory {
         let bare = || {
             (0..self.headings.len()).map(|at| if at == self.id_column { id } else { "" }).collect()
         };
+        let is_listed = listed.is_some();
         let cells = listed.or_else(|| amendment.map(|_| bare()))?;
         let none = Amendment::default();
-        let cells = amendment.unwrap_or(&none).of_row(&self.headings, cells.into_iter());
+        let cells = amendment.unwrap_or(&none).of_row(&self.headings, cells.into_iter(), is_listed);
         Some(self.found(cells.into_iter()))
     }
 

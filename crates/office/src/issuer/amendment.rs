@@ -123,30 +123,37 @@ fn names(cells: &Cells) -> impl Iterator<Item = (&String, &String)> {
 }
 
 impl Amendment {
-    /// The cells that are on file, of a member whose row in the list has these.
+    /// The cells that are on file, of a member whose row has these. Unless they are `is_listed`, it has only their id.
     pub fn of_row<'a>(
         &'a self,
         headings: &'a [String],
         cells: impl Iterator<Item = &'a str>,
+        is_listed: bool,
     ) -> Vec<&'a str> {
-        headings.iter().zip(cells).map(|(heading, cell)| self.on_file(heading, cell)).collect()
-    }
-
-    /// One cell that is on file, of a member with the `listed` row.
-    pub fn cell<'a>(&'a self, heading: &str, listed: &'a Cells) -> &'a str {
-        self.on_file(heading, listed.get(&normalised(heading)).map_or("", String::as_str))
-    }
-
-    fn on_file<'a>(&'a self, heading: &str, listed: &'a str) -> &'a str {
-        let heading = normalised(heading);
-        let Some(amended) = self.cells.get(&heading) else { return listed };
-        let is_later = if is_blank(listed) {
-            // To empty a cell is to mend it. But a member who was added by command needs no row in the list.
-            is_blank(&amended.listed) || self.given(&heading).any(|cell| !cell.is_empty())
-        } else {
-            listed.trim() == amended.listed
+        let on_file = |(heading, cell): (&String, _)| {
+            self.later(heading, is_listed.then_some(cell)).unwrap_or(cell)
         };
-        if is_later { &amended.cell } else { listed }
+        headings.iter().zip(cells).map(on_file).collect()
+    }
+
+    /// One cell that is on file, of a member with the `listed` row. That is empty if the list lacks them.
+    pub fn cell<'a>(&'a self, heading: &str, listed: &'a Cells) -> &'a str {
+        let listed = listed.get(&normalised(heading)).map(String::as_str);
+        self.later(heading, listed).or(listed).unwrap_or_default()
+    }
+
+    /// The amended cell, if it is a later word than the list's. To empty a cell there is to mend it.
+    fn later(&self, heading: &str, listed: Option<&str>) -> Option<&str> {
+        let heading = normalised(heading);
+        let amended = self.cells.get(&heading)?;
+        let is_later = match listed {
+            Some(cell) => {
+                cell.trim() == amended.listed || (is_blank(cell) && is_blank(&amended.listed))
+            }
+            // A member who was added by command needs no row in the list.
+            None => is_blank(&amended.listed) || self.given(&heading).any(|cell| !cell.is_empty()),
+        };
+        is_later.then_some(&amended.cell)
     }
 
     /// What the rows gave for a cell, newest first.
@@ -168,7 +175,7 @@ impl Amendment {
     pub fn yield_to(&mut self, listed: &Cells) -> bool {
         let mut has_yielded = false;
         for (heading, cell) in listed {
-            if self.cells.get(heading).is_some_and(|own| own.cell != self.on_file(heading, cell)) {
+            if self.cells.get(heading).is_some_and(|own| own.cell != self.cell(heading, listed)) {
                 self.set(heading, cell, listed);
                 has_yielded = true;
             }

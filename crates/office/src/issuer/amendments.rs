@@ -97,9 +97,6 @@ impl Amendments {
 
     /// Whether a letter for this row of the members' list would lack its address, since only another desk has one.
     pub fn lack_row(&self, list: &List, at: usize) -> bool {
-        // A row from no file has no line.
-        let is_bare =
-            |row: Row<'_>| row.line() == 0 && row.cells().filter(|it| !is_blank(it)).count() == 1;
         list.table().headings().len() > 1
             && list.table().row(at).is_some_and(is_bare)
             && !self.0.contains_key(&normalised(list.given_id(at)))
@@ -129,7 +126,8 @@ impl Amendments {
     pub fn apply(&self, list: &List) -> Result<List> {
         let cells_of = |at: usize| {
             let amendment = self.0.get(str::from_utf8(&list.members().get(at)?.id).ok()?)?;
-            Some(amendment.of_row(list.table().headings(), list.table().row(at)?.cells()))
+            let row = list.table().row(at)?;
+            Some(amendment.of_row(list.table().headings(), row.cells(), !is_bare(row)))
         };
         like(list, list.table().amended(cells_of))
     }
@@ -145,8 +143,16 @@ impl Amendments {
     }
 }
 
-/// A row's cells, by their normalised headings.
+/// Whether a row only stands in for one that the list lacks. It then comes from no line of a file.
+fn is_bare(row: Row<'_>) -> bool {
+    row.line() == 0 && row.cells().filter(|it| !is_blank(it)).count() == 1
+}
+
+/// The cells that the list has in a row, by their normalised headings.
 pub(super) fn cells_of(table: &Table, row: Row<'_>) -> Cells {
+    if is_bare(row) {
+        return Cells::new();
+    }
     let headings = table.headings().iter().map(|heading| normalised(heading));
     headings.zip(row.cells().map(|it| it.trim().into())).collect()
 }

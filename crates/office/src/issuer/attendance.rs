@@ -7,13 +7,13 @@ use std::ops::Range;
 
 use anyhow::Result;
 use parmix_api::{
-    HalfState,
+    HalfState, Status,
     turnout::{STRETCH_SLOTS, Stretch},
 };
 use parmix_client::{Client, RegisterClient};
 use parmix_crypto::MemberId;
 use parmix_desk::{Ask, Desk, Done, Heard, InRound, Job, Refusal, Request, Step, Turnout};
-use parmix_protocol::{Credentials, Place};
+use parmix_protocol::{Action, Credentials, Place};
 use serde::Serialize;
 
 use crate::Folder;
@@ -37,23 +37,27 @@ pub struct Attended {
 
 impl Attendance {
     pub async fn fetch(folder: &Folder, register: &RegisterClient, round: &Client) -> Result<Self> {
-        let file = register.register().file();
-        let slots = u64::from(file.members + file.issuing.late_members);
-        let stretches = round
-            .turnout(|done| folder.advance("Asking who has voted", done.into(), slots))
-            .await?;
+        let stretches = stretches(folder, register, round).await?;
         // The changes come second, so that they hold the addition of every late member who has voted.
         Ok(Self { stretches, ..Self::of_roll(register).await? })
     }
 
+    /// The same for a round that has closed with this `status`, without the changes that came after it.
+    pub async fn at_close(
+        folder: &Folder,
+        register: &RegisterClient,
+        round: &Client,
+        status: &Status,
+    ) -> Result<Self> {
+        let stretches = stretches(folder, register, round).await?;
+        let marks: usize = stretches.iter().map(|stretch| stretch.marks.len()).sum();
+        let with_marks: usize = status.roll_changes.iter().map(|&count| count as usize).sum();
+        Ok(Self { stretches, changes: changes(register, with_marks.saturating_sub(marks)).await? })
+    }
+
     /// With no round, it shows only who may vote.
     pub(super) async fn of_roll(register: &RegisterClient) -> Result<Self> {
-        let file = register.register().file();
-        let mut changes = Credentials::of_register(file.members, &file.issuing);
-        for (index, change) in (0..).zip(register.changes().await?) {
-            changes.apply(&change, Place { height: 0, index });
-        }
-        Ok(Self { stretches: Vec::new(), changes })
+        Ok(Self { stretches: Vec::new(), changes: changes(register, usize::MAX).await? })
     }
 
     /// The slot of the member with this normalised id, and what has become of it.
@@ -109,4 +113,32 @@ impl Attendance {
         });
         InRound::Unused { is_closed: stretch.is_closed, halves: Vec::from_iter(marked) }
     }
+}
+
+async fn stretches(
+    folder: &Folder,
+    register: &RegisterClient,
+    round: &Client,
+) -> Result<Vec<Stretch>> {
+    let file = register.register().file();
+    let slots = u64::from(file.members + file.issuing.late_members);
+    Ok(round.turnout(|done| folder.advance("Asking who has voted", done.into(), slots)).await?)
+}
+
+/// The register's changes, as far as they have at `most` so many additions and revocations.
+async fn changes(register: &RegisterClient, most: usize) -> Result<Credentials> {
+    let file = register.register().file();
+    let (mut changes, mut count) = (Credentials::of_register(file.members, &file.issuing), 0);
+    for (index, change) in (0..).zip(register.changes().await?) {
+        count += change
+            .body
+            .parts()
+            .filter(|it| matches!(it.action, Action::Add { .. } | Action::Revoke))
+            .count();
+        if count > most {
+            break;
+        }
+        changes.apply(&change, Place { height: 0, index });
+    }
+    Ok(changes)
 }

@@ -6,10 +6,14 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
+use parmix_api::register::RegisterStatus;
 use parmix_client::{Client, Credential, Issuer};
 use parmix_crypto::MemberId;
 use parmix_pages::Hosts;
-use parmix_protocol::{Stage, Stamp};
+use parmix_protocol::{
+    Stage, Stamp,
+    register::{Series, Standing},
+};
 use parmix_server::unix_ms;
 
 use super::{
@@ -17,7 +21,7 @@ use super::{
     desk::Counter,
     letters::{self, Occasion},
 };
-use crate::files;
+use crate::{board::Board, files};
 
 /// The folders that other commands replace, or take as a sign that the round is over.
 const RESERVED: [&str; 6] =
@@ -51,7 +55,33 @@ pub async fn dated(counter: &Counter) -> Result<Occasion> {
             Err(_) => Some(occasion.manifest.times.cutoff_ms).filter(|&ms| unix_ms() < ms),
         };
     }
+    if occasion.cutoff_ms.is_none()
+        && let Some(meeting) = meeting(counter).await?
+    {
+        return Ok(meeting);
+    }
     Ok(occasion)
+}
+
+/// The meeting that is sitting or to come, whichever folder has proposed it. If the servers do not say, it is this one's.
+pub async fn meeting(counter: &Counter) -> Result<Option<Occasion>> {
+    let folder = &counter.plan.folder;
+    let own = folder.is_of_series()?.then(|| folder.series()).transpose()?;
+    let own_id = own.as_ref().map(Series::id);
+    let ahead = |status: &RegisterStatus| {
+        let mut in_time =
+            status.series.iter().filter(|it| it.ends_ms.is_some_and(|end| status.now_ms < end));
+        let approved = in_time.clone().find(|it| it.standing == Standing::Approved);
+        approved
+            .or(in_time.find(|it| it.standing == Standing::Proposed && Some(it.id) == own_id))
+            .map(|it| it.id)
+    };
+    let series = match Board::of(counter.register.register())?.ask(ahead).await.agreed() {
+        Some(None) => None,
+        Some(Some(id)) if Some(id) != own_id => Some(counter.register.series_file(id).await?),
+        _ => own,
+    };
+    Ok(series.as_ref().map(Occasion::of_series))
 }
 
 fn named_round(counter: &Counter) -> Option<&Client> {

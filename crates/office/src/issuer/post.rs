@@ -28,6 +28,7 @@ use crate::{
     Folder,
     files::{self, TO_POST},
     names::normalised,
+    plan::Plan,
     table::Table,
 };
 
@@ -134,25 +135,41 @@ pub async fn follow(folder: &Folder, ids: impl IntoIterator<Item = &str>) -> Res
 
 /// The first codes in a folder of letters. A desk without the letters' secret cannot make them again.
 fn first_codes(folder: &Folder, name: &str) -> HashMap<MemberId, Credential> {
-    let read = Table::read(
+    let codes = written(folder, name, "link", |link| link.parse::<Credential>().ok());
+    codes
+        .into_iter()
+        .flatten()
+        .filter(|code| code.version() == 0)
+        .map(|code| (code.member(), code))
+        .collect()
+}
+
+/// What `read` makes of each cell in one column of a folder's mail merge, if it has any.
+fn written<T>(folder: &Folder, name: &str, heading: &str, read: impl Fn(&str) -> T) -> Vec<T> {
+    let merge = Table::read(
         &Folder::silent(folder.path(name)),
         letters::MERGE_FILE.as_ref(),
-        list::key("link"),
+        list::key(heading),
     );
-    let Ok((column, table)) = read.and_then(|table| Ok((table.column("link")?, table))) else {
-        return HashMap::new();
+    let Ok((column, table)) = merge.and_then(|table| Ok((table.column(heading)?, table))) else {
+        return Vec::new();
     };
-    let codes = table.rows().filter_map(|row| row.cell(column).parse::<Credential>().ok());
-    codes.filter(|code| code.version() == 0).map(|code| (code.member(), code)).collect()
+    table.rows().map(|row| read(row.cell(column))).collect()
 }
 
 fn read(folder: &Folder) -> Result<Waiting> {
-    if !folder.has(TO_POST)? {
-        return Ok(Waiting::new());
+    let mut waiting = Waiting::new();
+    if folder.has(TO_POST)? {
+        waiting = serde_json::from_slice(&folder.read(TO_POST)?).with_context(|| {
+            format!("{TO_POST} is damaged; print the folders {FOLDER}*, and then remove them and that file")
+        })?;
     }
-    serde_json::from_slice(&folder.read(TO_POST)?).with_context(|| {
-        format!(
-            "{TO_POST} is damaged; print the folders {FOLDER}*, and then remove them and that file"
-        )
-    })
+    // A mailing of 0.4.0 left only the letters.
+    if !waiting.contains_key(FOLDER) && folder.has(FOLDER)? {
+        waiting.insert(
+            FOLDER.into(),
+            written(folder, FOLDER, &Plan::read(folder)?.id_column, normalised),
+        );
+    }
+    Ok(waiting)
 }

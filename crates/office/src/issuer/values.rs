@@ -21,6 +21,7 @@ const MINUTE_MS: u64 = 60_000;
 pub struct Occasion {
     pub manifest: Manifest,
     is_of_messages: bool,
+    pub is_meeting: bool,
     /// The cutoff in force, which may be later than the manifest's. Without it the letter gives no dates.
     pub cutoff_ms: Option<u64>,
 }
@@ -30,13 +31,19 @@ impl Occasion {
         let manifest = round.manifest().clone();
         Self {
             is_of_messages: !manifest.form.has_questions(),
+            is_meeting: false,
             manifest,
             cutoff_ms: cutoff_ms.into(),
         }
     }
 
     pub fn of_series(series: &Series) -> Self {
-        Self { manifest: series.file().template.clone(), is_of_messages: false, cutoff_ms: None }
+        Self {
+            manifest: series.file().template.clone(),
+            is_of_messages: false,
+            is_meeting: true,
+            cutoff_ms: None,
+        }
     }
 }
 

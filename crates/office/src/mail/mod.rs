@@ -125,14 +125,21 @@ fn template(folder: &Folder) -> Result<Template> {
 /// The round with the cutoff in force. A meeting's codes serve all its votes, so they name none.
 async fn occasion(counter: &Counter, visit: &Visit, kind: &Kind) -> Result<Occasion> {
     let folder = &counter.plan.folder;
-    if folder.is_of_series()? && !matches!(kind, Kind::Reminder(_)) {
-        return Ok(Occasion::of_series(&folder.series()?));
+    // A single vote that is still to be held comes before another folder's meeting.
+    if !matches!(kind, Kind::Reminder(_))
+        && let Some(meeting) = out::meeting(counter).await?
+        && (folder.is_of_series()? || out::dated(counter).await?.cutoff_ms.is_none())
+    {
+        return Ok(meeting);
     }
     // A code serves the register's whole term, and the desk may have voided the last one.
     if let Kind::Again { .. } = kind {
         return out::dated(counter).await;
     }
-    let round = counter.round.as_ref().context("no vote has been called, so nothing was sent")?;
+    let round = counter.round.as_ref().context(match kind {
+        Kind::Reminder(_) => "no vote has been called, so nothing was sent",
+        _ => "no vote or meeting is open or to come, so nothing was sent",
+    })?;
     let status = round.overview().await?;
     if status.stage < Stage::Sealed {
         return Ok(Occasion::of_round(round.round(), status.cutoff_ms));

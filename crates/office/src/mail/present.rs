@@ -23,6 +23,7 @@ use crate::{
         desk::Counter,
         letters::Occasion,
         list::List,
+        out,
         values::Values,
     },
     table::Table,
@@ -67,9 +68,14 @@ impl<'a> Present<'a> {
 
     /// Learns of every change that was confirmed before `moment`. Connections that ask at once share one question.
     pub async fn catch_up(&mut self, moment: Instant, occasion: &Occasion) -> Result<()> {
-        if occasion.cutoff_ms.is_some() && self.round_due_at <= moment {
+        if self.round_due_at <= moment {
             let began = Instant::now();
-            self.ask_the_round().await?;
+            if occasion.cutoff_ms.is_some() {
+                self.ask_the_round().await?;
+            } else if occasion.is_meeting {
+                let is_over = matches!(out::meeting(self.counter).await, Ok(None));
+                ensure!(!is_over, "the meeting is over, so no more mail went");
+            }
             self.round_due_at =
                 Instant::now() + ROUND_PAUSE.max(began.elapsed() * ROUND_PAUSE_FACTOR);
         }

@@ -82,8 +82,18 @@ pub fn turnout(folder: &Folder) -> Result<Turnout> {
         let (status, mut constituencies) = (round.overview().await?, Vec::new());
         if let Some(Map(desk)) = &map {
             let register = RegisterClient::new(register.into(), vec![], Options::default())?;
-            constituencies =
-                Attendance::fetch(folder, &register, &round).await?.by_constituency(desk);
+            if status.stage < Stage::Sealed {
+                constituencies =
+                    Attendance::fetch(folder, &register, &round).await?.by_constituency(desk);
+            } else {
+                constituencies = Attendance::at_close(folder, &register, &round, &status)
+                    .await?
+                    .by_constituency(desk);
+                // No figures are better than some that do not add up.
+                if constituencies.iter().map(|it| it.members).sum::<u32>() != status.electorate {
+                    constituencies.clear();
+                }
+            }
         }
         Ok(Turnout {
             stage: status.stage,

@@ -1,0 +1,13 @@
+# Bug 770: a newcomer's code was mailed to the revoked member who had had the id
+
+2027-01-09. In force.
+
+**How it showed.** A tester of the clients gave a revoked member's id to a newcomer with no email, in the console.
+
+**Cause.** The fix of bug 653 kept every cell that was left empty, whoever was added.
+
+**Fix.** [The new design](bug-725-an-old-list-brought-a-mailbox-back.md), which that tester did not yet have, keeps nothing under another name.
+
+**Cost.** None.
+
+**Test.** The case `bug_770_*`.
