@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use parmix_api::register::{Item, RegisterStatus};
-use parmix_client::{Options, RegisterClient};
+use parmix_client::{Client, Options, RegisterClient};
 use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{Round, register::Standing};
 
-use crate::board::Board;
+use crate::{approvals::Approvals, board::Board};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -72,4 +72,16 @@ impl Fate {
 /// Fails if the servers say that the round can never open.
 pub async fn refuse_if_dead(round: &Round) -> Result<()> {
     Fate::ask(round).await.map_or(Ok(()), Fate::refuse_if_dead)
+}
+
+/// Whether the bodies have retired a sealed round by hand, and removed it. Its board then calls it sealed for good.
+pub async fn is_let_go(client: &Client) -> Result<bool> {
+    if !client.is_removed().await.unwrap_or(false) {
+        return Ok(false);
+    }
+    let round = client.round();
+    // A node that is starting serves no round either, but it does know which it has retired.
+    let approvals = Approvals::ask(round.manifest().nodes(), round.id().0).await?;
+    let holders = round.server_count() - approvals.count(false, round.server_count());
+    Ok(holders < round.threshold())
 }

@@ -129,7 +129,19 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         old.remove()?;
         removed.extend((old.kind() == Kind::Round && old.is_approved()).then(|| old.digest()));
     }
-    folder.approve(id, unix_ms())?;
+    if let Err(error) = folder.approve(id, unix_ms()) {
+        if !proposed.is_approved() {
+            return Err(error).context("nothing was approved");
+        }
+        // The node completes an approval that is marked, so the only copy of the backup's key must not be lost.
+        args.output.print(
+            json!({"approved": id, "removed": removed, "backup": backup}),
+            format!("\n{keep}\n"),
+        )?;
+        return Err(error).context(format!(
+            "{what} {id:.12} IS approved, and the node tells the board once it can. Mend this, and run the command again"
+        ));
+    }
     let mut words = format!("\nApproved {what} {id:.12}. ");
     words += match folder.lock() {
         Ok(_) => "The node is NOT running: start it.",

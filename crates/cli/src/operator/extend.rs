@@ -47,6 +47,7 @@ enum Outlook {
 pub async fn run(args: Args) -> Result<ExitCode> {
     // A round retires itself when it ends, and its operator must still be told that it is too late.
     let folder = args.round.find_for_statement()?;
+    super::place::announce(&folder);
     let (round, me, key) = folder.signer()?;
     let server = round.as_server(me).context("only a server can extend, not a witness")?;
     let consent = Consent { cutoff_ms: time::absolute(&args.until)? };

@@ -2,12 +2,15 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use clap::builder::NonEmptyStringValueParser;
 use parmix_client::printable;
 use parmix_crypto::RoundId;
 use parmix_protocol::federation::{Document, Kind};
-use parmix_server::folder::{Folder, ItemFolder, RoundFolder, RoundState};
+use parmix_server::{
+    folder::{Folder, ItemFolder, RoundFolder, RoundState},
+    unix_ms,
+};
 
 pub const ALL_KINDS: [Kind; 3] = [Kind::Register, Kind::Round, Kind::Series];
 
@@ -44,18 +47,30 @@ impl NodeRound {
     }
 
     /// The round that a server's statement is about. A server has its say whether or not its own body approved the round.
+    ///
+    /// A statement cannot be taken back, so a round is assumed only if the operator can mean no other.
     pub fn find_for_statement(&self) -> Result<RoundFolder> {
-        let fits = |item: &ItemFolder| {
+        let could_be_meant = |item: &ItemFolder| {
             let round = self.as_round(item);
-            // A statement cannot be taken back, so a mere proposal is never assumed.
-            round.manifest_file().exists()
-                && (self.is_named() || round.is_approved() || round.has_begun())
+            let is_under_way = if round.has_begun() {
+                !round.is_key_retired()
+            } else {
+                round.state() == RoundState::Approved
+            };
+            let is_corrected = || self.node.folder().is_corrected(item.digest()).unwrap_or(false);
+            let times = round.manifest().map(|it| it.manifest().times);
+            is_under_way
+                || times.is_ok_and(|it| is_recent(it.latest_cutoff_ms.max(it.reveal_ms)))
+                    && !(round.is_retired() && is_corrected())
         };
-        let is_under_way = |item: &ItemFolder| {
-            let round = self.as_round(item);
-            !round.is_retired() || (round.has_begun() && !round.is_key_retired())
-        };
-        Ok(self.as_round(&self.find_where(&[Kind::Round], fits, is_under_way)?))
+        let fits = |item: &ItemFolder| self.as_round(item).manifest_file().exists();
+        let round = self.as_round(&self.find_where(&[Kind::Round], fits, could_be_meant)?);
+        ensure!(
+            self.is_named() || round.is_approved() || round.has_begun(),
+            "this node has not approved the round, so name it with --round:\n  {}",
+            in_one_line(&round)
+        );
+        Ok(round)
     }
 
     fn as_round(&self, item: &ItemFolder) -> RoundFolder {
@@ -107,6 +122,16 @@ impl NodeRound {
             _ => bail!("say which round, with --round:{}", list(&fitting)),
         }
     }
+}
+
+/// Whether an operator may not know yet that this last moment has passed, if it has.
+pub fn is_recent(last_ms: u64) -> bool {
+    unix_ms() < last_ms.saturating_add(24 * 3_600_000)
+}
+
+/// Names what a statement is about, before it is signed.
+pub fn announce(item: &ItemFolder) {
+    eprintln!("This is about {} {}", item.kind().noun(), in_one_line(item));
 }
 
 /// A round's id, state and title.

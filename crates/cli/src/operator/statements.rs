@@ -20,7 +20,7 @@ use parmix_server::{
 };
 use serde_json::json;
 
-use super::place::NodeRound;
+use super::place::{NodeRound, announce, is_recent};
 use crate::{board::Board, exit::Exit, output::Output};
 
 const PAUSE: Duration = Duration::from_millis(250);
@@ -79,7 +79,7 @@ pub async fn abort(args: Args) -> Result<ExitCode> {
 pub async fn give_up(args: Args) -> Result<ExitCode> {
     let (client, notice) = sign(&args, |reason| GiveUp { reason, time_ms: unix_ms() })?;
     // A node that has just started takes no notice until it has begun the round.
-    let register = args.round.find_for_statement()?.register();
+    let register = args.round.node.folder().round(client.round().id()).register();
     let is_running = register.is_some_and(|it| it.is_approved())
         && matches!(args.round.node.folder().lock(), Err(FolderError::InUse(_)));
     let is_at_home = async || {
@@ -118,7 +118,11 @@ pub struct EndSeries {
 pub async fn end_series(args: EndSeries) -> Result<ExitCode> {
     use RoundState::{Approved, Proposed, Removed, Retired};
     let states = [Proposed, Approved, Retired, Removed];
-    let series = args.series.find_item(&[Kind::Series], &states, |it| !it.is_retired())?;
+    let series = args.series.find_item(&[Kind::Series], &states, |it| {
+        // The folder does not show whether a series is in force: one that has ended stays approved, and a declined one may run.
+        it.proposal().is_none_or(|proposal| is_recent(proposal.terms.until_ms))
+    })?;
+    announce(&series);
     let on = series
         .proposal()
         .and_then(|it| it.terms.on)
@@ -175,7 +179,9 @@ async fn await_end(
 fn sign<T: Signable>(args: &Args, say: impl FnOnce(String) -> T) -> Result<(Client, Signed<T>)> {
     let reason = args.reason.clone();
     ensure!(reason.len() <= MAX_REASON_BYTES, "shorten the reason to {MAX_REASON_BYTES} bytes");
-    let (round, me, key) = args.round.find_for_statement()?.signer()?;
+    let folder = args.round.find_for_statement()?;
+    announce(&folder);
+    let (round, me, key) = folder.signer()?;
     let server = round.as_server(me).context("only a server can say this, not a witness")?;
     let signed = Signed::new(round.id(), server, &key, say(reason));
     Ok((Client::new(round, vec![], Options::default())?, signed))

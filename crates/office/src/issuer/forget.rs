@@ -188,7 +188,10 @@ async fn ask_servers(board: &Board, own: Option<Digest>) -> Option<Need> {
     for (id, servers) in sealed {
         if servers >= register.threshold()
             && let Ok(round) = board.0.round(RoundId(id)).await
-            && round.overview().await.is_ok_and(|it| it.stage >= Stage::Published)
+            && match round.overview().await {
+                Ok(status) => status.stage >= Stage::Published,
+                Err(_) => crate::fate::is_let_go(&round).await.unwrap_or(false),
+            }
         {
             ended.insert(id);
         }

@@ -106,6 +106,9 @@ impl Candidate {
         let lacks_it =
             |fault: &&NodeError| matches!(fault, NodeError::Declined { status: 404, .. });
         Ok(match &self.client {
+            Ok(client) if self.standing == Standing::Sealed => {
+                crate::fate::is_let_go(client).await?
+            }
             _ if !self.standing.is_final() => false,
             Ok(client) => client.is_removed().await?,
             Err(Error::Unavailable { failures, .. }) => {

@@ -1,0 +1,13 @@
+# Bug 763: `abort` and `end-series` answered for another vote
+
+2027-01-09. In force.
+
+**How it showed.** Testers of the core and of the operator's tools left out `--round` on a node that had not approved the live vote. The command said "done" of an old one, or signed for another that was open, and named neither.
+
+**Cause.** It chose by the node's own approvals, which do not show what is in force.
+
+**Fix.** Every round or series that could be meant now counts, approved here or not, until a day after its last moment. If there are two, the command asks. It always names what it is about.
+
+**Tests.** `mended/bug_763_*`.
+
+**Cost.** `--round` is needed more often, as for every vote of a meeting after the first.
