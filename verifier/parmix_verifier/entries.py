@@ -84,10 +84,14 @@ def read_change(manifest, entry):
     is_stamped = reader.u8() == 5
     request = reader.take(4 + 16)[4:] if is_stamped else None  # a round ignores the stage
     member, issuer, version = reader.u32(), reader.u8(), reader.u8()
-    action = reader.choice(["issue", "revoke", "mark without a stub", "mark", "add", "move"])
+    action = reader.choice(["issue", "revoke", "mark without a stub", "mark", "add", "move", "return"])
+    is_return = action == "return"
+    action = "add" if is_return else action
     key = reader.take(32) if action in ("issue", "add", "move") else None
     pseudonym, earlier = (reader.take(16), reader.u32()) if action in ("add", "move") else (None, 0)
     to = reader.u32() if action == "move" else None
+    if is_return:
+        reader.u32()  # the person's last slot, which a round ignores
     if action == "mark":
         reader.take(24 + 4)  # the desk and the stub, which are not checked
     signature = reader.take(64)

@@ -126,6 +126,20 @@ impl Issuer {
         (credential, self.sign(line, Some(stamp), member, version, action))
     }
 
+    /// As [`add`](Self::add), for a person whose last vote was in the slot `from`, which this issuer has revoked.
+    pub fn add_again(
+        &self,
+        line: RoundId,
+        stamp: Stamp,
+        to: MemberId,
+        (pseudonym, earlier): (Pseudonym, u32),
+        from: MemberId,
+    ) -> (Credential, SignedChange) {
+        let credential = self.derive(line, to, 1, &stamp.request);
+        let action = Action::Return { key: credential.signing_key().public(), pseudonym, earlier, from };
+        (credential, self.sign(line, Some(stamp), to, 0, action))
+    }
+
     /// The change that revokes a half that is at `version`.
     pub fn revoke(
         &self,

@@ -414,6 +414,13 @@ impl Parties {
         self.change(member, issuer, version, Action::Move { key, pseudonym, earlier, to }, issuer)
     }
 
+    /// The entry that gives a late slot to a `person` whose last was `from`, valid or not.
+    pub fn return_to(&self, from: u32, to: u32, issuer: u8, person: u32, earlier: u32) -> Bytes {
+        let (from, pseudonym) = (MemberId(from), u128::from(person).to_le_bytes());
+        let key = Self::half_key(MemberId(to), issuer, 1).public();
+        self.change(to, issuer, 0, Action::Return { key, pseudonym, earlier, from }, issuer)
+    }
+
     /// The entry that revokes a half at `version`, valid or not.
     pub fn revoke(&self, member: u32, issuer: u8, version: u8) -> Bytes {
         self.change(member, issuer, version, Action::Revoke, issuer)

@@ -363,6 +363,7 @@ fn changes() {
             "roll": hex(p.roll.to_bytes().unwrap()), "key": hex(play.key().to_bytes()),
             "reissue": hex(reissue), "revocation": hex(revocation), "mark": hex(p.mark(13, 0, 0)),
             "addition": hex(p.add(14, 0, 7, 0)), "move": hex(p.move_to((14, 1), 15, 0, 7, 1)),
+            "return": hex(p.return_to(12, 14, 0, 8, 0)),
             "member": 11, "versions": [0, 1], "signing_seeds": seeds, "submission": hex(submission),
         }),
     );

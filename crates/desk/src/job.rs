@@ -106,6 +106,8 @@ impl Job {
                 | Reason::Replaced
                 | Reason::Revoked
                 | Reason::PseudonymUsed => Ok(self.inquire(desk)),
+                // The second issuer has taken the slot that was free.
+                Reason::IssuersDiffer if desk.is_first() => Ok(self.inquire(desk)),
                 Reason::AlreadySubmitted => Err(Refusal::Voted),
                 Reason::OnPaper => Err(Refusal::OnPaper(None)),
                 other => Err(Refusal::Board(other)),

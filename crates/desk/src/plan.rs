@@ -194,10 +194,15 @@ impl Desk {
             person.late.last().filter(is_offered).ok_or(Refusal::AwaitsOtherIssuer)?.member
         };
         let earlier = person.late.iter().filter(|slot| self.own(&slot.halves).version > 0).count();
-        Ok(self.issuer.add(self.line, stamp, slot, (person.pseudonym, earlier as u32), leaving).1)
+        let who = (person.pseudonym, earlier as u32);
+        let (_, change) = match (leaving, person.slots().rfind(|slot| self.is_filled(slot))) {
+            (None, Some(last)) => self.issuer.add_again(self.line, stamp, slot, who, last.member),
+            _ => self.issuer.add(self.line, stamp, slot, who, leaving),
+        };
+        Ok(change)
     }
 
-    fn is_first(&self) -> bool {
+    pub(crate) fn is_first(&self) -> bool {
         self.issuer.id() == IssuerId(0)
     }
 

@@ -91,13 +91,24 @@ pub enum Action {
         /// The late slot that the person gets.
         to: MemberId,
     },
+    /// From version 4 on: an addition of a person who has had a vote before. A round treats it as any addition.
+    Return {
+        /// As in [`Action::Add`].
+        key: VerifyingKey,
+        /// As in [`Action::Add`].
+        pseudonym: Pseudonym,
+        /// As in [`Action::Add`].
+        earlier: u32,
+        /// The last slot that gave the person a vote.
+        from: MemberId,
+    },
 }
 
 impl Action {
     /// The key that it issues, if any.
     pub fn key(self) -> Option<VerifyingKey> {
         match self {
-            Self::Issue(key) | Self::Add { key, .. } | Self::Move { key, .. } => Some(key),
+            Self::Issue(key) | Self::Add { key, .. } | Self::Move { key, .. } | Self::Return { key, .. } => Some(key),
             Self::Revoke | Self::MarkWithoutStub | Self::Mark(_) => None,
         }
     }
@@ -196,8 +207,28 @@ impl Change {
         Some(Mark { member: self.member, issuer: self.issuer, stub })
     }
 
-    /// What it does to one slot after another. A move is a revocation and then an addition, and any other is itself.
-    pub fn parts(self) -> impl Iterator<Item = Self> {
+    /// The late slot that it gives a person, and their pseudonym.
+    pub fn arrival(&self) -> Option<(MemberId, Pseudonym)> {
+        let last = self.parts().last()?;
+        let Action::Add { pseudonym, .. } = last.action else { return None };
+        Some((last.member, pseudonym))
+    }
+
+    /// The slot that a person who moves or returns had before.
+    pub fn origin(&self) -> Option<MemberId> {
+        match self.action {
+            Action::Move { .. } => Some(self.member),
+            Action::Return { from, .. } => Some(from),
+            _ => None,
+        }
+    }
+
+    /// What it does to one slot after another. A move is a revocation and then an addition, a return is an addition,
+    /// and any other is itself.
+    pub fn parts(mut self) -> impl Iterator<Item = Self> {
+        if let Action::Return { key, pseudonym, earlier, .. } = self.action {
+            self.action = Action::Add { key, pseudonym, earlier };
+        }
         let Action::Move { key, pseudonym, earlier, to } = self.action else {
             return [Some(self), None].into_iter().flatten();
         };

@@ -75,6 +75,10 @@ pub enum Reason {
     TooLate,
     #[error("the register has passed its roll to a successor")]
     HandedOver,
+    #[error(
+        "the other issuer has made another change for this number; the first must revoke the member and add them again"
+    )]
+    IssuersDiffer,
 }
 
 /// One server's word, from final state, that a submission or a change is refused. T+1 that agree are final.

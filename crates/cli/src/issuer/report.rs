@@ -212,7 +212,7 @@ impl<'a> Reporter<'a> {
                 named(stub, fields)
             ),
             Refusal::OnPaper(None) => {
-                "this member is marked as voting on paper, and can be neither revoked nor moved until that round closes".into()
+                "this member is marked as voting on paper, and can be neither revoked nor moved, nor added again, until that round closes".into()
             }
             Refusal::Superseded => {
                 "this was carried out, and a later change has undone it. To do it again, add --request and a new name".into()

@@ -48,8 +48,7 @@ fn an_aborted_vote_is_held_again_with_its_letters_and_changes_and_none_of_its_ba
 }
 
 #[test]
-#[should_panic(expected = "bug 550")]
-fn known_issue_550_a_mark_follows_a_member_who_is_revoked_and_added_before_the_rerun() {
+fn a_mark_follows_a_member_who_is_revoked_and_added_before_the_rerun() {
     let (mut federation, mut organiser) = invited_vote(toml::Table::new());
     issuer(&organiser, 0, "paper 3");
     open(&federation);
@@ -62,7 +61,7 @@ fn known_issue_550_a_mark_follows_a_member_who_is_revoked_and_added_before_the_r
     propose(&mut organiser, 0, "");
     start(&mut federation, &organiser);
     open(&federation);
-    assert!(!votes(&organiser, &[link(&again)]), "bug 550: a member with a paper votes online");
+    assert!(!votes(&organiser, &[link(&again)]), "a member with a paper votes online");
 }
 
 #[test]

@@ -57,6 +57,12 @@ pub(super) fn honest() -> Vec<Case> {
     twice.changes =
         Some(Changes { reissued: vec![0], added: 2, revoked: 2, inputs: 1, on_paper: 0 });
 
+    let mut back = Play::new(Plan::SMALL);
+    back.open().post([p.revoke(11, 0, 0), p.return_to(11, 14, 0, 7, 0)]);
+    back.submit(&[back.submission_at(14, 0, &[1])]);
+    back.changes =
+        Some(Changes { reissued: vec![0], added: 1, revoked: 1, inputs: 1, on_paper: 0 });
+
     let mut marked = Play::new(Plan::PAPER);
     let p = marked.parties.clone();
     marked.open().post([p.mark(11, 0, 0), p.issue(11, 0, 0)]);
@@ -64,6 +70,7 @@ pub(super) fn honest() -> Vec<Case> {
         Some(Changes { reissued: vec![1, 0], added: 0, revoked: 0, inputs: 0, on_paper: 1 });
     vec![
         Case::valid("moved-twice", twice.finish().files()),
+        Case::valid("returned", back.finish().files()),
         Case::valid("reissue-after-a-mark", marked.finish().files()),
         Case::valid("added-again-after-a-revocation", moved.finish().files()),
         Case::valid("two-issuers", Play::new(Plan::TWO_ISSUERS).finish().files()),
@@ -118,6 +125,7 @@ fn one_issuer() -> Vec<Case> {
             &[p.change(14, 0, 0, Action::Issue(key), 0)],
         ),
         case("addition-on-the-roll", "refused", &[p.add(11, 0, 7, 0)]),
+        case("return-to-the-roll", "refused", &[p.return_to(12, 11, 0, 7, 0)]),
         case("replaced-credential", "replaced", &[reissue.clone(), ballot(11, 0)]),
         case("replaced-key-under-the-new-version", "not signed", &[reissue.clone(), old_key]),
         case("revoked-credential", "revoked", &[revoke.clone(), ballot(11, 0)]),

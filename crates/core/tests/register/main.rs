@@ -7,6 +7,7 @@
     reason = "this is test code"
 )]
 
+mod arrivals;
 mod calls;
 mod chair;
 mod changes;

@@ -15,7 +15,7 @@ use crate::{
     officers::refused,
 };
 
-fn mark(net: &mut Net, round: &Round, members: std::ops::Range<u32>) {
+pub fn mark(net: &mut Net, round: &Round, members: std::ops::Range<u32>) {
     let last = MemberId(members.end - 1);
     for member in members {
         let core = net.first().round(round.id()).unwrap();
@@ -24,14 +24,14 @@ fn mark(net: &mut Net, round: &Round, members: std::ops::Range<u32>) {
     net.run_until(|net| net.progress(round).credentials().marks().any(|(slot, _)| slot == last));
 }
 
-fn marked_at_the_opening(net: &mut Net, round: &Arc<Round>) -> Vec<u32> {
+pub fn marked_at_the_opening(net: &mut Net, round: &Arc<Round>) -> Vec<u32> {
     net.await_standing(round, Standing::Open);
     let mut slots = Vec::from_iter(net.replay(round).credentials().marks().map(|(slot, _)| slot.0));
     slots.sort();
     slots
 }
 
-fn abort(net: &mut Net, round: &Round) {
+pub fn abort(net: &mut Net, round: &Round) {
     net.all_say(round, Statement::Abort("called off".into()));
     net.await_standing(round, Standing::Aborted);
 }

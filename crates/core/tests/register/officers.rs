@@ -157,7 +157,7 @@ impl Net {
     pub fn stamped(&self, entry: Bytes) -> SignedChange {
         let mut change = SignedChange::parse(&entry).unwrap().body;
         change.stamp.as_mut().unwrap().stage = self.state().stage();
-        change.sign(self.register.line().as_round(), &Parties::issuer_key(0))
+        change.sign(self.register.line().as_round(), &Parties::issuer_key(change.issuer.0))
     }
 
     pub fn reissue(&self, member: u32, version: u8) -> SignedChange {

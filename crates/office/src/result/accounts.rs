@@ -108,7 +108,7 @@ fn act_of(action: Action) -> Act {
         Action::Issue(_) => Act::Reissue,
         Action::Revoke => Act::Revoke,
         Action::Mark(_) | Action::MarkWithoutStub => Act::Paper,
-        Action::Add { .. } => Act::Add,
+        Action::Add { .. } | Action::Return { .. } => Act::Add,
         Action::Move { .. } => Act::Move,
     }
 }

@@ -3,11 +3,11 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use parmix_crypto::RoundId;
+use parmix_crypto::{MemberId, RoundId};
 use rpds::RedBlackTreeMapSync;
 
 use super::RegisterState;
-use crate::{Action, Change, Entry, Mark};
+use crate::{Change, Entry, Mark};
 
 /// The marks of each vote that may yet have another round, by slot.
 #[derive(Clone, Default)]
@@ -26,11 +26,11 @@ impl Marks {
         self.0.entry(vote).or_default().insert_mut(mark.member.0, mark);
     }
 
-    /// A member can be moved between an abort and the next round, and takes their paper along.
+    /// A member can be moved, or revoked and added again, between an abort and the next round, and takes their paper along.
     pub(super) fn follow(&mut self, change: &Change) {
-        let Action::Move { to, .. } = change.action else { return };
+        let Some((from, (to, _))) = change.origin().zip(change.arrival()) else { return };
         for marks in self.0.values_mut() {
-            if let Some(&mark) = marks.get(&change.member.0) {
+            if let Some(&mark) = marks.get(&from.0) {
                 marks.insert_mut(to.0, Mark { member: to, ..mark });
             }
         }
@@ -55,6 +55,13 @@ impl RegisterState {
             .flat_map(|marks| marks.values());
         let marks = marks.filter(|mark| self.credentials.holds_member(mark.member));
         Inherited { after: self.changes.len(), marks: marks.copied().collect() }
+    }
+
+    /// Whether a slot is marked in the vote of a pending round that takes paper.
+    pub(super) fn has_paper_of_pending_vote(&self, slot: MemberId) -> bool {
+        let rounds = self.pending_rounds().filter(|round| round.manifest().issuing.paper > 0);
+        let mut votes = rounds.filter_map(|round| self.marks.0.get(&self.vote_of(round.id())?));
+        votes.any(|marks| marks.contains_key(&slot.0))
     }
 
     fn inherited(&self, id: RoundId) -> (usize, &[Mark]) {

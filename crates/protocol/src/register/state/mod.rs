@@ -2,6 +2,7 @@
 //!
 //! It reads no round's chain. [`Fact`]s tell it how far each has come, and voters check those.
 
+mod arrivals;
 mod calls;
 mod copies;
 mod handover;
@@ -15,6 +16,7 @@ use std::{
     sync::Arc,
 };
 
+use arrivals::Origins;
 use bytes::Bytes;
 pub use calls::{MAX_PREKEYS, Prekeys};
 use copies::{Inherited, Marks};
@@ -44,6 +46,7 @@ pub struct RegisterState {
     stage: u32,
     opening: Option<(u32, RoundId)>,
     credentials: Credentials,
+    origins: Origins,
     changes: VectorSync<Bytes>,
     changes_digest: Digest,
     has_roll: bool,
@@ -90,6 +93,7 @@ impl RegisterState {
                 register.file().members,
                 &register.file().issuing,
             ),
+            origins: Origins::new_sync(),
             changes: VectorSync::new_sync(),
             changes_digest: Digest::default(),
             has_roll: register.file().previous.is_none(),
@@ -234,20 +238,19 @@ impl RegisterState {
     fn apply_entry(&mut self, entry: &[u8]) -> Result<(), Invalid> {
         match entry.first() {
             Some(&ACT_TAG) => self.apply_act(&SignedAct::parse(entry)?),
-            _ => self.apply_change(&SignedChange::parse(entry)?),
+            _ => self.replay_change(&SignedChange::parse(entry)?),
         }
     }
 
-    /// Whether the register allows an authentic change to come next. Each pending round must allow it too.
-    pub fn allows(&self, change: &Change) -> Result<(), Invalid> {
+    /// Whether a final section may have this authentic change next.
+    fn fits(&self, change: &Change) -> Result<(), Invalid> {
         self.credentials.allows_at(self.stage, change)?;
         self.check_roll()?;
         if self.has_begun { Ok(()) } else { Err(Invalid::NotOpen) }
     }
 
-    /// Applies one authentic change to a draft. An error leaves the draft as it was.
-    pub fn apply_change(&mut self, change: &SignedChange) -> Result<(), Invalid> {
-        self.allows(&change.body)?;
+    fn replay_change(&mut self, change: &SignedChange) -> Result<(), Invalid> {
+        self.fits(&change.body)?;
         self.add_change(change);
         Ok(())
     }
@@ -255,6 +258,7 @@ impl RegisterState {
     fn add_change(&mut self, change: &SignedChange) {
         // The copy leaves the encoder's spare room behind.
         let entry = Bytes::copy_from_slice(&change.to_entry());
+        self.note_origin(&change.body);
         self.credentials.apply(change, self.next);
         self.marks.follow(&change.body);
         self.changes_digest = handover::link(self.changes_digest, &entry);

@@ -1,4 +1,4 @@
-//! The rules that nodes apply when they admit, propose and vote (spec 5.4 and 5.5).
+//! The rules that nodes apply when they admit, propose and vote (spec 5.3 to 5.8).
 //!
 //! Replaying a final section does not apply them, since a stored board may be older than a rule.
 
@@ -8,11 +8,24 @@ use parmix_crypto::{RoundId, ServerId};
 
 use super::{RegisterState, Standing};
 use crate::{
-    Invalid,
+    Change, Invalid, SignedChange,
     register::{Act, SignedAct},
 };
 
 impl RegisterState {
+    /// Whether the register allows an authentic change to come next. Each pending round must allow it too.
+    pub fn allows(&self, change: &Change) -> Result<(), Invalid> {
+        self.fits(change)?;
+        self.check_arrival(change)
+    }
+
+    /// Applies one authentic change to a draft. An error leaves the draft as it was.
+    pub fn apply_change(&mut self, change: &SignedChange) -> Result<(), Invalid> {
+        self.allows(&change.body)?;
+        self.add_change(change);
+        Ok(())
+    }
+
     /// As [`apply_act`](Self::apply_act), for an act that is in no final block yet.
     pub fn apply_new_act(&mut self, act: &SignedAct) -> Result<(), Invalid> {
         let mut after = self.clone();
