@@ -136,7 +136,8 @@ impl Issuer {
         from: MemberId,
     ) -> (Credential, SignedChange) {
         let credential = self.derive(line, to, 1, &stamp.request);
-        let action = Action::Return { key: credential.signing_key().public(), pseudonym, earlier, from };
+        let action =
+            Action::Return { key: credential.signing_key().public(), pseudonym, earlier, from };
         (credential, self.sign(line, Some(stamp), to, 0, action))
     }
 

@@ -31,6 +31,11 @@ pub enum Subject {
     },
     /// A `series.json`.
     Series,
+    /// A manifest on a successor, whose vote began on an earlier register of the line.
+    Rerun {
+        /// The round that it corrects, which is on such a register.
+        follows: RoundId,
+    },
 }
 
 /// How far a round's chain has come. With these a node follows the register without replaying any round.

@@ -108,7 +108,10 @@ impl Action {
     /// The key that it issues, if any.
     pub fn key(self) -> Option<VerifyingKey> {
         match self {
-            Self::Issue(key) | Self::Add { key, .. } | Self::Move { key, .. } | Self::Return { key, .. } => Some(key),
+            Self::Issue(key)
+            | Self::Add { key, .. }
+            | Self::Move { key, .. }
+            | Self::Return { key, .. } => Some(key),
             Self::Revoke | Self::MarkWithoutStub | Self::Mark(_) => None,
         }
     }

@@ -79,6 +79,8 @@ pub enum Reason {
         "the other issuer has made another change for this number; the first must revoke the member and add them again"
     )]
     IssuersDiffer,
+    #[error("it may bring back a candidate who has withdrawn")]
+    NotShortlisted,
 }
 
 /// One server's word, from final state, that a submission or a change is refused. T+1 that agree are final.

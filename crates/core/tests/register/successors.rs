@@ -15,8 +15,10 @@ use parmix_protocol::{
 };
 
 use crate::{
+    marks::{abort, mark, marked_at_the_opening},
     net::{FOUR, Net},
     officers::refused,
+    withdrawals::{correction, open_election, withdrawal},
 };
 
 /// A successor in which the first body has moved to `url`.
@@ -104,5 +106,70 @@ fn a_successor_keeps_every_change_and_the_old_register_takes_no_more() {
     assert_eq!(
         net.admit(&agreement(&net, 0, &successor(&net, "https://third.example"))),
         Admission::Retry(Retry::Early)
+    );
+}
+
+/// Passes the roll on, through the bytes that a node stores, and goes on with the successor.
+fn change_bodies(net: &mut Net, url: &str) {
+    let new = successor(net, url);
+    let receipts = Vec::from_iter((0..3).map(|server| agree(net, server, &new)));
+    let (predecessor, handover) = (net.register.file().to_bytes(), net.state().handover());
+    let stored = borsh::to_vec(&Succession { predecessor, receipts, handover }).unwrap();
+    net.move_to(
+        RegisterState::succeeding(new.clone(), &borsh::from_slice(&stored).unwrap()).unwrap(),
+    );
+    let manifest = Manifest {
+        register: Some(new.id()),
+        line: Some(new.line()),
+        ..net.parties.round.manifest().clone()
+    };
+    net.parties.round = Arc::new(Round::new(manifest).unwrap());
+    net.run_until(|net| net.state().has_begun());
+}
+
+#[test]
+fn marks_and_withdrawals_bind_a_rerun_two_handovers_later() {
+    let (mut net, first) = open_election();
+    mark(&mut net, &first, 8..10);
+    net.post(&withdrawal(&net, &first, 2, 0));
+    abort(&mut net, &first);
+    change_bodies(&mut net, "https://second.example");
+    let late = first.manifest().members;
+    net.change(&net.stamped(net.parties.move_to((9, 0), late, 0, 1, 0)));
+    change_bodies(&mut net, "https://third.example");
+
+    let unchanged = net.round("Again", 0, Some(&first));
+    for mut act in net.proposal_of(&unchanged).into_iter().map(|act| act.body) {
+        if let Act::Propose { subject, .. } = &mut act {
+            *subject = parmix_protocol::register::Subject::Rerun { follows: first.id() };
+        }
+        net.post(&act.sign(net.register.id(), &Parties::organiser_key()));
+    }
+    assert_eq!(net.standing(&unchanged), Standing::Void);
+    let rerun = correction(&mut net, &unchanged, |questions| _ = questions[2].options.remove(0));
+    net.approve(rerun.id().0);
+    assert_eq!(marked_at_the_opening(&mut net, &rerun), [8, late]);
+}
+
+#[test]
+fn a_handover_that_drops_the_marks_gets_no_vote_but_a_stored_one_replays() {
+    let mut net = Net::new(FOUR);
+    let first = net.approved("A vote", 60_000, None);
+    mark(&mut net, &first, 0..1);
+    abort(&mut net, &first);
+    let (old, stage) = (net.register.id(), net.state().stage());
+    let bare = borsh::to_vec(&(old, stage, Digest::default())).unwrap();
+    let digest = Digest::tagged("parmix v4 handover", &[&bare]);
+    let successor = successor(&net, "https://new.example").id();
+    let agreement = |it| net.by_server(it, |server| Act::Handover { server, digest, successor });
+    let sections = vec![(old.0, Vec::from_iter((0..3).map(|it| agreement(it).to_entry())))];
+    assert!(!net.takes(sections.clone()));
+
+    let mut state = RegisterState::clone(&net.state());
+    state.apply(&chain::split(&net.forge(net.now_ms, sections)).unwrap()[0].block).unwrap();
+    assert_eq!((state.handover_digest(), state.places_of_handover().len()), (digest, 3));
+    assert_eq!(
+        borsh::to_vec(&state.handover()).unwrap(),
+        borsh::to_vec(&(old, stage, 0_u32)).unwrap()
     );
 }

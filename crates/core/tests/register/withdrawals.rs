@@ -16,7 +16,7 @@ use crate::{
     officers::refused,
 };
 
-fn open_election() -> (Net, Arc<Round>) {
+pub fn open_election() -> (Net, Arc<Round>) {
     let mut net = Net::new(Plan { rules: Plan::MEETING.rules, ..FOUR });
     let mut manifest = net.round("An election", 5000, None).manifest().clone();
     manifest.withdrawals = Some(Parties::organiser_key().public());
@@ -29,7 +29,7 @@ fn open_election() -> (Net, Arc<Round>) {
     (net, round)
 }
 
-fn withdrawal(net: &Net, round: &Round, question: u32, option: u16) -> SignedAct {
+pub fn withdrawal(net: &Net, round: &Round, question: u32, option: u16) -> SignedAct {
     let candidate = Candidate { constituency: None, question, option };
     Act::WithdrawCandidate { round: round.id(), candidate }
         .sign(net.register.id(), &Parties::organiser_key())
@@ -83,7 +83,11 @@ fn a_leader_cannot_give_a_withdrawal_to_one_chain_alone() {
 }
 
 /// Proposes a correction whose questions are edited.
-fn correction(net: &mut Net, of: &Arc<Round>, edit: impl FnOnce(&mut Vec<Question>)) -> Arc<Round> {
+pub fn correction(
+    net: &mut Net,
+    of: &Arc<Round>,
+    edit: impl FnOnce(&mut Vec<Question>),
+) -> Arc<Round> {
     let title = format!("Correction {}", net.state().listed().len());
     let mut manifest = net.round(&title, 60_000, Some(of)).manifest().clone();
     edit(&mut manifest.form.questions);
@@ -125,4 +129,16 @@ fn a_withdrawal_voids_each_correction_that_may_have_the_candidate() {
         questions[2].title = "Called anew".into();
         questions[1].options[0].title = "Mended in another election".into();
     }));
+}
+
+#[test]
+fn no_correction_is_approved_that_gives_the_candidates_election_anothers_title() {
+    let (mut net, round) = open_election();
+    net.post(&withdrawal(&net, &round, 2, 0));
+    crate::marks::abort(&mut net, &round);
+    let swapped = correction(&mut net, &round, |questions| {
+        questions[1] = Question { title: questions[1].title.clone(), ..questions[2].clone() };
+        questions[2].options.remove(0);
+    });
+    assert_eq!(net.admit(&net.approval(swapped.id().0, 0)), refused(Reason::NotShortlisted));
 }

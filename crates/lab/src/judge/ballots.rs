@@ -154,7 +154,9 @@ impl Ballots {
         let case = format_args!("member {member}");
         found.note_if(self.has_input(member), 2, "a slot changed after it was used", case);
         match change.action {
-            Action::Issue(_) | Action::Add { .. } | Action::Return { .. } => self.replaced.insert((member, change.version)),
+            Action::Issue(_) | Action::Add { .. } | Action::Return { .. } => {
+                self.replaced.insert((member, change.version))
+            }
             Action::Revoke | Action::Move { .. } | Action::MarkWithoutStub | Action::Mark(_) => {
                 self.revoked.insert(member)
             }

@@ -184,13 +184,11 @@ impl Unsent {
                 followed = Some(earlier);
             }
         }
-        let document = placed(
-            plan,
-            manifest,
-            &register,
-            followed.map(|it| RoundId(it.id)),
-            chair_folder::own_key,
-        )?;
+        let follows = match followed {
+            Some(earlier) => Some(RoundId(earlier.id)),
+            None => round_before_handover(plan, &register)?,
+        };
+        let document = placed(plan, manifest, &register, follows, chair_folder::own_key)?;
         let earlier = followed.or(last).map(|it| &it.on);
         let on = OnRegister::new(&document, earlier, at_ms, &office.key()?);
         let terms = checked_terms(office, keys, &document, on)?;
@@ -199,6 +197,23 @@ impl Unsent {
         draft.register.fits(draft.manifest()).with_context(plan::cannot_use)?;
         Ok(Self { draft, notes })
     }
+}
+
+/// The folder's round on an earlier register of the line. A round that follows it inherits its marks and withdrawals.
+fn round_before_handover(plan: &Plan, register: &Register) -> Result<Option<RoundId>> {
+    if plan.series.is_some() || register.file().previous.is_none() {
+        return Ok(None);
+    }
+    let own = Draft::own(&plan.folder)?;
+    let Some(Draft { register: old, document: Document::Round(round) }) = own else {
+        return Ok(None);
+    };
+    if old.line() != register.line() || old.id() == register.id() {
+        return Ok(None);
+    }
+    // A handover knows only the rounds that reached its board.
+    let is_listed = matches!(Board::of(&old)?.standing(round.id().0)?, Said::Agreed(Some(_)));
+    Ok(round.manifest().follows.filter(|_| !is_listed).or(Some(round.id())))
 }
 
 /// The key that names the folder's vote, also in a copy from before the first proposal. In the first issuer's folder it is

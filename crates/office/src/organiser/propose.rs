@@ -184,12 +184,17 @@ pub fn prepare(folder: &Folder, &Request { replaces, tell_of_lost }: &Request) -
     }
     let mut has_papers = false;
     for earlier in vote.iter().filter(|it| it.on.register != unsent.draft.register.id()) {
-        has_papers |=
-            may_have_papers(&Board::of(&office.register(earlier.on.register)?)?, earlier.id)?;
+        has_papers |= may_have_papers(
+            folder,
+            &Board::of(&office.register(earlier.on.register)?)?,
+            earlier.id,
+        )?;
     }
     if let Some((board, id)) = left_behind {
         board.check_candidates(id, &unsent.draft.manifest().form)?;
-        has_papers |= may_have_papers(&board, id)?;
+        let is_handed_over = board.0.register().line() == unsent.draft.register.line()
+            && unsent.draft.manifest().follows.is_some();
+        has_papers |= !is_handed_over && may_have_papers(folder, &board, id)?;
     }
     let mut review = review(&plan, list.as_ref(), &unsent, vote.last(), has_papers)?;
     if let Some(Line { register, to_succeed: Some(_) }) = &line {
@@ -262,8 +267,10 @@ fn check_earlier(office: &Office, vote: &[OfVote], new: &Draft) -> Result<Vec<(B
     Ok(to_withdraw)
 }
 
-/// Marks do not follow a vote to another register. Whoever holds a paper ballot of the round that it leaves could vote twice.
-fn may_have_papers(board: &Board, id: Digest) -> Result<bool> {
+/// Marks do not follow a vote to a register of another line. Whoever holds a paper ballot of the round that it leaves could vote twice.
+fn may_have_papers(folder: &Folder, board: &Board, id: Digest) -> Result<bool> {
+    let own = Draft::own(folder)?.filter(|own| own.document.id() == id);
+    let took_paper = own.is_none_or(|own| own.manifest().issuing.paper > 0);
     let has_marks = async {
         let client = board.0.round(RoundId(id)).await?;
         Ok(client.round().manifest().issuing.paper > 0
@@ -273,9 +280,14 @@ fn may_have_papers(board: &Board, id: Digest) -> Result<bool> {
                 .ok()
                 .is_none_or(|it| it.roll_changes.iter().any(|&made| made > 0)))
     };
-    let has_begun =
-        !matches!(board.standing(id)?.agreed().flatten(), None | Some(Standing::Proposed));
-    Ok(has_begun && block_on(has_marks).unwrap_or(false))
+    Ok(match board.standing(id)? {
+        Said::Agreed(None | Some(Standing::Proposed | Standing::Void)) => false,
+        Said::Agreed(Some(_)) => block_on(has_marks).unwrap_or(took_paper),
+        // A board that was lost looks like one that never started. None takes a mark before it has begun.
+        Said::NotStarted | Said::Unknown => {
+            took_paper && unix_ms() >= board.0.register().file().begin_by_ms
+        }
+    })
 }
 
 fn review(

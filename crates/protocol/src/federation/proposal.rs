@@ -15,7 +15,7 @@ use crate::{
     Roll, Round,
     encode::encode,
     manifest::MAX_MANIFEST_BYTES,
-    register::{Act, Register, RegisterId, SignedAct},
+    register::{Act, Register, RegisterId, SignedAct, Subject},
 };
 
 /// The longest proposal, as JSON. The keys of the largest board take an eighth of it.
@@ -80,11 +80,18 @@ impl OnRegister {
         organiser: &SigningKey,
     ) -> Option<Self> {
         let manifest = document.manifest()?;
-        let followed = earlier.filter(|_| manifest.follows.is_some());
-        let mut proposes = followed.map(Self::acts).unwrap_or_default();
-        proposes.extend(document.acts(organiser).into_iter().take(1));
-        let vote = earlier.map_or(document.id(), |earlier| earlier.vote);
         let register = manifest.register?;
+        let followed = earlier.filter(|it| manifest.follows.is_some() && it.register == register);
+        let mut proposes = followed.map(Self::acts).unwrap_or_default();
+        let mut own = document.acts(organiser).into_iter().next()?.body;
+        if let (Act::Propose { subject, .. }, Some(follows)) = (&mut own, manifest.follows)
+            && followed.is_none()
+            && manifest.line.is_some()
+        {
+            *subject = Subject::Rerun { follows };
+        }
+        proposes.push(own.sign(register, organiser));
+        let vote = earlier.map_or(document.id(), |earlier| earlier.vote);
         let mut withdraws = earlier.map(Self::withdrawals).unwrap_or_default();
         if let Some(left) = earlier.filter(|it| it.register != register || followed.is_none()) {
             for act in left.acts() {

@@ -23,5 +23,6 @@ pub use crate::{manifest::InSeries, register_id::RegisterId};
 pub use candidates::{NotShortlisted, Shortlists};
 pub use kind::Kind;
 pub use state::{
-    Handover, Listed, MAX_PREKEYS, MAX_WAITING, Prekeys, RegisterState, Standing, Succession,
+    CarriedVote, Handover, Listed, MAX_PREKEYS, MAX_WAITING, Prekeys, RegisterState, Standing,
+    Succession,
 };

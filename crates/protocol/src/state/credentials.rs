@@ -363,7 +363,9 @@ impl Credentials {
             Action::Revoke => is_of_version_3 || is_for_register,
             Action::MarkWithoutStub => is_of_version_3,
             Action::Mark(_) => !has_stamp && !self.is_version_3,
-            Action::Add { .. } | Action::Return { .. } => is_for_register && change.is_addition(self.members),
+            Action::Add { .. } | Action::Return { .. } => {
+                is_for_register && change.is_addition(self.members)
+            }
             Action::Move { to, .. } => is_for_register && to.0 >= self.members,
         };
         if is_well_formed { Ok(()) } else { Err(Reason::Malformed) }

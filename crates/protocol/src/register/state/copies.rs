@@ -36,6 +36,10 @@ impl Marks {
         }
     }
 
+    pub(super) fn of(&self, vote: u16) -> impl Iterator<Item = Mark> {
+        self.0.get(&vote).into_iter().flat_map(|marks| marks.values().copied())
+    }
+
     pub(super) fn forget(&mut self, vote: u16) {
         self.0.remove(&vote);
     }
@@ -46,15 +50,9 @@ impl RegisterState {
     pub(super) fn inheritance(&self, id: RoundId, vote: u16) -> Inherited {
         // A round that takes no paper can count none, so its members need their codes back.
         let takes_paper = self.round(id).is_some_and(|round| round.manifest().issuing.paper > 0);
-        let marks = self
-            .marks
-            .0
-            .get(&vote)
-            .filter(|_| takes_paper)
-            .into_iter()
-            .flat_map(|marks| marks.values());
+        let marks = self.marks.of(vote).filter(|_| takes_paper);
         let marks = marks.filter(|mark| self.credentials.holds_member(mark.member));
-        Inherited { after: self.changes.len(), marks: marks.copied().collect() }
+        Inherited { after: self.changes.len(), marks: marks.collect() }
     }
 
     /// Whether a slot is marked in the vote of a pending round that takes paper.

@@ -1,11 +1,11 @@
 //! Passing a roll, with its changes, to a successor (spec 5.8).
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parmix_crypto::{Digest, ServerId};
 
-use super::{RegisterState, Standing};
+use super::{CarriedVote, RegisterState, Standing};
 use crate::{
     Invalid, Place, Reason, Receipt, SignedChange,
     encode::encode,
@@ -15,7 +15,7 @@ use crate::{
 /// How often a server may agree to a handover. A change to the roll makes it start again.
 const MAX_AGREEMENTS: usize = 64;
 
-/// What a successor inherits.
+/// What a successor inherits. Nothing may follow its encoding.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Handover {
     /// The register that it succeeds.
@@ -24,6 +24,22 @@ pub struct Handover {
     pub stage: u32,
     /// All the changes of the line, in order.
     pub changes: Vec<SignedChange>,
+    /// The votes that have marks or shortlists.
+    #[borsh(serialize_with = "write_votes", deserialize_with = "read_votes")]
+    pub votes: Vec<CarriedVote>,
+}
+
+/// The votes have no count, so that a handover from release 0.4.0 reads as one with none.
+fn write_votes(votes: &[CarriedVote], writer: &mut impl io::Write) -> io::Result<()> {
+    votes.iter().try_for_each(|vote| vote.serialize(writer))
+}
+
+fn read_votes(reader: &mut impl io::Read) -> io::Result<Vec<CarriedVote>> {
+    let (mut reader, mut votes) = (io::BufReader::new(reader), Vec::new());
+    while !io::BufRead::fill_buf(&mut reader)?.is_empty() {
+        votes.push(CarriedVote::deserialize_reader(&mut reader)?);
+    }
+    Ok(votes)
 }
 
 /// All that a node needs to start a successor. It proves itself, so any peer may supply it.
@@ -42,8 +58,10 @@ pub(super) fn link(before: Digest, entry: &[u8]) -> Digest {
     Digest::tagged("parmix v4 changes", &[&before.0, entry])
 }
 
-fn digest_of(register: RegisterId, stage: u32, changes: Digest) -> Digest {
-    Digest::tagged("parmix v4 handover", &[&encode(&(register, stage, changes))])
+fn digest_of(register: RegisterId, stage: u32, changes: Digest, votes: &[CarriedVote]) -> Digest {
+    let mut bytes = encode(&(register, stage, changes));
+    bytes.extend(votes.iter().flat_map(encode));
+    Digest::tagged("parmix v4 handover", &[&bytes])
 }
 
 impl Register {
@@ -60,8 +78,8 @@ impl Register {
 }
 
 impl Succession {
-    /// No succession is longer: a line's changes take under half of this.
-    pub const MAX_BYTES: u64 = 96 << 20;
+    /// No succession is longer: a line's changes take under 48 MiB, which leaves room for six million marks.
+    pub const MAX_BYTES: u64 = 256 << 20;
 
     /// Checks that `register` is the one successor that the old servers agreed to, with this handover.
     fn founds(&self, register: &Register) -> Result<(), RegisterError> {
@@ -84,7 +102,9 @@ impl Succession {
             .changes
             .iter()
             .fold(Digest::default(), |before, change| link(before, &change.to_entry()));
-        if digest_of(handover.register, handover.stage, changes) != previous.handover {
+        if digest_of(handover.register, handover.stage, changes, &handover.votes)
+            != previous.handover
+        {
             return Err(RegisterError::Successor);
         }
         Ok(())
@@ -106,18 +126,32 @@ impl RegisterState {
             state.credentials.allows(&change.body).map_err(|_| RegisterError::Successor)?;
             state.add_change(change);
         }
+        // The marks have followed those changes already.
+        state.take_over(&handover.votes).ok_or(RegisterError::Successor)?;
         Ok(state)
     }
 
     /// What a successor would inherit now.
     pub fn handover(&self) -> Handover {
         let changes = self.changes().filter_map(|entry| SignedChange::parse(entry).ok()).collect();
-        Handover { register: self.register.id(), stage: self.stage, changes }
+        let is_bare = self.handover_digest() == self.digest_without_votes();
+        let votes = if is_bare { Vec::new() } else { self.votes_to_carry() };
+        Handover { register: self.register.id(), stage: self.stage, changes, votes }
     }
 
     /// The digest of that.
     pub fn handover_digest(&self) -> Digest {
-        digest_of(self.register.id(), self.stage, self.changes_digest)
+        if let Some((agreed, _)) = self.handed_to {
+            return agreed;
+        }
+        *self.handover_digest.get_or_init(|| {
+            digest_of(self.register.id(), self.stage, self.changes_digest, &self.votes_to_carry())
+        })
+    }
+
+    /// A board of release 0.4.0 handed over no vote, and must replay.
+    fn digest_without_votes(&self) -> Digest {
+        digest_of(self.register.id(), self.stage, self.changes_digest, &[])
     }
 
     /// Whether the register could hand its roll over now.
@@ -127,14 +161,15 @@ impl RegisterState {
 
     /// The register to which this one has handed its roll.
     pub fn successor(&self) -> Option<RegisterId> {
-        self.handed_to
+        self.handed_to.map(|(_, successor)| successor)
     }
 
     /// Where the servers' agreements to that handover stand in the register's chain.
     pub fn places_of_handover(&self) -> Vec<Place> {
-        let settled = (self.handover_digest(), self.handed_to);
-        let alike =
-            self.agreements.iter().filter(|((digest, to, _), _)| (*digest, Some(*to)) == settled);
+        let alike = self
+            .agreements
+            .iter()
+            .filter(|((digest, to, _), _)| Some((*digest, *to)) == self.handed_to);
         alike.map(|(_, &place)| place).collect()
     }
 
@@ -156,7 +191,9 @@ impl RegisterState {
         if self.agreements.keys().filter(|(.., by)| *by == server).count() >= MAX_AGREEMENTS {
             return Err(Reason::RegisterFull.into());
         }
-        if !self.can_hand_over() || digest != self.handover_digest() {
+        if !self.can_hand_over()
+            || ![self.handover_digest(), self.digest_without_votes()].contains(&digest)
+        {
             return Err(Invalid::OutOfTurn);
         }
         Arc::make_mut(&mut self.agreements).insert((digest, successor, server), self.next);
@@ -164,7 +201,7 @@ impl RegisterState {
         if alike.count() < self.register.approvals_needed() {
             return Ok(());
         }
-        self.handed_to = Some(successor);
+        self.handed_to = Some((digest, successor));
         self.has_roll = false;
         for listed in self.listed.clone().iter() {
             match listed.standing {

@@ -57,7 +57,8 @@ pub struct Listed {
     pub has_opened: bool,
     /// Its place among the register's openings.
     pub opened_at: Option<NonZeroU16>,
-    /// The position of the first of the rounds that follow each other. They are all one vote.
+    /// The position of the first of the rounds that follow each other. They are all one vote. One that came
+    /// with a handover has a number above all positions.
     pub vote: u16,
     pub(super) name: Option<[u8; 8]>,
 }
@@ -84,7 +85,7 @@ impl RegisterState {
     }
 
     pub(super) fn vote_of(&self, round: RoundId) -> Option<u16> {
-        self.find(round.0).map(|listed| listed.vote)
+        self.find(round.0).map(|listed| listed.vote).or(self.carried.get(&round).copied())
     }
 
     pub(super) fn find_mut(&mut self, id: Digest) -> Option<&mut Listed> {

@@ -4,6 +4,7 @@
 
 mod arrivals;
 mod calls;
+mod carried;
 mod copies;
 mod handover;
 mod listing;
@@ -13,12 +14,13 @@ mod withdrawals;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use arrivals::Origins;
 use bytes::Bytes;
 pub use calls::{MAX_PREKEYS, Prekeys};
+pub use carried::CarriedVote;
 use copies::{Inherited, Marks};
 pub use handover::{Handover, Succession};
 pub use listing::{Listed, Standing};
@@ -52,7 +54,12 @@ pub struct RegisterState {
     has_roll: bool,
     /// Each handover's digest and successor that a server has agreed to, and where it has.
     agreements: Arc<BTreeMap<(Digest, RegisterId, ServerId), Place>>,
-    handed_to: Option<RegisterId>,
+    /// The handover's digest and the successor, once enough servers have agreed to them.
+    handed_to: Option<(Digest, RegisterId)>,
+    /// Every status has this digest, which takes a pass over all marks. Each entry empties the cell.
+    handover_digest: Arc<OnceLock<Digest>>,
+    /// The vote of each round that came with the handover.
+    carried: Arc<BTreeMap<RoundId, u16>>,
     /// Every round and series that there has been, in order.
     listed: Arc<Vec<Listed>>,
     /// More about those that have not come to their end.
@@ -99,6 +106,8 @@ impl RegisterState {
             has_roll: register.file().previous.is_none(),
             agreements: Arc::default(),
             handed_to: None,
+            handover_digest: Arc::default(),
+            carried: Arc::default(),
             listed: Arc::default(),
             live: BTreeMap::new(),
             shortlists: RedBlackTreeMapSync::new_sync(),
@@ -263,7 +272,12 @@ impl RegisterState {
         self.marks.follow(&change.body);
         self.changes_digest = handover::link(self.changes_digest, &entry);
         self.changes.push_back_mut(entry);
+        self.end_entry();
+    }
+
+    fn end_entry(&mut self) {
         self.next.index += 1;
+        self.handover_digest = Arc::default();
     }
 
     /// Where this very change is in the register's chain. One that it has inherited is nowhere.
@@ -297,7 +311,7 @@ impl RegisterState {
         if self.recent.len() > RECENT_ACTS {
             self.recent.dequeue_mut();
         }
-        self.next.index += 1;
+        self.end_entry();
         Ok(())
     }
 
@@ -325,13 +339,16 @@ impl RegisterState {
             (Approved, Fact::Opened) if self.may_open(round) => Open,
             (Approved | Open, Fact::Sealed) => Sealed,
             (Approved | Open | Sealed, Fact::Aborted) => Aborted,
-            (Sealed, Fact::Retired) => {
-                self.marks.forget(vote);
-                Retired
-            }
+            (Sealed, Fact::Retired) => Retired,
             _ => return Err(Invalid::OutOfTurn),
         };
         self.set_standing(round.0, next);
+        // An opening changes the handover's digest anyway. A retirement must not, since the bodies may be agreeing to it.
+        if next == Open {
+            for listed in self.listed.iter().filter(|listed| listed.standing == Retired) {
+                self.marks.forget(listed.vote);
+            }
+        }
         Ok(())
     }
 }

@@ -15,7 +15,7 @@ use crate::{
 /// The most proposals that wait for approval at once. Also the most pending rounds of one series.
 pub const MAX_WAITING: usize = 8;
 /// The most rounds and series of one register.
-const MAX_LISTED: usize = 4096;
+pub(super) const MAX_LISTED: usize = 4096;
 /// The most that the organiser may propose in all.
 const MAX_PROPOSED_BYTES: u64 = 256 << 20;
 
@@ -79,6 +79,13 @@ impl RegisterState {
             let earlier = self.find(earlier.0).filter(|listed| !listed.is_series);
             vote = Some(earlier.ok_or(Invalid::OutOfTurn)?.vote);
         }
+        if let Subject::Rerun { follows } = subject {
+            let is_series = self.find(follows.0).is_some_and(|listed| listed.is_series);
+            if is_series || self.register.file().previous.is_none() {
+                return Err(Reason::Malformed.into());
+            }
+            vote = self.vote_of(follows);
+        }
         let waiting = self.listed.iter().filter(|listed| listed.standing == Standing::Proposed);
         let (replaced, others): (Vec<Listed>, Vec<Listed>) =
             waiting.partition(|listed| Some(listed.vote) == vote);
@@ -88,6 +95,10 @@ impl RegisterState {
         let partial = Partial { subject, len, digests: digests.into(), parts: Vec::new() };
         self.list(id, vote, File::Partial(partial))?;
         self.proposed_bytes = proposed_bytes;
+        // A vote that had nothing to carry is in no handover, and its reruns are one vote all the same.
+        if let (Subject::Rerun { follows }, Some(vote)) = (subject, self.vote_of(RoundId(id))) {
+            Arc::make_mut(&mut self.carried).insert(follows, vote);
+        }
         // Late approvals must not put a round in the place of its own correction.
         for listed in replaced {
             self.set_standing(listed.id, Standing::Withdrawn);
@@ -123,10 +134,14 @@ impl RegisterState {
     /// A whole file, if it is what was proposed, and fits this register and its vote.
     fn read(&self, id: Digest, whole: &Partial) -> Option<File> {
         let bytes = whole.parts.concat();
-        let Subject::Round { follows } = whole.subject else {
-            let series = Arc::new(Series::parse(&bytes).ok()?);
-            let fits = series.id() == id && self.register.fits(&series.file().template).is_ok();
-            return fits.then_some(File::Series { series, called: 0, enders: BTreeSet::new() });
+        let follows = match whole.subject {
+            Subject::Round { follows } => follows,
+            Subject::Rerun { follows } => Some(follows),
+            Subject::Series => {
+                let series = Arc::new(Series::parse(&bytes).ok()?);
+                let fits = series.id() == id && self.register.fits(&series.file().template).is_ok();
+                return fits.then_some(File::Series { series, called: 0, enders: BTreeSet::new() });
+            }
         };
         let round = Arc::new(Round::parse(&bytes).ok()?);
         let manifest = round.manifest();

@@ -8,7 +8,7 @@ use parmix_crypto::{RoundId, ServerId};
 
 use super::{RegisterState, Standing};
 use crate::{
-    Change, Invalid, SignedChange,
+    Change, Invalid, Reason, SignedChange,
     register::{Act, SignedAct},
 };
 
@@ -42,6 +42,18 @@ impl RegisterState {
             if may_hold_ballots && after.standing == Standing::Withdrawn {
                 return Err(Invalid::OutOfTurn);
             }
+        }
+        if let Act::Handover { digest, .. } = act.body
+            && digest != self.handover_digest()
+        {
+            return Err(Invalid::OutOfTurn);
+        }
+        if let Act::Approve { id, .. } = act.body
+            && self.standing(id) == Some(Standing::Proposed)
+            && let Some(round) = self.round(RoundId(id))
+            && self.shortlists_binding(round).any(|it| it.allow(&round.manifest().form).is_err())
+        {
+            return Err(Reason::NotShortlisted.into());
         }
         *self = after;
         Ok(())

@@ -47,8 +47,13 @@ impl RegisterState {
 
     /// Whether a listed round leaves out everybody who has withdrawn from its vote.
     pub(super) fn keeps_withdrawals(&self, round: &Round) -> bool {
+        self.shortlists_binding(round).all(|it| it.allow_by_titles(&round.manifest().form).is_ok())
+    }
+
+    /// Those of all rounds of a listed round's vote.
+    pub(super) fn shortlists_binding(&self, round: &Round) -> impl Iterator<Item = &Shortlists> {
         let vote = self.vote_of(round.id());
-        let mut earlier = self.shortlists.iter().filter(|(id, _)| self.vote_of(**id) == vote);
-        earlier.all(|(_, shortlists)| shortlists.allow(&round.manifest().form).is_ok())
+        let earlier = self.shortlists.iter().filter(move |(id, _)| self.vote_of(**id) == vote);
+        earlier.map(|(_, shortlists)| shortlists)
     }
 }
