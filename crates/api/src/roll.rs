@@ -27,7 +27,7 @@ pub struct Inquiry {
     /// The person's slot on the roll, if they have one.
     pub on_roll: Option<MemberId>,
     /// The pseudonyms under which they may have been added.
-    pub pseudonyms: [Hex16; 2],
+    pub pseudonyms: [Hex16; 3],
     /// Where the desk wants a free late slot, if it does.
     pub vacancy: Option<Vacancy>,
 }
@@ -62,7 +62,7 @@ pub struct Facts {
     /// The slot on the roll.
     pub on_roll: Option<SlotState>,
     /// For each pseudonym, the slots that the first issuer has given it, oldest first.
-    pub late: [Vec<SlotState>; 2],
+    pub late: [Vec<SlotState>; 3],
     /// A late slot to which no issuer has given a key.
     pub free: Option<MemberId>,
 }

@@ -6,6 +6,7 @@
 //! A request's id follows from its words, and a new code from that id. The board takes one change for each id. So any
 //! number of desks can work at once, and a request can be repeated at any of them, with the same answer.
 
+pub mod id_key;
 pub mod ids;
 mod job;
 mod people;

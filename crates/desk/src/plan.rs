@@ -10,7 +10,10 @@ use parmix_api::{
 use parmix_crypto::MemberId;
 use parmix_protocol::{IssuerId, SignedChange, Stamp};
 
-use crate::{Ask, DamagedMap, Desk, Done, Placing, Refusal, Request, pseudonyms::Person};
+use crate::{
+    Ask, DamagedMap, Desk, Done, Placing, Refusal, Request,
+    pseudonyms::{Namesake, Person},
+};
 
 /// What the register's facts call for.
 pub(crate) enum Plan {
@@ -86,8 +89,10 @@ impl Desk {
         facts: &Facts,
     ) -> Result<Option<Vec<u8>>, DamagedMap> {
         let person = self.person(id, facts)?;
-        let is_member = person.slots().next().is_some();
-        Ok(is_member.then(|| id.to_vec()).or(person.namesake))
+        Ok(match person.namesake {
+            Some(Namesake::Spelt(other)) => Some(other),
+            _ => person.slots().next().map(|_| id.to_vec()),
+        })
     }
 
     pub(crate) fn plan(&self, request: &Request, facts: &Facts) -> Result<Plan, Refusal> {
@@ -134,8 +139,11 @@ impl Desk {
         if person.slots().next().is_none() {
             match (request.ask, &person.namesake) {
                 (Ask::Add(Placing { other_person: true, .. }), _) | (Ask::Add(_), None) => {}
-                (_, Some(other)) => return Err(Refusal::OtherSpelling(other.clone())),
-                (_, None) => return Err(Refusal::Stranger),
+                (_, Some(Namesake::Spelt(other))) => {
+                    return Err(Refusal::OtherSpelling(other.clone()));
+                }
+                (Ask::Add(_), Some(Namesake::Unknown)) => return Err(Refusal::LateNamesake),
+                _ => return Err(Refusal::Stranger),
             }
         }
         Ok(person)

@@ -6,7 +6,7 @@ use parmix_crypto::Digest;
 use parmix_protocol::{Pseudonym, RequestId};
 use zeroize::ZeroizeOnDrop;
 
-use crate::{Ask, DamagedMap, Desk, Request, ids};
+use crate::{Ask, DamagedMap, Desk, Request, id_key, ids};
 
 /// The key under which ids are hashed. Two issuers share it, so that each gives a person the same slot.
 #[derive(Clone, BorshSerialize, BorshDeserialize, ZeroizeOnDrop)]
@@ -38,8 +38,15 @@ pub(crate) struct Person<'a> {
     pub on_roll: Option<&'a SlotState>,
     /// Oldest first.
     pub late: &'a [SlotState],
-    /// Another spelling of their id, which was on the list or was added first.
-    pub namesake: Option<Vec<u8>>,
+    /// Only someone who has never had a slot has one.
+    pub namesake: Option<Namesake>,
+}
+
+/// A member with another spelling of an id, who was on the list or was added first.
+pub(crate) enum Namesake {
+    Spelt(Vec<u8>),
+    /// The board shows that a late member has the same letters and digits, but not with which signs.
+    Unknown,
 }
 
 impl<'a> Person<'a> {
@@ -50,36 +57,54 @@ impl<'a> Person<'a> {
 }
 
 impl Desk {
-    /// The pseudonym that all spellings of an id share, and the one of this very spelling.
-    pub(crate) fn pseudonyms(&self, id: &[u8]) -> [Pseudonym; 2] {
-        [(false, &ids::bare(id)[..]), (true, id)]
+    /// The pseudonyms that an id may have: the one that all its spellings share, the one of this very spelling, and the
+    /// one that release 0.4.0 gave to a number's spellings alone.
+    pub(crate) fn pseudonyms(&self, id: &[u8]) -> [Pseudonym; 3] {
+        [(false, id_key::key(id).as_bytes()), (true, id), (false, &ids::bare(id))]
             .map(|spelling| self.key.hash("parmix v4 pseudonym", (self.line, spelling)))
     }
 
     /// The first spelling to be added takes the shared pseudonym, so the board refuses a second one that another desk
     /// adds at the same moment. The roll and that first addition never change, so neither does anybody's pseudonym.
     pub(crate) fn person<'a>(&self, id: &[u8], facts: &'a Facts) -> Result<Person<'a>, DamagedMap> {
-        let ([shared, exact], [under_shared, under_exact]) = (self.pseudonyms(id), &facts.late);
+        let ([shared, exact, old], [under_shared, under_exact, under_old]) =
+            (self.pseudonyms(id), &facts.late);
         let on_roll = facts.on_roll.as_ref();
-        let apart =
-            |namesake| Ok(Person { pseudonym: exact, on_roll, late: under_exact, namesake });
-        if on_roll.is_some() {
-            return apart(None);
+        let person = |pseudonym, late: &'a [SlotState], namesake| {
+            Ok(Person { pseudonym, on_roll, late, namesake })
+        };
+        if on_roll.is_some() || !under_exact.is_empty() {
+            return person(exact, under_exact, None);
         }
-        let mut listed = None;
-        for other in ids::spellings(id) {
-            listed = listed.or(self.people.slot(&self.key, &other)?.map(|_| other));
-        }
-        match under_shared.first().and_then(|first| first.added_by) {
-            Some(request) if self.is_about(request.0, id) => {}
-            Some(request) => {
-                let added = ids::spellings(id).find(|other| self.is_about(request.0, other));
-                return apart(Some(added.unwrap_or_else(|| ids::bare(id))));
+        for (pseudonym, late) in [(old, under_old), (shared, under_shared)] {
+            if self.was_added_as(late, id) {
+                return person(pseudonym, late, None);
             }
-            None if listed.is_some() => return apart(listed),
-            None => {}
         }
-        Ok(Person { pseudonym: shared, on_roll, late: under_shared, namesake: None })
+        for other in ids::spellings(id) {
+            let is_late = [under_shared, under_old].iter().any(|it| self.was_added_as(it, &other));
+            if is_late || self.people.slot(&self.key, &other)?.is_some() {
+                return person(exact, under_exact, Some(Namesake::Spelt(other)));
+            }
+        }
+        if under_shared.is_empty() && under_old.is_empty() {
+            person(shared, under_shared, None)
+        } else {
+            person(exact, under_exact, Some(Namesake::Unknown))
+        }
+    }
+
+    /// Whether the late member who has the shared pseudonym in these facts has exactly this id.
+    pub fn holds_shared_pseudonym(
+        &self,
+        id: &[u8],
+        Facts { late: [shared, ..], .. }: &Facts,
+    ) -> bool {
+        self.was_added_as(shared, id)
+    }
+
+    fn was_added_as(&self, late: &[SlotState], id: &[u8]) -> bool {
+        late.first().and_then(|first| first.added_by).is_some_and(|by| self.is_about(by.0, id))
     }
 
     /// The first half names the request. The second lets a desk test whom it was about, and looks random to others.

@@ -117,6 +117,8 @@ pub enum Refusal {
     Stranger,
     /// A member has this id, which is another spelling of the one that was given.
     OtherSpelling(Vec<u8>),
+    /// A late member has an id with the same letters and digits, in a spelling that this desk does not know.
+    LateNamesake,
     /// No member has an id of this shape, so it may be a slip, or a member's id in another form.
     UnusualId,
     /// The member has this slot already.

@@ -184,6 +184,9 @@ impl<'a> Reporter<'a> {
         let Terms { ballot, cast, number, .. } = self.terms;
         match refusal {
             Refusal::Stranger => "there is no such member; check the id, or use `parmix issuer add`".into(),
+            Refusal::LateNamesake => "there is a late member with the same letters and digits, who may be the same person, and \
+                 must not get two votes. Ask the other desks. Only if they are two people, add this one with --other-person"
+                .into(),
             Refusal::OtherSpelling(other) => format!(
                 "there is a member {}, who may be the same person, and must not get two votes. If so, use that id. \
                  Only if they are two people, add this one with --other-person",

@@ -222,6 +222,10 @@ impl From<Turnout> for Standing {
 fn in_words(refusal: Refusal) -> String {
     match refusal {
         Refusal::Stranger => "there is no such member".into(),
+        Refusal::LateNamesake => {
+            "there is a late member with the same letters and digits, who may be the same person"
+                .into()
+        }
         Refusal::OtherSpelling(other) => format!(
             "there is a member {}, who may be the same person",
             String::from_utf8_lossy(&other)

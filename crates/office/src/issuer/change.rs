@@ -165,10 +165,9 @@ async fn send(
             Err(setback) => return (Err(setback), None),
         };
         let mut has_receipt = false;
-        let outcome = match newcomers.check(counter, row, &request).await {
-            Ok(()) => counter.carry(request, sign_of_sending.as_deref(), &mut has_receipt).await,
-            Err(setback) => Err(setback),
-        };
+        let outcome = newcomers
+            .carry(counter, row, request, sign_of_sending.as_deref(), &mut has_receipt)
+            .await;
         let step = match outcome {
             _ if has_receipt => Step::Done,
             Ok(_) => Step::Repeated,

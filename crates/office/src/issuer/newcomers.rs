@@ -1,12 +1,15 @@
 //! Whether someone who is to be added may be a member already, under another spelling of their id.
 //!
-//! The map and the board hold only hashes, so the [`Desk`](parmix_desk::Desk) can try no more than a few spellings of a
-//! number. The ids themselves are in the members' list, and in the amendments of the desk that added them.
+//! The map and the board hold only hashes, so the [`Desk`](parmix_desk::Desk) finds few spellings on the roll, and
+//! cannot read a late member's. The ids themselves are in the members' list, and in the amendments of the desk that added them.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::{
+    collections::{BTreeSet, HashMap, HashSet},
+    path::Path,
+};
 
 use parmix_api::roll::Facts;
-use parmix_desk::{Ask, Refusal, Request, ids};
+use parmix_desk::{Ask, Done, Refusal, Request, ids};
 use rayon::prelude::*;
 
 use super::{
@@ -34,6 +37,8 @@ struct Newcomer {
     namesake: Option<Vec<u8>>,
     /// How another desk may have spelt it, going by the members' ids.
     spellings: Vec<Vec<u8>>,
+    /// Other people's ids with the same letters and digits, as `1-23` is for `12-3`.
+    neighbours: Vec<Vec<u8>>,
     is_unusual: bool,
 }
 
@@ -66,6 +71,16 @@ impl Survey {
         }
     }
 
+    /// A sign in a place where no member has one is more likely a slip than another branch.
+    fn are_apart(&self, other: &[u8], newcomer: &[u8]) -> bool {
+        self.layouts.contains(&Layout::of(newcomer)) && spelling::are_apart(other, newcomer)
+    }
+
+    fn neighbours(&self, id: &[u8], key: &str) -> Vec<Vec<u8>> {
+        let laid_out = self.layouts.iter().filter_map(|layout| layout.spell(key));
+        laid_out.filter(|other| self.are_apart(other, id)).collect()
+    }
+
     fn spellings(&self, id: &[u8], key: &str) -> Vec<Vec<u8>> {
         // The layout of one email address says nothing of another's.
         if id.contains(&b'@') {
@@ -74,7 +89,7 @@ impl Survey {
         let laid_out = self.layouts.iter().filter_map(|layout| layout.spell(key));
         let mut tried = HashSet::from([ids::bare(id)]);
         let all = [key.as_bytes().to_vec()].into_iter().chain(laid_out);
-        all.filter(|other| !spelling::are_apart(other, id) && tried.insert(ids::bare(other)))
+        all.filter(|other| !self.are_apart(other, id) && tried.insert(ids::bare(other)))
             .take(MAX_SPELLINGS)
             .collect()
     }
@@ -114,29 +129,48 @@ impl Newcomers {
         for id in list.ids() {
             let is_unusual =
                 !destination.unusual_id && survey.unseen_shapes.contains(&Shape::of(id));
-            let spellings = survey.spellings(id, &spelling::key(id));
+            let key = spelling::key(id);
+            let (spellings, neighbours) = (survey.spellings(id, &key), survey.neighbours(id, &key));
             let wanted = marks(id, true);
             let mut alike = wanted.iter().filter_map(|mark| survey.alike.get(mark)).flatten();
-            // A sign in a place where no member has one is more likely a slip than another branch.
-            let is_usual = survey.layouts.contains(&Layout::of(id));
-            let is_apart = |other: &[u8]| is_usual && spelling::are_apart(other, id);
-            let namesake = alike.find(|other| *other != id && !is_apart(other)).cloned();
+            let namesake =
+                alike.find(|other| *other != id && !survey.are_apart(other, id)).cloned();
             if !is_unusual {
                 survey.note(id);
             }
-            newcomers.push(Newcomer { namesake, spellings, is_unusual });
+            newcomers.push(Newcomer { namesake, spellings, neighbours, is_unusual });
         }
         Ok(Self(newcomers))
     }
 
-    /// Refuses the request of this row, if it could give a member a second vote.
-    pub async fn check(
+    /// As [`Counter::carry`], unless the request of this row could give a member a second vote.
+    pub async fn carry(
         &self,
         counter: &Counter,
         row: usize,
-        request: &Request,
-    ) -> Result<(), Setback> {
-        let Some(Newcomer { namesake, spellings, is_unusual }) = self.0.get(row) else {
+        mut request: Request,
+        sign_of_sending: Option<&Path>,
+        has_receipt: &mut bool,
+    ) -> Result<Done, Setback> {
+        self.check(counter, row, &request).await?;
+        let outcome = counter.carry(request.clone(), sign_of_sending, has_receipt).await;
+        if !matches!(outcome, Err(Setback::Refused(Refusal::LateNamesake))) {
+            return outcome;
+        }
+        // This is asked only now, since a neighbour may be added at the same moment.
+        let facts = facts(counter, &request).await?;
+        let neighbours = self.0.get(row).map_or(&[][..], |newcomer| &newcomer.neighbours);
+        if let Ask::Add(placing) = &mut request.ask
+            && neighbours.iter().any(|id| counter.desk().holds_shared_pseudonym(id, &facts))
+        {
+            placing.other_person = true;
+            return counter.carry(request, sign_of_sending, has_receipt).await;
+        }
+        outcome
+    }
+
+    async fn check(&self, counter: &Counter, row: usize, request: &Request) -> Result<(), Setback> {
+        let Some(Newcomer { namesake, spellings, is_unusual, .. }) = self.0.get(row) else {
             return Ok(());
         };
         let desk = counter.desk();
@@ -256,6 +290,13 @@ mod tests {
             [false, false, true, true]
         );
         assert!(!late[1].spellings.contains(&b"s1-23".to_vec()));
+    }
+
+    #[test]
+    fn a_misplaced_hyphen_makes_no_neighbour_of_another_desks_late_member() {
+        let slip = judged(&["1000-0001"], &["12345-678"]).remove(0);
+        assert!(slip.spellings.contains(&b"1234-5678".to_vec()) && slip.neighbours.is_empty());
+        assert_eq!(judged(&["s2-19", "s14-5"], &["s12-3"])[0].neighbours, [b"s1-23"]);
     }
 
     #[test]
