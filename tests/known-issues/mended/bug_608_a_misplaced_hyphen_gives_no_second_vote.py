@@ -12,3 +12,4 @@ with Cluster() as cluster:
     cluster.cast("annual", [links["1234-5678"]])
     print(said := cluster.run("issuer", "add", "12345678" if CONTROL else "12345-678", cwd="annual"))
     promise(said.code != 0 or cluster.vote("annual", re.search(r"http\S+", said.out)[0]).code != 0, "with no flag, the member gets a second receipt")
+    promise(said.code == 3 and "there is a member 1234-5678" in str(said), "the addition is not refused as another spelling of the member's id")

@@ -76,13 +76,13 @@ fn a_change_takes_two_people_and_the_report_holds_the_log_against_the_board() {
         ask(Change::Add {
             id: id.into(),
             cells: cells(&[("name", "Évelyne"), ("region", region)]),
-            other_person: id == "eve-late",
+            other_person: false,
         })
     };
-    assert!(add("eve-late", "Nowhere").is_err());
+    assert!(add("86753091", "Nowhere").is_err());
     let twice = help_desk::confirm(folder, "Bo", add("1", "Isles").unwrap()).unwrap();
     assert!(matches!(twice, Outcome::Refused { .. }));
-    let eve = add("eve-late", "Isles").unwrap();
+    let eve = add("86753091", "Isles").unwrap();
     // A crash before the request's file goes leaves it to be confirmed again.
     organiser.expect(0, "cp -r requests ../requests");
     assert_eq!(help_desk::confirm(folder, "Bo", eve).unwrap(), Outcome::Done);
@@ -91,7 +91,7 @@ fn a_change_takes_two_people_and_the_report_holds_the_log_against_the_board() {
     let found = |words| {
         Vec::from_iter(directory.search(folder, words, 9).unwrap().into_iter().map(|it| it.id))
     };
-    assert_eq!(found("evelyne"), ["eve-late"]);
+    assert_eq!(found("evelyne"), ["86753091"]);
 
     let address =
         |heading| ask(Change::Address { id: "2".into(), cells: cells(&[(heading, "Isles Road")]) });
@@ -128,10 +128,10 @@ fn a_change_takes_two_people_and_the_report_holds_the_log_against_the_board() {
 
     let named =
         || help_desk::history(folder).unwrap().iter().filter(|it| it.subject.is_some()).count();
-    ask(Change::Reissue { id: "eve-late".into() }).unwrap();
+    ask(Change::Reissue { id: "86753091".into() }).unwrap();
     assert!(named() > 0);
     organiser.expect(0, "echo yes | parmix forget --everything && test -s acts.log");
-    organiser.expect(1, "grep -r eve-late .");
+    organiser.expect(1, "grep -r 86753091 .");
     assert_eq!(named(), 0);
 }
 

@@ -1,7 +1,7 @@
 //! A late slot opens only once the issuers agree on whose it is, and on where that person comes from.
 
 use bytes::Bytes;
-use parmix_conformance::Plan;
+use parmix_conformance::{Parties, Plan};
 use parmix_core::ledger::{Admission, Retry};
 use parmix_protocol::{Reason, chain};
 
@@ -27,7 +27,7 @@ fn answer(net: &Net, change: Bytes) -> Admission {
 #[test]
 fn neither_issuer_can_pair_an_addition_with_the_others_move() {
     let mut net = Net::new(TWO_ISSUERS);
-    let (p, late) = (net.parties.clone(), net.register.file().members);
+    let (p, late) = (Parties::new(TWO_ISSUERS), net.register.file().members);
     make(&mut net, [p.move_to((1, 0), late, 0, 1, 0), p.add(late + 1, 0, 2, 0)]);
     for other in [
         p.add(late, 1, 1, 0),
@@ -50,7 +50,7 @@ fn neither_issuer_can_pair_an_addition_with_the_others_move() {
 #[test]
 fn one_issuer_may_move_a_member_twice_before_the_other_moves_them_once() {
     let mut net = Net::new(TWO_ISSUERS);
-    let (p, late) = (net.parties.clone(), net.register.file().members);
+    let (p, late) = (Parties::new(TWO_ISSUERS), net.register.file().members);
     make(&mut net, [p.move_to((1, 0), late, 0, 1, 0), p.move_to((late, 1), late + 1, 0, 1, 1)]);
     assert_eq!(answer(&net, p.add(late + 1, 1, 1, 0)), refused(Reason::IssuersDiffer));
     make(&mut net, [p.move_to((1, 0), late + 1, 1, 1, 0)]);
@@ -59,7 +59,7 @@ fn one_issuer_may_move_a_member_twice_before_the_other_moves_them_once() {
 #[test]
 fn one_issuer_cannot_bring_a_mark_to_a_newcomer() {
     let mut net = Net::new(TWO_ISSUERS);
-    let (p, late) = (net.parties.clone(), net.register.file().members);
+    let (p, late) = (Parties::new(TWO_ISSUERS), net.register.file().members);
     let first = net.approved("A vote", 60_000, None);
     mark(&mut net, &first, 0..1);
     abort(&mut net, &first);
@@ -76,7 +76,7 @@ fn one_issuer_cannot_bring_a_mark_to_a_newcomer() {
 #[test]
 fn a_member_who_returns_keeps_their_mark_or_waits_for_the_reruns_end() {
     let mut net = Net::new(FOUR);
-    let (p, late) = (net.parties.clone(), net.register.file().members);
+    let (p, late) = (Parties::new(FOUR), net.register.file().members);
     let first = net.approved("A vote", 60_000, None);
     mark(&mut net, &first, 0..2);
     abort(&mut net, &first);
