@@ -1,12 +1,16 @@
-# Bug 550: a member who is revoked and added again loses their mark for paper
+# Bug 550: a member who was revoked and added again lost their mark for paper
 
 2027-01-09. In force.
 
-The bug is open, and gives a member two votes if the aborted round's papers are counted.
+**Found** in [a review](reviewing-what-a-correction-inherits.md). A member who held a paper was revoked and added between an abort and the rerun, and got a receipt online. We had filed this as a remote limit, but the console told clerks to move members in just that way.
 
-A rerun [inherits the marks](what-a-correction-inherits.md) of the round that was aborted, by slot. A move links the old slot to the new one, so the mark follows. A revocation and a later addition are two changes that nothing on the board links.
-Made between the abort and the rerun, they give a member who holds a paper a code that works.
+**Cause.** A rerun [inherits marks](what-a-correction-inherits.md) by slot. A move links the old slot to the new one. Nothing on the board linked a revocation to a later addition.
 
-We had filed this as a remote limit. [A review](reviewing-what-a-correction-inherits.md) showed that the console told clerks to move members in just that way. It now names `parmix issuer move`, but does not refuse the two steps.
+**Fix.** A desk adds such a member by a [return](bug-609-an-addition-completed-a-move.md), which names their last slot, and the mark follows it as it does a move.
+A round inherits only when it is approved. So while a round of that vote is pending, voters refuse the return as `on-paper`.
 
-The board could refuse to revoke a marked member while their vote has no result. That changes which blocks are valid, and version 4's formats were already fixed. `known_issue_550` shows the bug.
+Our first plan was to refuse to revoke a marked member until their vote has a result. An aborted vote may never be held again, and an expelled member would then keep their vote for the register's whole term.
+
+**Tests.** `a_member_who_returns_keeps_their_mark_or_waits_for_the_reruns_end`. On real nodes, `a_mark_follows_a_member_who_is_revoked_and_added_before_the_rerun`, which was the expected failure.
+
+**Cost.** A holder of a paper who is still revoked when the rerun is approved has no vote in it. The record shows that the two slots were one person's, as it does for a move.

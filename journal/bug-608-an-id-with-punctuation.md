@@ -16,7 +16,7 @@ For an addition, `issuer/newcomers.rs` goes to where the ids themselves are:
 **Why the pseudonyms did not change.** Hashing the key would let the board refuse every twin. But late members of 0.4.0 are stored under the old pseudonym, and a desk of each version would give one person two.
 So nothing that is stored depends on the key. Two ids on an existing roll stay two members, and its list is not refused for them.
 
-**What is left** is bug 722, and needs that change of format. Two desks can add one late person in two spellings that are not one number, if they do so at the same moment, or if the first used a layout that no member has.
+**What was left** is [bug 722](bug-722-two-desks-two-spellings.md), which made that change of format after all. Two desks could add one late person in two spellings that are not one number, if they do so at the same moment, or if the first used a layout that no member has.
 Late email addresses that differ only in punctuation are compared only at one desk.
 
 **Tests.** The property tests `every_spelling_of_an_id_has_its_key` and `no_respelling_of_a_members_id_becomes_a_second_member_unasked`, `no_desk_adds_another_spelling_or_an_unusual_id_unasked` with three desks,

@@ -45,8 +45,9 @@ A lower `paper` does not refuse them, or the round could never open. With `paper
 
 **The price.** Each mark takes 72 more bytes in the register's chain, and 38 in each correction. An inherited mark has no signature, so the reader of one record trusts the board's quorum for it. Such a quorum could keep a ballot out anyway.
 
-## What is left
+## What was left
 
+Bugs [611](bug-611-a-rerun-forgot-marks-and-withdrawals.md) and [550](bug-550-a-mark-lost-by-a-revocation.md) have since mended both of these.
 A board knows only its own votes. One that is held again on a successor starts with no marks and no shortlists, and only `propose` speaks of them. A member who is revoked and added again between an abort and the rerun loses the mark, since nothing on the board links a slot of the roll to a pseudonym.
 
 **Tests.** `core/tests/register/marks.rs`, `a_withdrawal_voids_each_correction_that_may_have_the_candidate`, and nine records of the corpus. On real nodes, the three tests with `brings_back_no_candidate` in their names have the three ways that bug 480's first fix missed, and a new register.

@@ -339,6 +339,7 @@ class Vectors(unittest.TestCase):
         self.assertEqual(entries.read_change(manifest, x(v["revocation"])).action, "revoke")
         self.assertEqual(entries.read_change(manifest, x(v["addition"]))[5:8], (b"\x07".ljust(16, b"\0"), 0, None))
         self.assertEqual(entries.read_change(manifest, x(v["move"]))[5:8], (b"\x07".ljust(16, b"\0"), 1, 15))
+        self.assertEqual(entries.read_change(manifest, x(v["return"]))[5:8], (b"\x08".ljust(16, b"\0"), 0, None))
         self.assertEqual(entries.read_change(manifest, x(v["mark"])).action, "mark")
         self.assertEqual(entries.submission_failure(manifest, roll, x(v["key"]), submission), "early")
         roll.apply(entries.read_change(manifest, x(v["reissue"])))

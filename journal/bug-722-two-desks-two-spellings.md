@@ -1,0 +1,17 @@
+# Bug 722: two desks added one late member in two spellings
+
+2027-01-09. In force.
+
+**Found** while fixing [bug 608](bug-608-an-id-with-punctuation.md). One desk added `K-70`, and another `K70`. A reader of that fix added `12345-678` beside another desk's `1234-5678`.
+
+**Cause.** Only the spellings of a number shared a pseudonym. For any other id a desk guessed how others might have spelt it, and it could not see an addition made at the same moment. Its guesses also left out every id with a moved hyphen, even if no member had the newcomer's layout.
+
+**Fix.** The shared pseudonym is now made from the id's letters and digits, so the board itself refuses the second spelling. Bug 608 shunned this because late members of 0.4.0 are stored under the old one. A look-up now names three pseudonyms, and a member keeps whichever they were added under.
+A server refuses a look-up with two. That is meant: a desk of 0.4.0 would not see a new late member, and would add them again.
+
+`s1-23` and `s12-3` share that pseudonym, and on a roll of branches they are two people. When the board refuses the second, the desk tests whether the holder is such a neighbour, in a layout that members have. Only then does it add the newcomer under their very spelling.
+
+**Tests.** `a_misplaced_hyphen_makes_no_neighbour_of_another_desks_late_member`, and two cases in `tests/known-issues/mended`.
+
+**Cost.** Desks and nodes must be upgraded together. `desk/src/id_key.rs` can no longer change. The refusal cannot name the other spelling, which only the other desk knows.
+The board does not compare ids whose letters or digits differ, such as `315` and `M0315`, or `2024-315` and `2024-0315`. Those are held against the members' list and the desk's own late members.
