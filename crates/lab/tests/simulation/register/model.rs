@@ -351,6 +351,8 @@ impl Model {
             }
             // These clerks name no code to replace.
             Err(Refusal::Overtaken) => false,
+            // Its ids are numbers, whose spellings every desk can name.
+            Err(Refusal::LateNamesake) => false,
             Err(Refusal::Full | Refusal::AwaitsOtherIssuer | Refusal::Board(_)) => true,
         }
         };
@@ -451,6 +453,7 @@ fn describe(outcome: &Result<Done, Refusal>) -> &'static str {
         Err(Refusal::Superseded) => "superseded",
         Err(Refusal::Overtaken) => "overtaken",
         Err(Refusal::Full) => "full",
+        Err(Refusal::LateNamesake) => "late namesake",
         Err(Refusal::AwaitsOtherIssuer) => "awaits the other issuer",
         Err(Refusal::Board(_)) => "spent or closed",
     }
