@@ -30,15 +30,19 @@ pub fn html(verified: &Verified, added: &[Added], log: &Log) -> Result<String> {
     let (round, manifest) = (progress.round(), progress.round().manifest());
     let items = declare::items_with(progress, result, added)?;
     let entitled = electorate(manifest.members, result.changes.as_ref());
+    let times = progress.times();
     let context = json!({
         "title": &*manifest.title,
         "round": result.round,
         "version": env!("CARGO_PKG_VERSION"),
         "made": time(parmix_server::unix_ms()),
-        "opened": time(manifest.times.open_ms),
-        "close": (manifest.times.closing_ms() > 0).then(|| time(manifest.times.close_ms)),
-        "cutoff": time(manifest.times.cutoff_ms),
-        "reveal": (manifest.times.reveal_ms > 0).then(|| time(manifest.times.reveal_ms)),
+        "opened": progress.opening().map(|opened| time(opened.time_ms)),
+        "planned_opening": time(times.open_ms),
+        "closed_early": progress.close_place().is_some(),
+        "close": (times.closing_ms() > 0).then(|| time(times.close_ms)),
+        "cutoff": time(times.cutoff_ms),
+        "reveal": (times.reveal_ms > 0).then(|| time(times.reveal_ms)),
+        "sealed": progress.seal().is_some(),
         "on_roll": manifest.members,
         "entitled": entitled,
         "inputs": result.inputs,
