@@ -20,6 +20,7 @@ pub const SUCCESSOR: &str = "successor.json";
 pub const SERIES: &str = "series.json";
 /// The folder to which `parmix finish` fetches the record.
 pub const RECORD: &str = "record";
+pub const ISSUER_SECRET: &str = "issuer.secret";
 /// Votes that were counted on paper or in a meeting, if there are any.
 pub const TOTALS: &str = "totals.toml";
 /// The folder that `parmix finish` writes, once the record has verified.

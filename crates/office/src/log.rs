@@ -94,6 +94,8 @@ pub struct Log {
     pub entries: Vec<Entry>,
     /// A crash leaves at most one such line, and the act on it had not begun or has an earlier line.
     pub unreadable: usize,
+    /// Whether it speaks for some desk. One that has done nothing has no file, and that is its log.
+    pub is_given: bool,
 }
 
 impl Authors {
@@ -195,6 +197,7 @@ impl Log {
         let (mut log, mut seen) = (Self::default(), std::collections::HashSet::new());
         for path in paths {
             let bytes = files::read(path.as_ref())?;
+            log.is_given = true;
             for line in bytes
                 .split(|&byte| byte == b'\n')
                 .filter(|line| !line.is_empty() && seen.insert(Digest::of(line)))
@@ -218,6 +221,7 @@ impl Log {
             }
         }
         let mut log = Self::read(paths)?;
+        log.is_given |= folder.has(files::ISSUER_SECRET)?;
         log.entries.sort_by_key(|entry| entry.at_ms);
         Ok(log)
     }

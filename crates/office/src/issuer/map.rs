@@ -26,7 +26,7 @@ use super::{
 };
 use crate::{Folder, files, names};
 
-pub const FILE: &str = "issuer.secret";
+pub const FILE: &str = files::ISSUER_SECRET;
 pub const KEY_FILE: &str = "pseudonyms.secret";
 pub const PEOPLE_FILE: &str = "roll.map";
 

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use anyhow::Result;
 use parmix_crypto::MemberId;
-use parmix_protocol::{Action, Change, Entry as BoardEntry, Stage};
+use parmix_protocol::{Action, Change, Entry as BoardEntry, IssuerId, Mark, Stage};
 use parmix_record::Verified;
 use serde::Serialize;
 
@@ -52,23 +52,31 @@ impl Accounts {
             begun.entry(entry.change.clone()).or_default().push(entry);
         }
 
-        for change in changes(verified)? {
+        let (changes, inherited) = changes_and_inherited_marks(verified)?;
+        for change in changes {
             let name = match (change.stamp, change.action) {
                 (Some(stamp), _) => log::name_of_request(stamp.request),
                 (None, Action::Mark(stub)) => log::name_of_mark(round, stub),
                 (None, _) => String::new(),
             };
             // One act accounts for one change, though two members' marks may name one stub.
-            match begun.get_mut(&Some(name.clone())).and_then(Vec::pop) {
-                Some(entry) if entry.authors.second.is_some() => accounts.by_two += 1,
-                Some(_) => accounts.by_one += 1,
-                None => accounts.unlogged.push(Unlogged {
-                    issuer: change.issuer.index(),
-                    act: act_of(change.action),
-                    voter_number: change.member,
-                }),
-            }
+            let entry = begun.get_mut(&Some(name.clone())).and_then(Vec::pop);
+            accounts.count(entry, change.issuer, act_of(change.action), change.member);
             recorded.insert(name);
+        }
+
+        // The record does not say which of the vote's earlier rounds took a mark, so its desk and stub must do.
+        let mut earlier = HashMap::<_, Vec<&Entry>>::new();
+        for entry in at(Step::Begun).filter(|entry| entry.act == Act::Paper) {
+            if let Some((made_in, stub)) = entry.change.as_ref().and_then(|it| it.split_once('/'))
+                && made_in != round.to_string()
+            {
+                earlier.entry(format!("{round}/{stub}")).or_default().push(entry);
+            }
+        }
+        for mark in inherited {
+            let entry = earlier.get_mut(&log::name_of_mark(round, mark.stub)).and_then(Vec::pop);
+            accounts.count(entry, mark.issuer, Act::Paper, mark.member);
         }
 
         // An aborted round may have ended before it had copied the register's changes.
@@ -84,23 +92,37 @@ impl Accounts {
         }
         Ok(accounts)
     }
+
+    fn count(
+        &mut self,
+        logged: Option<&Entry>,
+        issuer: IssuerId,
+        act: Act,
+        voter_number: MemberId,
+    ) {
+        match logged {
+            Some(entry) if entry.authors.second.is_some() => self.by_two += 1,
+            Some(_) => self.by_one += 1,
+            None => self.unlogged.push(Unlogged { issuer: issuer.index(), act, voter_number }),
+        }
+    }
 }
 
-fn changes(verified: &Verified) -> Result<Vec<Change>> {
-    let (record, mut changes) = (verified.record(), Vec::new());
+fn changes_and_inherited_marks(verified: &Verified) -> Result<(Vec<Change>, Vec<Mark>)> {
+    let (record, mut changes, mut marks) = (verified.record(), Vec::new(), Vec::new());
     // The board has every ballot too, so it is read only if need be.
     if verified.result().changes.is_some() {
         for block in record.blocks()? {
             for bytes in block?.entries() {
-                if let Ok(BoardEntry::Change(change)) =
-                    BoardEntry::parse_in(record.round(), record.extent(), bytes.clone())
-                {
-                    changes.push(change.body);
+                match BoardEntry::parse_in(record.round(), record.extent(), bytes.clone()) {
+                    Ok(BoardEntry::Change(change)) => changes.push(change.body),
+                    Ok(BoardEntry::Inherited(mark)) => marks.push(mark),
+                    _ => {}
                 }
             }
         }
     }
-    Ok(changes)
+    Ok((changes, marks))
 }
 
 fn act_of(action: Action) -> Act {

@@ -53,7 +53,7 @@ pub fn html(verified: &Verified, added: &[Added], log: &Log) -> Result<String> {
         "witnesses": Vec::from_iter(manifest.witnesses.iter().map(|it| &it.name)),
         "tolerate": manifest.tolerate,
         "changes": result.changes,
-        "accounts": (!log.entries.is_empty() || log.unreadable > 0).then(|| Accounts::of(verified, log)).transpose()?,
+        "accounts": log.is_given.then(|| Accounts::of(verified, log)).transpose()?,
         "ending": ending(round, result),
         "has_added": !added.is_empty(),
         "awaits_paper": items.iter().any(Item::awaits_paper),

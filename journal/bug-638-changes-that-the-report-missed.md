@@ -1,0 +1,13 @@
+# Bug 638: the report missed changes that were in no log
+
+2027-01-09. In force.
+
+**Found** by a tester of the results, in two ways. A copy of the desk marked a member, the vote was held again, and the report said that the logs and the board agree. And a stolen key's reissue was not listed if the true desk had made no change.
+
+**Cause.** The accounts skipped inherited marks. And an empty log was taken for no log.
+
+**Fix.** An inherited mark needs a logged mark of another round with its desk and stub. A desk's own folder always counts as a log, and so does any file given with `--log`.
+
+**Tests.** The tester's two cases, and one in which the inherited mark is logged, in `tests/known-issues/mended`.
+
+**Cost.** A record does not say which earlier round took a mark. So a desk that uses one printed stub's number in two votes can account for an inherited mark with the wrong vote's line.
