@@ -155,6 +155,17 @@ pub fn verify(
     })
 }
 
+/// Where the help desk of the round in `folder` works.
+fn desk_folder(folder: &Folder, round: &parmix_protocol::Round) -> Folder {
+    // A chair's vote is in chair/votes/N, unless the chair has taken that folder elsewhere.
+    let meeting = round.manifest().series.map(|_| folder.within("../../.."));
+    let is_of_round = |it: &Folder| it.register().is_ok_and(|it| Some(it.line()) == round.line());
+    let own = meeting.filter(is_of_round).unwrap_or_else(|| folder.clone());
+    // A later vote on a register has its help desk in the first one's folder.
+    let home = Plan::read(&own).ok().and_then(|plan| plan.register).map(|home| own.within(home));
+    home.filter(|home| home.dir().is_dir()).unwrap_or(own)
+}
+
 impl Declaration {
     /// It reads the totals anew, since the meeting may have voted during an embargo.
     pub fn new(folder: &Folder, verified: Box<Verified>) -> Result<Self> {
@@ -196,11 +207,7 @@ impl Declaration {
         };
         let (record, result) = (verified.record(), verified.result());
         let form = &record.round().manifest().form;
-        // A later vote on a register has its help desk in the first one's folder.
-        let home =
-            Plan::read(folder).ok().and_then(|plan| plan.register).map(|home| folder.within(home));
-        let log =
-            Log::of_folder(home.as_ref().filter(|home| home.dir().is_dir()).unwrap_or(folder))?;
+        let log = Log::of_folder(&desk_folder(folder, record.round()))?;
         write(REPORT, report::html(verified, totals, &log)?.as_bytes())?;
         write("result.json", &result.to_bytes())?;
         if let Outcome::Published { tally, by_track, .. } = &result.outcome {
