@@ -66,9 +66,15 @@ impl Which {
             (Self::Id(id), _) => named(register.round(*id).await?),
             (Self::Manifest(path), _) => {
                 let round = files::read_round(path)?;
-                register.register().fits(round.manifest()).with_context(|| {
-                    format!("{} is not of this folder's register", path.display())
-                })?;
+                // The registers of one line share their slots, so a vote from before a change of bodies can be read.
+                let present = register.register();
+                let has_slots = round.line() == Some(present.line())
+                    && round.manifest().roll == present.file().roll;
+                if !(has_slots && purpose == Some(Purpose::LookUp)) {
+                    present.fits(round.manifest()).with_context(|| {
+                        format!("{} is not of this folder's register", path.display())
+                    })?;
+                }
                 named(Client::new(Arc::new(round), vec![], options)?)
             }
         };
