@@ -105,7 +105,11 @@ pub fn make_as_first(plan: &Plan, members: &Members) -> Result<bool> {
         let key = second.map_or(own.key, |second| second.key);
         wanted.issuers.push(IssuerInfo { name: name.clone(), key });
     }
-    if found.as_ref() == Some(&wanted) {
+    // The second issuer's folder from parmix 0.3.0 has no map, and makes one only from a file of the present form.
+    let second_needs_map = plan.second_issuer.is_some()
+        && Zeroizing::new(folder.read(map::FILE)?).len() > SEED_LEN
+        && Handover::read(folder).is_err();
+    if found.as_ref() == Some(&wanted) && !second_needs_map {
         return people.write(folder, &order, roll_digest(folder)?).map(|()| true);
     }
 
