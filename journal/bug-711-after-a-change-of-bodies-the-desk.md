@@ -1,14 +1,16 @@
-# Bug 711: after a change of bodies the desk is shut for up to three days more
+# Bug 711: after a change of bodies the desk was shut for up to three days more
 
-2027-01-09. In force. The bug is open.
+2027-01-09. In force.
 
-A tester of the operator's tools found it in 0.4.0, and the line numbers are of that release.
+**Found** by a tester of the operator's tools. Once the successor had started, `issuer revoke` and `issuer paper` said to wait for its first vote's `approve_by`, and `withdraw` blamed the nodes.
 
-- **It takes** plain use, with the default `approve_by`.
-- **Steps.** Complete a change of bodies. Once the successor has started, run `issuer revoke`.
-- **What came.** Exit 1: "the roll can change from ..., the first round's approve_by", with the successor's date. `issuer paper` says the same. `withdraw` ends with 4 and blames the nodes.
-- **Promise.** P150: the desk "waits until the successor has started". P232 and P321: the commands work from the first round's `approve_by`. changing-bodies.md has no word of this wait.
-- **Cause.** A successor gets a `begin_by_ms` of its own from its first vote, and crates/protocol/src/register/state/mod.rs:188 takes no change before it.
-- **How bad.** Low to medium: a refusal, which ends before the opening.
+**Cause.** A register takes no change before its `begin_by_ms`, and a successor got that date from its first vote, as a new register does. But a successor's members have their letters already.
 
-`tests/known-issues/bug_711_…` shows what is open, as an expected failure. No fix of that has been tried.
+**Fix.** A successor's `begin_by_ms` is the moment of its proposal, so it has begun with its first block.
+
+We did not let a successor take changes before that date. Until then its board may begin again, and would forget a revocation that had its receipt.
+
+**Tests.** The tester's case, in `tests/known-issues/mended`.
+
+**Cost.** A successor's board never begins again. If more than a third of its nodes are restored between the proposal and its first block, it cannot start. That was so before whenever the bodies approved after `approve_by`.
+A successor that 0.4.0 proposed keeps its date.

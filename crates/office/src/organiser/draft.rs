@@ -152,6 +152,8 @@ impl Unsent {
                     issuing,
                     constituencies,
                     ends_ms,
+                    // The old register takes no change after the handover, so the desks must not wait for a date.
+                    begin_by_ms: begin_by_ms.min(at_ms),
                     previous: Some(previous),
                     ..file
                 };
