@@ -19,6 +19,7 @@ use crate::{
 pub fn open_election() -> (Net, Arc<Round>) {
     let mut net = Net::new(Plan { rules: Plan::MEETING.rules, ..FOUR });
     let mut manifest = net.round("An election", 5000, None).manifest().clone();
+    manifest.form.questions[2].options[0].title = "Only in this election".into();
     manifest.withdrawals = Some(Parties::organiser_key().public());
     let round = Arc::new(Round::new(manifest).unwrap());
     net.propose(&round);
