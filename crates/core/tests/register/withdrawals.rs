@@ -138,7 +138,10 @@ fn no_correction_is_approved_that_gives_the_candidates_election_anothers_title()
     net.post(&withdrawal(&net, &round, 2, 0));
     crate::marks::abort(&mut net, &round);
     let swapped = correction(&mut net, &round, |questions| {
-        questions[1] = Question { title: questions[1].title.clone(), ..questions[2].clone() };
+        questions[1] = Question {
+            title: questions[1].title.clone(),
+            ..round.manifest().form.questions[2].clone()
+        };
         questions[2].options.remove(0);
     });
     assert_eq!(net.admit(&net.approval(swapped.id().0, 0)), refused(Reason::NotShortlisted));

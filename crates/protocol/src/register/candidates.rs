@@ -225,8 +225,7 @@ mod tests {
                 "questions": [election],
             })
         });
-        let form =
-            json!({"questions": [], "comment_bytes": 0, "constituencies": Vec::from_iter(parts)});
+        let form = json!({"questions": [], "comment_bytes": 0, "comments": "together", "constituencies": Vec::from_iter(parts)});
         serde_json::from_value(form).unwrap()
     }
 
