@@ -16,7 +16,15 @@ import { spoken, words } from "../ui/wording.ts";
 import { size, time } from "./amounts.ts";
 import type { Order, SavedFiles } from "./messages.ts";
 import { run } from "./running.ts";
-import { type Mischoice, claimsOf, fromArchive, fromFolder, asRecord, roundIn } from "./saved.ts";
+import {
+  type Mischoice,
+  claimsOf,
+  fromArchive,
+  fromFolder,
+  asRecord,
+  mayBeEarlier,
+  roundIn,
+} from "./saved.ts";
 import { survey, unfinished } from "./survey.ts";
 import { type Needs, Workers, builtInVerifier } from "./workers.ts";
 
@@ -162,12 +170,17 @@ function savedCard(module: WebAssembly.Module): HTMLElement {
 async function showSaved(module: WebAssembly.Module, files: SavedFiles | Mischoice): Promise<void> {
   const back = () => showStart(module);
   const backButton = () => button("plain", t("back"), back);
-  const refuse = ({ cause, names: all }: Mischoice) => {
-    const names = all.slice(0, MOST_NAMES_SHOWN).join(", ");
-    const body = () => [note("warn", t(`audit.${cause}`, { names })), actions(backButton())];
-    show(() => ({ title: t("audit.saved"), back, body: body() }));
-  };
-  if (!Array.isArray(files)) return refuse(files);
+  const refuse = (why: () => string) =>
+    show(() => ({
+      title: t("audit.saved"),
+      back,
+      body: [note("warn", why()), actions(backButton())],
+    }));
+  if (!Array.isArray(files)) {
+    const names = files.names.slice(0, MOST_NAMES_SHOWN).join(", ");
+    return refuse(() => t(`audit.${files.cause}`, { names }));
+  }
+  if (register && (await mayBeEarlier(register, files))) return refuse(() => t("others.earlier"));
   const { inputs, answersOnly, bytes } = await claimsOf(files);
   const weigh = async (round: Round | undefined) => {
     const both = round && (await new Workers(module, round).estimate(inputs));
@@ -176,7 +189,7 @@ async function showSaved(module: WebAssembly.Module, files: SavedFiles | Mischoi
   // A record with no valid manifest of this register is judged as a copy of the chosen round's, and so fails.
   const found =
     (await weigh(register && (await roundIn(register, files)))) ?? (await weigh(chosen));
-  if (!found) return refuse({ cause: "otherRegister", names: [] });
+  if (!found) return refuse(() => t("audit.otherRegister"));
   const { round, needs } = found;
   // Anyone could have written this manifest, so the page takes its languages, and not its contact.
   speakOf(round.manifest);

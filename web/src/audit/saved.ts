@@ -1,6 +1,7 @@
 // A saved record, as a folder or as the `record.tar` that nodes serve. Nothing is read into memory here.
 
-import { attempt, ensure } from "../crypto/bytes.ts";
+import { attempt, ensure, toHex } from "../crypto/bytes.ts";
+import type { Manifest } from "../protocol/api.ts";
 import { MOST_MANIFEST_BYTES, type Register, roundOf } from "../protocol/register.ts";
 import type { Round } from "../protocol/round.ts";
 import type { SavedFiles } from "./messages.ts";
@@ -59,6 +60,14 @@ export async function roundIn(register: Register, files: SavedFiles): Promise<Ro
   const manifest = new Map(files).get("manifest.json");
   const bytes = manifest && (await bytesOf(manifest.slice(0, MOST_MANIFEST_BYTES)));
   return bytes && attempt(() => roundOf(register, bytes));
+}
+
+/** Whether a saved record claims another register, which may have been one of this one's predecessors. */
+export async function mayBeEarlier(register: Register, files: SavedFiles): Promise<boolean> {
+  const text = await textOf(new Map(files).get("manifest.json"), MOST_MANIFEST_BYTES);
+  const claims = attempt(() => JSON.parse(text) as Manifest | null);
+  const { previous, roll } = register.file;
+  return !!previous && claims?.roll === roll && claims.register !== toHex(register.id);
 }
 
 /** `undefined` unless it is a tar file that has files, and that unpacks to exactly those. */

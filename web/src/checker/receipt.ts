@@ -36,7 +36,10 @@ export async function checkFile(
   const listed = agenda && rounds!.roundOfReceipt(agenda, bytes);
   const round = listed ? await rounds!.listed(listed) : shown.round;
   const receipt = round && attempt(() => checkReceipt(round, bytes));
-  if (!receipt) return problem(!round || (rounds && !agenda) ? "noAnswer" : "badReceipt");
+  if (!receipt) {
+    if (!round || (rounds && !agenda)) return problem("noAnswer");
+    return rounds?.register.file.previous ? mayBeEarlier : problem("badReceipt");
+  }
   const servers = new Servers(round, receipt.member);
   return listed && isAborted(listed) ? calledOff(servers) : genuine(servers, receipt);
 }
@@ -44,6 +47,12 @@ export async function checkFile(
 export const notOpen: Verdict = () => ({
   title: t("next.title"),
   body: note("calm", t("checker.noVote")),
+});
+
+/** Only an earlier register's keys could tell one of its receipts from a damaged file. */
+const mayBeEarlier: Verdict = () => ({
+  title: t("checker.unknown"),
+  body: [h("p", {}, t("checker.unknownText")), note("warn", t("others.earlier"))],
 });
 
 function calledOff(servers: Servers): Verdict {

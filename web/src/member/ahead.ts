@@ -51,6 +51,6 @@ function inWords({ shown, prospects, isCutOff }: Situation): Child {
     const named = t(isRerun ? "next.rerun" : "next.coming", { title: words(round.manifest.title) });
     return note("warn", h("strong", {}, named), " ", opens(round));
   });
-  const isSitting = shown.manifest.series && (agenda?.isSitting ?? true);
+  const isSitting = agenda?.isSitting ?? !!shown.manifest.series;
   return [notes, isSitting && promise(note("calm", t("next.stay")))];
 }

@@ -30,6 +30,7 @@ export function roundPicker(
   chosen: (round: Round, isAborted: boolean) => Child | void,
 ): HTMLElement {
   const [list, detail] = [h("div", { role: "status" }), h("div")];
+  const { previous } = register.register.file;
   let opened: ListedRound[] | undefined;
   let fetching = new AbortController();
   const choose = async (listed: ListedRound) => {
@@ -53,7 +54,7 @@ export function roundPicker(
     opened = (await register.agenda(true))?.opened;
     const others = opened?.filter(({ id }) => !shown || id !== toHex(shown.id));
     if (!others) fill(list, note("warn", t("news.unclear")));
-    else if (others.length === 0) fill(list, h("p", {}, t("others.none")));
+    else if (others.length === 0) fill(list, !previous && h("p", {}, t("others.none")));
     else fill(list, h("div", { class: "actions" }, others.reverse().map(item)));
   };
   const summary = h("summary", {}, t("others.title"));
@@ -62,6 +63,7 @@ export function roundPicker(
     { class: "others", toggle: () => void toggle() },
     summary,
     list,
+    previous && h("p", {}, t("others.earlier")),
     detail,
   );
   return fold;
