@@ -38,6 +38,7 @@ use super::{
     accounts::{Accounts, Cost, Dropped, Origin, Standing},
     back_line::BackLine,
     queue::LONG,
+    roll_call::{Line, RollCall},
     socket::{Meter, Metered},
     spare::Spare,
     table::{Place, Table},
@@ -162,6 +163,7 @@ pub(super) struct Tables {
     pub(super) readers: Arc<Table>,
     pub(super) spare: Arc<Table>,
     pub(super) back_line: Arc<BackLine>,
+    pub(super) roll_call: Arc<RollCall>,
     /// Whether the door is turning members away.
     pub(super) is_overloaded: Arc<AtomicBool>,
 }
@@ -189,6 +191,7 @@ pub(super) struct Connection {
     /// The address of this machine that the client called.
     own: IpAddr,
     meter: Arc<Meter>,
+    line: Option<Line>,
     has_had_request: AtomicBool,
     threads: Mutex<Threads>,
     changed_lane: Notify,
@@ -205,7 +208,11 @@ impl Connection {
         turn: Turn,
     ) {
         let Ok(own) = socket.local_addr() else { return };
-        let connection = Self::new(service, tables, peer, own.ip().to_canonical(), place);
+        let own = own.ip().to_canonical();
+        // A proxy or a gateway answers probes, whatever has become of the members behind it.
+        let is_member = peer != own && !service.access.origin(peer).is_listed();
+        let line = is_member.then(|| tables.roll_call.line(&socket)).flatten();
+        let connection = Self::new(service, tables, peer, own, place, line);
         *connection.threads.lock() = turn.threads;
         let this = connection.clone();
         let serving = async move {
@@ -229,6 +236,7 @@ impl Connection {
         peer: IpAddr,
         own: IpAddr,
         place: Place,
+        line: Option<Line>,
     ) -> Arc<Self> {
         let (has_had_request, changed_lane) = Default::default();
         let meter = Meter::new(place);
@@ -238,6 +246,7 @@ impl Connection {
             peer,
             own,
             meter,
+            line,
             has_had_request,
             threads: Threads::Intake.into(),
             changed_lane,
@@ -285,7 +294,8 @@ impl Connection {
         let has_place = self.move_to(route.lane).await;
         head.extensions.insert(sender.origin);
         // In an overload handshakes are scarce and places are not. So a look-up's connection is kept for the ballot.
-        let is_spared = head.method == Method::GET && self.tables.is_overloaded.load(Relaxed);
+        let is_spared = head.method == Method::GET
+            && (self.joins_roll_call(route.lane) || self.tables.is_overloaded.load(Relaxed));
         // A download may wait long for its turn, and so could be used to fill the readers' table.
         let (is_watching, asked) = (matches!(route.lane, Lane::Watching { .. }), Instant::now());
         let may_wait = is_watching || route.lane == Lane::Reading;
@@ -339,6 +349,15 @@ impl Connection {
             self.meter.place().waits_for_client(standing, now);
         }
         response
+    }
+
+    /// Offers the connection of a page that asks in `lane` to the roll call. Returns whether it is in the sample.
+    fn joins_roll_call(&self, lane: Lane) -> bool {
+        self.line.as_ref().is_some_and(|line| {
+            matches!(lane, Lane::Intake { .. } | Lane::Watching { .. })
+                && (self.service.season)() != Season::Shut
+                && self.tables.roll_call.join(line)
+        })
     }
 
     /// How the connection stands in the table of `lane`.
@@ -478,6 +497,7 @@ mod tests {
             readers: Table::new(1),
             spare: Table::new(1),
             back_line: BackLine::new(1, 1).into(),
+            roll_call: Arc::default(),
             is_overloaded: Arc::default(),
         };
         let place = tables.intake.take(Standing::Fresh, Instant::now()).unwrap();
@@ -487,6 +507,7 @@ mod tests {
             [10, 0, 0, 1].into(),
             [10, 0, 0, 2].into(),
             place,
+            None,
         )
     }
 

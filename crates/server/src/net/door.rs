@@ -29,6 +29,7 @@ use super::{
     connection::{Connection, PATIENCE, Season, Service, Shed, Tables, Threads, Turn},
     queue::Queue,
     table::{Place, Table},
+    tcp_info::tcp_info,
 };
 
 /// The kernel's backlog, which absorbs bursts and stalls.
@@ -101,6 +102,8 @@ pub(crate) struct Door {
     backlog_report_at: Option<Instant>,
     /// How many have been accepted since the kernel's backlog was last empty.
     accepted_in_a_row: usize,
+    /// How many the kernel holds at most, whatever it was asked for. `net.core.somaxconn` bounds that.
+    kernel_holds: usize,
     members_shed: Shed,
     debtors_shed: u64,
     next_flood_warning: Instant,
@@ -114,6 +117,7 @@ impl Door {
         service: Service,
     ) -> io::Result<Self> {
         let listener = parmix_board::listen(address, BACKLOG)?;
+        let kernel_holds = held_at_most(&listener)?;
         // Accepted sockets inherit these.
         SockRef::from(&listener).set_tcp_nodelay(true)?;
         SockRef::from(&listener).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
@@ -134,6 +138,7 @@ impl Door {
                 readers: Table::new(connections / READERS_SHARE),
                 spare: Table::new(connections / SPARE_SHARE),
                 back_line: BackLine::new(connections / BACK_LINE_SHARE, threads).into(),
+                roll_call: Arc::default(),
                 is_overloaded: Arc::default(),
             },
             send_back,
@@ -142,6 +147,7 @@ impl Door {
             last_overloaded: None,
             backlog_report_at: None,
             accepted_in_a_row: 0,
+            kernel_holds,
             members_shed: Shed::default(),
             debtors_shed: 0,
             next_flood_warning: now,
@@ -153,11 +159,19 @@ impl Door {
     }
 
     /// Serves the port on the caller's runtime.
-    ///
+    pub(crate) async fn run(self) -> Infallible {
+        let (service, roll_call) = (self.service.clone(), self.tables.roll_call.clone());
+        let report = |wait| (service.on_shed)(Shed::of_wait(wait));
+        tokio::select! {
+            never = roll_call.report_outages(report) => never,
+            never = self.let_callers_in() => never,
+        }
+    }
+
     /// A handshake needs a turn, and gives it back when the runtime first polls its socket. A runtime polls sockets
     /// when it has run out of other work. So requests under way come first, and the wait in the queue measures how
     /// busy the threads are, whatever keeps them busy.
-    pub(crate) async fn run(mut self) -> Infallible {
+    async fn let_callers_in(mut self) -> Infallible {
         let threads = tokio::runtime::Handle::current().metrics().num_workers();
         let turns = Arc::new(Semaphore::new(TURNS_PER_THREAD * threads));
         loop {
@@ -249,7 +263,8 @@ impl Door {
     fn watch_backlog(&mut self, has_callers: bool, now: Instant) {
         // The kernel drops callers only while its backlog is full, and all of those are then accepted in a row.
         let backlog = if self.last_overloaded.is_some() { SHORT_BACKLOG } else { BACKLOG };
-        self.members_shed.has_dropped |= self.accepted_in_a_row >= backlog.into();
+        self.members_shed.has_dropped |=
+            self.accepted_in_a_row >= self.kernel_holds.min(backlog.into());
         if !has_callers {
             self.accepted_in_a_row = 0;
         }
@@ -272,6 +287,7 @@ impl Door {
             let backlog = if was_short { BACKLOG } else { SHORT_BACKLOG };
             // On a socket that listens already, this changes only the backlog.
             let _ = listen(self.listener.get_ref(), backlog.into());
+            self.kernel_holds = held_at_most(self.listener.get_ref()).unwrap_or(self.kernel_holds);
         }
     }
 
@@ -388,6 +404,11 @@ impl Door {
     }
 }
 
+/// Linux tells a listener's backlog in this field, and holds one caller more.
+fn held_at_most(listener: &net::TcpListener) -> io::Result<usize> {
+    Ok(tcp_info(listener)?.tcpi_sacked as usize + 1)
+}
+
 async fn wait_until_it_speaks(
     caller: Caller,
     place: Place,
@@ -459,6 +480,18 @@ mod tests {
             door.accepted_in_a_row = accepted.into();
             door.watch_backlog(false, Instant::now());
             assert_eq!((door.members_shed.has_dropped, door.accepted_in_a_row), (wanted, 0));
+        }
+    }
+
+    #[tokio::test]
+    async fn the_backlog_is_full_at_what_the_kernel_has_granted() {
+        for (accepted, wanted) in [(2, false), (3, true)] {
+            let mut door = door(Season::Closing);
+            listen(door.listener.get_ref(), 2).unwrap();
+            door.kernel_holds = held_at_most(door.listener.get_ref()).unwrap();
+            door.accepted_in_a_row = accepted;
+            door.watch_backlog(false, Instant::now());
+            assert_eq!(door.members_shed.has_dropped, wanted);
         }
     }
 

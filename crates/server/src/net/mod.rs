@@ -12,6 +12,8 @@
 //!
 //! Behind a proxy the handshake is paid for already, and only a signature tells a member from a neighbour who floods.
 //! So while a round is open, a debtor's request is not refused there: it waits in the [`back_line`], and is checked.
+//!
+//! Members who cannot reach the port at all are missed by the [`roll_call`].
 
 mod access;
 mod accounts;
@@ -20,9 +22,11 @@ mod connection;
 mod door;
 mod queue;
 mod quota;
+mod roll_call;
 mod socket;
 mod spare;
 mod table;
+mod tcp_info;
 mod waits;
 
 pub use access::Access;
