@@ -21,19 +21,27 @@ pub struct Ladder {
 impl Ladder {
     /// The ladder of a board. It starts afresh at each extension that was made by hand.
     pub fn of(board: &Progress) -> Self {
-        let cutoffs_ms = board.extensions().iter().map(|extension| extension.cutoff_ms);
-        Self::after(board.times(), cutoffs_ms)
+        Self::after(board.times(), cutoffs_ms(board))
     }
 
     /// The ladder after extensions to these cutoffs, in this order.
     pub fn after(times: Times, cutoffs_ms: impl IntoIterator<Item = u64>) -> Self {
-        let mut ladder = Self::above(times, times.cutoff_ms);
+        Self::all(times, cutoffs_ms).pop().unwrap_or(Self::above(times, times.cutoff_ms))
+    }
+
+    /// Whether servers may have consented to `cutoff_ms` by themselves. Such a consent outlasts its ladder.
+    pub(super) fn ever_had_rung(board: &Progress, cutoff_ms: u64) -> bool {
+        Self::all(board.times(), cutoffs_ms(board)).iter().any(|it| it.has_rung(cutoff_ms))
+    }
+
+    fn all(times: Times, cutoffs_ms: impl IntoIterator<Item = u64>) -> Vec<Self> {
+        let mut ladders = vec![Self::above(times, times.cutoff_ms)];
         for cutoff_ms in cutoffs_ms {
-            if !ladder.has_rung(cutoff_ms) {
-                ladder = Self::above(times, cutoff_ms);
+            if !ladders.iter().any(|ladder| ladder.has_rung(cutoff_ms)) {
+                ladders.push(Self::above(times, cutoff_ms));
             }
         }
-        ladder
+        ladders
     }
 
     fn above(times: Times, base_ms: u64) -> Self {
@@ -73,6 +81,10 @@ impl Ladder {
         let earliest_ms = clock.unix_ms() + calm.as_millis() as u64 + self.period_ms;
         self.rungs().find(|&rung_ms| rung_ms >= earliest_ms).unwrap_or(self.top_ms)
     }
+}
+
+fn cutoffs_ms(board: &Progress) -> impl Iterator<Item = u64> {
+    board.extensions().iter().map(|extension| extension.cutoff_ms)
 }
 
 #[cfg(test)]

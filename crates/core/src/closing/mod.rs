@@ -16,7 +16,7 @@ pub mod timers;
 mod wellness;
 mod words;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 pub(crate) use extensions::Extensions;
 pub use ladder::Ladder;
@@ -83,6 +83,8 @@ pub(crate) struct Closing {
     me: Option<ServerId>,
     period: Period,
     extensions: Extensions,
+    /// The cutoffs to which this server's operator has consented.
+    by_hand: BTreeSet<u64>,
     wellness: Wellness,
     words: Words,
     last: Option<Reading>,
@@ -102,6 +104,7 @@ impl Closing {
             me,
             period: Period::until(times.cutoff_ms, times),
             extensions: Extensions::default(),
+            by_hand: BTreeSet::new(),
             wellness: Wellness::default(),
             words: Words::new(&round),
             last: None,
@@ -321,8 +324,14 @@ impl Closing {
     /// Whether this server waits for other operators to join its own (spec: Holding back).
     pub(crate) fn holds_back(&self, board: &Progress, clock: WallTime) -> bool {
         let Some(me) = self.me.filter(|_| self.waited < HOLD) else { return false };
-        let is_by_hand = |ms| !clock.has_reached(ms) && !Ladder::of(board).has_rung(ms);
-        self.is_waking(clock) || self.extensions.incomplete_of(me).any(is_by_hand)
+        let is_by_hand = |ms| self.by_hand.contains(&ms) || !Ladder::ever_had_rung(board, ms);
+        let mut ahead = self.extensions.incomplete_of(me).filter(|&ms| !clock.has_reached(ms));
+        self.is_waking(clock) || ahead.any(is_by_hand)
+    }
+
+    /// Notes that this server's consent to `cutoff_ms` is its operator's, even if that time is a rung.
+    pub(crate) fn note_by_hand(&mut self, cutoff_ms: u64) {
+        self.by_hand.insert(cutoff_ms);
     }
 
     /// Whether this server may have a consent of its operator's that it has not read yet. One that starts reads it

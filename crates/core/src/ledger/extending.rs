@@ -37,6 +37,12 @@ impl Ledger {
         are_valid
     }
 
+    /// Takes a consent from the folder of this node's own operator.
+    pub(crate) fn take_operators_consent(&self, consent: Signed<Consent>) {
+        self.intake.lock().closing.note_by_hand(consent.body.cutoff_ms);
+        self.hear_consents(&[consent]);
+    }
+
     /// Brings an extension to the board, if this node is a server and the board lacks it.
     pub(super) fn post_extension(
         &self,

@@ -118,7 +118,7 @@ impl Core {
                 self.nothing_to_save(Effects::default())
             }
             Event::OwnConsent(consent) => {
-                self.ledger.hear_consents(&[consent]);
+                self.ledger.take_operators_consent(consent);
                 self.after(Write::Extensions, Effects::default())
             }
             Event::Statement(signed) => self.nothing_to_save(self.post(signed)),

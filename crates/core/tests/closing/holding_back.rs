@@ -3,10 +3,10 @@
 use parmix_conformance::TIMES;
 use parmix_core::{
     Event,
-    closing::{SealWait, timers::HOLD},
+    closing::{Ladder, SealWait, timers::HOLD},
     gossip::Gossip,
 };
-use parmix_protocol::chain::Work;
+use parmix_protocol::{chain::Work, manifest::Times};
 
 use crate::net::{ALL, C, G, HONEST, LIARS, Net};
 
@@ -56,8 +56,7 @@ fn a_server_does_not_hold_back_for_a_rung() {
 }
 
 #[test]
-#[should_panic(expected = "bug 580")]
-fn known_issue_580_a_server_does_not_hold_back_for_a_rung_of_an_earlier_ladder() {
+fn a_server_does_not_hold_back_for_a_rung_of_an_earlier_ladder() {
     let (mut net, by_hand_ms) = (Net::well_until(C - G), C + G + 5000);
     [0, 1].into_iter().for_each(|server| assert!(net.consent(server, [server], C + 6 * G + 1)));
     assert!(net.consent(0, 0..5, by_hand_ms));
@@ -66,7 +65,23 @@ fn known_issue_580_a_server_does_not_hold_back_for_a_rung_of_an_earlier_ladder()
     net.lead_until(by_hand_ms + HOLD_MS, &HONEST);
     assert!(net.is_sealed() && net.cutoff_on_board() == by_hand_ms);
     let late_ms = net.now_ms - by_hand_ms;
-    assert!(late_ms < 5000, "bug 580: the seal came {late_ms} ms after the cutoff");
+    assert!(late_ms < 5000, "the seal came {late_ms} ms after the cutoff");
+}
+
+#[test]
+fn a_server_holds_back_for_a_rung_that_its_operator_has_signed() {
+    let mut net = with_two_signers(C + 6 * G + 1);
+    net.run_until(C + 5000, &HONEST);
+    assert_eq!(net.approvals(&[0, 1], &net.block(net.now_ms, vec![])), 0);
+}
+
+#[test]
+fn liars_that_complete_a_rung_of_an_earlier_ladder_do_not_renew_the_allowance() {
+    let times = Times { auto_extend_ms: 10 * G, latest_cutoff_ms: C + 100 * G, ..TIMES };
+    let (by_hand_ms, old_rung_ms) = (C + G + 5000, C + 6 * G + 1);
+    let top_after = |last_ms| Ladder::after(times, [by_hand_ms, last_ms]).top_ms();
+    assert_eq!(top_after(old_rung_ms), by_hand_ms + 10 * G - 1);
+    assert_eq!(top_after(C + 6 * G), C + 16 * G - 1);
 }
 
 /// Each view that fails lengthens the next one's timeout, and the seal would then come long after the hold.
