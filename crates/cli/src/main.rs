@@ -24,7 +24,7 @@ mod output;
 mod source;
 mod terminal;
 
-use std::{io, path::PathBuf, process::ExitCode};
+use std::{io, panic::catch_unwind, path::PathBuf, process::ExitCode};
 
 use clap::{CommandFactory, Parser};
 use parmix_office::{board, files, names, table, terms, time};
@@ -56,6 +56,11 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    // Libraries panic when the system gives them no thread or no random bytes. The cause has been printed by then.
+    catch_unwind(run).unwrap_or(ExitCode::FAILURE)
+}
+
+fn run() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Member(command) => command.run(),
         Command::Observer(command) => command.run(),

@@ -53,6 +53,7 @@ mod register;
 pub mod schedule;
 mod series_file;
 mod slots;
+mod standing;
 mod statements;
 mod submit;
 mod turnout;

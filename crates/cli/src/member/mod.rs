@@ -1,5 +1,6 @@
 //! A member's commands.
 
+mod fate;
 mod receipt;
 mod submit;
 mod waiting;

@@ -9,7 +9,8 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use parmix_client::{
-    Client, Credential, Failures, Opening, Options, Outcome, Slot, named_by_codes, printable,
+    Client, Credential, Error, Failures, NodeError, Opening, Options, Outcome, Slot,
+    named_by_codes, printable,
 };
 use parmix_crypto::{MemberId, RoundId};
 use parmix_protocol::{
@@ -21,7 +22,7 @@ use serde_json::json;
 use tokio::time::sleep;
 use zeroize::Zeroizing;
 
-use super::{receipt, waiting::Waiting};
+use super::{fate, receipt, waiting::Waiting};
 use crate::{
     exit::Exit,
     files,
@@ -37,6 +38,12 @@ const ASK_EVERY: Duration = Duration::from_secs(1);
 const OPENING_PATIENCE: Duration = Duration::from_secs(60);
 /// After this long without an outcome, the member is told that the command is still trying.
 const NOTICE_AFTER: Duration = Duration::from_secs(10);
+const STILL_TRYING: &str =
+    "No answer yet. Still trying: leave this running, or stop it and run it again.";
+/// Only the manifest says how long the vote could be extended. Until the command has it, it assumes the usual allowance.
+const MANIFEST_PATIENCE: Duration = Duration::from_secs(30 * 60);
+/// A node that does not know the round may have just started, or be about to begin it.
+const BEGINNING_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -100,7 +107,14 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
         let saved =
             saved.and_then(|saved| Some((saved.submission(round).ok().filter(is_own)?, saved)));
         let (submission, saved) = saved.with_context(|| in_the_way(&args.receipt))?;
-        eprintln!("You have {cast} a {ballot} already, and the first stands. Nothing was sent.");
+        let doubt = match fate::is_called_off(&client).await {
+            Some(true) => return fate::show_called_off(args.output, round),
+            Some(false) => "",
+            None => " The servers do not say whether the round has been aborted since.",
+        };
+        eprintln!(
+            "You have {cast} a {ballot} already, and the first stands. Nothing was sent.{doubt}"
+        );
         return receipt::show(args.output, round, &args.receipt, &saved, &submission, true);
     };
 
@@ -140,6 +154,12 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
 
     let is_cast = if saved.is_some() { "may NOT be" } else { "is NOT" };
     let opening = await_opening(&client, credential.member(), patience).await;
+    let is_proved = matches!(opening, Ok(Opening::Proved { .. }));
+    if !is_proved && fate::is_called_off(&client).await == Some(true) {
+        waiting.clear_any()?;
+        return fate::show_called_off(args.output, round);
+    }
+    let is_resent = saved.is_some();
     let (key, first) = match opening.context(format!("your {ballot} {is_cast} {cast}"))? {
         Opening::Proved { key, server } => (key, server),
         Opening::Closed => return refuse(Reason::Closed, round, &waiting, args.output),
@@ -169,14 +189,22 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
         show_choices(round, credential.member(), given);
     }
     let outcome = client.cast_until(submission.bytes().clone(), first, give_up(&client, patience));
-    conclude(outcome.await, &client, &submission, &waiting, &args).await
+    let outcome = outcome.await;
+    let is_news = !is_resent && matches!(outcome, Outcome::Receipt(_));
+    if !is_news && fate::is_called_off(&client).await == Some(true) {
+        waiting.clear_any()?;
+        return fate::show_called_off(args.output, round);
+    }
+    conclude(outcome, &client, &submission, &waiting, &args).await
 }
 
 /// A client of the round that the member has named. It is never simply the one that is open, since the answers may
 /// have been written for another.
 async fn connect(args: &Args, credential: &Credential, options: Options) -> Result<Client> {
     let by_link = (!args.source.url.is_empty()).then_some(credential.round());
-    let client = args.source.connect(args.round.or(by_link), options).await?;
+    let patience = args.patience.map_or(MANIFEST_PATIENCE, |_| options.patience);
+    let connect = async || args.source.connect(args.round.or(by_link), options.clone()).await;
+    let client = keep_trying(connect, patience).await?;
     let (round, named) = (client.round(), credential.round());
     ensure!(
         named_by_codes(round) == named,
@@ -191,14 +219,47 @@ async fn connect(args: &Args, credential: &Credential, options: Options) -> Resu
     Ok(client)
 }
 
+/// Connects again while the nodes may be on their way back, or about to begin the round.
+async fn keep_trying<T>(connect: impl AsyncFn() -> Result<T>, patience: Duration) -> Result<T> {
+    let (began, mut last_away, mut is_told) = (tokio::time::Instant::now(), Duration::ZERO, false);
+    loop {
+        let connected = connect().await;
+        let Some(Error::Unavailable { failures, .. }) =
+            connected.as_ref().err().and_then(|it| it.downcast_ref())
+        else {
+            return connected;
+        };
+        let is_answer =
+            |it: &_| matches!(it, NodeError::False(_) | NodeError::Declined { status: ..500, .. });
+        if !failures.0.values().all(is_answer) {
+            last_away = began.elapsed();
+        }
+        if began.elapsed() >= patience.min(last_away + BEGINNING_PATIENCE) {
+            return connected;
+        }
+        if !std::mem::replace(&mut is_told, true) {
+            eprintln!("{STILL_TRYING}{failures}");
+        }
+        sleep(ASK_EVERY).await;
+    }
+}
+
 /// Ends when a step has been tried for long enough.
 async fn give_up(client: &Client, patience: Option<Duration>) {
     if let Some(patience) = patience {
         return sleep(patience).await;
     }
     sleep(NOTICE_AFTER).await;
-    eprintln!("No answer yet. Still trying: leave this running, or stop it and run it again.");
-    client.past_every_cutoff().await;
+    eprintln!("{STILL_TRYING}");
+    // Servers that still have the round get time to answer, since they may have just come back.
+    let is_gone = async {
+        fate::end(client).await;
+        sleep(NOTICE_AFTER).await;
+    };
+    tokio::select! {
+        () = client.past_every_cutoff() => {}
+        () = is_gone => {}
+    }
 }
 
 /// Waits for an opening that is near.
@@ -206,7 +267,7 @@ async fn await_opening(
     client: &Client,
     member: MemberId,
     patience: Option<Duration>,
-) -> Result<Opening<'_>, parmix_client::Error> {
+) -> Result<Opening<'_>, Error> {
     let latest = Instant::now() + patience.unwrap_or(OPENING_PATIENCE);
     loop {
         match client.opening_until(member, give_up(client, patience)).await? {
@@ -307,9 +368,7 @@ async fn conclude(
 
 fn refuse(reason: Reason, round: &Round, waiting: &Waiting, output: Output) -> Result<ExitCode> {
     let Terms { ballot, cast, .. } = Terms::of(round.manifest());
-    if waiting.submission()?.is_some() {
-        waiting.clear()?;
-    }
+    waiting.clear_any()?;
     let json = json!({"outcome": "refused", "reason": reason});
     output.print(json, format!("This {ballot} is NOT {cast}: {reason}."))?;
     Ok(Exit::Wrong.into())
@@ -416,6 +475,19 @@ fn in_the_way(path: &Path) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_is_away_is_waited_for_and_one_that_lacks_the_round_only_briefly() {
+        let declined = |status| NodeError::Declined { status, message: String::new() };
+        let faults = [NodeError::Slow, declined(502), declined(404), NodeError::lie("")];
+        for (fault, wanted_s) in faults.into_iter().zip([60, 60, 5, 5]) {
+            let (failures, began) =
+                (Failures([(String::new(), fault)].into()), tokio::time::Instant::now());
+            let connect = async || Err::<(), _>(failures.clone().of("").into());
+            assert!(keep_trying(connect, Duration::from_secs(60)).await.is_err());
+            assert_eq!(began.elapsed().as_secs(), wanted_s);
+        }
+    }
 
     #[test]
     fn an_answer_names_options_by_text_or_number_and_only_a_ranking_keeps_its_order() {

@@ -83,6 +83,11 @@ impl Waiting {
     pub fn clear(&self) -> Result<()> {
         remove_durably(&self.path).with_context(|| format!("cannot remove {}", self.path.display()))
     }
+
+    /// The same, if a submission waits.
+    pub fn clear_any(&self) -> Result<()> {
+        self.submission()?.map_or(Ok(()), |_| self.clear())
+    }
 }
 
 impl Drop for Waiting {

@@ -1,0 +1,40 @@
+//! What has become of a member's round. A receipt and a refusal are both true for ever, and neither tells of an abort.
+
+use std::{process::ExitCode, time::Duration};
+
+use anyhow::Result;
+use parmix_client::{Client, printable};
+use parmix_protocol::{Round, register::Standing};
+use serde_json::json;
+use tokio::time::{sleep, timeout};
+
+use crate::{exit::Exit, output::Output, terms::Terms};
+
+/// How long a member who has their outcome waits to learn whether it still holds.
+const PATIENCE: Duration = Duration::from_secs(3);
+const ASK_EVERY: Duration = Duration::from_secs(10);
+
+/// Whether the round was aborted or withdrawn, if the servers say.
+pub async fn is_called_off(client: &Client) -> Option<bool> {
+    let standing = timeout(PATIENCE, client.standing()).await.ok()?.ok()?;
+    Some(matches!(standing, Standing::Aborted | Standing::Withdrawn | Standing::Void))
+}
+
+/// Ends once the round has ended for good.
+pub async fn end(client: &Client) {
+    while !matches!(timeout(ASK_EVERY, client.standing()).await, Ok(Ok(it)) if it.is_final()) {
+        sleep(ASK_EVERY).await;
+    }
+}
+
+pub fn show_called_off(output: Output, round: &Round) -> Result<ExitCode> {
+    let Terms { ballot, .. } = Terms::of(round.manifest());
+    let words = format!(
+        "\"{}\", round {:.12}, was called off. No {ballot} in it counts, even with a receipt.\n\
+         If it is held again, submit again with the new round's manifest.",
+        printable(&round.manifest().title),
+        round.id()
+    );
+    output.print(json!({"outcome": "called-off", "round": round.id()}), words)?;
+    Ok(Exit::Aborted.into())
+}
