@@ -1,6 +1,6 @@
 # Bug 591: under `strict_secrecy` a vote could neither decrypt nor abort
 
-2027-01-09. In force.
+2027-01-09. In force, but for its rule at the opening, which [bug 778](bug-778-a-strict-vote-that-never-opened.md) took out. [Bug 690](bug-690-a-restored-server-confirms.md)'s fix mends this bug too.
 
 **How it showed.** A tester of a round's life called a vote while a server was down. With every node back, it stayed at "decrypting", and it was too late to abort.
 

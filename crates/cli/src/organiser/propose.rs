@@ -119,7 +119,7 @@ fn send(ready: &Ready, output: Output) -> Result<ExitCode> {
              It starts once {} servers and {} nodes in all have approved. To see who has, run this again.\n\
              {}",
             utc(typical_round(document)?.manifest().times.deal_by_ms),
-            register.approvals_needed().max(typical_round(document)?.confirmations_needed()),
+            register.approvals_needed(),
             register.committee().quorum(),
             next.replacen('.', ", once they have.", 1),
         )

@@ -67,40 +67,20 @@ fn a_stored_board_that_lists_an_id_twice_replays_and_keeps_its_open_vote() {
 }
 
 #[test]
-fn a_strict_call_needs_seven_servers_that_each_have_a_prekey_and_have_approved() {
+fn a_strict_call_opens_with_the_approvals_of_six_servers() {
     let mut net = Net::new(STRICT);
     net.nodes.remove(8);
     let series = net.sit(net.series_file());
-    let call = net.call(series, net.now_ms, net.now_ms + 60_000);
-    assert_kept_out(&net, &call);
-    net.post(&net.approval(series, 8));
-    assert_kept_out(&net, &call);
-    net.post(&net.approval(series, 6));
     let round = net.called(series, 0);
     net.await_standing(&round, Standing::Open);
 }
 
 #[test]
-fn a_strict_round_opens_only_once_seven_servers_have_approved_it() {
+fn a_strict_round_opens_with_the_approvals_of_six_servers() {
     let mut net = Net::new(STRICT);
     let round = net.approved("A vote", 0, None);
-    net.run_until(|net| net.progress(&round).may_open(net.now_ms));
-    net.run_for(1000);
-    assert_eq!(net.standing(&round), Standing::Approved);
-    assert!(!net.takes(vec![
-        (net.register.id().0, vec![Fact::Opened.about(round.id()).to_entry()]),
-        (round.id().0, vec![Entry::opening(1)]),
-    ]));
-    net.post(&net.approval(round.id().0, 6));
     net.await_standing(&round, Standing::Open);
-}
-
-#[test]
-fn a_strict_round_that_too_few_approve_aborts_by_itself() {
-    let mut net = Net::new(STRICT);
-    let round = net.approved("A vote", 0, None);
-    net.await_standing(&round, Standing::Aborted);
-    assert!(net.state().opening().is_none());
+    assert_eq!(net.state().approvals(round.id().0).len(), 6);
 }
 
 #[test]

@@ -325,24 +325,13 @@ impl Chair {
 
     /// Fails unless enough servers would work in a vote that is called now. One that has just started needs a moment.
     async fn await_workers(&self) -> Result<()> {
-        let to_confirm = Round::new(self.series.file().smallest_round())?.confirmations_needed();
         let (to_start, end) = (self.register.approvals_needed(), Instant::now() + WORKERS_PATIENCE);
         loop {
-            let said = self.board.ask(|status| {
-                let approvals = status.item(self.series.id()).map_or(&[][..], |it| &it.approvals);
-                let workers = approvals.iter().filter(|it| status.prekeys.contains(it)).count();
-                status.prekeys.len() >= to_start && workers >= to_confirm
-            });
+            let said = self.board.ask(|status| status.prekeys.len() >= to_start);
             if said.await == Said::Agreed(true) {
                 return Ok(());
             }
             if Instant::now() > end {
-                ensure!(
-                    to_confirm == 0,
-                    "with strict_secrecy {} servers must have approved this series and have a key ready, and fewer \
-                     have; try again when more bodies have approved it, and their nodes are up",
-                    to_confirm.max(to_start)
-                );
                 bail!(
                     "fewer than {to_start} servers have a key ready; try again when more nodes are up"
                 );

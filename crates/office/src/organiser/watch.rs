@@ -63,7 +63,7 @@ pub fn approvals(folder: &Folder) -> Result<Approvals> {
         id,
         approved: nodes.iter().filter(|node| node.state == Some(RoundState::Approved)).count(),
         nodes,
-        servers_needed: register.approvals_needed().max(round.confirmations_needed()),
+        servers_needed: register.approvals_needed(),
         nodes_needed: register.committee().quorum(),
         approve_by_ms: round.manifest().times.deal_by_ms,
         standing: Board::of(&register)?.standing(id)?.agreed().flatten(),

@@ -35,8 +35,6 @@ struct Missing {
     not_voting: Vec<NodeId>,
     /// Servers that cannot work. None is listed while the board stands still, since then all say so.
     unable: Vec<ServerId>,
-    /// Servers that do not work in the round, if it may not open without more of them.
-    needed_to_open: Vec<NodeId>,
 }
 
 /// What a round can wait for.
@@ -44,7 +42,6 @@ struct Missing {
 enum Need {
     Quorum,
     Deals,
-    Approvals,
     Words,
     HeldSeal,
     Servers,
@@ -275,15 +272,7 @@ impl Node {
         let unable = self.round().servers().filter(|server| in_step && !can_work(server));
         let (absent, catching_up) = (health.absent.clone(), health.catching_up.clone());
         let not_voting = self.chain.health().not_voting;
-        let (unable, needed_to_open) = (unable.collect(), self.needed_to_open());
-        Missing { absent, catching_up, not_voting, unable, needed_to_open }
-    }
-
-    fn needed_to_open(&self) -> Vec<NodeId> {
-        let (id, state) = (self.round().id(), self.register.as_ref().map(|it| it.core.state()));
-        let Some(state) = state.filter(|it| !it.can_be_confirmed(id)) else { return Vec::new() };
-        let workers = state.workers(id);
-        self.round().servers().filter(|it| !workers.contains(it)).map(NodeId::from).collect()
+        Missing { absent, catching_up, not_voting, unable: unable.collect() }
     }
 }
 
@@ -355,11 +344,6 @@ fn waiting(progress: &Progress, missing: &Missing, health: &Health) -> Option<(N
         Stage::KeyGeneration if keygen.keys().is_none() => {
             let why = "the key needs their deals".to_owned();
             (Need::Deals, servers(&|it| !keygen.dealt().contains(it)), why)
-        }
-        Stage::Ready if !missing.needed_to_open.is_empty() => {
-            let needed = round.confirmations_needed();
-            let why = format!("with strict secrecy it opens once {needed} servers have approved");
-            (Need::Approvals, missing.needed_to_open.clone(), why)
         }
         Stage::Intake if health.seal_wait == Some(SealWait::Words) => {
             let why = format!(

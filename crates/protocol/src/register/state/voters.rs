@@ -2,10 +2,6 @@
 //!
 //! Replaying a final section does not apply them, since a stored board may be older than a rule.
 
-use std::collections::BTreeSet;
-
-use parmix_crypto::{RoundId, ServerId};
-
 use super::{RegisterState, Standing};
 use crate::{
     Change, Invalid, Reason, SignedChange,
@@ -30,9 +26,9 @@ impl RegisterState {
     pub fn apply_new_act(&mut self, act: &SignedAct) -> Result<(), Invalid> {
         let mut after = self.clone();
         after.apply_act(act)?;
-        // None of these is a final refusal: with other prekeys, the same call makes another round.
+        // This is no final refusal: with other prekeys, the same call makes another round.
         if let (Act::Call(_), Some(called)) = (&act.body, after.listed.last())
-            && (self.find(called.id).is_some() || !after.can_be_confirmed(RoundId(called.id)))
+            && self.find(called.id).is_some()
         {
             return Err(Invalid::OutOfTurn);
         }
@@ -57,23 +53,5 @@ impl RegisterState {
         }
         *self = after;
         Ok(())
-    }
-
-    /// Whether enough servers will work in a round to confirm its mix. Without them it must take no ballot, since it
-    /// would stop when it is too late to abort.
-    pub fn can_be_confirmed(&self, id: RoundId) -> bool {
-        let needed = self.round(id).map_or(0, |round| round.confirmations_needed());
-        needed == 0 || self.workers(id).len() >= needed
-    }
-
-    /// The servers that have a box key of their own in a round, and have approved it or its series.
-    pub fn workers(&self, id: RoundId) -> BTreeSet<ServerId> {
-        let Some(manifest) = self.round(id).map(|round| round.manifest()) else {
-            return BTreeSet::new();
-        };
-        let keyless = self.register.servers_for(manifest.nonce, &[]);
-        let mut workers = self.approvals(manifest.series.map_or(id.0, |series| series.id));
-        workers.retain(|it| manifest.servers.get(it.index()) != keyless.get(it.index()));
-        workers
     }
 }
