@@ -19,13 +19,16 @@ with Bodies() as cluster:
         code, why = cluster.ask(name, "/readyz")
         return ALARM.findall(cluster.get(name, "/metrics").decode()) + [why] * (code != 200)
 
-    def check(stage):
+    def check(stage, has_skipped=False):
         for name in cluster.names:
             # Most alerts wait for a minute.
             promise(within(60, lambda name=name: not alarms(name)), f"{stage}, {name} says {alarms(name)}")
         for name in "n0", "n4":
             said = cluster.run("preflight", name)
-            promise(said.code == 0, f"{stage}, the preflight of {name} says {said}")
+            failed = re.findall(r"^FAIL +(\w+)", said.out, re.M)
+            # Only the nodes' clocks skip ahead, so the command's own is then truly off.
+            is_well = said.code == 0 or (has_skipped and set(failed) == {"clock"})
+            promise(is_well, f"{stage}, the preflight of {name} says {said}")
 
     old, links = cluster.open_round("vote", open="in 30m", more=AT_ONCE)
     until("the key", lambda: cluster.get("n0", cluster.path("vote") + "/v1/key"))
@@ -43,8 +46,8 @@ with Bodies() as cluster:
     check("during the vote")
     cluster.close("vote")
     cluster.await_retirement(round)
-    check("after the vote")
+    check("after the vote", has_skipped=True)
     cluster.stop_all()
     for name in cluster.names:
         cluster.start(name)
-    check("after a restart")
+    check("after a restart", has_skipped=True)

@@ -89,7 +89,7 @@ impl ItemFolder {
             let blobs = self.data_dir().join("blobs");
             return unless_missing(fs::remove_dir_all(&blobs)).map(drop).at(&blobs);
         }
-        let mut kept = vec![PROPOSAL, APPROVED, RETIRED, REMOVED, STALE, KEY_RETIRED];
+        let mut kept = vec![PROPOSAL, APPROVED, RETIRED, REMOVED, STALE, KEY_RETIRED, RECORDED];
         // A later round brings its register back, and the node must then know how it has voted, if at all.
         kept.extend((self.kind() == Kind::Register).then_some(JOURNAL));
         if keep == Keep::Manifest {

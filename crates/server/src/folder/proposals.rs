@@ -18,15 +18,15 @@ use parmix_protocol::{
     Roll,
     federation::{BadProposal, Document, KEY_LIFE_MS, Kind, SignedTerms, Terms, round_name},
     manifest::MAX_MANIFEST_BYTES,
-    register::{Act, TEXT_PART_BYTES},
+    register::{Act, RegisterId, TEXT_PART_BYTES},
 };
 use parmix_store::{Alarm, DiskRoll};
 
 use super::{
-    Folder, ItemFolder, Membership,
+    Folder, ItemFolder, Membership, RegisterFolder,
     error::{At, FolderError},
     files::{destroy_seed, write, write_json},
-    item::{APPROVED, BEGUN, PROPOSAL, REMOVED, ROLL, STALE},
+    item::{APPROVED, BEGUN, PROPOSAL, RECORDED, REMOVED, ROLL, STALE},
     life::{Claim, Keep},
 };
 use crate::durable::{Draft, create_dir_durably};
@@ -442,10 +442,39 @@ pub(super) fn bears_out(document: &Document, terms: &Terms) -> bool {
 }
 
 fn claim(item: &ItemFolder, terms: &Terms, known: &Known) -> Result<Claim, FolderError> {
-    let place = |terms: &Terms| terms.on.as_ref().map(|on| on.register);
-    let has_moved =
-        known.iter().any(|(_, other)| corrects(other, terms) && place(other) != place(terms));
-    Ok(item.life()?.claim(has_moved))
+    Ok(match item.life()?.claim(has_moved(terms, known)) {
+        // Its record proves that the board has run, perhaps without this node.
+        Claim::GivenUp if item.try_has(RECORDED)? => Claim::None,
+        claim => claim,
+    })
+}
+
+fn place(terms: &Terms) -> Option<RegisterId> {
+    terms.on.as_ref().map(|on| on.register)
+}
+
+/// Whether the organiser has since proposed the same vote on another register.
+fn has_moved(terms: &Terms, known: &Known) -> bool {
+    known.iter().any(|(_, other)| corrects(other, terms) && place(other) != place(terms))
+}
+
+impl RegisterFolder {
+    /// Whether every vote that was proposed on it has moved to another register.
+    pub(crate) fn is_abandoned(&self) -> Result<bool, FolderError> {
+        let known = self.node.proposals()?;
+        let mut own = known.iter().filter(|(_, terms)| place(terms) == Some(self.id())).peekable();
+        Ok(own.peek().is_some() && own.all(|(_, terms)| has_moved(terms, &known)))
+    }
+
+    /// Whether its board may be counting on this node, which has lost its approval with its journal.
+    pub(crate) fn awaits_return(&self, now_ms: u64) -> Result<bool, FolderError> {
+        if self.state() != RoundState::Proposed || self.has_journal()? {
+            return Ok(false);
+        }
+        let register = self.read()?;
+        let term = register.file().begin_by_ms..register.file().ends_ms;
+        Ok(term.contains(&now_ms) && self.is_of_present_federation()? && !self.is_abandoned()?)
+    }
 }
 
 /// Stops a register whose board has approved nothing, once its approved rounds and series are all called off.

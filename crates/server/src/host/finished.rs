@@ -48,6 +48,7 @@ const COPYING_STAYS: u32 = 120;
 /// A round is listed once it has its result again, or after this long if it must first fetch the tallies.
 const RESULT_PATIENCE: Duration = Duration::from_secs(2);
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(10);
+const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
 
 /// The room that a host has for finished rounds.
 pub(super) struct Room {
@@ -108,13 +109,13 @@ impl Finished {
         };
         let mut notices = Vec::new();
         while !self.is_removed() {
-            let _turn = tokio::select! {
+            let turn = tokio::select! {
                 () = async {}, if running.is_some() => None,
                 () = listing.wanted() => None,
                 turn = self.turn_to_complete() => Some(turn),
             };
             let place = self.resources.room.take_place().await;
-            let outcome = self.visit(running.take(), &listing, &mut notices).await;
+            let outcome = self.visit(running.take(), &listing, turn, &mut notices).await;
             // The round's tasks need a moment to end and let go of it.
             sleep(LOOK_EVERY / 10).await;
             drop(place);
@@ -149,12 +150,13 @@ impl Finished {
 
     /// Waits until there is more to do for the record, and no live round needs this node's link and cores.
     async fn turn_to_complete(&self) -> MutexGuard<'_, ()> {
+        // The operator may make room, and a reading that outlives the round's stay may set a blob aside.
+        let mut pause = TRY_AGAIN_AFTER;
         while let Some(verdict) = self.verdict() {
+            sleep(pause).await;
             if self.is_final(&verdict) || self.is_withdrawn() {
-                std::future::pending::<()>().await;
+                pause = LONGEST_PAUSE.min(2 * pause);
             }
-            // The operator may make room.
-            sleep(TRY_AGAIN_AFTER).await;
         }
         let is_behind = || match &self.source {
             Source::Register { register, .. } => !register.caught_up() && register.needs_quorum(),
@@ -176,6 +178,7 @@ impl Finished {
         &self,
         running: Option<RunningRound>,
         listing: &OnDisk,
+        turn: Option<MutexGuard<'_, ()>>,
         notices: &mut Vec<Signed<GiveUp>>,
     ) -> Result<(), Error> {
         let running = match running {
@@ -186,7 +189,16 @@ impl Finished {
             None => self.load(notices).await?,
         };
         let node = running.node().clone();
-        let outcome = self.hold(running, listing).await;
+        // A record that nobody serves must not hold up the others. It goes on asking for as long as it has its place.
+        let give_way = async {
+            until_starved(&node).await;
+            drop(turn);
+            std::future::pending().await
+        };
+        let outcome = tokio::select! {
+            outcome = self.hold(running, listing) => outcome,
+            never = give_way => never,
+        };
         *notices = node.health().gave_up;
         outcome
     }
@@ -358,6 +370,20 @@ impl Finished {
             Verdict::Verified | Verdict::Refuted(_) => true,
             Verdict::Partial => !settings.mirror,
             Verdict::Complete | Verdict::AnswersVerified => !(settings.mirror && settings.verify),
+        }
+    }
+}
+
+/// Returns once the node lacks blobs of the record, and has got none for a while.
+async fn until_starved(node: &Node) {
+    loop {
+        let before = node.files.held_bytes();
+        sleep(TRY_AGAIN_AFTER).await;
+        let record = node.ledger.snapshot().progress.record_blobs();
+        if node.files.held_bytes() == before
+            && record.iter().any(|held| !node.files.holds(held.blob))
+        {
+            return;
         }
     }
 }

@@ -77,6 +77,8 @@ impl Site {
             for register in self.folder.registers().unwrap_or_default() {
                 if register.is_approved() && register.state() == RoundState::Fetching {
                     survey.unfetched.push(register.id());
+                } else if register.awaits_return(self.exchange.clock.now_ms()).unwrap_or(false) {
+                    survey.unattended.push(register.id());
                 }
             }
             let served = BTreeSet::from_iter(self.rounds().into_iter().map(|entry| entry.id));
@@ -86,7 +88,8 @@ impl Site {
                     continue;
                 }
                 if round.register().is_none() {
-                    if round.was_approved().unwrap_or(true) {
+                    if round.was_approved().unwrap_or(true) && round.state() != RoundState::Removed
+                    {
                         survey.without_register.push(round.id());
                     }
                     continue;
@@ -250,6 +253,11 @@ async fn all_ready(State(site): Shared) -> Response {
     for id in &survey.unfetched {
         troubles.push(format!("register {:.12}: this node is fetching its files", id.0));
     }
+    for id in survey.unattended.iter().map(|id| id.0) {
+        troubles.push(format!(
+            "register {id:.12}: this node has not run its board since it was restored; run `parmix approve --round {id:.12}`"
+        ));
+    }
     let live = site.live_rounds();
     for (id, node) in site.expected() {
         // A live round says all that its register would.
@@ -331,7 +339,9 @@ async fn all_metrics(State(site): Shared) -> impl IntoResponse {
         ));
     }
     let served = site.rounds();
-    for id in site.survey().begun.iter().filter(|&&id| served.iter().all(|it| it.id != id)) {
+    let survey = site.survey();
+    let kept = survey.begun.iter().chain(&survey.without_register);
+    for id in kept.filter(|&&id| served.iter().all(|it| it.id != id)) {
         let _ = writeln!(all, "parmix_running{{round=\"{id:.12}\"}} 0");
     }
     for served in site.live_rounds() {

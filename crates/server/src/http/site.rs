@@ -150,6 +150,8 @@ pub(super) struct Survey {
     pub is_newly_restored: bool,
     /// The approved registers that lack their files.
     pub unfetched: Vec<RegisterId>,
+    /// The registers that a restored node's operator has yet to approve again.
+    pub unattended: Vec<RegisterId>,
     /// The rounds of version 3 that it keeps, retired or not.
     pub without_register: Vec<RoundId>,
 }

@@ -117,7 +117,13 @@ impl RegisterNode {
     /// Whether the board has anything left to decide. If not, bodies that have left may stop their nodes, and the others
     /// only serve its records.
     pub(crate) fn needs_quorum(&self) -> bool {
-        self.core.state().successor().is_none()
+        let state = self.core.state();
+        let is_unused =
+            state.listed().iter().all(|it| !it.has_opened && it.standing != Standing::Approved);
+        if is_unused && self.core.height() > 0 && self.folder.is_abandoned().unwrap_or(false) {
+            return false;
+        }
+        state.successor().is_none()
             && (self.core.height() == 0 || !self.folder.is_left_behind().unwrap_or(false))
     }
 

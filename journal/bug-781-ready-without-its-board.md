@@ -1,0 +1,13 @@
+# Bug 781: a node that was restored between rounds was ready without its board
+
+2027-01-09. In force.
+
+**How it showed.** A tester of the operator's tools did only what `restore` prints, and did not approve the register again.
+
+**Cause.** Readiness knew only approved registers.
+
+**Fix.** A proposed register with no journal, in its term and not abandoned, makes the node unready. `/readyz` gives the command. A node that was never restored has a journal from its founding key, so declining a vote is no fault.
+
+**Test.** `mended/bug_781_…`.
+
+**Cost.** `preflight` and the metrics still say nothing of it.
