@@ -77,7 +77,12 @@ pub fn read(plan: &Plan, path: &Path) -> Result<List> {
 
 fn judged(plan: &Plan, map: Option<&Map>, path: &Path) -> Result<List> {
     let (folder, issuer) = (&plan.folder, map.map_or(IssuerId(0), Map::id));
-    let mut list = List::read(folder, members::source(folder, path, map), &plan.id_column, map)?;
+    let mut list = List::read(
+        folder,
+        members::source(folder, path, map).with_strangers(),
+        &plan.id_column,
+        map,
+    )?;
     if members::is_their_list(plan, issuer, path) {
         list.retain_doubts(|_, id| map.is_some_and(|map| !map.has(id)));
     } else {

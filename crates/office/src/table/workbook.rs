@@ -28,9 +28,13 @@ const TOO_LARGE: &str = "it unpacks to more than 1 GiB; save the list as \"CSV U
 
 type Workbook = Xlsx<BufReader<File>>;
 
-/// Whether an id is on a roll that was made already. One that an earlier version made may have its ids without their
+/// A roll that was made already. One that an earlier version made may have its ids without their
 /// format, and the list must go on naming those members.
-pub type Roll = Arc<dyn Fn(&str) -> bool + Send + Sync>;
+pub struct Roll {
+    pub has_id: Arc<dyn Fn(&str) -> bool + Send + Sync>,
+    /// In such a list `A0111` may be a stranger, who must not be taken for member 111.
+    pub may_list_strangers: bool,
+}
 
 #[derive(Default)]
 pub struct Unpacked {
@@ -107,7 +111,8 @@ fn read_sheet(
             let (path, heading) = (path.display(), headings.cell(column));
             let why = format!(
                 "line {line} of {path}: it is not certain what the number format {format:?} shows in the column \
-                 {heading:?}; give it a format of zeros and fixed text, or save the list as \"CSV UTF-8\""
+                 {heading:?}; give it a format of zeros and fixed text, or save the list as \"CSV UTF-8\". If it has \
+                 become a date, format the column as text, and type it again"
             );
             unclear.insert(names::key(heading), why);
         }
@@ -247,8 +252,17 @@ impl Body<'_> {
         let with_text =
             cell.get_string().filter(|it| !is_blank(it)).and_then(|it| format?.text(it));
         let (shown, plain) = (with_text.or_else(|| shown(cell, format)), plain(cell));
-        let is_changed_key = Some(column) == self.key_column && shown.as_ref() != Some(&plain);
-        if let Some(is_on_roll) = self.roll.filter(|_| is_changed_key) {
+        let is_key = Some(column) == self.key_column;
+        // A spreadsheet makes a date of an id such as 1-23, and nothing shows what was typed.
+        let shown =
+            shown.filter(|_| !(is_key && matches!(cell, Data::DateTime(_) | Data::DateTimeIso(_))));
+        let letters = |text: &str| text.matches(char::is_alphabetic).count();
+        let adds_letters = shown.as_deref().is_some_and(|shown| letters(shown) > letters(&plain));
+        if let Some(Roll { has_id: is_on_roll, may_list_strangers }) = self.roll
+            && is_key
+            && shown.as_ref() != Some(&plain)
+            && !(adds_letters && *may_list_strangers)
+        {
             if !self.is_plain_on_roll.contains_key(code) {
                 let is_shown = shown.as_deref().is_some_and(|id| is_on_roll(id));
                 if is_shown || is_on_roll(&plain) {
