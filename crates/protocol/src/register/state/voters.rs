@@ -2,6 +2,8 @@
 //!
 //! Replaying a final section does not apply them, since a stored board may be older than a rule.
 
+use parmix_crypto::RoundId;
+
 use super::{RegisterState, Standing};
 use crate::{
     Change, Invalid, Reason, SignedChange,
