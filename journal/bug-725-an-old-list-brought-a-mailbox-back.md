@@ -16,6 +16,7 @@ A letter from `add --out` now has the cells on file. It had the list's, so a rep
 **What we decided against.** Ignoring the old cell with a warning: an officer who means to change back would read exit code 0 and mail the wrong box. Taking a new `--request` as consent: some officers name every run.
 
 **The migration** happens on reading. A file of 0.4.0 cannot tell an old list from a new mend, since both differ from its one row in the same way. So changing such a row takes `--overwrite`.
+At first it took a row with only its id for no row, so that a repeat emptied a clerk's later address. We had replaced the very test that showed this. A tester of the fix found both, and the test is back.
 
 **Cost.** That flag is also needed to mend a name. 0.4.0 cannot read the new file.
 

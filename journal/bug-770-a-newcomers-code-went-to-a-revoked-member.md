@@ -8,6 +8,8 @@
 
 **Fix.** [The new design](bug-725-an-old-list-brought-a-mailbox-back.md), which that tester did not yet have, keeps nothing under another name.
 
+A tester of the fix then changed a cell of the revoked member's row in the list, which counted as the latest word. Once an id has passed, the list's row now counts only when it bears the new name.
+
 **Cost.** None.
 
 **Test.** The case `bug_770_*`.

@@ -6,7 +6,7 @@
 
 **Cause.** Only the folder's own series counted as a meeting.
 
-**Fix.** The board says which series is approved and within its hours, and any server gives its file. Letters and mail name that meeting, unless a single vote is open or to come.
+**Fix.** The board says which series is approved and within its hours, and any server gives its file. Letters and mail name that meeting, unless a single vote is open or comes first. At first any coming vote won, and a tester of the fix saw a member in the hall refused for having paper for tomorrow's.
 
 **Cost.** One more question to the servers for each such command.
 

@@ -1,6 +1,7 @@
 //! Making a mail of a letter, and offering it at the agreed rate.
 
 use std::{
+    collections::HashSet,
     thread,
     time::{Duration, Instant, SystemTime},
 };
@@ -26,6 +27,7 @@ const MAX_ADDRESS_BYTES: usize = 254;
 
 /// So many other members' addresses are not all bad by chance.
 const ENOUGH_WITNESSES: usize = 8;
+const ENOUGH_DOMAINS: usize = 3;
 const STOP_POLL: Duration = Duration::from_millis(100);
 
 /// What became of one try. If any other member's would end the same way, that is an [`Error`].
@@ -161,21 +163,19 @@ impl Mailer {
         should_stop: ShouldStop<'_>,
     ) -> Result<Answer, Error> {
         let witnesses = self.witnesses.lock().about(refused, &self.from.email);
+        let from = &self.from.email;
+        let at_home = self.witnesses.lock().at_home(refused, from);
+        let mut is_taken = |address| match was_used {
+            // The refusal may be for a limit of this connection, which a new one would not show.
+            true if !session.is_broken() && session.would_take(from, address)? => Ok(true),
+            true => Err(Error::Unavailable(why.clone())),
+            false => self.would_take(session, address),
+        };
         let mut fallen = 0;
         for witness in &witnesses {
             wait(Duration::ZERO, should_stop)?;
-            let mut is_taken = || match was_used {
-                // The refusal may be for a limit of this connection, which a new one would not show.
-                true if !session.is_broken()
-                    && session.would_take(&self.from.email, &witness.address)? =>
-                {
-                    Ok(true)
-                }
-                true => Err(Error::Unavailable(why.clone())),
-                false => self.would_take(session, &witness.address),
-            };
             // A quota that refills may let one address through by chance.
-            if is_taken()? && (!is_lasting || is_taken()?) {
+            if is_taken(&witness.address)? && (!is_lasting || is_taken(&witness.address)?) {
                 // If addresses that it took before are refused too, this witness may be one that a quota spares.
                 return Ok(if is_lasting && fallen < 2 {
                     Answer::AddressRefused(why)
@@ -185,11 +185,27 @@ impl Mailer {
             }
             fallen += u32::from(witness.is_proven);
         }
+        // No address like it is taken. RFC 3463's codes for an unknown mailbox or domain are the only evidence left.
+        let has_code = |codes: &[&str]| why.split(' ').any(|word| codes.contains(&word));
+        let is_unknown = has_code(&["5.1.1", "5.1.2"]);
+        // Where most members are at the sender's domain, the few outside it may well all be bad.
+        if fallen == 0 && (is_unknown || at_home.len() >= witnesses.len()) {
+            let domains = HashSet::<_>::from_iter(
+                witnesses.iter().map(|it| it.address.domain()).chain([refused.domain()]),
+            );
+            let is_shut_in = domains.len() >= ENOUGH_DOMAINS || has_code(&["5.7.1", "5.4.5"]);
+            for address in &at_home {
+                if is_taken(address)? {
+                    return Ok(match is_lasting && (is_unknown || !is_shut_in) {
+                        true => Answer::AddressRefused(why),
+                        false => Answer::AddressDeferred(why),
+                    });
+                }
+            }
+        }
         if witnesses.len() >= ENOUGH_WITNESSES {
             return Err(if is_lasting { Error::Refused(why) } else { Error::Unavailable(why) });
         }
-        // With so few to compare, RFC 3463's codes for an unknown mailbox and an unknown domain are all the evidence.
-        let is_unknown = why.split(' ').any(|word| ["5.1.1", "5.1.2"].contains(&word));
         Ok(if is_lasting && is_unknown {
             Answer::AddressRefused(why)
         } else {

@@ -66,6 +66,13 @@ impl Witnesses {
         }
         [first, rest].concat()
     }
+
+    /// The members at the sender's own domain, unless the `refused` one is among them. They show only that the server
+    /// works for this sender.
+    pub fn at_home(&self, refused: &Address, sender: &Address) -> Vec<Address> {
+        let all = self.domains.iter().flat_map(|domain| &domain.latest).chain(&self.untried);
+        all.filter(|it| is_related(it, sender) && !same_domain(it, refused)).cloned().collect()
+    }
 }
 
 fn same_domain(one: &Address, other: &Address) -> bool {

@@ -35,6 +35,9 @@ pub struct Amendment {
     cells: BTreeMap<String, Amended>,
     /// Oldest first.
     rows: Vec<Row>,
+    /// Whether the id has passed to another person, and the list may still have the row of the last.
+    #[serde(default)]
+    has_passed: bool,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -107,19 +110,27 @@ impl Row {
         &self.cells
     }
 
-    /// Whether it is a list's row that version 1 kept. The console and a bare id left only the id.
+    /// Whether version 1 kept it, and it may have replaced an earlier row's cells. One with only the id has not.
     fn is_of_version_1(&self) -> bool {
         self.slot.is_none() && self.cells.len() > 1
     }
 
     fn gave(&self, heading: &str) -> Option<&str> {
         // Version 1 has no note of a row's empty cells.
-        self.cells.get(heading).map(String::as_str).or(self.is_of_version_1().then_some(""))
+        self.cells.get(heading).map(String::as_str).or(self.slot.is_none().then_some(""))
     }
 }
 
 fn names(cells: &Cells) -> impl Iterator<Item = (&String, &String)> {
-    cells.iter().filter(|(heading, _)| NAMES.contains(&&*skeleton(heading)))
+    cells.iter().filter(|(heading, _)| is_name(heading))
+}
+
+fn is_name(heading: &str) -> bool {
+    NAMES.contains(&&*skeleton(heading))
+}
+
+fn pairs(cells: &Cells) -> impl Iterator<Item = (&str, &str)> {
+    cells.iter().map(|(heading, cell)| (heading.as_str(), cell.as_str()))
 }
 
 impl Amendment {
@@ -130,16 +141,32 @@ impl Amendment {
         cells: impl Iterator<Item = &'a str>,
         is_listed: bool,
     ) -> Vec<&'a str> {
-        let on_file = |(heading, cell): (&String, _)| {
-            self.later(heading, is_listed.then_some(cell)).unwrap_or(cell)
+        let row = Vec::from_iter(headings.iter().map(String::as_str).zip(cells));
+        let is_anothers = is_listed && self.is_anothers(row.iter().copied());
+        let on_file = |(heading, cell)| match is_anothers {
+            true => self.own(heading),
+            false => self.later(heading, is_listed.then_some(cell)).unwrap_or(cell),
         };
-        headings.iter().zip(cells).map(on_file).collect()
+        row.into_iter().map(on_file).collect()
     }
 
     /// One cell that is on file, of a member with the `listed` row. That is empty if the list lacks them.
     pub fn cell<'a>(&'a self, heading: &str, listed: &'a Cells) -> &'a str {
+        if self.is_anothers(pairs(listed)) {
+            return self.own(heading);
+        }
         let listed = listed.get(&normalised(heading)).map(String::as_str);
         self.later(heading, listed).or(listed).unwrap_or_default()
+    }
+
+    fn own(&self, heading: &str) -> &str {
+        self.cells.get(&normalised(heading)).map_or("", |amended| &amended.cell)
+    }
+
+    /// Whether the list's row is still that of whoever had the id before. No change to it is then about this member.
+    fn is_anothers<'a>(&self, mut listed: impl Iterator<Item = (&'a str, &'a str)>) -> bool {
+        self.has_passed
+            && listed.any(|(heading, cell)| is_name(heading) && !same(cell, self.own(heading)))
     }
 
     /// The amended cell, if it is a later word than the list's. To empty a cell there is to mend it.
@@ -173,7 +200,10 @@ impl Amendment {
     /// Gives up each cell that the list has mended since, so that it stays away whatever the list has later. Returns
     /// whether there was one.
     pub fn yield_to(&mut self, listed: &Cells) -> bool {
-        let mut has_yielded = false;
+        if self.is_anothers(pairs(listed)) {
+            return false;
+        }
+        let mut has_yielded = std::mem::take(&mut self.has_passed);
         for (heading, cell) in listed {
             if self.cells.get(heading).is_some_and(|own| own.cell != self.cell(heading, listed)) {
                 self.set(heading, cell, listed);
@@ -200,6 +230,7 @@ impl Amendment {
         for heading in headings.iter().filter(|it| !same(it, id_heading)) {
             self.set(heading, "", listed);
         }
+        self.has_passed = true;
         true
     }
 
@@ -372,6 +403,16 @@ mod tests {
         let mut amendment = Amendment::default();
         amendment.admit(row("Ann"), UNLISTED);
         assert_eq!(amendment.mend(row("Bob"), UNLISTED), Err(Doubt::OtherName("Ann".into())));
+    }
+
+    #[test]
+    fn a_repeat_of_a_row_that_0_4_0_filed_undoes_no_later_change() {
+        let stored = r#"{"id": {"cell": "11", "listed": "11", "added": "11"},
+            "email": {"cell": "later@members.test", "listed": "", "added": null}}"#;
+        let old: BTreeMap<String, OldCell> = serde_json::from_str(stored).unwrap();
+        let mut amendment = Amendment::from(old);
+        assert_eq!(amendment.mend(row("", ""), UNLISTED), Ok(false));
+        assert_eq!(amendment.cell("email", UNLISTED), "later@members.test");
     }
 
     #[test]

@@ -55,16 +55,19 @@ pub async fn dated(counter: &Counter) -> Result<Occasion> {
             Err(_) => Some(occasion.manifest.times.cutoff_ms).filter(|&ms| unix_ms() < ms),
         };
     }
-    if occasion.cutoff_ms.is_none()
-        && let Some(meeting) = meeting(counter).await?
+    // A letter tells of the next chance to use its code.
+    let before_ms = occasion.cutoff_ms.map_or(u64::MAX, |_| occasion.manifest.times.open_ms);
+    if unix_ms() < before_ms
+        && let Some(meeting) = meeting(counter, before_ms).await?
     {
         return Ok(meeting);
     }
     Ok(occasion)
 }
 
-/// The meeting that is sitting or to come, whichever folder has proposed it. If the servers do not say, it is this one's.
-pub async fn meeting(counter: &Counter) -> Result<Option<Occasion>> {
+/// The meeting that is sitting, or will `before_ms`, whichever folder has proposed it. If the servers do not say, it is
+/// this one's.
+pub async fn meeting(counter: &Counter, before_ms: u64) -> Result<Option<Occasion>> {
     let folder = &counter.plan.folder;
     let own = folder.is_of_series()?.then(|| folder.series()).transpose()?;
     let own_id = own.as_ref().map(Series::id);
@@ -81,7 +84,9 @@ pub async fn meeting(counter: &Counter) -> Result<Option<Occasion>> {
         Some(Some(id)) if Some(id) != own_id => Some(counter.register.series_file(id).await?),
         _ => own,
     };
-    Ok(series.as_ref().map(Occasion::of_series))
+    let is_in_time =
+        |series: &&Series| series.file().hours.iter().any(|&[from_ms, _]| from_ms < before_ms);
+    Ok(series.as_ref().filter(is_in_time).map(Occasion::of_series))
 }
 
 fn named_round(counter: &Counter) -> Option<&Client> {

@@ -127,8 +127,8 @@ async fn occasion(counter: &Counter, visit: &Visit, kind: &Kind) -> Result<Occas
     let folder = &counter.plan.folder;
     // A single vote that is still to be held comes before another folder's meeting.
     if !matches!(kind, Kind::Reminder(_))
-        && let Some(meeting) = out::meeting(counter).await?
-        && (folder.is_of_series()? || out::dated(counter).await?.cutoff_ms.is_none())
+        && let Some(meeting) = out::meeting(counter, u64::MAX).await?
+        && (folder.is_of_series()? || out::dated(counter).await?.is_meeting)
     {
         return Ok(meeting);
     }

@@ -73,7 +73,7 @@ impl<'a> Present<'a> {
             if occasion.cutoff_ms.is_some() {
                 self.ask_the_round().await?;
             } else if occasion.is_meeting {
-                let is_over = matches!(out::meeting(self.counter).await, Ok(None));
+                let is_over = matches!(out::meeting(self.counter, u64::MAX).await, Ok(None));
                 ensure!(!is_over, "the meeting is over, so no more mail went");
             }
             self.round_due_at =
