@@ -6,6 +6,7 @@ A tester of a round's life found both, and they have two causes.
 
 **A withdrawn vote.** The bodies ended a series while vote 2 was announced, and `chair result` printed vote 1. The chair used a list of rounds that leaves out withdrawn ones.
 It now reads each round's standing from the board. The commands and the projector say that the vote was withdrawn.
+A tester of that fix had the bodies decline and correct a later vote. No node kept its manifest, and every command of the chair's failed on it. Withdrawn rounds are now read only once the series has ended, and one with no manifest is passed over.
 
 **An old list.** Reading that fix showed a third way to the vote before. The first T + 1 answers could be those of T liars and one server that is behind.
 `close` and `result` now ask on until M − T lists have one length, or all have answered, and take the longest that T + 1 share. Requiring M − T would have hidden results during an outage.

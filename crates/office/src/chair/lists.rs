@@ -16,7 +16,9 @@ pub(super) async fn newest<T: PartialEq + Clone>(
         FuturesUnordered::from_iter(register.servers().map(|it| client.status(it.into())));
     let mut lists = Vec::new();
     while let Some(answer) = answers.next().await {
-        lists.extend(answer.ok().filter(|status| status.caught_up).as_ref().map(&list_in));
+        // A board that has handed its roll over may have stopped, and takes no further call.
+        let is_current = |status: &RegisterStatus| status.caught_up || status.successor.is_some();
+        lists.extend(answer.ok().filter(is_current).as_ref().map(&list_in));
         let length = longest_shared(&lists, register.threshold()).map(Vec::len);
         let as_long = lists.iter().filter(|list| Some(list.len()) == length);
         if as_long.count() >= register.approvals_needed() {

@@ -104,14 +104,15 @@ impl Listed {
     }
 }
 
-/// The rounds that may be a chair's, oldest first. A call makes an approved round.
-fn callable_in(status: &RegisterStatus) -> Vec<(RoundId, Standing)> {
+/// The rounds that may be of this series, oldest first. A call makes an approved round.
+fn callable_in(status: &RegisterStatus, series: &Series) -> Vec<(RoundId, Standing)> {
+    let has_ended = status.item(series.id()).is_some_and(|series| series.standing.is_final());
     let mut rounds = Vec::new();
     for item in &status.rounds {
         let may_be_called = match item.standing {
             Standing::Proposed | Standing::Void => false,
-            // A proposal can be withdrawn before any node has its manifest.
-            Standing::Withdrawn => item.title.is_some(),
+            // Only the end of its series withdraws a called round.
+            Standing::Withdrawn => has_ended,
             _ => true,
         };
         rounds.extend(may_be_called.then_some((RoundId(item.id), item.standing)));
@@ -160,7 +161,12 @@ impl Chair {
     pub fn state(&self) -> Result<Option<State>> {
         block_on(async {
             // A screen asks again at once, and must keep moving in an outage. So the first T + 1 do here.
-            let rounds = self.board.ask(callable_in).await.agreed().ok_or_else(no_list)?;
+            let rounds = self
+                .board
+                .ask(|it| callable_in(it, &self.series))
+                .await
+                .agreed()
+                .ok_or_else(no_list)?;
             let Listed { number, round, standing } = match self.find(&rounds, Which::Latest).await {
                 Err(error) if Refusal::of(&error) == Some(&Refusal::NoSuchVote) => return Ok(None),
                 found => found?,
@@ -296,7 +302,7 @@ impl Chair {
         // One answer has both the number and the standing of the vote before it. The board refuses an old number.
         let said = self.board.ask(|status| {
             let series = status.item(id).map(|series| (series.standing, series.next_call));
-            (series, callable_in(status), status.stage % 2 == 1)
+            (series, callable_in(status, &self.series), status.stage % 2 == 1)
         });
         let (series, rounds, is_one_open) = said.await.agreed().context(
             "too few servers run this series; see that the bodies have approved it and that their nodes are up",
@@ -341,7 +347,9 @@ impl Chair {
     }
 
     async fn vote(&self, which: Which) -> Result<Listed> {
-        let rounds = lists::newest(&self.board.0, callable_in).await.ok_or_else(no_list)?;
+        let rounds = lists::newest(&self.board.0, |it| callable_in(it, &self.series))
+            .await
+            .ok_or_else(no_list)?;
         self.find(&rounds, which).await
     }
 
@@ -350,7 +358,11 @@ impl Chair {
             if matches!(which, Which::Round(wanted) if wanted != id) {
                 continue;
             }
-            let round = self.board.0.round(id).await?.round().clone();
+            let round = match self.board.0.round(id).await {
+                // Nodes keep no manifest of a proposal that they have all declined.
+                Err(_) if standing == Standing::Withdrawn => continue,
+                client => client?.round().clone(),
+            };
             if let Some(own) = round.manifest().series.filter(|of| of.id == self.series.id())
                 && !matches!(which, Which::Number(wanted) if wanted != own.number)
             {
