@@ -43,6 +43,8 @@ pub struct Plan {
     pub auto_extend_ms: u64,
     pub reveal_ms: u64,
     pub reissues: u32,
+    /// The late slots. With constituencies, theirs must add up to this.
+    pub late_members: u32,
     pub paper: u32,
     /// The rules of the three questions.
     pub rules: [Option<Ruling>; 3],
@@ -99,6 +101,7 @@ impl Plan {
         auto_extend_ms: 0,
         reveal_ms: 0,
         reissues: 3,
+        late_members: 2,
         paper: 0,
         rules: [None; 3],
         local_rule: None,
@@ -318,7 +321,7 @@ impl Parties {
             roll: Digest::of(&roll),
             issuing: Issuing {
                 issuers: (0..plan.issuers).map(issuer).collect(),
-                late_members: 2,
+                late_members: plan.late_members,
                 reissues: plan.reissues,
                 paper: plan.paper,
             },

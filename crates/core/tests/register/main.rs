@@ -11,6 +11,7 @@ mod arrivals;
 mod calls;
 mod chair;
 mod changes;
+mod cheating;
 mod corrections;
 mod leaders;
 mod marks;

@@ -10,7 +10,8 @@ use parmix_protocol::{
     chain::{self, Finality},
     manifest::Manifest,
     register::{
-        Act, Previous, Register, RegisterFile, RegisterState, SignedAct, Standing, Succession,
+        Act, Previous, Register, RegisterFile, RegisterState, SignedAct, Standing, Subject,
+        Succession,
     },
 };
 
@@ -110,7 +111,7 @@ fn a_successor_keeps_every_change_and_the_old_register_takes_no_more() {
 }
 
 /// Passes the roll on, through the bytes that a node stores, and goes on with the successor.
-fn change_bodies(net: &mut Net, url: &str) {
+pub fn change_bodies(net: &mut Net, url: &str) {
     let new = successor(net, url);
     let receipts = Vec::from_iter((0..3).map(|server| agree(net, server, &new)));
     let (predecessor, handover) = (net.register.file().to_bytes(), net.state().handover());
@@ -127,6 +128,16 @@ fn change_bodies(net: &mut Net, url: &str) {
     net.run_until(|net| net.state().has_begun());
 }
 
+/// Proposes a round that follows one on an earlier register.
+pub fn propose_rerun(net: &mut Net, round: &Round) {
+    for mut act in net.proposal_of(round).into_iter().map(|act| act.body) {
+        if let Act::Propose { subject, .. } = &mut act {
+            *subject = Subject::Rerun { follows: round.manifest().follows.unwrap() };
+        }
+        net.post(&act.sign(net.register.id(), &Parties::organiser_key()));
+    }
+}
+
 #[test]
 fn marks_and_withdrawals_bind_a_rerun_two_handovers_later() {
     let (mut net, first) = open_election();
@@ -139,12 +150,7 @@ fn marks_and_withdrawals_bind_a_rerun_two_handovers_later() {
     change_bodies(&mut net, "https://third.example");
 
     let unchanged = net.round("Again", 0, Some(&first));
-    for mut act in net.proposal_of(&unchanged).into_iter().map(|act| act.body) {
-        if let Act::Propose { subject, .. } = &mut act {
-            *subject = parmix_protocol::register::Subject::Rerun { follows: first.id() };
-        }
-        net.post(&act.sign(net.register.id(), &Parties::organiser_key()));
-    }
+    propose_rerun(&mut net, &unchanged);
     assert_eq!(net.standing(&unchanged), Standing::Void);
     let rerun = correction(&mut net, &unchanged, |questions| _ = questions[2].options.remove(0));
     net.approve(rerun.id().0);
