@@ -25,5 +25,5 @@ Holding every election to its old names would be simpler. It would also forbid m
 **Tests.** `marks_and_withdrawals_bind_a_rerun_two_handovers_later`, `a_handover_that_drops_the_marks_gets_no_vote_but_a_stored_one_replays`, `no_correction_is_approved_that_gives_the_candidates_election_anothers_title`,
 `a_shortlist_stays_with_its_constituency_when_the_numbers_shift`, and the tester's three cases.
 
-**Cost.** Two [formats](which-formats-changed.md) grew. A mark takes 33 bytes in a succession. A handover that 0.4.0 completed carried nothing, and cannot be mended afterwards: count no paper from before it.
+**Cost.** Two [formats](which-formats-changed.md) grew. A mark takes 33 bytes in a succession. A handover that 0.4.0 completed carried nothing, and cannot be mended afterwards. `propose` knows one by its digest, and asks its question about papers.
 An organiser who swaps the titles, rewrites the descriptions and respells the candidate has put a new name into another election, and only the bodies' reading can catch that.

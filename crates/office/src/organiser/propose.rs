@@ -15,7 +15,7 @@ use parmix_protocol::{
     IssuerId, Round,
     chain::NodeId,
     federation::{Document, Kind, SignedTerms},
-    register::{Register, Standing},
+    register::{Handover, Register, Standing},
 };
 use parmix_server::unix_ms;
 use serde::Serialize;
@@ -193,7 +193,8 @@ pub fn prepare(folder: &Folder, &Request { replaces, tell_of_lost }: &Request) -
     if let Some((board, id)) = left_behind {
         board.check_candidates(id, &unsent.draft.manifest().form)?;
         let is_handed_over = board.0.register().line() == unsent.draft.register.line()
-            && unsent.draft.manifest().follows.is_some();
+            && unsent.draft.manifest().follows.is_some()
+            && !has_carried_no_vote(&board, &unsent.draft.register)?;
         has_papers |= !is_handed_over && may_have_papers(folder, &board, id)?;
     }
     let mut review = review(&plan, list.as_ref(), &unsent, vote.last(), has_papers)?;
@@ -265,6 +266,17 @@ fn check_earlier(office: &Office, vote: &[OfVote], new: &Draft) -> Result<Vec<(B
         }
     }
     Ok(to_withdraw)
+}
+
+/// Whether the roll has passed to `successor` without any marks, as it always did under release 0.4.0.
+fn has_carried_no_vote(old: &Board, successor: &Register) -> Result<bool> {
+    let Some(previous) = successor.file().previous else { return Ok(false) };
+    block_on(async {
+        let said = old.ask(|status| status.successor.map(|_| status.stage)).await;
+        let Said::Agreed(Some(stage)) = said else { return Ok(false) };
+        let (register, changes) = (previous.register, old.0.changes().await?);
+        Ok(Handover { register, stage, changes, votes: Vec::new() }.digest() == previous.handover)
+    })
 }
 
 /// Marks do not follow a vote to a register of another line. Whoever holds a paper ballot of the round that it leaves could vote twice.

@@ -64,6 +64,15 @@ fn digest_of(register: RegisterId, stage: u32, changes: Digest, votes: &[Carried
     Digest::tagged("parmix v4 handover", &[&bytes])
 }
 
+impl Handover {
+    /// What the servers sign, and the successor names.
+    pub fn digest(&self) -> Digest {
+        let entries = self.changes.iter().map(SignedChange::to_entry);
+        let changes = entries.fold(Digest::default(), |before, entry| link(before, &entry));
+        digest_of(self.register, self.stage, changes, &self.votes)
+    }
+}
+
 impl Register {
     /// Checks that this names `old` as the register before it, and keeps that one's roll, issuers and term.
     pub fn continues(&self, old: &Self) -> Result<Previous, RegisterError> {
@@ -98,13 +107,7 @@ impl Succession {
         if agreed.len() < old.approvals_needed() {
             return Err(RegisterError::Successor);
         }
-        let changes = handover
-            .changes
-            .iter()
-            .fold(Digest::default(), |before, change| link(before, &change.to_entry()));
-        if digest_of(handover.register, handover.stage, changes, &handover.votes)
-            != previous.handover
-        {
+        if handover.digest() != previous.handover {
             return Err(RegisterError::Successor);
         }
         Ok(())
