@@ -200,7 +200,12 @@ impl Vote {
             }
             (&Step::Mark { person, issuer }, Some(round)) => self.mark(&round, person, issuer),
             (Step::Withdraw, Some(round)) if self.withdrawn < 2 => {
-                self.net.post(&withdrawal(&self.net, &round, 2, 0));
+                let (options, name) = (
+                    &round.manifest().form.questions[2].options,
+                    format!("Option {}", self.withdrawn),
+                );
+                let option = options.iter().position(|option| *option.title == *name).unwrap();
+                self.net.post(&withdrawal(&self.net, &round, 2, option as u16));
                 self.withdrawn += 1;
             }
             (Step::Abort, Some(round)) => abort(&mut self.net, &round),
