@@ -12,6 +12,8 @@
 
 We first meant to carry only aborted votes. A sealed round can still abort after the handover, so it must be carried too. Its retirement would then have changed the digest while the bodies were agreeing to it. So a retired vote's marks now stay until the next opening, which changes the digest anyway.
 
+**A tester of the fix** corrected the change of bodies, and then had to propose it again. The third proposal followed the first, which no board had listed, and so inherited nothing. It now follows what the first one followed.
+
 **A lost board** cannot hand anything over. Its vote needs a new register and new letters, and `propose` has the organiser confirm that no earlier paper is counted. A reader saw that a silent board suppressed this very question. Silence now counts as "may have papers".
 
 ## Titles and constituencies

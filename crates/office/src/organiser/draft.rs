@@ -11,7 +11,7 @@ use parmix_protocol::{
     Roll, Round,
     federation::{Document, Kind, OnRegister, RoundKeys, Terms},
     manifest::Manifest,
-    register::{Previous, Register, RegisterError, RegisterFile, Series},
+    register::{Act, Previous, Register, RegisterError, RegisterFile, Series, Subject},
     store::RollStore,
 };
 use parmix_server::unix_ms;
@@ -188,7 +188,7 @@ impl Unsent {
         }
         let follows = match followed {
             Some(earlier) => Some(RoundId(earlier.id)),
-            None => round_before_handover(plan, &register)?,
+            None => round_before_handover(plan, vote, &register)?,
         };
         let document = placed(plan, manifest, &register, follows, chair_folder::own_key)?;
         let earlier = followed.or(last).map(|it| &it.on);
@@ -202,7 +202,11 @@ impl Unsent {
 }
 
 /// The folder's round on an earlier register of the line. A round that follows it inherits its marks and withdrawals.
-fn round_before_handover(plan: &Plan, register: &Register) -> Result<Option<RoundId>> {
+fn round_before_handover(
+    plan: &Plan,
+    vote: &[OfVote],
+    register: &Register,
+) -> Result<Option<RoundId>> {
     if plan.series.is_some() || register.file().previous.is_none() {
         return Ok(None);
     }
@@ -214,8 +218,16 @@ fn round_before_handover(plan: &Plan, register: &Register) -> Result<Option<Roun
         return Ok(None);
     }
     // A handover knows only the rounds that reached its board.
-    let is_listed = matches!(Board::of(&old)?.standing(round.id().0)?, Said::Agreed(Some(_)));
-    Ok(round.manifest().follows.filter(|_| !is_listed).or(Some(round.id())))
+    if matches!(Board::of(&old)?.standing(round.id().0)?, Said::Agreed(Some(_))) {
+        return Ok(Some(round.id()));
+    }
+    // On a successor that never started, the vote's first proposal names the round that did.
+    let first = vote.iter().find(|it| it.on.register == old.id());
+    Ok(match first.and_then(|it| Some(it.on.acts().into_iter().next()?.body)) {
+        Some(Act::Propose { subject: Subject::Rerun { follows }, .. }) => Some(follows),
+        Some(_) => None,
+        None => round.manifest().follows,
+    })
 }
 
 /// The key that names the folder's vote, also in a copy from before the first proposal. In the first issuer's folder it is

@@ -184,18 +184,15 @@ pub fn prepare(folder: &Folder, &Request { replaces, tell_of_lost }: &Request) -
     }
     let mut has_papers = false;
     for earlier in vote.iter().filter(|it| it.on.register != unsent.draft.register.id()) {
-        has_papers |= may_have_papers(
-            folder,
-            &Board::of(&office.register(earlier.on.register)?)?,
-            earlier.id,
-        )?;
+        // Another register of this federation and line is a successor that never started.
+        let register = office.register(earlier.on.register)?;
+        has_papers |= register.line() != unsent.draft.register.line()
+            && may_have_papers(folder, &Board::of(&register)?, earlier.id)?;
     }
     if let Some((board, id)) = left_behind {
         board.check_candidates(id, &unsent.draft.manifest().form)?;
-        let is_handed_over = board.0.register().line() == unsent.draft.register.line()
-            && unsent.draft.manifest().follows.is_some()
-            && !has_carried_no_vote(&board, &unsent.draft.register)?;
-        has_papers |= !is_handed_over && may_have_papers(folder, &board, id)?;
+        has_papers |=
+            may_have_papers(folder, &board, id)? && !inherits_marks(&unsent.draft, &board)?;
     }
     let mut review = review(&plan, list.as_ref(), &unsent, vote.last(), has_papers)?;
     if let Some(Line { register, to_succeed: Some(_) }) = &line {
@@ -268,14 +265,20 @@ fn check_earlier(office: &Office, vote: &[OfVote], new: &Draft) -> Result<Vec<(B
     Ok(to_withdraw)
 }
 
-/// Whether the roll has passed to `successor` without any marks, as it always did under release 0.4.0.
-fn has_carried_no_vote(old: &Board, successor: &Register) -> Result<bool> {
-    let Some(previous) = successor.file().previous else { return Ok(false) };
+/// Whether the marks of the `old` board reach this draft. A handover under release 0.4.0 carried none.
+fn inherits_marks(draft: &Draft, old: &Board) -> Result<bool> {
+    let previous = draft.register.file().previous.filter(|it| it.first == old.0.register().line());
+    let Some(previous) = previous.filter(|_| draft.manifest().follows.is_some()) else {
+        return Ok(false);
+    };
     block_on(async {
-        let said = old.ask(|status| status.successor.map(|_| status.stage)).await;
-        let Said::Agreed(Some(stage)) = said else { return Ok(false) };
-        let (register, changes) = (previous.register, old.0.changes().await?);
-        Ok(Handover { register, stage, changes, votes: Vec::new() }.digest() == previous.handover)
+        let said = old.ask(|status| status.successor.map(|_| (status.stage, status.changes))).await;
+        let Said::Agreed(Some((stage, count))) = said else { return Ok(true) };
+        // A board that has handed over lists no changes, and its successor's begin with them.
+        let mut changes = Board::of(&draft.register)?.0.changes().await?;
+        changes.truncate(count as usize);
+        let bare = Handover { register: previous.register, stage, changes, votes: Vec::new() };
+        Ok(bare.digest() != previous.handover)
     })
 }
 
