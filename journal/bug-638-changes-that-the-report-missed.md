@@ -6,8 +6,10 @@
 
 **Cause.** The accounts skipped inherited marks. And an empty log was taken for no log.
 
-**Fix.** An inherited mark needs a logged mark of another round with its desk and stub. A desk's own folder always counts as a log, and so does any file given with `--log`.
+**Fix.** An inherited mark needs a logged mark with its desk and stub. A desk's own folder always counts as a log, and so does any file given with `--log`.
 
 **Tests.** The tester's two cases, and one in which the inherited mark is logged, in `tests/known-issues/mended`.
 
-**Cost.** A record does not say which earlier round took a mark. So a desk that uses one printed stub's number in two votes can account for an inherited mark with the wrong vote's line.
+**A tester of the fix** used stub 1 in two votes, and the first vote's line accounted for the second's unlogged mark. The log now notes each mark's slot. A line counts if it is of the round that this one follows, or of the same member.
+
+**Cost.** After two corrections, a mark that 0.4.0 logged, or that had no certain answer, is listed as in no log.

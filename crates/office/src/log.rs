@@ -37,6 +37,10 @@ pub struct Entry {
     /// What the board knows the change by.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub change: Option<String>,
+    /// The slot that a mark has taken.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(ignore)]
+    pub marked: Option<u32>,
     sealed: String,
 }
 

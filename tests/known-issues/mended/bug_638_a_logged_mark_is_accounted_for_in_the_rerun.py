@@ -1,4 +1,4 @@
-"""The true desk marks a member, and the vote is held again. Its log accounts for the inherited mark. In the control there is no abort."""
+"""The true desk marks a member, and the vote is held again twice. Its log accounts for the inherited mark. In the control there is no abort."""
 
 import re
 
@@ -10,10 +10,9 @@ with Votes() as cluster:
     cluster.wait_open("vote")
     until("a reissue", lambda: cluster.run("issuer", "reissue", "8", cwd="vote").code == 0, 60)
     assert "HAND OUT" in cluster.ok("issuer", "paper", "9", cwd="vote").text
-    if not CONTROL:
+    for _ in range(0 if CONTROL else 2):
         cluster.abort("vote", round)
-        cluster.edit("vote", "in 1h", "in 50m")
-        cluster.approve(cluster.propose("vote"))
+        cluster.approve(round := cluster.propose("vote"))
         cluster.wait_open("vote")
     assert cluster.vote("vote", links["9"]).code == 3
     cluster.cast_all("vote", links, [["Yes"]] * 3)

@@ -174,7 +174,11 @@ async fn send(
             Err(Setback::Refused(_)) => Step::Refused,
             Err(_) => Step::Uncertain,
         };
-        (outcome, Some(begun.then(step)))
+        let mut end = begun.then(step);
+        if let Ok(Done::HandOut { slot, .. }) = outcome {
+            end.marked = Some(slot.0);
+        }
+        (outcome, Some(end))
     });
     let (outcomes, ends): (Vec<_>, Vec<_>) = work.await.into_iter().unzip();
     log::append_outcomes(folder, &Vec::from_iter(ends.into_iter().flatten()));

@@ -1,9 +1,12 @@
 //! The help desks' logs, held against the changes that a record has.
 
-use std::collections::{HashMap, HashSet};
+use std::{
+    collections::{HashMap, HashSet},
+    iter::successors,
+};
 
 use anyhow::Result;
-use parmix_crypto::MemberId;
+use parmix_crypto::{MemberId, RoundId};
 use parmix_protocol::{Action, Change, Entry as BoardEntry, IssuerId, Mark, Stage};
 use parmix_record::Verified;
 use serde::Serialize;
@@ -53,6 +56,8 @@ impl Accounts {
         }
 
         let (changes, inherited) = changes_and_inherited_marks(verified)?;
+        let origins = changes.iter().filter_map(|it| Some((it.arrival()?.0, it.origin()?)));
+        let origins = HashMap::<_, _>::from_iter(origins);
         for change in changes {
             let name = match (change.stamp, change.action) {
                 (Some(stamp), _) => log::name_of_request(stamp.request),
@@ -65,17 +70,23 @@ impl Accounts {
             recorded.insert(name);
         }
 
-        // The record does not say which of the vote's earlier rounds took a mark, so its desk and stub must do.
-        let mut earlier = HashMap::<_, Vec<&Entry>>::new();
-        for entry in at(Step::Begun).filter(|entry| entry.act == Act::Paper) {
-            if let Some((made_in, stub)) = entry.change.as_ref().and_then(|it| it.split_once('/'))
-                && made_in != round.to_string()
-            {
-                earlier.entry(format!("{round}/{stub}")).or_default().push(entry);
+        // A mark is inherited from the round before this one, or from an earlier one that the record does not name.
+        // Other votes may use the same stubs, so a line about any such round must be about the same member.
+        let mut marked_in = HashMap::<_, Vec<RoundId>>::new();
+        for entry in &log.entries {
+            let made_in = entry.change.as_ref().and_then(|it| it.split_once('/')?.0.parse().ok());
+            if let Some(slot) = entry.marked {
+                marked_in.entry(MemberId(slot)).or_default().extend::<Option<RoundId>>(made_in);
             }
         }
+        let follows = progress.round().manifest().follows;
         for mark in inherited {
-            let entry = earlier.get_mut(&log::name_of_mark(round, mark.stub)).and_then(Vec::pop);
+            let slots = successors(Some(mark.member), |slot| origins.get(slot).copied());
+            // A record's origins are not checked, so they may form a circle.
+            let logged = slots.take(origins.len() + 1).filter_map(|slot| marked_in.get(&slot));
+            let entry = follows.iter().chain(logged.flatten()).find_map(|&made_in| {
+                begun.get_mut(&Some(log::name_of_mark(made_in, mark.stub)))?.pop()
+            });
             accounts.count(entry, mark.issuer, Act::Paper, mark.member);
         }
 
