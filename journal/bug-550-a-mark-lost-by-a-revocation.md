@@ -13,4 +13,4 @@ Our first plan was to refuse to revoke a marked member until their vote has a re
 
 **Tests.** `a_member_who_returns_keeps_their_mark_or_waits_for_the_reruns_end`. On real nodes, `a_mark_follows_a_member_who_is_revoked_and_added_before_the_rerun`, which was the expected failure.
 
-**Cost.** A holder of a paper who is still revoked when the rerun is approved has no vote in it. The record shows that the two slots were one person's, as it does for a move.
+**Cost.** A holder of a paper who is still revoked when the rerun is approved has no vote in it. That is bug 788, which is open: it needs a round to inherit a mark after its opening. The record shows that the two slots were one person's, as it does for a move.

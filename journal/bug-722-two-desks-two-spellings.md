@@ -15,3 +15,5 @@ A server refuses a look-up with two. That is meant: a desk of 0.4.0 would not se
 
 **Cost.** Desks and nodes must be upgraded together. `desk/src/id_key.rs` can no longer change. The refusal cannot name the other spelling, which only the other desk knows.
 The board does not compare ids whose letters or digits differ, such as `315` and `M0315`, or `2024-315` and `2024-0315`. Those are held against the members' list and the desk's own late members.
+
+**Still open.** So two desks can add such a pair. A tester also added `K70` beside a `K-70` that 0.4.0 had added at another desk, of which the board has only the old hash.
