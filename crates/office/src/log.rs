@@ -128,7 +128,15 @@ impl Entry {
             .encrypt(&Nonce::default(), &*text)
             .map_err(|_| anyhow!("an entry is too long"))?;
         let sealed = STANDARD.encode([&salt[..], &sealed].concat());
-        Ok(Self { at_ms: unix_ms(), authors: authors.clone(), act, step, change: None, sealed })
+        Ok(Self {
+            at_ms: unix_ms(),
+            authors: authors.clone(),
+            act,
+            step,
+            change: None,
+            marked: None,
+            sealed,
+        })
     }
 
     /// A later step of the same act.
