@@ -12,6 +12,7 @@ with Votes() as cluster:
     assert "HAND OUT" in cluster.ok("issuer", "paper", "9", cwd="vote").text
     for _ in range(0 if CONTROL else 2):
         cluster.abort("vote", round)
+        (cluster.dir / "vote/aborted").rename(cluster.dir / round)
         cluster.approve(round := cluster.propose("vote"))
         cluster.wait_open("vote")
     assert cluster.vote("vote", links["9"]).code == 3
