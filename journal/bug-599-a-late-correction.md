@@ -6,7 +6,9 @@
 
 **Cause.** `manifest.json` is what was proposed last, and `finish` took it for the round in force. In the second case the test for "unchanged" built a series from a round's keys, and passed that error on.
 
-**Fix.** `finish` asks the board first. It waits while the correction may still win. Once the earlier round has opened, it puts that manifest back and says so. A change of kind counts as a change.
+**Fix.** `finish` asks the board first. It waits while the correction may still win. Once the earlier round can no longer be aborted, it puts that manifest back and says so. A change of kind counts as a change.
+
+The first fix put it back as soon as that round had opened. A tester of the fix then had the bodies abort it and approve the correction, and the folder said "aborted" for good. Only a fact that cannot change may overwrite the manifest.
 
 **Tests.** `mended/bug_599_*`.
 

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use parmix_crypto::RoundId;
-use parmix_protocol::{Round, federation::Kind, register::Standing};
+use parmix_protocol::{Round, Stage, federation::Kind, register::Standing};
 
 use super::office::notes_in;
 use crate::{
@@ -13,6 +13,7 @@ use crate::{
     board::Board,
     fate::Fate,
     files::{self, MANIFEST, REGISTER},
+    result::follow,
 };
 
 const LOOK_EVERY: Duration = Duration::from_secs(5);
@@ -39,31 +40,54 @@ pub(super) fn fetch(board: &Board, id: RoundId) -> Result<Round> {
     Ok(Round::new(client.round().manifest().clone())?)
 }
 
-/// Waits while a correction races the opening of the round that it corrects. If it loses, that round is the folder's again.
+/// Waits while an earlier round is in force, and the folder's correction may yet replace it. Once that round can no longer
+/// be aborted, it is the folder's again.
 pub fn settle(folder: &Folder) -> Result<()> {
-    let mut has_said = false;
+    let mut awaited = None;
     loop {
         let own = folder.round()?;
         if own.manifest().follows.is_none() || !folder.has(REGISTER)? {
             return Ok(());
         }
         let board = Board::of(&folder.register()?.into())?;
-        let Some((id, standing)) = fate(folder, &board, &own)?.and_then(uncorrected) else {
+        // An outage changes nothing that the servers have said.
+        let earlier = fate(folder, &board, &own)?.map_or(awaited, uncorrected);
+        let Some((id, standing)) = earlier else {
+            if let Some((id, _)) = awaited {
+                folder.say(format!(
+                    "Round {id:.12} is no longer in force. This follows its correction."
+                ));
+            }
             return Ok(());
         };
-        if standing != Standing::Approved {
+        if standing == Standing::Retired || block_on(is_past_aborting(&board, id))? {
             let (round, _lock) = (fetch(&board, id)?, folder.lock()?);
             folder.say(format!(
-                "The correction {:.12} came too late: round {id:.12} has opened, and is this folder's round again.",
+                "The correction {:.12} came too late: round {id:.12} was held, and is this folder's round again.",
                 own.id()
             ));
             return files::replace(&folder.path(MANIFEST), &round.manifest().to_bytes());
         }
-        if !std::mem::replace(&mut has_said, true) {
+        if std::mem::replace(&mut awaited, earlier).is_none() {
             folder.say(format!(
-                "Round {id:.12} is in force until the bodies approve its correction. Waiting for that, or for its opening."
+                "Round {id:.12} is in force, and its correction is not approved. Waiting until it is replaced, aborted or held."
             ));
         }
         std::thread::sleep(LOOK_EVERY);
     }
+}
+
+/// Fails if the round is given up, since nothing might then end the wait.
+async fn is_past_aborting(board: &Board, id: RoundId) -> Result<bool> {
+    let Ok(client) = board.0.round(id).await else { return Ok(false) };
+    let statuses = client.statuses().await;
+    let stage = client.overview_of(&statuses).map(|status| status.stage);
+    if stage.is_ok_and(|stage| stage >= Stage::Embargoed && stage != Stage::Aborted) {
+        return Ok(true);
+    }
+    ensure!(
+        follow::confirmed(&client, &statuses).await.is_none(),
+        "round {id} is in force, and a majority of the servers has given it up. There is no result to announce"
+    );
+    Ok(false)
 }
