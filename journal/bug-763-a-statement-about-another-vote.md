@@ -8,6 +8,8 @@
 
 **Fix.** Every round or series that could be meant now counts, approved here or not, until a day after its last moment. If there are two, the command asks. It always names what it is about.
 
+A tester of the fix found a hole: a node that is down has only the old vote in its folder. So without `--round`, `abort` and `end-series` first ask the servers, and refuse what has ended already.
+
 **Tests.** `mended/bug_763_*`.
 
 **Cost.** `--round` is needed more often, as for every vote of a meeting after the first.

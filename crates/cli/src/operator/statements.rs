@@ -26,6 +26,9 @@ use crate::{board::Board, exit::Exit, output::Output};
 const PAUSE: Duration = Duration::from_millis(250);
 const OWN_NODE_WAIT: Duration = Duration::from_secs(30);
 const LOOKS: usize = 40;
+/// A node that is down or cut off does not know the live vote, so what had ended before a request is never assumed.
+const MAY_BE_OLD: &str = "nothing was asked, since that had ended already. A later one may be under way that this node has \
+                          not heard of: let the node catch up, and name the one that you mean with --round";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -41,6 +44,9 @@ pub struct Args {
 pub async fn abort(args: Args) -> Result<ExitCode> {
     let (client, request) = sign(&args, Statement::Abort)?;
     let needed = client.round().majority();
+    if !args.round.is_named() {
+        ensure!(!client.overview().await.is_ok_and(|it| it.stage >= Stage::Published), MAY_BE_OLD);
+    }
     let (posted, is_alive) =
         tokio::join!(client.post_statement(&request), fate::refuse_if_dead(client.round()));
     is_alive.context("nothing was aborted")?;
@@ -128,9 +134,14 @@ pub async fn end_series(args: EndSeries) -> Result<ExitCode> {
         .and_then(|it| it.terms.on)
         .context("its proposal is missing; let the node run")?;
     let (id, folder) = (series.digest(), args.series.node.folder().register(on.register));
-    let server = folder.end_series(id)?.context("only a server can say this, not a witness")?;
     let register = folder.read()?.into();
     let (board, key) = (Board::of(&register)?, args.series.node.folder().membership()?.key);
+    if !args.series.is_named() {
+        let has_ended =
+            board.ask(|status| status.item(id).is_some_and(|it| it.standing.is_final()));
+        ensure!(has_ended.await.agreed() != Some(true), MAY_BE_OLD);
+    }
+    let server = folder.end_series(id)?.context("only a server can say this, not a witness")?;
     let request = Act::EndSeries { id, server }.sign(on.register, &key);
     // The node of a body that has approved nothing on this register does not run it, and so posts nothing there.
     let post = async {
