@@ -21,6 +21,9 @@ class Folder:
     def __init__(self, path):
         self.path = path
         self.names = set(os.listdir(path))
+        inner = [name for name in self.names if os.path.exists(path / name / "board.log")]
+        if inner and "board.log" not in self.names:
+            raise FileNotFoundError(f"it is no record, but its folder {min(inner)!a} is; name that")
 
     def _file(self, name):
         # Reading a pipe or a device in a hostile record might never end.

@@ -9,7 +9,9 @@ use parmix_office::{approvals::Approvals, fate::Fate};
 use parmix_protocol::{
     Round, Stage,
     chain::{Fork, NodeId},
+    register::Standing,
 };
+use parmix_server::unix_ms;
 use serde_json::json;
 
 use super::declare::percent;
@@ -125,7 +127,11 @@ async fn show(args: Args) -> Result<ExitCode> {
             Ok(status) => status,
             Err(error) => {
                 let mut words = unconfirmed(client.round(), &statuses, &error);
-                if not_approved(&error).is_some() && !has_begun(&statuses) {
+                // A node does not list the approval of a round that it has retired.
+                let may_wait = fate
+                    .is_none_or(|it| matches!(it.standing, None | Some(Standing::Proposed)))
+                    && unix_ms() < client.round().manifest().times.cutoff_ms;
+                if may_wait && not_approved(&error).is_some() && !has_begun(&statuses) {
                     words += &missing_approvals(client.round()).await?;
                 }
                 if let Some((other, _)) = fate.and_then(|fate| fate.in_force) {
