@@ -11,6 +11,8 @@ A server refuses a look-up with two. That is meant: a desk of 0.4.0 would not se
 
 `s1-23` and `s12-3` share that pseudonym, and on a roll of branches they are two people. When the board refuses the second, the desk tests whether the holder is such a neighbour, in a layout that members have. Only then does it add the newcomer under their very spelling.
 
+At first the board's refusal came before the desk's own checks, so it named no member even where the desk knew one. `no_desk_adds_another_spelling_or_an_unusual_id_unasked` caught that.
+
 **Tests.** `a_misplaced_hyphen_makes_no_neighbour_of_another_desks_late_member`, and two cases in `tests/known-issues/mended`.
 
 **Cost.** Desks and nodes must be upgraded together. `desk/src/id_key.rs` can no longer change. The refusal cannot name the other spelling, which only the other desk knows.

@@ -79,7 +79,10 @@ impl Desk {
     /// Whether an addition would be the first time that this issuer gives that id a vote.
     pub fn is_newcomer(&self, request: &Request, facts: &Facts) -> bool {
         let had_key = |slot: &SlotState| self.has_key(slot, self.own(&slot.halves));
-        self.subject(request, facts).is_ok_and(|person| !person.slots().any(had_key))
+        match self.subject(request, facts) {
+            Ok(person) => !person.slots().any(had_key),
+            Err(refusal) => refusal == Refusal::LateNamesake,
+        }
     }
 
     /// This id or another spelling of its number, if a member has ever had that.
