@@ -10,6 +10,9 @@
 The round is marked as retired. The register runs, with no journal, as any restored one does.
 A node that knows of nothing has nothing to be unready for. So `restore` leaves a mark, and `/readyz` fails until the news of M − T servers, counting itself, has been followed up.
 
+**Two holes.** The tester of this fix let only two servers of four stay, and restores still lost the record. A successor's file proves its predecessor's id, so one peer is now enough for that. The node first fetches the file and sees that it lists itself, or a liar could make a newcomer run it.
+The tester also restored a node just before the change, which then held the old register as a proposal that nobody could approve. Such a one now counts as lost, if it has no journal. And `join` removed its rounds as if the operator had declined them, so the board now takes those back.
+
 **Tests.** `mended/bug_726_…`, `mended/bug_668_each_remedy_…`, `a_restored_node_knows_its_losses_once_all_but_t_servers_have_told_it` and `a_lost_round_or_register_is_fetched_again_on_the_word_of_t_plus_one_servers`.
 
-**Cost.** A removal is lost with the disk, and must be repeated. What fewer than T + 1 of the present servers keep does not come back.
+**Cost.** A removal is lost with the disk, and must be repeated. A round of 0.3.0, or a register with no successor, does not come back if fewer than T + 1 of the other servers keep it.

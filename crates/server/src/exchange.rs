@@ -97,6 +97,8 @@ pub(crate) struct Exchange {
     retired_by: parking_lot::Mutex<BTreeMap<NodeId, BTreeSet<RoundId>>>,
     /// The old rounds and registers that each peer keeps, and in which this node had a part.
     kept_by: parking_lot::Mutex<BTreeMap<NodeId, Earlier>>,
+    /// The earlier registers that it has asked each peer for.
+    tried: parking_lot::Mutex<BTreeSet<(NodeId, RegisterId)>>,
     /// The nodes whose news it has followed up since its start, and itself.
     asked: parking_lot::Mutex<BTreeSet<NodeId>>,
     /// The successors that each node, this one too, has approved and waits to run.
@@ -151,6 +153,7 @@ impl Exchange {
             retired_by,
             kept_by: Default::default(),
             asked: Default::default(),
+            tried: Default::default(),
             awaited_by,
             refusals,
         }

@@ -25,9 +25,10 @@ with Bodies() as cluster:
             promise(within(60, lambda name=name: not alarms(name)), f"{stage}, {name} says {alarms(name)}")
         for name in "n0", "n4":
             said = cluster.run("preflight", name)
-            failed = re.findall(r"^FAIL +(\w+)", said.out, re.M)
+            failed = re.findall(r"^FAIL +(.*)", said.out, re.M)
             # Only the nodes' clocks skip ahead, so the command's own is then truly off.
-            is_well = said.code == 0 or (has_skipped and set(failed) == {"clock"})
+            is_the_skip = failed and all(re.match(r"clock +-(3699|3700)\d{3} ms", it) for it in failed)
+            is_well = said.code == 0 or (has_skipped and is_the_skip)
             promise(is_well, f"{stage}, the preflight of {name} says {said}")
 
     old, links = cluster.open_round("vote", open="in 30m", more=AT_ONCE)

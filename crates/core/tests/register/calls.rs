@@ -6,8 +6,8 @@ use parmix_conformance::{Parties, Plan};
 use parmix_core::ledger::{Admission, Retry};
 use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{
-    Entry, Round,
-    register::{Act, Fact, SignedAct, Standing, Subject},
+    Round,
+    register::{Act, SignedAct, Standing, Subject},
 };
 
 use crate::net::{FOUR, Net};

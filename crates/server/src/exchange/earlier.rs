@@ -1,7 +1,11 @@
 //! How a node gets back what no proposal brings: it learns from its peers what it has lost, and fetches the files of an
 //! earlier federation's register by their id.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+};
 
 use axum::{
     body::Body,
@@ -56,12 +60,31 @@ impl Exchange {
         Ok(())
     }
 
+    /// The lost predecessors that peers keep, each with such a peer. A successor proves the id, so one peer is enough.
+    fn named_predecessors(&self) -> Vec<(NodeId, RegisterId)> {
+        let (lost, mut named) = (self.folder.lost_predecessors().unwrap_or_default(), Vec::new());
+        for (&peer, kept) in self.kept_by.lock().iter() {
+            let own = lost.iter().filter(|it| kept.registers.contains(&it.digest()));
+            named.extend(own.map(|register| (peer, register.id())));
+        }
+        named
+    }
+
+    /// Those that this node has yet to ask such a peer for. A liar who names one gets to hold up its readiness only once.
+    pub(crate) fn untried_predecessors(&self) -> BTreeSet<RegisterId> {
+        let (named, tried) = (self.named_predecessors(), self.tried.lock());
+        named.into_iter().filter(|it| !tried.contains(it)).map(|(_, id)| id).collect()
+    }
+
     /// Asks one peer for the files that the registers of earlier federations lack.
     pub(super) async fn mend_earlier_registers(self: &Arc<Self>, link: &Link) {
-        let lacking = self.blocking(|it| {
+        let peer = link.peer;
+        let lacking = self.blocking(move |it| {
             let mut registers = it.folder.registers().unwrap_or_default();
             registers.retain(|it| it.is_approved() && it.state() == RoundState::Fetching);
             registers.retain(|it| it.is_of_present_federation().is_ok_and(|is| !is));
+            let named = it.named_predecessors().into_iter().filter(|&(by, _)| by == peer);
+            registers.extend(named.map(|(_, id)| it.folder.register(id)));
             registers
         });
         for register in lacking.await.unwrap_or_default() {
@@ -69,6 +92,7 @@ impl Exchange {
             if let Err(error) = self.mend_register(register, link).await {
                 tracing::debug!(peer = %link.peer, %id, %error, "a register was not mended");
             }
+            self.tried.lock().insert((peer, id));
         }
     }
 
@@ -79,7 +103,7 @@ impl Exchange {
     ) -> Result<(), NotStored> {
         let turn = self.turns.wait(folder.digest()).await;
         let _permit = self.receiving.acquire().await;
-        if folder.state() != RoundState::Fetching {
+        if folder.is_approved() && folder.state() != RoundState::Fetching {
             return Ok(());
         }
         let source = &mut link.get(&format!("/old-registers/{}", folder.id())).await?;
@@ -89,6 +113,11 @@ impl Exchange {
         let register = register.ok_or(FolderError::OtherFile(folder.digest()))?;
         let roll_bytes =
             Roll::len_for(register.file().members, register.file().issuing.issuers.len());
+        if register.file().nodes().all(|node| node.key != self.membership.key.public()) {
+            return Err(FolderError::NotListed.into());
+        }
+        let id = folder.digest();
+        self.blocking(move |it| it.folder.recall(Kind::Register, id)).await??;
         self.require_room(len, roll_bytes)?;
         if let Some(roll) = spool(source, roll_bytes, &folder, &turn).await? {
             self.blocking(move |_| folder.mend(&Document::Register(register.into()), roll))

@@ -6,7 +6,10 @@ use std::{collections::BTreeSet, io::Read, path::PathBuf};
 use parmix_api::RoundState;
 use parmix_board::Stored;
 use parmix_crypto::{Digest, sign::VerifyingKey};
-use parmix_protocol::federation::{Document, Kind};
+use parmix_protocol::{
+    federation::{Document, Kind},
+    register::RegisterId,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -62,11 +65,23 @@ impl Folder {
         self.0.join("restored")
     }
 
-    /// Has the node fetch and keep one that it has lost with its disk. Whatever it has a proposal or a decision for stays
-    /// as it is.
+    /// The registers that this node may have lost, and whose rolls those that are approved here have inherited.
+    pub(crate) fn lost_predecessors(&self) -> Result<Vec<RegisterFolder>, FolderError> {
+        let mut lost = Vec::new();
+        for register in self.registers()?.iter().filter(|it| it.is_approved()) {
+            if let Some(previous) = register.read().ok().and_then(|it| it.file().previous)
+                && self.register(previous.register).may_be_lost()?
+            {
+                lost.push(self.register(previous.register));
+            }
+        }
+        Ok(lost)
+    }
+
+    /// Has the node fetch and keep one that it has lost with its disk.
     pub(crate) fn recall(&self, kind: Kind, id: Digest) -> Result<(), FolderError> {
         let (item, _lock) = (self.item(kind, id), self.lock_rounds()?);
-        if item.was_approved()? || item.try_has(PROPOSAL)? || item.try_has(REMOVED)? {
+        if !item.may_be_lost()? {
             return Ok(());
         }
         tracing::info!("fetching {} {id:.12} again, which this node has lost", kind.noun());
@@ -80,6 +95,20 @@ impl Folder {
 }
 
 impl ItemFolder {
+    /// Whether this folder shows no decision of the operator's, and nothing that it could still approve.
+    fn may_be_lost(&self) -> Result<bool, FolderError> {
+        if self.was_approved()? || self.try_has(REMOVED)? {
+            return Ok(false);
+        }
+        if !self.try_has(PROPOSAL)? {
+            return Ok(true);
+        }
+        // A register that the operator merely never approved has a journal, from its founding key.
+        Ok(self.kind() == Kind::Register
+            && !self.is_of_present_federation()?
+            && !self.node.register(RegisterId(self.digest())).has_journal()?)
+    }
+
     pub(crate) fn is_of_present_federation(&self) -> Result<bool, FolderError> {
         let federation = self.node.membership()?.federation;
         if let Some(proposal) = self.read_proposal()? {

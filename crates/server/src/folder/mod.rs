@@ -188,7 +188,13 @@ impl Folder {
                     return Err(FolderError::Unretired(item.kind(), item.digest()));
                 }
             }
-            proposals.iter().try_for_each(ItemFolder::remove)?;
+            for proposal in proposals {
+                // The operator has not declined it. If it has run, a restored node must still copy its record.
+                if !proposal.is_retired() {
+                    proposal.mark(item::STALE)?;
+                }
+                proposal.remove()?;
+            }
             self.registers()?.iter().try_for_each(RegisterFolder::destroy_prekeys)?;
         }
         self.note_joined(federation)?;

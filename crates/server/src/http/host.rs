@@ -74,6 +74,7 @@ impl Site {
             // This is read first, since the mark goes only once the folders below are made.
             let is_newly_restored = self.folder.is_newly_restored();
             let mut survey = Survey { is_newly_restored, ..Survey::default() };
+            survey.unfetched.extend(self.exchange.untried_predecessors());
             for register in self.folder.registers().unwrap_or_default() {
                 if register.is_approved() && register.state() == RoundState::Fetching {
                     survey.unfetched.push(register.id());
