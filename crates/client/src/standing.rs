@@ -21,21 +21,23 @@ impl Client {
     pub async fn standing(&self) -> Result<Standing, Error> {
         let round = self.round();
         let register = round.manifest().register.ok_or(Failures::default().of(STANDING))?;
-        let ask = async |server: &Endpoint| {
+        let ask = |server: &Endpoint| {
             let address = format!("{}/registers/{:.16}", Address::of(&server.url).host, register.0);
-            server.at(address).get("/v1/status", MAX_STATUS_BYTES).await
+            let server = server.at(address);
+            async move { server.get("/v1/status", MAX_STATUS_BYTES).await }
         };
         let mut said = BTreeMap::new();
         let judge = |server, bytes: Bytes| {
             let status: RegisterStatus = serde_json::from_slice(&bytes).map_err(NodeError::lie)?;
-            let item = status.item(round.id().0).filter(|_| status.caught_up);
+            let item =
+                status.item(round.id().0).filter(|it| status.caught_up || it.standing.is_final());
             let standing = item.ok_or_else(unconfirmed)?.standing;
             said.insert(server, standing);
             let alike = said.values().filter(|&&other| other == standing).count();
             (alike >= round.threshold()).then_some(standing).ok_or_else(unconfirmed)
         };
         let servers = self.0.nodes.iter().take(round.server_count());
-        let found = ask_servers(servers, &self.0.options, |server| ask(server), judge).await;
+        let found = ask_servers(servers, &self.0.options, ask, judge).await;
         found.map_err(|failures| failures.of(STANDING))
     }
 }

@@ -14,10 +14,15 @@ use crate::{exit::Exit, output::Output, terms::Terms};
 const PATIENCE: Duration = Duration::from_secs(3);
 const ASK_EVERY: Duration = Duration::from_secs(10);
 
-/// Whether the round was aborted or withdrawn, if the servers say.
-pub async fn is_called_off(client: &Client) -> Option<bool> {
-    let standing = timeout(PATIENCE, client.standing()).await.ok()?.ok()?;
-    Some(matches!(standing, Standing::Aborted | Standing::Withdrawn | Standing::Void))
+/// Whether the round was aborted or withdrawn. If the servers do not say, the member is told so.
+pub async fn is_called_off(client: &Client) -> bool {
+    let Ok(Ok(standing)) = timeout(PATIENCE, client.standing()).await else {
+        eprintln!(
+            "The servers do not say whether this round has been aborted. If it has, nothing in it counts."
+        );
+        return false;
+    };
+    matches!(standing, Standing::Aborted | Standing::Withdrawn | Standing::Void)
 }
 
 /// Ends once the round has ended for good.

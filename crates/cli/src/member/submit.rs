@@ -107,14 +107,10 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
         let saved =
             saved.and_then(|saved| Some((saved.submission(round).ok().filter(is_own)?, saved)));
         let (submission, saved) = saved.with_context(|| in_the_way(&args.receipt))?;
-        let doubt = match fate::is_called_off(&client).await {
-            Some(true) => return fate::show_called_off(args.output, round),
-            Some(false) => "",
-            None => " The servers do not say whether the round has been aborted since.",
-        };
-        eprintln!(
-            "You have {cast} a {ballot} already, and the first stands. Nothing was sent.{doubt}"
-        );
+        if fate::is_called_off(&client).await {
+            return fate::show_called_off(args.output, round);
+        }
+        eprintln!("You have {cast} a {ballot} already, and the first stands. Nothing was sent.");
         return receipt::show(args.output, round, &args.receipt, &saved, &submission, true);
     };
 
@@ -155,7 +151,7 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
     let is_cast = if saved.is_some() { "may NOT be" } else { "is NOT" };
     let opening = await_opening(&client, credential.member(), patience).await;
     let is_proved = matches!(opening, Ok(Opening::Proved { .. }));
-    if !is_proved && fate::is_called_off(&client).await == Some(true) {
+    if !is_proved && fate::is_called_off(&client).await {
         waiting.clear_any()?;
         return fate::show_called_off(args.output, round);
     }
@@ -191,7 +187,7 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
     let outcome = client.cast_until(submission.bytes().clone(), first, give_up(&client, patience));
     let outcome = outcome.await;
     let is_news = !is_resent && matches!(outcome, Outcome::Receipt(_));
-    if !is_news && fate::is_called_off(&client).await == Some(true) {
+    if !is_news && fate::is_called_off(&client).await {
         waiting.clear_any()?;
         return fate::show_called_off(args.output, round);
     }

@@ -191,7 +191,7 @@ pub(super) struct Connection {
     /// The address of this machine that the client called.
     own: IpAddr,
     meter: Arc<Meter>,
-    line: Option<Line>,
+    line: Mutex<Option<Line>>,
     has_had_request: AtomicBool,
     threads: Mutex<Threads>,
     changed_lane: Notify,
@@ -246,7 +246,7 @@ impl Connection {
             peer,
             own,
             meter,
-            line,
+            line: line.into(),
             has_had_request,
             threads: Threads::Intake.into(),
             changed_lane,
@@ -294,8 +294,8 @@ impl Connection {
         let has_place = self.move_to(route.lane).await;
         head.extensions.insert(sender.origin);
         // In an overload handshakes are scarce and places are not. So a look-up's connection is kept for the ballot.
-        let is_spared = head.method == Method::GET
-            && (self.joins_roll_call(route.lane) || self.tables.is_overloaded.load(Relaxed));
+        let is_spared = head.method == Method::GET && self.tables.is_overloaded.load(Relaxed);
+        self.offer_to_roll_call(route.lane);
         // A download may wait long for its turn, and so could be used to fill the readers' table.
         let (is_watching, asked) = (matches!(route.lane, Lane::Watching { .. }), Instant::now());
         let may_wait = is_watching || route.lane == Lane::Reading;
@@ -351,13 +351,14 @@ impl Connection {
         response
     }
 
-    /// Offers the connection of a page that asks in `lane` to the roll call. Returns whether it is in the sample.
-    fn joins_roll_call(&self, lane: Lane) -> bool {
-        self.line.as_ref().is_some_and(|line| {
-            matches!(lane, Lane::Intake { .. } | Lane::Watching { .. })
+    /// The roll call takes only connections that a page has asked to keep.
+    fn offer_to_roll_call(&self, lane: Lane) {
+        let mut line = self.line.lock();
+        *line = line.take().filter(|line| {
+            matches!(lane, Lane::Intake { has_sequel: true } | Lane::Watching { has_sequel: true })
                 && (self.service.season)() != Season::Shut
                 && self.tables.roll_call.join(line)
-        })
+        });
     }
 
     /// How the connection stands in the table of `lane`.

@@ -1,7 +1,7 @@
 //! Noticing an outage between members and this server.
 //!
-//! That no requests come proves nothing, since everybody may have voted. So the port keeps a sample of members'
-//! connections open, and the kernel probes them. Devices fall silent one by one. If most do at once, a network has failed.
+//! That no requests come proves nothing, since everybody may have voted. So the kernel probes a sample of the
+//! connections that pages keep open. Devices fall silent one by one. If most do at once, a network has failed.
 
 use std::{
     collections::VecDeque,
@@ -14,7 +14,10 @@ use std::{
 
 use parking_lot::Mutex;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::{sync::Notify, time::sleep};
+use tokio::{
+    sync::{Notify, OwnedSemaphorePermit, Semaphore},
+    time::sleep,
+};
 
 use super::{queue::LONG, tcp_info::tcp_info};
 
@@ -35,24 +38,36 @@ const LONGEST_RETURN: Duration = Duration::from_secs(16);
 /// `TCP_CLOSE`: the other end has reset the connection.
 const CLOSED: u8 = 7;
 
-/// A second handle on a connection's socket. The connection holds it for as long as it lasts.
-pub(super) struct Line(Arc<OwnedFd>);
+/// A second descriptor of a connection's socket, which it holds while it is in the sample or may yet join.
+pub(super) struct Line {
+    socket: Arc<OwnedFd>,
+    _place: OwnedSemaphorePermit,
+}
 
-#[derive(Default)]
 pub(super) struct RollCall {
+    /// Bounds the descriptors, since the port's limits do not count them.
+    lines: Arc<Semaphore>,
     sample: Mutex<Vec<Weak<OwnedFd>>>,
     has_grown: Notify,
+}
+
+impl Default for RollCall {
+    fn default() -> Self {
+        let (sample, has_grown) = Default::default();
+        Self { lines: Semaphore::new(2 * SAMPLE).into(), sample, has_grown }
+    }
 }
 
 impl RollCall {
     /// What `socket` needs to join the sample, if that has room.
     pub(super) fn line(&self, socket: impl AsFd) -> Option<Line> {
         let has_room = self.sample.lock().len() < SAMPLE;
-        Some(Line(has_room.then(|| socket.as_fd().try_clone_to_owned())?.ok()?.into()))
+        let _place = has_room.then(|| self.lines.clone().try_acquire_owned())?.ok()?;
+        Some(Line { socket: socket.as_fd().try_clone_to_owned().ok()?.into(), _place })
     }
 
     /// Returns whether the connection is in the sample.
-    pub(super) fn join(&self, Line(socket): &Line) -> bool {
+    pub(super) fn join(&self, Line { socket, .. }: &Line) -> bool {
         let (mut sample, joining) = (self.sample.lock(), Arc::downgrade(socket));
         if sample.iter().any(|it| it.ptr_eq(&joining)) {
             return true;
@@ -186,6 +201,13 @@ mod tests {
             let calls = [(seen, &[0; 3][..], 0), (back, &[], 3), (back + 1, &[], 0)];
             assert_eq!(since_s(&calls), [Some(0), Some(0), None]);
         }
+    }
+
+    #[test]
+    fn connections_that_never_join_hold_few_descriptors() {
+        let (roll_call, socket) = (RollCall::default(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let lines = Vec::from_iter((0..500).filter_map(|_| roll_call.line(&socket)));
+        assert_eq!(lines.len(), 2 * SAMPLE);
     }
 
     #[test]
