@@ -8,6 +8,8 @@
 
 **Fix.** After any outcome but a fresh ballot's receipt, it asks T + 1 servers for the round's standing. If the round is aborted or withdrawn it says so, and exits with 5. We ask afterwards and not first, so that casting waits for nothing more.
 
+At first only a saved receipt's answer said so when the servers could not tell. A tester of the fix got the old words on a slow link, and without a quorum. Every answer now says it, and a final standing needs no quorum.
+
 **Test.** `mended/bug_703_…`.
 
 **Cost.** A script that submits to an aborted round gets 5, where it got 3 or 0. With a saved receipt and no network, the command takes 3 s more, and says that it cannot tell.

@@ -11,3 +11,5 @@
 **Tests.** `a_strict_round_opens_with_the_approvals_of_six_servers` and its twin for a call replace three tests that pinned the rule. The cases `mended/bug_591_…` are unchanged and show that such a vote still ends. `mended/bug_778_…` are the tester's.
 
 **Cost.** If T servers never join the board, a strict vote takes ballots and then waits for them, as in 0.4.0. That is the stated price of `strict_secrecy`.
+
+**What came back.** A tester of this fix had T bodies remove a first vote and its register. They then run no board, and `approve` refuses them, so the vote never ends, as in 0.4.0. We keep the fix, since servers that are down are the likelier case. The cure is to let a body approve a register again. `bug_591_a_body_that_declined_…` shows it.
