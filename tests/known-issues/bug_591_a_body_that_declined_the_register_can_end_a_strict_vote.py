@@ -1,6 +1,5 @@
 """A register's first vote is strict. One server of three declines it and its register, and later relents. In the control it approves."""
-import os
-from rig import CONTROL, promise, until, within
+from rig import CONTROL, promise, within
 from rig.life import Life
 
 with Life(3, 2, 1) as c:
@@ -23,7 +22,9 @@ with Life(3, 2, 1) as c:
     within(30, lambda: c.status("n1", "vote").get("phase") in ("decrypting", "aborted"))
     c.start("n0")
     print("approve:", c.run("approve", "n0", "--round", round, say="yes\n").__str__()[-500:])
-    ended = lambda: c.status("n1", "vote").get("phase") in ("published", "aborted")
+
+    def ended():
+        return c.status("n1", "vote").get("phase") in ("published", "aborted")
     if not within(25, ended):
         print("approve the register:", c.run("approve", "n0", "--round", register, say="yes\n").__str__()[-500:])
     if not within(30, ended):

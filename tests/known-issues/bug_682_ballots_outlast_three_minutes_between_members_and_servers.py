@@ -1,6 +1,8 @@
 """As mended/bug_682, but the outage lasts up to five minutes, of an allowance of thirty. The control's lasts 15 s."""
-import subprocess, time
-from rig import CONTROL, promise, within
+import subprocess
+import time
+
+from rig import CONTROL, promise
 from rig.strangers import Rehearsal, wait_until
 
 run = Rehearsal("-n 300 --window-s 10 --steady --tidy --browsers --think-s 6 --auto-extend-s 1800", flags="--no-mirror --crowded")

@@ -1,6 +1,9 @@
 """Three phones on one home's network look at the ballot, and that network goes away 25 s before the cutoff. No node has a fault.
 In the control it stays."""
-import os, socket, subprocess, time
+import socket
+import subprocess
+import time
+
 from rig import CONTROL, promise, until
 from rig.operator import AT_ONCE, Bodies
 
@@ -16,7 +19,8 @@ with Bodies() as c:
             head = s.recv(9999)
     print(head[:40])
     if not CONTROL:
-        subprocess.run(["nft", "-f", "-"], input="table ip o { chain in { type filter hook input priority 0; ip saddr 127.9.9.9 drop; }; }\n", text=True, check=True)
+        subprocess.run(["nft", "-f", "-"], input="table ip o { chain in { type filter hook input priority 0; ip saddr 127.9.9.9 drop; }; }\n",
+                       text=True, check=True)
     time.sleep(10)
     print(c.run("status", cwd="vote"), c.ask("n0", "/readyz"))
     until("the cutoff", lambda: (it := c.status("n0", "vote")) and (it["phase"] != "intake" or it["cutoff_ms"] > cutoff))

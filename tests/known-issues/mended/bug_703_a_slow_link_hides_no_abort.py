@@ -1,7 +1,12 @@
 """As mended/bug_703, with every node up, but each packet to a public port is 3.5 s late by a proxy. The control's link is quick."""
-import re, socket, threading, time
+import re
+import socket
+import threading
+import time
+
 from rig import CONTROL, promise, until
 from rig.cluster import Cluster
+
 delay = [0]
 
 def pump(a, b, is_late):

@@ -1,6 +1,8 @@
 """A member casts, the vote is aborted, and they run `submit` again from another folder. Two of five nodes are down, and the
 rest have restarted. In the control nothing is down."""
-import re, time
+import re
+import time
+
 from rig import CONTROL, promises, until
 from rig.cluster import Cluster
 
