@@ -1,6 +1,6 @@
 # Bug 648: a late member's wrong mailbox could not be emptied or mended by command
 
-2027-01-09. Its guards are replaced by [the design for bug 725](bug-725-an-old-list-brought-a-mailbox-back.md).
+2027-01-09. In force. Its guards are replaced by [the design for bug 725](bug-725-an-old-list-brought-a-mailbox-back.md).
 
 **How it showed.** A tester of the mail followed the guide: mend the row with `issuer add --list`, reissue, and mail. With the cell emptied, the command exited with 0, and the new code went to the wrong mailbox too.
 If a clerk had added the member, the command said "on the roll already", and filed nothing. It failed in the same way once the code had been reissued.
