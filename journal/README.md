@@ -105,6 +105,9 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [one-rule-for-which-vote-is-meant](one-rule-for-which-vote-is-meant.md): one rule says which vote is meant
 - [the-folder-follows-the-board](the-folder-follows-the-board.md): a node's folder follows the board
 - [what-the-first-fixes-cost](what-the-first-fixes-cost.md): what the first fixes after 0.4.0 cost
+- [copies-when-a-key-is-retired](copies-when-a-key-is-retired.md): how many copies there are when a key is retired
+- [which-formats-changed](which-formats-changed.md): which formats changed after 0.4.0, and why the others did not
+- [whose-fault-a-refusal-is](whose-fault-a-refusal-is.md): whose fault a mail server's refusal is
 
 ## Trade-offs, measured
 
@@ -584,3 +587,126 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [721](bug-721-a-meetings-period-after-an-outage.md), open: after a silent outage, a meeting's period can be too short for Chromium
 - [724](bug-724-a-reminder-between-two-votes.md), open: between two votes, a reminder takes the finished one
 - [729](bug-729-a-newcomer-with-only-a-name.md), open: a newcomer with only a name gets a late member's code
+- [222](bug-222-open-after-the-cutoff.md), fixed: the public page called a vote open after its cutoff
+- [596](bug-596-a-withdrawn-rounds-page.md), fixed: a withdrawn round's page said that it would open
+- [596](bug-596-commands-and-a-withdrawn-round.md), fixed: commands took a withdrawn round for a live one
+- [598](bug-598-a-stranded-later-vote.md), fixed: a correction of the list stranded a later vote
+- [599](bug-599-a-late-correction.md), fixed: a late correction stranded the organiser
+- [600](bug-600-declined-votes-filled-the-board.md), fixed: declined votes filled the board
+- [601](bug-601-the-opening-of-a-removed-round.md), fixed: /v1/opening answered 503 once the latest round was removed
+- [609](bug-609-an-addition-completed-a-move.md), fixed: one issuer of two gave a moved member a second vote
+- [610](bug-610-a-move-copied-a-mark.md), fixed: one issuer of two copied a mark past its allowance
+- [611](bug-611-a-rerun-forgot-marks-and-withdrawals.md), fixed: a vote that was held again forgot marks and withdrawals
+- [614](bug-614-a-tick-that-was-ignored.md), fixed: "Ask it only in North" was ticked and ignored
+- [620](bug-620-a-moved-members-letter.md), fixed: a moved member's letter had the old constituency, and did not say that the old code is void
+- [629](bug-629-a-right-record-called-wrong.md), fixed: a right record was called wrong
+- [630](bug-630-a-damaged-series-file.md), fixed: a node served a damaged series.json
+- [631](bug-631-a-repeated-call.md), fixed: a repeated call made a second vote
+- [632](bug-632-a-delayed-close.md), fixed: a delayed close closed the next vote
+- [633](bug-633-the-chairs-previous-vote.md), fixed: `chair result` gave the previous vote, and failed in a second series
+- [634](bug-634-closed-of-an-open-vote.md), fixed: the chair and the projector said "closed" of an open vote
+- [635](bug-635-an-early-close-out-of-view.md), fixed: the warning of an early close was out of view
+- [637](bug-637-the-reports-dates.md), fixed: the report gave the dates of the plan
+- [638](bug-638-changes-that-the-report-missed.md), fixed: the report missed changes that were in no log
+- [640](bug-640-a-changed-manifest.md), fixed: a changed manifest crashed the audit page
+- [641](bug-641-false-sentences-about-a-count.md), fixed: sentences about a count were false
+- [643](bug-643-closing-an-announced-vote.md), fixed: closing an announced vote hung, and blamed the nodes
+- [645](bug-645-four-faults-of-the-public-pages.md), fixed: four faults of the audit page and the public page
+- [652](bug-652-a-resumed-reminder.md), fixed: a resumed second reminder sent nothing, and said "Sent"
+- [654](bug-654-an-officers-work-was-lost.md), fixed: the console lost an officer's list, wording or statement
+- [655](bug-655-a-code-that-could-not-be-sent.md), fixed: the desk voided a code, and could not send the new one
+- [656](bug-656-one-refusal-stopped-a-mailing.md), fixed: one member's refusal stopped a mailing for good
+- [657](bug-657-a-quota-blamed-the-members.md), fixed: a used-up quota sent the rest of the roll to the post
+- [658](bug-658-one-mail-three-times.md), fixed: a slow server got one mail three times, and a resent code went once more
+- [659](bug-659-stale-screens.md), fixed: the address on file, the count of members and the list for the post were stale
+- [660](bug-660-a-draft-stopped-the-desk.md), fixed: a slip in a draft stopped the desk, and an open question hung it
+- [661](bug-661-a-corrected-list-for-two-issuers.md), fixed: with two issuers, a corrected list was a dead end
+- [662](bug-662-two-finishes.md), fixed: two finishes in one folder collided
+- [663](bug-663-stop-did-nothing.md), fixed: Stop did nothing while the server put off every mail
+- [664](bug-664-question-numbers-and-cut-searches.md), fixed: the withdrawal form numbered questions otherwise, and a search was cut in silence
+- [665](bug-665-columns-that-no-template-could-print.md), fixed: a template could not print some columns
+- [668](bug-668-an-old-registers-files.md), fixed: an old register's files were never fetched again
+- [671](bug-671-an-old-round-seemed-to-run.md), fixed: a round that was given up seemed to take ballots after an upgrade
+- [672](bug-672-an-index-in-an-old-record.md), fixed: an upgraded node served a record that the vote's audit page refused
+- [673](bug-673-no-alert-for-an-old-secret.md), fixed: no alert fired for an overdue secret of 0.3.0
+- [674](bug-674-an-upgrade-with-two-issuers.md), fixed: an upgrade with two issuers was a dead end
+- [675](bug-675-a-stale-mirror.md), fixed: a stale mirror hung the reader of a remixed record
+- [676](bug-676-calling-a-change-off.md), fixed: a change of bodies could not be called off
+- [677](bug-677-an-old-board-needs-no-quorum.md), fixed: nodes that stayed through a change of bodies were never ready again
+- [679](bug-679-nobody-named-the-missing-approvals.md), fixed: nothing named the bodies that had not approved
+- [682](bug-682-an-outage-between-members-and-servers.md), fixed: an outage between members and servers lost timely ballots
+- [683](bug-683-a-named-blob-filled-a-disk.md), fixed: one liar stopped a server that had no room for the record
+- [684](bug-684-a-backlog-that-was-not-granted.md), fixed: servers gave their word while the kernel dropped callers
+- [685](bug-685-a-command-with-no-thread.md), fixed: a command that got no thread exited with 101
+- [691](bug-691-an-extension-to-an-earlier-time.md), fixed: an extension to an earlier time was told as the cutoff
+- [692](bug-692-a-vote-that-opened-late.md), fixed: a vote that opened late could not be closed
+- [698](bug-698-a-call-on-a-full-disk.md), fixed: on a full disk a call was said to have failed
+- [700](bug-700-a-draft-stopped-the-chair.md), fixed: an officer's draft stopped the chair
+- [703](bug-703-a-void-ballot-that-stands.md), fixed: after an abort, `submit` said that the void ballot stands
+- [704](bug-704-a-node-that-is-restarting.md), fixed: `submit --url` gave up at once on a node that was restarting
+- [705](bug-705-the-first-series-report.md), fixed: a second series offered the first one's report
+- [706](bug-706-a-moved-member.md), fixed: a moved member was told that they were off the list
+- [714](bug-714-the-chairs-old-votes.md), fixed: after a change of bodies the chair could not show an earlier vote
+- [722](bug-722-two-desks-two-spellings.md), fixed: two desks added one late member in two spellings
+- [723](bug-723-a-letter-with-no-address.md), fixed: a desk with no row voided a late member's code, and wrote a letter with no address
+- [725](bug-725-an-old-list-brought-a-mailbox-back.md), fixed: an old list of late members brought a mended mailbox back
+- [726](bug-726-what-no-proposal-brings-back.md), fixed: a restored node never got its rounds of 0.3.0 back
+- [727](bug-727-a-refutation-was-forgotten.md), fixed: a restarted node served a result that it had refuted
+- [728](bug-728-a-dead-round-keeps-its-files.md), open: a removed round that can never end keeps its files
+- [730](bug-730-a-leaver-signed-at-once.md), fixed: a body that left could pass the roll to a board that never started
+- [731](bug-731-a-newcomer-that-stays-away.md), fixed: a newcomer that says it is ready, and stays away
+- [732](bug-732-a-restore-without-authenticated-time.md), fixed: a restored node voted without authenticated time
+- [733](bug-733-a-withdrawal-from-the-wrong-round.md), fixed: a candidate could not withdraw while a correction waited
+- [734](bug-734-an-unsigned-word-that-a-vote-is-dead.md), fixed: a vote moved to a new register on unsigned word
+- [735](bug-735-a-withdrawal-gave-up.md), fixed: `withdraw` gave up in an outage
+- [736](bug-736-a-notice-missed-its-own-node.md), fixed: `give-up` missed its own node
+- [737](bug-737-a-zeroed-public-file.md), fixed: a kill could leave a public file full of zeros
+- [738](bug-738-a-registers-acts-among-the-readers.md), fixed: nginx sent a register's acts on the readers' connections
+- [739](bug-739-a-code-to-an-old-address.md), fixed: a live code could go to an address that had been replaced
+- [740](bug-740-a-withdrawn-candidate-on-the-ballot.md), fixed: the ballot page offered a candidate who had withdrawn
+- [741](bug-741-reserved-seats-in-a-blt-file.md), fixed: a BLT file was silent on reserved seats
+- [742](bug-742-a-note-dropped-between-two-votes.md), fixed: a page that came back between two votes dropped its note
+- [743](bug-743-a-page-that-is-cut-off.md), fixed: a meeting's page took 34 s to say that it was cut off
+- [744](bug-744-members-with-no-row.md), fixed: a mailing missed members whose rows had left the list, and exited with 0
+- [745](bug-745-a-reminder-overwrote-the-reasons.md), fixed: a reminder overwrote why members got no code
+- [746](bug-746-a-void-code-for-a-paper-voter.md), fixed: a member on paper was sent a code that is void
+- [747](bug-747-a-review-in-utc.md), fixed: the review gave times only in UTC
+- [748](bug-748-locks-on-nfs.md), fixed: on NFS no request could be confirmed
+- [749](bug-749-an-approval-went-unnoticed.md), fixed: a node missed an approval on a file system with no times of change
+- [750](bug-750-a-fetch-pinned-a-round.md), fixed: a reader's fetch kept a finished round in memory
+- [751](bug-751-a-checkpoint-outlived-its-run.md), fixed: a checkpoint could be written into a register's next run
+- [752](bug-752-a-renewal-fetched-the-old-certificate.md), fixed: a renewal fetched the old certificate
+- [753](bug-753-a-vote-that-keeps-the-next-shut.md), fixed: an open vote keeps the next round shut
+- [754](bug-754-a-replaced-round-was-listed.md), fixed: nodes listed a round that a correction had replaced
+- [755](bug-755-abandoned-proposals-piled-up.md), fixed: abandoned proposals kept out new ones
+- [756](bug-756-secrets-on-stacks.md), fixed: copies of a retired secret may stay on threads' stacks
+- [757](bug-757-a-restored-note.md), fixed: after a restore, a reissue gave the lost code again
+- [758](bug-758-restores-after-a-change-of-bodies.md), fixed: restores after a change of bodies lost the earlier records
+- [759](bug-759-ready-with-nothing-fetched.md), fixed: a restored node that had fetched nothing was ready
+- [760](bug-760-no-alert-for-a-round-that-never-began.md), fixed: no alert fired for the secret of an approved round that never began
+- [761](bug-761-a-missed-round-stopped-its-register.md), fixed: removing a missed round took the node off its register
+- [762](bug-762-an-abandoned-register.md), fixed: an abandoned register made healthy nodes unready
+- [763](bug-763-a-statement-about-another-vote.md), fixed: `abort` and `end-series` answered for another vote
+- [764](bug-764-a-round-sealed-for-good.md), fixed: a round that was retired by hand stopped the desk and `forget`
+- [765](bug-765-a-strangers-letters.md), fixed: a workbook's `A0111` revoked member 111
+- [766](bug-766-an-id-that-became-a-date.md), fixed: an id that had become a date went on the roll
+- [769](bug-769-a-newcomer-took-a-moved-members-code.md), fixed: a newcomer's row took the code of a member who was moved
+- [770](bug-770-a-newcomers-code-went-to-a-revoked-member.md), fixed: a newcomer's code was mailed to the revoked member who had had the id
+- [771](bug-771-an-additions-letter-ignored-the-file.md), fixed: the letters of `add --out` ignored the address on file
+- [772](bug-772-a-mailbox-that-the-list-emptied.md), fixed: a late member's mailbox that the list had emptied still got the code
+- [773](bug-773-a-meeting-on-earlier-letters.md), fixed: the desk could not send codes for a meeting on an earlier vote's letters
+- [774](bug-774-letters-of-0-4-0-followed-no-change.md), fixed: `letters-by-post/` of 0.4.0 followed no change
+- [775](bug-775-a-closed-votes-turnout-moved.md), fixed: a closed vote's turnout by region changed afterwards
+- [776](bug-776-votes-before-a-change-of-bodies.md), fixed: after a change of bodies the pages denied the earlier votes
+- [777](bug-777-early-for-a-meeting.md), fixed: a member who was early for a meeting heard nothing of it
+- [778](bug-778-a-strict-vote-that-never-opened.md), fixed: T absent servers voided a strict vote
+- [779](bug-779-an-old-rung-renews-the-allowance.md), fixed: liars could renew the allowance with a rung of an earlier ladder
+- [780](bug-780-a-blob-set-aside-too-late.md), fixed: a finished round's damaged blob was set aside, and not fetched
+- [781](bug-781-ready-without-its-board.md), fixed: a node that was restored between rounds was ready without its board
+- [782](bug-782-a-damaged-note-blames-the-disk.md), open: a damaged note of an extension is called a full disk
+- [783](bug-783-a-lost-record-held-up-the-rest.md), fixed: a record that nobody had held up the other copies
+- [784](bug-784-a-late-abort.md), fixed: a late `abort` signed for the next vote
+- [785](bug-785-an-approval-without-its-key.md), fixed: a failed `approve` hid the key of a round that it had approved
+- [786](bug-786-a-given-up-round-blocked-upgrades.md), fixed: a given-up round of 0.3.0 blocked later upgrades
+- [787](bug-787-an-invitation-to-an-ended-meeting.md), fixed: `mail` invited everyone to a meeting that had ended
+- [789](bug-789-three-silent-phones.md), open: three phones that fall silent move the cutoff
