@@ -8,6 +8,6 @@
 
 **Fix.** It reads the granted length from the socket. We did not use the listener's own count of drops, which by our reading a stranger can raise with stray packets.
 
-**Tests.** `the_backlog_is_full_at_what_the_kernel_has_granted` is the steady one. As an expected failure, the tester's case was repeated up to eight times, since it rests on a race. With the fix all eight rounds were extended and lost nobody, which took six minutes. It plays one round again, as the tester wrote it.
+**Tests.** `the_backlog_is_full_at_what_the_kernel_has_granted` is the steady one. The tester's case rests on a race, so it plays eight rounds, in six minutes. We cut that to one, and put it back when a reader found that nothing else tests where the door reads the length.
 
 **Cost.** None with the usual settings.

@@ -292,6 +292,17 @@ fn white_space_hides_no_false_result() {
 }
 
 #[test]
+fn white_space_within_the_limit_hides_no_false_result() {
+    let play = honest();
+    let padded: Conduct = &|node, path, bytes| {
+        let is_padded = node < 3 && path == "/v1/result";
+        let spaces = || vec![b' '; 16 * bytes.len() + 1];
+        Some(if is_padded { [spaces(), spoiled(bytes)].concat() } else { bytes })
+    };
+    assert_eq!(World::new(&play, padded).flaw().check(), "result");
+}
+
+#[test]
 fn a_long_web_page_in_place_of_the_result_is_no_flaw() {
     let play = honest();
     let pages: Conduct = &|node, path, bytes| {

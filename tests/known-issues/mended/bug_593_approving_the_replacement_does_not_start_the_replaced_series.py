@@ -20,3 +20,7 @@ with Life() as cluster:
     print("the old series is in force:", within(30, lambda: cluster.standing(register, old) == "approved"))
     called = within(30, lambda: cluster.run("chair", "call", "The old chair's motion", cwd="old-chair").code == 0)
     promise(not called, "a yes to the replacement put the replaced series in force, and its chair has opened a vote")
+    if said.code:
+        cluster.approve_series(new, ["n0", "n1", "n2", "n3"])
+        promise(within(60, lambda: cluster.standing(register, new) == "approved"), "the replacement never comes into force")
+        promise(cluster.run("chair", "call", "Another motion", cwd="old-chair").code, "the replaced chair has opened a vote")

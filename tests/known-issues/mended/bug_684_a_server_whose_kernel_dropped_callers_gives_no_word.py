@@ -30,24 +30,25 @@ def dropped():
 # This setting belongs to the case's own network namespace.
 Path("/proc/sys/net/core/somaxconn").write_text("4096" if CONTROL else "1")
 shape = "-n 600 --window-s 3 --last-ms 0 --steady --tidy --browsers --comment-bytes 0 --think-s 2 --auto-extend-s 1800"
-# With cores to spare, nearly every caller gets through between two stalls.
+# With cores to spare, nearly every caller gets through between two stalls. Even with four it is a matter of chance.
 os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-4:])
-run = Rehearsal(shape, flags="--no-mirror --crowded")
-wait_until(run.cutoff - 12)
-nodes = [it.parent for it in Path("/proc").glob("[0-9]*/cmdline") if bytes(run.out / "nodes") in read(it)]
-threads = [int(it.parent.name) for node in nodes for it in node.glob("task/*/comm") if read(it) == b"port intake\n"]
-assert threads
-while time.time() < run.cutoff:
-    for thread in threads:
-        ptrace(SEIZE, thread, None, None)
-        ptrace(INTERRUPT, thread, None, None)
-    time.sleep(0.4)
-    for thread in threads:
-        assert ptrace(DETACH, thread, None, None) == 0
-    time.sleep(0.1)
-summary = run.finish()
-early, lost = run.lost()
-print(f"The kernel dropped {dropped()} packets of callers. The final cutoff was {summary['cutoff_ms']} ms after the opening.")
-promise(lost == 0, f"the servers gave their word, and {lost} of {early} members who came before the close have no receipt")
-is_extended = summary["cutoff_ms"] > FIRST_CUTOFF_MS
-promise(is_extended or not dropped(), "the servers gave their word, though their kernels had dropped callers")
+for _ in range(8):
+    run = Rehearsal(shape, flags="--no-mirror --crowded")
+    wait_until(run.cutoff - 12)
+    nodes = [it.parent for it in Path("/proc").glob("[0-9]*/cmdline") if bytes(run.out / "nodes") in read(it)]
+    threads = [int(it.parent.name) for node in nodes for it in node.glob("task/*/comm") if read(it) == b"port intake\n"]
+    assert threads
+    while time.time() < run.cutoff:
+        for thread in threads:
+            ptrace(SEIZE, thread, None, None)
+            ptrace(INTERRUPT, thread, None, None)
+        time.sleep(0.4)
+        for thread in threads:
+            assert ptrace(DETACH, thread, None, None) == 0
+        time.sleep(0.1)
+    summary = run.finish()
+    early, lost = run.lost()
+    print(f"The kernel dropped {dropped()} packets of callers. The final cutoff was {summary['cutoff_ms']} ms after the opening.")
+    promise(lost == 0, f"the servers gave their word, and {lost} of {early} members who came before the close have no receipt")
+    is_extended = summary["cutoff_ms"] > FIRST_CUTOFF_MS
+    promise(is_extended or not dropped(), "the servers gave their word, though their kernels had dropped callers")

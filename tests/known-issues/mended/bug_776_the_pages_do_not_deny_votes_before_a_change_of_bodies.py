@@ -11,6 +11,8 @@ from rig.operator import AT_ONCE, Bodies
 for module in rig.operator, rig.cluster:
     module.PLAN = module.PLAN.replace("localhost:1/", "localhost:8001/").replace("localhost:2/", "localhost:8002/")
 
+OR_CANNOT_TELL = "" if CONTROL else "|before the servers changed"
+
 
 class Both(Bodies, Hall):
     pass
@@ -36,18 +38,19 @@ with Both() as hall:
 
     phone.open(links["1"].replace("/#", "/?uncached#")).sees("Review my ballot").wait(1.5)
     phone.page.get_by_text("Other votes").click()
-    phone.sees("No other vote|Annual vote|before the servers changed").wait(2)
+    phone.sees("No other vote|Annual vote" + OR_CANNOT_TELL).wait(2)
+    phone.page.get_by_text("Asking the servers").wait_for(state="hidden")
     others = phone.text()
     checker = hall.phone(CHECKER).sees("autumn")
     checker.page.set_input_files("#receipt", folder / "receipt.bin")
-    receipt = checker.sees("not a receipt|This ballot is in the box|before the servers changed").text()
+    receipt = checker.sees("not a receipt|This ballot is in the box" + OR_CANNOT_TELL).text()
     hall.host(8003, "audit.html")
     audit = hall.phone("http://localhost:8003/").sees("Check a saved record")
     audit.wait(3)
     audit.page.set_input_files("#folder", folder / "record")
-    if "Verify this record" in audit.sees("Verify this record|Go back").text():
+    if CONTROL or "Verify this record" in audit.sees("Verify this record|Go back").text():
         audit.press("Verify this record")
-    verdict = audit.sees("fails the check|The count is right|before the servers changed").text()
+    verdict = audit.sees("fails the check|The count is right" + OR_CANNOT_TELL).text()
     promises(
         ("No other vote has been held" not in others, "a member who voted in this browser reads: No other vote has been held with this letter"),
         ("not a receipt" not in receipt, f"of a true receipt, the checker says: {receipt}"),

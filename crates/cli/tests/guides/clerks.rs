@@ -126,6 +126,14 @@ fn a_change_takes_two_people_and_the_report_holds_the_log_against_the_board() {
     organiser.expect(0, r#"sed '/"reissue"/s/"change":"/&0/' acts.log > altered && parmix report record --log altered --log acts-hall.log"#);
     assert_eq!(rows.map(|row| figure(&organiser, "report.html", row)), [2, 1, 1, 1, 1]);
 
+    let unusual = |other_person| {
+        let cells = cells(&[("name", "Fay"), ("region", "Isles")]);
+        let request = ask(Change::Add { id: "fay-late".into(), cells, other_person })?;
+        help_desk::confirm(folder, "Bo", request)
+    };
+    assert!(!matches!(unusual(false), Ok(Outcome::Done)));
+    assert_eq!(unusual(true).unwrap(), Outcome::Done);
+
     let named =
         || help_desk::history(folder).unwrap().iter().filter(|it| it.subject.is_some()).count();
     ask(Change::Reissue { id: "86753091".into() }).unwrap();

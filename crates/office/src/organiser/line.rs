@@ -3,7 +3,11 @@
 //! The folder with the roll keeps each successor that was proposed in `successors/`, and the latest as `successor.json`,
 //! which the desks use. Those files only say where to ask: the boards alone say who has the roll.
 
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    thread::sleep,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use parmix_client::printable;
@@ -21,6 +25,8 @@ use crate::{
 };
 
 const SUCCESSORS: &str = "successors";
+/// Nodes restart to join a new federation, and then need a moment to catch up on the old board.
+const CATCHING_UP: Duration = Duration::from_secs(10);
 
 /// Where a vote that uses an earlier one's letters goes.
 pub(super) struct Line {
@@ -137,7 +143,7 @@ fn running_successor(home: &Folder) -> Result<Option<(Arc<Register>, Fate)>> {
     Ok(None)
 }
 
-fn handover(old: &Register, fate: Option<Fate>, office: &Office) -> Result<Previous> {
+fn handover(old: &Arc<Register>, mut fate: Option<Fate>, office: &Office) -> Result<Previous> {
     let (register, first) = (old.id(), old.line());
     // New nodes get the proof of the handover from those that stay.
     let staying = old.file().nodes().filter(|node| office.federation.number_of(node.key).is_some());
@@ -147,6 +153,11 @@ fn handover(old: &Register, fate: Option<Fate>, office: &Office) -> Result<Previ
          new federation. Change the bodies in two steps, or begin a vote with new letters",
         old.threshold()
     );
+    let end = Instant::now() + CATCHING_UP;
+    while fate.is_none() && Instant::now() < end {
+        sleep(CATCHING_UP / 40);
+        fate = fate_of(old)?.filter(|fate| fate.successor.is_none());
+    }
     match fate {
         Some(Fate { handover: Some(handover), .. }) => Ok(Previous { register, first, handover }),
         Some(_) => bail!(
