@@ -16,7 +16,7 @@ with node.connect(stranger(0)) as stream:
     for _ in range(REQUESTS // 100):
         stream.sendall(request("GET", "/rounds/x") * 100)
         answers = b""
-        while answers.count(b"another\"}") < 100:
+        while answers.count(b"another.\n") < 100:
             more = stream.recv(1 << 16)
             assert more, "the node closed the connection"
             answers += more
