@@ -192,6 +192,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [a-test-for-shared-nonces](a-test-for-shared-nonces.md): a test that notices shared nonces
 - [bringing-in-the-open-cases](bringing-in-the-open-cases.md): bringing in a case for every open bug
 - [testing-the-first-fixes](testing-the-first-fixes.md): independent tests of 0.4.0, and of the first fixes after it
+- [testing-the-second-fixes](testing-the-second-fixes.md): what testers found in the first fixes' code, and in the second fixes
 
 ## Independent checks
 
@@ -710,3 +711,4 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [786](bug-786-a-given-up-round-blocked-upgrades.md), fixed: a given-up round of 0.3.0 blocked later upgrades
 - [787](bug-787-an-invitation-to-an-ended-meeting.md), fixed: `mail` invited everyone to a meeting that had ended
 - [789](bug-789-three-silent-phones.md), open: three phones that fall silent move the cutoff
+- [790](bug-790-a-proposal-just-after-a-restart.md), fixed: `propose` refused a change of bodies just after the nodes had joined
