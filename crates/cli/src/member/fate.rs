@@ -33,9 +33,9 @@ pub async fn end(client: &Client) {
 }
 
 pub fn show_called_off(output: Output, round: &Round) -> Result<ExitCode> {
-    let Terms { ballot, .. } = Terms::of(round.manifest());
+    let Terms { ballot, cast, .. } = Terms::of(round.manifest());
     let words = format!(
-        "\"{}\", round {:.12}, was called off. No {ballot} in it counts, even with a receipt.\n\
+        "This {ballot} is NOT {cast}: \"{}\", round {:.12}, was called off. No {ballot} in it counts, even with a receipt.\n\
          If it is held again, submit again with the new round's manifest.",
         printable(&round.manifest().title),
         round.id()
