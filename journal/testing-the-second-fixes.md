@@ -23,6 +23,8 @@ Most finds are repaired, and the testers' cases pass. No independent tester has 
 
 Many new unit tests were never run without their fixes. Each moved case had failed before.
 
+**The cost.** 200,000 ballots, three runs each in turn on 32 cores, 79932388 against 4c7c8802: verified 47.0-49.5 s after the cutoff against 47.8-51.6; p99 177-185 ms against 177-188; 694-704 MiB against 697-702.
+
 ## Leads
 
 Seen once or twice:
