@@ -47,11 +47,7 @@ mkdir -p "$scratch/tree" "$scratch/target"
 cd "$scratch/tree"
 export CARGO_TARGET_DIR=$scratch/target RUST_BACKTRACE=0
 
-for patch in "${patches[@]}"; do command_of "$patch"; done | sort -u | while read -r command; do
-    $command >"$scratch/unbroken.log" 2>&1 </dev/null ||
-        { echo "'$command' fails with nothing broken; see $scratch/unbroken.log"; exit 1; }
-done
-
+declare -A passes
 failed=0
 for patch in "${patches[@]}"; do
     name=$(basename "$patch" .patch) command=$(command_of "$patch")
@@ -61,6 +57,12 @@ for patch in "${patches[@]}"; do
         failed=1
         continue
     fi
+    if [[ -z ${passes[$command]:-} ]] && ! $command >"$log" 2>&1 </dev/null; then
+        echo "$name: FAILS WITH NOTHING BROKEN: $command; see $log"
+        failed=1
+        continue
+    fi
+    passes[$command]=yes
     patch -p1 --silent --fuzz=0 --no-backup-if-mismatch <"$patch"
     if $command >"$log" 2>&1; then
         echo "$name: NOT CAUGHT by $command"
