@@ -4,7 +4,10 @@ use anyhow::{Result, bail};
 use parmix_crypto::Digest;
 use parmix_office::{
     Folder,
-    organiser::finish::{self, Declared, Ending},
+    organiser::{
+        finish::{self, Declared, Ending},
+        totals,
+    },
 };
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -20,20 +23,22 @@ pub struct Announcement {
     is_aborted: bool,
     /// Nothing may be announced until the paper ballots' totals are added.
     awaits_paper: bool,
-    /// The hash of the report that was written with it.
+    /// A hash of the report that was written with it, and of the totals that were added.
     report: String,
 }
 
 /// Waits for the folder's round to end.
 pub fn verify(folder: &Folder) -> Result<Announcement> {
     match finish::finish(folder)? {
-        Ending::Written { questions, words, is_aborted, awaits_paper, .. } => Ok(Announcement {
-            questions,
-            words,
-            is_aborted,
-            awaits_paper,
-            report: report_hash(folder)?,
-        }),
+        Ending::Written { questions, words, is_aborted, awaits_paper, totals_seen, .. } => {
+            Ok(Announcement {
+                questions,
+                words,
+                is_aborted,
+                awaits_paper,
+                report: report_hash(folder, totals_seen)?,
+            })
+        }
         Ending::Wrong { flaw } => {
             bail!("The record is wrong. Announce nothing, and call the scrutineer.\n{flaw}")
         }
@@ -46,12 +51,13 @@ pub fn verify(folder: &Folder) -> Result<Announcement> {
     }
 }
 
-/// Whether a command has replaced or removed the report since this job verified it. Other totals may give another outcome.
+/// Whether the report or the totals have changed since this job verified them. Other totals may give another outcome.
 pub fn is_outdated(verifying: &JobStatus, folder: &Folder) -> bool {
     let own = verifying.outcome.as_ref().and_then(|outcome| outcome.get("report"));
-    own.is_some_and(|own| own.as_str() != report_hash(folder).ok().as_deref())
+    let present = || report_hash(folder, totals::fingerprint(folder)?);
+    own.is_some_and(|own| own.as_str() != present().ok().as_deref())
 }
 
-fn report_hash(folder: &Folder) -> Result<String> {
-    Ok(Digest::of(&folder.read(REPORT)?).to_string())
+fn report_hash(folder: &Folder, totals: Digest) -> Result<String> {
+    Ok(Digest::of(&[totals.to_string().into_bytes(), folder.read(REPORT)?].concat()).to_string())
 }

@@ -42,7 +42,7 @@ pub struct JobStatus {
     #[serde(default)]
     given: serde_json::Value,
     /// What it has said so far.
-    remarks: Vec<String>,
+    pub remarks: Vec<String>,
     progress: Option<Progress>,
     /// Set while it waits for a yes or a no.
     question: Option<Asking>,
@@ -173,6 +173,14 @@ impl Jobs {
             latest.insert(task.to_owned(), Job::new(status));
         }
         Ok(latest.get(task).cloned())
+    }
+
+    /// A job that is still at work, and whose key begins so.
+    pub fn running(&self, beginning: &str) -> Option<Arc<Job>> {
+        let latest = self.latest.lock();
+        let mut jobs =
+            latest.iter().filter(|(key, _)| key.starts_with(beginning)).map(|(_, job)| job);
+        jobs.find(|job| job.status().state == JobState::Running).cloned()
     }
 
     pub fn status(&self, task: &str) -> Result<Option<JobStatus>> {

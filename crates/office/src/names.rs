@@ -72,7 +72,7 @@ fn composed(text: String) -> String {
 }
 
 /// Drops the soft hyphen, spaces and joiners of no width, marks of direction, and the byte order mark.
-fn visible(text: &str) -> String {
+pub fn visible(text: &str) -> String {
     let is_invisible = |it: char| {
         matches!(it, '\u{ad}' | '\u{61c}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}')
             || matches!(it, '\u{2060}'..='\u{206f}' | '\u{feff}')

@@ -158,15 +158,16 @@ function draw(sitting: Sitting, time?: Record<string, string>): Child {
   const { voted, electorate } = latest;
   const heading = h("h2", {}, `Vote ${latest.number}: `, foreign(latest.title));
   if (latest.is_withdrawn) return [heading, note("warn", WITHDRAWN)];
-  const turnout = hint(`${number(voted)} of ${number(electorate)} members have voted.`);
+  const isTurnoutKnown = electorate > 0;
+  const turnout =
+    isTurnoutKnown && hint(`${number(voted)} of ${number(electorate)} members have voted.`);
   const result = count?.outcome as Announcement | null | undefined;
   const once = (it: Declared) => declared(it.title === latest.title ? { ...it, title: "" } : it);
   if (result) return [heading, verdict(result), result.questions.map(once), turnout];
   const failure = count?.error ?? sitting.trouble;
   return [
     heading,
-    figures({ ...time, Ballots: number(voted) }),
-    bar(share(voted, electorate)),
+    isTurnoutKnown && [figures({ ...time, Ballots: number(voted) }), bar(share(voted, electorate))],
     turnout,
     (!failure || isUnderWay(sitting)) && awaited(sitting, !!time),
     failure ? trouble(`This machine cannot verify the vote: ${failure}`) : undefined,

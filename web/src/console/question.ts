@@ -212,9 +212,10 @@ export function editor(asked: Asked, regions?: Regions, series?: Allowed): Edito
     filePicker("The file of candidates", ".csv", columns, takeCandidates),
   );
   function follow() {
-    const [first = "", second = ""] = linesOf(options);
-    fill(meaning, `I have checked that “${first}” is for, and “${second}” is against`);
-    ofOrder.hidden = kind.value !== "motion" || (first === "Yes" && second === "No");
+    const [first = "", second = "", third] = linesOf(options);
+    const abstaining = third ? `, and “${third}” is an abstention` : "";
+    fill(meaning, `I have checked that “${first}” is for, and “${second}” is against${abstaining}`);
+    ofOrder.hidden = kind.value !== "motion" || (first === "Yes" && second === "No" && !third);
     ofCandidates.hidden = !isLocal.checked;
     isLocal.setCustomValidity(isLocal.checked && !candidates ? "Upload their file first." : "");
     ofMotion.hidden = order.hidden = kind.value !== "motion";

@@ -1,5 +1,7 @@
 //! The officer's long work, and the routes that start and follow it.
 
+use std::sync::Arc;
+
 use anyhow::{Error, Result, anyhow, bail, ensure};
 use axum::{Json, extract::Path};
 use parmix_crypto::Digest;
@@ -9,7 +11,7 @@ use parmix_office::{
     mail::Kind,
     organiser::{
         check::{self, About},
-        finish,
+        finish, in_force,
         invite::{self, Invited, Letters},
         propose::{self, Prepared, Ready, Review},
         withdraw,
@@ -23,7 +25,7 @@ use utoipa::ToSchema;
 use super::{as_proposed, mail};
 use crate::{
     access::Officer,
-    announcement,
+    announcement::{self, Announcement},
     jobs::{Job, JobStatus, Reply},
     problem::{Answer, Problem, blocking},
     settings::Settings,
@@ -112,7 +114,7 @@ pub async fn start(
     blocking(move || begin(&vote, task, given)).await
 }
 
-fn begin(vote: &Vote, task: Task, given: Particulars) -> Result<JobStatus, Problem> {
+fn begin(vote: &Arc<Vote>, task: Task, given: Particulars) -> Result<JobStatus, Problem> {
     let name = &task.key(&vote.folder());
     match task {
         Task::Check => vote.start(name, |folder, _| Ok(check::check(folder))),
@@ -122,9 +124,27 @@ fn begin(vote: &Vote, task: Task, given: Particulars) -> Result<JobStatus, Probl
         Task::Mail => mail::start(vote, name, Kind::Codes),
         Task::Remind => mail::start(vote, name, Kind::Reminder(given.reminder)),
         Task::Withdraw => vote.start(name, |folder, job| withdraw(folder, job, given)),
-        Task::Finish => vote.start(name, |folder, _| announcement::verify(folder)),
+        Task::Finish => {
+            let (own, key) = (vote.clone(), name.clone());
+            vote.start(name, move |folder, job| verify(&own, &key, folder, job))
+        }
         Task::Forget => vote.start(name, forget),
     }
+}
+
+/// If a correction came too late, the earlier round is the folder's again, and its result belongs under that round's key.
+fn verify(vote: &Vote, key: &str, folder: &Folder, job: &Job) -> Result<Option<Announcement>> {
+    in_force::settle(folder)?;
+    let settled = Task::Finish.key(folder);
+    if settled == key {
+        return announcement::verify(folder).map(Some);
+    }
+    let said = job.status().remarks;
+    let begun = vote.start(&settled, move |folder, _| {
+        said.into_iter().for_each(|remark| folder.say(remark));
+        announcement::verify(folder)
+    });
+    begun.map(|_| None).map_err(|problem| anyhow!(problem.message))
 }
 
 #[utoipa::path(get, path = "/api/votes/{vote}/jobs/{task}", tag = "officer", responses((status = OK, body = JobStatus)))]
@@ -152,7 +172,9 @@ fn with_job<T>(
     work: impl FnOnce(&Job) -> Result<T, Problem>,
 ) -> Answer<T> {
     let vote = officer.workspace().vote(&vote)?;
+    // A screen goes on following its job when a correction changes the folder's round.
     let job = vote.jobs.get(&task.key(&vote.folder()))?;
+    let job = job.or_else(|| vote.jobs.running(task.name()));
     work(&*job.ok_or_else(|| Problem::missing("job"))?).map(Json)
 }
 

@@ -70,6 +70,7 @@ pub struct State {
     /// The close in force, which the chair or an extension may have moved.
     pub close_ms: u64,
     pub voted: u32,
+    /// 0 if the servers do not hold the vote.
     pub electorate: u32,
 }
 
@@ -187,7 +188,16 @@ impl Chair {
             if as_called.is_withdrawn {
                 return Ok(Some(as_called));
             }
-            let status = self.board.0.round(round.id()).await?.overview().await?;
+            let status = match (self.board.0.round(round.id()).await?.overview().await, standing) {
+                // The bodies may remove a vote that is over. Its turnout is then unknown.
+                (Err(_), Standing::Retired) => {
+                    return Ok(Some(State { stage: Stage::Published, ..as_called }));
+                }
+                (Err(_), Standing::Aborted) => {
+                    return Ok(Some(State { stage: Stage::Aborted, ..as_called }));
+                }
+                (status, _) => status?,
+            };
             Ok(Some(State {
                 stage: status.stage,
                 is_stalled: status.stalled.is_some(),

@@ -125,18 +125,23 @@ pub async fn carry_out(counter: &mut Counter, order: &Order) -> Result<Carried> 
         Ok(Done::Code { credential, .. }) => Some(credential.clone()),
         _ => None,
     };
-    let mut letters = match out.filter(|_| (0..outcomes.len()).any(|row| credential(row).is_some()))
-    {
-        Some((out, links)) => out.write(counter, &links, credential).await,
-        None => Ok(()),
-    };
-    if letters.is_err() {
-        outcomes = outcomes.into_iter().map(|it| it.and(Err(Setback::Unwritten))).collect();
-    }
+    let mut letters = Ok(());
     if !matches!(order.change, Change::Paper(_)) {
         let changed = outcomes.iter().enumerate().filter(|(_, outcome)| outcome.is_ok());
         let ids = changed.map(|(row, _)| counter.list.given_id(row));
-        letters = letters.and(post::follow(&counter.plan.folder, ids).await);
+        letters =
+            post::follow_before(out.as_ref().map(|(out, _)| out), &counter.plan.folder, ids).await;
+    }
+    // This folder comes last, since the command cannot be run again once it exists.
+    if let Some((out, links)) =
+        out.filter(|_| (0..outcomes.len()).any(|row| credential(row).is_some()))
+    {
+        if letters.is_ok() {
+            letters = out.write(counter, &links, credential).await;
+        }
+        if letters.is_err() {
+            outcomes = outcomes.into_iter().map(|it| it.and(Err(Setback::Unwritten))).collect();
+        }
     }
     let note = note.filter(|_| letters.is_ok() && !unfinished::calls_for_a_repeat(&outcomes));
     Ok(Carried { outcomes, hosts, letters, note })

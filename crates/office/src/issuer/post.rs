@@ -53,7 +53,10 @@ pub struct Post<'a> {
 
 impl<'a> Post<'a> {
     pub fn lock(counter: &'a Counter) -> Result<Self> {
-        let _lock = letters::lock(&counter.plan.folder)?;
+        Self::under(counter, letters::lock(&counter.plan.folder)?)
+    }
+
+    fn under(counter: &'a Counter, _lock: Option<File>) -> Result<Self> {
         Ok(Self { counter, waiting: read(&counter.plan.folder)?, _lock })
     }
 
@@ -103,6 +106,15 @@ impl<'a> Post<'a> {
 
 /// Brings any letters that wait for these members up to date, after a change of their code or their row.
 pub async fn follow(folder: &Folder, ids: impl IntoIterator<Item = &str>) -> Result<()> {
+    follow_before(None, folder, ids).await
+}
+
+/// [`follow`], for a command that has yet to write its `out`, and so holds the letters' lock.
+pub(super) async fn follow_before(
+    out: Option<&out::Out>,
+    folder: &Folder,
+    ids: impl IntoIterator<Item = &str>,
+) -> Result<()> {
     let changed = HashSet::<_>::from_iter(ids.into_iter().map(normalised));
     // A folder that was posted and removed, or forgotten, stays away.
     let outdated = |waiting: &Waiting| {
@@ -122,7 +134,7 @@ pub async fn follow(folder: &Folder, ids: impl IntoIterator<Item = &str>) -> Res
         // A letter with no dates is better than one with a void code.
         let counter = Counter::open_despite_doubt(folder, &visit, Purpose::Invitation).await?;
         let occasion = out::dated(&counter).await?;
-        let post = Post::lock(&counter)?;
+        let post = if out.is_some() { Post::under(&counter, None) } else { Post::lock(&counter) }?;
         for name in outdated(&post.waiting) {
             post.write(&name, &occasion).await?;
         }

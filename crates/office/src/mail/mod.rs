@@ -31,7 +31,7 @@ use crate::{
         values::Values,
         which::Which,
     },
-    names::normalised,
+    names::{normalised, visible},
     output::utc,
 };
 
@@ -286,7 +286,7 @@ impl Mailing<'_> {
         let what = reminder.map_or("code".into(), |number| format!("reminder {number} of {round}"));
         Ok(Letter {
             key: format!("{who} {} {version} {what}", held.slot),
-            address: address.into(),
+            address: visible(address),
             name: name.into(),
             values: context! { ..context! { reminder => reminder.is_some() }, ..of_round, ..Value::from(own) },
         })

@@ -6,6 +6,7 @@ use std::{io::Write, path::PathBuf};
 
 use anyhow::{Context, Result};
 use parmix_client::{Client, Fetched};
+use parmix_crypto::Digest;
 use parmix_protocol::{Round, Stage, ballot::Kind, result::Outcome};
 use parmix_record::{Record, Verified, export};
 use parmix_server::{
@@ -48,6 +49,9 @@ pub enum Ending {
         is_aborted: bool,
         /// Nothing may be announced until the paper ballots' totals are added.
         awaits_paper: bool,
+        /// The [fingerprint](totals::fingerprint) of the totals that were added.
+        #[serde(skip)]
+        totals_seen: Digest,
     },
     /// Nothing may be announced.
     Wrong { flaw: String },
@@ -92,6 +96,7 @@ pub struct Declaration {
     pub totals: Vec<Added>,
     /// Where those are written, or should be.
     pub totals_file: PathBuf,
+    totals_seen: Digest,
 }
 
 /// [`verify`], and then write the [`Declaration`].
@@ -118,6 +123,7 @@ pub fn finish(folder: &Folder) -> Result<Ending> {
         words: words.to_string(),
         is_aborted: declaration.is_aborted(),
         awaits_paper: items.iter().any(Item::awaits_paper),
+        totals_seen: declaration.totals_seen,
     })
 }
 
@@ -169,8 +175,11 @@ fn desk_folder(folder: &Folder, round: &parmix_protocol::Round) -> Folder {
 impl Declaration {
     /// It reads the totals anew, since the meeting may have voted during an embargo.
     pub fn new(folder: &Folder, verified: Box<Verified>) -> Result<Self> {
+        // Taken first, so that a file which is saved meanwhile counts as changed.
+        let totals_seen = totals::fingerprint(folder)?;
         let totals = totals::read(folder, verified.record().round().id())?;
-        let mut declaration = Self { verified, totals, totals_file: folder.path(TOTALS) };
+        let mut declaration =
+            Self { verified, totals, totals_file: folder.path(TOTALS), totals_seen };
         if declaration.is_aborted() && !declaration.totals.is_empty() {
             folder.say(format!("The round was aborted, so the votes in {TOTALS} are left out."));
             declaration.totals.clear();

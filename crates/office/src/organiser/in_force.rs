@@ -35,6 +35,12 @@ pub(super) fn uncorrected(fate: Fate) -> Option<(RoundId, Standing)> {
         .filter(|_| matches!(fate.standing, None | Some(Standing::Proposed | Standing::Void)))
 }
 
+/// The round of the folder's vote that members vote in.
+pub(super) fn round(folder: &Folder, board: &Board, own: Round) -> Result<Round> {
+    let earlier = fate(folder, board, &own)?.and_then(uncorrected);
+    earlier.map_or(Ok(own), |(id, _)| fetch(board, id))
+}
+
 pub(super) fn fetch(board: &Board, id: RoundId) -> Result<Round> {
     let client = block_on(async { Ok(board.0.round(id).await?) })?;
     Ok(Round::new(client.round().manifest().clone())?)

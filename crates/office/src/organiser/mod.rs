@@ -28,7 +28,7 @@ mod office;
 mod other_votes;
 pub mod pages;
 pub mod propose;
-mod totals;
+pub mod totals;
 pub mod votes;
 pub mod watch;
 pub mod withdraw;

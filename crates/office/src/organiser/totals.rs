@@ -6,7 +6,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use parmix_crypto::RoundId;
+use parmix_crypto::{Digest, RoundId};
 use parmix_server::durable::move_durably;
 
 use crate::{
@@ -35,6 +35,18 @@ pub fn read(folder: &Folder, round: RoundId) -> Result<Vec<Added>> {
         folder.say(format!("Moved {name} to {own_name}, with the rest of this vote's files."));
     }
     added::read(folder.has(TOTALS)?.then_some(own), round)
+}
+
+/// It changes whenever [`read`] could give something else, and not when that moves a file.
+pub fn fingerprint(folder: &Folder) -> Result<Digest> {
+    let mut texts = Vec::new();
+    for path in
+        of_meeting(folder)?.into_iter().chain(folder.has(TOTALS)?.then(|| folder.path(TOTALS)))
+    {
+        texts.push(Digest::of(&files::read(&path)?).to_string());
+    }
+    texts.dedup();
+    Ok(Digest::of(texts.concat().as_bytes()))
 }
 
 /// For `votes/NUMBER`, the files of totals in the chair's folder, and in the organiser's if that holds the chair's.

@@ -1,5 +1,7 @@
 //! Following a vote that is proposed. Nothing here takes the folder's lock.
 
+use std::sync::Arc;
+
 use anyhow::Result;
 use parmix_api::RoundState;
 use parmix_client::{FederationClient, Options, RegisterClient};
@@ -7,7 +9,7 @@ use parmix_crypto::Digest;
 use parmix_protocol::{Stage, federation::SignedTerms, register::Standing};
 use serde::Serialize;
 
-use super::{draft::Draft, explain::typical_round, office::Office, propose::NodeAnswer};
+use super::{draft::Draft, explain::typical_round, in_force, office::Office, propose::NodeAnswer};
 use crate::{
     Folder, Refusal,
     blocking::block_on,
@@ -70,9 +72,10 @@ pub fn approvals(folder: &Folder) -> Result<Approvals> {
     })
 }
 
-/// The turnout of the folder's round so far.
+/// The turnout of the folder's vote so far.
 pub fn turnout(folder: &Folder) -> Result<Turnout> {
-    let (round, register) = (folder.round()?, folder.register()?);
+    let (own, register) = (folder.round()?, Arc::new(folder.register()?));
+    let round = in_force::round(folder, &Board::of(&register)?, own)?;
     let times = round.manifest().times;
     let is_divided =
         !round.manifest().form.constituencies.is_empty() && folder.has(map::KEY_FILE)?;
@@ -81,7 +84,7 @@ pub fn turnout(folder: &Folder) -> Result<Turnout> {
         let round = parmix_client::Client::new(round.into(), vec![], Options::default())?;
         let (status, mut constituencies) = (round.overview().await?, Vec::new());
         if let Some(Map(desk)) = &map {
-            let register = RegisterClient::new(register.into(), vec![], Options::default())?;
+            let register = RegisterClient::new(register, vec![], Options::default())?;
             if status.stage < Stage::Sealed {
                 constituencies =
                     Attendance::fetch(folder, &register, &round).await?.by_constituency(desk);
