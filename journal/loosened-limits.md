@@ -1,6 +1,6 @@
 # Limits that were loosened, failures with no cause, and false statements
 
-2027-01-06. In force.
+2027-01-06. Not in force. It is true of 0.3.0. Version 4 deleted the drain and the guard against forged time, with the tests that rows 4, 5 and 10 cite. [Later](making-the-documents-agree.md).
 
 A reading of the history found 21 limits that had been loosened, 8 failures that nobody had explained, and 13 false statements. A reader who changed none of this checked the rows.
 

@@ -6,7 +6,9 @@ from .checks import check
 from .intake import ended
 from .rehearsal import DOCUMENTED_TOLERANCE_MS, is_good
 
-SEAL_MS, SEAL_WITH_FAULTS_MS = 1000, 15_000
+SEAL_MS, SEAL_WITH_FAULTS_MS = 1000, 10_000
+# By then after a cutoff, the servers have agreed on a seal or on an extension.
+AGREEMENT_MS = 15_000
 RECEIPT_P99_MS, SLOWEST_RECEIPT_MS = 1000, 2000
 # The exit code of `parmix extend` when no seal can come before the new cutoff.
 CERTAIN = 0
@@ -69,7 +71,7 @@ def was_overloaded(run, start, end):
 
 def may_lack_words(run, base_ms, cutoff_ms):
     """Whether more went wrong than the round tolerates, from the period before `base_ms` until a seal was due."""
-    start, end = base_ms - run.closing_ms, cutoff_ms + SEAL_WITH_FAULTS_MS
+    start, end = base_ms - run.closing_ms, cutoff_ms + AGREEMENT_MS
     return len(run.outages.faulty_nodes(start, end)) > run.outages.spare or was_overloaded(run, start, cutoff_ms)
 
 
@@ -104,7 +106,7 @@ def servers_take_the_first_rung_that_leaves_a_whole_period(run):
     for _, cutoff_ms, before_ms, (base_ms, rungs) in extensions(run):
         if cutoff_ms in rungs and not was_overloaded(run, base_ms - run.closing_ms, cutoff_ms):
             ends = (end for start, end in run.outages.storms if start < cutoff_ms)
-            agreed_ms = max([before_ms, *ends]) + SEAL_WITH_FAULTS_MS
+            agreed_ms = max([before_ms, *ends]) + AGREEMENT_MS
             enough_ms = agreed_ms + min(agreed_ms - before_ms, LONGEST_CALM_MS) + run.closing_ms
             if any(enough_ms <= rung < cutoff_ms for rung in rungs):
                 yield f"the cutoff moved to {cutoff_ms} ms, and the first rung from {enough_ms:.0f} ms on would have done"
@@ -138,7 +140,7 @@ def could_still_extend(run):
     """Whether allowance was left at the final cutoff, and the servers could meet well before it ran out."""
     if not run.record or run.cutoff_ms >= run.top_ms or wrong_clocks(run):
         return False
-    return run.outages.over_by(run.top_ms - min(2 * run.closing_ms, SEAL_WITH_FAULTS_MS), run.cutoff_ms)
+    return run.outages.over_by(run.top_ms - min(2 * run.closing_ms, AGREEMENT_MS), run.cutoff_ms)
 
 
 @check("7")
@@ -174,7 +176,7 @@ def no_seal_comes_without_t_plus_1_servers_that_were_well(run):
 
 @check("D", timed=True)
 def the_seal_follows_the_cutoff_soon(run):
-    start, end = run.cutoff_ms - DOCUMENTED_TOLERANCE_MS, run.cutoff_ms + SEAL_WITH_FAULTS_MS
+    start, end = run.cutoff_ms - DOCUMENTED_TOLERANCE_MS, run.cutoff_ms + AGREEMENT_MS
     seal_s = run.summary.get("close_to_seal_s")
     sealed_ms = inf if seal_s is None else run.window_ms + 1000 * seal_s
     # A server holds back while a time is ahead that its operator has consented to.

@@ -29,7 +29,7 @@ pub enum Later {
     LookUp(args::Args),
     /// Replace the credentials of members who have not voted, as after a lost letter
     Reissue(change::IssueArgs),
-    /// Take away for good the vote of members who have not voted
+    /// Take away the vote of members who have not voted, unless they are added again
     Revoke(change::RevokeArgs),
     /// Void the codes of members who have not voted, so that they can be handed a paper ballot
     Paper(change::PaperArgs),

@@ -34,7 +34,7 @@ const MAY_BE_OLD: &str = "nothing was asked, since that had ended already. A lat
 pub struct Args {
     #[command(flatten)]
     round: NodeRound,
-    /// Why, for the public. It cannot be taken back
+    /// Why, for the public
     #[arg(long)]
     reason: String,
     #[command(flatten)]

@@ -189,7 +189,7 @@ pub(super) async fn result_json(
     Ok(version.label((JSON, export_body(result_content(result), permit))))
 }
 
-/// The winners of each ranked question that has seats and its least turnout, by Meek's single transferable vote.
+/// The winners of each ranked question that has seats and its least turnout, by the single transferable vote that its rule names.
 #[utoipa::path(get, path = "/v1/winners", tag = "result", responses(
     (status = OK, body = Vec<Count>),
     (status = NOT_FOUND, description = "The round was aborted, or the count failed.", body = Problem),
