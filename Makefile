@@ -37,10 +37,11 @@ test-in-turn: bins
 	$(MAKE) test-logic test-audit test-models test-taint test-backends test-release test-wasm
 	$(MAKE) test-clusters test-console test-promises test-verifier
 
-# Many seeds of random faults; PARMIX_SEEDS and BOARD_SEEDS ask for more. Then the audit page on the whole corpus, or with
-# fewer than 16 cores on a share of it. Then the open bugs that take real processes to show.
+# Many seeds of random faults; PARMIX_SEEDS and BOARD_SEEDS ask for more. Then new cases for the property tests.
+# Then the audit page on the whole corpus, or with fewer than 16 cores on a share of it. Then the open bugs that take real processes to show.
 soak: need-rust need-nextest
 	$(NEXTEST) soak
+	scripts/new-cases.sh
 	$(MAKE) --no-print-directory test-audit EVERY=$$(( ($$(nproc) + 15) / $$(nproc) ))
 	$(MAKE) --no-print-directory test-known-issues
 
