@@ -1,7 +1,7 @@
 // Each page is one file that holds its own script and style, so one hash names all that it does.
 
 import { createHash } from "node:crypto";
-import { readFileSync } from "node:fs";
+import { readFileSync, readdirSync } from "node:fs";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 import { type BuildOptions, buildSync } from "esbuild";
@@ -105,9 +105,29 @@ function scriptOf(root: string, name: Name): string {
   const define = { MEMBER_WORDS: JSON.stringify(words), WORKER_SCRIPT: JSON.stringify(worker) };
   if (name === "audit") return bundle(root, entry, define);
   // The audit page shares such names with its workers, and reports its errors. No other page does either.
-  const script = withoutErrorTexts(bundle(root, entry, define, { mangleProps: /[a-z]Ms$/ }));
-  // The public page has strings of its own, under some of the same keys.
-  return name === "public" ? script : withNumberedKeys(script, keys);
+  // These have strings and forms of their own, whose keys are properties.
+  if (name === "public" || name === "console")
+    return withoutErrorTexts(bundle(root, entry, define));
+  const mangleProps = new RegExp(`^(${privateNames(bundle(root, entry, define)).join("|")})$`);
+  const script = withoutErrorTexts(bundle(root, entry, define, { mangleProps }));
+  return withNumberedKeys(script, keys);
+}
+
+const CAMEL_CASE = /\b[a-z]+[A-Z]\w*/g;
+
+/** The names of the language and the browser, from the compiler's declarations. The API's have no capitals. */
+function platformNames(): string[] {
+  const compiler = `@typescript/typescript-${process.platform}-${process.arch}`;
+  const folder = join(WEB, "node_modules", compiler, "lib");
+  const files = readdirSync(folder).filter((file) => file.endsWith(".d.ts"));
+  return files.flatMap((file) => readFileSync(join(folder, file), "utf8").match(CAMEL_CASE) ?? []);
+}
+
+/** The properties that can be shortened: nothing outside the page knows them, and no string in it spells them. */
+function privateNames(code: string): string[] {
+  const spelt = code.match(/(?<=["'`])[\w.|-]+(?=["'`])|(?<=\{)\w+(?=\})/g) ?? [];
+  const kept = new Set([...platformNames(), ...spelt.flatMap((text) => text.split(/\W/))]);
+  return [...new Set(code.match(CAMEL_CASE))].filter((name) => !kept.has(name));
 }
 
 /** Names each string by its place in `keys`, which `member/text.ts` takes too, so that a page spells no key twice. */
