@@ -17,6 +17,8 @@ export interface Answer {
   bytes: Uint8Array;
   /** How long the server asks to be left alone. */
   retryMs?: number;
+  /** Its `Date`, which is rounded down to a second. */
+  dateMs?: number;
 }
 
 export const OK = 200;
@@ -61,6 +63,14 @@ export interface Unfinished {
 /** A node answers this at once, if only with 404, while it may hold a ballot's answer back for long. */
 const PROBE = { path: "/v1/key?keep", mostBytes: 1 << 20 };
 
+/** A request fails with a probe that is refused. After one whose time is up, it starts the next at once. */
+const endOfProbe = (probed: Promise<unknown>, dropped: AbortSignal) =>
+  new Promise((go, fail) => {
+    dropped.throwIfAborted();
+    dropped.onabort = fail;
+    probed.then(go, (error) => (error.name === "AbortError" ? go : fail)(error));
+  });
+
 export async function request(
   url: string,
   asked: Request,
@@ -68,20 +78,9 @@ export async function request(
   cancelled?: AbortSignal,
   unfinished: Unfinished = { count: 0 },
 ): Promise<Answer> {
-  const probed = lineTo(url).probeIfSilent((probeMs) =>
-    send(url.replace(/\/v1\/.*/, PROBE.path), PROBE, probeMs, undefined, unfinished),
-  );
-  return send(url, asked, timeoutMs, cancelled, unfinished, probed);
-}
-
-async function send(
-  url: string,
-  { body, mostBytes, onTooLong }: Request,
-  timeoutMs: number,
-  cancelled: AbortSignal | undefined,
-  unfinished: Unfinished,
-  probed?: Promise<unknown>,
-): Promise<Answer> {
+  const [{ body, mostBytes, onTooLong }, line] = [asked, lineTo(url)];
+  const probe = (probeMs: number) =>
+    request(url.replace(/\/v1\/.*/, PROBE.path), PROBE, probeMs, undefined, unfinished);
   const dropped = new AbortController();
   const drop = () => dropped.abort();
   const timer = setTimeout(drop, timeoutMs);
@@ -89,18 +88,15 @@ async function send(
   const cancel = () => (mayBePacked ? setTimeout(drop, ENDING_MS) : drop());
   cancelled?.addEventListener("abort", cancel);
   try {
-    if (probed) {
-      await new Promise((go, fail) => {
-        dropped.signal.onabort = fail;
-        probed.then(go, fail);
-      });
+    for (let probed; asked !== PROBE && (probed = line.probeIfSilent(url, probe));) {
+      await endOfProbe(probed, dropped.signal);
     }
     ensure(unfinished.count < MAX_UNFINISHED, "too many of its answers never ended");
     const fetched = fetchUncompressed(url, {
       ...(body && { method: "POST", body: body.slice() }),
       signal: dropped.signal,
     });
-    const response = await lineTo(url).carry(fetched, dropped.signal);
+    const response = await line.carry(url, fetched, dropped.signal);
     mayBePacked = !response.isPlain;
     if (mayBePacked) unfinished.count++;
     const parts: Uint8Array[] = [];
@@ -114,7 +110,9 @@ async function send(
       ensure(length <= mostBytes, "the answer is too long");
     }
     const retryMs = 1000 * Number(response.headers.get("retry-after"));
-    return { status: response.status, bytes: concat(...parts), ...(retryMs > 0 && { retryMs }) };
+    const dateMs = Date.parse(response.headers.get("date") ?? "");
+    const told = { ...(retryMs > 0 && { retryMs }), ...(dateMs > 0 && { dateMs }) };
+    return { status: response.status, bytes: concat(...parts), ...told };
   } finally {
     if (mayBePacked && !dropped.signal.aborted) unfinished.count--;
     clearTimeout(timer);
