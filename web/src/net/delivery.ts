@@ -27,6 +27,9 @@ export interface Errand<T> {
 
 const random = () => Math.floor(Math.random() * RANDOM_RANGE);
 
+/** A hidden tab's timers fire only this often. */
+const HIDDEN_TIMER_MS = 1_000;
+
 /** In a hidden tab, Chromium runs a timer only once a minute if a chain of timers has set it. */
 function leaveChainOfTimers(): Promise<unknown> {
   const { port1, port2 } = new MessageChannel();
@@ -70,6 +73,7 @@ export async function deliver<T>(
   let outcome: T | undefined;
   while (outcome === undefined && !stopped?.aborted) {
     schedule.closeMs = ageMs() + errand.closeInMs();
+    schedule.lateMs = globalThis.document?.hidden ? HIDDEN_TIMER_MS : 0;
     for (const turn of schedule.poll(ageMs(), random)) void ask(turn);
     if (ended.length === 0) {
       let timer;

@@ -43,9 +43,10 @@ const clamp = (value: number, least: number, most: number) =>
 export class Schedule {
   /** Negative if the close came before the first request. */
   closeMs = Infinity;
+  /** How late the caller's timers may fire. */
+  lateMs = 0;
   #queue: number[];
   readonly #longestMs: number;
-  readonly #shortMs: number;
   /** The server of each open request, oldest first. */
   readonly #open = new Map<number, number>();
   #made = 0;
@@ -66,8 +67,12 @@ export class Schedule {
     this.#queue = order;
     // Even a device whose clock is slow asks an honest server in every period.
     this.#longestMs = clamp(Math.floor(closingMs / threshold), 1, timing.longestPauseMs);
-    // A pass over the servers leaves a fifth of a half period for its last request to arrive.
-    this.#shortMs = clamp(Math.floor((2 * closingMs) / (5 * order.length)), 1, this.#longestMs);
+  }
+
+  /** A pass over the servers leaves a fifth of a half period for its last request to arrive. */
+  get #shortMs(): number {
+    const passMs = (2 * this.plan.closingMs) / 5 - this.lateMs;
+    return clamp(Math.floor(passMs / this.#queue.length), 1, this.#longestMs);
   }
 
   /** The server whose turn it is. */

@@ -26,7 +26,7 @@ const unused = (more = {}) => {
 
 /** A member whose first server is number 0, and whose device shows `leftMs` before the close. */
 class Visit {
-  readonly servers = new Servers(round, 0);
+  readonly servers: Servers;
   reply: (server: number) => Reply | Promise<Reply> = () => unused();
   #nowMs = 0;
   #requests: [ms: number, server: number][] = [];
@@ -34,7 +34,10 @@ class Visit {
   constructor(
     private readonly t: TestContext,
     leftMs = HOUR_MS,
+    periodMs = PERIOD_MS,
   ) {
+    const times = { ...manifest.times, cutoff_ms: CLOSE_MS + periodMs };
+    this.servers = new Servers({ ...round, manifest: { ...manifest, times } }, 0);
     t.mock.timers.reset();
     t.mock.timers.enable({ apis: ["setTimeout", "Date"], now: CLOSE_MS - leftMs });
     t.mock.method(performance, "now", () => this.#nowMs);
@@ -188,6 +191,27 @@ test("from the close on, every server is asked in each half period, however old 
       const forMs = leftMs + 3 * PERIOD_MS;
       const gapMs = longestGap(await new Visit(t, leftMs).cast(fault, forMs), leftMs, forMs);
       assert.ok(gapMs <= PASS_MS, `${fault.name}, ${leftMs} ms before the close: ${gapMs} ms`);
+    }
+  }
+});
+
+test("a hidden page, whose timers fire once a second, keeps that pace in any period", async (t) => {
+  Object.assign(globalThis, { document: { hidden: true } });
+  t.after(() => Object.assign(globalThis, { document: undefined }));
+  for (const periodMs of [4_000, 5_000, 6_000, 8_000, 10_000]) {
+    for (const leftMs of [0, 450]) {
+      const visit = new Visit(t, leftMs, periodMs);
+      const exact = setTimeout;
+      const rounded = t.mock.method(globalThis, "setTimeout", (run: () => void, ms: number) => {
+        const nowMs = performance.now();
+        return exact(run, 1_000 * Math.ceil((nowMs + ms) / 1_000) - nowMs);
+      });
+      const gapMs = longestGap(await visit.cast(down, 3 * periodMs), leftMs, 3 * periodMs);
+      rounded.mock.restore();
+      assert.ok(
+        gapMs <= 0.4 * periodMs + 2 * TICK_MS,
+        `in a period of ${periodMs} ms: ${gapMs} ms`,
+      );
     }
   }
 });
