@@ -18,6 +18,8 @@ const TICK_MS = 1_000;
 const USUAL_MS = 3_000;
 /** Outside a series, only an abort can bring news before the cutoff. So the page looks only about this often. */
 const REST_MS = 600_000;
+/** A last screen must not outlast a rerun, so it looks as often as the servers could bear from a whole roll. */
+const [SHORTEST_REST_MS, REST_PER_MEMBER_MS] = [60_000, 1];
 /** Pages spread their first requests after such a cutoff over this long, since the servers are busiest then. */
 const SPREAD_MS = 20_000;
 
@@ -102,13 +104,22 @@ export function follow(
 
   function isResting(): boolean {
     if (!shown || shown.servers.round.manifest.series) return false;
+    const shareMs = Math.max(
+      SHORTEST_REST_MS,
+      shown.servers.round.manifest.members * REST_PER_MEMBER_MS,
+    );
+    const restMs = whatIsAhead().isConnected ? Math.min(shareMs, REST_MS) : REST_MS;
     // This clock, unlike the page's own, goes on while the device sleeps.
-    return !isOver(shown) && Math.abs(Date.now() - lookedAtMs) < REST_MS * (1 + spread);
+    return !isOver(shown) && Math.abs(Date.now() - lookedAtMs) < restMs * (1 + spread);
   }
 
   /** A page that is opened in the background still gets its first round. */
-  const pace = () =>
-    (document.hidden && stage >= 0) || isResting() ? watch.stop() : watch.start();
+  function pace(): void {
+    // A look-up may hear only a liar, who bears out a slow device. The ballot must hurry at the close all the same.
+    shown?.servers.clock.hear(watch.aheadMs);
+    if ((document.hidden && stage >= 0) || isResting()) watch.stop();
+    else watch.start();
+  }
 
   showWaiting(() => t("loading.vote"));
   const unheard = setTimeout(showUnheard, register.timing.lookUpMs);

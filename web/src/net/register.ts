@@ -37,24 +37,29 @@ export class RegisterServers implements Panel {
 
   /** The round with this id. It asks until a server gives its manifest, or it is `stopped`. */
   async round(id: Uint8Array, stopped?: AbortSignal, first?: number): Promise<Round | undefined> {
-    const [{ register, urls, unfinished, threshold, timing }, name] = [this, toHex(id)];
-    const errand: Errand<Round> = {
-      send: (server, cancelled) => {
-        const [url, limit] = [
-          `${urls[server]}/v1/files/${name}`,
-          { mostBytes: MOST_MANIFEST_BYTES },
-        ];
-        return request(url, limit, timing.timeoutMs, cancelled, unfinished[server]);
-      },
-      judge: ({ answer }) => roundOf(register, answer.bytes, id),
-      closeInMs: () => Infinity,
-    };
+    const [{ register, urls }, name] = [this, toHex(id)];
     const order = orderOf(this.member, urls.length, first);
-    const plan = { order, threshold, closingMs: DEFAULT_CLOSING_MS, hedgeMs: timing.silenceMs };
+    const judge: Errand<Round>["judge"] = ({ answer }) => roundOf(register, answer.bytes, id);
     const round =
-      this.#rounds.get(name) ?? (await deliver(new Schedule(plan, timing), errand, stopped));
+      this.#rounds.get(name) ?? (await this.#fetch(`/v1/files/${name}`, judge, order, stopped));
     if (round) this.#rounds.set(name, round);
     return round;
+  }
+
+  /** Whether any server but this one gives any answer in time. */
+  async reachesOther(server: number, withinMs: number): Promise<boolean> {
+    const [others, over] = [this.order.filter((other) => other !== server), new AbortController()];
+    setTimeout(() => over.abort(), withinMs);
+    return !!(await this.#fetch("/v1/opening", () => true, [...others, server], over.signal));
+  }
+
+  #fetch<T>(path: string, judge: Errand<T>["judge"], order: number[], stopped?: AbortSignal) {
+    const { urls, unfinished, threshold, timing } = this;
+    const limit = { mostBytes: MOST_MANIFEST_BYTES };
+    const send: Errand<T>["send"] = (server, cancelled) =>
+      request(urls[server] + path, limit, timing.timeoutMs, cancelled, unfinished[server]);
+    const plan = { order, threshold, closingMs: DEFAULT_CLOSING_MS, hedgeMs: timing.silenceMs };
+    return deliver(new Schedule(plan, timing), { send, judge, closeInMs: () => Infinity }, stopped);
   }
 
   /** The same for a reader who waits. The servers may have removed a round that is over. */

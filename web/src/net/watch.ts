@@ -13,6 +13,12 @@ import { type Answer, NOT_FOUND, OK, json, request } from "./request.ts";
 const [OPEN, CLOSED_EARLY, DECIDED] = [0, 1, 2];
 /** The most that a `Retry-After` can make the page wait for one server. */
 const LONGEST_WAIT_MS = 60_000;
+/** The longest that a server holds a request. */
+const HOLD_MS = 20_000;
+/** Once an answer is late by the first of these, the page gives the servers the second to show that it can hear any. */
+const [OVERDUE_MS, CHECK_MS] = [2_000, 3_000];
+/** A server's clock is up to this far ahead of its `Date`. */
+const DATE_STEP_MS = 1_000;
 
 /** The highest certified opening, and what has become of its round. */
 export interface Latest {
@@ -27,6 +33,8 @@ export interface Latest {
 
 export class Watch {
   latest: Latest = { stage: 0, decidedBy: new Set() };
+  /** The furthest that any server's clock may be ahead of this device's. T+1 have answered, so that covers an honest one. */
+  aheadMs = 0;
   /** When each server last answered. */
   readonly #heardMs = new Map<number, number>();
   /** The servers that could not be reached since the last answer from any. */
@@ -35,6 +43,9 @@ export class Watch {
   readonly #pauses = new Map<number, { untilMs: number; lengthMs: number }>();
   readonly #sleepers = new Set<() => void>();
   #changing: unknown;
+  #startedMs = 0;
+  /** When any server last answered, truly or not. */
+  #reachedMs = 0;
   #running: AbortController | undefined;
 
   /** `changed` is called after each answer, as long as T+1 servers have answered lately. Requests wait a little for what it returns. */
@@ -60,6 +71,7 @@ export class Watch {
 
   start(): void {
     if (this.#running) return;
+    this.#startedMs = performance.now();
     const [{ signal }, idle] = [(this.#running = new AbortController()), [...this.servers.order]];
     for (let post = 0; post < this.servers.threshold; post++) void this.#keep(post, idle, signal);
   }
@@ -94,7 +106,7 @@ export class Watch {
       }
       idle.splice(idle.indexOf(server), 1);
       const wasCurrent = this.isCurrent;
-      const isOfUse = await this.#ask(server, stopped);
+      const isOfUse = await this.#ask(server, this.#holdMs(post), stopped);
       // The other answers are usually on their way, and a further server would cost a connection.
       const untilMs = performance.now() + silenceMs;
       while (isOfUse && this.#hasSpoken(server) && performance.now() < untilMs) {
@@ -108,27 +120,53 @@ export class Watch {
     }
   }
 
+  /** The requests end in turn, so that an answer is always due soon, and silence means something. */
+  #holdMs(post: number): number {
+    const ageMs = performance.now() - this.#startedMs + (HOLD_MS * post) / this.servers.threshold;
+    return Math.ceil(HOLD_MS - (ageMs % HOLD_MS));
+  }
+
+  /** A late answer may be a liar's doing, so the page is cut off only if no other server answers either. */
+  async #checkReach(late: number, stopped: AbortSignal): Promise<void> {
+    const dueMs = performance.now() - OVERDUE_MS;
+    const isInDoubt = () => !stopped.aborted && this.isCurrent && this.#reachedMs < dueMs;
+    if (!isInDoubt() || (await this.servers.reachesOther(late, CHECK_MS))) return;
+    if (isInDoubt()) this.#heardMs.clear();
+  }
+
   /** Returns whether the server told something new, or held the request as it should. */
-  async #ask(server: number, stopped: AbortSignal): Promise<boolean> {
+  async #ask(server: number, holdMs: number, stopped: AbortSignal): Promise<boolean> {
     const { urls, unfinished, timing } = this.servers;
     const [{ stage, closeMs }, mayWait, startMs] = [this.latest, this.isCurrent, performance.now()];
     const news = this.isDecided ? DECIDED : closeMs ? CLOSED_EARLY : OPEN;
     // A page that has just loaded has a further question only for its first server.
     const atOnce = server === this.servers.order[0] ? "?keep" : "";
-    const url = `${urls[server]}/v1/opening${mayWait ? `?after=${stage}&news=${news}&keep` : atOnce}`;
+    const url = `${urls[server]}/v1/opening${mayWait ? `?after=${stage}&news=${news}&wait_ms=${holdMs}&keep` : atOnce}`;
     let [isOfUse, isTrue, waitMs] = [false, false, 0];
     let answer: Answer | undefined;
+    const check = () => mayWait && void this.#checkReach(server, stopped);
+    const overdue = setTimeout(check, holdMs + OVERDUE_MS);
     try {
       const limit = this.servers.receiptLimit.of(server);
-      answer = await request(url, limit, timing.timeoutMs, stopped, unfinished[server]);
+      answer = await request(
+        url,
+        limit,
+        timing.timeoutMs - (mayWait ? HOLD_MS - holdMs : 0),
+        stopped,
+        unfinished[server],
+      );
       if (stopped.aborted) return false;
       waitMs = Math.min(answer.retryMs ?? 0, LONGEST_WAIT_MS);
+      this.aheadMs = Math.max(this.aheadMs, (answer.dateMs ?? 0) + DATE_STEP_MS - Date.now());
       const said = this.#take(server, answer);
       const isNew = said.stage > stage || (said.stage === stage && said.news > news);
-      isOfUse = !mayWait || isNew || performance.now() - startMs > timing.lookUpMs;
+      isOfUse =
+        !mayWait || isNew || performance.now() - startMs >= Math.min(holdMs, timing.lookUpMs);
       isTrue = true;
     } catch {
       if (stopped.aborted) return false;
+    } finally {
+      clearTimeout(overdue);
     }
     this.#noteReach(server, !!answer);
     if (!isOfUse) this.#pause(server, waitMs);
@@ -143,8 +181,10 @@ export class Watch {
   /** Once too few servers are left to make T+1, earlier answers no longer show that the page would hear of a vote. */
   #noteReach(server: number, isReached: boolean): void {
     const { order, threshold } = this.servers;
-    if (isReached) this.#unreached.clear();
-    else if (order.length - this.#unreached.add(server).size < threshold) this.#heardMs.clear();
+    if (isReached) {
+      this.#unreached.clear();
+      this.#reachedMs = performance.now();
+    } else if (order.length - this.#unreached.add(server).size < threshold) this.#heardMs.clear();
   }
 
   /** Learns from an answer, and returns how far it shows the register to be. It throws on a false one. */

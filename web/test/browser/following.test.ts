@@ -9,7 +9,6 @@ import type { Round } from "../../src/protocol/round.ts";
 import { builtPage } from "../support/built.ts";
 import { PHONE, device, heading, inspect, launch, press, read } from "../support/browser.ts";
 import { until } from "../support/cluster.ts";
-import { knownIssue } from "../support/known.ts";
 import { cast, code, fillIn, lookUp, review, standing, submissions } from "../support/member.ts";
 import { keyBytes, manifest, statement } from "../support/pretend.ts";
 import {
@@ -51,6 +50,8 @@ async function visit(t: TestContext, rounds = ROUNDS, name: "ballot" | "checker"
     sayEnded: [] as string[],
     lookedUp: {},
     says: {} as Record<string, object>,
+    /** By host. A look-up's answer always bears out the device's clock. */
+    dateOf: (_host: string) => new Date(),
   };
   const openings = rounds.map((round, at) => opening(round, 2 * at + 1));
   let keyed: Round;
@@ -58,7 +59,11 @@ async function visit(t: TestContext, rounds = ROUNDS, name: "ballot" | "checker"
   await page.route(`${PAGE}/`, (route) => route.fulfill({ body, contentType: "text/html" }));
   await page.route("**/v1/**", (route) => {
     const { host, pathname } = new URL(route.request().url());
-    const headers = { "access-control-allow-origin": "*" };
+    const headers = {
+      "access-control-allow-origin": "*",
+      "access-control-expose-headers": "*",
+      date: board.dateOf(host).toUTCString(),
+    };
     const give = (bytes: Uint8Array) => route.fulfill({ body: Buffer.from(bytes), headers });
     const [what, id] = pathname.split("/v1/")[1]!.split("/");
     if (what === "files") return give(rounds.find((round) => toHex(round.id) === id)!.bytes);
@@ -171,8 +176,10 @@ test("two votes with one title and one end can be told apart", async (t) => {
     await page.getByRole("button", { name }).waitFor();
 });
 
-test("known_issue_626: a receipt that is left open hears of no rerun for minutes", async (t) => {
-  const { page, board } = await visit(t, HELD_AGAIN);
+test("a receipt that is left open shows a rerun within two minutes, if the roll is not large", async (t) => {
+  const aborted = roundCalled("First motion", { members: 60_000 });
+  const rerun = roundCalled("Second motion", { members: 60_000, follows: toHex(aborted.id) });
+  const { page, board } = await visit(t, [aborted, rerun]);
   await review(page, BALLOT);
   await cast(page);
   await page.clock.install();
@@ -180,10 +187,25 @@ test("known_issue_626: a receipt that is left open hears of no rerun for minutes
   await press(page, "Yes, carry on");
   await page.getByText("Cast and confirmed").waitFor();
   board.latest = 1;
-  await page.clock.fastForward(300_000);
-  await page.clock.runFor(2_000);
-  await press(page, "Look for the result");
-  knownIssue(626, "an open receipt shows a rerun of five minutes", board.shown.size > 0);
+  await page.clock.setFixedTime(Date.now() + 121_000);
+  await heading(page, "Second motion");
+});
+
+test("a slow device hurries at the close, though its look-ups have heard only a liar", async (t) => {
+  const { page, sent, board } = await visit(t, HELD_AGAIN);
+  const liars = manifest.servers.slice(0, 3).map(({ url }) => new URL(url).host);
+  board.dateOf = (host) => new Date(liars.includes(host) ? Date.now() : manifest.times.close_ms!);
+  page.on("dialog", (dialog) => void dialog.accept());
+  await page.clock.install();
+  await page.reload();
+  await press(page, "Yes, carry on");
+  await review(page, BALLOT);
+  board.takesBallots = false;
+  await page.clock.pauseAt(Date.now() + 10_000);
+  await press(page, "Cast my ballot");
+  await page.clock.runFor(5_000);
+  const asked = () => new Set(sent.filter(({ body }) => body).map(({ url }) => url));
+  await until("every server has had the ballot in half a period", async () => asked().size === 9);
 });
 
 test("one server cannot hide an abort from a member who comes back to their receipt", async (t) => {

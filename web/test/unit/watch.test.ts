@@ -8,7 +8,6 @@ import { Servers } from "../../src/net/servers.ts";
 import { Watch } from "../../src/net/watch.ts";
 import { checkOpening } from "../../src/protocol/receipt.ts";
 import { roundOf } from "../../src/protocol/register.ts";
-import { knownIssue } from "../support/known.ts";
 import { certify, manifest } from "../support/pretend.ts";
 import {
   certifyIn,
@@ -37,13 +36,15 @@ class Room {
   /** Every stage that the page was told to show. */
   readonly shown = new Set<number>();
   readonly asked: number[];
+  /** Whether every answer is lost on its way. */
+  isCutOff = false;
   #said: Said = NOW;
   #held: (() => void)[] = [];
   #nowMs = 0;
 
   constructor(
     private readonly t: TestContext,
-    public fault: (server: number) => Reply | undefined = () => undefined,
+    public fault: (server: number) => Reply | Promise<Reply> | undefined = () => undefined,
   ) {
     t.mock.timers.reset();
     t.mock.timers.enable({ apis: ["setTimeout"] });
@@ -58,10 +59,13 @@ class Room {
     const knowsAll =
       query.get("after") === `${this.#said.stage}` && Number(query.get("news")) >= this.#said.news;
     await new Promise<void>((woken) => {
-      setTimeout(woken, knowsAll ? HOLD_MS : TICK_MS);
+      setTimeout(
+        woken,
+        knowsAll ? Math.min(HOLD_MS, Number(query.get("wait_ms") ?? HOLD_MS)) : TICK_MS,
+      );
       this.#held.push(woken);
     });
-    return Response.json(this.#said);
+    return this.isCutOff ? "silent" : Response.json(this.#said);
   }
 
   announce(said: Said): void {
@@ -132,7 +136,9 @@ for (const [conduct, lie] of Object.entries(LIES)) {
 
 test("an idle page costs T+1 held requests, and a result costs no more", async (t) => {
   const room = new Room(t);
-  await room.pass(3 * HOLD_MS);
+  await room.pass(1_000);
+  assert.equal(room.asked.length, 4 + 4);
+  await room.pass(2 * HOLD_MS);
   assert.equal(room.asked.length, 4 + 3 * 4);
   room.announce({ ...NOW, news: 2 });
   await room.pass(2 * TICK_MS);
@@ -215,15 +221,28 @@ test("a page whose requests all fail is no longer current, and is again once the
   assert.ok(room.watch.isCurrent);
 });
 
-test("known_issue_743: a page whose network falls silent takes itself for current", async (t) => {
+test("a page whose network falls silent knows so within half the shortest vote, and hears again afterwards", async (t) => {
+  for (const quietMs of [2_000, 5_100, 19_900, 41_000]) {
+    const room = new Room(t);
+    await room.pass(quietMs);
+    room.isCutOff = true;
+    await room.pass(10_200);
+    assert.ok(!room.watch.isCurrent, `after ${quietMs} ms`);
+    room.announce(NEXT);
+    room.isCutOff = false;
+    await room.pass(10_000);
+    assert.deepEqual([...room.shown], [3, 5]);
+    room.watch.stop();
+  }
+});
+
+test("three servers that answer late cannot make a page take itself for cut off", async (t) => {
   const room = new Room(t);
-  await room.pass(2_000);
-  room.fault = () => "silent";
-  room.announce(NEXT);
-  await room.pass(20_000);
-  knownIssue(
-    743,
-    "a page knows within the shortest vote that it is cut off",
-    !room.watch.isCurrent,
-  );
+  await room.pass(1_000);
+  const late = () => new Promise<Reply>((answer) => setTimeout(answer, 25_000, Response.json(NOW)));
+  room.fault = (server) => (server < 3 ? late() : undefined);
+  for (let second = 0; second < 120; second++) {
+    await room.pass(1_000);
+    assert.ok(room.watch.isCurrent, `after ${second} s`);
+  }
 });

@@ -137,6 +137,8 @@ pub(super) struct Known {
     after: Option<u32>,
     /// The last `news` that it has of that opening. By default it waits only for the next opening.
     news: Option<u8>,
+    /// How long to wait, if less than 20 seconds. A page has its requests end in turn, and so notices silence sooner.
+    wait_ms: Option<u64>,
 }
 
 /// The latest opening. If the reader knows all that it says, the answer waits up to 20 seconds for news.
@@ -159,7 +161,8 @@ pub(super) async fn opening(
     let seen = known.after.map(|stage| (stage, known.news.unwrap_or(Opening::ENDED)));
     if seen.is_some() && reached(&news.borrow()) <= seen {
         let _place = api.port.watching.try_acquire().or(Err(BUSY))?;
-        let _ = timeout(LONGEST_WAIT, news.wait_for(|it| reached(it) > seen)).await;
+        let wait = known.wait_ms.map_or(LONGEST_WAIT, Duration::from_millis).min(LONGEST_WAIT);
+        let _ = timeout(wait, news.wait_for(|it| reached(it) > seen)).await;
         // A close calls for no further request, and credit given then could only serve a flood.
         let told = reached(&news.borrow()).filter(|&told| Some(told) > seen);
         if told.is_some_and(|(_, news)| news != Opening::CLOSED) && api.node.is_sitting() {

@@ -198,6 +198,8 @@ fn a_waiting_page_hears_of_the_opening_the_close_and_the_result_and_a_late_ballo
     let round = meeting.call(&nodes).round().clone();
     assert_eq!(heard(waiting), (1, Opening::OPEN, true, false));
     let waiting = wait("after=1&news=0");
+    // A shorter wait ends while that one goes on.
+    assert_eq!(heard(wait("after=1&news=0&wait_ms=100")), (1, Opening::OPEN, false, false));
     let close = Act::Close { round: round.id(), close_ms: round.manifest().times.close_ms - 1000 };
     let closed =
         nodes.runtime.block_on(meeting.client.post(&close.sign(register.id(), &meeting.chair)));
