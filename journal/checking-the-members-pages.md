@@ -30,7 +30,7 @@ But the promise also covers outages. If the one honest server of those is down, 
 | Ask for the time once a ballot has waited | A server that can answer that could have taken the ballot |
 | Hurry 10 s early | A liar can bear out any error that it can guess, such as an hour |
 
-So [the policy](../docs/spec-clients.md) states the assumption. It also states one about timers: a hidden tab's are up to 1 s late, which uses up all the slack of a 10 s period.
+That is now mended as [bug 814](bug-814-a-slow-device-and-a-liar.md). A hidden tab's timers are up to 1 s late, which used up all the slack of a 10 s period: [bug 815](bug-815-a-hidden-tab.md).
 
 ## What stays
 

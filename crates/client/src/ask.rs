@@ -1,18 +1,22 @@
 //! Putting one question to the servers by a [`Schedule`], and the clocks that say when the close comes.
 
 use std::{
+    convert::Infallible,
+    future::pending,
     sync::atomic::Ordering::Relaxed,
     time::{Duration, SystemTime},
 };
 
-use parmix_crypto::ServerId;
+use parmix_api::NoBallot;
+use parmix_crypto::{MemberId, ServerId};
 use parmix_protocol::manifest::Manifest;
 use tokio::time::{Instant, sleep};
 
 use crate::{
     Client, Failures, NodeError,
     http::Answer,
-    schedule::{Heard, Plan, Schedule},
+    schedule::{Heard, LOOK_UP_HEDGE_MS, Plan, Schedule},
+    slots::unconfirmed,
 };
 
 impl Client {
@@ -46,10 +50,16 @@ impl Client {
             }
             heard
         };
+        let (began, hedge_ms) = (Instant::now(), plan.hedge_ms);
+        let until_close_ms = || {
+            // Liars alone may have borne out a slow clock, so the close may have come by the hedge.
+            let in_doubt = (!self.has_honest_time()).then(|| hedge_ms - millis(began.elapsed()));
+            Some(self.until_close_ms().min(in_doubt.unwrap_or(i64::MAX)))
+        };
         let mut schedule = Schedule::new(plan);
         tokio::select! {
             biased;
-            ending = schedule.run(|| Some(self.until_close_ms()), ask, hear) => return Ok(ending),
+            ending = schedule.run(until_close_ms, ask, hear) => return Ok(ending),
             () = stop => {}
         }
         let mut failures = Failures::default();
@@ -82,10 +92,31 @@ impl Client {
         }
     }
 
-    pub(crate) fn note_time(&self, told_ms: u64) {
+    /// Asks for the time until T+1 servers have told it, so that waiting ballots need not hurry.
+    pub(crate) async fn learn_time(&self, member: MemberId, first: ServerId) {
+        let _turn = self.0.told.asking.lock().await;
+        if self.has_honest_time() {
+            return;
+        }
+        let judge = |server, answer: Answer| {
+            let said: NoBallot = serde_json::from_slice(&answer.body).map_err(NodeError::lie)?;
+            self.note_time(server, said.now_ms);
+            self.has_honest_time().then_some(Ok::<_, Infallible>(())).ok_or_else(unconfirmed)
+        };
+        let path = format!("/v1/members/{member}");
+        let plan = Plan::new(self.round(), member, first, LOOK_UP_HEDGE_MS);
+        let _ = self.ask_by_plan(plan, pending(), |server| self.get(server, &path), judge).await;
+    }
+
+    fn has_honest_time(&self) -> bool {
+        self.0.told.tellers.lock().len() >= self.round().threshold()
+    }
+
+    pub(crate) fn note_time(&self, server: ServerId, told_ms: u64) {
         let ahead_ms = signed(told_ms).saturating_sub(self.device_ms());
         self.0.told.most_ahead_ms.fetch_max(ahead_ms, Relaxed);
         self.0.told.most_behind_ms.fetch_min(ahead_ms, Relaxed);
+        self.0.told.tellers.lock().insert(server);
     }
 
     /// By the clock that is furthest ahead, so that a liar can only make the client hurry.

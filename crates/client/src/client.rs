@@ -8,7 +8,7 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use parmix_crypto::{Digest, PublicKey};
+use parmix_crypto::{Digest, PublicKey, ServerId};
 use parmix_protocol::{Receipt, Round, Submission, chain::NodeId, register::Register};
 use tokio::{
     sync::{OnceCell, Semaphore},
@@ -29,6 +29,9 @@ pub(crate) struct ToldTimes {
     pub most_ahead_ms: AtomicI64,
     /// At most 0.
     pub most_behind_ms: AtomicI64,
+    pub tellers: Mutex<HashSet<ServerId>>,
+    /// Held by the one ballot that asks for the time.
+    pub asking: tokio::sync::Mutex<()>,
 }
 
 /// A client of one round. Clones share their connections and what they have checked.
@@ -46,6 +49,8 @@ pub(crate) struct Shared {
     /// One for each server.
     pub outboxes: Vec<Arc<Outbox>>,
     pub told: ToldTimes,
+    /// Set once the round is known to take no more ballots.
+    pub ended: OnceCell<()>,
     pub under_way: Semaphore,
     /// A cache of certificates already verified: the hash of each header together with its proof of
     /// finality.
@@ -77,6 +82,7 @@ impl Client {
             register: OnceLock::new(),
             outboxes,
             told,
+            ended: OnceCell::new(),
             under_way,
             certified,
             opening: Arc::default(),

@@ -12,7 +12,7 @@ pub struct Failures(pub BTreeMap<String, NodeError>);
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// Every node was tried.
-    #[error("no node gave {what}; try again later{failures}")]
+    #[error("no node gave {what}; {}{failures}", advice(.failures))]
     Unavailable {
         /// What was asked for.
         what: &'static str,
@@ -31,6 +31,18 @@ pub enum Error {
     /// The record could not be written.
     #[error(transparent)]
     Record(#[from] parmix_record::Error),
+}
+
+/// Whether a node says that its operator has removed the round.
+pub(crate) fn is_gone(fault: &NodeError) -> bool {
+    matches!(fault, NodeError::Declined { status: 410, .. })
+}
+
+fn advice(Failures(faults): &Failures) -> &'static str {
+    if !faults.is_empty() && faults.values().all(is_gone) {
+        return "check the round's id, or ask another node";
+    }
+    "try again later"
 }
 
 fn choice_among(rounds: &[ListedRound]) -> String {

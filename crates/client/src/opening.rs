@@ -63,9 +63,9 @@ fn check_date(round: &Round, header: &Header) -> Result<(), NodeError> {
 
 impl Client {
     /// Finds out whether `member` may sign a ballot now. It tries for as long as one could still get in:
-    /// see [`past_every_cutoff`](Self::past_every_cutoff).
+    /// see [`too_late`](Self::too_late).
     pub async fn opening(&self, member: MemberId) -> Result<Opening<'_>, Error> {
-        self.opening_until(member, self.past_every_cutoff()).await
+        self.opening_until(member, self.too_late()).await
     }
 
     /// As [`opening`](Self::opening), but it gives up at `stop`.
@@ -79,7 +79,7 @@ impl Client {
         let plan = |first| Plan::new(round, member, first, hedge_ms);
 
         let (path, mut latest_ms) = (format!("/v1/members/{member}?keep"), 0);
-        let judge = |_, answer: Answer| {
+        let judge = |server, answer: Answer| {
             if answer.status != StatusCode::NOT_FOUND {
                 let receipt = Receipt::from_bytes(&answer.accepted()?).map_err(NodeError::lie)?;
                 receipt.submission(round).map_err(NodeError::lie)?;
@@ -87,7 +87,7 @@ impl Client {
             }
             let NoBallot { voting, now_ms, opened, .. } =
                 serde_json::from_slice(&answer.body).map_err(NodeError::lie)?;
-            self.note_time(now_ms);
+            self.note_time(server, now_ms);
             latest_ms = now_ms.max(latest_ms);
             match (voting, opened) {
                 (Voting::Closed, _) => Ok(Err(Word::Closed)),
@@ -132,7 +132,7 @@ impl Client {
         Ok(Opening::Proved { key: self.0.key.get_or_init(|| async { key }).await, server })
     }
 
-    async fn get(&self, server: ServerId, path: &str) -> Result<Answer, NodeError> {
+    pub(crate) async fn get(&self, server: ServerId, path: &str) -> Result<Answer, NodeError> {
         self.endpoint(server.into())?.ask(path).await
     }
 }

@@ -1,6 +1,6 @@
 //! Sending one submission to the servers until there is an answer that can be checked.
 
-use std::pin::pin;
+use std::{future::pending, pin::pin, time::Duration};
 
 use bytes::Bytes;
 use parmix_crypto::{Digest, MemberId, ServerId};
@@ -12,6 +12,8 @@ use tokio::time::sleep;
 use crate::{ask::millis, client::Client, error::Failures, http::Answer, schedule::Plan};
 
 const MAX_CERTIFIED: usize = 1 << 14;
+/// A healthy round gives a receipt within this long.
+const USUAL_WAIT: Duration = Duration::from_secs(1);
 
 /// What became of a submission.
 #[derive(Clone, Debug)]
@@ -26,9 +28,9 @@ pub enum Outcome {
 
 impl Client {
     /// Sends `bytes` to `first`, and then to other servers, until the outcome is certain. It gives up only when no
-    /// ballot can get in any more: see [`past_every_cutoff`](Self::past_every_cutoff).
+    /// ballot can get in any more: see [`too_late`](Self::too_late).
     pub async fn cast(&self, bytes: Bytes, first: ServerId) -> Outcome {
-        self.cast_until(bytes, first, self.past_every_cutoff()).await
+        self.cast_until(bytes, first, self.too_late()).await
     }
 
     /// As [`cast`](Self::cast), but it gives up after [`Options::patience`](crate::Options::patience).
@@ -82,6 +84,18 @@ impl Client {
                 return Ok(Ok(Outcome::Refused(reason)));
             }
             refusal.map(Err)
+        };
+        let learn_time = async {
+            sleep(self.0.options.hedge.max(USUAL_WAIT)).await;
+            // Few ballots get this far, and each would otherwise hold the room for it.
+            Box::pin(self.learn_time(member, first)).await;
+            pending().await
+        };
+        let stop = async {
+            tokio::select! {
+                () = stop => {}
+                () = learn_time => {}
+            }
         };
         match self.ask_by_plan(plan, stop, post, judge).await {
             Ok((_, ending)) => ending.unwrap_or_else(Outcome::Refused),

@@ -16,3 +16,5 @@ with Cluster() as cluster:
     ballot = ["submit", links["2"], "--answer", "Yes", "--manifest", "vote/manifest.json"]
     print(said := cluster.run(*ballot, before=["timeout", "120"]))
     promise(said.code == 5, "submit goes on trying a round that every node has removed")
+    print(said := cluster.run(*ballot[:4], "--url", cluster.urls["n0"], "--round", round))
+    promise("try again later" not in str(said), "submit tells a member to try a removed round again")

@@ -6,13 +6,12 @@ use anyhow::Result;
 use parmix_client::{Client, printable};
 use parmix_protocol::{Round, register::Standing};
 use serde_json::json;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::{exit::Exit, output::Output, terms::Terms};
 
 /// How long a member who has their outcome waits to learn whether it still holds.
 const PATIENCE: Duration = Duration::from_secs(3);
-const ASK_EVERY: Duration = Duration::from_secs(10);
 
 /// Whether the round was aborted or withdrawn. If the servers do not say, the member is told so.
 pub async fn is_called_off(client: &Client) -> bool {
@@ -23,13 +22,6 @@ pub async fn is_called_off(client: &Client) -> bool {
         return false;
     };
     matches!(standing, Standing::Aborted | Standing::Withdrawn | Standing::Void)
-}
-
-/// Ends once the round has ended for good.
-pub async fn end(client: &Client) {
-    while !matches!(timeout(ASK_EVERY, client.standing()).await, Ok(Ok(it)) if it.is_final()) {
-        sleep(ASK_EVERY).await;
-    }
 }
 
 pub fn show_called_off(output: Output, round: &Round) -> Result<ExitCode> {

@@ -245,16 +245,10 @@ async fn give_up(client: &Client, patience: Option<Duration>) {
     if let Some(patience) = patience {
         return sleep(patience).await;
     }
-    sleep(NOTICE_AFTER).await;
-    eprintln!("{STILL_TRYING}");
-    // Servers that still have the round get time to answer, since they may have just come back.
-    let is_gone = async {
-        fate::end(client).await;
-        sleep(NOTICE_AFTER).await;
-    };
-    tokio::select! {
-        () = client.past_every_cutoff() => {}
-        () = is_gone => {}
+    let mut too_late = std::pin::pin!(client.too_late());
+    if tokio::time::timeout(NOTICE_AFTER, &mut too_late).await.is_err() {
+        eprintln!("{STILL_TRYING}");
+        too_late.await;
     }
 }
 

@@ -1,6 +1,12 @@
 //! Only a final block's date lets a client sign.
 
-use std::time::{Duration, SystemTime};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+    },
+    time::{Duration, SystemTime},
+};
 
 use axum::{Json, http::StatusCode, response::Response};
 use data_encoding::HEXLOWER;
@@ -64,20 +70,44 @@ async fn neither_clocks_nor_any_number_of_servers_words_prove_the_opening() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "bug 581")]
-async fn known_issue_581_a_client_stops_once_every_server_has_removed_the_round() {
-    let nodes = looking_up(|_| say(StatusCode::NOT_FOUND)).await;
-    let client = nodes.client_with(Options { clock: closing, ..untimed() });
-    let servers = client.round().server_count();
-    let has_asked_all_twice = async {
-        while nodes.asked()[..servers].iter().any(|&times| times < 2) {
-            sleep(BRIEF).await;
-        }
-    };
-    tokio::select! {
-        _ = client.opening_until(MemberId(0), sleep(Duration::from_secs(120))) => {}
-        () = has_asked_all_twice => panic!("bug 581: it goes on asking"),
+async fn a_client_stops_once_enough_servers_have_removed_the_round_and_not_for_a_404() {
+    for removers in [5, 4] {
+        let nodes = Nodes::start(move |request| {
+            let is_removed = request.node < removers && request.path.contains("manifest");
+            say(if is_removed { StatusCode::GONE } else { StatusCode::NOT_FOUND })
+        });
+        let patience = Duration::from_secs(3);
+        let client = nodes.await.client_with(Options { clock: closing, patience, ..untimed() });
+        let limit = if removers == 5 { Duration::from_secs(120) } else { patience };
+        assert_eq!(timeout(limit, client.opening(MemberId(0))).await.is_ok(), removers == 5);
     }
+}
+
+/// The device's clock shows 1970, which the first server bears out.
+#[tokio::test]
+async fn a_slow_clock_that_only_a_liar_has_borne_out_keeps_a_ballot_from_no_server() {
+    let posts = Arc::new(AtomicUsize::new(0));
+    let counted = posts.clone();
+    let nodes = Nodes::start(move |request| match request.node {
+        0 if request.path.contains("members") => {
+            no_ballot(Voting::Open, 0, proof(&PLAY, open_ms()))
+        }
+        0 if request.path.contains("key") => honest(request),
+        _ => {
+            counted.fetch_add(request.path.contains("submissions").into(), SeqCst);
+            None
+        }
+    });
+    let client = nodes.await.client_with(Options { hedge: BRIEF, ..untimed() });
+    opening(&client).await;
+    // This test has one thread, so nothing runs in that pause. Only a client that hurries makes up for it at once.
+    let stop = async {
+        sleep(2 * BRIEF).await;
+        std::thread::sleep(Duration::from_secs(4));
+        sleep(Duration::from_millis(900)).await;
+    };
+    client.cast_until(input(0), ServerId(0), stop).await;
+    assert!(posts.load(SeqCst) >= client.round().server_count());
 }
 
 #[tokio::test]

@@ -165,9 +165,13 @@ struct Wanted {
 
 /// The manifest of a round, which gives its address on every node. Check it against the round's id.
 #[utoipa::path(get, path = "/v1/manifest", tag = "host", params(Wanted),
-    responses((status = OK, body = Manifest), (status = NOT_FOUND, body = Problem)),
+    responses((status = OK, body = Manifest), (status = NOT_FOUND, body = Problem),
+        (status = GONE, description = "The node's operator has removed the round.", body = Problem)),
 )]
 async fn find_manifest(State(site): Shared, Query(Wanted { round }): Query<Wanted>) -> Response {
+    if round.is_some_and(|id| site.folder.round(id).is_let_go()) {
+        return problem(StatusCode::GONE, "this node has removed that round");
+    }
     // With the manifest of a round that still waits, `parmix status` can name the bodies that have not approved it.
     let known = round.map(|id| site.folder.round(id)).filter(|folder| {
         site.rounds().iter().any(|entry| entry.id == folder.id())
