@@ -29,16 +29,12 @@ async function choose(page: Page, motion: string): Promise<void> {
   await press(page, "Review my ballot");
 }
 
-async function awaitNews(what: string, expected: number): Promise<void> {
-  for (const url of cluster.urls) {
-    const news = async () => (await (await fetch(`${url}/v1/opening`)).json()).news;
-    await until(what, async () => (await news()) === expected);
-  }
-}
-
 async function endVote(): Promise<void> {
   cluster.chair("close");
-  await awaitNews("the vote has ended", 2);
+  for (const url of cluster.urls) {
+    const news = async () => (await (await fetch(`${url}/v1/opening`)).json()).news;
+    await until("the vote has ended", async () => (await news()) === 2);
+  }
 }
 
 test("a ballot that had no answer for two votes gets its true outcome, and then the open vote", async (t) => {
@@ -59,7 +55,6 @@ test("a ballot that had no answer for two votes gets its true outcome, and then 
   cluster.chair("call", "Motion two");
   await endVote();
   cluster.chair("call", "Motion three");
-  await awaitNews("the vote is open", 0);
 
   for (const page of [lost, arrived]) await page.unrouteAll({ behavior: "ignoreErrors" });
   await lost.getByText("“Motion one”, is over, and this page cast no ballot").waitFor();
@@ -84,7 +79,6 @@ test("neither a reload nor a second tab carries answers into the next vote", asy
   }
   await endVote();
   cluster.chair("call", "Motion five");
-  await awaitNews("the vote is open", 0);
 
   await page.unrouteAll();
   page.removeAllListeners("dialog").on("dialog", (dialog) => void dialog.accept().catch(() => {}));

@@ -49,6 +49,8 @@ export interface Plan {
   opensLater?: boolean;
   /** As in round.toml. It is off by default, since to the nodes a move of their clocks is an outage. */
   autoExtend?: string;
+  /** As in round.toml. */
+  closingPeriod?: string;
   /** As in round.toml. So small a round then names its batches, or it would have only one. */
   earlySeal?: string;
   /** With several batches, every server that is up has shuffles to make, whatever speed it states. */
@@ -339,6 +341,7 @@ function planFile(plan: Plan, ballotUrl: string, checkerUrl: string): string {
     cutoff = "in ${WINDOW_HOURS}h"
     auto_extend = "${plan.autoExtend ?? "off"}"
     ${plan.earlySeal ? `early_seal = "${plan.earlySeal}"\nbatches = 2` : ""}
+    ${plan.closingPeriod ? `closing_period = "${plan.closingPeriod}"` : ""}
     ${plan.batches ? `batches = ${plan.batches}` : ""}
     min_cell = 1
     comment_bytes = ${FORM.comment_bytes}
