@@ -13,4 +13,5 @@ A tester of the members' pages found four sentences that were written for one vo
 
 **The tests.** `mended/bug_642_*`.
 
-**What stays.** Before the opening the page makes no look-up, so it learns that a code is void only when voting opens. The fix costs nothing.
+**Before the opening** the page made no look-up, so a member could wait for a short vote with a void code. It now makes one in the first round to come, and says so if T + 1 servers call the code replaced or revoked.
+That costs an early visitor one request. One liar can still put the news off until the review, as at any other time.

@@ -110,7 +110,7 @@ function scriptOf(root: string, name: Name): string {
     return withoutErrorTexts(bundle(root, entry, define));
   const mangleProps = new RegExp(`^(${privateNames(bundle(root, entry, define)).join("|")})$`);
   const script = withoutErrorTexts(bundle(root, entry, define, { mangleProps }));
-  return withNumberedKeys(script, keys);
+  return withNumberedKeys(withoutEnsuredTexts(root, script), keys);
 }
 
 const CAMEL_CASE = /\b[a-z]+[A-Z]\w*/g;
@@ -139,6 +139,16 @@ const withNumberedKeys = (code: string, keys: string[]) =>
 /** Empties the literal with which an error's message begins. Those are mostly the libraries', and no member sees one. */
 const withoutErrorTexts = (code: string) =>
   code.replace(/(?<=new (Type|Range)?Error\()("[^"\\]*"|'[^'\\]*'|`[^`\\]*`)(?=[)+])/g, '""');
+
+/** Drops the sentences that our own code gives to `ensure`, likewise. */
+function withoutEnsuredTexts(root: string, code: string): string {
+  const files = readdirSync(join(root, "src"), { recursive: true, encoding: "utf8" });
+  const sources = files
+    .filter((file) => file.endsWith(".ts"))
+    .map((file) => readFileSync(join(root, "src", file), "utf8"));
+  const calls = sources.join("").matchAll(/\bensure\([^;]*?("[^"\n]* [^"\n]*"),?\s*\);/g);
+  return [...calls].reduce((rest, [, text]) => rest.replaceAll(`,${text})`, ")"), code);
+}
 
 /** Whether the code has the key itself, or a template such as `group.${name}` or `${group}.name`. */
 function canName(code: string, key: string): boolean {

@@ -1,7 +1,6 @@
 //! Putting one question to the servers by a [`Schedule`], and the clocks that say when the close comes.
 
 use std::{
-    convert::Infallible,
     future::pending,
     sync::atomic::Ordering::Relaxed,
     time::{Duration, SystemTime},
@@ -16,7 +15,6 @@ use crate::{
     Client, Failures, NodeError,
     http::Answer,
     schedule::{Heard, LOOK_UP_HEDGE_MS, Plan, Schedule},
-    slots::unconfirmed,
 };
 
 impl Client {
@@ -101,7 +99,7 @@ impl Client {
         let judge = |server, answer: Answer| {
             let said: NoBallot = serde_json::from_slice(&answer.body).map_err(NodeError::lie)?;
             self.note_time(server, said.now_ms);
-            self.has_honest_time().then_some(Ok::<_, Infallible>(())).ok_or_else(unconfirmed)
+            Ok(self.has_honest_time().then_some(()).ok_or("too few have told the time"))
         };
         let path = format!("/v1/members/{member}");
         let plan = Plan::new(self.round(), member, first, LOOK_UP_HEDGE_MS);

@@ -9,5 +9,5 @@ with Hall() as hall:
     link = new if CONTROL else links["1"]
     phone = hall.phone(link)
     is_told = phone.shows("replaced|no longer works|new code", 15)
-    print(said := phone.text())
-    promise(link == new or is_told or "same code" not in said, "the page tells a member to come back with a code that is void")
+    print(phone.text())
+    promise(link == new or is_told, "the page lets a member wait for the opening with a code that is void")

@@ -28,7 +28,8 @@ export class Casting {
   /** Set once a ballot is on its way, or none can be. No look-up then changes the screen. */
   isOutOfHand = false;
   /** Ends once the ballot that is on its way has an outcome on the screen. */
-  sending: Promise<void> | undefined;
+  #sending: Promise<void> | undefined;
+  readonly #givingUp = new AbortController();
   #hasReceipt = false;
 
   constructor(
@@ -46,6 +47,12 @@ export class Casting {
   end(): void {
     this.isOutOfHand = true;
     this.knowledge.stop();
+  }
+
+  /** A later round has opened, so a ballot that is on its way is in already, or never will be. Only a round that is removed cannot tell which. */
+  async awaitOutcome(): Promise<void> {
+    setTimeout(() => this.#givingUp.abort(), this.servers.timing.timeoutMs);
+    await this.#sending;
   }
 
   /** Shows the receipt that this browser keeps, and returns whether there is one. */
@@ -124,7 +131,7 @@ export class Casting {
   }
 
   /** Keeps trying until the servers give a receipt or a final refusal. */
-  send = (submission: Uint8Array) => (this.sending = this.#send(submission));
+  send = (submission: Uint8Array) => (this.#sending = this.#send(submission));
 
   async #send(submission: Uint8Array): Promise<void> {
     this.isOutOfHand = true;
@@ -143,10 +150,11 @@ export class Casting {
         h("p", { class: "hint" }, t(stored ? "send.safe" : "send.keepOpen")),
       ],
     }));
-    const outcome = await this.servers.submit(submission, trouble.failed);
+    const outcome = await this.servers.submit(submission, trouble.failed, this.#givingUp.signal);
     trouble.stop();
     this.end();
 
+    if (!outcome) return;
     if (outcome.kind === "receipt") return this.#confirm(outcome.receipt, "now");
     await this.#explain(submission, outcome.reason);
     this.#stored.submission.clear();

@@ -3,10 +3,20 @@
 import { whatIsAhead } from "../member/ahead.ts";
 import { actions, reloadQuietly, show } from "../member/screen.ts";
 import { t } from "../member/text.ts";
-import type { Changed } from "../protocol/credential.ts";
+import { Servers } from "../net/servers.ts";
+import type { Changed, Credential } from "../protocol/credential.ts";
 import type { Round } from "../protocol/round.ts";
 import { type Child, button, h, note } from "../ui/dom.ts";
 import { keepOnlyLinkOf } from "./storage.ts";
+
+/** A member who comes early must not wait for the opening with a code that no longer works. */
+export async function showIfVoid(coming: Round, credential: Credential, opened: AbortSignal) {
+  const servers = new Servers(coming, credential.member);
+  const options = { credential, withinMs: servers.timing.patienceMs };
+  const known = await servers.lookUp(credential.member, "early", options);
+  if (known.is === "void" && known.changed !== "on-paper" && !opened.aborted)
+    showChanged(coming, known.changed);
+}
 
 /** `isUsed` says that the newer credential has been used already. A member on paper still gets the `news` of the result. */
 export function showChanged(

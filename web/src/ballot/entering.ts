@@ -16,7 +16,15 @@ import {
 } from "../protocol/credential.ts";
 import { h, note } from "../ui/dom.ts";
 import { words } from "../ui/wording.ts";
-import { isLinkTaken, keepLinks, keptLinks, offerLink, takeLink, waitingLink } from "./storage.ts";
+import {
+  isLinkTaken,
+  keepLinks,
+  keptLinks,
+  offerLink,
+  offerTypedCode,
+  takeLink,
+  waitingLink,
+} from "./storage.ts";
 import { confirmOwner, showOwner, startAfresh } from "./whose.ts";
 
 /** Anything longer is taken for what follows the # of a link, which has 72 characters. */
@@ -55,7 +63,8 @@ export async function obtainCredential(term: Term): Promise<Credential> {
     const { signal } = asking;
     // What is stored stays on the disk, so a typed code is stored only once the member leaves this tab.
     if (opened || waiting.read() === one.link) offerLink(one);
-    for (const event of LEAVING) addEventListener(event, () => offerLink(one), { signal });
+    else
+      for (const event of LEAVING) addEventListener(event, () => offerTypedCode(one), { signal });
     other = await ask(term, one);
     asking.abort();
   }

@@ -5,6 +5,8 @@ import { follow } from "../member/following.ts";
 import { builtIn, speakFor } from "../member/round.ts";
 import { offerOthers, reloadQuietly } from "../member/screen.ts";
 import { RegisterServers } from "../net/register.ts";
+import type { Round } from "../protocol/round.ts";
+import { showIfVoid } from "./changed.ts";
 import { earlierVotes } from "./earlier.ts";
 import { obtainCredential } from "./entering.ts";
 import { farewell } from "./farewell.ts";
@@ -28,12 +30,13 @@ void obtainCredential({ line: register.line, manifest }).then((credential) => {
   const servers = new RegisterServers(register, credential.member, ready);
   let visit: Visit | undefined;
   let last: Visit | undefined;
-  follow(servers, (round, firstServer) => {
+  const present = (round: Round, firstServer: number) => {
     speakFor(round.manifest);
     offerOthers(() => earlierVotes(servers, round, credential.member));
     if (!last || !visit?.wasMissed) last = visit;
     visit = new Visit(round, credential, firstServer, farewell(last, round, credential));
     void visit.begin();
     return visit;
-  });
+  };
+  follow(servers, present, (round, opened) => showIfVoid(round, credential, opened));
 });

@@ -134,6 +134,13 @@ export function offerLink(half: Half): void {
     attempt(() => sessionStorage.setItem(OFFERED, "yes"));
 }
 
+/** A removed value stays in Chromium's file. So a browser stores the typed codes of one issuer only, or two visits could leave both halves there. */
+export function offerTypedCode(half: Half): void {
+  const only = new Stored(`parmix/${toHex(half.round)}/issuer`);
+  if (!only.read()) only.write(Uint8Array.of(half.issuer));
+  if (only.read()?.[0] === half.issuer) offerLink(half);
+}
+
 /** Whether another tab has taken this one's link, which must then be kept here no longer. */
 export function isLinkTaken(): boolean {
   return isOffered() && keptLinks().some((link) => !waitingLink(readCredential(link)).read());

@@ -92,7 +92,7 @@ export class Visit implements Shown {
 
   /** Drops answers that are not cast. A ballot that is on its way gets its outcome first. */
   async leave(): Promise<void> {
-    await this.#casting.sending;
+    await this.#casting.awaitOutcome();
     this.#casting.end();
     forgetDraft();
     showWaiting(() => t("loading.vote"));

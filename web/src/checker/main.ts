@@ -71,7 +71,11 @@ function showStart(): void {
   if (!servers) {
     return show(() => ({
       title: t("checker.title"),
-      body: [(lead = h("p", {}, t("checker.noVote"))), actions(button("plain", t("retry"), begin))],
+      body: [
+        (lead = h("p", {}, t("checker.noVote"))),
+        doubt,
+        actions(button("plain", t("retry"), begin)),
+      ],
     }));
   }
   const { round } = servers;

@@ -32,10 +32,11 @@ export interface Shown {
   leave(): Promise<void> | void;
 }
 
-/** Calls `present` with the latest round that has opened, and then with each later one. */
+/** Calls `present` with the latest round that has opened, and then with each later one. Until then it `expect`s the first to come. */
 export function follow(
   register: RegisterServers,
   present: (round: Round, first: number) => Shown,
+  expect: (round: Round, opened: AbortSignal) => unknown,
 ): void {
   const watch = new Watch(register, () => void update());
   const spread = Math.random();
@@ -88,7 +89,11 @@ export function follow(
     if (shown) {
       const id = toHex(shown.servers.round.id);
       if (agenda?.opened.some((it) => it.id === id && isAborted(it))) shown.servers.end(true);
-    } else if (!hadAgenda) showNoVote(!!agenda);
+    } else if (!hadAgenda) {
+      showNoVote(!!agenda);
+      const [next] = prospects!.coming;
+      if (next) expect(next.round, fetching.signal);
+    }
   }
 
   /** A page at rest hears no further server, so one liar could keep an aborted round's receipt on the screen. */

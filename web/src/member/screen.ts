@@ -95,7 +95,7 @@ export function reloadQuietly(): void {
 export function show(draw: () => Screen): void {
   const render = () => {
     const { standing, title, body, above, aside, isSending = false, back } = draw();
-    fill(top, masthead(t("brand"), t("language"), render));
+    fill(top, masthead(t("brand"), t("language"), translate));
     fill(beside, aside);
     fill(droppedTap);
     banner.style.minHeight = "";
@@ -112,6 +112,12 @@ export function show(draw: () => Screen): void {
     restate(standing);
     goBack = back;
     if (back && history.state !== FURTHER) attempt(() => history.pushState(FURTHER, ""));
+  };
+  const translate = () => {
+    const fields = () => [...main.querySelectorAll<HTMLInputElement>(".entry input")];
+    const typed = fields();
+    render();
+    fields().forEach((field, at) => (field.value = typed[at]!.value));
   };
   render();
   main.querySelector("h1")?.focus({ preventScroll: true });

@@ -32,9 +32,10 @@ export const UNKNOWN: Known = { is: "unknown" };
 
 /**
  * What ends a look-up, besides a receipt or T+1 servers: nothing if it is `full`, one plain answer if it
- * is `quick` or `keep`. The last keeps its connection for a ballot.
+ * is `quick` or `keep`. The last keeps its connection for a ballot. An `early` one is a quick one
+ * before the opening, which shows only whether the credential works.
  */
-export type Manner = "quick" | "keep" | "full";
+export type Manner = "quick" | "keep" | "full" | "early";
 
 /** What a page knows of the round. A look-up corrects it. */
 export interface RoundState {
@@ -88,7 +89,8 @@ export class Inquiry {
 
   #read(answer: Answer): Word {
     const { clock, cutoff, withdrawals } = this.state;
-    const { voting, halves, now_ms, extension, withdrawn } = json<NoBallot>(answer);
+    const { voting: said, halves, now_ms, extension, withdrawn } = json<NoBallot>(answer);
+    const voting = this.manner === "early" ? "open" : said;
     ensure(
       (voting === "open" || voting === "closed") && Number.isSafeInteger(now_ms),
       "not an answer",

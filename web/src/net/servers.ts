@@ -101,8 +101,14 @@ export class Servers {
     return key;
   }
 
-  /** Keeps trying until there is a receipt, or T+1 servers refuse for one reason. */
-  async submit(body: Uint8Array, failed?: Errand<Outcome>["failed"]): Promise<Outcome> {
+  /** Keeps trying until there is a receipt, or T+1 servers refuse for one reason. It gives nothing only if it is `stopped`. */
+  submit(body: Uint8Array, failed?: Errand<Outcome>["failed"]): Promise<Outcome>;
+  submit(
+    body: Uint8Array,
+    failed: Errand<Outcome>["failed"],
+    stopped: AbortSignal,
+  ): Promise<Outcome | undefined>;
+  async submit(body: Uint8Array, failed?: Errand<Outcome>["failed"], stopped?: AbortSignal) {
     const { round, timing } = this;
     this.stopLooking();
     const judge: Errand<Outcome>["judge"] = ({ server, answer }, refuse) => {
@@ -120,13 +126,11 @@ export class Servers {
     // An answer on a new connection takes three round trips, and a receipt on an open one takes one.
     const hedgeMs = Math.min(timing.hedgeMs + Math.floor(this.#answerMs / 2), timing.latestHedgeMs);
     const send = this.#sender("/v1/submissions", body);
-    // Nothing stops it, so there is an outcome.
-    return (await deliver(this.#schedule(hedgeMs), {
-      send,
-      judge,
-      failed,
-      closeInMs: this.#closeInMs,
-    }))!;
+    return deliver(
+      this.#schedule(hedgeMs),
+      { send, judge, failed, closeInMs: this.#closeInMs },
+      stopped,
+    );
   }
 
   get isLooking(): boolean {

@@ -135,6 +135,35 @@ test("a first code is stored no longer once another tab has taken it, or its own
   }
 });
 
+test("a browser never stores both of a member's typed codes, in whatever order they come", async (t) => {
+  const { page } = await device(t, browser, cluster.origins, PHONE);
+  const [first, second] = letters(7);
+  const stored = new Set<string>();
+  for (const [one, other] of [
+    [second, first],
+    [first, second],
+  ] as const) {
+    const tab = await page.context().newPage();
+    await tab.goto(cluster.ballotUrl);
+    await type(tab, one.code);
+    await heading(tab, "Enter your second code");
+    await tab.evaluate("dispatchEvent(new Event('blur'))");
+    for (const value of await tab.evaluate<string[]>("Object.values(localStorage)"))
+      stored.add(value);
+    await type(tab, other.code);
+    await heading(tab, "Annual ballot");
+  }
+  const isStored = ({ link }: Letter) => stored.has(link.replace(/.*#/, ""));
+  assert.deepEqual([first, second].map(isStored), [false, true]);
+});
+
+test("a change of language keeps a code that is half typed", async (t) => {
+  const page = await visit(t, cluster.ballotUrl);
+  await page.locator("#link").fill("AB12");
+  await page.locator("#language").selectOption("fr");
+  assert.equal(await page.locator("#link").inputValue(), "AB12");
+});
+
 test("a member learns which half was replaced, even in mid-vote, and goes on with the new one", async (t) => {
   const [first, second] = letters(3);
   const page = await visit(t, first.link);

@@ -5,12 +5,13 @@ import { type TestContext, after, before, test } from "node:test";
 import type { Browser } from "playwright-core";
 import { concat, toBase64Url, toHex } from "../../src/crypto/bytes.ts";
 import { tagged } from "../../src/crypto/hash.ts";
+import { mostChoices } from "../../src/protocol/api.ts";
 import type { Round } from "../../src/protocol/round.ts";
 import { builtPage } from "../support/built.ts";
 import { PHONE, device, heading, inspect, launch, press, read } from "../support/browser.ts";
 import { until } from "../support/cluster.ts";
 import { cast, code, fillIn, lookUp, review, standing, submissions } from "../support/member.ts";
-import { keyBytes, manifest, statement } from "../support/pretend.ts";
+import { FORM, keyBytes, manifest, statement } from "../support/pretend.ts";
 import {
   REGISTER_JSON,
   certifyIn,
@@ -128,6 +129,19 @@ test("a ballot that is on its way gets its receipt before the next motion takes 
   );
 });
 
+test("a ballot for a round that no server has any more does not keep the page from the next", async (t) => {
+  const { page, board } = await visit(t);
+  await review(page, BALLOT);
+  await page.clock.install();
+  board.takesBallots = false;
+  await press(page, "Cast my ballot");
+  board.latest = 1;
+  await until("the page shows the next motion", async () => {
+    await page.clock.runFor(1_000);
+    return page.getByText("“First motion”, your ballot got no receipt").isVisible();
+  });
+});
+
 test("a vote that the page has missed does not drop its note on the ballot before", async (t) => {
   const { page, board } = await visit(t);
   await review(page, BALLOT);
@@ -149,6 +163,16 @@ test("a candidate who withdraws is named on the review, and can no longer be cho
   await page.getByText("Withdrew: Accept and Reject.").waitFor();
   assert.ok(await page.getByLabel("Accept", { exact: true }).isDisabled());
   assert.ok(await page.getByLabel("Reject").isChecked());
+});
+
+test("a tick over the limit is explained in view, however long the list", async (t) => {
+  const options = Array.from({ length: 30 }, (_, n) => `Candidate ${n}`);
+  const questions = [{ ...FORM.questions[2]!, options }];
+  const { page } = await visit(t, [roundCalled("First motion", { form: { ...FORM, questions } })]);
+  for (const name of options.slice(0, mostChoices(questions[0]!) + 1))
+    await (await read(page, page.getByText(name, { exact: true }))).click();
+  const { y, height } = (await page.getByText("Untick one first").boundingBox())!;
+  assert.ok(y > 0 && Math.floor(y + height) <= PHONE.viewport.height, `it is at ${y}`);
 });
 
 const SAYS_ABORTED = { caught_up: true, phase: "aborted" };
