@@ -269,7 +269,9 @@ impl Rehearsal {
             }
         };
         let settings = &self.workload.round;
-        let browsers = Browsers { round, settings, lines, servers, cluster, waits, keep_receipts };
+        let is_crowded = self.options.crowded;
+        let browsers =
+            Browsers { round, settings, lines, servers, cluster, waits, is_crowded, keep_receipts };
         browsers.play(history).map(|(answers, generator)| (answers, Some(generator)))
     }
 

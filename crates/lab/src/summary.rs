@@ -89,6 +89,9 @@ pub struct Generator {
     pub cpu_s: f64,
     /// Their peaks of memory together.
     pub rss_mib: f64,
+    /// The spells in which one of them left its sockets unread.
+    #[serde(default)]
+    pub starved: Crowding,
     /// Why the run's figures say nothing about the nodes, if that is so.
     pub void: Option<String>,
 }

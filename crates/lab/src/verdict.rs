@@ -38,7 +38,7 @@ impl Rehearsal {
         let outages = self.outages(played);
         let closing = self.closing(&judge, &outages);
         for (line, answer) in requests() {
-            if is_owed(&closing, &line, &answer) && !is_held_up(&closing, &answer) {
+            if is_owed(&closing, &line, &answer) && !is_held_up(played, &closing, &line, &answer) {
                 judge.owes_input(line.digest);
             }
         }
@@ -124,7 +124,7 @@ impl Rehearsal {
         for (line, answer @ Answer { sent_ms, .. }) in self.sent(played) {
             if line.valid.is_some_and(|it| judge.is_sealed() && !judge.has_input(it.member))
                 && is_owed(&closing, &line, &answer)
-                && !is_held_up(&closing, &answer)
+                && !is_held_up(played, &closing, &line, &answer)
                 && is_flooded(played, sent_ms, cutoff_ms)
             {
                 kept_out.push(format!("request {}, sent at {sent_ms:.0} ms", line.id));
@@ -225,8 +225,9 @@ impl Rehearsal {
             let is_unserved = ((answer.outcome == Outcome::Unknown || is_overdue)
                 && owed_by(due_ms))
                 || (is_left_out && is_in_time && owed_by(due_ms.min(cutoff_ms)));
-            let was_held_up =
-                is_left_out && is_owed(&closing, &line, &answer) && is_held_up(&closing, &answer);
+            let was_held_up = is_left_out
+                && is_owed(&closing, &line, &answer)
+                && is_held_up(played, &closing, &line, &answer);
             let is_closed = answer.reason == Some(Reason::Closed);
             match answer.outcome {
                 Outcome::Receipt => all.receipt += 1,
@@ -324,8 +325,13 @@ fn is_owed(closing: &Closing<'_>, line: &Line, answer: &Answer) -> bool {
     closing.owes_place(line.at_ms as f64, if has_given_up { answer.done_ms } else { f64::INFINITY })
 }
 
-fn is_held_up(closing: &Closing<'_>, answer: &Answer) -> bool {
-    answer.sent_ms > closing.close_ms() + HELD_UP_MS
+/// Whether this host sent a ballot late, or starved its browsers in the half of the closing period that promise 7 needs.
+fn is_held_up(played: &Played, closing: &Closing<'_>, line: &Line, answer: &Answer) -> bool {
+    let close_ms = closing.close_ms();
+    let middle_ms = close_ms + closing.period_ms / 2.0;
+    let starved_ms = played.generator.as_ref().map(|it| it.starved.waited_ms(close_ms, middle_ms));
+    // A page that servers keep waiting for the opening also sends late, and that is not the host's doing.
+    line.at_ms as f64 + answer.lag_ms > close_ms + HELD_UP_MS || starved_ms > Some(HELD_UP_MS)
 }
 
 /// Whether a flood was under way at some moment between these two.

@@ -31,6 +31,7 @@ use self::worker::{Cut, Job, LINGER, Report, Visit};
 use crate::{
     clients::{Answer, History},
     cluster::{Cluster, Process},
+    judge::Crowding,
     programs,
     script::Line,
     summary::{Generator, Spread, mib, rounded},
@@ -43,6 +44,8 @@ const ADDRESSES: u32 = 1 << 23;
 /// The visits that one process begins in a second. It then uses under a tenth of a core in a healthy round,
 /// which leaves room for the retries of an overloaded one.
 const VISITS_PER_S: usize = 250;
+/// The same on a crowded host. That shares its cores out by thread, and real browsers have one each.
+const CROWDED_VISITS_PER_S: usize = 10;
 /// How long the files of the processes must last if servers fall silent.
 const SILENCE_MS: i64 = 15_000;
 /// How often the workers are told of cuts.
@@ -60,6 +63,7 @@ pub struct Browsers<'a> {
     pub servers: Vec<SocketAddr>,
     pub cluster: Option<&'a Cluster>,
     pub waits: &'a Waits,
+    pub is_crowded: bool,
     /// Whether the history holds the receipts themselves.
     pub keep_receipts: bool,
 }
@@ -86,7 +90,7 @@ impl Browsers<'_> {
 
         workers.iter().for_each(|worker| self.waits.include(worker.process.id()));
 
-        let (mut casts, mut shortage) = (Vec::new(), None);
+        let (mut casts, mut starved, mut shortage) = (Vec::new(), Vec::new(), None);
         let (mut cuts, mut next_poll) = (Vec::new(), Instant::now());
         for _ in self.lines {
             let report = self.next_report(&reports, &mut workers, &mut cuts, &mut next_poll)?;
@@ -98,6 +102,7 @@ impl Browsers<'_> {
                 casts.push((line.at_ms as f64, report.lag_ms));
             }
             shortage = shortage.or(report.shortage);
+            starved.extend(report.starved);
             history.note(
                 number,
                 Answer { lag_ms: report.lag_ms, ..report.answer },
@@ -117,6 +122,7 @@ impl Browsers<'_> {
             processes: count,
             cpu_s: rounded(usage.iter().map(|usage| usage.cpu.as_secs_f64()).sum()),
             rss_mib: mib(usage.iter().map(|usage| usage.peak_rss_bytes).sum()),
+            starved: Crowding::new(starved),
             void: shortage.or_else(|| too_late(Spread::of(lags_ms)?)),
         };
         Ok((history.finish()?, generator))
@@ -163,7 +169,8 @@ impl Browsers<'_> {
         let connections = most_within(visit_ms) * self.round.server_count();
         let for_files = connections.div_ceil(parmix_server::make_room_for_files());
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        most_within(1000).div_ceil(VISITS_PER_S).clamp(1, cores).max(for_files)
+        let visits_per_s = if self.is_crowded { CROWDED_VISITS_PER_S } else { VISITS_PER_S };
+        most_within(1000).div_ceil(visits_per_s).clamp(1, cores).max(for_files)
     }
 
     /// Starts the process that plays every `count`th line, from `index`.

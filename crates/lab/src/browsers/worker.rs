@@ -45,6 +45,11 @@ const CAST_AGAIN: Duration = Duration::from_millis(100);
 /// How long a member leaves the page open once it has an outcome, and with it any connections.
 pub const LINGER: Duration = Duration::from_secs(10);
 
+/// How often a process measures how long its tasks wait for their turn.
+const PULSE: Duration = Duration::from_millis(10);
+/// A request on a new connection takes about ten turns, so waits this long add a second to it.
+const STARVED_MS: f64 = 100.0;
+
 /// All that a worker needs.
 #[derive(Serialize, Deserialize)]
 pub struct Job {
@@ -84,6 +89,8 @@ pub struct Report {
     pub answer: Answer,
     /// How late this process pressed Cast.
     pub lag_ms: f64,
+    /// The spells since the last report in which this process left its sockets unread.
+    pub starved: Vec<[f64; 2]>,
     pub receipt: Option<String>,
     /// Why this process could not open a connection, if that has ever happened.
     pub shortage: Option<String>,
@@ -95,6 +102,7 @@ struct Worker {
     /// The job, without its visits.
     job: Job,
     reports: mpsc::Sender<Report>,
+    starved: mpsc::Receiver<[f64; 2]>,
 }
 
 /// Plays the job on standard input, and then waits to be killed.
@@ -120,8 +128,11 @@ pub fn run() -> Result<()> {
     thread::spawn(move || print(&finished));
 
     let site = Site { round, clock, certified: Default::default() };
-    let worker = Rc::new(Worker { site, internet, job, reports });
+    let (spells, starved) = mpsc::channel();
+    let worker = Rc::new(Worker { site, internet, job, reports, starved });
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    // Connections and pages wait in different queues, so Cast can be on time while no socket is read.
+    runtime.spawn(note_starvation(clock, spells));
     LocalSet::new().block_on(&runtime, async {
         for visit in visits {
             sleep_until(worker.site.after_open(visit.at_ms - worker.job.think_ms)).await;
@@ -129,6 +140,17 @@ pub fn run() -> Result<()> {
         }
         std::future::pending().await
     })
+}
+
+async fn note_starvation(clock: Clock, spells: mpsc::Sender<[f64; 2]>) {
+    loop {
+        let from_ms = clock.now_ms();
+        sleep(PULSE).await;
+        let until_ms = clock.now_ms();
+        if until_ms - from_ms >= STARVED_MS {
+            let _ = spells.send([from_ms, until_ms]);
+        }
+    }
 }
 
 fn follow_cuts(routes: &[Arc<Route>]) -> Result<()> {
@@ -192,7 +214,8 @@ impl Worker {
             None => {}
         }
         let shortage = self.internet.shortage.lock().clone();
-        let _ = self.reports.send(Report { number, answer, lag_ms, receipt, shortage });
+        let starved = self.starved.try_iter().collect();
+        let _ = self.reports.send(Report { number, answer, lag_ms, starved, receipt, shortage });
         sleep(LINGER).await;
     }
 

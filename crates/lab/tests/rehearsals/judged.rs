@@ -105,6 +105,17 @@ fn a_run_whose_browsers_stand_still_is_void_and_fails_its_test() {
 }
 
 #[test]
+fn a_run_whose_browsers_press_cast_on_time_and_then_starve_is_void_and_fails_its_test() {
+    let dir = folder();
+    let shape =
+        Shape { browsers: true, think_s: 9.0, round_trip_ms: 2000.0, submissions: 80, ..calm() };
+    let browsers = |lab| children(lab, "browsers");
+    let (output, summary) = with_stopped_between([8000, LATE_MS], browsers, &shape, dir.path());
+    assert_eq!(output.status.code(), Some(VOID), "{summary}");
+    assert!(summary.requests.held_up > 0 && fails_a_test(dir.path(), &output));
+}
+
+#[test]
 fn a_run_that_sends_a_few_ballots_too_late_is_void_and_fails_its_test() {
     let dir = folder();
     // Five eighths of the ballots are due before it.
