@@ -8,7 +8,7 @@ A round of [12 million ballots on a roll of 52 million](twelve-million.md) was s
 That breaks promise 7. Every ballot with a receipt was counted, and no node had failed. All eleven were in control groups of 2 GiB, on processors without IFMA, with the nodes' code of `b15d20ae`.
 
 The closing surge rose to 17,000 ballots a second. The board took about 9,200 a second from 40 s before the cutoff to its end, and every server logged that it was overloaded.
-The workload had no `auto_extend_s`, so the cutoff could not move. A real round has 30 minutes, and should then have been extended. We did not try that.
+The workload had no `auto_extend_s`, so the cutoff could not move. A real round has 30 minutes, and should then have been extended.
 
 ## The cause
 
@@ -42,4 +42,22 @@ A disk with a cap on its reads still limits intake to about that many ballots a 
 `a_bundle_a_relay_or_a_block_waits_for_the_disk_once_and_no_key_is_read_again` counts the waits for a modelled disk.
 `a_board_that_is_slower_than_the_members_extends_until_it_has_every_timely_ballot` shows that such a backlog extends the vote, even if no port reports an overload and three liars give their word.
 
-**The failing round has not been played again.** [A shorter one](three-runs-on-separate-machines.md) lost nothing before or after the fix, and had quicker receipts after it, in a build with one more change.
+## The fault and the fix, on one host
+
+The round of 12 million has not been played again. [A shorter one](three-runs-on-separate-machines.md) lost nothing even before the fix. This smaller one shows both.
+Three servers and two witnesses shared six cores with IFMA, and a disk that takes 90 µs for a read. Each node had a control group of 320 MiB, and a roll of 488 MiB. 16,000 ballots a second came for 30 s. Each row is one run.
+
+    parmix-lab workload w -n 480000 --members 16000000 --servers 3 --tolerate 1 --lists 12 --comment-bytes 0 --steady --tidy \
+        --window-s 30 --closing-s 5 --early-seal-s 0 --last-ms 0 --seed 460 --batches 48
+
+| | the roll | timely ballots lost | receipts at p99 |
+|---|---|---|---|
+| without the fix | in the cache | 0 | 0.28 s |
+| without the fix | on the disk | **150,103** | 14.5 s |
+| with the fix | on the disk | **0** | 0.39 s |
+| without the fix, and with the default closing period and `auto_extend` | on the disk | 0, and the cutoff moved by 20 s | 12.2 s |
+
+Both sides ran one release build. For "without", a seccomp filter made `POSIX_FADV_WILLNEED` do nothing. With the fix, the largest server held 202 MiB, so memory for the roll is not needed, and `preflight` asks for none.
+
+**Two false starts.** Our first pair lost ballots with the fix and without, since compilers had half of the cores. The second lost none either way: a cached page is charged to the group that wrote it, so the lab's own
+group held every roll, whatever the nodes' limits. Each node's roll must be synced and dropped from the cache before it starts. That may also be why the shorter round lost nothing.
