@@ -8,6 +8,7 @@
 
 **Fix.** It reads the granted length from the socket. We did not use the listener's own count of drops, which by our reading a stranger can raise with stray packets.
 
-**Tests.** `the_backlog_is_full_at_what_the_kernel_has_granted` is the steady one. The tester's case rests on a race, so it plays eight rounds, in six minutes. We cut that to one, and put it back when a reader found that nothing else tests where the door reads the length.
+**Tests.** `the_backlog_is_full_at_what_the_kernel_has_granted` is the steady one. The door first kept a copy of the length, and only the tester's case tested where it read that. Now it asks the socket at each comparison, so the unit test covers all of the fix.
+That case rests on a race, and plays eight rounds in six minutes. It is among the timed ones.
 
-**Cost.** None with the usual settings.
+**Cost.** One system call for each turn of the door.

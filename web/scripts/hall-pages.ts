@@ -45,7 +45,10 @@ function fetchFromHall(portOffset: number, address: string, init: RequestInit) {
       answer.on("end", () => answered({ status, headers, body }));
     });
     asked.on("error", (error) => {
-      if (error.name !== "AbortError") tell(`reset of ${what}`);
+      if (error.name === "AbortError") return failed(error);
+      // A server may close an idle connection just as it is used. A browser then tries again by itself.
+      if (asked.reusedSocket) return answered(fetchFromHall(portOffset, address, init));
+      tell(`reset of ${what}`);
       failed(error);
     });
     asked.end(init.body as Uint8Array | undefined);

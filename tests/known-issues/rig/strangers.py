@@ -13,7 +13,7 @@ from pathlib import Path
 
 import tomllib
 
-from . import program, until
+from . import program, threads, until
 from .cluster import ANY_CERTIFICATE
 
 resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
@@ -92,6 +92,13 @@ class Rehearsal:
         self.attackers.append(multiprocessing.get_context("fork").Process(target=work, args=arguments, daemon=True))
         self.attackers[-1].start()
 
+    def threads(self, name):
+        """The threads of this name in all the nodes."""
+        nodes = [it.parent.name for it in Path("/proc").glob("[0-9]*/cmdline") if bytes(self.out / "nodes") in threads.read(it)]
+        found = [thread for node in nodes for thread in threads.named(node, name)]
+        assert found
+        return found
+
     def finish(self):
         """Returns the lab's summary."""
         self.process.wait()
@@ -99,9 +106,9 @@ class Rehearsal:
             attacker.kill()
         return json.loads((self.out / "summary.json").read_text())
 
-    def lost(self):
-        """How many ballots were cast by the close, and how many of those have no receipt."""
-        last_ms = self.round["window_s"] * 1000
+    def lost(self, margin_s=0):
+        """How many ballots were cast `margin_s` or more before the close, and how many of those have no receipt."""
+        last_ms = (self.round["window_s"] - margin_s) * 1000
         early = {client["id"] for client in map(json.loads, (self.vote / "clients.jsonl").open()) if client["at_ms"] <= last_ms}
         history = map(json.loads, (self.out / "history.jsonl").open())
         return len(early), len(early - {line["id"] for line in history if line["outcome"] == "receipt"})

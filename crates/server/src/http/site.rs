@@ -120,11 +120,17 @@ impl Served {
         }
     }
 
-    fn season(&self) -> Season {
+    fn is_closing(&self) -> bool {
         let from_ms = self.node.ledger.close_ms().saturating_sub(BEFORE_CLOSE_MS);
+        self.need() == Need::Ballots
+            && (from_ms..=self.node.ledger.cutoff_ms()).contains(&self.node.clock.now_ms())
+    }
+
+    /// A meeting's vote is all rush: a whole hall comes at the chair's word, and the chair may close at any moment.
+    fn season(&self) -> Season {
         if self.need() != Need::Ballots {
             Season::Shut
-        } else if (from_ms..=self.node.ledger.cutoff_ms()).contains(&self.node.clock.now_ms()) {
+        } else if self.is_closing() || self.round.manifest().series.is_some() {
             Season::Closing
         } else {
             Season::Open
@@ -360,7 +366,7 @@ impl Site {
 
     /// Whether a live round needs all of this node's link and cores.
     pub(crate) fn is_closing_or_mixing(&self) -> bool {
-        let is_busy = |it: &Arc<Served>| it.need() == Need::Mix || it.season() == Season::Closing;
+        let is_busy = |it: &Arc<Served>| it.need() == Need::Mix || it.is_closing();
         self.running.read().values().any(is_busy)
     }
 

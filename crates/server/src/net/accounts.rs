@@ -53,6 +53,8 @@ pub(super) enum Standing {
     Fresh,
     /// A proxy that the operator has named. Who is behind a connection shows only in its request.
     Proxy,
+    /// An address that the operator has listed, and that is not paid up.
+    Listed,
     /// As a member who has had to try a few times.
     Good,
     /// In debt, but it has brought a ballot. Members may share it with a flood.
@@ -138,8 +140,15 @@ impl Origin {
 }
 
 impl Standing {
-    pub(super) const ALL: [Self; 6] =
-        [Self::Fresh, Self::Proxy, Self::Good, Self::Shared, Self::Doubtful, Self::Bad];
+    pub(super) const ALL: [Self; 7] = [
+        Self::Fresh,
+        Self::Proxy,
+        Self::Listed,
+        Self::Good,
+        Self::Shared,
+        Self::Doubtful,
+        Self::Bad,
+    ];
 
     pub(super) fn is_debtor(self) -> bool {
         self > Self::Good
@@ -177,8 +186,7 @@ impl Accounts {
     pub(super) fn note_dropped(&self, origin: Origin, now: Instant) -> Dropped {
         let account = self.read(origin, now);
         match self.standing_of(origin, account) {
-            Standing::Fresh | Standing::Proxy => Dropped::LikelyMember,
-            Standing::Good if origin.is_listed => Dropped::LikelyMember,
+            Standing::Fresh | Standing::Proxy | Standing::Listed => Dropped::LikelyMember,
             Standing::Shared if account.has_several_members() => {
                 let are_odds_bad = self.books.lock().add_shared_losses(1);
                 if are_odds_bad { Dropped::LikelyMember } else { Dropped::MaybeMember }
@@ -246,8 +254,8 @@ impl Accounts {
         match account.debt / self.scale {
             _ if origin.is_proxy => Standing::Proxy,
             ..FRESH_DEBT => Standing::Fresh,
+            _ if origin.is_listed => Standing::Listed,
             ..GOOD_DEBT => Standing::Good,
-            _ if origin.is_listed => Standing::Good,
             // A flood may come from an address that members share. They must not also compete with the floods
             // from a thousand other addresses.
             _ if account.ballots > 0 => Standing::Shared,

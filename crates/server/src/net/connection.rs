@@ -41,7 +41,7 @@ use super::{
     roll_call::{Line, RollCall},
     socket::{Meter, Metered},
     spare::Spare,
-    table::{Place, Table},
+    table::{Place, Progress, Table},
     waits::report_while_waiting,
 };
 
@@ -224,6 +224,7 @@ impl Connection {
             // The boxes keep a connection from holding memory for the stages that it is not in.
             let Some(tls) = &this.service.tls else { return Box::pin(this.serve(socket)).await };
             if let Ok(Ok(stream)) = Box::pin(timeout(PATIENCE, tls.accept(socket))).await {
+                this.meter.place().reach(Progress::Connected);
                 Box::pin(this.serve(stream)).await;
             }
         };
@@ -301,10 +302,8 @@ impl Connection {
         let may_wait = is_watching || route.lane == Lane::Reading;
         let is_protected = !may_wait || matches!(route.body, RequestBody::Streamed);
         let is_first = !self.has_had_request.swap(true, Relaxed);
-        if is_watching {
-            // A page that loses this connection opens another, and no ballot is kept out.
-            self.meter.place().note_answered();
-        }
+        // A page that loses the connection on which it watches opens another, and no ballot is kept out.
+        self.meter.place().reach(if is_watching { Progress::Answered } else { Progress::Asking });
         let mut response = match self.read(body, route.body).await {
             Ok(body) => {
                 // Reading is free, so that people who watch the turnout cannot keep their neighbours from voting.
@@ -343,7 +342,7 @@ impl Connection {
         if !(is_kept && has_place) {
             response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
         }
-        self.meter.place().note_answered();
+        self.meter.place().reach(Progress::Answered);
         // A stranger who reads gets a later place by taking data, and not by asking.
         if is_protected || has_waited || caller.is_listed() {
             self.meter.place().waits_for_client(standing, now);

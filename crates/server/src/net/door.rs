@@ -40,6 +40,8 @@ const SHORT_BACKLOG: u16 = 128;
 /// The backlog stays short for this long after an overload. If it grew whenever the queue ran empty for a moment, it
 /// would fill with seconds' worth of callers.
 const SHORT_BACKLOG_KEPT: Duration = Duration::from_secs(5);
+/// So many callers may wait in the backlog, to spare listed ones a reset. A member waits for that many handshakes.
+const MOST_HELD_BACK: u32 = 512;
 /// The kernel takes no more for a connection while this much waits to be sent. By default it takes megabytes.
 const MAX_UNSENT_BYTES: u32 = 32 << 10;
 /// The queue holds one connection for every so many in the table.
@@ -102,8 +104,6 @@ pub(crate) struct Door {
     backlog_report_at: Option<Instant>,
     /// How many have been accepted since the kernel's backlog was last empty.
     accepted_in_a_row: usize,
-    /// How many the kernel holds at most, whatever it was asked for. `net.core.somaxconn` bounds that.
-    kernel_holds: usize,
     members_shed: Shed,
     debtors_shed: u64,
     next_flood_warning: Instant,
@@ -117,7 +117,6 @@ impl Door {
         service: Service,
     ) -> io::Result<Self> {
         let listener = parmix_board::listen(address, BACKLOG)?;
-        let kernel_holds = held_at_most(&listener)?;
         // Accepted sockets inherit these.
         SockRef::from(&listener).set_tcp_nodelay(true)?;
         SockRef::from(&listener).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
@@ -147,7 +146,6 @@ impl Door {
             last_overloaded: None,
             backlog_report_at: None,
             accepted_in_a_row: 0,
-            kernel_holds,
             members_shed: Shed::default(),
             debtors_shed: 0,
             next_flood_warning: now,
@@ -188,9 +186,7 @@ impl Door {
                 }
             }
             self.members_shed.long_wait = self.queue.long_wait(now);
-            while let Some(caller) = self.queue.shed(now) {
-                self.reset(caller, now);
-            }
+            self.shed(now);
             let next = self.next(turn, now);
             self.watch_backlog(may_have_more, now);
             self.adjust_backlog(now);
@@ -209,7 +205,7 @@ impl Door {
         if self.queue.best() != Some(Standing::Fresh) {
             self.fresh_allowance = FRESH_PER_HANDSHAKE;
         }
-        while self.fresh_allowance > 0 && others < OTHERS_PER_TURN && !self.queue.is_full() {
+        while self.fresh_allowance > 0 && others < OTHERS_PER_TURN && !self.holds_callers_back() {
             let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
             let accept = |listener: &_| Ok(acceptfrom_with(listener, flags)?);
             let (socket, address) = match self.listener.try_io(Interest::READABLE, accept) {
@@ -249,6 +245,24 @@ impl Door {
         true
     }
 
+    /// Whether callers had better wait in the kernel's backlog than take another's place in the queue.
+    fn holds_callers_back(&self) -> bool {
+        // Linux tells in this field how many wait in a listener's backlog.
+        let waiting = || tcp_info(self.listener.get_ref()).map_or(u32::MAX, |it| it.tcpi_unacked);
+        self.queue.is_full() || (self.queue.is_tight_for_listed() && waiting() < MOST_HELD_BACK)
+    }
+
+    fn shed(&mut self, now: Instant) {
+        while let Some(caller) = self.queue.shed(now) {
+            // A listed caller that has waited too long among the fresh ones loses only its precedence.
+            if caller.origin.is_listed() && self.queue.has_room() {
+                self.queue.push(Standing::Listed, caller, now);
+            } else {
+                self.reset(caller, now);
+            }
+        }
+    }
+
     fn enqueue(&mut self, caller: Caller, now: Instant) {
         let standing = self.service.accounts.standing(caller.origin, now);
         if caller.is_back {
@@ -263,8 +277,8 @@ impl Door {
     fn watch_backlog(&mut self, has_callers: bool, now: Instant) {
         // The kernel drops callers only while its backlog is full, and all of those are then accepted in a row.
         let backlog = if self.last_overloaded.is_some() { SHORT_BACKLOG } else { BACKLOG };
-        self.members_shed.has_dropped |=
-            self.accepted_in_a_row >= self.kernel_holds.min(backlog.into());
+        let granted = held_at_most(self.listener.get_ref()).unwrap_or(usize::MAX);
+        self.members_shed.has_dropped |= self.accepted_in_a_row >= granted.min(backlog.into());
         if !has_callers {
             self.accepted_in_a_row = 0;
         }
@@ -287,7 +301,6 @@ impl Door {
             let backlog = if was_short { BACKLOG } else { SHORT_BACKLOG };
             // On a socket that listens already, this changes only the backlog.
             let _ = listen(self.listener.get_ref(), backlog.into());
-            self.kernel_holds = held_at_most(self.listener.get_ref()).unwrap_or(self.kernel_holds);
         }
     }
 
@@ -404,7 +417,8 @@ impl Door {
     }
 }
 
-/// Linux tells a listener's backlog in this field, and holds one caller more.
+/// `net.core.somaxconn` may grant a shorter backlog than was asked for. Linux tells it in this field, and holds one
+/// caller more.
 fn held_at_most(listener: &net::TcpListener) -> io::Result<usize> {
     Ok(tcp_info(listener)?.tcpi_sacked as usize + 1)
 }
@@ -433,7 +447,7 @@ mod tests {
     use tokio::runtime::Handle;
 
     use super::{
-        super::{Access, Accounts, Lane, RequestBody, Route, Spare},
+        super::{Access, Accounts, Lane, RequestBody, Route, Spare, table::Progress},
         *,
     };
 
@@ -488,7 +502,6 @@ mod tests {
         for (accepted, wanted) in [(2, false), (3, true)] {
             let mut door = door(Season::Closing);
             listen(door.listener.get_ref(), 2).unwrap();
-            door.kernel_holds = held_at_most(door.listener.get_ref()).unwrap();
             door.accepted_in_a_row = accepted;
             door.watch_backlog(false, Instant::now());
             assert_eq!(door.members_shed.has_dropped, wanted);
@@ -496,23 +509,48 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn evicting_a_slow_caller_is_reported_unless_it_was_answered_or_is_long_silent() {
-        for (silent_s, is_answered, wanted) in
-            [(9, false, true), (9, true, false), (10, false, false)]
-        {
+    async fn evicting_a_slow_caller_is_reported_unless_it_was_answered_or_is_long_unused() {
+        for (silent_s, progress, wanted) in [
+            (9, Progress::Connecting, true),
+            (59, Progress::Connecting, true),
+            (9, Progress::Connected, true),
+            (10, Progress::Connected, false),
+            (59, Progress::Asking, true),
+            (9, Progress::Answered, false),
+        ] {
             let (mut door, began) = (door(Season::Closing), Instant::now());
             let (send, reports) = std::sync::mpsc::channel();
             Arc::get_mut(&mut door.service).unwrap().on_shed =
                 Box::new(move |shed| send.send((shed.has_dropped, shed.is_overload)).unwrap());
             let places = [(); 8].map(|()| door.tables.intake.take(Standing::Bad, began).unwrap());
-            for place in places.iter().filter(|_| is_answered) {
-                place.note_answered();
-                place.waits_for_client(Standing::Bad, began);
-            }
+            places.iter().for_each(|place| place.reach(progress));
             let now = began + Duration::from_secs(silent_s);
             door.tables.intake.take(Standing::Bad, now).unwrap();
             door.report(now);
             assert_eq!(reports.try_recv().ok(), wanted.then_some((true, false)), "{silent_s} s");
+        }
+    }
+
+    #[tokio::test]
+    async fn listed_callers_are_not_reset_however_long_they_wait_while_the_kernel_can_hold_them() {
+        for debt in [0, 100] {
+            let (mut door, start) = (door(Season::Open), Instant::now());
+            let listed = vec!["127.0.0.0/8".parse().unwrap()];
+            Arc::get_mut(&mut door.service).unwrap().access.bundles_from = listed;
+            let address = door.address().unwrap();
+            let origin = door.service.access.origin(address.ip());
+            (0..debt).for_each(|_| door.service.accounts.charge(origin, Cost::Connection, start));
+            let callers = [(); 10].map(|()| net::TcpStream::connect(address).unwrap());
+            drop(door.listener.readable().await);
+            let mut served = 0;
+            while served < callers.len() {
+                door.accept().await;
+                let late = Instant::now() + Duration::from_secs(5);
+                door.shed(late);
+                assert!(!door.members_shed.has_dropped, "with a debt of {debt}");
+                served += usize::from(door.queue.pop(late).is_some());
+                yield_now().await;
+            }
         }
     }
 

@@ -4,8 +4,8 @@
 //! first out. Once it is slow the newest goes first, whose client is surely still there. And as in CoDel, a burst
 //! may wait long, but a line that has not been empty for that long is an overload, and is kept short.
 //!
-//! A proxy's line is the exception. To drop from it would be blind, and a flood behind the proxy is turned away for
-//! little once its header is read. So that line is served in order, and only a lack of room drops from it.
+//! The lines of proxies and of listed addresses are the exception. To drop from them would be blind, and a flood there
+//! is turned away for little once its header is read. So they are served in order, and only a lack of room drops from them.
 
 use std::{
     collections::VecDeque,
@@ -22,6 +22,8 @@ pub(super) const LONG: Duration = Duration::from_millis(250);
 const INTERVAL: Duration = Duration::from_secs(1);
 /// The longest wait in an overload. It ends before a page's hedge, so the page asks one more server and not three.
 const TARGET: Duration = Duration::from_millis(250);
+/// These lines take turns, and the longest makes room, so that a flood in one shuts nobody else out.
+const EQUALS: [Standing; 3] = [Standing::Proxy, Standing::Listed, Standing::Good];
 /// The debtors' lines take turns in this order. An address that members share is in one of the last two lines until
 /// its first ballot gets in, so those must move too.
 const DEBTORS_ROTA: [Standing; 6] = {
@@ -33,8 +35,8 @@ pub(super) struct Queue<T> {
     capacity: usize,
     /// The place in [`DEBTORS_ROTA`].
     debtors_turn: usize,
-    /// Proxies and those in good standing take turns, so that a flood behind a proxy shuts nobody else out.
-    is_proxys_turn: bool,
+    /// [`EQUALS`], in the order of their next turns.
+    equals: [Standing; EQUALS.len()],
     lines: [Line<T>; Standing::ALL.len()],
 }
 
@@ -68,10 +70,14 @@ impl<T> Line<T> {
     }
 }
 
+fn is_served_in_order(line: Standing) -> bool {
+    matches!(line, Standing::Proxy | Standing::Listed)
+}
+
 impl<T> Queue<T> {
     pub(super) fn new(capacity: usize, now: Instant) -> Self {
         let line = |_| Line { waiting: VecDeque::new(), back: 0, last_empty: now };
-        Self { capacity, debtors_turn: 0, is_proxys_turn: false, lines: Standing::ALL.map(line) }
+        Self { capacity, debtors_turn: 0, equals: EQUALS, lines: Standing::ALL.map(line) }
     }
 
     pub(super) fn push(&mut self, standing: Standing, item: T, now: Instant) {
@@ -102,6 +108,12 @@ impl<T> Queue<T> {
         fresh.waiting.len() >= self.capacity
     }
 
+    /// Whether a few more callers would push a listed one out. The slack is for those who come back for a second turn.
+    pub(super) fn is_tight_for_listed(&self) -> bool {
+        let [fresh, listed] = [Standing::Fresh, Standing::Listed].map(|line| self.len_of(line));
+        listed > 0 && 2 * (fresh + listed) >= self.capacity
+    }
+
     /// Whether more come than can be served, even of those who stand best.
     pub(super) fn is_overloaded(&self, now: Instant) -> bool {
         let [fresh, ..] = &self.lines;
@@ -124,11 +136,10 @@ impl<T> Queue<T> {
     /// The next to be served, and the line that it was in.
     pub(super) fn pop(&mut self, now: Instant) -> Option<(Standing, T)> {
         let mut standing = self.best()?;
-        if standing == Standing::Proxy && self.len_of(Standing::Good) > 0 {
-            self.is_proxys_turn = !self.is_proxys_turn;
-            if !self.is_proxys_turn {
-                standing = Standing::Good;
-            }
+        if EQUALS.contains(&standing) {
+            let due = self.equals.iter().position(|&line| self.len_of(line) > 0)?;
+            standing = *self.equals.get(due)?;
+            self.equals.rotate_left(due + 1);
         }
         if standing.is_debtor() {
             self.debtors_turn = (self.debtors_turn + 1) % DEBTORS_ROTA.len();
@@ -138,28 +149,35 @@ impl<T> Queue<T> {
             }
         }
         let line = self.lines.get_mut(standing as usize)?;
-        let is_slow = standing != Standing::Proxy && now >= line.waiting.front()?.0 + SLOW;
+        let is_slow = !is_served_in_order(standing) && now >= line.waiting.front()?.0 + SLOW;
         let place = if is_slow && line.back == 0 { line.waiting.len() - 1 } else { 0 };
         Some((standing, line.remove(place)?))
     }
 
-    /// The next that must be dropped, since it has waited too long or there is no room for it.
+    /// The next that must leave its line, since it has waited too long or there is no room for it.
     pub(super) fn shed(&mut self, now: Instant) -> Option<T> {
-        let len: usize = self.lines.iter().map(|line| line.waiting.len()).sum();
-        // Of the two lines that take turns, the longer makes room.
-        let spares_good = self.len_of(Standing::Good) < self.len_of(Standing::Proxy);
+        let len = self.len();
+        let longest = EQUALS.into_iter().max_by_key(|&line| self.len_of(line))?;
         for (standing, line) in Standing::ALL.into_iter().zip(&mut self.lines).rev() {
             if line.waiting.is_empty() {
                 continue;
             }
             let is_spared =
-                standing == Standing::Fresh || (standing == Standing::Good && spares_good);
+                standing == Standing::Fresh || (EQUALS.contains(&standing) && standing != longest);
             let must_make_room = len > self.capacity && !is_spared;
-            if must_make_room || (line.is_stale(now) && standing != Standing::Proxy) {
+            if must_make_room || (line.is_stale(now) && !is_served_in_order(standing)) {
                 return line.remove(line.oldest());
             }
         }
         None
+    }
+
+    pub(super) fn has_room(&self) -> bool {
+        self.len() < self.capacity
+    }
+
+    fn len(&self) -> usize {
+        self.lines.iter().map(|line| line.waiting.len()).sum()
     }
 
     fn len_of(&self, standing: Standing) -> usize {
@@ -238,7 +256,7 @@ mod tests {
         }
         let mut served = [0; Standing::ALL.len()];
         (0..60).for_each(|_| served[queue.pop(now).unwrap().0 as usize] += 1);
-        assert_eq!(served, [0, 0, 0, 40, 10, 10]);
+        assert_eq!(served, [0, 0, 0, 0, 40, 10, 10]);
     }
 
     #[test]

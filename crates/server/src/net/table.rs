@@ -5,10 +5,7 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -22,8 +19,8 @@ use super::accounts::Standing;
 const LEAVING_SHARE: usize = 8;
 /// A handshake and a request take less than this, on all but the slowest links.
 const UNDER_WAY: Duration = Duration::from_secs(1);
-/// A member on such a link may be silent for this long before a first answer, and still be in time.
-const SLOWEST_START: Duration = Duration::from_secs(10);
+/// A request follows its handshake at once. A connection that has brought none for this long is a browser's spare.
+const UNUSED: Duration = Duration::from_secs(10);
 
 pub(super) struct Table {
     capacity: usize,
@@ -48,9 +45,22 @@ struct Places {
     has_cut_a_start: bool,
 }
 
+/// How far a connection has come. That says whether its eviction can keep a member out.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Progress {
+    /// Its handshake is not over.
+    #[default]
+    Connecting,
+    Connected,
+    /// The head of its first request has come.
+    Asking,
+    /// A request has had its answer. A client that finds such a connection closed opens another at once.
+    Answered,
+}
+
 struct Idler {
     standing: Standing,
-    is_answered: bool,
+    progress: Progress,
     evicted: Arc<Notify>,
 }
 
@@ -58,7 +68,7 @@ struct Idler {
 pub(super) struct Place {
     table: Arc<Table>,
     state: Mutex<State>,
-    is_answered: AtomicBool,
+    progress: Mutex<Progress>,
     evicted: Arc<Notify>,
 }
 
@@ -73,7 +83,7 @@ enum State {
 fn grace(standing: Standing) -> Duration {
     Duration::from_secs(match standing {
         Standing::Fresh => 8,
-        Standing::Proxy | Standing::Good => 4,
+        Standing::Proxy | Standing::Listed | Standing::Good => 4,
         Standing::Shared | Standing::Doubtful => 2,
         Standing::Bad => 1,
     })
@@ -108,19 +118,23 @@ impl Table {
                 if grace_ends > now + grace(standing) {
                     return None;
                 }
-                let Idler { standing: stood, is_answered, evicted } = oldest.remove();
+                let Idler { standing: stood, progress, evicted } = oldest.remove();
                 evicted.notify_one();
                 places.leaving += 1;
                 let silence = (now + grace(stood)).saturating_duration_since(grace_ends);
                 if silence < UNDER_WAY {
                     places.cut_short.push(stood);
                 }
-                places.has_cut_a_start |= !is_answered && silence < SLOWEST_START;
+                places.has_cut_a_start |= match progress {
+                    Progress::Connecting | Progress::Asking => true,
+                    Progress::Connected => silence < UNUSED,
+                    Progress::Answered => false,
+                };
             }
             places.open += 1;
         }
-        let (is_answered, evicted) = Default::default();
-        let place = Place { table: self.clone(), state: State::Busy.into(), is_answered, evicted };
+        let (progress, evicted) = Default::default();
+        let place = Place { table: self.clone(), state: State::Busy.into(), progress, evicted };
         place.waits_for_client(standing, now);
         Some(place)
     }
@@ -155,15 +169,21 @@ impl Place {
             let mut places = self.table.places.lock();
             places.tickets += 1;
             let rank = (now + grace(standing), places.tickets);
-            let (is_answered, evicted) = (self.is_answered.load(Relaxed), self.evicted.clone());
-            places.idle.insert(rank, Idler { standing, is_answered, evicted });
+            let (progress, evicted) = (*self.progress.lock(), self.evicted.clone());
+            places.idle.insert(rank, Idler { standing, progress, evicted });
             *state = State::Idle(rank, standing);
         }
     }
 
-    /// Notes that a request has its answer. A client that finds such a connection closed opens another at once.
-    pub(super) fn note_answered(&self) {
-        self.is_answered.store(true, Relaxed);
+    /// Notes that the connection has come at least this far. Its rank stays.
+    pub(super) fn reach(&self, reached: Progress) {
+        let (state, mut progress) = (self.state.lock(), self.progress.lock());
+        *progress = reached.max(*progress);
+        if let State::Idle(rank, _) = *state
+            && let Some(idler) = self.table.places.lock().idle.get_mut(&rank)
+        {
+            idler.progress = *progress;
+        }
     }
 
     /// Notes that the client has taken more of an answer, so that a long download does not count as idle.

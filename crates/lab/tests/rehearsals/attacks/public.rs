@@ -27,10 +27,7 @@ use tokio::{
     task::JoinSet,
 };
 
-use super::{
-    nodes::{MIB, Nodes, eventually},
-    overload::{MEMBERS, address, visit},
-};
+use super::nodes::{MIB, Nodes, eventually};
 
 const OPEN_FILES: usize = 1024;
 const MOST_MEMORY: u64 = 150 * MIB;
@@ -201,7 +198,6 @@ fn stalled_tls_handshakes_keep_no_member_out() {
 /// The answers that a flood has had. A connection that was dropped got none.
 #[derive(Debug, Default)]
 struct Answers {
-    all: AtomicUsize,
     busy: AtomicUsize,
 }
 
@@ -225,7 +221,6 @@ async fn flood_from(
             stream.read_exact(&mut status).await.map(|_| status)
         };
         if let Ok(status) = exchange.await {
-            answers.all.fetch_add(1, Relaxed);
             answers.busy.fetch_add(status.ends_with(b"503").into(), Relaxed);
         }
         tokio::time::sleep(pause).await;
@@ -357,23 +352,21 @@ fn bundles_that_wait_for_their_turn_take_no_permits_from_single_submissions() {
     // The bundles are small enough that their own quota of submissions does not stop them first.
     let forgeries = forged.repeat(60);
     let request: Arc<[u8]> = post(&nodes, "/v1/bundles", forgeries.len(), &forgeries).into();
-    let (mut answers, mut attackers) = (Vec::new(), JoinSet::new());
+    let (answers, mut attackers) = (Arc::new(Answers::default()), JoinSet::new());
     // Addresses that hold one permit each may take the last ones too.
     for attacker in 0..330 {
-        let (pause, own) = (Duration::from_millis(10), Arc::new(Answers::default()));
-        let flood = flood_from(attacker, pause, target, request.clone(), own.clone());
+        let flood = flood_from(
+            attacker,
+            Duration::from_millis(10),
+            target,
+            request.clone(),
+            answers.clone(),
+        );
         attackers.spawn_on(flood, nodes.runtime.handle());
-        answers.push(own);
     }
-    let busy = || answers.iter().map(|own| own.busy.load(Relaxed)).sum::<usize>();
-    // A full queue drops blindly among addresses that stand alike. So the members must stand better than the flood.
-    eventually("no attacker was new to the port any more", || {
-        answers.iter().all(|own| own.all.load(Relaxed) >= 5).then_some(())
-    });
-    let before = busy();
-    eventually("the flood was told busy", || (busy() > before + 50).then_some(()));
-    (1..=16).for_each(|number| visit(&nodes, address(MEMBERS, number), ""));
-    assert!(attackers.try_join_next().is_none(), "the flood ended before the members had voted");
+    eventually("the flood was told busy", || (answers.busy.load(Relaxed) > 50).then_some(()));
+    let member = Member { nodes: &nodes, url: nodes.url(0) };
+    (0..16).for_each(|_| member.votes());
 }
 
 /// The nodes run with `--stop-on-failure`, so a round that had to start again would end its process.

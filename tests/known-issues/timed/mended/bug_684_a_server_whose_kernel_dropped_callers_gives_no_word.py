@@ -2,24 +2,14 @@
 then drops most callers. `--control` has the same stalls, with the usual 4,096.
 The lab knows of no fault, so it objects to any extension."""
 
-import contextlib
-import ctypes
 import os
 import time
 from pathlib import Path
 
-from rig import CONTROL, promise
+from rig import CONTROL, promise, threads
 from rig.strangers import Rehearsal, wait_until
 
-SEIZE, INTERRUPT, DETACH = 0x4206, 0x4207, 17
 FIRST_CUTOFF_MS = 13_000
-ptrace = ctypes.CDLL(None).ptrace
-
-
-def read(path):
-    with contextlib.suppress(OSError):
-        return path.read_bytes()
-    return b""
 
 
 def dropped():
@@ -35,16 +25,10 @@ os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-4:])
 for _ in range(8):
     run = Rehearsal(shape, flags="--no-mirror --crowded")
     wait_until(run.cutoff - 12)
-    nodes = [it.parent for it in Path("/proc").glob("[0-9]*/cmdline") if bytes(run.out / "nodes") in read(it)]
-    threads = [int(it.parent.name) for node in nodes for it in node.glob("task/*/comm") if read(it) == b"port intake\n"]
-    assert threads
+    ports = run.threads("port intake")
     while time.time() < run.cutoff:
-        for thread in threads:
-            ptrace(SEIZE, thread, None, None)
-            ptrace(INTERRUPT, thread, None, None)
-        time.sleep(0.4)
-        for thread in threads:
-            assert ptrace(DETACH, thread, None, None) == 0
+        with threads.stopped(ports):
+            time.sleep(0.4)
         time.sleep(0.1)
     summary = run.finish()
     early, lost = run.lost()
