@@ -16,6 +16,11 @@ At first the board's refusal came before the desk's own checks, so it named no m
 **Tests.** `a_misplaced_hyphen_makes_no_neighbour_of_another_desks_late_member`, and two cases in `tests/known-issues/mended`.
 
 **Cost.** Desks and nodes must be upgraded together. `desk/src/id_key.rs` can no longer change. The refusal cannot name the other spelling, which only the other desk knows.
-The board does not compare ids whose letters or digits differ, such as `315` and `M0315`, or `2024-315` and `2024-0315`. Those are held against the members' list and the desk's own late members.
 
-**Still open.** So two desks can add such a pair. A tester also added `K70` beside a `K-70` that 0.4.0 had added at another desk, of which the board has only the old hash.
+**Ids whose letters or digits differ,** such as `315` and `M0315`, or `2024-315` and `2024-0315`, share no pseudonym. Nor does `K70` with a `K-70` that 0.4.0 added. Testers gave such pairs two votes from two desks.
+A coarser pseudonym cannot help: one that joins those joins `101` and `11` too.
+
+So `add` now fetches the register's changes once, and tests some hundreds of spellings of each id against them, with no request for each. It tests again after its additions, and revokes any whose namesake came first, before the code is shown.
+A look-up for each guess, as before, allowed 16 guesses and left the race. `A01B02` is now `A1B2`, and a late `MO315` is held against `M0315`. `a01b2` and `a1b02` stay two, since random ids of one length meet so by chance.
+
+The tests are `an_id_is_compared_with_those_that_only_the_board_has`, and a third case, in which desks race. The loser of a race spends a late slot and a revocation. A spelling with rare signs and other zeros too is not guessed.

@@ -13,6 +13,9 @@
 **Why the third is open.** Copies share only the board, which is public for ever, so addresses do not belong there even encrypted. A sign on the board that a row has changed would do, but is a new kind of signed change.
 Holding back every code that another desk issued would break the promise that an old backup can do all the work.
 
-A tester of the clients showed the same with a newcomer whom a second desk adds under a late member's id. Putting the name into the request would refuse that, but a repeat by id alone, or of a request of 0.4.0, would then no longer give the same code.
+A tester of the clients showed the same with a newcomer whom a second desk adds under a late member's id. That is mended. Putting the name into the whole request id would have made a repeat by id alone, or of a request of 0.4.0, another request.
+So only three bytes of it depend on the name. Any desk knows the repeat by the other five, and refuses a row only if both have a name, the names differ, and it has nothing on file. Only the first issuer does this, and one half of a code is useless.
 
-**Tests.** `a_cell_that_the_list_changes_back_brings_back_no_address_of_the_desk`, and the case `bug_725_letters_have_the_row_that_is_on_file`. The case `bug_739_*` is expected to fail.
+For addresses, a reissue could serve as the sign. But the guide promises that the code stays valid, the board refuses it for a member who has voted, and it spends the allowance.
+
+**Tests.** `a_cell_that_the_list_changes_back_brings_back_no_address_of_the_desk`, and the case `bug_725_letters_have_the_row_that_is_on_file`. Of the cases `bug_739_*`, the newcomer's passes, and the other is expected to fail.

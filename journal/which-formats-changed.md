@@ -7,6 +7,8 @@ A stored board must replay as it did, and an old record must verify. So a fix co
 | format | change | for | who must know it |
 |---|---|---|---|
 | A change to the roll | Action 6, the return: an addition that names the person's last slot | [609](bug-609-an-addition-completed-a-move.md), [550](bug-550-a-mark-lost-by-a-revocation.md) | nodes, desks, both verifiers, the audit page |
+| An inherited mark | It may come after the opening, directly after its slot's addition | [788](bug-788-a-paper-voter-could-not-return.md) | nodes, both verifiers, the audit page |
+| An addition's request id | Three bytes depend on the row's name, if it has one | [739](bug-739-a-code-to-an-old-address.md) | desks |
 | A refusal | Reasons 25 and 26 | 609, 611 | nodes and commands |
 | A handover and its digest | Votes with marks or shortlists follow the changes. With none, the bytes are as before | [611](bug-611-a-rerun-forgot-marks-and-withdrawals.md) | nodes |
 | `Propose` | Subject 2, a rerun of a round on an earlier register | 611 | nodes, the organiser |
@@ -20,7 +22,7 @@ A change of bodies that is half agreed must be proposed again if its register ha
 | The manifest, the register, the series | A rerun on a successor uses `follows`, which never had to name a round of the same register in a record. |
 | Ballots, receipts, codes, proofs, the result | No bug of the roll lay in them. Letters stay valid. |
 | A round's state machine | It reads a return as an addition. The issuers' agreement needs the register's history, so the register's voters check it. |
-| Marks, and inherited marks | They go by slot, and a successor has the same slots. |
+| The bytes of a mark | They go by slot, and a successor has the same slots. |
 | Which proposals are void | It decides a stored board's state. The wider rule for shortlists refuses approvals instead. |
 
 **Version 5** would let a verifier check the issuers' agreement in new records. But a register's version is fixed for its term of up to a year, so every register in use would have kept these bugs, or needed new letters.

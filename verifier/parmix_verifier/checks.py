@@ -125,13 +125,13 @@ def _replay(state):
                     state.submit(offset, entry)
             elif is_change(entry):
                 with checking("entry", f"{place}, a change"):
-                    state.change(read_change(state.manifest, entry))
+                    state.change(read_change(state.manifest, entry), index)
             elif entry[:1] == b"\x0b":
                 with checking("entry", f"{place}, an opening"):
                     state.open(read_opening(entry))
             elif entry[:1] == b"\x0d":
                 with checking("entry", f"{place}, an inherited mark"):
-                    state.inherit_mark(*read_inherited_mark(entry))
+                    state.inherit_mark(*read_inherited_mark(entry), index)
             elif entry[:2] == b"\x07\x0a":
                 with checking("entry", f"{place}, a withdrawal"):
                     state.withdraw(*read_withdrawal(state.manifest, entry))

@@ -56,6 +56,7 @@ class State:
         self.height, self.time = 0, 0
         self.parts, self.dealt, self.qualified = defaultdict(list), set(), []
         self.keys, self.announced = None, False
+        self.last_addition = None  # its height, its index and its slot
         self.opened: int | None = None  # the time of the opening's section
         self.block_time, self.is_brought_forward = 0, False
         self.cutoff, self.extensions = manifest.cutoff, []
@@ -123,11 +124,13 @@ class State:
         self.turnout.add(constituency, self.roll.is_late(member))
         self.inputs_with_new_keys += any(versions)
 
-    def change(self, change):
+    def change(self, change, index: int):
         self._check_open_to(change.member)
         is_due = self.manifest.version < 4 or self.manifest.register or self.manifest.deal_by <= self.time
         require(is_due, "no block has passed deal_by_ms, so the board takes no change yet")
         self.roll.apply(change)
+        if change.pseudonym is not None:
+            self.last_addition = (self.height, index, change.to if change.action == "move" else change.member)
 
     def open(self, stage: int) -> None:
         m = self.manifest
@@ -139,9 +142,10 @@ class State:
             require(self.block_time + m.series["least_window_ms"] <= close, "it leaves less than the least window")
         self.opened = self.block_time
 
-    def inherit_mark(self, member: int, issuer: int) -> None:
+    def inherit_mark(self, member: int, issuer: int, index: int) -> None:
         require("follows" in self.manifest.fields, "the round follows no other")
-        require(self.opened is None and self.seal is None and self.ending is None, "the round is past that")
+        is_unused = self.opened is None or self.last_addition == (self.height, index - 1, member)
+        require(is_unused and self.seal is None and self.ending is None, "the round is past that")
         self.roll.inherit_mark(member, issuer)
 
     def bring_forward(self, close: int) -> None:

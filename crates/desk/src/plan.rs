@@ -57,14 +57,9 @@ impl Desk {
     pub fn slot_for_letter(&self, request: &Request, facts: &Facts) -> Result<MemberId, Refusal> {
         let person = self.subject(request, facts)?;
         let live = person.slots().find(|slot| self.has_vote(slot));
-        let is_taken_back = |slot: &SlotState| slot.halves.iter().any(|half| half.revoked);
         match (self.held(&person), live) {
             (Ok(_), Some(live)) => Ok(live.member),
-            (Ok((own, _)), None)
-                if person.slots().any(|it| it.member == own && is_taken_back(it)) =>
-            {
-                Err(Refusal::Revoked)
-            }
+            (Ok((own, _)), None) if person.is_revoked_in(own) => Err(Refusal::Revoked),
             (Ok((own, _)), None) => Ok(own),
             (Err(_), Some(_)) => Err(Refusal::HalfRevoked),
             (Err(refusal), None) => Err(refusal),
@@ -76,6 +71,11 @@ impl Desk {
         matches!(self.plan(request, facts), Ok(Plan::Send(_)))
     }
 
+    /// Whether an addition is for a member who has a slot from the start, or by another request.
+    pub fn has_slot_already(&self, request: &Request, facts: &Facts) -> bool {
+        matches!(self.plan(request, facts), Err(Refusal::HasSlot(_)))
+    }
+
     /// Whether an addition would be the first time that this issuer gives that id a vote.
     pub fn is_newcomer(&self, request: &Request, facts: &Facts) -> bool {
         let had_key = |slot: &SlotState| self.has_key(slot, self.own(&slot.halves));
@@ -85,22 +85,13 @@ impl Desk {
         }
     }
 
-    /// This id or another spelling of its number, if a member has ever had that.
-    pub fn member_spelt_like(
-        &self,
-        id: &[u8],
-        facts: &Facts,
-    ) -> Result<Option<Vec<u8>>, DamagedMap> {
-        let person = self.person(id, facts)?;
-        Ok(match person.namesake {
-            Some(Namesake::Spelt(other)) => Some(other),
-            _ => person.slots().next().map(|_| id.to_vec()),
-        })
-    }
-
     pub(crate) fn plan(&self, request: &Request, facts: &Facts) -> Result<Plan, Refusal> {
         let person = self.subject(request, facts)?;
         let stamp = Stamp { stage: facts.stage, request: self.request_id(request) };
+        if let Some((member, request)) = self.placed_by(request, &person) {
+            let done = CarriedOut { member, version: 0 };
+            return self.code(&person, done, Stamp { request, ..stamp }).map(Plan::Done);
+        }
         let held = self.held(&person);
         let change = match (request.ask, facts.done) {
             (Ask::LookUp { .. } | Ask::Paper { .. }, _) => {
@@ -123,6 +114,13 @@ impl Desk {
                 self.issuer.issue(self.line, stamp, slot, version).1
             }
             (Ask::Add(placing), None) => match held {
+                // The other issuer cannot take its revocation back, so both must give the person a new slot.
+                Ok(leaving @ (slot, _))
+                    if person.is_revoked_in(slot)
+                        && self.constituency_of(slot) == Some(placing.home) =>
+                {
+                    self.place(&person, Some(leaving), placing, facts, stamp)?
+                }
                 Ok((slot, _)) => return Err(Refusal::HasSlot(slot)),
                 Err(_) => self.place(&person, None, placing, facts, stamp)?,
             },

@@ -2,11 +2,14 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parmix_api::roll::{Facts, SlotState};
-use parmix_crypto::Digest;
+use parmix_crypto::{Digest, MemberId};
 use parmix_protocol::{Pseudonym, RequestId};
 use zeroize::ZeroizeOnDrop;
 
-use crate::{Ask, DamagedMap, Desk, Request, id_key, ids};
+use crate::{Ask, DamagedMap, Desk, Placing, Request, id_key, ids};
+
+/// So many bytes of a request's id do not depend on the person's name. They need only tell one person's requests apart.
+const NAMELESS: usize = 5;
 
 /// The key under which ids are hashed. Two issuers share it, so that each gives a person the same slot.
 #[derive(Clone, BorshSerialize, BorshDeserialize, ZeroizeOnDrop)]
@@ -54,12 +57,17 @@ impl<'a> Person<'a> {
     pub fn slots(&self) -> impl DoubleEndedIterator<Item = &'a SlotState> {
         self.on_roll.into_iter().chain(self.late)
     }
+
+    /// Whether any issuer has revoked its half of this slot.
+    pub fn is_revoked_in(&self, slot: MemberId) -> bool {
+        self.slots().any(|it| it.member == slot && it.halves.iter().any(|half| half.revoked))
+    }
 }
 
 impl Desk {
     /// The pseudonyms that an id may have: the one that all its spellings share, the one of this very spelling, and the
     /// one that release 0.4.0 gave to a number's spellings alone.
-    pub(crate) fn pseudonyms(&self, id: &[u8]) -> [Pseudonym; 3] {
+    pub fn pseudonyms(&self, id: &[u8]) -> [Pseudonym; 3] {
         [(false, id_key::key(id).as_bytes()), (true, id), (false, &ids::bare(id))]
             .map(|spelling| self.key.hash("parmix v4 pseudonym", (self.line, spelling)))
     }
@@ -117,10 +125,42 @@ impl Desk {
             Ask::Add(placing) | Ask::Move(placing) => (3, placing.home.0),
         };
         let words = (self.line, self.issuer.id(), kind, home, &request.id, &request.name);
-        self.completed(self.key.hash("parmix v4 request", words), &request.id)
+        let mut first: [u8; 8] = self.key.hash("parmix v4 request", words);
+        if let Ask::Add(Placing { name: Some(name), .. }) = request.ask
+            && self.is_first()
+        {
+            let named: [u8; 8] = self.key.hash("parmix v4 request's name", (first, name));
+            first[NAMELESS..].copy_from_slice(&named[NAMELESS..]);
+        }
+        self.completed(first, &request.id)
     }
 
-    fn is_about(&self, request: RequestId, id: &[u8]) -> bool {
+    /// The slot that this request has given the person under any name or none, and its id then.
+    pub(crate) fn placed_by(
+        &self,
+        request: &Request,
+        person: &Person<'_>,
+    ) -> Option<(MemberId, RequestId)> {
+        let own = self.request_id(request);
+        let mut additions =
+            person.late.iter().filter_map(|slot| Some((slot.member, slot.added_by?.0)));
+        additions.find(|(_, by)| by[..NAMELESS] == own[..NAMELESS])
+    }
+
+    /// Whether an addition was carried out for a row with another name, so that this one may be a newcomer's.
+    pub fn was_for_another_name(&self, request: &Request, facts: &Facts) -> bool {
+        let Ask::Add(placing @ Placing { name: Some(_), .. }) = request.ask else { return false };
+        let nameless =
+            Request { ask: Ask::Add(Placing { name: None, ..placing }), ..request.clone() };
+        let placed =
+            self.person(&request.id, facts).ok().and_then(|it| self.placed_by(request, &it));
+        placed.is_some_and(|(_, by)| {
+            by != self.request_id(request) && by != self.request_id(&nameless)
+        })
+    }
+
+    /// Whether a request was about the member with this very id.
+    pub fn is_about(&self, request: RequestId, id: &[u8]) -> bool {
         request.first_chunk().is_some_and(|&first| self.completed(first, id) == request)
     }
 

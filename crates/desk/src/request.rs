@@ -1,7 +1,7 @@
 //! What a clerk can ask for, and what can come of it.
 
 use parmix_client::Credential;
-use parmix_crypto::{MemberId, RoundId};
+use parmix_crypto::{Digest, MemberId, RoundId};
 use parmix_protocol::{Reason, Stub, constituency::ConstituencyId};
 
 /// One thing to do for one person. Two that are equal are one request, whichever desk makes them, and whenever.
@@ -56,6 +56,9 @@ pub struct Placing {
     pub number: Option<MemberId>,
     /// The clerk has checked that a member whose id is the same number is someone else.
     pub other_person: bool,
+    /// A hash of the person's name, if their row has one. A request that differs only in this is a repeat, but
+    /// [a desk can tell](crate::Desk::was_for_another_name).
+    pub name: Option<Digest>,
 }
 
 /// A request that has been carried out.
@@ -121,6 +124,8 @@ pub enum Refusal {
     LateNamesake,
     /// No member has an id of this shape, so it may be a slip, or a member's id in another form.
     UnusualId,
+    /// The member has been revoked, and the list that would add them is an old one: others in it have their votes already.
+    InOldList,
     /// The member has this slot already.
     HasSlot(MemberId),
     /// This issuer has revoked the member.

@@ -196,6 +196,8 @@ impl<'a> Reporter<'a> {
                                    member's id in another form. For a file, use --list. If the id is right, add \
                                    --unusual-id"
                 .into(),
+            Refusal::InOldList => "this member has been revoked, and stays so, since others in this list were on the roll \
+                 already. If the revocation was a mistake, add this member alone".into(),
             Refusal::HasSlot(slot) => format!(
                 "this member is on the roll already, as {}; use `parmix issuer reissue` for a new code, or `parmix \
                  issuer move` for another constituency",

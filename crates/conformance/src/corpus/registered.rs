@@ -26,6 +26,11 @@ pub(super) fn honest() -> Vec<Case> {
     inheriting.changes =
         Some(Changes { reissued: vec![0], added: 0, revoked: 0, inputs: 0, on_paper: 2 });
     inheriting.post([inherited(12, 0), inherited(13, 0)]);
+    let mut returning = correction(1);
+    returning.changes =
+        Some(Changes { reissued: vec![0], added: 1, revoked: 1, inputs: 0, on_paper: 1 });
+    let entries = return_with_mark(&returning);
+    returning.open().post(entries);
     let mut closed = Play::new(CALLED);
     closed.open().close(EARLIEST_CLOSE_MS);
     let before_first_cutoff = closed.parties.extension(0..4, TIMES.cutoff_ms - 1000);
@@ -34,6 +39,7 @@ pub(super) fn honest() -> Vec<Case> {
         Case::valid("on-a-register-with-a-change-from-before", changed.finish().files()),
         Case::valid("correction", correction(0).finish().files()),
         Case::valid("correction-with-inherited-marks", inheriting.finish().files()),
+        Case::valid("correction-with-a-mark-that-follows-a-return", returning.finish().files()),
         Case::valid(
             "on-a-register-with-regions",
             Play::new(Plan { home: Home::Register, ..Plan::REGIONS }).finish().files(),
@@ -200,6 +206,11 @@ fn inherited(member: u32, issuer: u8) -> bytes::Bytes {
     Entry::inherited(Mark { member: MemberId(member), issuer: IssuerId(issuer), stub })
 }
 
+fn return_with_mark(play: &Play) -> [bytes::Bytes; 3] {
+    let (parties, late) = (&play.parties, play.parties.round.manifest().members);
+    [parties.revoke(12, 0, 0), parties.return_to(12, late, 0, 7, 0), inherited(late, 0)]
+}
+
 fn inherited_marks() -> Vec<Case> {
     let entry = after("entry", &correction(1));
     vec![
@@ -216,6 +227,15 @@ fn inherited_marks() -> Vec<Case> {
         entry("inherited-mark-of-no-issuer", "be decoded", &|p| p.post([inherited(12, 1)])),
         entry("mark-inherited-after-the-opening", "not at the stage", &|p| {
             p.open().post([inherited(12, 0)])
+        }),
+        entry("mark-inherited-a-block-after-the-return", "not at the stage", &|p| {
+            let [revocation, returned, mark] = return_with_mark(p);
+            p.open().post([revocation, returned]).post([mark])
+        }),
+        entry("mark-inherited-two-entries-after-the-return", "not at the stage", &|p| {
+            let ([revocation, returned, mark], other) =
+                (return_with_mark(p), p.parties.issue(13, 0, 0));
+            p.open().post([revocation, returned, other, mark])
         }),
         after("entry", &correction(0))("mark-inherited-without-paper", "be decoded", &|p| {
             p.post([inherited(12, 0)])

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{
-    SignedChange,
+    Action, SignedChange,
     chain::{
         self, Block, ENTRY_OVERHEAD, Header, MARKER_BYTES, MAX_BLOCK_BYTES, MAX_ENTRY_BYTES,
         Proposal, Work,
@@ -170,6 +170,13 @@ impl Tip {
         clock_ms: u64,
     ) -> Vec<SignedChange> {
         changes.retain(|change| self.state.allows(&change.body).is_ok());
+        // A mark may follow a return and refuse the slot's next change, which therefore waits for the next block.
+        let mut returns = Vec::new();
+        changes.retain(|SignedChange { body, .. }| {
+            let waits = body.parts().any(|part| returns.contains(&part.member));
+            returns.extend(matches!(body.action, Action::Return { .. }).then_some(body.member));
+            !waits
+        });
         for round in self.state.pending_rounds() {
             let due = self.state.copies_due(round.id());
             match self.rounds.get(&round.id()) {

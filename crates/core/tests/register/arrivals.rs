@@ -74,7 +74,7 @@ fn one_issuer_cannot_bring_a_mark_to_a_newcomer() {
 }
 
 #[test]
-fn a_member_who_returns_keeps_their_mark_or_waits_for_the_reruns_end() {
+fn a_member_who_returns_keeps_their_mark_before_and_after_the_rerun_opens() {
     let mut net = Net::new(FOUR);
     let (p, late) = (Parties::new(FOUR), net.register.file().members);
     let first = net.approved("A vote", 60_000, None);
@@ -83,8 +83,43 @@ fn a_member_who_returns_keeps_their_mark_or_waits_for_the_reruns_end() {
     make(&mut net, [p.revoke(0, 0, 0), p.revoke(1, 0, 0), p.return_to(0, late, 0, 7, 0)]);
     let again = net.approved("Again", 0, Some(&first));
     assert_eq!(marked_at_the_opening(&mut net, &again), [late]);
-    let too_late = p.return_to(1, late + 1, 0, 8, 0);
-    assert_eq!(answer(&net, too_late.clone()), refused(Reason::OnPaper));
-    abort(&mut net, &again);
-    make(&mut net, [too_late]);
+    make(&mut net, [p.return_to(1, late + 1, 0, 8, 0)]);
+    net.restart(0);
+    net.change(&net.reissue(2, 0));
+    assert_eq!(marked_at_the_opening(&mut net, &again), [late, late + 1]);
+    assert_eq!(net.cast(&again, late + 1, 1), refused(Reason::OnPaper));
+}
+
+#[test]
+fn with_two_issuers_only_two_returns_bring_a_mark_into_a_rerun() {
+    assert!([(0, 1), (1, 0)].map(return_wins_race).contains(&true));
+}
+
+fn return_wins_race((one, other): (u8, u8)) -> bool {
+    let mut net = Net::new(TWO_ISSUERS);
+    let (p, late) = (Parties::new(TWO_ISSUERS), net.register.file().members);
+    let first = net.approved("A vote", 60_000, None);
+    mark(&mut net, &first, 0..2);
+    abort(&mut net, &first);
+    make(&mut net, [p.revoke(0, 0, 0), p.revoke(0, 1, 0), p.revoke(1, 0, 0)]);
+    let again = net.approved("Again", 0, Some(&first));
+    assert_eq!(marked_at_the_opening(&mut net, &again), [1]);
+    assert_eq!(answer(&net, p.return_to(1, late, 0, 8, 0)), refused(Reason::OnPaper));
+    make(&mut net, [p.return_to(0, late, one, 7, 0)]);
+
+    // Either change refuses the other, and the leader meets both at once.
+    let both =
+        [p.return_to(0, late, other, 7, 0), p.revoke(late, one, 1)].map(|it| net.stamped(it));
+    for change in &both {
+        assert_eq!(net.first().admit_change(change), Admission::Accepted);
+    }
+    net.run_until(|net| both.iter().any(|it| net.state().place_of_change(it).is_some()));
+    let has_returned = net.state().place_of_change(&both[0]).is_some();
+    let (loser, reason, marked) = match has_returned {
+        true => (&both[1], Reason::OnPaper, vec![1, late]),
+        false => (&both[0], Reason::Revoked, vec![1]),
+    };
+    assert_eq!(net.first().admit_change(loser), refused(reason));
+    assert_eq!(marked_at_the_opening(&mut net, &again), marked);
+    has_returned
 }

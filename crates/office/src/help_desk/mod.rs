@@ -236,7 +236,7 @@ fn in_words(refusal: Refusal) -> String {
                 .into()
         }
         Refusal::HasSlot(_) => "this member is on the roll already".into(),
-        Refusal::Revoked => "this member has been revoked".into(),
+        Refusal::Revoked | Refusal::InOldList => "this member has been revoked".into(),
         Refusal::HalfRevoked => {
             "this member was removed or moved here, and their old codes still work until the other \
              issuer does the same. Tell it now, since only it can still void them"

@@ -5,7 +5,7 @@ use parmix_crypto::MemberId;
 use parmix_desk::Placing;
 use parmix_protocol::constituency::ConstituencyId;
 
-use super::desk::Counter;
+use super::{amendment, amendments::cells_of, desk::Counter};
 
 /// The column in which the second issuer's list may have the voter numbers that the first gave.
 pub(super) const NUMBER_COLUMN: &str = "late_number";
@@ -28,8 +28,16 @@ impl Destination {
     pub(super) fn placings(&self, counter: &Counter) -> Result<Vec<Placing>> {
         let asked = self.constituencies(counter)?.into_iter().zip(self.numbers(counter)?);
         let other_person = self.other_person;
+        let table = counter.list.table();
+        let names = table.rows().map(|row| amendment::name_in(&cells_of(table, row)));
         Ok(asked
-            .map(|(home, number)| Placing { home, number: number.map(MemberId), other_person })
+            .zip(names)
+            .map(|((home, number), name)| Placing {
+                home,
+                number: number.map(MemberId),
+                other_person,
+                name,
+            })
             .collect())
     }
 

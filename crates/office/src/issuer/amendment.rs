@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use parmix_crypto::MemberId;
+use parmix_crypto::{Digest, MemberId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -123,6 +123,13 @@ impl Row {
 
 fn names(cells: &Cells) -> impl Iterator<Item = (&String, &String)> {
     cells.iter().filter(|(heading, _)| is_name(heading))
+}
+
+/// A hash of the words of a row's name, in whichever columns and order it has them.
+pub(super) fn name_in(cells: &Cells) -> Option<Digest> {
+    let words = names(cells).flat_map(|(_, name)| name.split_whitespace()).map(skeleton);
+    let words = BTreeSet::from_iter(words.filter(|word| !word.is_empty()));
+    (!words.is_empty()).then(|| Digest::of(Vec::from_iter(words).join(" ").as_bytes()))
 }
 
 fn is_name(heading: &str) -> bool {
@@ -341,10 +348,18 @@ mod tests {
     fn a_cell_that_the_list_has_emptied_stays_empty() {
         let mut amendment = Amendment::default();
         amendment.set("email", "desk@", &listed("old@"));
-        assert_eq!(amendment.cell("email", &listed("old@")), "desk@");
-        assert_eq!(amendment.cell("email", &listed("")), "");
+        let check = |amendment: &Amendment, in_list, on_file| {
+            assert_eq!(amendment.cell("email", &listed(in_list)), on_file);
+            let headings = ["id", "email"].map(String::from);
+            assert_eq!(
+                amendment.of_row(&headings, ["3", in_list].into_iter(), true),
+                ["3", on_file]
+            );
+        };
+        check(&amendment, "old@", "desk@");
+        check(&amendment, "", "");
         amendment.set("email", "later@", &listed(""));
-        assert_eq!(amendment.cell("email", &listed("")), "later@");
+        check(&amendment, "", "later@");
     }
 
     #[test]

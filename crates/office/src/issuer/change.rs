@@ -1,6 +1,9 @@
 //! Changing the roll for some members, and writing the letters with their new codes.
 
-use std::{iter::repeat_n, path::PathBuf};
+use std::{
+    iter::{once, repeat_n, zip},
+    path::PathBuf,
+};
 
 use anyhow::Result;
 use parmix_client::Purpose;
@@ -21,6 +24,7 @@ use super::{
 };
 use crate::{
     log::{self, Act, Authors, Entry, Step, Subject},
+    names::normalised,
     output::count,
 };
 
@@ -108,14 +112,22 @@ pub async fn carry_out(counter: &mut Counter, order: &Order) -> Result<Carried> 
         if matches!(order.change, Change::Reissue) && order.name.trim().is_empty() {
             let (note, named) = unfinished::name(counter, requests).await?;
             (Some(note), named)
+        } else if addition.is_some() && requests.len() > 1 {
+            (None, without_returns_by_old_list(counter, requests).await)
         } else {
             (None, requests.into_iter().map(Ok).collect())
         };
-    let newcomers = match &order.change {
+    let mut newcomers = match &order.change {
         Change::Add(to) => Newcomers::of(&counter.plan, &counter.map, &counter.list, to)?,
         _ => Newcomers::default(),
     };
-    let mut outcomes = send(counter, order, &newcomers, requests).await?;
+    let mut outcomes = match newcomers.compare_with_board(counter).await {
+        Ok(_) => send(counter, order, &newcomers, requests.into_iter().enumerate()).await?,
+        Err(error) => {
+            requests.iter().map(|_| Err(Setback::Unknown(format!(" ({error})")))).collect()
+        }
+    };
+    take_back_namesakes(counter, order, newcomers, &mut outcomes).await?;
     if let Some((given, overwrites, requests)) = addition {
         file_rows(counter, (&given, overwrites), &requests, &mut outcomes).await?;
     } else if matches!(order.change, Change::Move(_) | Change::Revoke { to: Some(_) }) {
@@ -147,15 +159,53 @@ pub async fn carry_out(counter: &mut Counter, order: &Order) -> Result<Carried> 
     Ok(Carried { outcomes, hosts, letters, note })
 }
 
+/// The board cannot tell that `2024-315` is `2024-0315`, so two desks can add them at once. The later addition is revoked, before
+/// anybody has seen its code.
+async fn take_back_namesakes(
+    counter: &Counter,
+    order: &Order,
+    mut newcomers: Newcomers,
+    outcomes: &mut [Result<Done, Setback>],
+) -> Result<()> {
+    let is_new = |outcome: &Result<Done, Setback>| {
+        matches!(outcome, Ok(Done::Code { is_repeat: false, .. }))
+    };
+    if !outcomes.iter().any(is_new) {
+        return Ok(());
+    }
+    let say = |words| counter.plan.folder.say(words);
+    let namesakes = newcomers.compare_with_board(counter).await.unwrap_or_else(|error| {
+        say(format!("Warning: the ids were not compared with any that another desk added at the same moment: {error}"));
+        Vec::new()
+    });
+    for (row, other) in namesakes {
+        let Some(outcome) = outcomes.get_mut(row).filter(|it| is_new(it)) else { continue };
+        let id = counter.list.given_id(row);
+        let request = Request {
+            id: normalised(id).into(),
+            name: format!("namesake {}", order.name),
+            ask: Ask::Revoke,
+        };
+        let revoked = send(counter, order, &Newcomers::default(), once((row, Ok(request)))).await?;
+        if revoked.iter().any(Result::is_err) {
+            say(format!(
+                "Warning: {id:?} was added at the same moment as a namesake, and could not be revoked. Revoke them."
+            ));
+        }
+        *outcome = Err(Setback::Refused(Refusal::OtherSpelling(other)));
+    }
+    Ok(())
+}
+
 /// No change is sent before the log has it.
 async fn send(
     counter: &Counter,
     Order { authors, sign_of_sending, .. }: &Order,
     newcomers: &Newcomers,
-    requests: Vec<Result<Request, Setback>>,
+    requests: impl Iterator<Item = (usize, Result<Request, Setback>)>,
 ) -> Result<Vec<Result<Done, Setback>>> {
     let (folder, desk, mut jobs) = (&counter.plan.folder, counter.desk(), Vec::new());
-    for (row, request) in requests.into_iter().enumerate() {
+    for (row, request) in requests {
         jobs.push(match request {
             Ok(request) => {
                 Ok((beginning(desk, authors, counter.list.given_id(row), &request)?, request))
@@ -212,7 +262,7 @@ fn asks(counter: &Counter, change: &Change) -> Result<Vec<Ask>> {
         Change::Revoke { to: None } => for_all(Ask::Revoke),
         Change::Revoke { to: Some(name) } => {
             let home = counter.constituency_called(name)?;
-            for_all(Ask::Move(Placing { home, number: None, other_person: false }))
+            for_all(Ask::Move(Placing { home, number: None, other_person: false, name: None }))
         }
         Change::Add(destination) => {
             refuse_other_headings(counter)?;
@@ -251,4 +301,29 @@ async fn fits_allowance(counter: &Counter, requests: &[Request]) -> Result<bool>
         count(left as usize, "revocation")
     ));
     Ok(false)
+}
+
+/// A list that names a member who has a vote by another request is being run again, as to mend a row. It then undoes no
+/// revocation.
+async fn without_returns_by_old_list(
+    counter: &Counter,
+    requests: Vec<Request>,
+) -> Vec<Result<Request, Setback>> {
+    let (desk, found) = (counter.desk(), each(&requests, async |it| counter.facts(it).await).await);
+    let is_uncertain = found.iter().any(|facts| matches!(facts, Err(Setback::Unknown(_))));
+    let is_old = zip(&requests, &found).any(|(request, facts)| {
+        facts.as_ref().is_ok_and(|facts| desk.has_slot_already(request, facts))
+    });
+    let judged = zip(requests, found).map(|(request, facts)| {
+        let facts = facts?;
+        let is_return = desk.needs_change(&request, &facts) && !desk.is_newcomer(&request, &facts);
+        if is_return && is_old {
+            Err(Setback::Refused(Refusal::InOldList))
+        } else if is_return && is_uncertain {
+            Err(Setback::Unknown(" (about others in the list)".into()))
+        } else {
+            Ok(request)
+        }
+    });
+    judged.collect()
 }

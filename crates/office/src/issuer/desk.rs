@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
-use parmix_api::Voting;
+use parmix_api::{Voting, roll::Facts};
 use parmix_client::{Client, Error, Options, Outcome, Purpose, RegisterClient, Slot, printable};
 use parmix_crypto::MemberId;
 use parmix_desk::{Ask, Desk, Done, Heard, InRound, Job, Request, Step};
@@ -217,6 +217,14 @@ impl Counter {
                 .map(|_| Err(Setback::Unknown(format!(" ({doubt})"))))
                 .collect(),
         )
+    }
+
+    /// What the register holds about a request and its member.
+    pub(super) async fn facts(&self, request: &Request) -> Result<Facts, Setback> {
+        let inquiry =
+            self.desk().inquiry(request).map_err(|damage| Setback::Refused(damage.into()))?;
+        let findings = self.register.inquire(&inquiry, 0).await;
+        Ok(findings.map_err(|error| Setback::Unknown(format!(" ({error})")))?.facts)
     }
 
     /// For look-ups. Changes go through [`change::carry_out`](super::change::carry_out), which logs them.

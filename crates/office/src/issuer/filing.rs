@@ -127,10 +127,22 @@ pub(super) async fn file_rows(
         _ => Ok(None),
     })
     .await;
+    let other_names =
+        each(requests.iter().zip(&*outcomes), async |(request, outcome)| match outcome {
+            Ok(Done::Code { is_repeat: true, .. }) if has_rows && !overwrites => {
+                Ok(counter.desk().was_for_another_name(request, &counter.facts(request).await?))
+            }
+            _ => Ok(false),
+        })
+        .await;
     let (listed, mut for_letters) = (listed(counter, has_rows), None);
     Amendments::update(&plan.folder, |amendments| {
-        let rows = given.rows().zip(&listed).zip(requests).zip(outcomes.iter_mut().zip(earlier));
-        for (at, (((row, listed), request), (outcome, earlier))) in rows.enumerate() {
+        let rows = given
+            .rows()
+            .zip(&listed)
+            .zip(requests)
+            .zip(outcomes.iter_mut().zip(earlier).zip(other_names));
+        for (at, (((row, listed), request), ((outcome, earlier), other_name))) in rows.enumerate() {
             let done = match (&*outcome, earlier) {
                 (Ok(done), _) => done.clone(),
                 (_, Ok(Some(found))) => found,
@@ -144,7 +156,8 @@ pub(super) async fn file_rows(
             let cells = headings.zip(row.cells()).filter(|it| !is_blank(it.0)).collect();
             let filing =
                 Filing { counter, id: list.given_id(at), cells, listed, request, overwrites };
-            *outcome = filing.file(amendments, done).map_err(Setback::Refused);
+            *outcome = other_name
+                .and_then(|it| filing.file(amendments, done, it).map_err(Setback::Refused));
         }
         let on_file = |at: usize| {
             let (amendment, listed) =
@@ -217,7 +230,12 @@ struct Filing<'a> {
 }
 
 impl Filing<'_> {
-    fn file(self, amendments: &mut Amendments, done: Done) -> Result<Done, Refusal> {
+    fn file(
+        self,
+        amendments: &mut Amendments,
+        done: Done,
+        was_for_another_name: bool,
+    ) -> Result<Done, Refusal> {
         let Self { counter, id, cells, listed, request, overwrites } = self;
         let (slot, is_own, is_new) = match &done {
             Done::Code { credential, is_repeat } => (credential.member(), true, !is_repeat),
@@ -236,6 +254,13 @@ impl Filing<'_> {
         if !(is_own || overwrites || is_on_file(amendments, id, listed)) {
             return Err(refuse(
                 "another desk has given that id to someone, and this one has no row to compare",
+            ));
+        }
+        if was_for_another_name
+            && !amendments.0.get(&normalised(id)).is_some_and(|it| it.is_for(slot))
+        {
+            return Err(refuse(
+                "that id was added under another name, so the row may be a newcomer's, who needs another id",
             ));
         }
         let (amendment, row) =

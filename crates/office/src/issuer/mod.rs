@@ -16,6 +16,7 @@ pub mod desk;
 mod desk_list;
 mod filing;
 pub mod forget;
+mod late_members;
 pub mod letters;
 pub mod list;
 mod long_file;

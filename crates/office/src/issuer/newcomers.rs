@@ -1,6 +1,6 @@
 //! Whether someone who is to be added may be a member already, under another spelling of their id.
 //!
-//! The map and the board hold only hashes, so the [`Desk`](parmix_desk::Desk) finds few spellings on the roll, and
+//! The map and the board hold only hashes, so the [`Desk`] finds few spellings on the roll, and
 //! cannot read a late member's. The ids themselves are in the members' list, and in the amendments of the desk that added them.
 
 use std::{
@@ -8,14 +8,14 @@ use std::{
     path::Path,
 };
 
-use parmix_api::roll::Facts;
-use parmix_desk::{Ask, Done, Refusal, Request, ids};
+use parmix_desk::{Ask, Desk, Done, Refusal, Request, ids};
 use rayon::prelude::*;
 
 use super::{
     add::Destination,
     amendments::Amendments,
     desk::{Counter, Setback},
+    late_members::LateMembers,
     list::List,
     map::Map,
     members,
@@ -25,8 +25,6 @@ use crate::plan::Plan;
 
 /// Ids that are drawn at random have a layout each.
 const MAX_LAYOUTS: usize = 256;
-/// The servers are asked about so many other spellings of one id.
-const MAX_SPELLINGS: usize = 16;
 
 /// What speaks against each row of a list of additions.
 #[derive(Default)]
@@ -40,6 +38,23 @@ struct Newcomer {
     /// Other people's ids with the same letters and digits, as `1-23` is for `12-3`.
     neighbours: Vec<Vec<u8>>,
     is_unusual: bool,
+    /// Whether a member's id is laid out like it.
+    has_usual_layout: bool,
+    /// The same as `namesake`, among other desks' late members.
+    late_namesake: Option<Vec<u8>>,
+}
+
+impl Newcomer {
+    /// How another desk may have spelt it.
+    fn guesses<'a>(&'a self, id: &'a [u8]) -> impl Iterator<Item = Vec<u8>> + 'a {
+        self.spellings.iter().cloned().chain(spelling::guesses(id)).filter(move |other| other != id)
+    }
+
+    fn is_namesake(&self, id: &[u8], other: &[u8]) -> bool {
+        let wanted = marks(id, true);
+        marks(other, false).iter().any(|mark| wanted.contains(mark))
+            && !(self.has_usual_layout && spelling::are_apart(other, id))
+    }
 }
 
 /// What the members' ids have in common with those that are to be added.
@@ -48,6 +63,8 @@ struct Survey {
     alike: HashMap<Mark, Vec<Vec<u8>>>,
     unseen_shapes: HashSet<Shape>,
     layouts: BTreeSet<Layout>,
+    /// What comes before the first digit, in the first id of each layout.
+    prefixes: BTreeSet<Vec<u8>>,
 }
 
 impl Survey {
@@ -60,7 +77,10 @@ impl Survey {
             if (is_alike || is_new_layout || self.unseen_shapes.contains(&shape)) && is_member(id) {
                 self.note(id);
                 self.unseen_shapes.remove(&shape);
-                self.layouts.extend(is_new_layout.then_some(layout));
+                if is_new_layout {
+                    self.layouts.insert(layout);
+                    self.prefixes.extend(id.split(u8::is_ascii_digit).next().map(Vec::from));
+                }
             }
         }
     }
@@ -86,12 +106,15 @@ impl Survey {
         if id.contains(&b'@') {
             return Vec::new();
         }
-        let laid_out = self.layouts.iter().filter_map(|layout| layout.spell(key));
+        let mut keys = BTreeSet::from([key.to_owned()]);
+        if key.bytes().all(|it| it.is_ascii_digit()) {
+            keys.extend(self.prefixes.iter().map(|prefix| spelling::key(prefix) + key));
+        }
+        let laid_out =
+            self.layouts.iter().flat_map(|it| keys.iter().filter_map(|key| it.spell(key)));
         let mut tried = HashSet::from([ids::bare(id)]);
         let all = [key.as_bytes().to_vec()].into_iter().chain(laid_out);
-        all.filter(|other| !self.are_apart(other, id) && tried.insert(ids::bare(other)))
-            .take(MAX_SPELLINGS)
-            .collect()
+        all.filter(|other| !self.are_apart(other, id) && tried.insert(ids::bare(other))).collect()
     }
 }
 
@@ -111,6 +134,7 @@ impl Newcomers {
             alike: wanted.map(|mark| (mark, Vec::new())).collect(),
             unseen_shapes: list.ids().into_iter().map(Shape::of).collect(),
             layouts: BTreeSet::new(),
+            prefixes: BTreeSet::new(),
         };
         // The list may have been exported anew since the roll was made.
         let read = members::scan(plan, map.id(), |chunk| {
@@ -138,9 +162,41 @@ impl Newcomers {
             if !is_unusual {
                 survey.note(id);
             }
-            newcomers.push(Newcomer { namesake, spellings, neighbours, is_unusual });
+            let has_usual_layout = survey.layouts.contains(&Layout::of(id));
+            newcomers.push(Newcomer {
+                namesake,
+                spellings,
+                neighbours,
+                is_unusual,
+                has_usual_layout,
+                late_namesake: None,
+            });
         }
         Ok(Self(newcomers))
+    }
+
+    /// Looks on the board for namesakes that were added first. Returns the rows that have one, each with that id.
+    pub async fn compare_with_board(
+        &mut self,
+        counter: &Counter,
+    ) -> Result<Vec<(usize, Vec<u8>)>, parmix_client::Error> {
+        if !self.0.is_empty() {
+            let late = LateMembers::of(&counter.register.changes_after(0).await?);
+            self.compare_with(counter.desk(), &late, &counter.list);
+        }
+        let rows = self.0.iter().enumerate();
+        Ok(rows.filter_map(|(row, it)| Some((row, it.late_namesake.clone()?))).collect())
+    }
+
+    fn compare_with(&mut self, desk: &Desk, late: &LateMembers, list: &List) {
+        self.0.par_iter_mut().zip(list.ids()).for_each(|(newcomer, id)| {
+            let own = late.position(desk, id).unwrap_or(usize::MAX);
+            let found = newcomer.guesses(id).find(|other| {
+                late.position(desk, other).is_some_and(|it| it < own)
+                    && newcomer.is_namesake(id, other)
+            });
+            newcomer.late_namesake = found;
+        });
     }
 
     /// As [`Counter::carry`], unless the request of this row could give a member a second vote.
@@ -158,7 +214,7 @@ impl Newcomers {
             return outcome;
         }
         // This is asked only now, since a neighbour may be added at the same moment.
-        let facts = facts(counter, &request).await?;
+        let facts = counter.facts(&request).await?;
         let neighbours = self.0.get(row).map_or(&[][..], |newcomer| &newcomer.neighbours);
         if let Ask::Add(placing) = &mut request.ask
             && neighbours.iter().any(|id| counter.desk().holds_shared_pseudonym(id, &facts))
@@ -170,26 +226,21 @@ impl Newcomers {
     }
 
     async fn check(&self, counter: &Counter, row: usize, request: &Request) -> Result<(), Setback> {
-        let Some(Newcomer { namesake, spellings, is_unusual, .. }) = self.0.get(row) else {
+        let Some(Newcomer { namesake, late_namesake, is_unusual, .. }) = self.0.get(row) else {
             return Ok(());
         };
-        let desk = counter.desk();
-        let is_plain = namesake.is_none() && spellings.is_empty() && !is_unusual;
-        if is_plain || !desk.is_newcomer(request, &facts(counter, request).await?) {
+        if namesake.is_none() && late_namesake.is_none() && !is_unusual {
             return Ok(());
         }
-        if let Some(other) = namesake {
+        let (desk, facts) = (counter.desk(), counter.facts(request).await?);
+        let is_newcomer = desk.is_newcomer(request, &facts);
+        // The later of two that were added at once has been revoked, and must not come back unasked.
+        let late_namesake =
+            late_namesake.as_ref().filter(|_| is_newcomer || desk.needs_change(request, &facts));
+        if let Some(other) = namesake.as_ref().filter(|_| is_newcomer).or(late_namesake) {
             return Err(Setback::Refused(Refusal::OtherSpelling(other.clone())));
         }
-        for id in spellings {
-            let ask = Ask::LookUp { in_round: false };
-            let other = Request { id: id.clone(), name: String::new(), ask };
-            let found = desk.member_spelt_like(id, &facts(counter, &other).await?);
-            if let Some(other) = found.map_err(|damaged| Setback::Refused(damaged.into()))? {
-                return Err(Setback::Refused(Refusal::OtherSpelling(other)));
-            }
-        }
-        if *is_unusual { Err(Setback::Refused(Refusal::UnusualId)) } else { Ok(()) }
+        if *is_unusual && is_newcomer { Err(Setback::Refused(Refusal::UnusualId)) } else { Ok(()) }
     }
 }
 
@@ -206,20 +257,16 @@ enum Mark {
 
 /// An id's own marks, or those that a namesake `of_another` spelling would have.
 fn marks(id: &[u8], of_another: bool) -> Vec<Mark> {
-    let keys = spelling::keys(id);
+    let mut keys = spelling::keys(id);
+    if of_another {
+        keys.extend(spelling::with_zeros_for_letters(id).iter().flat_map(|it| spelling::keys(it)));
+    }
     let number = keys.first().and_then(|key| {
         let digits = String::from_iter(key.matches(|it: char| it.is_ascii_digit()));
         let has_letters = (digits != *key) != of_another;
         (!digits.is_empty()).then_some(Mark::Number { digits, has_letters })
     });
     keys.into_iter().map(Mark::Key).chain(number).collect()
-}
-
-async fn facts(counter: &Counter, request: &Request) -> Result<Facts, Setback> {
-    let inquiry =
-        counter.desk().inquiry(request).map_err(|damaged| Setback::Refused(damaged.into()))?;
-    let findings = counter.register.inquire(&inquiry, 0).await;
-    Ok(findings.map_err(|error| Setback::Unknown(format!(" ({error})")))?.facts)
 }
 
 #[cfg(test)]
@@ -275,6 +322,9 @@ mod tests {
         assert_eq!(judged(&["2024-0315"], &["2024-315"])[0].namesake, Some(b"2024-0315".to_vec()));
         assert_eq!(judged(&["315", "M0400"], &["M0315"])[0].namesake, Some(b"315".to_vec()));
         assert_eq!(judged(&["M0315"], &["315"])[0].namesake, Some(b"m0315".to_vec()));
+        assert_eq!(judged(&["A01B02"], &["A1B2"])[0].namesake, Some(b"a01b02".to_vec()));
+        assert_eq!(judged(&["M0315"], &["MO315"])[0].namesake, Some(b"m0315".to_vec()));
+        assert!(spelling::are_apart(b"a01b2", b"a1b02"));
         assert_eq!(judged(&["M0315"], &["K0315"])[0].namesake, None);
     }
 
@@ -297,6 +347,40 @@ mod tests {
         let slip = judged(&["1000-0001"], &["12345-678"]).remove(0);
         assert!(slip.spellings.contains(&b"1234-5678".to_vec()) && slip.neighbours.is_empty());
         assert_eq!(judged(&["s2-19", "s14-5"], &["s12-3"])[0].neighbours, [b"s1-23"]);
+    }
+
+    #[test]
+    fn an_id_is_compared_with_those_that_only_the_board_has() {
+        let one_person = [
+            ("2024-0315", "2024-315"),
+            ("2024/315", "2024-00315"),
+            ("a01b02", "a1b2"),
+            ("a1b2", "a01-b02"),
+            ("k-70", "k70"),
+            ("k 0070", "k.70"),
+            ("12-345", "12345"),
+            ("m0315", "315"),
+            ("315", "m0315"),
+            ("abc-0315", "315"),
+        ];
+        let two_people = [
+            ("2024-315", "2024-3150"),
+            ("k70", "m70"),
+            ("101", "11"),
+            ("s1-23", "s12-3"),
+            ("s10-2", "s1-2"),
+        ];
+        let (_dir, plan, map) =
+            with_roll(&format!("{HEADINGS}s14-5,Ann,North\nABC-0001,Bo,North\n"));
+        for pair @ (first, second) in one_person.into_iter().chain(two_people) {
+            let list = List::of_ids(&[second], "id").unwrap();
+            let mut newcomers = Newcomers::of(&plan, &map, &list, &Destination::default()).unwrap();
+            for late in LateMembers::under_each_pseudonym(&map.0, first) {
+                newcomers.compare_with(&map.0, &late, &list);
+                let expected = one_person.contains(&pair).then(|| first.as_bytes().to_vec());
+                assert_eq!(newcomers.0[0].late_namesake, expected, "{pair:?}");
+            }
+        }
     }
 
     #[test]

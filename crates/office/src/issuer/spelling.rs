@@ -2,6 +2,8 @@
 //!
 //! Nothing that is stored depends on these rules, unlike those of [`parmix_desk::ids`] and [`key`], which they include.
 
+use std::collections::BTreeSet;
+
 use icu_properties::{CodePointMapData, props::Script};
 pub use parmix_desk::id_key::key;
 use parmix_desk::id_key::{folded, is_letter_or_digit};
@@ -11,16 +13,106 @@ use parmix_desk::id_key::{folded, is_letter_or_digit};
 /// No one key could make `2024-0315` both `20240315` and `2024-315`, and keep `1,041` apart from `141`.
 pub fn keys(id: &[u8]) -> Vec<String> {
     let (mut keys, folded) = (vec![key(id)], folded(id));
-    let groups = folded.split(|it| !is_letter_or_digit(it)).filter(|it| !it.is_empty());
-    if groups.clone().filter(|it| it.ends_with(|it: char| it.is_ascii_digit())).count() > 1 {
-        keys.push(Vec::from_iter(groups.map(|it| key(it.as_bytes()))).join("-"));
+    if runs(&folded).filter(|(_, run)| is_number(run)).count() > 1 {
+        keys.push(Vec::from_iter(runs(&folded).map(|(_, run)| without_zeros(run))).join("-"));
     }
     keys
 }
 
+/// An id's numbers and words, each with the signs before it.
+fn runs(mut rest: &str) -> impl Iterator<Item = (&str, &str)> {
+    std::iter::from_fn(move || {
+        let (signs, after) = rest.split_at(rest.find(is_letter_or_digit)?);
+        let ends = |it: char| !is_letter_or_digit(it) || it.is_ascii_digit() != is_number(after);
+        let run;
+        (run, rest) = after.split_at(after.find(ends).unwrap_or(after.len()));
+        Some((signs, run))
+    })
+}
+
+fn is_number(run: &str) -> bool {
+    run.starts_with(|it: char| it.is_ascii_digit())
+}
+
+fn without_zeros(run: &str) -> &str {
+    Some(run.trim_start_matches('0')).filter(|it| !it.is_empty()).unwrap_or("0")
+}
+
+/// `m0315` for `mo315`: the id with a zero for each letter O that leads a number, if it has one.
+pub fn with_zeros_for_letters(id: &[u8]) -> Option<Vec<u8>> {
+    let (mut mended, mut leads_number) = (id.to_vec(), false);
+    for byte in mended.iter_mut().rev() {
+        if leads_number && *byte == b'o' {
+            *byte = b'0';
+        }
+        leads_number = byte.is_ascii_digit();
+    }
+    (mended != id && !id.contains(&b'@')).then_some(mended)
+}
+
+/// The usual ways to write an id: with its numbers at any width, with other signs or none, and with or without letters in front.
+/// They are for ids that can only be tested, and some may be other people's.
+pub fn guesses(id: &[u8]) -> BTreeSet<Vec<u8>> {
+    const SIGNS: [&str; 6] = ["", "-", "/", ".", " ", "_"];
+    const MAX_WIDTH: usize = 10;
+    let (folded, key) = (folded(id), key(id));
+    let (own_signs, runs): (Vec<_>, Vec<_>) = runs(&folded).unzip();
+    let at_any_width = |run: &str| {
+        let widths = (1..=MAX_WIDTH).filter(|_| is_number(run));
+        BTreeSet::from_iter(widths.map(|width| format!("{:0>width$}", without_zeros(run))))
+    };
+
+    // One number has any width, and the others have their own, or all the same.
+    let alike = |width| {
+        let pad = |run: &&str| {
+            format!("{:0>1$}", without_zeros(run), if is_number(run) { width } else { 0 })
+        };
+        Vec::from_iter(runs.iter().map(pad))
+    };
+    let mut padded = BTreeSet::from_iter((1..=4).map(alike));
+    padded.insert(runs.iter().map(|run| run.to_string()).collect());
+    for others in padded.clone() {
+        for (at, run) in runs.iter().enumerate() {
+            padded.extend(at_any_width(run).into_iter().map(|run| {
+                let mut all = others.clone();
+                all.splice(at..=at, [run]);
+                all
+            }));
+        }
+    }
+
+    let mut all = BTreeSet::new();
+    for runs in &padded {
+        let with = |sign: Option<&str>| {
+            let signs =
+                own_signs.iter().map(|&own| sign.filter(|_| !own.is_empty()).unwrap_or(own));
+            String::from_iter(signs.zip(runs).flat_map(|(sign, run)| [sign, run]))
+        };
+        all.insert(with(None));
+        all.extend(SIGNS.into_iter().flat_map(|sign| [runs.join(sign), with(Some(sign))]));
+    }
+    for joined in [runs.concat(), key.clone()] {
+        for (head, tail) in joined.char_indices().map(|(at, _)| joined.split_at(at)) {
+            all.extend(SIGNS.map(|sign| format!("{head}{sign}{tail}")));
+        }
+    }
+    let digits = key.replace(|it: char| !it.is_ascii_digit(), "");
+    for number in at_any_width(&digits) {
+        let letters = ('a'..='z').filter(|_| digits == key);
+        all.extend(letters.flat_map(|it| [format!("{it}{number}"), format!("{it}-{number}")]));
+        all.insert(number);
+    }
+    all.into_iter().map(String::into_bytes).collect()
+}
+
 /// Whether two ids have the same signs between other numbers, as branch 1's member 23 and branch 12's member 3 do.
-/// Another spelling adds, drops or changes a sign, and never just moves one.
+/// Another spelling adds, drops or changes a sign, and never just moves one. Nor does it just move a zero, as chance does in
+/// `a01b2` and `a1b02`.
 pub fn are_apart(one: &[u8], other: &[u8]) -> bool {
+    let is_mixed = |id: &[u8]| id.iter().all(u8::is_ascii_alphanumeric) && keys(id).len() > 1;
+    if one.len() == other.len() && is_mixed(one) && is_mixed(other) && key(one) != key(other) {
+        return true;
+    }
     let [one, other] = [one, other].map(|id| {
         let id = folded(id);
         let numbers = id.split(|it: char| !it.is_ascii_digit()).filter(|it| !it.is_empty());

@@ -72,9 +72,7 @@ pub(super) async fn name(
         if let Some((name, slot, version)) = noted.get(&hashed(&request.id)).cloned() {
             return Ok(Request { name, ask: Ask::Replace { slot, version }, ..request });
         }
-        let inquiry = desk.inquiry(&request).map_err(|damage| Setback::Refused(damage.into()))?;
-        let findings = counter.register.inquire(&inquiry, 0).await;
-        let facts = findings.map_err(|error| Setback::Unknown(format!(" ({error})")))?.facts;
+        let facts = counter.facts(&request).await?;
         let ask = desk.replacement(&request, &facts).map_err(Setback::Refused)?;
         Ok(Request { name: name.clone(), ask, ..request })
     });

@@ -466,6 +466,13 @@ impl Credentials {
         Ok(())
     }
 
+    /// Whether the entry before this place, in the same block, gave a half of this late slot its first key.
+    pub(super) fn is_added_just_before(&self, member: MemberId, at: Place) -> bool {
+        let mut firsts = self.halves(member).filter_map(|half| half.changes.first());
+        member.0 >= self.members
+            && firsts.any(|it| (it.height, it.index + 1) == (at.height, at.index))
+    }
+
     /// Whether a slot is filled, and not revoked.
     pub(crate) fn holds_member(&self, member: MemberId) -> bool {
         self.is_filled(member) && !self.halves(member).all(Half::is_revoked)

@@ -221,11 +221,15 @@ impl Model {
         let history = &mut self.people.get_mut(&asked.person()).unwrap().history;
         let mut seats = history.last().unwrap().clone();
         let (before, given) = (held(&seats, issuer), Grant::Given(Some(essence(&asked))));
-        assert_eq!(
-            before.is_none(),
-            matches!(asked.request.ask, Ask::Add(_)),
-            "{asked:?} with {seats:?}"
-        );
+        let fits = match (asked.request.ask, before) {
+            // An addition may undo the other issuer's revocation, and then moves nobody elsewhere.
+            (Ask::Add(placing), Some(at)) => {
+                seats[at].grants.contains(&Grant::Revoked)
+                    && desk.constituency_of(seats[at].slot) == Some(placing.home)
+            }
+            (ask, _) => before.is_none() == matches!(ask, Ask::Add(_)),
+        };
+        assert!(fits, "{asked:?} with {seats:?}");
         if let Some(at) = before {
             seats[at].grants[issuer] =
                 if asked.request.ask == Ask::Reissue { given.clone() } else { Grant::Revoked };
@@ -343,7 +347,7 @@ impl Model {
                 held(seats, issuer).is_some_and(|at| seats[at].slot == *slot)
             }
             Err(Refusal::OtherSpelling(other)) => !seats.is_empty() && *other != asked.request.id,
-            Err(Refusal::UnusualId) => false,
+            Err(Refusal::UnusualId | Refusal::InOldList) => false,
             Err(Refusal::Voted) => person.votes.values().any(|vote| *vote == Vote::Ballot),
             Err(Refusal::OnPaper(_)) => person.votes.values().any(|vote| *vote != Vote::Ballot),
             Err(Refusal::Superseded) => {
@@ -445,6 +449,7 @@ fn describe(outcome: &Result<Done, Refusal>) -> &'static str {
         Err(Refusal::Stranger) => "stranger",
         Err(Refusal::OtherSpelling(_)) => "other spelling",
         Err(Refusal::UnusualId) => "unusual id",
+        Err(Refusal::InOldList) => "in an old list",
         Err(Refusal::HasSlot(_)) => "has a slot",
         Err(Refusal::Revoked) => "was revoked",
         Err(Refusal::HalfRevoked) => "was half revoked",

@@ -56,8 +56,11 @@ impl RegisterState {
                 return Err(Reason::IssuersDiffer.into());
             }
         }
-        // A round inherits its marks when it is approved, so a mark cannot follow anybody into it later.
-        if origin.is_some_and(|origin| self.has_paper_of_pending_vote(origin)) {
+        // A mark follows a person into a pending round only by a return, and only if the round lacks it.
+        let brings_mark =
+            matches!(change.action, Action::Return { from, .. } if !roll.holds_member(from));
+        let has_paper = |origin| self.papers_of_pending_votes(origin).next().is_some();
+        if !brings_mark && origin.is_some_and(has_paper) {
             return Err(Reason::OnPaper.into());
         }
         Ok(())

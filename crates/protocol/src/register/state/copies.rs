@@ -7,26 +7,23 @@ use parmix_crypto::{MemberId, RoundId};
 use rpds::RedBlackTreeMapSync;
 
 use super::RegisterState;
-use crate::{Change, Entry, Mark};
+use crate::{Action, Change, Entry, Mark};
 
 /// The marks of each vote that may yet have another round, by slot.
 #[derive(Clone, Default)]
 pub(super) struct Marks(BTreeMap<u16, RedBlackTreeMapSync<u32, Mark>>);
 
-/// The marks that a round's vote had when the round was approved.
+/// The marks that a round inherits, each with its position among the round's copies. A mark comes before any later change,
+/// which it may refuse.
 #[derive(Clone, Default)]
-pub(super) struct Inherited {
-    /// How many changes the register had then. The marks come before any later one, which they may refuse.
-    after: usize,
-    marks: Arc<[Mark]>,
-}
+pub(super) struct Inherited(Arc<Vec<(usize, Mark)>>);
 
 impl Marks {
     pub(super) fn insert(&mut self, vote: u16, mark: Mark) {
         self.0.entry(vote).or_default().insert_mut(mark.member.0, mark);
     }
 
-    /// A member can be moved, or revoked and added again, between an abort and the next round, and takes their paper along.
+    /// A member can be moved, or revoked and added again, after an abort, and takes their paper along.
     pub(super) fn follow(&mut self, change: &Change) {
         let Some((from, (to, _))) = change.origin().zip(change.arrival()) else { return };
         for marks in self.0.values_mut() {
@@ -52,33 +49,51 @@ impl RegisterState {
         let takes_paper = self.round(id).is_some_and(|round| round.manifest().issuing.paper > 0);
         let marks = self.marks.of(vote).filter(|_| takes_paper);
         let marks = marks.filter(|mark| self.credentials.holds_member(mark.member));
-        Inherited { after: self.changes.len(), marks: marks.collect() }
+        Inherited(Arc::new((self.changes.len()..).zip(marks).collect()))
     }
 
-    /// Whether a slot is marked in the vote of a pending round that takes paper.
-    pub(super) fn has_paper_of_pending_vote(&self, slot: MemberId) -> bool {
+    /// If the last change gives a holder of a paper their vote back, each pending round of that vote inherits the mark next.
+    pub(super) fn inherit_after_return(&mut self, change: &Change) {
+        let slot = change.member;
+        if !matches!(change.action, Action::Return { .. }) || !self.credentials.holds_member(slot) {
+            return;
+        }
+        for (id, mark) in Vec::from_iter(self.papers_of_pending_votes(slot)) {
+            let position = self.copies_due(id);
+            if let Some(live) = self.live.get_mut(&id.0) {
+                Arc::make_mut(&mut live.inherited.0).push((position, mark));
+            }
+        }
+    }
+
+    /// The pending rounds that take paper, and in whose votes a slot is marked.
+    pub(super) fn papers_of_pending_votes(
+        &self,
+        slot: MemberId,
+    ) -> impl Iterator<Item = (RoundId, Mark)> {
         let rounds = self.pending_rounds().filter(|round| round.manifest().issuing.paper > 0);
-        let mut votes = rounds.filter_map(|round| self.marks.0.get(&self.vote_of(round.id())?));
-        votes.any(|marks| marks.contains_key(&slot.0))
+        rounds.filter_map(move |round| {
+            let marks = self.marks.0.get(&self.vote_of(round.id())?)?;
+            Some((round.id(), *marks.get(&slot.0)?))
+        })
     }
 
-    fn inherited(&self, id: RoundId) -> (usize, &[Mark]) {
-        self.live.get(&id.0).map_or((0, &[]), |live| (live.inherited.after, &live.inherited.marks))
+    fn inherited(&self, id: RoundId) -> &[(usize, Mark)] {
+        self.live.get(&id.0).map_or(&[], |live| &live.inherited.0)
     }
 
     /// How many entries a live round must have repeated to have caught up.
     pub fn copies_due(&self, id: RoundId) -> usize {
-        self.changes.len() + self.inherited(id).1.len()
+        self.changes.len() + self.inherited(id).len()
     }
 
     /// Those that it lacks, in order, if it has `copied` so many.
     pub fn copies_after(&self, id: RoundId, copied: usize) -> impl Iterator<Item = Bytes> {
-        let (after, marks) = self.inherited(id);
+        let marks = self.inherited(id);
         (copied..).map_while(move |position| {
-            match position.checked_sub(after).map(|at| marks.get(at)) {
-                None => self.changes.get(position).cloned(),
-                Some(Some(mark)) => Some(Entry::inherited(*mark)),
-                Some(None) => self.changes.get(position - marks.len()).cloned(),
+            match marks.binary_search_by_key(&position, |&(position, _)| position) {
+                Ok(at) => marks.get(at).map(|&(_, mark)| Entry::inherited(mark)),
+                Err(marks_before) => self.changes.get(position - marks_before).cloned(),
             }
         })
     }

@@ -272,6 +272,7 @@ impl RegisterState {
         self.marks.follow(&change.body);
         self.changes_digest = handover::link(self.changes_digest, &entry);
         self.changes.push_back_mut(entry);
+        self.inherit_after_return(&change.body);
         self.end_entry();
     }
 

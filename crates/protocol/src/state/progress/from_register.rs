@@ -60,8 +60,10 @@ impl Progress {
     }
 
     pub(super) fn inherit(&mut self, mark: Mark, at: Place) -> Result<(), Invalid> {
-        // Before the opening no member has voted, so no slot gets both a mark and an input.
-        if self.round.manifest().follows.is_none() || self.opening().is_some() || self.closed() {
+        // No slot may get both a mark and an input.
+        let is_unused =
+            self.opening().is_none() || self.credentials.is_added_just_before(mark.member, at);
+        if self.round.manifest().follows.is_none() || !is_unused || self.closed() {
             return Err(Invalid::OutOfTurn);
         }
         self.credentials.inherit(mark, at)

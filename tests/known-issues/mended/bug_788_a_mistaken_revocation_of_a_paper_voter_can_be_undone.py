@@ -20,8 +20,9 @@ with Bodies() as cluster:
     if not CONTROL:
         added = cluster.run("issuer", "add", "7", cwd="vote")
     print("add:", str(added)[:300])
-    for command in ["look-up", "7"], ["paper", "7"], ["reissue", "7"], ["add", "7", "--other-person"]:
-        print(command, str(cluster.run("issuer", *command, cwd="vote"))[:300])
-    cluster.close("vote")
-    print([line for line in cluster.run("finish", cwd="vote").text.splitlines() if "paper" in line or "members" in line])
     promise(added.code == 0, "the member cannot be added again, and the rerun has neither a code nor a mark for them")
+    promise("on paper" in cluster.ok("issuer", "look-up", "7", cwd="vote").out, "the mark has not followed the member")
+    voted = cluster.vote("vote", added.out.split("Link")[1].split()[0])
+    promise(voted.code != 0 and "paper" in voted.text, f"the member has a paper, and votes online too: {voted}")
+    cluster.close("vote")
+    promise("Marked as voting on paper: 1 member" in cluster.ok("finish", cwd="vote").text, "the record lacks the mark")

@@ -15,5 +15,7 @@ with Cluster() as cluster:
         change(cluster, "second", "revoke", "7")
     print(change(cluster, "first", "add", "7"))
     steps = [("second", "issuer", "add", "7"), ("first", "mail", "--again", "7"), ("first", "issuer", "reissue", "7")]
+    steps += [("second", "issuer", "revoke", "8"), ("first", "issuer", "add", "8"), ("second", "issuer", "add", "8")]
+    steps += [("first", "mail", "--again", "8")]
     said = [(step, cluster.run(*step[1:], cwd=step[0])) for step in steps]
     promises(*((it.code == 0, f"{' '.join(step)}: {it}") for step, it in said))

@@ -1,0 +1,13 @@
+# Bug 768: one issuer of two could not undo its revocation
+
+2027-01-09. In force.
+
+**Found** by a tester of the clients. The first issuer revoked a member by mistake, and added them. The second was told that they were on the roll already, and the first could then neither resend nor reissue.
+
+**Cause.** A revoked half is final, so the member needs a new slot. `add` refused whenever the issuer's own half was live.
+
+**Fix.** If the other issuer has revoked its half, `add` is a move within the member's constituency. Both then name the same origin, as [the board demands](bug-609-an-addition-completed-a-move.md). It works for either issuer's mistake, and moves nobody to another constituency.
+
+**Tests.** The case in `tests/known-issues/mended`. The register's simulation forbade every addition of a member with a live half, and now allows just this one.
+
+**Cost.** It takes one of the other issuer's revocations. If the mistake was the second's, the member cannot vote between the two additions.
