@@ -20,3 +20,5 @@ That refusal first asked only whether the id was right, which it is. It now name
 A tester of the fix then got round it by adding a true M0400 first, after which the shape was usual. So a number with and without letters are now namesakes, whatever the shapes.
 
 **Cost.** A format such as `"M"#,##0` is refused in a column that is used. In any other column it reaches the mail merge as a plain number.
+
+`##/####` and `0,000` were at first taken for amounts, and read as the plain number. They are now refused: a slash is a fraction only with the places `?`, and a comma between zeros hides no padding.

@@ -16,3 +16,4 @@ An id or a constituency that is on the folder's roll already is not refused, so 
 **A tester of the fix** had "Plan 1" and the statement "2 terms" refused as counts. A count must now be the whole statement, begin the name, or follow its colon.
 
 **Cost.** A candidate called just "Total" or "#YES" needs a fuller name. A total with an unknown label and no number still passes for a candidate, and only `propose`'s list of options shows it.
+That is `known_issue_612`. No reader can tell: "Razem" is Polish for a total, and the name of a party.

@@ -11,4 +11,5 @@ Searching each finished letter for its code was considered. It would refuse a te
 
 **Test.** `a_letter_that_gives_no_way_to_vote_is_refused`.
 
-**What is left.** A template that prints the code only under a condition passes, though some members may get none.
+**A code under a condition,** or inside `{% raw %}`, still passed. So each finished file is now searched too, for each member's code, link or QR code in turn. Where that fails, the letter is filled in with another code, and is refused if it stays the same.
+So groups of a template's own pass, at three fillings a letter. Such a refusal comes after `invite` has destroyed its earlier letters, which it can write again. The test is `a_template_is_refused_if_any_one_member_gets_no_code_from_it`.

@@ -25,3 +25,5 @@ ends with its heading (`lists_of_one_column_that_are_joined_without_a_line_end_a
 of members tells them apart. Since 2027-01-08 nobody needs to join lists, because `members` takes several files. `propose` puts the number into its question, and `member_count`
 makes a wrong one an error (`a_list_that_lost_members_in_a_join_fails_its_count`). Having the officer type the number was considered. It would break every script that answers
 "yes", and a person would copy the number from the line above.
+
+Since `member_count` is optional, `known_issue_67` stays as an expected failure.

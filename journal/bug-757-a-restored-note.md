@@ -12,3 +12,4 @@
 
 **Cost.** After a restore, repeating a list that really was unfinished voids the codes that it had given. A snapshot of the whole file system still brings a note back.
 A list that failed for some members still gives THE SAME codes until it succeeds, and says so, as the guide promises. Nothing in the command tells a repeat from a new loss of all its letters, so that takes `--request`.
+The case `bug_757_a_list_*` shows that, and is expected to fail.

@@ -21,6 +21,6 @@ These four rules are in the code, but their tests do not notice their removal:
 | `two-shapes-share-nonces` | That an empty message still parted the nonces. With no message at all, the two proofs still share no word, so the test looks for the wrong sign. **This rule guards secrecy, and needs a test first** |
 | `boast-outlives-a-timeout` | That the patch's threshold was too low. The simulation also passes with the rule off altogether |
 | `call-begins-anew-when-let-go` | That another simulation of liars who play for time would notice |
-| `desks-share-a-stub` | That one name makes two desks one. Each also draws its stubs at random. The patch now breaks both, and is caught |
+| `desks-share-a-stub` | That one name makes two desks one. Each also draws its stubs at random. So the rule shows only when a copy names the other's stub. The patch breaks only the name, and the test of a lost answer catches it |
 
 A patch that applies says little. Run each new one when it is written.

@@ -8,6 +8,7 @@ import { TIMING as REAL_TIMING } from "../../src/net/timing.ts";
 import { blankBallot } from "../../src/protocol/form.ts";
 import { newsIn, troubleIn } from "../../src/protocol/reports.ts";
 import { SealedBallot } from "../../src/protocol/sealed.ts";
+import { knownIssue } from "../support/known.ts";
 import * as pretend from "../support/pretend.ts";
 import { type Reply, no, busy, ok, serve, wordOf } from "../support/serve.ts";
 
@@ -285,4 +286,15 @@ test("a candidate has withdrawn only if T+1 servers say so, and T cannot then de
   };
   assert.deepEqual(await believes([0, 1, 2]), [false, false]);
   assert.deepEqual(await believes([0, 4, 5, 6, 7, 8]), [true, false]);
+});
+
+test("known_issue_740: the server that is asked first cannot hide a withdrawal", async (t) => {
+  serve(t, (server) => {
+    const withdrawn = server === 0 ? [] : [{ question: 0, option: 1 }];
+    const said = { voting: "open", now_ms: Date.now(), halves: [], withdrawn };
+    return Response.json(said, { status: 404 });
+  });
+  const servers = new Servers(round, 0, TIMING);
+  await servers.lookUp(credential.member, "quick");
+  knownIssue(740, "one liar hides no withdrawal", servers.withdrawals.has(false, 0, 1));
 });

@@ -56,9 +56,9 @@ impl Command {
 }
 
 async fn look_up(args: &args::Args) -> Result<ExitCode> {
-    let LookedUp { map, list, terms, round, outcomes, .. } =
+    let LookedUp { map, list, terms, round, outcomes, is_aborted } =
         look_up::look_up(&here(), &args.visit()).await?;
     let round = round.as_deref();
-    Reporter { desk: &map.0, list: &list, terms, round, news: "", hosts: None }
+    Reporter { desk: &map.0, list: &list, terms, round, is_aborted, news: "", hosts: None }
         .show(args.output, outcomes)
 }

@@ -23,6 +23,8 @@ pub struct Reporter<'a> {
     pub list: &'a List,
     pub terms: Terms,
     pub round: Option<&'a Round>,
+    /// No ballot of an aborted round counts.
+    pub is_aborted: bool,
     /// What a new code means.
     pub news: &'a str,
     /// Codes are shown only with this.
@@ -39,6 +41,7 @@ impl<'a> Reporter<'a> {
             list: &counter.list,
             terms: counter.terms(),
             round,
+            is_aborted: false,
             news: "",
             hosts: None,
         }
@@ -67,6 +70,7 @@ impl<'a> Reporter<'a> {
                 fields
                     .extend([("round".into(), json!(round.id())), ("title".into(), json!(title))]);
             }
+            fields.extend(self.is_aborted.then(|| ("aborted".into(), json!(true))));
             fields.extend([("state".into(), json!(state)), ("id".into(), json!(id))]);
             output.print(Value::Object(fields), format!("{id} {words}"))?;
         }

@@ -173,6 +173,15 @@ fn several_files_make_one_list_whose_size_can_be_pinned() {
 }
 
 /// The joined list is, byte for byte, a right list of three other members. Only their number shows it.
+/// The joined list is, byte for byte, a right list of three other members.
+#[test]
+#[should_panic(expected = "bug 67: a list that has lost two members is refused")]
+fn known_issue_67_a_list_without_a_heading_that_is_joined_without_a_line_end_is_refused() {
+    let desk = desk();
+    desk.write("members.csv", &["id\n1\n2", "3\n4\n"].concat());
+    assert!(desk.preview(PLAN).is_err(), "bug 67: a list that has lost two members is refused");
+}
+
 #[test]
 fn a_list_that_lost_members_in_a_join_fails_its_count() {
     let desk = desk();
@@ -301,6 +310,32 @@ fn a_letter_that_gives_no_way_to_vote_is_refused() {
     }
     desk.write("letter.html", "{% for it in letters %}{{ it.code }}{% endfor %}");
     desk.run(INVITE).unwrap();
+}
+
+#[test]
+fn a_template_is_refused_if_any_one_member_gets_no_code_from_it() {
+    let desk = Desk::with_manifest();
+    let invite = |letter: &str| {
+        desk.write("letter.html", &format!("{{% for it in letters %}}{letter}{{% endfor %}}"));
+        desk.run(INVITE)
+    };
+    let refusal = invite("{% if it.name != 'Chen' %}{{ it.code }}{% endif %}").unwrap_err();
+    assert!(refusal.contains("no code, link or QR code for \"12\""), "{refusal}");
+    assert!(
+        invite("{% raw %}{{ it.code }}{% endraw %}").unwrap_err().contains("nobody could vote")
+    );
+    invite("{% if it.name == 'Chen' %}{{ it.link }}{% else %}{{ it.code }}{% endif %}").unwrap();
+    invite("{{ it.code[:19] }}<br>{{ it.code[20:] }}").unwrap();
+}
+
+#[test]
+#[should_panic(expected = "bug 612")]
+fn known_issue_612_a_total_with_an_unknown_label_and_no_number_is_no_candidate() {
+    let desk = desk();
+    desk.write("members.csv", "id,region\n11,North\n12,North\n13,North\n14,North\n");
+    desk.write("candidates.csv", "region,name\nNorth,Gita\nNorth,Hugo\nNorth,Razem\n");
+    let shown = desk.preview(&format!("{PLAN}{REGIONS}"));
+    assert!(!shown.is_ok_and(|it| it.contains("Razem")), "bug 612");
 }
 
 #[test]

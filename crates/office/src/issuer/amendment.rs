@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use parmix_crypto::{Digest, MemberId};
 use serde::{Deserialize, Serialize};
 
+use super::spelling;
 use crate::{
     names::{normalised, same, skeleton},
     table::is_blank,
@@ -127,9 +128,22 @@ fn names(cells: &Cells) -> impl Iterator<Item = (&String, &String)> {
 
 /// A hash of the words of a row's name, in whichever columns and order it has them.
 pub(super) fn name_in(cells: &Cells) -> Option<Digest> {
-    let words = names(cells).flat_map(|(_, name)| name.split_whitespace()).map(skeleton);
-    let words = BTreeSet::from_iter(words.filter(|word| !word.is_empty()));
+    let words = BTreeSet::from_iter(names(cells).flat_map(|(_, name)| words_of(name)));
     (!words.is_empty()).then(|| Digest::of(Vec::from_iter(words).join(" ").as_bytes()))
+}
+
+fn words_of(name: &str) -> impl Iterator<Item = String> {
+    name.split_whitespace().map(skeleton).filter(|word| !word.is_empty())
+}
+
+/// Whether a spreadsheet or another export may have made the one cell of the other. In a mailbox every sign counts.
+fn is_respelt(one: &str, other: &str) -> bool {
+    let essence = |cell| spelling::key(skeleton(cell).as_bytes());
+    same(one, other)
+        || (!one.contains('@')
+            && !is_blank(one)
+            && essence(one) == essence(other)
+            && !spelling::are_apart(one.as_bytes(), other.as_bytes()))
 }
 
 fn is_name(heading: &str) -> bool {
@@ -150,9 +164,10 @@ impl Amendment {
     ) -> Vec<&'a str> {
         let row = Vec::from_iter(headings.iter().map(String::as_str).zip(cells));
         let is_anothers = is_listed && self.is_anothers(row.iter().copied());
+        let has = |own: &str| headings.iter().any(|it| normalised(it) == own);
         let on_file = |(heading, cell)| match is_anothers {
             true => self.own(heading),
-            false => self.later(heading, is_listed.then_some(cell)).unwrap_or(cell),
+            false => self.later(heading, is_listed.then_some(cell), has).unwrap_or(cell),
         };
         row.into_iter().map(on_file).collect()
     }
@@ -162,30 +177,68 @@ impl Amendment {
         if self.is_anothers(pairs(listed)) {
             return self.own(heading);
         }
-        let listed = listed.get(&normalised(heading)).map(String::as_str);
-        self.later(heading, listed).or(listed).unwrap_or_default()
+        let cell = listed.get(&normalised(heading)).map(String::as_str);
+        self.later(heading, cell, |own| listed.contains_key(own)).or(cell).unwrap_or_default()
     }
 
     fn own(&self, heading: &str) -> &str {
-        self.cells.get(&normalised(heading)).map_or("", |amended| &amended.cell)
+        self.amended(heading, None, |_| false).map_or("", |(_, amended)| &amended.cell)
     }
 
-    /// Whether the list's row is still that of whoever had the id before. No change to it is then about this member.
-    fn is_anothers<'a>(&self, mut listed: impl Iterator<Item = (&'a str, &'a str)>) -> bool {
-        self.has_passed
-            && listed.any(|(heading, cell)| is_name(heading) && !same(cell, self.own(heading)))
+    /// A column's amendment, with the heading that the column had then. A heading that the list no longer `has` may have
+    /// become this one: it is spelt alike, or the cell that was replaced stands under it.
+    fn amended(
+        &self,
+        heading: &str,
+        listed: Option<&str>,
+        has: impl Fn(&str) -> bool,
+    ) -> Option<(&String, &Amended)> {
+        let lost = || self.cells.iter().filter(|(own, _)| !has(own));
+        let listed = listed.filter(|cell| !is_blank(cell));
+        self.cells
+            .get_key_value(&normalised(heading))
+            .or_else(|| lost().find(|(own, _)| skeleton(own) == skeleton(heading)))
+            .or_else(|| {
+                lost().find(|(_, own)| listed.is_some_and(|it| is_respelt(it, &own.listed)))
+            })
     }
 
-    /// The amended cell, if it is a later word than the list's. To empty a cell there is to mend it.
-    fn later(&self, heading: &str, listed: Option<&str>) -> Option<&str> {
-        let heading = normalised(heading);
-        let amended = self.cells.get(&heading)?;
+    /// Whether the list's row has this id and another person's name, so that it does not count.
+    pub fn disowns(&self, listed: &Cells) -> bool {
+        self.is_anothers(pairs(listed))
+    }
+
+    /// Whether the list's row is still that of whoever had the id before, or the list has given a late member's id to a
+    /// stranger. No change to it is then about this member.
+    fn is_anothers<'a>(&self, listed: impl Iterator<Item = (&'a str, &'a str)>) -> bool {
+        let mut names = listed.filter(|(heading, _)| is_name(heading));
+        if self.has_passed {
+            return names.any(|(heading, cell)| !same(cell, self.own(heading)));
+        }
+        let unlisted =
+            self.cells.iter().filter(|(heading, own)| is_blank(&own.listed) && is_name(heading));
+        let own = BTreeSet::from_iter(unlisted.flat_map(|(_, own)| words_of(&own.cell)));
+        let theirs = BTreeSet::from_iter(names.flat_map(|(_, cell)| words_of(cell)));
+        !own.is_subset(&theirs) && !theirs.is_subset(&own)
+    }
+
+    /// The amended cell, if it is a later word than the list's. To empty a cell there is to mend it, and to respell one that was
+    /// replaced is not.
+    fn later(
+        &self,
+        heading: &str,
+        listed: Option<&str>,
+        has: impl Fn(&str) -> bool,
+    ) -> Option<&str> {
+        let (heading, amended) = self.amended(heading, listed, has)?;
         let is_later = match listed {
             Some(cell) => {
-                cell.trim() == amended.listed || (is_blank(cell) && is_blank(&amended.listed))
+                cell.trim() == amended.listed
+                    || (is_blank(cell) && is_blank(&amended.listed))
+                    || (amended.cell != amended.listed && is_respelt(cell, &amended.listed))
             }
             // A member who was added by command needs no row in the list.
-            None => is_blank(&amended.listed) || self.given(&heading).any(|cell| !cell.is_empty()),
+            None => is_blank(&amended.listed) || self.given(heading).any(|cell| !cell.is_empty()),
         };
         is_later.then_some(&amended.cell)
     }
@@ -198,10 +251,17 @@ impl Amendment {
     /// Sets a cell, in place of the one in the `listed` row.
     pub fn set(&mut self, heading: &str, cell: &str, listed: &Cells) {
         let before = self.cell(heading, listed).to_owned();
-        let amended = self.cells.entry(normalised(heading)).or_default();
+        let is_strangers = !self.has_passed && self.disowns(listed);
+        let in_list =
+            listed.get(&normalised(heading)).filter(|_| !is_strangers).map(String::as_str);
+        let earlier = self
+            .amended(heading, in_list, |own| listed.contains_key(own))
+            .map(|(own, _)| own.clone());
+        let mut amended = earlier.and_then(|own| self.cells.remove(&own)).unwrap_or_default();
         let replaced = [before, std::mem::replace(&mut amended.cell, cell.to_owned())];
         amended.former.extend(replaced.into_iter().filter(|it| !is_blank(it) && it != cell));
-        amended.listed = listed.get(&normalised(heading)).cloned().unwrap_or_default();
+        amended.listed = in_list.unwrap_or_default().into();
+        self.cells.insert(normalised(heading), amended);
     }
 
     /// Gives up each cell that the list has mended since, so that it stays away whatever the list has later. Returns
@@ -212,7 +272,8 @@ impl Amendment {
         }
         let mut has_yielded = std::mem::take(&mut self.has_passed);
         for (heading, cell) in listed {
-            if self.cells.get(heading).is_some_and(|own| own.cell != self.cell(heading, listed)) {
+            let amended = self.amended(heading, Some(cell), |own| listed.contains_key(own));
+            if amended.is_some_and(|(_, own)| own.cell != self.cell(heading, listed)) {
                 self.set(heading, cell, listed);
                 has_yielded = true;
             }
@@ -360,6 +421,47 @@ mod tests {
         check(&amendment, "", "");
         amendment.set("email", "later@", &listed(""));
         check(&amendment, "", "later@");
+    }
+
+    #[test]
+    fn a_list_that_is_saved_in_another_spelling_undoes_no_change() {
+        for ((heading, cell), (new_heading, new_cell), on_file) in [
+            (("postcode", "01067"), ("postcode", "1067"), "the desk's"),
+            (("email", "M3@Old.test"), ("email", "m3@old.test"), "the desk's"),
+            (("address", "1 High St."), ("address", "1 HIGH ST"), "the desk's"),
+            (("email", "old@"), ("e-mail", "old@"), "the desk's"),
+            (("email", "old@"), ("courriel", "old@"), "the desk's"),
+            (("email", "old@"), ("e-mail", "new@"), "new@"),
+            (("email", "annlee@"), ("email", "ann.lee@"), "ann.lee@"),
+            (("address", "1/23 High St"), ("address", "12/3 High St"), "12/3 High St"),
+        ] {
+            let mut amendment = Amendment::default();
+            amendment.set(heading, "the desk's", &Cells::from([(heading.into(), cell.into())]));
+            let saved = &Cells::from([(new_heading.into(), new_cell.into())]);
+            assert_eq!(
+                amendment.of_row(&[new_heading.into()], [new_cell].into_iter(), true),
+                [on_file]
+            );
+            amendment.yield_to(saved);
+            assert_eq!(amendment.cell(new_heading, saved), on_file);
+        }
+        assert_eq!(
+            added("Ann", "ann@").of_row(&["E-mail".into()], [""].into_iter(), false),
+            ["ann@"]
+        );
+    }
+
+    #[test]
+    fn a_strangers_row_in_the_list_mends_no_late_members() {
+        let list = |name: &str| {
+            Cells::from([("name".into(), name.into()), ("email".into(), "list@".into())])
+        };
+        let mut amendment = added("Ann Lee", "ann@");
+        assert!(!amendment.yield_to(&list("Bob Lee")));
+        assert_eq!(amendment.cell("email", &list("Bob Lee")), "ann@");
+        amendment.set("email", "desk@", &list("Bob Lee"));
+        assert_eq!(amendment.cell("email", UNLISTED), "desk@");
+        assert_eq!(amendment.cell("email", &list("LEE, Ann Mary")), "list@");
     }
 
     #[test]

@@ -109,6 +109,12 @@ impl Amendments {
             let id = str::from_utf8(id)?;
             if let Some(amendment) = self.0.get(id) {
                 let listed = cells_of(list.table(), row);
+                if amendment.disowns(&listed) {
+                    folder.say(format!(
+                        "Warning: the list has {id:?} under another name than the desk added, so that row is not used. If it \
+                         is another person, add them under a free id. If not, give both the same name."
+                    ));
+                }
                 mended.extend(amendment.clone().yield_to(&listed).then_some((id, listed)));
             }
         }

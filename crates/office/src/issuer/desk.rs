@@ -12,7 +12,7 @@ use parmix_api::{Voting, roll::Facts};
 use parmix_client::{Client, Error, Options, Outcome, Purpose, RegisterClient, Slot, printable};
 use parmix_crypto::MemberId;
 use parmix_desk::{Ask, Desk, Done, Heard, InRound, Job, Request, Step};
-use parmix_protocol::constituency::ConstituencyId;
+use parmix_protocol::{Stage, constituency::ConstituencyId};
 use parmix_server::unix_ms;
 use tokio::time::{Instant, sleep};
 
@@ -179,6 +179,16 @@ impl Counter {
             self.terms = Terms::of(client.round().manifest());
         }
         Ok(())
+    }
+
+    /// Whether the round is aborted, even if the user has named it. Silent servers do not say so.
+    pub(super) async fn round_is_aborted(&self) -> bool {
+        match &self.round {
+            Some(round) if !self.is_aborted => {
+                round.overview().await.is_ok_and(|it| it.stage == Stage::Aborted)
+            }
+            _ => self.is_aborted,
+        }
     }
 
     pub fn desk(&self) -> &Desk {

@@ -181,7 +181,7 @@ fn summaries(list: &List, on_file: &[OnFile], shared: &Shared) -> Vec<usize> {
             || [at - start, end - at - 1, len - odd.len()].contains(&number)
     };
 
-    let (mut found, mut in_group, mut sum) = (Vec::new(), 0, 0_usize);
+    let (mut found, mut in_group, mut sum, mut pages) = (Vec::new(), 0, 0_usize, 0);
     for (at, (&number, &on_file)) in numbers.iter().zip(on_file).enumerate() {
         let (above, below) = (at - found.len(), len - at - 1);
         let is_summary = number.filter(|_| on_file != OnFile::AllAgree).is_some_and(|number| {
@@ -194,7 +194,14 @@ fn summaries(list: &List, on_file: &[OnFile], shared: &Shared) -> Vec<usize> {
             let counts_heading_too = above > 0 && below == 0 && number == above + 1;
             let counts_below = at == 0 && below > 1 && number == below;
             let adds_up = above > 1 && is_footer && number == sum;
-            (counts_above && (is_footer || has_groups))
+            let is_page = has_groups
+                && above > 0
+                && number == pages + 1
+                && !is_in_a_run
+                && (odd.binary_search(&at).is_ok() || !is_like_file);
+            pages += usize::from(is_page);
+            is_page
+                || (counts_above && (is_footer || has_groups))
                 || (!is_in_a_run && (counts_heading_too || counts_below || adds_up))
                 || (is_another(at) && (at == 0 || is_footer))
                 || counts_a_group(at, number)
@@ -249,6 +256,8 @@ mod tests {
             ("id,town,note/41,Ayr,Left/57,Ayr,Left/89,Ayr,Died/3,Ayr,Razem", &[5]),
             ("id,why/42,Left/58,Left/88,Died/90,Died/93,Died/2,Leavers/3,Deaths/5,All", &[7, 8, 9]),
             ("id,why/5,All/2,Leavers/42,Left/58,Left/3,Deaths/88,Died/90,Died/93,Died", &[2, 3, 6]),
+            ("id,name/41*/57*/1,Seite/60*/62*/64*/2,Seite/70*/72*/74*/76*", &[4, 8]),
+            ("id,why/41,Left/57,Died/1,Oldal/60,Moved/62,Expelled/64,Lapsed/66,Resigned", &[4]),
             ("id/41/57/2", &[4]),
             ("id/41/57/Seite 1 von 1", &[4]),
             ("id/41/57/88/3.00", &[5]),
@@ -260,6 +269,13 @@ mod tests {
         }
     }
 
+    /// Nothing tells this list from one that names member 9.
+    #[test]
+    #[should_panic(expected = "bug 606")]
+    fn known_issue_606_a_bare_count_that_is_out_of_date_is_refused() {
+        assert_eq!(refused("id/41/57/88/9"), [5], "bug 606");
+    }
+
     #[test]
     fn a_true_member_with_a_low_number_or_an_odd_id_passes() {
         for rows in [
@@ -267,6 +283,7 @@ mod tests {
             "id,name/41*/57*/98*",
             "id,name/41,A. Lee/57,B. Berg/7,C. Chen",
             "id,name/1*/2*/3*/4,A new name/5*/6*/7*/8*/9*/10*",
+            "id,name/41*/57*/1*/60*/62*/64*",
             "id/1/2/3",
             "id/3/4/5/6",
             "id/3",

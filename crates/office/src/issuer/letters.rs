@@ -47,6 +47,8 @@ const LETTERS_PER_FILE: usize = 1000;
 const ADDRESS_LINES: usize = 5;
 /// The white border that a scanner needs, in modules.
 const QUIET_ZONE: usize = 4;
+/// A letter must print one of these values.
+const WAYS_TO_VOTE: [&str; 3] = ["code", "link", "qr"];
 
 /// Waits until no other command of `parmix issuer` is writing letters in this folder, and keeps the next one waiting.
 pub fn lock(folder: &Folder) -> Result<Option<File>> {
@@ -307,11 +309,6 @@ impl Layout {
 
 /// Whether a tag of the template uses a letter's code, link or QR code. Comments, prose and conditions print none.
 fn prints_a_way_to_vote(template: &str) -> bool {
-    let without = |text: &str, start: &str, end: &str| {
-        let mut parts = text.split(start);
-        let before = parts.next().into_iter();
-        String::from_iter(before.chain(parts.filter_map(|it| Some(it.split_once(end)?.1))))
-    };
     let live = without(&without(template, "{#", "#}"), "<!--", "-->");
     let tags =
         |start, end| live.split(start).skip(1).filter_map(move |it: &str| it.split(end).next());
@@ -325,8 +322,17 @@ fn prints_a_way_to_vote(template: &str) -> bool {
             || tag.split(['"', '\'']).any(|quoted| quoted == name)
     };
     let mut printing = tags("{{", "}}").chain(tags("{%", "%}").filter(|tag| !is_condition(tag)));
-    printing.any(|tag| ["code", "link", "qr"].iter().any(|name| uses(tag, name)))
+    printing.any(|tag| WAYS_TO_VOTE.iter().any(|name| uses(tag, name)))
 }
+
+/// A text without whatever stands from each `start` to its `end`.
+fn without(text: &str, start: &str, end: &str) -> String {
+    let mut parts = text.split(start);
+    let before = parts.next().into_iter();
+    String::from_iter(before.chain(parts.filter_map(|it| Some(it.split_once(end)?.1))))
+}
+
+type Letter = BTreeMap<String, Value>;
 
 struct Printer<'a> {
     layout: Layout,
@@ -341,18 +347,38 @@ impl Printer<'_> {
             .iter()
             .map(|(at, credential)| self.letter(list, *at, credential))
             .collect::<Result<_>>()?;
+        let html = self.fill(&letters)?;
+        for ((at, _), letter) in members.iter().zip(&letters).skip(plainly_printed(&html, &letters))
+        {
+            ensure!(
+                self.depends_on_code(letter)?,
+                "letter.html prints no code, link or QR code for {:?}, so nobody could vote by it; print one under every \
+                 condition",
+                list.given_id(*at)
+            );
+        }
+        Ok(html)
+    }
+
+    /// Whether another code would give another letter. A template may print a code in groups of its own.
+    fn depends_on_code(&self, letter: &Letter) -> Result<bool> {
+        let mut other = letter.clone();
+        for (_, value) in other.iter_mut().filter(|(name, _)| WAYS_TO_VOTE.contains(&name.as_str()))
+        {
+            *value = value.to_string().replace(char::is_alphanumeric, "0").into();
+        }
+        let shown = |letter| self.fill(&[letter]).map(|html| without(&html, "<!--", "-->"));
+        Ok(shown(letter.clone())? != shown(other)?)
+    }
+
+    fn fill(&self, letters: &[Letter]) -> Result<String> {
         let values = context! { letters, ..self.values.of_round() };
         let html = self.layout.templates.get_template(TEMPLATE_FILE)?.render(values);
         html.context("letter.html cannot be filled in; is a column missing?")
     }
 
     /// A member's values, with the two that only paper needs.
-    fn letter(
-        &self,
-        list: &List,
-        at: usize,
-        credential: &Credential,
-    ) -> Result<BTreeMap<String, Value>> {
+    fn letter(&self, list: &List, at: usize, credential: &Credential) -> Result<Letter> {
         let Layout { variables, address, .. } = &self.layout;
         let half = (credential.issuer(), credential.member());
         let had_other_slot =
@@ -364,6 +390,19 @@ impl Printer<'_> {
         values.insert("address".into(), list.table().row(at).map(|row| address.lines(row)).into());
         Ok(values)
     }
+}
+
+/// How many of the first letters have one way to vote in this file, just as it is.
+fn plainly_printed(html: &str, letters: &[Letter]) -> usize {
+    let shown = without(html, "<!--", "-->");
+    let count = |way: &str| {
+        let mut rest = shown.as_str();
+        let found = |letter: &Letter| {
+            rest.split_once(letter.get(way)?.as_str()?).map(|(_, after)| rest = after)
+        };
+        letters.iter().map_while(found).count()
+    };
+    WAYS_TO_VOTE.into_iter().map(count).find(|&count| count > 0).unwrap_or(0)
 }
 
 /// A QR code as the address of an image, with one pixel for each module, so that millions fit on a disk.

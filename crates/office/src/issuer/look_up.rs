@@ -20,6 +20,7 @@ use super::{
     list::List,
     map::Map,
     old_secret::OldMap,
+    which::Which,
 };
 use crate::{Folder, plan::Plan, terms::Terms};
 
@@ -48,15 +49,13 @@ pub async fn look_up(folder: &Folder, visit: &Visit) -> Result<LookedUp> {
         (_, Named::InFile(_)) => all_at_once(folder, &counter).await?,
         _ => one_by_one(folder, &counter).await,
     };
+    let is_named = !matches!(visit.round, Which::Meant) && outcomes.iter().any(Result::is_ok);
+    let is_aborted = counter.is_aborted || (is_named && counter.round_is_aborted().await);
+    if is_named && is_aborted {
+        folder.say("This round was called off, so no ballot in it counts.");
+    }
     let (terms, round) = (counter.terms(), counter.round.map(|client| client.round().clone()));
-    Ok(LookedUp {
-        terms,
-        round,
-        is_aborted: counter.is_aborted,
-        map: counter.map,
-        list: counter.list,
-        outcomes,
-    })
+    Ok(LookedUp { terms, round, is_aborted, map: counter.map, list: counter.list, outcomes })
 }
 
 /// The servers learn nothing of who is on the list.

@@ -159,6 +159,9 @@ impl Newcomers {
             let mut alike = wanted.iter().filter_map(|mark| survey.alike.get(mark)).flatten();
             let namesake =
                 alike.find(|other| *other != id && !survey.are_apart(other, id)).cloned();
+            // A desk may lack the list, or the list a member's row.
+            let mut guesses = spellings.iter().flat_map(|it| ids::spellings(it));
+            let namesake = namesake.or_else(|| guesses.find(|it| map.has(it)));
             if !is_unusual {
                 survey.note(id);
             }

@@ -102,7 +102,10 @@ pub fn guesses(id: &[u8]) -> BTreeSet<Vec<u8>> {
         all.extend(letters.flat_map(|it| [format!("{it}{number}"), format!("{it}-{number}")]));
         all.insert(number);
     }
-    all.into_iter().map(String::into_bytes).collect()
+    all.into_iter()
+        .map(String::into_bytes)
+        .chain(parmix_desk::ids::spellings(key.as_bytes()))
+        .collect()
 }
 
 /// Whether two ids have the same signs between other numbers, as branch 1's member 23 and branch 12's member 3 do.

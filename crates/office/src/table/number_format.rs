@@ -29,7 +29,7 @@ enum Piece {
     /// `@`.
     Text,
     /// A sign that only an amount has: a decimal point, a comma, a percentage, a fraction or an exponent.
-    Amount,
+    Amount(char),
 }
 
 impl Format {
@@ -49,8 +49,8 @@ impl Format {
                 '?' => pieces.push(Piece::Digit(Some(' '))),
                 '#' => pieces.push(Piece::Digit(None)),
                 '@' => pieces.push(Piece::Text),
-                '.' | ',' | '%' | '/' => pieces.push(Piece::Amount),
-                'e' if rest.as_str().starts_with(['+', '-']) => pieces.push(Piece::Amount),
+                '.' | ',' | '%' | '/' => pieces.push(Piece::Amount(sign)),
+                'e' if rest.as_str().starts_with(['+', '-']) => pieces.push(Piece::Amount(sign)),
                 'g' if String::from_iter(rest.by_ref().take(6)).eq_ignore_ascii_case("eneral") => {
                     pieces.push(Piece::Number);
                 }
@@ -69,7 +69,7 @@ impl Format {
         let (first, plain) = (sections.clone().next()?, number.to_string());
         let section = sections.clone().find(|section| section.applies_to(number))?;
         let is_whole = number >= 0.0 && number.fract() == 0.0;
-        if is_whole && !section.has(Piece::Amount) {
+        if is_whole && !section.pieces.iter().any(|it| matches!(it, Piece::Amount(_))) {
             section.filled(&plain)
         } else {
             (!first.is_of_a_code() && !section.is_of_a_code()).then_some(plain)
@@ -117,8 +117,12 @@ impl Section {
 
     /// Whether it adds leading zeros, letters or digits, which a plain value would lose.
     fn is_of_a_code(&self) -> bool {
-        let digits = self.pieces.iter().filter(|it| !matches!(it, Piece::Fixed(_)));
-        digits.take(2).eq(&[Piece::Digit(Some('0')); 2])
+        let digits =
+            self.pieces.iter().filter(|it| !matches!(it, Piece::Fixed(_) | Piece::Amount(',')));
+        // A spreadsheet's own fractions have the places `?`. With others, a number such as 24/0315 was meant.
+        let has_slash = self.has(Piece::Amount('/')) && !self.has(Piece::Digit(Some(' ')));
+        has_slash
+            || digits.take(2).eq(&[Piece::Digit(Some('0')); 2])
             || self.pieces.iter().any(|it| matches!(it, Piece::Fixed(it) if it.is_alphanumeric()))
     }
 
@@ -131,7 +135,7 @@ impl Section {
                 Piece::Fixed(character) => backwards.push(character),
                 Piece::Digit(filling) => backwards.extend(rest.next().or(filling)),
                 Piece::Number | Piece::Text => backwards.extend(rest.by_ref()),
-                Piece::Amount => return None,
+                Piece::Amount(_) => return None,
             }
             if at == first {
                 backwards.extend(rest.by_ref());
@@ -173,6 +177,7 @@ fn a_number_is_padded_as_its_format_shows_it_and_never_rounded() {
         (612345678.0, r###"0#" "##" "##" "##" "##"###, "06 12 34 56 78"),
         (-12.5, r#"_-* #,##0\ "€"_-;\-* #,##0\ "€"_-;_-* "-"\ "€"_-;_-@_-"#, "-12.5"),
         (0.25, "0%", "0.25"),
+        (1.5, "# ?/?", "1.5"),
     ] {
         let read = Format::parse(format).and_then(|it| it.number(number));
         assert_eq!(read.as_deref(), Some(shown), "{format}");
@@ -183,9 +188,18 @@ fn a_number_is_padded_as_its_format_shows_it_and_never_rounded() {
 
 #[test]
 fn a_format_that_is_not_understood_gives_no_number() {
-    for format in
-        [r#""M"#, r##""M"#,##0"##, "000.000", "00/0000", "[DBNum1]0", "[>400]0", ";;;", r#""Yes""#]
-    {
+    for format in [
+        r#""M"#,
+        r##""M"#,##0"##,
+        "000.000",
+        "00/0000",
+        "##/####",
+        "0,000",
+        "[DBNum1]0",
+        "[>400]0",
+        ";;;",
+        r#""Yes""#,
+    ] {
         assert_eq!(Format::parse(format).and_then(|it| it.number(315.0)), None, "{format}");
     }
 }
