@@ -27,6 +27,7 @@ check: lint structure licences test-quick
 # The pages' tests take few cores and as long as both, so they run throughout, and the computing yields to them.
 SIDE_BY_SIDE := --no-print-directory --output-sync --jobs $(shell echo $$(( ($$(nproc) + 2) / 3 )))
 YIELDING := nice -n 19
+LAST_PARMIX := $(TARGET)/tools/parmix-0.4.0/parmix
 OLD_PARMIX := $(TARGET)/tools/parmix-0.3.0/parmix
 test: $(addprefix need-,rust lints curl nginx exim pebble debhelper python deny nextest tlc node z3 valgrind chromium firefox)
 	-@scripts/install.sh wasm
@@ -128,10 +129,13 @@ test-known-issues: bins $(OLD_PARMIX) $(addprefix need-,python curl nginx namesp
 $(OLD_PARMIX): | need-rust
 	$(YIELDING) scripts/build-old-release.sh $(@D)
 
+$(LAST_PARMIX): | need-rust
+	$(YIELDING) scripts/build-old-release.sh $(@D) 4c7c8802
+
 # Rehearsals judged by the checker: small ones that attack the deadlines or mix faults, a federation, and four with 200,000 submissions.
 # `make check-promises RUN=liars N=50000 SEED=7` runs one.
 PLAY = checker/play --parmix $(TARGET)/release/parmix $(if $(N),--submissions $(N)) $(if $(SEED),--seed $(SEED))
-check-promises: need-rust need-python need-namespaces need-chrony
+check-promises: need-rust need-python need-namespaces need-chrony $(LAST_PARMIX)
 	cargo build --release --locked
 ifdef RUN
 	$(PLAY) $(RUN) --flags='$(FLAGS)'

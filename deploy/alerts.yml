@@ -100,6 +100,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} gets no answer when it calls itself, and will ask to extend the vote. Its log says why."}
 
+      - alert: LossesNotMended
+        expr: parmix_has_losses == 1
+        for: 1h
+        labels: {severity: warn}
+        annotations: {summary: "{{ $labels.instance }} lacks a record or a secret, or does not know what it has lost. /readyz says which."}
+
       - alert: SecretOverdue
         expr: parmix_secret_overdue == 1
         for: 10m

@@ -13,3 +13,5 @@
 **Cost.** A folder that is copied as a pattern for another vote is taken for a correction. The review says so.
 
 **What is left.** A folder that 0.4.0 made has no such file, so its backup from before the first proposal still needs `--replaces`. So does one that is put back together with an equally old federation's folder.
+
+So a folder that knows of no proposal of its own now asks the board for a round with the same title and questions. `propose` refuses if one is approved for the same time, and names `--replaces`. It only warns of any other, since a body may well ask its question again. `mended/bug_594_a_backup_with_no_vote_id_…` shows that. A copy whose wording was changed cannot be told from a new vote.

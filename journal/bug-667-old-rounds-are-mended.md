@@ -19,3 +19,5 @@ A tester of the fix found both. Now a verdict goes only when the replay of an ol
 **Cost.** After the upgrade a node verifies each old record once, when no live round needs it. For a round that never ended, each start has every peer read its blocks once. Peers must run this release.
 
 A node that was restored from its identity's backup alone still did not know of the round. That was [bug 726](bug-726-what-no-proposal-brings-back.md).
+
+**A damaged roll.** The test of the guide's remedies only deleted files. Once it changed a byte too, a round of 0.3.0 was never served again: its roll was there, so nothing fetched it. A roll that is not its manifest's is now set aside, as a register's is, and fetched again.

@@ -15,4 +15,8 @@ The tester also restored a node just before the change, which then held the old 
 
 **Tests.** `mended/bug_726_…`, `mended/bug_668_each_remedy_…`, `a_restored_node_knows_its_losses_once_all_but_t_servers_have_told_it` and `a_lost_round_or_register_is_fetched_again_on_the_word_of_t_plus_one_servers`.
 
-**Cost.** A removal is lost with the disk, and must be repeated. A round of 0.3.0, or a register with no successor, does not come back if fewer than T + 1 of the other servers keep it.
+**Cost.** A removal is lost with the disk, and must be repeated.
+
+**One peer is enough.** A liar can make up a round, but not other nodes' votes on its blocks. So the node asks whoever names a lost round or register for evidence: its file, and those of its first 4,096 blocks whose proofs bring a new voter.
+Its own vote convinces it. For a round of 0.3.0, so do T + 1 present servers'. They do not for a register, on which the node would vote: it may be of a federation that this body has refused. Evidence for a round on a register is never taken, since that round may be live, and taking it back retires it.
+The sender keeps each answer, because opening a board reads all of it. `folder/tests/evidence.rs` and the two cases `…_comes_back_from_one_server` show this.

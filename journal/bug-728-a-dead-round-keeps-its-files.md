@@ -14,3 +14,9 @@
 So the cure is a new ending on the board, by which M − T servers say that they have lost their secrets. Until then the files go with the register.
 
 `tests/known-issues/bug_728_…` shows it, as an expected failure.
+
+**A second look, for a cure with no new format.** The board has two ways to end a sealed round, and neither can serve.
+- An abort is invalid after the last shuffle. P58 promises that, since a majority holds T + 1 secrets, and could read a result and then abort it. Servers cannot prove that they have lost a secret, so any new ending on their word breaks P58 in the same way.
+- `Archived`, with a height that is invalid today, would retire the key. But a register reads `Retired` as "has its result": it would refuse the rerun, and every page and command would wait for that result.
+
+So the bug stays open by choice. It costs disk until the register's term ends. Its sibling with too few inputs needed no rule, and is [mended](bug-792-an-empty-round-did-not-abort.md).

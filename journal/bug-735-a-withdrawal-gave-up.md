@@ -9,3 +9,5 @@
 **Test.** `mended/bug_735_*`.
 
 **Cost.** A script must set its own time limit. The console still makes one try, and shows the failure.
+
+**Before the first "Approve by"** the board takes no withdrawal, since it may still begin again. The command tried on and blamed the nodes. It now gives that reason, and the time.

@@ -11,3 +11,5 @@
 **Test.** `abandoned_proposals_keep_out_no_new_round_once_they_are_over`.
 
 **Cost.** Over months, a stolen organiser's key can make a node keep 1,024 manifests, where it was 64.
+
+**Its siblings are no bugs.** A restored node drops an aborted round on T + 1 servers' news, so that holds none of its eight places. A witness needs no alarm, since a node's refusal is in its log and in what `propose` prints.

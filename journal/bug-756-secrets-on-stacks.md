@@ -8,3 +8,6 @@
 
 **What that leaves.** Later work on the same threads probably overwrote any copies, which another build or an idle thread need not do. The search knew only each secret's own 32 bytes, and not limbs, digits or derived seeds. So it is no proof, and as a test it would pass by luck.
 `zeroize::zeroize_stack` on each pool's threads would cover those threads, but not the runtime's blocking ones. The sound cure is a process for each round's secrets.
+
+**A second attempt** searched release builds, after a result and also after an abort, where no later work could overwrite a stack. Each of four servers held exactly one copy during the vote, and none two seconds after it. With nothing to wipe, a change could not be shown to help.
+`timed/mended/bug_756_…` repeats that search, so that another compiler's copies would be noticed.

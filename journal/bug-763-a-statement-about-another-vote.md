@@ -13,3 +13,5 @@ A tester of the fix found a hole: a node that is down has only the old vote in i
 **Tests.** `mended/bug_763_*`.
 
 **Cost.** `--round` is needed more often, as for every vote of a meeting after the first.
+
+**`extend` too.** It said "too late" of the old vote. Refusing whatever has ended would break P20, which gives exit code 3 for a sealed round. So without `--round` it asks the servers what they have approved, and exits with 4 if T + 1 list something that this folder does not know.

@@ -12,4 +12,4 @@
 
 **Cost.** If T servers never join the board, a strict vote takes ballots and then waits for them, as in 0.4.0. That is the stated price of `strict_secrecy`.
 
-**What came back.** A tester of this fix had T bodies remove a first vote and its register. They then run no board, and `approve` refuses them, so the vote never ends, as in 0.4.0. We keep the fix, since servers that are down are the likelier case. The cure is to let a body approve a register again. `bug_591_a_body_that_declined_…` shows it.
+**What came back.** A tester of this fix had T bodies remove a first vote and its register. They then run no board, and `approve` refuses them, so the vote never ends, as in 0.4.0. We keep the fix, since servers that are down are the likelier case. A body can now [approve the register again](bug-591-too-few-to-confirm.md).

@@ -8,6 +8,6 @@
 
 **Fix.** The node looks at a whole copy again after ten seconds, and then at doubling pauses of up to an hour.
 
-**Test.** None. The tester's case rests on a race, and needs dozens of starts.
+**Test.** The tester's case rests on a race, and needs dozens of starts. `mended/bug_780_…` brings about what the race leaves: it deletes a blob after the verdict, while nobody reads the round.
 
 **Cost.** One `stat` for each blob at each look.

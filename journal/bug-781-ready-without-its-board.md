@@ -10,4 +10,4 @@
 
 **Test.** `mended/bug_781_…`.
 
-**Cost.** `preflight` and the metrics still say nothing of it.
+`preflight` fails for it too, and `parmix_register_ready` is 0, so `RegisterNotReady` fires. [Bug 803](bug-803-ready-and-out-of-every-vote.md) is the same for a series.

@@ -1,7 +1,13 @@
-# Bug 782: a damaged note of an extension is called a full disk
+# Bug 782: a damaged note of an extension was called a full disk
 
-2027-01-09. In force. The bug is open.
+2027-01-09. In force.
 
-A tester of the operator's tools cut the last byte off a round's `journal/extensions`. The register then never started, and the log told the operator to free some space.
+**How it showed.** A tester of the operator's tools cut the last byte off a round's `journal/extensions`. The register then never started, and the log told the operator to free some space.
 
-A note that cannot be parsed becomes the same error as a failed write, and names no file. `tests/known-issues/bug_782_…` shows it, as an expected failure.
+**Cause.** A note that could not be parsed became the same error as a failed write. So did a damaged note of confirmations or of a released shuffle.
+
+**Fix.** All three name the file, and say to restore the node. The last two no longer stop the register: the server leaves that job to the others.
+
+**Not done.** The node could start without the note, and hear the extension again. But operators were told "certain" on its word that it votes for no earlier seal, and it might do so before it hears.
+
+**Test.** `mended/bug_782_…`.

@@ -6,7 +6,7 @@ A round's life on a node was held in five marks, its proposal and the board, and
 
 `Life`, in `crates/server/src/folder/life.rs`, now has two facts: what the marks ask for, and how the round stands on the board that its manifest names. `keep` says from those what stays on the disk, and `claim` whether the register must run. Neither reads a file or a clock. `following.rs` carries them out.
 
-`folder::tests::lives` drives one node's real folder through seeded lives. With each rule taken out in turn, it found 582, 584, 585, 586, 590 and 687, and missed 592, which has a test of its own. Its first generator missed 586 and 590 too, so some lives now keep to one vote. It plays no full disk, correction or change of bodies.
+`folder::tests::lives` drives one node's real folder through seeded lives. With each rule taken out in turn, it found 582, 584, 585, 586, 590 and 687, and missed 592, which has a test of its own. Its first generator missed 586 and 590 too, so some lives now keep to one vote. Other lives add a correction, a disk that fills in the middle of a step, and a change of bodies at any moment. Bug 587 is a rule of the board, which `core/tests/register/calls.rs` has.
 
 ## What a node's folder destroys, and on what evidence
 
@@ -22,8 +22,21 @@ A round's life on a node was held in five marks, its proposal and the board, and
 | an unapproved round's key | `join` | the operator's command |
 | the key that false terms took | `take_for_the_board` | the board has called a round with that id |
 | an unused one-time key | `store_proposal`, `settle`, `expire_keys`, `restore` | the organiser's terms that name it, authenticated time, or a backup that is newer than the disk |
-| a register's journal | `restore` | a backup that is newer than the disk. That evidence is too weak: bug 670 |
+| a register's journal | `restore` | a backup of a round whose approval is neither in its folder nor beside that journal |
 | prekeys | `offer_prekeys` | a board that has caught up, and has no approved series |
+| the same | `join` | the operator's command, while no series is approved here |
+
+## What the other programs destroy
+
+| what | where | evidence |
+|---|---|---|
+| the letters, and the secret that makes them | `office/issuer/forget.rs` | the issuer's `forget`, or the console's task for it |
+| the desk's secrets and requests | the same | that, and also the servers' word that no vote is left ([588](bug-588-forget-on-silence.md)) |
+| the former secrets of a roll that is made again | `office/issuer/roll.rs`, `map.rs` | the organiser's `propose`, or `issuer second`, on another list |
+| a desk's request, and its note of an unfinished change | `office/help_desk/requests.rs`, `office/issuer/unfinished.rs` | the request is settled or declined, or the change has ended |
+| the totals that were counted by hand, and the mail's settings | `console/officer` | an officer's request that names them |
+
+All else that they delete is a draft, a cache, or a download that can be fetched again.
 
 ## What a new format should do
 

@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Builds `parmix` 0.3.0 from this repository's history into a folder, for the tests of an upgrade.
+# Builds `parmix` 0.3.0, or that of the commit which is given second, from this repository's history into a folder, for the tests of an upgrade.
 # Their votes are tiny, so only the arithmetic is optimised.
 set -euo pipefail
-COMMIT=3abadb8a
+COMMIT=${2:-3abadb8a}
 mkdir -p "$1"
 out=$(realpath "$1")
 cd "$(dirname "$0")/.."

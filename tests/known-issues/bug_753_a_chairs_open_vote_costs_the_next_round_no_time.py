@@ -1,4 +1,7 @@
-"""A chair's vote is open for five minutes when the bodies approve a short vote of the organiser's. The control calls none."""
+"""A chair's vote is open for five minutes when the bodies approve a short vote of the organiser's. The control calls none.
+
+That vote has `auto_extend` off, so no server may move its cutoff by itself.
+"""
 
 from rig import CONTROL, promise
 from rig.life import Life

@@ -1,6 +1,6 @@
 //! What the exit code tells a script.
 
-use std::{io, mem, process::ExitCode};
+use std::{fmt, io, mem, process::ExitCode};
 
 use parmix_client::printable;
 
@@ -23,6 +23,20 @@ pub enum Exit {
     OnlyAShare = 6,
 }
 
+/// A round or a register, in one line, whose files the operator's node has yet to get.
+#[derive(Debug)]
+pub struct NotFetched(pub String);
+
+impl fmt::Display for NotFetched {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            f,
+            "nothing was done, since the node has yet to fetch this from its peers. Let it run, and try again:\n  {}",
+            self.0
+        )
+    }
+}
+
 impl From<Exit> for ExitCode {
     fn from(exit: Exit) -> Self {
         Self::from(exit as u8)
@@ -42,6 +56,7 @@ pub fn report(error: &anyhow::Error) -> ExitCode {
     }
     match error.downcast_ref() {
         Some(parmix_client::Error::Unavailable { .. }) => Exit::Unavailable.into(),
+        _ if error.is::<NotFetched>() => Exit::Unavailable.into(),
         _ => ExitCode::FAILURE,
     }
 }

@@ -3,8 +3,10 @@
 use std::io;
 
 use bytes::Bytes;
-use parmix_crypto::{BatchId, Digest, Step};
+use parmix_crypto::{BatchId, Digest, RoundId, Step};
 use parmix_protocol::Blob;
+
+use crate::job::JobError;
 
 /// Something that a node writes in its journal, and must never forget.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,6 +25,20 @@ impl Note {
     /// Every note.
     pub const ALL: [Self; 4] =
         [Self::Confirmations, Self::Fork, Self::Extensions, Self::Refutation];
+
+    /// The name of its file.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Confirmations => "confirmations",
+            Self::Fork => "fork",
+            Self::Extensions => "extensions",
+            Self::Refutation => "refutation",
+        }
+    }
+
+    pub(crate) fn damaged(self, round: RoundId) -> JobError {
+        JobError::DamagedJournal(format!("rounds/{round}/journal/{}", self.name()))
+    }
 }
 
 /// One of the two halves in which a shuffle is released. Each has its own entry in the journal.

@@ -130,6 +130,10 @@ pub enum JobError {
          and tell the organiser"
     )]
     SecondConfirmation,
+    #[error(
+        "the file {0} is damaged, so this node cannot know what it has signed; restore the node into a new folder"
+    )]
+    DamagedJournal(String),
     #[error(transparent)]
     Store(#[from] StoreError),
     #[error(transparent)]
@@ -143,6 +147,6 @@ pub enum JobError {
 /// `#[from]` would make the I/O error a source, which is printed a second time after the advice.
 impl From<io::Error> for JobError {
     fn from(error: io::Error) -> Self {
-        Self::Disk(error)
+        error.downcast().unwrap_or_else(Self::Disk)
     }
 }

@@ -241,6 +241,15 @@ pub(crate) fn is_zero<N: Default + PartialEq>(number: &N) -> bool {
 }
 
 impl Times {
+    /// The cutoff that makes up for waiting behind another round, which takes ballots during `other_ms`. There is none
+    /// for a wait of under a tenth of the window, since members have been told the close.
+    pub fn cutoff_behind(self, other_ms: std::ops::Range<u64>) -> Option<u64> {
+        let lost_ms = other_ms.end.saturating_sub(other_ms.start.max(self.open_ms));
+        let is_cut_short = other_ms.start < self.cutoff_ms
+            && lost_ms >= (self.cutoff_ms - self.open_ms).div_ceil(10);
+        is_cut_short.then_some(self.cutoff_ms + lost_ms)
+    }
+
     /// The length of the closing period, which ends at the cutoff, also at an extended one. In version 3 it is 0.
     pub fn closing_ms(&self) -> u64 {
         if self.close_ms == 0 { 0 } else { self.cutoff_ms.saturating_sub(self.close_ms) }

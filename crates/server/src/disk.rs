@@ -10,6 +10,7 @@ use std::{
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use parmix_core::disk::{Disk, Note, Release};
+use parmix_core::job::JobError;
 use parmix_crypto::Digest;
 use parmix_protocol::Blob;
 
@@ -232,8 +233,10 @@ impl Disk for Files {
     }
 
     fn released(&self, release: Release) -> io::Result<Option<Digest>> {
-        let digest = match patiently(|| fs::read_to_string(self.release_path(release))) {
-            Ok(text) => text.parse().map_err(io::Error::other)?,
+        let path = self.release_path(release);
+        let damaged = |_| io::Error::other(JobError::DamagedJournal(path.display().to_string()));
+        let digest = match patiently(|| fs::read(&path)) {
+            Ok(bytes) => String::from_utf8_lossy(&bytes).parse().map_err(damaged)?,
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             Err(error) => return Err(error),
         };
@@ -269,12 +272,7 @@ fn hash_file(path: &Path) -> io::Result<Digest> {
 }
 
 pub(crate) fn note_path(journal_dir: &Path, note: Note) -> PathBuf {
-    journal_dir.join(match note {
-        Note::Confirmations => "confirmations".to_owned(),
-        Note::Extensions => "extensions".to_owned(),
-        Note::Fork => "fork".to_owned(),
-        Note::Refutation => "refutation".to_owned(),
-    })
+    journal_dir.join(note.name())
 }
 
 fn read_notes(journal_dir: &Path) -> io::Result<BTreeMap<Note, Bytes>> {

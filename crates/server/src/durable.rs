@@ -14,6 +14,12 @@ use crate::open_files::patiently;
 /// The prefix of a temporary file's name. Such a file that is left after a crash can be deleted.
 pub const UNFINISHED: &str = ".unfinished-";
 
+#[cfg(test)]
+thread_local! {
+    /// How many more files this thread can write before its disk is full.
+    pub(crate) static FILES_LEFT: std::cell::Cell<usize> = const { std::cell::Cell::new(usize::MAX) };
+}
+
 /// Replaces the file at `path`. When this returns, the new content is on the disk.
 pub fn write_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
     write_with_mode(path, bytes, 0o644)
@@ -62,6 +68,10 @@ impl Draft {
     }
 
     fn with_mode(path: &Path, mode: u32) -> io::Result<Self> {
+        #[cfg(test)]
+        if FILES_LEFT.replace(FILES_LEFT.get().saturating_sub(1)) == 0 {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         // `tempfile`'s own way of opening hides the error's number.
         let create = |path: &Path| {
             patiently(|| File::options().write(true).create_new(true).mode(mode).open(path))

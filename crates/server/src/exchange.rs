@@ -10,6 +10,7 @@
 mod clocks;
 mod consents;
 mod earlier;
+pub(crate) mod evidence;
 mod link;
 mod old_rounds;
 mod successions;
@@ -95,8 +96,12 @@ pub(crate) struct Exchange {
     sending_old: Quota<NodeId>,
     /// The rounds whose keys each peer called retired, in its last news.
     retired_by: parking_lot::Mutex<BTreeMap<NodeId, BTreeSet<RoundId>>>,
+    /// The proposals that each peer stays out of.
+    shunned_by: parking_lot::Mutex<BTreeMap<NodeId, BTreeSet<Digest>>>,
     /// The old rounds and registers that each peer keeps, and in which this node had a part.
     kept_by: parking_lot::Mutex<BTreeMap<NodeId, Earlier>>,
+    /// The evidence that it has made for its own old rounds and registers.
+    evidence: parking_lot::Mutex<BTreeMap<Digest, Bytes>>,
     /// The earlier registers that it has asked each peer for.
     tried: parking_lot::Mutex<BTreeSet<(NodeId, RegisterId)>>,
     /// The nodes whose news it has followed up since its start, and itself.
@@ -116,6 +121,9 @@ struct News {
     /// Those of them whose boards have retired the key.
     #[serde(default)]
     retired: BTreeSet<RoundId>,
+    /// Those of them that it stays out of.
+    #[serde(default)]
+    shunned: BTreeSet<Digest>,
     /// The successors that it has approved, and waits to run.
     #[serde(default)]
     awaited: BTreeSet<RegisterId>,
@@ -151,7 +159,9 @@ impl Exchange {
             serving,
             sending_old: Quota::new(usize::MAX, 2),
             retired_by,
+            shunned_by: Default::default(),
             kept_by: Default::default(),
+            evidence: Default::default(),
             asked: Default::default(),
             tried: Default::default(),
             awaited_by,
@@ -282,6 +292,7 @@ impl Exchange {
             Router::new().route("/news", get(news)).route("/proposals/{id}", get(proposal));
         let routes = routes.route("/old-rounds/{id}/{part}", get(old_rounds::send));
         let routes = routes.route("/old-registers/{id}", get(earlier::send));
+        let routes = routes.route("/evidence/{id}", get(evidence::send));
         routes.route("/successions/{id}", get(successions::send)).with_state(self.clone())
     }
 
@@ -354,11 +365,15 @@ impl Exchange {
         let proposals = self.folder.recent_proposals(self.clock.now_ms())?;
         let is_retired = |id: &RoundId| self.folder.round(*id).is_key_retired();
         let retired = proposals.iter().copied().map(RoundId).filter(is_retired).collect();
+        let stays_out = |id: &Digest| {
+            self.folder.find_item(*id).is_some_and(|it| it.stays_out().unwrap_or(false))
+        };
+        let shunned = proposals.iter().copied().filter(stays_out).collect();
         let awaited = self.awaited_by.lock().entry(self.membership.me).or_default().clone();
         let asking = self.membership.federation.nodes.get(asker.index());
         let earlier = self.folder.earlier_with(asking.ok_or(FolderError::NotListed)?.key)?;
         let (now_ms, box_keys) = (Some(self.clock.now_ms()), self.folder.unused_keys()?);
-        let news = News { now_ms, box_keys, proposals, retired, awaited, earlier };
+        let news = News { now_ms, box_keys, proposals, retired, shunned, awaited, earlier };
         let json = serde_json::json!(news).to_string().into_bytes();
         let signed = self.news_digest(self.membership.me, asker, nonce, &json);
         Ok([&self.membership.key.sign(&signed.0).0[..], &json].concat())
@@ -400,6 +415,7 @@ impl Exchange {
                         Ok(_) => {}
                     }
                 }
+                self.recall_proven(&link).await;
                 self.mend_earlier_registers(&link).await;
                 self.fetch_successions(|path| link.get(&path)).await;
                 // The next news tries again, and tidying logs its own failures.
@@ -423,11 +439,12 @@ impl Exchange {
         timeout(PATIENCE, source.take(MOST_NEWS_BYTES).read_to_end(&mut answer)).await??;
         let json = self.signed_part(peer, nonce, &answer);
         let json = json.ok_or_else(|| io::Error::other("the peer has not signed this news"))?;
-        let News { now_ms, box_keys, proposals, retired, awaited, earlier } =
+        let News { now_ms, box_keys, proposals, retired, shunned, awaited, earlier } =
             serde_json::from_slice(json)?;
         if let Some(theirs_ms) = now_ms {
             self.clocks.note(peer, theirs_ms.abs_diff(self.clock.now_ms()), self.clock.uptime_ms());
         }
+        self.shunned_by.lock().insert(peer, shunned);
         self.kept_by.lock().insert(peer, earlier);
         self.awaited_by.lock().insert(peer, awaited);
         self.retired_by.lock().insert(peer, retired);

@@ -61,6 +61,13 @@ with Everything() as cluster:
         for vote, files in records.items():
             promise(within(120, lambda vote=vote, files=files: record("n0", vote) == files), f"after {what}, {vote} is not served whole")
 
+    def damage(kind):
+        paths = list(node.glob(kind))
+        assert paths, kind
+        for path in paths:
+            content = path.read_bytes()
+            path.write_bytes(bytes([content[0] ^ 0xFF]) + content[1:])
+
     node = cluster.dir / "n0"
     fetched = ["rounds/*/data", "rounds/*/manifest.json", "registers/*/data", "registers/*/register.json", "r*/*/roll.bin"]
     for kind in [*fetched, "node.toml", "federation.json", "public.json"]:
@@ -77,6 +84,21 @@ with Everything() as cluster:
                 assert cluster.restore("n0", winter).code == 0
         cluster.start("n0")
         check(f"the loss of {kind}")
+
+    # The node mends these with no help.
+    cluster.stop("n0")
+    caches = ["registers/*/data/chains/*", "peers-keys.json", "rounds/*/data/*.json"]
+    for kind in "r*/*/proposal.json", "r*/*/roll.*", "registers/*/acts/*", "successions/*", *caches:
+        damage(kind)
+    cluster.start("n0")
+    check("damage to what it can fetch or make again")
+
+    for kind in "secrets/signing.key", "rounds/*/secrets/round.secret":
+        cluster.stop("n0")
+        damage(kind)
+        assert cluster.restore("n0", winter).code == 0
+        cluster.start("n0")
+        check(f"damage to {kind}")
 
     cluster.lose_disk("n0", winter)
     check("a restore")

@@ -21,5 +21,7 @@ with Life() as cluster:
         cluster.ok("approve", "n0", "--round", register, say="yes\n")
     time.sleep(25)
     are_ready = all(cluster.get(name, "/readyz") for name in cluster.names)
-    print("preflight:", cluster.run("preflight", "n0").code, cluster.run("rounds", "n0"), cluster.get("n0", "/metrics"))
     promise(cluster.board(register, "n0").get("caught_up") or not are_ready, "every node is ready, and n0 does not run the board")
+    promise(("FAIL  register" in cluster.run("preflight", "n0").out) != CONTROL, "preflight does not agree with /readyz")
+    sample = f'parmix_register_ready{{register="{register[:12]}"}} {int(CONTROL)}'
+    promise(sample.encode() in cluster.get("n0", "/metrics"), "the metrics do not agree with /readyz")

@@ -1,11 +1,12 @@
-"""The nodes join a new federation, and start again a second after `propose` has begun. In the control they start before."""
+"""The nodes join a new federation, and start again only once `propose` has found them down. In the control they start before."""
 
-import threading
+import socket
+from concurrent.futures import ThreadPoolExecutor
 
 from rig import CONTROL, promise
 from rig.operator import Bodies
 
-with Bodies() as cluster:
+with Bodies() as cluster, ThreadPoolExecutor() as pool:
     round, _ = cluster.hold("annual")
     cluster.await_retirement(round)
     federation, names = cluster.second_federation()
@@ -13,11 +14,19 @@ with Bodies() as cluster:
     for name in names:
         cluster.join(name, "federation-2", federation)
     cluster.later("autumn", "annual", "federation-2", open="in 70m", cutoff="in 5h")
-    back = threading.Timer(1, lambda: [cluster.launch(name) for name in [*names, "n3"]])
-    back.start()
+
+    def propose():
+        return pool.submit(cluster.run, "propose", cwd="autumn", say="yes\nyes\n")
+
+    if not CONTROL:
+        # The command calls all servers at once, so the others have refused it by the time that the leaver has its request.
+        with socket.create_server(("127.0.0.1", int(cluster.urls["n3"].split(":")[-1]))) as leaver:
+            proposing = propose()
+            with leaver.accept()[0] as call:
+                assert b"/registers/" in call.recv(4096)
+    for name in [*names, "n3"]:
+        cluster.launch(name)
     if CONTROL:
-        back.join()
         cluster.await_readiness()
-    print(said := cluster.run("propose", cwd="autumn", say="yes\nyes\n"))
-    back.join()
-    promise("too few of its servers answer" not in said.text, "propose did not wait for nodes that were starting")
+        proposing = propose()
+    promise(proposing.result().code == 0, f"propose did not wait for nodes that were starting: {proposing.result()}")

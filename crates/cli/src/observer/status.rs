@@ -56,12 +56,29 @@ pub async fn run(args: Args) -> Result<ExitCode> {
 fn not_approved(error: &Error) -> Option<String> {
     let Error::Unavailable { failures, .. } = error else { return None };
     let mut others = failures.clone();
-    others.0.retain(|_, fault| {
-        !matches!(fault, NodeError::Declined { message, .. } if message.starts_with(NOT_RUNNING))
-    });
+    others.0.retain(|_, fault| !is_not_running(fault));
     (others != *failures).then(|| {
         format!("The round waits for approvals, unless it was removed: too few of the nodes that answered run it.{others}")
     })
+}
+
+fn is_not_running(fault: &NodeError) -> bool {
+    matches!(fault, NodeError::Declined { message, .. } if message.starts_with(NOT_RUNNING))
+}
+
+/// The servers that are up and off the board of a strict round, which may need them to confirm its mix.
+fn unconfirming(round: &Round, status: &Status, statuses: &[Result<Status, NodeError>]) -> String {
+    let is_off = |(_, own): &(_, &Result<_, _>)| own.as_ref().is_err_and(is_not_running);
+    let names = node_names(round, round.servers().zip(statuses).filter(is_off).map(|(it, _)| it));
+    let may_wait = round.manifest().strict_secrecy && status.stage < Stage::Published;
+    match round.manifest().register.filter(|_| may_wait && !names.is_empty()) {
+        Some(register) => format!(
+            "  Under strict secrecy the result may have to wait for {names}, who do not run the board. Each can join it \
+             with `parmix approve --round {:.12}`.\n",
+            register.0
+        ),
+        None => String::new(),
+    }
 }
 
 fn has_begun(statuses: &[Result<Status, NodeError>]) -> bool {
@@ -158,6 +175,7 @@ async fn show(args: Args) -> Result<ExitCode> {
                 words += &format!("  {} says: {loss}\n", node_name(client.round(), own.node));
             }
         }
+        words += &unconfirming(client.round(), &status, &statuses);
         let unauthenticated =
             statuses.iter().flatten().filter(|own| own.time_unauthenticated).count();
         if unauthenticated > 0 && status.stage <= Stage::Embargoed {

@@ -1,14 +1,17 @@
 //! `parmix approve`: one yes for a round or a series, and for its register.
 
-use std::process::ExitCode;
+use std::{
+    process::ExitCode,
+    time::{Duration, Instant},
+};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use parmix_crypto::RoundId;
 use parmix_office::organiser::line;
 use parmix_protocol::{
     Round,
     federation::{Document, Kind, Terms},
-    register::Register,
+    register::{Register, RegisterId},
 };
 use parmix_server::{
     folder::{Folder, FolderError, ItemFolder, RoundState},
@@ -23,12 +26,14 @@ use super::{
     rounds::{is_over, stage},
 };
 use crate::{
-    exit::Exit,
+    exit::{Exit, NotFetched},
     organiser::explain,
     output::{Output, confirm, node_names},
     source::block_on,
 };
 
+/// A node asks its peers every ten seconds.
+const FETCH_WAIT: Duration = Duration::from_secs(30);
 const NO_BACKUP: &str = "No backup was made, since this node lacks the round's secret. If you have an earlier one, \
                          keep it and its key, and restore it.";
 
@@ -60,6 +65,12 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             kind => format!("The {} {id:.12} is approved already.", kind.noun()),
         };
         return args.output.done(json!({"approved": id}), words);
+    }
+    if args.round.is_named()
+        && find(RoundState::Proposed).is_err()
+        && let Ok(absent) = find(RoundState::Removed).or_else(|_| find(RoundState::Fetching))
+    {
+        fetch_again(&folder, &absent)?;
     }
     let proposed = find(RoundState::Proposed)?;
     let (id, what, document) = (proposed.digest(), proposed.kind().noun(), proposed.document()?);
@@ -154,6 +165,30 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         json!({"approved": id, "removed": removed, "backup": backup}),
         format!("{words}\n\n{keep}"),
     )
+}
+
+/// Brings back a register that was removed, and waits for its files. A removed round's secret is gone for good.
+fn fetch_again(folder: &Folder, item: &ItemFolder) -> Result<()> {
+    if let Some(on) = item.proposal().and_then(|it| it.terms.on) {
+        ensure!(
+            item.state() != RoundState::Removed
+                || folder.register(on.register).state() == RoundState::Approved,
+            "this {} is removed here, and its secrets with it. The node can still vote on its board and confirm a mix: \
+             for that, approve its register, with `parmix approve --round {:.12}`",
+            item.kind().noun(),
+            on.register.0
+        );
+    }
+    if item.kind() == Kind::Register {
+        folder.register(RegisterId(item.digest())).bring_back()?;
+        eprintln!("Waiting for the node to fetch this register from the others.");
+        let end = Instant::now() + FETCH_WAIT;
+        while item.state() == RoundState::Fetching {
+            ensure!(Instant::now() < end, NotFetched(in_one_line(item)));
+            std::thread::sleep(FETCH_WAIT / 100);
+        }
+    }
+    Ok(())
 }
 
 fn about_register(folder: &Folder, register: &Register) -> Result<String> {

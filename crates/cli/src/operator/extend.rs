@@ -8,10 +8,11 @@ use parmix_client::{Client, Options};
 use parmix_crypto::ServerId;
 use parmix_office::fate;
 use parmix_protocol::{BadExtension, Consent, ExtensionState, Round, Signed, Stage, chain::NodeId};
+use parmix_server::folder::Folder;
 use serde::Serialize;
 use serde_json::json;
 
-use super::place::NodeRound;
+use super::place::{MAY_BE_OLD, NodeRound};
 use crate::{
     exit::Exit,
     output::{Output, node_names, utc},
@@ -86,6 +87,10 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     } else if later_ms.is_some() {
         outlook = Outlook::Overtaken;
     }
+    if outlook == Outlook::TooLate && !args.round.is_named() && args.round.node.is_behind().await? {
+        eprintln!("No cutoff has moved: {MAY_BE_OLD}.");
+        return Ok(Exit::Unavailable.into());
+    }
     let holders = count(&states, &[ExtensionState::Held, ExtensionState::OnBoard]);
     let json = json!({
         "cutoff_ms": consent.cutoff_ms, "outlook": outlook, "signers": signers,
@@ -96,7 +101,11 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         Outlook::Certain => {
             let now_ms = Timestamp::now().as_millisecond().unsigned_abs();
             let advice = what_to_announce(consent.cutoff_ms - times.closing_ms(), now_ms);
-            (format!("The cutoff is now {until}. That is certain.\n{advice}"), ExitCode::SUCCESS)
+            let others = kept_shut(&args.round.node.folder(), &round, consent.cutoff_ms);
+            (
+                format!("The cutoff is now {until}. That is certain.\n{advice}{others}"),
+                ExitCode::SUCCESS,
+            )
         }
         Outlook::TooLate => {
             ("It is too late: the board takes no more submissions.".to_owned(), Exit::Wrong.into())
@@ -151,6 +160,26 @@ fn what_to_announce(close_ms: u64, now_ms: u64) -> String {
     format!(
         "Its close, {close}, has passed. To give members more time, agree on a later cutoff at once."
     )
+}
+
+/// A line for each later round that must now wait for `extended`. Servers make up by themselves only for a short wait.
+fn kept_shut(node: &Folder, extended: &Round, cutoff_ms: u64) -> String {
+    let (own, mut lines) = (extended.manifest(), String::new());
+    for folder in node.rounds().unwrap_or_default().iter().filter(|it| !it.is_retired()) {
+        let Ok(round) = folder.manifest() else { continue };
+        let (id, times) = (round.id(), round.manifest().times);
+        if round.manifest().register == own.register
+            && times.open_ms > own.times.open_ms
+            && let Some(wanted_ms) = times.cutoff_behind(own.times.open_ms..cutoff_ms)
+        {
+            lines += &format!(
+                "\nRound {id:.12} CANNOT OPEN until then. To give its members that time back, a majority must run \
+                 `parmix extend --round {id:.12} --until '{}'`.",
+                exact(wanted_ms.min(times.latest_cutoff_ms))
+            );
+        }
+    }
+    lines
 }
 
 /// A time as `--until` takes it. The cutoffs that servers choose by themselves are no whole seconds.

@@ -53,6 +53,13 @@ pub fn check_vote(
         "the organiser has corrected round {id:.12}, and no node shows that it has started; approve the correction \
          instead. If the other bodies start this round all the same, you can approve it then"
     );
+    // A successor knows of withdrawals only once it has started. A body that joins does not have the old register.
+    if let Some(earlier) = on.rerun_of().filter(|_| !is_late)
+        && let Some(old) = folder.predecessor_of(&folder.register(on.register).read()?)?
+    {
+        let board = Board::of(&old.read()?.into())?;
+        board.check_candidates(earlier.0, form).context(TELL_THE_ORGANISER)?;
+    }
     for other in folder.items()?.into_iter().filter(|item| item.digest() != id) {
         let place = other.proposal().and_then(|it| it.terms.on);
         let Some(place) = place.filter(|place| place.vote == on.vote) else { continue };

@@ -4,14 +4,19 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
 use clap::builder::NonEmptyStringValueParser;
-use parmix_client::printable;
-use parmix_crypto::RoundId;
+use parmix_client::{Hosts, printable};
+use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::federation::{Document, Kind};
 use parmix_server::{
     folder::{Folder, ItemFolder, RoundFolder, RoundState},
     unix_ms,
 };
 
+use crate::exit::NotFetched;
+
+/// A node that is down or cut off does not know the live vote, so what had ended before a request is never assumed.
+pub const MAY_BE_OLD: &str = "nothing was asked, since that had ended already. A later one may be under way that this node has \
+                              not heard of: let the node catch up, and name the one that you mean with --round";
 pub const ALL_KINDS: [Kind; 3] = [Kind::Register, Kind::Round, Kind::Series];
 
 #[derive(clap::Args)]
@@ -34,6 +39,16 @@ impl NodeDir {
     pub fn folder(&self) -> Folder {
         Folder::new(&self.dir)
     }
+
+    /// Whether T + 1 servers have approved something that is not over, and of which this folder knows nothing.
+    pub async fn is_behind(&self) -> Result<bool> {
+        let federation = self.folder().membership()?.federation;
+        let servers = federation.nodes.iter().filter(|node| !node.witness);
+        let statuses = Hosts::new(servers.map(|node| &node.url))?.statuses().await;
+        let is_unknown = |id: &Digest| self.folder().find_item(*id).is_none();
+        let ahead = statuses.iter().flatten().filter(|it| it.approved.iter().any(is_unknown));
+        Ok(ahead.count() > federation.tolerate.into())
+    }
 }
 
 impl NodeRound {
@@ -55,7 +70,7 @@ impl NodeRound {
             let is_under_way = if round.has_begun() {
                 !round.is_key_retired()
             } else {
-                round.state() == RoundState::Approved
+                round.is_approved() && !round.is_retired()
             };
             let is_corrected = || self.node.folder().is_corrected(item.digest()).unwrap_or(false);
             let times = round.manifest().map(|it| it.manifest().times);
@@ -63,8 +78,11 @@ impl NodeRound {
                 || times.is_ok_and(|it| is_recent(it.latest_cutoff_ms.max(it.reveal_ms)))
                     && !(round.is_retired() && is_corrected())
         };
-        let fits = |item: &ItemFolder| self.as_round(item).manifest_file().exists();
+        let fits = |item: &ItemFolder| {
+            self.as_round(item).manifest_file().exists() || item.state() == RoundState::Fetching
+        };
         let round = self.as_round(&self.find_where(&[Kind::Round], fits, could_be_meant)?);
+        ensure!(round.state() != RoundState::Fetching, NotFetched(in_one_line(&round)));
         ensure!(
             self.is_named() || round.is_approved() || round.has_begun(),
             "this node has not approved the round, so name it with --round:\n  {}",

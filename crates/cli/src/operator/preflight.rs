@@ -135,6 +135,14 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         ("members", members(&folder, &settings).await),
     ];
     findings.push(("clock", clock(&folder, &membership).await));
+    for register in folder.registers()? {
+        if register.awaits_return(unix_ms()).unwrap_or(false) {
+            findings.push((
+                "register",
+                Err(FolderError::Unattended(Kind::Register, register.digest()).into()),
+            ));
+        }
+    }
     for series in folder.items()?.iter().filter(|item| item.kind() == Kind::Series) {
         match of_series(&folder, series, Turnout(args.turnout)).await {
             Ok(more) => findings.extend(more),
@@ -142,7 +150,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         }
     }
     for round in folder.rounds()? {
-        if !round.was_approved()? && folder.is_replaced(round.digest())? {
+        if !round.was_approved()? && (round.is_shunned() || folder.is_replaced(round.digest())?) {
             continue;
         }
         if matches!(round.state(), RoundState::Proposed | RoundState::Approved) {
@@ -198,8 +206,17 @@ async fn of_series(
     item: &ItemFolder,
     turnout: Turnout,
 ) -> Result<Vec<(&'static str, Result<Finding>)>> {
-    if !is_ahead(item) || on_the_board(host, item).await.is_some_and(Standing::is_final) {
+    if !is_ahead(item) {
         return Ok(Vec::new());
+    }
+    match (on_the_board(host, item).await, item.proposal().and_then(|it| it.terms.on)) {
+        (Some(standing), _) if standing.is_final() => return Ok(Vec::new()),
+        (Some(Standing::Approved), Some(on))
+            if host.register(on.register).awaits_return_to(item.digest(), unix_ms())? =>
+        {
+            return Err(FolderError::Unattended(Kind::Series, item.digest()).into());
+        }
+        _ => {}
     }
     let Document::Series(series) = item.document()? else { return Ok(Vec::new()) };
     let (round, settings) = (Round::new(series.file().smallest_round())?, host.settings()?);

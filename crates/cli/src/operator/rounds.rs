@@ -189,6 +189,10 @@ pub fn retire(args: &Retire) -> Result<ExitCode> {
         is_approved || args.remove,
         "this round is only proposed; to decline it, give --remove"
     );
+    let may_still_count = round.register().is_some()
+        && !round.has_begun()
+        && !round.is_key_retired()
+        && args.record.is_none();
     let destroyed = round.retire()?;
     let what = if destroyed { "Destroyed the secret of" } else { "There is no secret here for" };
     let retired =
@@ -204,6 +208,10 @@ pub fn retire(args: &Retire) -> Result<ExitCode> {
              the register too."
         ),
         (false, _) => format!("Removed the proposal of round {:.12}.", round.id()),
+        (true, true) if may_still_count => format!(
+            "{retired}\nIf your approval has reached the board, it STILL COUNTS, and the round can start without this \
+             server. To call the vote off, have the organiser correct it, or a majority of the servers run `parmix abort`."
+        ),
         (true, true) => format!("{retired}\nThe node no longer serves it."),
         (true, false) if round.manifest().is_err() => retired,
         (true, false) => format!("{retired}\nThe node goes on serving its result and its record."),

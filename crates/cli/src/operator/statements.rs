@@ -20,15 +20,12 @@ use parmix_server::{
 };
 use serde_json::json;
 
-use super::place::{NodeRound, announce, is_recent};
+use super::place::{MAY_BE_OLD, NodeRound, announce, is_recent};
 use crate::{board::Board, exit::Exit, output::Output};
 
 const PAUSE: Duration = Duration::from_millis(250);
 const OWN_NODE_WAIT: Duration = Duration::from_secs(30);
 const LOOKS: usize = 40;
-/// A node that is down or cut off does not know the live vote, so what had ended before a request is never assumed.
-const MAY_BE_OLD: &str = "nothing was asked, since that had ended already. A later one may be under way that this node has \
-                          not heard of: let the node catch up, and name the one that you mean with --round";
 
 #[derive(clap::Args)]
 pub struct Args {

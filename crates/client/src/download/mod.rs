@@ -25,7 +25,7 @@ use futures::{
 };
 use parking_lot::Mutex;
 use parmix_protocol::{
-    Blob, Progress, Roll, Stage, State,
+    Blob, Held, Progress, Roll, Stage, State,
     chain::{Block, Extent, Finality, NodeId, read_page},
     result::RoundResult,
 };
@@ -35,7 +35,10 @@ use parmix_record::{
 };
 use parts::{Parts, off_thread};
 use remixes::{Pulse, Wanted};
-use tokio::{sync::mpsc, time::timeout};
+use tokio::{
+    sync::mpsc,
+    time::{sleep, timeout},
+};
 use transport::Sources;
 use window::{Keep, Window};
 
@@ -43,6 +46,7 @@ use crate::{Client, Error, NodeError, http::Endpoint};
 
 /// How long [`Client::follow_record`] waits, after verifying everything, to see what result the nodes serve.
 const RESULT_WAIT: Duration = Duration::from_secs(2);
+const EARLY_BLOB_PAUSE: Duration = Duration::from_secs(1);
 const MAX_PAGE_BYTES: usize = 32 << 20;
 
 /// News of a download.
@@ -217,8 +221,10 @@ impl Client {
 
         let (blobs, count, early) = (writer.blobs(), &Count::new(&tell), &EarlyVerdict::default());
         let (called_for, checks) = mpsc::unbounded_channel();
+        let is_closed = &AtomicBool::new(false);
         let board = parts.board(writer, move |writer| {
             count.board(writer);
+            is_closed.store(writer.progress().closed(), Relaxed);
             if wanted.is_remixed_after(writer) {
                 return;
             }
@@ -227,7 +233,18 @@ impl Client {
         });
         let window = Window::new(keep);
         let (admitted, admit) = window.admit(checks);
-        let obtain = |held| parts.blob(held, &blobs, |blob| count.stored(blob));
+        let stored_in = &blobs;
+        let obtain = move |held: Held| async move {
+            loop {
+                match parts.blob(held.clone(), stored_in, |blob| count.stored(blob)).await {
+                    // Nodes delete early work that the seal has dropped. Reading that seal withdraws the check.
+                    Err(Error::Unavailable { .. }) if !is_closed.load(Relaxed) => {
+                        sleep(EARLY_BLOB_PAUSE).await
+                    }
+                    outcome => return outcome,
+                }
+            }
+        };
         let run = async |check: Check| {
             let source = blobs.clone();
             let (checked, check) =

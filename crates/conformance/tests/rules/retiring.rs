@@ -57,3 +57,15 @@ fn an_abort_retires_the_key() {
     assert!(!is_retired(play.mix_until(1).abort(0..3)));
     assert!(is_retired(play.abort([3])));
 }
+
+#[test]
+#[should_panic(expected = "bug 800: the key is retired with one true copy")]
+fn known_issue_800_with_2t_plus_1_servers_a_liar_and_a_lost_disk_cost_only_a_remix() {
+    let mut play = Play::new(Plan { servers: 3, witnesses: 1, tolerate: 1, ..Plan::SMALL });
+    let end = play.start_mixing().finish().height();
+    let remix = Statement::Remix(play.parties.remix(1..3, play.loss(0), 0));
+    assert_eq!(judge(&play, 1, remix.clone()), Ok(()));
+    // Server 0 lies, and server 1 then loses its disk.
+    play.archive(0..2, end);
+    assert!(judge(&play, 1, remix).is_ok(), "bug 800: the key is retired with one true copy");
+}

@@ -72,6 +72,12 @@ impl Ladder {
         self.top_ms > cutoff_ms && !clock.has_reached(self.top_ms)
     }
 
+    /// The first rung from `wanted_ms` on, if that leaves a quarter of the allowance for an outage at the new close.
+    pub(super) fn spare_rung(self, wanted_ms: u64) -> Option<u64> {
+        let last_ms = self.top_ms - self.top_ms.saturating_sub(self.base_ms) / 4;
+        self.rungs().find(|&rung_ms| rung_ms >= wanted_ms).filter(|&rung_ms| rung_ms <= last_ms)
+    }
+
     /// The rung to move `cutoff_ms` to: the first that leaves a calm and then a whole period, or else the top.
     ///
     /// In the calm, the extension reaches the board and members connect again. TCP doubles its pauses, so after an

@@ -13,6 +13,7 @@
 mod extensions;
 mod ladder;
 pub mod timers;
+mod waiting;
 mod wellness;
 mod words;
 
@@ -274,6 +275,10 @@ impl Closing {
             words_of = ?Vec::from_iter(self.words.all().iter().map(|word| word.server.0)),
             "too few servers were well in the closing period, so this one consents to a later cutoff"
         );
+        self.consent(me, key, cutoff_ms);
+    }
+
+    fn consent(&mut self, me: ServerId, key: &SigningKey, cutoff_ms: u64) {
         let (round, body) = (self.round.clone(), Consent { cutoff_ms });
         let consent = Signed::new(round.id(), me, key, body);
         self.update_extensions(|extensions| extensions.add(&round, &[consent]));

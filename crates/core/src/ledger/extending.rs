@@ -78,10 +78,10 @@ impl Ledger {
     pub(crate) fn load_extensions(&self, disk: &dyn Disk) -> io::Result<()> {
         if let Some(bytes) = disk.note(Note::Extensions) {
             // A note of release 0.3.0 goes on, with what the node owed for a jump of its clock.
-            let saved = Extensions::deserialize(&mut &bytes[..])?;
-            if let Some(extension) = saved.complete() {
-                extension.check(&self.round).map_err(io::Error::other)?;
-            }
+            let saved = Extensions::deserialize(&mut &bytes[..]).ok();
+            let saved = saved
+                .filter(|it| it.complete().is_none_or(|it| it.check(&self.round).is_ok()))
+                .ok_or_else(|| io::Error::other(Note::Extensions.damaged(self.round.id())))?;
             *self.saved_extensions.lock() = saved.clone();
             self.intake.lock().closing.update_extensions(|extensions| *extensions = saved);
         }

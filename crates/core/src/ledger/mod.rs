@@ -17,7 +17,7 @@ mod tick;
 mod view;
 mod voting;
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 pub use admission::{Admission, Retry};
 pub(crate) use changes::ChangePool;
@@ -63,6 +63,8 @@ pub(crate) struct Ledger {
     me: NodeId,
     /// The round that members and desks are likeliest to take for this one.
     neighbour: OnceLock<RoundId>,
+    /// The round that takes ballots while this one waits to open.
+    in_the_way: Mutex<Weak<Ledger>>,
     state: RwLock<State>,
     statements: Mutex<StatementPool>,
     /// The extensions as they were last written to the journal.
@@ -82,6 +84,7 @@ impl Ledger {
             saved_extensions: Mutex::default(),
             intake: Mutex::new(Intake::new(&round, me)),
             neighbour: OnceLock::new(),
+            in_the_way: Mutex::default(),
             round,
             roll,
             me,
@@ -101,6 +104,11 @@ impl Ledger {
     /// Names the one other round under which a false signature is tried, since each try doubles what a forgery costs.
     pub(crate) fn set_neighbour(&self, round: RoundId) {
         self.neighbour.get_or_init(|| round);
+    }
+
+    /// Names the round that keeps this one from opening, if any does.
+    pub(crate) fn wait_behind(&self, open: Option<&Arc<Ledger>>) {
+        *self.in_the_way.lock() = open.map(Arc::downgrade).unwrap_or_default();
     }
 
     /// Makes a refusal more exact, if what it refuses was signed for the neighbouring round.

@@ -63,6 +63,7 @@ impl Ledger {
 
     /// Takes a reading of how the node is doing, and returns the gossip that is due.
     pub(crate) fn tick(&self, reading: Reading, key: &SigningKey) -> Vec<Outgoing> {
+        let in_the_way = self.in_the_way.lock().upgrade().map(|open| open.snapshot().progress);
         let (state, now) = (self.state.read(), reading.now);
         if state.progress().closed() {
             return self.share_sightings(&state, key, now.clock.unix_ms());
@@ -75,6 +76,9 @@ impl Ledger {
             relays = intake.tend_pool(&state, now);
             intake.give_word(&state, key, now.clock);
             intake.closing.consent_if_due(key, state.progress(), now.clock);
+            if let Some(open) = &in_the_way {
+                intake.closing.consent_if_kept_shut(key, state.progress(), open, now.clock);
+            }
         }
         // Consents are sent even by a node that has not caught up, since none can while the board is down.
         let Some(mut gossip) = intake.closing.gossip(state.progress(), now.steady) else {

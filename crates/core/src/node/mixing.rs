@@ -1,6 +1,6 @@
 //! Turns the mixer's plan into signed statements and a driver's assignments.
 
-use parmix_protocol::Signed;
+use parmix_protocol::{Signed, Statement};
 
 use super::{Assignments, Core, Effects, Now};
 use crate::{
@@ -9,25 +9,32 @@ use crate::{
     job::JobError,
     mixer::Plan,
     peers::Contact,
-    worker::one_confirmation::confirm,
+    worker::{TOO_FEW_INPUTS, one_confirmation::confirm},
 };
 
 impl Core {
-    /// Confirms the mix for a server that lacks the round's secret. Call it now and then, while the node has caught up.
+    /// Confirms the mix, or aborts a round with too few inputs, for a server that lacks the round's secret. Call it now and
+    /// then, while the node has caught up.
     ///
-    /// A confirmation needs only the node's key, and strict secrecy may need more of them than there are secrets left.
+    /// Both need only the node's key, and a round may need them of more servers than have a secret left.
     ///
     /// # Errors
     /// If the disk failed, or this server has confirmed another mix.
-    pub fn confirm_without_secret(&self) -> Result<Effects, JobError> {
+    pub fn work_without_secret(&self) -> Result<Effects, JobError> {
         let (round, mut effects) = (self.ledger.round(), Effects::default());
         let progress = self.ledger.snapshot().progress;
-        let mix = progress.mix().filter(|_| !fork::is_known(self.disk.as_ref()));
-        let Some((me, mix)) = round.as_server(self.ledger.me()).zip(mix) else {
+        let me = round.as_server(self.ledger.me());
+        let Some(me) = me.filter(|_| !fork::is_known(self.disk.as_ref())) else {
             return Ok(effects);
         };
+        if progress.too_few_inputs() && progress.ending().is_none() {
+            let abort = Statement::Abort(TOO_FEW_INPUTS.to_owned());
+            self.add_posts(vec![Signed::new(round.id(), me, &self.key, abort)], &mut effects);
+        }
+        let Some(mix) = progress.mix() else { return Ok(effects) };
         for group in mix.to_confirm().iter().filter(|it| !it.confirmed_by.contains(&me)) {
-            let statement = confirm(self.disk.as_ref(), mix, group.digest)?;
+            let statement =
+                confirm(self.disk.as_ref(), self.ledger.round().id(), mix, group.digest)?;
             self.add_posts(vec![Signed::new(round.id(), me, &self.key, statement)], &mut effects);
         }
         Ok(effects)

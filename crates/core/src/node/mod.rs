@@ -258,7 +258,7 @@ impl Core {
     }
 
     /// The round's chain, for its register.
-    pub(crate) fn chain(&self) -> &Ledger {
+    pub(crate) fn chain(&self) -> &Arc<Ledger> {
         &self.ledger
     }
 

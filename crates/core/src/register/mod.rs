@@ -120,6 +120,7 @@ impl RegisterCore {
         let RegisterSetup { state, height, me, key } = setup;
         let mut board = Board { height, tip: None, state, cores: BTreeMap::new() };
         board.begin_rounds(&factory)?;
+        board.name_the_open_round();
         Ok(Self {
             register: board.state.register().clone(),
             me,
@@ -197,6 +198,7 @@ impl RegisterCore {
             sections.push((section.clone(), entries));
         }
         let (left, began) = (board.drop_ended_rounds(), board.begin_rounds(&self.factory)?);
+        board.name_the_open_round();
         board
             .cores
             .iter()
@@ -239,6 +241,16 @@ impl Board {
             }
         }
         Ok(began)
+    }
+
+    /// Tells each round that waits to open which other one takes ballots.
+    fn name_the_open_round(&self) {
+        let stands = |id: &RoundId, standing| self.state.standing(id.0) == Some(standing);
+        let open = self.cores.iter().find(|(id, _)| stands(id, Standing::Open));
+        for (id, core) in &self.cores {
+            let open = open.filter(|_| stands(id, Standing::Approved));
+            core.chain().wait_behind(open.map(|(_, open)| open.chain()));
+        }
     }
 
     fn drop_ended_rounds(&mut self) -> Vec<(RoundId, Standing)> {

@@ -30,6 +30,8 @@ use crate::{
     ledger::LedgerView,
 };
 
+pub(crate) const TOO_FEW_INPUTS: &str = "too few inputs";
+
 /// The [`Worker`] that follows the protocol.
 pub struct Honest {
     me: ServerId,
@@ -57,7 +59,7 @@ impl Worker for Honest {
                 let root = progress.early_coin_due(self.me).ok_or(JobError::NotDue)?;
                 Statement::EarlyCoin(coin::share(keys(progress)?, self.key_share(progress)?, &root))
             }
-            Job::Abort => Statement::Abort("too few inputs".to_owned()),
+            Job::Abort => Statement::Abort(TOO_FEW_INPUTS.to_owned()),
             Job::Permute { batch, step, input } => {
                 return self.permute(mix?, (batch, step), input).map(|()| Outcome::default());
             }
@@ -69,7 +71,9 @@ impl Worker for Honest {
             Job::Decode { task, output } => {
                 return self.decode(mix?, task, output).map(|()| Outcome::default());
             }
-            Job::Confirm(digest) => one_confirmation::confirm(self.disk.as_ref(), mix?, digest)?,
+            Job::Confirm(digest) => {
+                one_confirmation::confirm(self.disk.as_ref(), progress.round().id(), mix?, digest)?
+            }
             Job::Share { batch } => self.share(progress, accepted(progress, batch)?)?,
             Job::Combine { batch, ref shares } => {
                 self.combine(progress, accepted(progress, batch)?, shares)?

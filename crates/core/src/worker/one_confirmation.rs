@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use parmix_crypto::{BatchId, Digest};
+use parmix_crypto::{BatchId, Digest, RoundId};
 use parmix_protocol::{Mix, Statement};
 
 use crate::disk::{Disk, Note};
@@ -20,14 +20,19 @@ struct Confirmed {
 }
 
 /// The only way to a confirmation. What it covers is in the journal before the statement exists.
-pub(crate) fn confirm(disk: &dyn Disk, mix: &Mix, digest: Digest) -> Result<Statement, JobError> {
+pub(crate) fn confirm(
+    disk: &dyn Disk,
+    round: RoundId,
+    mix: &Mix,
+    digest: Digest,
+) -> Result<Statement, JobError> {
     // A worker may start while the server confirms without one, and both read the note before they write it.
     static TURN: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
     let _turn = TURN.lock();
     let group = mix.to_confirm().into_iter().find(|group| group.digest == digest);
     let group = group.ok_or(JobError::NotDue)?;
     let mut confirmed = match disk.note(Note::Confirmations) {
-        Some(bytes) => borsh::from_slice(&bytes)?,
+        Some(bytes) => borsh::from_slice(&bytes).map_err(|_| Note::Confirmations.damaged(round))?,
         None => Confirmed { coin: mix.coin(), attempts: BTreeMap::new() },
     };
     // On a fork, a remix must not be a way to have a second set of inputs decrypted.

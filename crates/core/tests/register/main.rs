@@ -22,4 +22,5 @@ mod sharing;
 mod successors;
 #[path = "../support/mod.rs"]
 mod support;
+mod waiting;
 mod withdrawals;

@@ -11,7 +11,7 @@ use parmix_protocol::{
     Roll, Round,
     federation::{Document, Kind, OnRegister, RoundKeys, Terms},
     manifest::Manifest,
-    register::{Act, Previous, Register, RegisterError, RegisterFile, Series, Subject},
+    register::{Previous, Register, RegisterError, RegisterFile, Series},
     store::RollStore,
 };
 use parmix_server::unix_ms;
@@ -223,11 +223,7 @@ fn round_before_handover(
     }
     // On a successor that never started, the vote's first proposal names the round that did.
     let first = vote.iter().find(|it| it.on.register == old.id());
-    Ok(match first.and_then(|it| Some(it.on.acts().into_iter().next()?.body)) {
-        Some(Act::Propose { subject: Subject::Rerun { follows }, .. }) => Some(follows),
-        Some(_) => None,
-        None => round.manifest().follows,
-    })
+    Ok(first.map_or(round.manifest().follows, |it| it.on.rerun_of()))
 }
 
 /// The key that names the folder's vote, also in a copy from before the first proposal. In the first issuer's folder it is
@@ -312,10 +308,12 @@ fn register_to_keep(
             bail!(Refusal::FixedByLetters { register: register.id(), what })
         }
         Some(_) => Ok(None),
-        None if Board::of(&register)?.is_lost()? => {
+        None if Board::of(&register)?.is_lost()?
+            || (has_letters && office.is_removed_everywhere(&register)?) =>
+        {
             anyhow::ensure!(
                 !has_letters,
-                "nothing was sent. The nodes have lost the board of register {:.12} for good, and its letters with it. Begin \
+                "nothing was sent. The nodes have lost the board of register {:.12} for good, or removed it, and its letters with it. Begin \
                  a new vote with `parmix new FOLDER`",
                 register.id()
             );

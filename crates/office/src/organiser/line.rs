@@ -171,7 +171,7 @@ fn handover(old: &Arc<Register>, mut fate: Option<Fate>, office: &Office) -> Res
     }
 }
 
-fn load(home: &Folder, office: &Office, id: RegisterId) -> Result<Arc<Register>> {
+pub(super) fn load(home: &Folder, office: &Office, id: RegisterId) -> Result<Arc<Register>> {
     let (first, name) = (home.register()?, format!("{SUCCESSORS}/{id}.json"));
     if first.id() == id {
         return Ok(first.into());
@@ -200,6 +200,16 @@ pub(super) fn note(home: &Folder, register: &Register) -> Result<()> {
     create_dir_durably(&dir).with_context(|| files::cannot_write(&dir))?;
     files::replace(&dir.join(format!("{}.json", register.id())), &bytes)?;
     files::replace(&home.path(SUCCESSOR), &bytes)
+}
+
+/// The same for a proposal that is only sent again, which calls off no change of bodies that was proposed since.
+pub(super) fn note_again(home: &Folder, register: &Register) -> Result<()> {
+    let previous = home.latest_register()?.file().previous;
+    if previous.is_some_and(|it| it.register == register.id()) {
+        Ok(())
+    } else {
+        note(home, register)
+    }
 }
 
 /// What passing the roll on changes, for whoever is asked to agree.

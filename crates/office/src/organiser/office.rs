@@ -19,6 +19,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use parmix_api::RoundState;
 use parmix_client::FederationClient;
 use parmix_crypto::{
     Digest,
@@ -31,7 +32,13 @@ use parmix_protocol::{
 use parmix_server::durable::{create_dir_durably, write_durably};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Folder, Refusal, blocking::block_on, files, plan::Plan};
+use crate::{
+    Folder, Refusal,
+    blocking::block_on,
+    board::{Board, Said},
+    files,
+    plan::Plan,
+};
 
 pub const FEDERATION: &str = "federation.json";
 pub const KEY: &str = "organiser.key";
@@ -193,6 +200,19 @@ impl Office {
 
     pub fn register(&self, id: RegisterId) -> Result<Arc<Register>> {
         Ok(Register::new(self.proposed(id.0)?.register.context("it is no register")?)?.into())
+    }
+
+    /// Whether every node says that it has removed a register that it was sent. One that keeps it can give the others its board.
+    pub fn is_removed_everywhere(&self, register: &Arc<Register>) -> Result<bool> {
+        let Ok(Proposed { terms, .. }) = self.proposed(register.id().0) else { return Ok(false) };
+        block_on(async {
+            if Board::of(register)?.ask(|_| ()).await != Said::NotStarted {
+                return Ok(false);
+            }
+            let (client, key) = (FederationClient::new(&self.federation)?, self.key()?);
+            let answers = client.mention(&SignedTerms::new(terms, &key), &key).await;
+            Ok(answers.iter().all(|it| matches!(it, Ok(RoundState::Removed))))
+        })
     }
 
     /// The proposals of the folder's vote, oldest first. `issuer` finds them if the folder is a copy from before

@@ -1,9 +1,9 @@
 //! What a proposal means for the other votes of its register, and they for it.
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use parmix_api::{RoundState, register::RegisterStatus};
 use parmix_client::FederationClient;
-use parmix_crypto::Digest;
+use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{
     federation::{Kind, SignedTerms},
     register::{MAX_WAITING, Standing},
@@ -40,6 +40,40 @@ pub(super) fn stranded(
         words += &format!(
             "\nWARNING: the later vote {id:.12} is on the old register, which gets no letters. {fate}. Run `parmix propose` \
              in its folder next.\n"
+        );
+    }
+    Ok(words)
+}
+
+/// Looks for the same vote on the board, for a folder that knows of no proposal of its own and so may be from a backup.
+/// Fails if one is planned for the same time. Any other gets a warning, since a body may well ask its question again.
+pub(super) fn twins(draft: &Draft) -> Result<String> {
+    let (board, own, mut words) = (Board::of(&draft.register)?, draft.manifest(), String::new());
+    let namesakes = |status: &RegisterStatus| {
+        let rounds = status.rounds.iter().filter(|it| it.title.as_deref() == Some(&*own.title));
+        Vec::from_iter(rounds.map(|it| (it.id, it.standing)))
+    };
+    for (id, standing) in
+        block_on(async { Ok(board.ask(namesakes).await.agreed()) })?.unwrap_or_default()
+    {
+        if !standing.is_pending() && !matches!(standing, Standing::Sealed | Standing::Retired) {
+            continue;
+        }
+        let other = block_on(async { Ok(board.0.round(RoundId(id)).await.ok()) })?;
+        let Some(other) = other.as_ref().map(|it| it.round().manifest()) else { continue };
+        if other.form != own.form || other.series.is_some() {
+            continue;
+        }
+        ensure!(
+            !standing.is_pending()
+                || other.times.close_ms <= own.times.open_ms
+                || own.times.close_ms <= other.times.open_ms,
+            "nothing was sent. Round {id:.12} has the same title and questions at the same time, so this folder may be \
+             from a backup. To correct that round, give `--replaces {id}`. If this is another vote, give it another title"
+        );
+        words += &format!(
+            "\nWARNING: round {id:.12} has the same title and questions, and this would be A SECOND VOTE. If this folder \
+             is from a backup, say no.\n"
         );
     }
     Ok(words)

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use parmix_client::printable;
 use parmix_crypto::RoundId;
 use parmix_pages::{
-    Basis, Extras, Hosts, Page, Translations, check_translation, sha256, untranslated,
+    Basis, Extras, Hosts, Page, Translations, check_translation, english, sha256, untranslated,
 };
 use parmix_protocol::{Round, manifest::Manifest, register::Series};
 use parmix_server::{durable::create_dir_durably, gzip};
@@ -124,7 +124,27 @@ pub fn read_translations(plan: &Plan, basis: &Basis) -> Result<Translations> {
         check_translation(basis, &language, &words).with_context(cannot_use)?;
         translations.insert(language, words);
     }
+    if basis.manifest().line.is_some() {
+        add_earlier_words(plan, basis, &mut translations);
+    }
     Ok(translations)
+}
+
+/// A successor's pages take the place of those in the folder with the roll, so they keep its words for each language that
+/// the plan has none for. If they cannot, [`warnings`] names the language.
+fn add_earlier_words(plan: &Plan, basis: &Basis, translations: &mut Translations) {
+    let text = files::read_text(&plan.home().join(FOLDER).join(LISTING)).unwrap_or_default();
+    let Ok(earlier) = serde_json::from_str::<Listing>(&text) else { return };
+    for (language, mut own) in earlier.extras.translations {
+        // What the pages of an earlier release did not say stays in English.
+        let mut words = english(basis);
+        for (name, text) in &mut words {
+            own.remove(name).into_iter().for_each(|translated| *text = translated);
+        }
+        if check_translation(basis, &language, &words).is_ok() {
+            translations.entry(language).or_insert(words);
+        }
+    }
 }
 
 /// A line for each language into which only the questions are translated.

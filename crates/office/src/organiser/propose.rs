@@ -194,9 +194,19 @@ pub fn prepare(folder: &Folder, &Request { replaces, tell_of_lost }: &Request) -
         has_papers |=
             may_have_papers(folder, &board, id)? && !inherits_marks(&unsent.draft, &board)?;
     }
+    // A successor knows of withdrawals only once it has started, and would then throw out a round that all had approved.
+    if let Some(previous) = unsent.draft.register.file().previous
+        && let Some(earlier) = unsent.notes.last().and_then(|it| it.terms.on.as_ref()?.rerun_of())
+    {
+        let old = line::load(&Folder::silent(plan.home()), &office, previous.register)?;
+        Board::of(&old)?.check_candidates(earlier.0, &unsent.draft.manifest().form)?;
+    }
     let mut review = review(&plan, list.as_ref(), &unsent, vote.last(), has_papers)?;
     if let Some(Line { register, to_succeed: Some(_) }) = &line {
         review.words += &line::differences(register, &unsent.draft.register);
+    }
+    if vote.is_empty() && line.is_some() {
+        review.words += &other_votes::twins(&unsent.draft)?;
     }
     if let Some(last) = vote.last()
         && line.is_none()
@@ -217,6 +227,9 @@ impl Proposal {
         }
         // The office comes first, so that whatever is in the vote's folder can be sent.
         self.notes.iter().try_for_each(|note| office.note(note))?;
+        if plan.register.is_some() {
+            line::note(&Folder::silent(plan.home()), &draft.register)?;
+        }
         draft.write(&plan.folder)?;
         Ok(self.ready)
     }
@@ -381,7 +394,7 @@ impl Ready {
             chair_folder::equip(&self.plan.folder, self.register(), series)?;
         }
         if self.plan.register.is_some() {
-            line::note(&Folder::silent(self.plan.home()), self.register())?;
+            line::note_again(&Folder::silent(self.plan.home()), self.register())?;
         }
         let sent = block_on(send(self, heard))?;
         if sent.is_spread {

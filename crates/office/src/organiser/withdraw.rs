@@ -11,6 +11,7 @@ use parmix_protocol::{
     outcome::Candidate,
     register::{Act, SignedAct, Standing},
 };
+use parmix_server::unix_ms;
 use serde::Deserialize;
 
 use super::{in_force, office::Office};
@@ -18,6 +19,7 @@ use crate::{
     Folder,
     blocking::block_on,
     board::Board,
+    output::utc,
     plan::{Plan, option_called},
     result::declare::{constituency_called, names},
 };
@@ -81,7 +83,17 @@ impl Withdrawal {
                 )
             }
             Outcome::Refused(reason) => bail!("the board refuses the withdrawal: {reason}"),
-            Outcome::Unknown(failures) => Err(failures.of("an answer to the withdrawal").into()),
+            Outcome::Unknown(failures) => {
+                let error = anyhow::Error::from(failures.of("an answer to the withdrawal"));
+                let begin_by_ms = self.board.0.register().file().begin_by_ms;
+                if unix_ms() >= begin_by_ms {
+                    return Err(error);
+                }
+                Err(error.context(format!(
+                    "the board takes no withdrawal before the first \"Approve by\", which is {}",
+                    utc(begin_by_ms)
+                )))
+            }
         }
     }
 }

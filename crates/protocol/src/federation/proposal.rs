@@ -109,6 +109,14 @@ impl OnRegister {
         })
     }
 
+    /// The round on an earlier register of the line that this vote holds again.
+    pub fn rerun_of(&self) -> Option<parmix_crypto::RoundId> {
+        match self.acts().first()?.body {
+            Act::Propose { subject: Subject::Rerun { follows }, .. } => Some(follows),
+            _ => None,
+        }
+    }
+
     /// The acts in [`withdraws`](Self::withdraws).
     pub fn withdrawals(&self) -> Vec<SignedAct> {
         borsh::from_slice(&self.withdraws).unwrap_or_default()

@@ -51,11 +51,26 @@ impl Exchange {
             asked.extend([*me, peer]);
             asked.iter().filter(|node| node.index() < federation.server_count()).count()
         };
-        if self.folder.is_newly_restored()
-            && servers + usize::from(federation.tolerate) >= federation.server_count()
-        {
+        if servers + usize::from(federation.tolerate) < federation.server_count() {
+            return Ok(());
+        }
+        self.note_shunned()?;
+        if self.folder.is_newly_restored() {
             self.recall_earlier()?;
             self.folder.note_losses_known()?;
+        }
+        Ok(())
+    }
+
+    /// Marks each proposal that T+1 servers stay out of, which leaves too few to start it.
+    fn note_shunned(&self) -> Result<(), FolderError> {
+        let federation = &self.membership.federation;
+        for item in self.folder.items()?.iter().filter(|it| it.state() == RoundState::Proposed) {
+            let stays_out = |(peer, ids): &(&NodeId, &BTreeSet<_>)| {
+                peer.index() < federation.server_count() && ids.contains(&item.digest())
+            };
+            let servers = self.shunned_by.lock().iter().filter(stays_out).count();
+            item.set_shunned(servers > federation.tolerate.into())?;
         }
         Ok(())
     }

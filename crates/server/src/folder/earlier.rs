@@ -7,8 +7,8 @@ use parmix_api::RoundState;
 use parmix_board::Stored;
 use parmix_crypto::{Digest, sign::VerifyingKey};
 use parmix_protocol::{
-    federation::{Document, Kind},
-    register::RegisterId,
+    federation::{Document, Federation, Kind},
+    register::{Register, RegisterId},
 };
 use serde::{Deserialize, Serialize};
 
@@ -96,7 +96,7 @@ impl Folder {
 
 impl ItemFolder {
     /// Whether this folder shows no decision of the operator's, and nothing that it could still approve.
-    fn may_be_lost(&self) -> Result<bool, FolderError> {
+    pub(crate) fn may_be_lost(&self) -> Result<bool, FolderError> {
         if self.was_approved()? || self.try_has(REMOVED)? {
             return Ok(false);
         }
@@ -117,10 +117,13 @@ impl ItemFolder {
         let Some(Document::Register(register)) = self.document_if_sound()? else {
             return Ok(false);
         };
-        let (file, (servers, witnesses)) = (register.file(), federation.register_nodes());
-        Ok((file.organiser, &file.servers, &file.witnesses)
-            == (federation.organiser, &servers, &witnesses))
+        Ok(is_register_of(&federation, &register))
     }
+}
+
+pub(crate) fn is_register_of(federation: &Federation, register: &Register) -> bool {
+    let (file, (servers, witnesses)) = (register.file(), federation.register_nodes());
+    (file.organiser, &file.servers, &file.witnesses) == (federation.organiser, &servers, &witnesses)
 }
 
 impl RegisterFolder {

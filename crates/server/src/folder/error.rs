@@ -105,6 +105,11 @@ pub enum FolderError {
         what = if *.0 == Kind::Round { "round" } else { "a series on register" }
     )]
     Unretired(Kind, Digest),
+    #[error(
+        "{what} {1:.12}: this node has taken no part in it since it was restored; run `parmix approve --round {1:.12}`",
+        what = .0.noun()
+    )]
+    Unattended(Kind, Digest),
     #[error("{0:.12} is not approved on this node")]
     NotApproved(Digest),
     #[error("the proposal is for a round that is over, or has been withdrawn")]

@@ -13,7 +13,9 @@ use super::{
     ItemFolder, RegisterFolder, RoundFolder, RoundState,
     error::{At, FolderError},
     files::{Lock, list, unless_missing, write},
-    item::{APPROVED, BEGUN, JOURNAL, KEY_RETIRED, PROPOSAL, RECORDED, REMOVED, RETIRED, STALE},
+    item::{
+        APPROVED, BEGUN, JOURNAL, KEY_RETIRED, NAMED, PROPOSAL, RECORDED, REMOVED, RETIRED, STALE,
+    },
     life::{Asked, Keep, Life, OnBoard},
     proposals::bears_out,
     round::CONSENT,
@@ -108,6 +110,9 @@ impl ItemFolder {
     /// Takes back what its approval has set going. The node may be stopped, and would post that as soon as it starts.
     fn call_off(&self) -> Result<(), FolderError> {
         self.take_back_acts()?;
+        if let Some(register) = self.proposed_on()?.filter(|_| self.is_approved()) {
+            self.node.register(register).unmark(&[NAMED])?;
+        }
         self.node.stop_given_up_registers()
     }
 

@@ -8,7 +8,10 @@ use std::{
 use parmix_api::RoundState;
 use parmix_core::disk::Note;
 use parmix_crypto::{Digest, RoundId};
-use parmix_protocol::federation::{Document, Kind, SignedTerms};
+use parmix_protocol::{
+    federation::{Document, Kind, SignedTerms},
+    register::RegisterId,
+};
 
 use super::{
     Folder,
@@ -28,6 +31,8 @@ pub(super) const KEY_RETIRED: &str = "key-retired";
 pub(super) const STALE: &str = "stale";
 pub(super) const RECORDED: &str = "recorded";
 pub(super) const BEGUN: &str = "begun";
+pub(super) const NAMED: &str = "named";
+const SHUNNED: &str = "shunned";
 pub(super) const ROLL: &str = "roll.bin";
 pub(super) const JOURNAL: &str = "journal";
 /// Registers come first, since the others need theirs.
@@ -40,6 +45,7 @@ const KINDS: [Kind; 3] = [Kind::Register, Kind::Round, Kind::Series];
 /// | `proposal.json`, and `register.json`, `manifest.json` or `series.json` | what the organiser proposed | fetched again |
 /// | `approved`, `retired`, `removed` | files whose names mark those steps | take the step again |
 /// | `stale` | marks that the node itself removed it, as a proposal that was over | it counts as declined |
+/// | `shunned` | marks that so many peers say that they stay out of it that it cannot be running | marked again |
 #[derive(Clone, Debug)]
 pub struct ItemFolder {
     pub(super) node: Folder,
@@ -144,6 +150,26 @@ impl ItemFolder {
         Ok(self.try_has(APPROVED)? || self.try_has(BEGUN)? || self.try_has("data/board")?)
     }
 
+    /// Whether this node knows that it takes no part in it. A restored node does not, since it has lost its approvals.
+    pub(crate) fn stays_out(&self) -> Result<bool, FolderError> {
+        if self.kind == Kind::Register && self.state() == RoundState::Proposed {
+            return self.node.register(RegisterId(self.digest)).has_journal();
+        }
+        Ok(self.try_has(REMOVED)? && !self.try_has(BEGUN)?)
+    }
+
+    /// Whether too many peers stay out of it for it to be running, so that nobody counts on this node.
+    pub fn is_shunned(&self) -> bool {
+        self.has(SHUNNED)
+    }
+
+    pub(crate) fn set_shunned(&self, is_shunned: bool) -> Result<(), FolderError> {
+        if is_shunned == self.is_shunned() {
+            return Ok(());
+        }
+        if is_shunned { self.mark(SHUNNED) } else { self.unmark(&[SHUNNED]) }
+    }
+
     /// Whether it is retired or removed.
     pub fn is_retired(&self) -> bool {
         self.has(RETIRED) || self.has(REMOVED)
@@ -162,6 +188,11 @@ impl ItemFolder {
     pub(super) fn read_proposal(&self) -> Result<Option<SignedTerms>, FolderError> {
         let bytes = read_if_there(&self.dir.join(PROPOSAL))?;
         Ok(bytes.and_then(|bytes| serde_json::from_slice(&bytes).ok()))
+    }
+
+    /// The register on which the organiser has proposed it.
+    pub(super) fn proposed_on(&self) -> Result<Option<RegisterId>, FolderError> {
+        Ok(self.read_proposal()?.and_then(|it| Some(it.terms.on?.register)))
     }
 
     /// The checked file.

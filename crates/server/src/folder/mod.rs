@@ -41,7 +41,7 @@ use std::{
 };
 
 pub use backup::WrittenBackup;
-pub(crate) use earlier::Earlier;
+pub(crate) use earlier::{Earlier, is_register_of};
 pub use encrypted::{Backup, BackupKey, Label};
 pub use error::FolderError;
 pub use files::Lock;

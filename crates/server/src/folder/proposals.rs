@@ -26,7 +26,7 @@ use super::{
     Folder, ItemFolder, Membership, RegisterFolder,
     error::{At, FolderError},
     files::{destroy_seed, write, write_json},
-    item::{APPROVED, BEGUN, PROPOSAL, RECORDED, REMOVED, ROLL, STALE},
+    item::{APPROVED, BEGUN, NAMED, PROPOSAL, RECORDED, REMOVED, ROLL, STALE},
     life::{Claim, Keep},
 };
 use crate::durable::{Draft, create_dir_durably};
@@ -160,6 +160,9 @@ impl Folder {
         item.sync()?;
         if item.is_retired() {
             return Err(FolderError::Stale);
+        }
+        if item.kind() == Kind::Register {
+            item.mark(NAMED)?;
         }
         item.mark(APPROVED)?;
         self.bring_to_board(&membership, &item, &terms, &known)
@@ -466,9 +469,19 @@ impl RegisterFolder {
         Ok(own.peek().is_some() && own.all(|(_, terms)| has_moved(terms, &known)))
     }
 
+    /// Whether a `series` that is in force on its board is counting on this server, which has lost its approval of that
+    /// with its journal. The server would offer its prekeys, and then take no part in any vote.
+    pub fn awaits_return_to(&self, series: Digest, now_ms: u64) -> Result<bool, FolderError> {
+        let series = self.node.item(Kind::Series, series);
+        Ok(series.state() == RoundState::Proposed
+            && self.has_lost_journal()?
+            && series.read_proposal()?.is_some_and(|it| now_ms <= it.terms.until_ms)
+            && !self.node.identity()?.witness)
+    }
+
     /// Whether its board may be counting on this node, which has lost its approval with its journal.
-    pub(crate) fn awaits_return(&self, now_ms: u64) -> Result<bool, FolderError> {
-        if self.state() != RoundState::Proposed || self.has_journal()? {
+    pub fn awaits_return(&self, now_ms: u64) -> Result<bool, FolderError> {
+        if self.state() != RoundState::Proposed || self.has_journal()? || self.is_shunned() {
             return Ok(false);
         }
         let register = self.read()?;
@@ -479,7 +492,11 @@ impl RegisterFolder {
 
 /// Stops a register whose board has approved nothing, once its approved rounds and series are all called off.
 fn stop_if_given_up(item: &ItemFolder, known: &Known) -> Result<(), FolderError> {
-    if item.kind() != Kind::Register || !item.try_has(APPROVED)? || item.try_has(BEGUN)? {
+    if item.kind() != Kind::Register || !item.try_has(APPROVED)? {
+        return Ok(());
+    }
+    // An approval by its own id outweighs whatever was called off before.
+    if item.try_has(BEGUN)? || item.try_has(NAMED)? {
         return Ok(());
     }
     let mut claims = Vec::new();

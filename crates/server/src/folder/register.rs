@@ -1,6 +1,11 @@
 //! A register's folder, `registers/ID`: its roll, its board, and what this node has yet to post there.
 
-use std::{fs, io, ops::Deref, path::PathBuf, sync::Arc};
+use std::{
+    fs, io,
+    ops::Deref,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use parmix_api::RoundState;
@@ -37,6 +42,7 @@ const LOST_JOURNAL: &str = "lost-journal";
 /// | `acts/` | what the operator has signed for the board, a file for each round, series or successor | approvals are written again |
 /// | `secrets/` | the prekeys, for rounds that a chair will call. No backup holds them | the node makes new ones |
 /// | `begun` | marks that its board has approved a round | marked again |
+/// | `named` | marks that the operator has approved it by its own id | approve it again |
 /// | `lost-journal` | marks that the node once started without its journal | `parmix extend` may count on a vote that it forgot |
 #[derive(Clone, Debug)]
 pub struct RegisterFolder(ItemFolder);
@@ -85,7 +91,7 @@ impl RoundFolder {
     pub(super) fn try_register(&self) -> Result<Option<RegisterFolder>, FolderError> {
         let id = match self.manifest_if_sound()? {
             Some(round) => round.manifest().register,
-            None => self.read_proposal()?.and_then(|it| Some(it.terms.on?.register)),
+            None => self.proposed_on()?,
         };
         Ok(id.map(|id| self.node.register(id)))
     }
@@ -151,12 +157,8 @@ impl RegisterFolder {
         let me = number_in(&register, &SigningKey::from_seed(&key_seed))?;
         let settings = self.node.settings_among(register.file().nodes())?;
         let (alarm, path) = (Alarm::default(), self.roll_file());
-        let Ok(roll) = Roll::of_register(&register, DiskRoll::open_own(&path, alarm.clone())?)
-        else {
-            // Without a roll the register is `Fetching` again, and peers supply one.
-            move_durably(&path, &path.with_extension("damaged")).at(&path)?;
-            return Err(StoreError::Damaged { file: path.display().to_string() }.into());
-        };
+        let roll = Roll::of_register(&register, DiskRoll::open_own(&path, alarm.clone())?)
+            .or_else(|_| set_roll_aside(&path))?;
         for dir in [self.journal_dir(), self.data_dir(), self.acts_dir()] {
             create_dir_durably(&dir).at(&dir)?;
         }
@@ -175,7 +177,26 @@ impl RegisterFolder {
 
     /// Makes a register that was removed a proposal again, so that a round on it can be read and approved.
     pub(super) fn take_back(&self) -> Result<(), FolderError> {
-        if self.try_has(REMOVED)? { self.unmark(&[APPROVED, RETIRED, REMOVED]) } else { Ok(()) }
+        if !self.try_has(REMOVED)? {
+            return Ok(());
+        }
+        // The approval of a series went with its register, or it would start that again with no word of the operator's.
+        for id in self.node.ids_of(Kind::Series)? {
+            let series = self.node.item(Kind::Series, id);
+            if series.proposed_on()? == Some(self.id()) && !series.is_retired() {
+                series.unmark(&[APPROVED])?;
+            }
+        }
+        self.unmark(&[APPROVED, RETIRED, REMOVED])
+    }
+
+    /// The same for an operator who wants to approve it after all. A running node then fetches its files again.
+    pub fn bring_back(&self) -> Result<(), FolderError> {
+        let _lock = self.node.lock_rounds()?;
+        if !self.is_of_present_federation()? {
+            return Err(FolderError::Stale);
+        }
+        self.take_back()
     }
 
     /// The entries that the operator's decisions call for, in the order in which the board takes them.
@@ -268,6 +289,12 @@ impl RegisterFolder {
     pub(super) fn acts_dir(&self) -> PathBuf {
         self.path().join("acts")
     }
+}
+
+/// Takes a roll that is not the one which its file names out of the way, so that peers supply another.
+pub(super) fn set_roll_aside(path: &Path) -> Result<Roll, FolderError> {
+    move_durably(path, &path.with_extension("damaged")).at(path)?;
+    Err(StoreError::Damaged { file: path.display().to_string() }.into())
 }
 
 fn number_in(register: &Register, key: &SigningKey) -> Result<NodeId, FolderError> {

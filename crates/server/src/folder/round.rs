@@ -20,6 +20,7 @@ use super::{
     error::{At, FolderError},
     files::{Lock, destroy_seed, list, read_if_there, read_seed, write_json},
     item::{APPROVED, BEGUN, KEY_RETIRED, REMOVED, RETIRED},
+    register::set_roll_aside,
     settings::Settings,
 };
 use crate::durable::move_durably;
@@ -164,7 +165,8 @@ impl RoundFolder {
             return Err(FolderError::NotApproved(self.digest()));
         }
         let (joined, alarm) = (self.read()?, Alarm::default());
-        let roll = Roll::new(&joined.round, DiskRoll::open_own(&self.roll_file(), alarm.clone())?)?;
+        let roll = Roll::new(&joined.round, DiskRoll::open_own(&self.roll_file(), alarm.clone())?)
+            .or_else(|_| set_roll_aside(&self.roll_file()))?;
         Ok(Opened { joined, roll: Arc::new(roll), alarm, lock })
     }
 

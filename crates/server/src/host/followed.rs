@@ -96,7 +96,7 @@ impl Followed {
             has_worker: is_live,
             remix_after_ms: common.wiring.remix_after_ms(),
         };
-        let core = Arc::new(Core::start(setup, files.clone()).map_err(JobError::Disk)?);
+        let core = Arc::new(Core::start(setup, files.clone()).map_err(JobError::from)?);
         let clock = RoundClock::start(resources.clock.clone());
         let (inboxes, unread) = Inboxes::new(core.clone(), files.clone(), clock.clone());
         let print_events = resources.print_events && purpose != Purpose::Serve;

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use parmix_record::folder::ROLL;
 use tokio::{
     sync::watch,
     task::{JoinSet, block_in_place},
@@ -66,7 +67,14 @@ async fn serve(
         Finished { resources, folder, source }.serve(None).await
     };
     let mending = async {
-        mend(&folder, &links, &board, has_files).await;
+        while may_be_old(&folder) {
+            mend(&folder, &links, &board, &has_files).await;
+            // A reading may yet find the roll damaged, and set it aside.
+            while folder.state() != RoundState::Removed && folder.path().join(ROLL).exists() {
+                sleep(LOOK_EVERY).await;
+            }
+            sleep(PAUSES.0).await;
+        }
         Ok(())
     };
     tokio::try_join!(serving, mending).map(drop)
@@ -77,15 +85,16 @@ async fn mend(
     folder: &RoundFolder,
     links: &[Link],
     board: &OwnBoard,
-    has_files: watch::Sender<bool>,
+    has_files: &watch::Sender<bool>,
 ) {
     let (mut copy, verdict) = (OldRound::new(folder.clone()), OwnCopy::file(folder));
+    let roll = folder.roll_file();
     has_files.send_replace(copy.has_files());
     let (mut unasked, mut warned, mut pause) = (Vec::from_iter(links), BTreeSet::new(), PAUSES.0);
     while !unasked.is_empty() {
         for link in std::mem::take(&mut unasked) {
             // The verdict goes if the blocks turn out to be cut short.
-            while *has_files.borrow() && verdict.exists() {
+            while *has_files.borrow() && verdict.exists() && roll.exists() {
                 sleep(LOOK_EVERY).await;
             }
             if !may_be_old(folder) {

@@ -73,10 +73,8 @@ impl RunningRound {
                 node.driver.has_worker.store(may_have_secret(&node.folder), SeqCst);
                 tasks.spawn(work(server, node.clone(), followed.clone(), common.clone()));
                 tasks.spawn(retiring::say_archived(node.clone()));
-                if node.round().manifest().strict_secrecy
-                    && common.wiring.admit(node.round()).is_ok()
-                {
-                    tasks.spawn(confirm_without_secret(node.clone()));
+                if common.wiring.admit(node.round()).is_ok() {
+                    tasks.spawn(work_without_secret(node.clone()));
                 }
                 let may_extend = node.round().manifest().times.auto_extend_ms > 0;
                 if may_extend && common.resources.site.has_proxy() {
@@ -317,13 +315,13 @@ async fn await_secret(node: &Node) -> Result<RoundSecret, Error> {
     }
 }
 
-/// Confirms the mix whenever this server has no worker: its secret is lost, or its operator has left the round to the
-/// others. The round may have opened on its approval, and can no longer be aborted by the time that it needs this.
-async fn confirm_without_secret(node: Arc<Node>) -> Result<(), Error> {
+/// Does what needs no secret whenever this server has no worker: its secret is lost, or its operator has left the round
+/// to the others. The round may have opened on its approval, and may not be able to end without this.
+async fn work_without_secret(node: Arc<Node>) -> Result<(), Error> {
     while !node.is_finished() {
         if !node.driver.has_worker.load(SeqCst) && node.caught_up() {
             let core = node.core.clone();
-            match spawn_blocking(move || core.confirm_without_secret()).await? {
+            match spawn_blocking(move || core.work_without_secret()).await? {
                 Ok(effects) => node.driver.carry_out(effects),
                 Err(fault @ JobError::Disk(_)) => return Err(fault.into()),
                 Err(fault) => {

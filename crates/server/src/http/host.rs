@@ -18,8 +18,12 @@ use axum::{
 };
 use futures::TryStreamExt;
 use parmix_api::{LOST_SECRET, ListedRound, NOT_RUNNING, Problem, RoundState};
-use parmix_crypto::RoundId;
-use parmix_protocol::{federation::OneTimeKey, manifest::Manifest};
+use parmix_crypto::{Digest, RoundId};
+use parmix_protocol::{
+    federation::{Kind, OneTimeKey},
+    manifest::Manifest,
+    register::{RegisterId, Standing},
+};
 use serde::Deserialize;
 use tokio_util::io::StreamReader;
 use tower::ServiceExt;
@@ -32,7 +36,7 @@ use super::{
     openapi::{Binary, JSON},
     site::{Entry, Served, Site, Survey},
 };
-use crate::{exchange::NotStored, folder::FolderError, net::Service, unix_ms};
+use crate::{exchange::NotStored, folder::FolderError, net::Service, node::RegisterNode, unix_ms};
 
 type Shared = State<Arc<Site>>;
 
@@ -79,7 +83,11 @@ impl Site {
                 if register.is_approved() && register.state() == RoundState::Fetching {
                     survey.unfetched.push(register.id());
                 } else if register.awaits_return(self.exchange.clock.now_ms()).unwrap_or(false) {
-                    survey.unattended.push(register.id());
+                    // Until then it cannot know whether the others have declined that register.
+                    survey.unattended.extend((!is_newly_restored).then(|| register.id()));
+                } else if register.state() == RoundState::Approved && !register.awaits_succession()
+                {
+                    survey.approved.push(register.id());
                 }
             }
             let served = BTreeSet::from_iter(self.rounds().into_iter().map(|entry| entry.id));
@@ -103,6 +111,7 @@ impl Site {
                 } else if is_server
                     && round.state() == RoundState::Proposed
                     && !round.has_secret()
+                    && !round.is_shunned()
                     && !self.folder.is_replaced(round.id().0).unwrap_or(false)
                 {
                     survey.without_secret.push(round.id());
@@ -110,6 +119,11 @@ impl Site {
             }
             survey
         })
+    }
+
+    /// Each register that should run, with its node if it does. The supervisor learns of an approval only a moment later.
+    fn boards(&self, survey: &Survey) -> BTreeMap<RegisterId, Option<Arc<RegisterNode>>> {
+        survey.approved.iter().map(|&id| (id, None)).chain(self.expected()).collect()
     }
 
     /// The rounds that have begun here and not finished.
@@ -258,13 +272,16 @@ async fn all_ready(State(site): Shared) -> Response {
     for id in &survey.unfetched {
         troubles.push(format!("register {:.12}: this node is fetching its files", id.0));
     }
-    for id in survey.unattended.iter().map(|id| id.0) {
-        troubles.push(format!(
-            "register {id:.12}: this node has not run its board since it was restored; run `parmix approve --round {id:.12}`"
-        ));
-    }
+    troubles.extend(
+        survey
+            .unattended
+            .iter()
+            .map(|id| FolderError::Unattended(Kind::Register, id.0).to_string()),
+    );
     let live = site.live_rounds();
-    for (id, node) in site.expected() {
+    for (id, node) in site.boards(&survey) {
+        let series = node.as_deref().and_then(unattended_series);
+        troubles.extend(series.map(|id| FolderError::Unattended(Kind::Series, id).to_string()));
         // A live round says all that its register would.
         if live.iter().all(|served| served.round.manifest().register != Some(id)) {
             let stopped = || Some("it is starting, or has stopped; see the log".into());
@@ -292,6 +309,14 @@ async fn all_ready(State(site): Shared) -> Response {
         return format!("ready\n{notes}").into_response();
     }
     problem(StatusCode::SERVICE_UNAVAILABLE, troubles.join("; "))
+}
+
+/// A series in force that this server must approve again.
+fn unattended_series(node: &RegisterNode) -> Option<Digest> {
+    let (state, now_ms) = (node.core.state(), node.clock.now_ms());
+    let in_force =
+        state.listed().iter().filter(|it| it.is_series && it.standing == Standing::Approved);
+    in_force.map(|it| it.id).find(|&id| node.folder.awaits_return_to(id, now_ms).unwrap_or(false))
 }
 
 /// The metrics of every round that is approved and not retired, for Prometheus. The label `round` tells them apart.
@@ -329,7 +354,10 @@ async fn all_metrics(State(site): Shared) -> impl IntoResponse {
     }
     let (name, help) =
         ("parmix_register_ready", "1 if the register's board runs here, and has a quorum.");
-    for (id, node) in site.expected() {
+    let survey = site.survey();
+    let mut boards = BTreeMap::from_iter(survey.unattended.iter().map(|&id| (id, None)));
+    boards.extend(site.boards(&survey));
+    for (id, node) in boards {
         let awaits = u8::from(node.as_deref().is_some_and(super::monitoring::awaits_founders));
         let awaiting = "parmix_register_awaiting_approvals";
         pages.push(format!(
@@ -337,14 +365,15 @@ async fn all_metrics(State(site): Shared) -> impl IntoResponse {
              # TYPE {awaiting} gauge\n{awaiting}{{register=\"{:.12}\"}} {awaits}\n",
             id.0
         ));
-        let is_ready = u8::from(node.is_some_and(|node| node.why_unready().is_none()));
+        let is_ready = u8::from(
+            node.is_some_and(|it| it.why_unready().is_none() && unattended_series(&it).is_none()),
+        );
         pages.push(format!(
             "# HELP {name} {help}\n# TYPE {name} gauge\n{name}{{register=\"{:.12}\"}} {is_ready}\n",
             id.0
         ));
     }
     let served = site.rounds();
-    let survey = site.survey();
     let kept = survey.begun.iter().chain(&survey.without_register);
     for id in kept.filter(|&&id| served.iter().all(|it| it.id != id)) {
         let _ = writeln!(all, "parmix_running{{round=\"{id:.12}\"}} 0");
@@ -353,6 +382,11 @@ async fn all_metrics(State(site): Shared) -> impl IntoResponse {
         let _ = writeln!(all, "parmix_running{{round=\"{:.12}\"}} 1", served.round.id());
         pages.push(text(ask(&served, "/metrics").await).await);
     }
+    let has_losses = survey.is_newly_restored
+        || !survey.without_secret.is_empty()
+        || !site.owed_records(&survey.without_register).is_empty();
+    let help = "1 while it lacks a record or a proposal's secret, or has yet to learn what it lost";
+    pages.push(super::machine::gauge("has_losses", "", help, has_losses.into()));
     pages.extend(super::machine::metrics(&site));
     pages.push(Awaited::metric(&Awaited::all(&site)));
     ([(header::CONTENT_TYPE, OPEN_METRICS)], all + &merge_metrics(&pages))

@@ -158,6 +158,8 @@ pub(super) struct Survey {
     pub unfetched: Vec<RegisterId>,
     /// The registers that a restored node's operator has yet to approve again.
     pub unattended: Vec<RegisterId>,
+    /// The registers whose boards should run.
+    pub approved: Vec<RegisterId>,
     /// The rounds of version 3 that it keeps, retired or not.
     pub without_register: Vec<RoundId>,
 }

@@ -6,10 +6,13 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use parmix_api::Mirror;
 use parmix_crypto::ServerId;
 use parmix_protocol::{ResultName, ResultSignatures, chain::NodeId};
-use tokio::time::{sleep, timeout};
+use tokio::{
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
 
 use super::{Node, Published};
-use crate::Error;
+use crate::{Error, durable::write_durably};
 
 /// The first and the longest pause before the servers are asked again.
 const PAUSES: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(60));
@@ -43,10 +46,9 @@ impl Node {
                 // Each server is asked on its own, so that a silent one holds up no other.
                 let ask = |server: ServerId| self.ask_until_enough(server.into());
                 self.round().servers().map(ask).collect::<FuturesUnordered<_>>().next().await;
-                // Readers can gather them too, so a copy that is lost does no harm.
-                if let Err(error) =
-                    tokio::fs::write(self.signatures_file(), self.result_signatures()).await
-                {
+                // The servers that signed may have left by the next start.
+                let (path, list) = (self.signatures_file(), self.result_signatures());
+                if let Err(error) = spawn_blocking(move || write_durably(&path, &list)).await? {
                     tracing::warn!(%error, "cannot save the signatures on the result");
                 }
             }

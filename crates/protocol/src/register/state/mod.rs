@@ -318,7 +318,7 @@ impl RegisterState {
 
     /// Whether a round may open next: the board can no longer begin again, and no other round takes ballots.
     ///
-    /// A chair's round must also be over when the organiser's next is due. That one's close does not move, so a chair who
+    /// A chair's round must also be over when the organiser's next is due. That one's close may be fixed, so a chair who
     /// could make it wait could leave it open for just long enough to let some friends vote.
     pub fn may_open(&self, id: RoundId) -> bool {
         let Some(own) = self.round(id).map(|round| round.manifest()) else { return false };

@@ -27,6 +27,19 @@ impl Bodies {
         Round::new(manifest).unwrap()
     }
 
+    /// Has node 0 approve a series on the register of `sent`.
+    pub(super) fn approve_series(&self, sent: &Sent) -> ItemFolder {
+        let folder = &self.folders[0];
+        let mut file = parmix_conformance::series_like(&sent.manifest);
+        file.hours = vec![[self.now_ms + DAY_MS, self.now_ms + DAY_MS + 3_600_000]];
+        let series = Document::Series(Series::new(file).unwrap().into());
+        let keys = RoundKeys { salt: Digest::default(), of_nodes: Vec::new() };
+        let proposal = SignedTerms::of(&self.federation, keys, &series, &self.organiser);
+        self.deliver_register(sent, folder).unwrap();
+        folder.adopt(&proposal, &series, &[], self.now_ms).unwrap();
+        folder.item(Kind::Series, series.id())
+    }
+
     /// Signed terms that no file bears out.
     pub(super) fn bare_terms(&self, id: RoundId, register: RegisterId) -> Terms {
         let mut terms = Terms { id: id.0, ..self.propose().proposal.terms };
@@ -324,15 +337,9 @@ fn a_register_that_never_began_stops_once_its_vote_has_moved_or_its_series_is_re
     assert_eq!(state_of(&old), RoundState::Proposed);
 
     let sent = bodies.propose();
-    let mut file = parmix_conformance::series_like(&sent.manifest);
-    file.hours = vec![[bodies.now_ms + DAY_MS, bodies.now_ms + DAY_MS + 3_600_000]];
-    let series = Document::Series(Series::new(file).unwrap().into());
-    let keys = RoundKeys { salt: Digest::default(), of_nodes: Vec::new() };
-    let proposal = SignedTerms::of(&bodies.federation, keys, &series, &bodies.organiser);
-    bodies.deliver_register(&sent, folder).unwrap();
-    folder.adopt(&proposal, &series, &[], bodies.now_ms).unwrap();
+    let series = bodies.approve_series(&sent);
     assert_eq!(state_of(&sent), RoundState::Approved);
-    folder.item(Kind::Series, series.id()).remove().unwrap();
+    series.remove().unwrap();
     assert_eq!(state_of(&sent), RoundState::Proposed);
     assert!(list(&folder.register(sent.register_id()).acts_dir()).unwrap().is_empty());
 }

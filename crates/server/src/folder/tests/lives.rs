@@ -1,5 +1,5 @@
 //! One node's folder through random lives. Its operator, its boards, the calendar and a dishonest organiser act in any
-//! order, and the node is restarted and restored.
+//! order, and the node is restarted, is restored, runs out of disk and changes its federation.
 
 use parmix_protocol::register::RegisterId;
 
@@ -7,12 +7,18 @@ use super::{
     life::{run, work_of},
     *,
 };
+use crate::durable::FILES_LEFT;
+
+/// The positions of a vote and of its correction. A board withdraws the one as it approves the other.
+const CORRECTED: [usize; 2] = [1, 4];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Board {
     Unlisted,
     Running,
     Ended,
+    /// It has ended with no chain of its own.
+    Withdrawn,
 }
 
 /// What has happened to a round on the node's present disk.
@@ -40,6 +46,9 @@ struct World {
     firsts: [Sent; 3],
     votes: Vec<Vote>,
     restores: usize,
+    has_new_bodies: bool,
+    /// How many of the registers have reached the present disk.
+    registers_held: usize,
 }
 
 impl Vote {
@@ -60,15 +69,23 @@ impl World {
         let mut add = |round, sent| {
             votes.push(Vote { round, sent, board: Board::Unlisted, here: Here::default() })
         };
-        for sent in [firsts[0].clone(), bodies.later(&firsts[0]), firsts[1].clone()] {
+        let later = bodies.later(&firsts[0]);
+        for sent in [firsts[0].clone(), later.clone(), firsts[1].clone()] {
             add(sent.round(), Some(sent));
         }
         add(bodies.called(&firsts[0], &bodies.folders[0].register(firsts[0].register_id())), None);
-        Self { bodies, firsts, votes, restores: 0 }
+        let correction = bodies.propose_with(bodies.new_keys(), Some(&later), |_| ());
+        add(correction.round(), Some(correction));
+        Self { bodies, firsts, votes, restores: 0, has_new_bodies: false, registers_held: 3 }
     }
 
-    fn step(&mut self, [act, which, how, ..]: [u8; 32]) {
+    fn step(&mut self, [act, which, how, rare, ..]: [u8; 32]) {
         let which = usize::from(which) % self.votes.len();
+        match rare {
+            0..32 => return self.step_on_a_full_disk(which, act, how),
+            32..40 => return self.change_bodies(),
+            _ => {}
+        }
         let (bodies, vote) = (&self.bodies, &mut self.votes[which]);
         let (node, id) = (&bodies.folders[0], vote.round.id());
         let (folder, register) = (node.round(id), node.register(vote.register()));
@@ -87,7 +104,19 @@ impl World {
                 folder.retire().and_then(|_| folder.remove()).unwrap();
                 vote.here.is_removed = true;
             }
-            5..=7 if vote.board == Board::Unlisted => vote.board = Board::Running,
+            5..=7 if vote.board == Board::Unlisted => {
+                vote.board = Board::Running;
+                if CORRECTED.contains(&which) {
+                    self.votes[CORRECTED[0] + CORRECTED[1] - which].board = Board::Withdrawn;
+                }
+            }
+            5..=13 if vote.board == Board::Withdrawn => {
+                if register.state() != RoundState::Approved {
+                    return;
+                }
+                vote.here.has_finished |= folder.manifest().is_ok();
+                register.end_round(id, false).unwrap();
+            }
             5 => {
                 vote.board = Board::Ended;
                 if how < 128 {
@@ -101,7 +130,7 @@ impl World {
                     if vote.sent.is_none() {
                         // A chair's round is approved with its series.
                         folder.mark("approved").unwrap();
-                        vote.here.is_owed_secret |= self.restores == 0;
+                        vote.here.is_owed_secret |= self.restores == 0 && !self.has_new_bodies;
                     }
                 } else if vote.board == Board::Ended {
                     register.end_round(id, false).unwrap();
@@ -119,6 +148,43 @@ impl World {
         }
     }
 
+    /// A step that fails after a few files. The disk then has room again.
+    fn step_on_a_full_disk(&mut self, which: usize, act: u8, how: u8) {
+        let (bodies, vote) = (&self.bodies, &mut self.votes[which]);
+        let (node, id) = (&bodies.folders[0], vote.round.id());
+        let (folder, register) = (node.round(id), node.register(vote.register()));
+        let runs = register.state() == RoundState::Approved;
+        FILES_LEFT.set(usize::from(how % 3));
+        match (act % 4, &vote.sent, vote.board) {
+            (0, Some(sent), _) => drop(bodies.deliver(sent, node)),
+            (1, Some(_), _) if !folder.is_approved() => {
+                drop(node.approve(id.0, bodies.now_ms));
+                // The command tells its operator which it is.
+                vote.here.is_approved |= folder.is_approved();
+                vote.here.is_owed_secret |= folder.is_approved() && folder.has_secret();
+            }
+            (2, _, Board::Running) if runs => drop(register.begin_round(&vote.round)),
+            (2, _, Board::Ended) if runs && vote.here.has_run => {
+                drop(register.end_round(id, false))
+            }
+            (3, Some(_), _) if folder.manifest().is_ok() && folder.proposal().is_some() => {
+                // That is how an operator makes room.
+                folder.retire().and_then(|_| folder.remove()).unwrap();
+                vote.here.is_removed = true;
+            }
+            _ => {}
+        }
+        drop(node.tidy(bodies.now_ms));
+        FILES_LEFT.set(usize::MAX);
+    }
+
+    /// The operator tries to join another federation, whatever is under way.
+    fn change_bodies(&mut self) {
+        let organiser = SigningKey::from_seed(&[2; 32]).public();
+        let next = Federation { organiser, ..self.bodies.federation.clone() };
+        self.has_new_bodies |= self.bodies.folders[0].join(&next).is_ok();
+    }
+
     /// Does as the operator's guide says after a lost disk.
     fn restore(&mut self) {
         self.restores += 1;
@@ -132,11 +198,21 @@ impl World {
                 vote.here.is_owed_secret = true;
             }
         }
-        for first in &self.firsts {
-            self.bodies.deliver_register(first, &node).unwrap();
+        if self.has_new_bodies {
+            // No proposal brings an earlier federation's registers. Peers name those that have run.
+            let roll = self.bodies.template.roll.to_bytes().unwrap();
+            for first in &self.firsts[..2] {
+                node.recall(Kind::Register, first.register.id()).unwrap();
+                node.register(first.register_id()).mend(&first.register, &roll[..]).unwrap();
+            }
+        } else {
+            for first in &self.firsts {
+                self.bodies.deliver_register(first, &node).unwrap();
+            }
+            node.tidy(self.bodies.now_ms).unwrap();
+            node.approve(self.firsts[0].register.id(), self.bodies.now_ms).unwrap();
         }
-        node.tidy(self.bodies.now_ms).unwrap();
-        node.approve(self.firsts[0].register.id(), self.bodies.now_ms).unwrap();
+        self.registers_held = if self.has_new_bodies { 2 } else { 3 };
         self.bodies.folders[0] = node;
     }
 
@@ -146,10 +222,14 @@ impl World {
         let registers = self.firsts.each_ref().map(|first| node.register(first.register_id()));
         let mut promises = vec![
             (!registers[2].is_approved(), "only the operator approves a register"),
-            (registers.iter().all(|it| it.roll_file().exists()), "a register is kept"),
+            (
+                registers[..self.registers_held].iter().all(|it| it.roll_file().exists()),
+                "a register is kept",
+            ),
         ];
         for vote @ Vote { board, here, .. } in &self.votes {
-            let (folder, has_ended) = (node.round(vote.round.id()), *board == Board::Ended);
+            let (folder, has_ended) =
+                (node.round(vote.round.id()), matches!(board, Board::Ended | Board::Withdrawn));
             let has_files = work_of(&folder).iter().all(|path| path.exists());
             let needs_secret = here.is_owed_secret && !has_ended && !here.is_removed;
             let needs_files =
@@ -170,12 +250,18 @@ impl World {
     }
 }
 
+/// From this seed on, a life also has a correction, full disks and a change of bodies.
+const EVENTFUL: u64 = 1000;
+
 /// With `only`, every step is about that one vote, so that its rarer orders come up.
 fn live(seed: u64, steps: u64, only: Option<u8>) {
     let mut world = World::new();
     for step in 0..steps {
         let mut choices = Digest::of([seed, step].map(u64::to_le_bytes).as_flattened()).0;
         choices[1] = only.unwrap_or(choices[1]);
+        if seed < EVENTFUL {
+            (choices[1], choices[3]) = (choices[1] % 4, u8::MAX);
+        }
         world.step(choices);
         assert_eq!(world.broken_promise(), None, "seed {seed}, step {step}");
     }
@@ -194,4 +280,13 @@ fn no_order_of_events_harms_a_registers_only_vote() {
 #[test]
 fn no_order_of_events_harms_a_chairs_vote() {
     (200..212).for_each(|seed| live(seed, 20, Some(3)));
+}
+
+#[test]
+fn no_correction_full_disk_or_change_of_bodies_destroys_what_is_needed() {
+    let seeds = std::env::var("PARMIX_SEEDS").map_or(12, |it| it.parse().unwrap());
+    for seed in EVENTFUL..EVENTFUL + seeds {
+        live(seed, 70, None);
+        live(seed, 25, Some(seed as u8));
+    }
 }

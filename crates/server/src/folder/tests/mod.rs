@@ -2,6 +2,7 @@
 
 #![allow(clippy::indexing_slicing, reason = "this is a test")]
 
+mod evidence;
 mod life;
 mod lives;
 mod news;

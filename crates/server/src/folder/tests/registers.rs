@@ -107,3 +107,32 @@ fn a_backup_shows_an_old_disk_that_its_empty_journal_is_false() {
         assert_eq!(round.register().unwrap().state(), RoundState::Approved);
     }
 }
+
+#[test]
+fn a_body_that_has_removed_a_round_and_its_register_can_run_the_board_again() {
+    let bodies = Bodies::new();
+    let (folder, sent) = (&bodies.folders[0], bodies.propose());
+    let (round, register) = (bodies.approve(&sent, 0), folder.register(sent.register_id()));
+    round.remove().and_then(|()| register.remove()).unwrap();
+    register.bring_back().unwrap();
+    assert_eq!(bodies.deliver_register(&sent, folder).unwrap().state(), RoundState::Proposed);
+    folder.approve(register.digest(), bodies.now_ms).unwrap();
+    folder.tidy(bodies.now_ms).unwrap();
+    assert!(register.open().is_ok() && register.has_journal().unwrap() && round.is_secret_gone());
+
+    // The operator's latest word counts.
+    bodies.approve(&bodies.later(&sent), 0).remove().unwrap();
+    assert_eq!(register.state(), RoundState::Proposed);
+}
+
+#[test]
+fn a_proposal_does_not_start_a_removed_register_on_the_old_approval_of_a_series() {
+    let bodies = Bodies::new();
+    let (folder, sent) = (&bodies.folders[0], bodies.propose());
+    bodies.approve_series(&sent);
+    let register = folder.register(sent.register_id());
+    register.remove().unwrap();
+    bodies.deliver(&bodies.later(&sent), folder).unwrap();
+    folder.tidy(bodies.now_ms).unwrap();
+    assert_eq!(register.state(), RoundState::Proposed);
+}

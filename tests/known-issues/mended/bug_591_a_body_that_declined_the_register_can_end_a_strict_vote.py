@@ -21,11 +21,13 @@ with Life(3, 2, 1) as c:
     c.await_standing(register, round, "sealed", "aborted")
     within(30, lambda: c.status("n1", "vote").get("phase") in ("decrypting", "aborted"))
     c.start("n0")
+    told = within(20, lambda: f"parmix approve --round {register[:12]}" in c.run("status", cwd="vote").out or CONTROL)
+    promise(told, "status does not name the remedy")
     print("approve:", c.run("approve", "n0", "--round", round, say="yes\n").__str__()[-500:])
 
     def ended():
         return c.status("n1", "vote").get("phase") in ("published", "aborted")
-    if not within(25, ended):
+    if not within(25 if CONTROL else 5, ended):
         print("approve the register:", c.run("approve", "n0", "--round", register, say="yes\n").__str__()[-500:])
     if not within(30, ended):
         print(c.run("status", cwd="vote"))

@@ -1,0 +1,55 @@
+//! A round that is due while another takes ballots.
+
+use std::sync::Arc;
+
+use parmix_protocol::{Round, manifest::Times, register::Standing};
+
+use crate::net::{FOUR, Net};
+
+/// Has a chair's vote open for a minute, and then approves a round with a window of 20 s. Returns both.
+fn behind_a_chairs_vote(net: &mut Net, change: impl Fn(&mut Times, Times)) -> [Arc<Round>; 2] {
+    let series = net.sit(net.series_file());
+    let called = net.called(series, 0);
+    net.await_standing(&called, Standing::Open);
+    let mut manifest = net.round("An election", 0, None).manifest().clone();
+    change(&mut manifest.times, called.manifest().times);
+    manifest.times.latest_cutoff_ms = manifest.times.cutoff_ms + 200_000;
+    let round = Arc::new(Round::new(manifest).unwrap());
+    net.propose(&round);
+    net.approve(round.id().0);
+    [called, round]
+}
+
+#[test]
+fn a_round_that_is_kept_shut_past_its_close_gets_its_whole_window_with_a_server_down() {
+    let mut net = Net::new(FOUR);
+    let [_, round] = behind_a_chairs_vote(&mut net, |times, _| times.auto_extend_ms = 200_000);
+    net.nodes.pop();
+    net.restart(0);
+    net.run_until(|net| net.standing(&round) != Standing::Approved);
+    assert_eq!(net.standing(&round), Standing::Open);
+    let progress = net.progress(&round);
+    assert_eq!(progress.extensions().len(), 1);
+    assert!((21_500..44_000).contains(&(progress.cutoff_ms() - net.now_ms)));
+}
+
+#[test]
+fn a_wait_never_takes_the_allowance_that_an_outage_would_need() {
+    for auto_extend_ms in [0, 70_000] {
+        let mut net = Net::new(FOUR);
+        let [_, round] = behind_a_chairs_vote(&mut net, |it, _| it.auto_extend_ms = auto_extend_ms);
+        net.await_standing(&round, Standing::Aborted);
+        assert_eq!(net.replay(&round).extensions(), []);
+    }
+}
+
+#[test]
+fn a_short_wait_moves_no_close() {
+    let mut net = Net::new(FOUR);
+    let [_, round] = behind_a_chairs_vote(&mut net, |times, called| {
+        (times.open_ms, times.auto_extend_ms) = (called.cutoff_ms - 1500, 200_000);
+        (times.close_ms, times.cutoff_ms) = (times.open_ms + 20_000, times.open_ms + 22_000);
+    });
+    net.await_standing(&round, Standing::Open);
+    assert_eq!(net.progress(&round).extensions(), []);
+}

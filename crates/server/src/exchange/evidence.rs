@@ -1,0 +1,146 @@
+//! How one peer alone shows a restored node that an old round or register is real: by the votes on its first blocks.
+//!
+//! The evidence is the manifest or the register's file, and some blocks' headers with their proofs of finality.
+
+use std::{collections::BTreeSet, io, sync::Arc};
+
+use axum::{
+    extract::{Path, State},
+    http::{HeaderMap, StatusCode},
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use parmix_board::Stored;
+use parmix_crypto::{Digest, sign::VerifyingKey};
+use parmix_protocol::{
+    chain::{Committee, Finality, Header},
+    federation::{Document, Kind},
+    manifest::MAX_MANIFEST_BYTES,
+};
+use tokio::{io::AsyncReadExt, time::timeout};
+
+use super::{Exchange, Link, MOST_AT_A_TIME, MOST_NEWS_BYTES, PATIENCE};
+use crate::folder::{ItemFolder, Membership, is_register_of};
+
+/// A proof has only a quorum's votes, so a slow node's may be far from the first block.
+const MOST_BLOCKS_SEARCHED: u64 = 4096;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Evidence {
+    pub file: Vec<u8>,
+    pub blocks: Vec<(Header, Finality)>,
+}
+
+/// The nodes of a board of its own. A round on a register has none, and comes back with that.
+fn own_board(document: &Document) -> Option<&Committee> {
+    match document {
+        Document::Register(register) => Some(register.committee()),
+        Document::Round(round) if round.manifest().register.is_none() => Some(round.committee()),
+        Document::Round(_) | Document::Series(_) => None,
+    }
+}
+
+impl Evidence {
+    /// Takes each block that has a new voter.
+    fn of(item: &ItemFolder) -> Option<Self> {
+        let document = item.document().ok()?;
+        let committee = own_board(&document)?;
+        let stored = Stored::open(&item.data_dir(), committee).ok()?;
+        let (mut voters, mut blocks) = (BTreeSet::new(), Vec::new());
+        for height in 1..=stored.height().min(MOST_BLOCKS_SEARCHED) {
+            let (known, (block, finality)) = (voters.len(), stored.finalized(height).ok()??);
+            voters.extend(finality.certificate.votes.iter().map(|&(node, _)| node));
+            if voters.len() > known {
+                blocks.push((*block.header(), finality));
+            }
+            if voters.len() == committee.keys().len() {
+                break;
+            }
+        }
+        (!blocks.is_empty()).then(|| Self { file: document.to_bytes(), blocks })
+    }
+
+    /// Whether it shows that `id` has run, and that `node` may take it back with no word of its operator's.
+    pub(crate) fn convinces(&self, node: &Membership, kind: Kind, id: Digest) -> bool {
+        let document = Document::parse(kind, &self.file).ok().filter(|it| it.id() == id);
+        let Some(committee) = document.as_ref().and_then(own_board) else { return false };
+        let mut voters = BTreeSet::<VerifyingKey>::new();
+        for (header, finality) in self.blocks.iter().take(committee.keys().len()) {
+            if finality.verify(committee, header).is_err() {
+                return false;
+            }
+            let votes = finality.certificate.votes.iter();
+            voters.extend(votes.filter_map(|(voter, _)| committee.keys().get(voter.index())));
+        }
+        let (federation, own_key) = (&node.federation, node.key.public());
+        if let Some(Document::Register(register)) = &document {
+            // The node votes on a register that it takes back, so only its own vote will do: that shows an approval.
+            return voters.contains(&own_key) && !is_register_of(federation, register);
+        }
+        let servers = federation.nodes.iter().filter(|it| !it.witness && voters.contains(&it.key));
+        committee.keys().contains(&own_key)
+            && (voters.contains(&own_key) || servers.count() > federation.tolerate.into())
+    }
+}
+
+impl Exchange {
+    /// Takes back what one peer keeps and can prove. A liar holds up only the asking of itself, and only for a while.
+    pub(super) async fn recall_proven(self: &Arc<Self>, link: &Link) {
+        let peer = link.peer;
+        let lost = self.blocking(move |it| {
+            let mut named = Vec::new();
+            if let Some(kept) = it.kept_by.lock().get(&peer) {
+                named.extend(kept.registers.iter().map(|&id| (Kind::Register, id)));
+                named.extend(kept.rounds.iter().map(|&id| (Kind::Round, id)));
+            }
+            named.truncate(MOST_AT_A_TIME);
+            named.retain(|&(kind, id)| it.folder.item(kind, id).may_be_lost().unwrap_or(false));
+            named
+        });
+        let recall_all = async {
+            for (kind, id) in lost.await.unwrap_or_default() {
+                if let Err(error) = self.recall_if_proven(kind, id, link).await {
+                    tracing::debug!(%peer, %id, %error, "no evidence came");
+                }
+            }
+        };
+        let _ = timeout(PATIENCE, recall_all).await;
+    }
+
+    async fn recall_if_proven(
+        self: &Arc<Self>,
+        kind: Kind,
+        id: Digest,
+        link: &Link,
+    ) -> io::Result<()> {
+        let (source, mut bytes) = (link.get(&format!("/evidence/{id}")).await?, Vec::new());
+        source.take(MAX_MANIFEST_BYTES as u64 + MOST_NEWS_BYTES).read_to_end(&mut bytes).await?;
+        self.blocking(move |it| {
+            if borsh::from_slice::<Evidence>(&bytes)?.convinces(&it.membership, kind, id) {
+                it.folder.recall(kind, id).map_err(io::Error::other)?;
+            }
+            Ok(())
+        })
+        .await?
+    }
+}
+
+/// Opening a board reads all of it, so each answer is kept.
+pub(super) async fn send(
+    State(exchange): State<Arc<Exchange>>,
+    Path(id): Path<Digest>,
+    headers: HeaderMap,
+) -> Result<Bytes, StatusCode> {
+    let from = exchange.sender(&headers).ok_or(StatusCode::FORBIDDEN)?;
+    let permit = exchange.sending_old.take(from).ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
+    let found = exchange.blocking(move |it| {
+        let _held = permit;
+        if let Some(kept) = it.evidence.lock().get(&id) {
+            return Some(kept.clone());
+        }
+        let bytes = Bytes::from(borsh::to_vec(&Evidence::of(&it.folder.find_item(id)?)?).ok()?);
+        it.evidence.lock().insert(id, bytes.clone());
+        Some(bytes)
+    });
+    found.await.ok().flatten().ok_or(StatusCode::NOT_FOUND)
+}

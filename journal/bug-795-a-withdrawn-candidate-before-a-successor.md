@@ -1,0 +1,13 @@
+# Bug 795: a withdrawn candidate passed before a successor started
+
+2027-01-09. In force.
+
+**How it showed.** A tester of the second fixes corrected a rerun on a successor, and put a withdrawn name back. `propose` and `approve` took it, and the board would throw it out only after the roll had passed.
+
+**Cause.** Only the first proposal after the change asked the old board. A correction asked the successor, which knows nothing until it starts.
+
+**Fix.** Both commands ask the old board about the round that the vote holds again. A body that joins has no old register, and does not.
+
+**Test.** `mended/bug_795_*`.
+
+The case covers `propose`. The same check in `approve` has no test, since no command now makes such a proposal.
