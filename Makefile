@@ -85,7 +85,7 @@ built-tests: need-rust
 test-clusters: bins need-nextest need-curl need-nginx need-pebble need-exim
 	$(NEXTEST) clusters
 
-test-logic: bins need-nextest need-z3 need-curl need-exim
+test-logic: bins need-python need-nextest need-z3 need-curl need-exim
 	$(YIELDING) $(NEXTEST) logic
 	$(YIELDING) cargo test --workspace --locked --doc
 

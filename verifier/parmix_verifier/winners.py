@@ -119,11 +119,12 @@ def _scottish(count: _Count, rankings: Rankings) -> None:
                 held[holder].append(pile)
         votes = Counter({option: sum(ballots * value for _, ballots, value in piles) for option, piles in held.items()})
         stages.append(votes)
-        count.elect(stages, quota)
-        if not count.is_contested():
-            return
+        if not count.pass_over():
+            count.elect(stages, quota)
+            if not count.is_contested():
+                return
+            count.pass_over()
         moving = []
-        count.pass_over()
         if not excluded():
             if over := [option for option in reversed(count.lot) if option in count.elected and votes[option] > quota]:
                 option = max(over, key=history)

@@ -60,6 +60,13 @@ impl Scottish<'_> {
     /// Decides what the present votes allow, and makes the one transfer that follows. Returns false if none does.
     fn next_stage(&mut self) -> bool {
         let (votes, quota) = (self.field.votes(), self.quota);
+        // Where every seat is reserved, some have none from the start. Their ballots may yet go to one who has the quota.
+        let stages = self.field.pass_over();
+        if !stages.is_empty() {
+            self.transfer(None);
+            self.standings.push(Standing { votes, quota, surplus: 0, stages, transfer: None });
+            return true;
+        }
         let mut stages = self.field.elect(quota, &self.standings);
         let over =
             Vec::from_iter(self.field.all(Status::Elected).filter(|&(_, votes)| votes > quota));

@@ -2,6 +2,10 @@
 
 #![allow(clippy::unwrap_used, clippy::indexing_slicing, reason = "this is test code")]
 
+#[path = "rulebook/agreement.rs"]
+mod agreement;
+#[path = "rulebook/guide.rs"]
+mod guide;
 #[path = "rulebook/model.rs"]
 mod model;
 
@@ -213,6 +217,12 @@ fn the_ballots_of_one_who_loses_a_seat_by_lot_move_before_anyone_else_is_exclude
     assert_eq!(election.count().winners, [1, 3]);
     election.lot.reverse();
     assert_eq!(election.count().winners, [0, 3]);
+}
+
+#[test]
+fn the_ballots_of_one_who_never_had_a_seat_move_before_anyone_is_elected() {
+    let election = Election::scottish(4, 2, &[(1, &[2, 0]), (1, &[3, 2])]);
+    assert_eq!(election.reserving(1, &[0, 1]).reserving(1, &[2]).count().winners, [2, 0]);
 }
 
 #[test]

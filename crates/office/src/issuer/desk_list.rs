@@ -77,13 +77,11 @@ pub fn read(plan: &Plan, path: &Path) -> Result<List> {
 
 fn judged(plan: &Plan, map: Option<&Map>, path: &Path) -> Result<List> {
     let (folder, issuer) = (&plan.folder, map.map_or(IssuerId(0), Map::id));
-    let mut list = List::read(
-        folder,
-        members::source(folder, path, map).with_strangers(),
-        &plan.id_column,
-        map,
-    )?;
-    if members::is_their_list(plan, issuer, path) {
+    let (source, is_their_list) =
+        (members::source(folder, path, map), members::is_their_list(plan, issuer, path));
+    let source = if is_their_list { source } else { source.with_strangers() };
+    let mut list = List::read(folder, source, &plan.id_column, map)?;
+    if is_their_list {
         list.retain_doubts(|_, id| map.is_some_and(|map| !map.has(id)));
     } else {
         let amendments = Amendments::read(folder).unwrap_or_default();

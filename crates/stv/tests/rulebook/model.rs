@@ -64,8 +64,9 @@ pub fn winners(election: &Election) -> Candidates {
         };
         let mut best_first = Vec::from_iter(continuing.iter().copied());
         best_first.sort_by_key(|it| Reverse(rank(it)));
+        let none_must_go = continuing.iter().all(|it| has_seat(it, &elected));
         for candidate in best_first {
-            if now(candidate) >= quota && has_seat(&candidate, &elected) {
+            if none_must_go && now(candidate) >= quota && has_seat(&candidate, &elected) {
                 elected.insert(candidate);
                 continuing.remove(&candidate);
             }
