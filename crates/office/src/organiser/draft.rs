@@ -19,7 +19,7 @@ use parmix_server::unix_ms;
 use super::{
     chair_folder,
     line::Line,
-    office::{OfVote, Office, Proposed},
+    office::{OfVote, Office, Proposed, notes_in},
 };
 use crate::{
     Folder, Refusal,
@@ -121,13 +121,15 @@ impl Draft {
 
 impl Unsent {
     /// The plan's proposal, after the others of its `vote`. It stays on the folder's register if it can, and must once
-    /// that `has_letters`. A later vote goes where its `line` says.
+    /// that `has_letters`. A later vote goes where its `line` says, and may be the `rerun_of` a round on an earlier
+    /// register of that.
     pub(super) fn new(
         plan: &Plan,
         office: &Office,
         vote: &[OfVote],
         has_letters: bool,
         line: Option<&Line>,
+        rerun_of: Option<RoundId>,
     ) -> Result<Self> {
         let last = vote.last();
         // The order of a vote's proposals must not hang on this machine's clock.
@@ -188,6 +190,7 @@ impl Unsent {
         }
         let follows = match followed {
             Some(earlier) => Some(RoundId(earlier.id)),
+            None if rerun_of.is_some() => rerun_of,
             None => round_before_handover(plan, vote, &register)?,
         };
         let document = placed(plan, manifest, &register, follows, chair_folder::own_key)?;
@@ -221,9 +224,15 @@ fn round_before_handover(
     if matches!(Board::of(&old)?.standing(round.id().0)?, Said::Agreed(Some(_))) {
         return Ok(Some(round.id()));
     }
-    // On a successor that never started, the vote's first proposal names the round that did.
-    let first = vote.iter().find(|it| it.on.register == old.id());
-    Ok(first.map_or(round.manifest().follows, |it| it.on.rerun_of()))
+    // On a successor that never started, its terms name the round that did. Another federation's notes lack those.
+    let kept = notes_in(plan.folder.dir())?.into_iter().find(|it| it.terms.id == round.id().0);
+    let noted = vote.iter().find(|it| it.id == round.id().0).map(|it| it.on.clone());
+    let on = kept.and_then(|it| it.terms.on).or(noted);
+    anyhow::ensure!(
+        on.is_some() || round.manifest().follows.is_none(),
+        "nothing was sent. The folder `proposed` is missing here, so give --replaces and the id of the aborted round"
+    );
+    Ok(on.and_then(|on| on.rerun_of()))
 }
 
 /// The key that names the folder's vote, also in a copy from before the first proposal. In the first issuer's folder it is

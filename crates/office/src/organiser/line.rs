@@ -82,6 +82,13 @@ impl Line {
         Ok(Self { register, to_succeed: Some(previous) })
     }
 
+    /// The boards that had the roll before the one on which the vote goes, the latest first, as far as they are known.
+    pub fn earlier_boards(&self, home: &Folder, office: &Office) -> Result<Vec<Board>> {
+        let before = |it: &Arc<Register>| load(home, office, it.file().previous?.register).ok();
+        let registers = std::iter::successors(Some(self.register.clone()), before);
+        registers.skip(usize::from(self.to_succeed.is_none())).map(|it| Board::of(&it)).collect()
+    }
+
     /// Whether a proposal on `register` is still where it belongs.
     pub fn keeps(&self, register: &Register) -> bool {
         self.to_succeed.is_none() && self.register.id() == register.id()
@@ -171,7 +178,7 @@ fn handover(old: &Arc<Register>, mut fate: Option<Fate>, office: &Office) -> Res
     }
 }
 
-pub(super) fn load(home: &Folder, office: &Office, id: RegisterId) -> Result<Arc<Register>> {
+fn load(home: &Folder, office: &Office, id: RegisterId) -> Result<Arc<Register>> {
     let (first, name) = (home.register()?, format!("{SUCCESSORS}/{id}.json"));
     if first.id() == id {
         return Ok(first.into());

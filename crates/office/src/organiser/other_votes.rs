@@ -1,7 +1,10 @@
 //! What a proposal means for the other votes of its register, and they for it.
 
 use anyhow::{Result, bail, ensure};
-use parmix_api::{RoundState, register::RegisterStatus};
+use parmix_api::{
+    RoundState,
+    register::{Item, RegisterStatus},
+};
 use parmix_client::FederationClient;
 use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{
@@ -12,8 +15,13 @@ use parmix_protocol::{
 use super::{
     draft::Draft,
     office::{OfVote, Office},
+    propose::may_have_papers,
 };
-use crate::{Folder, Refusal, blocking::block_on, board::Board};
+use crate::{
+    Folder, Refusal,
+    blocking::block_on,
+    board::{Board, refuse_if_held},
+};
 
 /// The later votes on the register of the `last` proposal, which a correction leaves without letters. Returns a warning
 /// that names them, and adds those that the board holds to `to_withdraw`.
@@ -75,6 +83,72 @@ pub(super) fn twins(draft: &Draft) -> Result<String> {
             "\nWARNING: round {id:.12} has the same title and questions, and this would be A SECOND VOTE. If this folder \
              is from a backup, say no.\n"
         );
+    }
+    Ok(words)
+}
+
+/// The round `id`, if one of these `boards` has it. Fails if its vote may have a result there.
+pub(super) fn ended_without_result(boards: &[Board], id: Digest) -> Result<Option<RoundId>> {
+    let of_its_vote = |status: &RegisterStatus| {
+        let vote = status.rounds.iter().find(|it| it.id == id)?.vote;
+        let rounds = status.rounds.iter().filter(|it| it.vote == vote);
+        Some(Vec::from_iter(rounds.map(|it| (it.id, it.standing))))
+    };
+    for board in boards {
+        if let Some(Some(rounds)) = block_on(async { Ok(board.ask(of_its_vote).await.agreed()) })? {
+            rounds.into_iter().try_for_each(|(id, standing)| refuse_if_held(id, Some(standing)))?;
+            return Ok(Some(RoundId(id)));
+        }
+    }
+    Ok(None)
+}
+
+/// Looks for aborted votes with marks for paper or withdrawals, which a `draft` that follows no round would leave behind.
+/// Fails if one has the draft's title, and returns a warning for each other.
+pub(super) fn unfinished(folder: &Folder, draft: &Draft, earlier: &[Board]) -> Result<String> {
+    let (own, mut followed, mut words) = (Board::of(&draft.register)?, Vec::new(), String::new());
+    // Nodes that have removed a round no longer know its title, so that is asked apart.
+    let facts = |status: &RegisterStatus| {
+        let goes_on = |it: &Item| !it.standing.is_final() || it.standing == Standing::Retired;
+        let is_left = |it: &&Item| {
+            it.standing == Standing::Aborted
+                && !status.rounds.iter().any(|other| other.vote == it.vote && goes_on(other))
+        };
+        Vec::from_iter(
+            status
+                .rounds
+                .iter()
+                .filter(is_left)
+                .map(|it| (it.id, it.vote, it.shortlists.is_some())),
+        )
+    };
+    let follows =
+        |status: &RegisterStatus| Vec::from_iter(status.rounds.iter().filter_map(|it| it.follows));
+    for board in [&own].into_iter().chain(earlier) {
+        let Some(left) = block_on(async { Ok(board.ask(facts).await.agreed()) })? else { continue };
+        for &(id, vote, has_withdrawal) in &left {
+            let is_held_again =
+                left.iter().any(|it| it.1 == vote && followed.contains(&RoundId(it.0)));
+            if is_held_again || !(has_withdrawal || may_have_papers(folder, board, id)?) {
+                continue;
+            }
+            let is_namesake = |status: &RegisterStatus| {
+                status
+                    .item(id)
+                    .is_some_and(|it| it.title.as_deref() == Some(&*draft.manifest().title))
+            };
+            let advice = format!(
+                "round {id:.12} was aborted, and may have marks for paper or withdrawals. To hold it again, give \
+                 `--replaces {id}`, or those members could vote twice"
+            );
+            ensure!(
+                block_on(async { Ok(board.ask(is_namesake).await.agreed()) })? != Some(true),
+                "nothing was sent: {advice}. If this is another vote, give it another title"
+            );
+            words += &format!("\nWARNING: {advice}.\n");
+        }
+        followed
+            .extend(block_on(async { Ok(board.ask(follows).await.agreed()) })?.unwrap_or_default());
     }
     Ok(words)
 }

@@ -161,9 +161,19 @@ pub fn prepare(folder: &Folder, &Request { replaces, tell_of_lost }: &Request) -
         return Ok(Prepared::ListChanged);
     }
 
-    let vote = office.vote(draft::vote_key(&plan)?, replaces)?;
-    let home = plan.register.as_ref().map(|_| Folder::silent(plan.home()));
-    let line = home.map(|home| Line::find(&home, &office)).transpose()?;
+    let home = Folder::silent(plan.home());
+    let line = plan.register.as_ref().map(|_| Line::find(&home, &office)).transpose()?;
+    let earlier_boards =
+        line.as_ref().map_or(Ok(Vec::new()), |it| it.earlier_boards(&home, &office))?;
+    let rerun_of = match replaces.filter(|_| plan.series.is_none()) {
+        Some(id) => other_votes::ended_without_result(&earlier_boards, id)?,
+        None => None,
+    };
+    let vote = office.vote(draft::vote_key(&plan)?, replaces.filter(|_| rerun_of.is_none()))?;
+    ensure!(
+        rerun_of.is_none() || vote.last().is_none_or(|own| own.on.rerun_of() == rerun_of),
+        "this folder has proposed a vote of its own. Have the bodies decline or abort that, and give --replaces in a new folder"
+    );
     let mut left_behind = None;
     if let Some(draft) = Draft::own(folder)? {
         if line.as_ref().is_some_and(|line| !line.keeps(&draft.register)) {
@@ -177,7 +187,7 @@ pub fn prepare(folder: &Folder, &Request { replaces, tell_of_lost }: &Request) -
             return Ok(Prepared::Unchanged(Box::new(Ready { plan, office, draft, _turn })));
         }
     }
-    let unsent = Unsent::new(&plan, &office, &vote, has_letters, line.as_ref())?;
+    let unsent = Unsent::new(&plan, &office, &vote, has_letters, line.as_ref(), rerun_of)?;
     let mut to_withdraw = check_earlier(&office, &vote, &unsent.draft)?;
     for name in [RECORD, RESULT, TOTALS] {
         ensure!(!folder.has(name)?, Refusal::LeftOver { name });
@@ -195,11 +205,9 @@ pub fn prepare(folder: &Folder, &Request { replaces, tell_of_lost }: &Request) -
             may_have_papers(folder, &board, id)? && !inherits_marks(&unsent.draft, &board)?;
     }
     // A successor knows of withdrawals only once it has started, and would then throw out a round that all had approved.
-    if let Some(previous) = unsent.draft.register.file().previous
-        && let Some(earlier) = unsent.notes.last().and_then(|it| it.terms.on.as_ref()?.rerun_of())
-    {
-        let old = line::load(&Folder::silent(plan.home()), &office, previous.register)?;
-        Board::of(&old)?.check_candidates(earlier.0, &unsent.draft.manifest().form)?;
+    if let Some(earlier) = unsent.notes.last().and_then(|it| it.terms.on.as_ref()?.rerun_of()) {
+        let form = &unsent.draft.manifest().form;
+        earlier_boards.iter().try_for_each(|old| old.check_candidates(earlier.0, form))?;
     }
     let mut review = review(&plan, list.as_ref(), &unsent, vote.last(), has_papers)?;
     if let Some(Line { register, to_succeed: Some(_) }) = &line {
@@ -207,6 +215,10 @@ pub fn prepare(folder: &Folder, &Request { replaces, tell_of_lost }: &Request) -
     }
     if vote.is_empty() && line.is_some() {
         review.words += &other_votes::twins(&unsent.draft)?;
+        review.words += &match unsent.draft.manifest().follows {
+            Some(id) => format!("\nThis holds round {id:.12} again, with other bodies.\n"),
+            None => other_votes::unfinished(folder, &unsent.draft, &earlier_boards)?,
+        };
     }
     if let Some(last) = vote.last()
         && line.is_none()
@@ -296,7 +308,7 @@ fn inherits_marks(draft: &Draft, old: &Board) -> Result<bool> {
 }
 
 /// Marks do not follow a vote to a register of another line. Whoever holds a paper ballot of the round that it leaves could vote twice.
-fn may_have_papers(folder: &Folder, board: &Board, id: Digest) -> Result<bool> {
+pub(super) fn may_have_papers(folder: &Folder, board: &Board, id: Digest) -> Result<bool> {
     let own = Draft::own(folder)?.filter(|own| own.document.id() == id);
     let took_paper = own.is_none_or(|own| own.manifest().issuing.paper > 0);
     let has_marks = async {

@@ -167,11 +167,17 @@ impl Folder {
             let approval = register.acts_dir().join(round.id().to_string());
             is_old_disk &= !approval.try_exists().at(&approval)?;
         }
-        match round.register() {
+        // A node that starts marks its journal as lost before it makes another, so this is read before that mark.
+        let register = round.register();
+        let has_journal = register.as_ref().is_some_and(|it| it.has_journal().unwrap_or(true));
+        match register {
             Some(register) if is_old_disk && !register.has_lost_journal()? => {
                 create_dir_durably(register.path()).at(register.path())?;
-                let _stopped = Lock::try_on(register.path())?;
-                unless_missing(fs::remove_dir_all(register.journal_dir())).at(register.path())?;
+                if has_journal {
+                    let _stopped = Lock::try_on(register.path())?;
+                    unless_missing(fs::remove_dir_all(register.journal_dir()))
+                        .at(register.path())?;
+                }
                 register.take_back()?;
                 if round.manifest_if_sound()?.is_some() {
                     register.mark(APPROVED)?;

@@ -484,9 +484,10 @@ impl RegisterFolder {
         if self.state() != RoundState::Proposed || self.has_journal()? || self.is_shunned() {
             return Ok(false);
         }
-        let register = self.read()?;
-        let term = register.file().begin_by_ms..register.file().ends_ms;
-        Ok(term.contains(&now_ms) && self.is_of_present_federation()? && !self.is_abandoned()?)
+        // After its term, a register still holds its records.
+        Ok(now_ms >= self.read()?.file().begin_by_ms
+            && self.is_of_present_federation()?
+            && !self.is_abandoned()?)
     }
 }
 

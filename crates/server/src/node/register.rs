@@ -123,8 +123,11 @@ impl RegisterNode {
         if is_unused && self.core.height() > 0 && self.folder.is_abandoned().unwrap_or(false) {
             return false;
         }
+        let is_over = self.clock.now_ms() > self.register.file().ends_ms
+            && state.live_rounds().next().is_none();
         state.successor().is_none()
-            && (self.core.height() == 0 || !self.folder.is_left_behind().unwrap_or(false))
+            && (self.core.height() == 0
+                || !(is_over || self.folder.is_left_behind().unwrap_or(false)))
     }
 
     /// The [trouble](Self::trouble), if it makes this node unready.

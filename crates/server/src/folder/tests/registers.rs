@@ -136,3 +136,15 @@ fn a_proposal_does_not_start_a_removed_register_on_the_old_approval_of_a_series(
     folder.tidy(bodies.now_ms).unwrap();
     assert_eq!(register.state(), RoundState::Proposed);
 }
+
+#[test]
+fn a_restored_node_takes_a_second_backup_while_its_register_is_starting() {
+    let bodies = Bodies::new();
+    let first = bodies.propose();
+    let second = bodies.later(&first);
+    [&first, &second].into_iter().for_each(|sent| drop(bodies.approve(sent, 0)));
+    let node = bodies.restored_as("restored", Some(first.id()));
+    [&first, &second].into_iter().for_each(|sent| drop(bodies.deliver(sent, &node).unwrap()));
+    let _starting = node.register(first.register_id()).open().unwrap();
+    assert!(bodies.restored_as("restored", Some(second.id())).round(second.id()).has_secret());
+}

@@ -1,0 +1,13 @@
+# Bug 840: a first vote that was held again with other bodies lost its marks
+
+2027-01-09. In force.
+
+**How it showed.** A tester of the repairs aborted a register's first vote, and held it again from a folder of `new --after`. A member with a paper ballot voted online too.
+
+**Cause.** A first vote's folder cannot change its federation, and `--replaces` knew only the new federation's notes. So the rerun could only be a new vote.
+
+**Fix.** `--replaces` takes a round of an earlier register of the line, unless its vote may have a result. A new vote with the title of an aborted one that may have marks or withdrawals is refused, with that option named. Under another title it gets a warning.
+
+**Test.** `mended/bug_840_*`.
+
+**Not built.** `propose` could follow the aborted round by itself when the titles agree. But a wrong guess takes the online vote from members who have no paper for this one.
