@@ -11,16 +11,16 @@ use parmix_protocol::{
     federation::{Kind, SignedTerms},
     register::{MAX_WAITING, Standing},
 };
+use parmix_server::unix_ms;
 
 use super::{
     draft::Draft,
     office::{OfVote, Office},
-    propose::may_have_papers,
 };
 use crate::{
     Folder, Refusal,
     blocking::block_on,
-    board::{Board, refuse_if_held},
+    board::{Board, Said, refuse_if_held},
 };
 
 /// The later votes on the register of the `last` proposal, which a correction leaves without letters. Returns a warning
@@ -196,4 +196,27 @@ pub(super) fn make_room(folder: &Folder, office: &Office, draft: &Draft) -> Resu
         ));
     }
     Ok(())
+}
+
+/// Marks do not follow a vote to a register of another line. Whoever holds a paper ballot of the round that it leaves could vote twice.
+pub(super) fn may_have_papers(folder: &Folder, board: &Board, id: Digest) -> Result<bool> {
+    let own = Draft::own(folder)?.filter(|own| own.document.id() == id);
+    let took_paper = own.is_none_or(|own| own.manifest().issuing.paper > 0);
+    let has_marks = async {
+        let client = board.0.round(RoundId(id)).await?;
+        Ok(client.round().manifest().issuing.paper > 0
+            && client
+                .overview()
+                .await
+                .ok()
+                .is_none_or(|it| it.roll_changes.iter().any(|&made| made > 0)))
+    };
+    Ok(match board.standing(id)? {
+        Said::Agreed(None | Some(Standing::Proposed | Standing::Void)) => false,
+        Said::Agreed(Some(_)) => block_on(has_marks).unwrap_or(took_paper),
+        // A board that was lost looks like one that never started. None takes a mark before it has begun.
+        Said::NotStarted | Said::Unknown => {
+            took_paper && unix_ms() >= board.0.register().file().begin_by_ms
+        }
+    })
 }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
 use parmix_api::RoundState;
 use parmix_client::{FederationClient, NodeError};
-use parmix_crypto::{Digest, RoundId};
+use parmix_crypto::Digest;
 use parmix_pages::Basis;
 use parmix_protocol::{
     IssuerId, Round,
@@ -197,12 +197,12 @@ pub fn prepare(folder: &Folder, &Request { replaces, tell_of_lost }: &Request) -
         // Another register of this federation and line is a successor that never started.
         let register = office.register(earlier.on.register)?;
         has_papers |= register.line() != unsent.draft.register.line()
-            && may_have_papers(folder, &Board::of(&register)?, earlier.id)?;
+            && other_votes::may_have_papers(folder, &Board::of(&register)?, earlier.id)?;
     }
     if let Some((board, id)) = left_behind {
         board.check_candidates(id, &unsent.draft.manifest().form)?;
-        has_papers |=
-            may_have_papers(folder, &board, id)? && !inherits_marks(&unsent.draft, &board)?;
+        has_papers |= other_votes::may_have_papers(folder, &board, id)?
+            && !inherits_marks(&unsent.draft, &board)?;
     }
     // A successor knows of withdrawals only once it has started, and would then throw out a round that all had approved.
     if let Some(earlier) = unsent.notes.last().and_then(|it| it.terms.on.as_ref()?.rerun_of()) {
@@ -304,29 +304,6 @@ fn inherits_marks(draft: &Draft, old: &Board) -> Result<bool> {
         changes.truncate(count as usize);
         let bare = Handover { register: previous.register, stage, changes, votes: Vec::new() };
         Ok(bare.digest() != previous.handover)
-    })
-}
-
-/// Marks do not follow a vote to a register of another line. Whoever holds a paper ballot of the round that it leaves could vote twice.
-pub(super) fn may_have_papers(folder: &Folder, board: &Board, id: Digest) -> Result<bool> {
-    let own = Draft::own(folder)?.filter(|own| own.document.id() == id);
-    let took_paper = own.is_none_or(|own| own.manifest().issuing.paper > 0);
-    let has_marks = async {
-        let client = board.0.round(RoundId(id)).await?;
-        Ok(client.round().manifest().issuing.paper > 0
-            && client
-                .overview()
-                .await
-                .ok()
-                .is_none_or(|it| it.roll_changes.iter().any(|&made| made > 0)))
-    };
-    Ok(match board.standing(id)? {
-        Said::Agreed(None | Some(Standing::Proposed | Standing::Void)) => false,
-        Said::Agreed(Some(_)) => block_on(has_marks).unwrap_or(took_paper),
-        // A board that was lost looks like one that never started. None takes a mark before it has begun.
-        Said::NotStarted | Said::Unknown => {
-            took_paper && unix_ms() >= board.0.register().file().begin_by_ms
-        }
     })
 }
 

@@ -1,11 +1,6 @@
 //! A register's folder, `registers/ID`: its roll, its board, and what this node has yet to post there.
 
-use std::{
-    fs, io,
-    ops::Deref,
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::{fs, io, ops::Deref, path::PathBuf, sync::Arc};
 
 use bytes::Bytes;
 use parmix_api::RoundState;
@@ -15,7 +10,6 @@ use parmix_protocol::{
     chain::NodeId,
     federation::Kind,
     register::{Act, MAX_PREKEYS, Register, RegisterId, RegisterState, SignedAct},
-    store::StoreError,
 };
 use parmix_store::{Alarm, DiskRoll};
 use zeroize::Zeroizing;
@@ -26,8 +20,9 @@ use super::{
     files::{Lock, destroy_seed, list, random_seed, read_if_there, write},
     item::{APPROVED, REMOVED, RETIRED, ROLL},
     one_time_keys::{box_key, read_name},
+    round::set_roll_aside,
 };
-use crate::durable::{create_dir_durably, move_durably, write_secret};
+use crate::durable::{create_dir_durably, write_secret};
 
 const LOST_JOURNAL: &str = "lost-journal";
 
@@ -289,12 +284,6 @@ impl RegisterFolder {
     pub(super) fn acts_dir(&self) -> PathBuf {
         self.path().join("acts")
     }
-}
-
-/// Takes a roll that is not the one which its file names out of the way, so that peers supply another.
-pub(super) fn set_roll_aside(path: &Path) -> Result<Roll, FolderError> {
-    move_durably(path, &path.with_extension("damaged")).at(path)?;
-    Err(StoreError::Damaged { file: path.display().to_string() }.into())
 }
 
 fn number_in(register: &Register, key: &SigningKey) -> Result<NodeId, FolderError> {

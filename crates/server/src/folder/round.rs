@@ -11,6 +11,7 @@ use parmix_api::RoundState;
 use parmix_crypto::{RoundId, RoundSecret, sign::SigningKey};
 use parmix_protocol::{
     Consent, Roll, Round, Signed, chain::NodeId, federation::Kind, manifest::Times,
+    store::StoreError,
 };
 use parmix_store::{Alarm, DiskRoll};
 use zeroize::Zeroizing;
@@ -20,7 +21,6 @@ use super::{
     error::{At, FolderError},
     files::{Lock, destroy_seed, list, read_if_there, read_seed, write_json},
     item::{APPROVED, BEGUN, KEY_RETIRED, REMOVED, RETIRED},
-    register::set_roll_aside,
     settings::Settings,
 };
 use crate::durable::move_durably;
@@ -242,4 +242,10 @@ impl RoundFolder {
         let bytes = read_if_there(&self.manifest_file())?;
         Ok(bytes.and_then(|it| Round::parse(&it).ok()).filter(|round| round.id() == self.id()))
     }
+}
+
+/// Takes a roll that is not the one which its file names out of the way, so that peers supply another.
+pub(super) fn set_roll_aside(path: &Path) -> Result<Roll, FolderError> {
+    move_durably(path, &path.with_extension("damaged")).at(path)?;
+    Err(StoreError::Damaged { file: path.display().to_string() }.into())
 }
