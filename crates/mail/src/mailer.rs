@@ -193,7 +193,12 @@ impl Mailer {
             let domains = HashSet::<_>::from_iter(
                 witnesses.iter().map(|it| it.address.domain()).chain([refused.domain()]),
             );
-            let is_shut_in = domains.len() >= ENOUGH_DOMAINS || has_code(&["5.7.1", "5.4.5"]);
+            // Every code of class 7 is about policy, and none about a mailbox. Exim's closed relay has no code.
+            let is_policy = why.split(' ').any(|word| {
+                word.starts_with("5.7.")
+                    || word.to_lowercase().starts_with("relay") && !word.contains(['@', '.'])
+            });
+            let is_shut_in = domains.len() >= ENOUGH_DOMAINS || is_policy || has_code(&["5.4.5"]);
             for address in &at_home {
                 if is_taken(address)? {
                     return Ok(match is_lasting && (is_unknown || !is_shut_in) {

@@ -38,12 +38,20 @@ pub struct Args {
     output: Output,
 }
 
+/// Fails if no round was named, and the one that was assumed has ended.
+async fn refuse_if_old(given: &NodeRound, assumed: &Client) -> Result<()> {
+    if !given.is_named() {
+        let has_ended = given.node.folder().round(assumed.round().id()).is_key_retired()
+            || assumed.overview().await.is_ok_and(|it| it.stage >= Stage::Published);
+        ensure!(!has_ended, MAY_BE_OLD);
+    }
+    Ok(())
+}
+
 pub async fn abort(args: Args) -> Result<ExitCode> {
     let (client, request) = sign(&args, Statement::Abort)?;
     let needed = client.round().majority();
-    if !args.round.is_named() {
-        ensure!(!client.overview().await.is_ok_and(|it| it.stage >= Stage::Published), MAY_BE_OLD);
-    }
+    refuse_if_old(&args.round, &client).await?;
     let (posted, is_alive) =
         tokio::join!(client.post_statement(&request), fate::refuse_if_dead(client.round()));
     is_alive.context("nothing was aborted")?;
@@ -81,6 +89,7 @@ pub async fn abort(args: Args) -> Result<ExitCode> {
 
 pub async fn give_up(args: Args) -> Result<ExitCode> {
     let (client, notice) = sign(&args, |reason| GiveUp { reason, time_ms: unix_ms() })?;
+    refuse_if_old(&args.round, &client).await?;
     // A node that has just started takes no notice until it has begun the round.
     let register = args.round.node.folder().round(client.round().id()).register();
     let is_running = register.is_some_and(|it| it.is_approved())

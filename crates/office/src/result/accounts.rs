@@ -40,6 +40,35 @@ pub struct Unrecorded {
     pub at_ms: u64,
 }
 
+/// The logged acts that may have changed the board, by the change's name and by the slot, if the log has it.
+struct Acts<'a>(HashMap<(String, Option<MemberId>), Vec<&'a Entry>>);
+
+impl<'a> Acts<'a> {
+    fn of(log: &'a Log) -> Self {
+        let mut acts = HashMap::<_, Vec<_>>::new();
+        let named = || log.entries.iter().filter_map(|entry| Some((entry.change.clone()?, entry)));
+        for (name, entry) in named().filter(|(_, entry)| entry.step == Step::Begun) {
+            acts.entry((name, None)).or_default().push(entry);
+        }
+        // A mark's name is only its stub, which can be tried for one member and used for another.
+        for (name, end) in named().filter(|(_, entry)| entry.act == Act::Paper) {
+            if end.step == Step::Refused || end.marked.is_some() {
+                acts.get_mut(&(name.clone(), None)).and_then(Vec::pop);
+            }
+            if let Some(slot) = end.marked {
+                acts.entry((name, Some(MemberId(slot)))).or_default().push(end);
+            }
+        }
+        Self(acts)
+    }
+
+    /// One act accounts for one change, to the member who has had these `slots`.
+    fn take(&mut self, name: &str, slots: &[MemberId]) -> Option<&'a Entry> {
+        let mut slots = slots.iter().copied().map(Some).chain([None]);
+        slots.find_map(|slot| self.0.get_mut(&(name.to_owned(), slot))?.pop())
+    }
+}
+
 impl Accounts {
     pub fn of(verified: &Verified, log: &Log) -> Result<Self> {
         let (progress, round) = (verified.record().progress(), verified.record().round().id());
@@ -50,10 +79,7 @@ impl Accounts {
             unreadable: log.unreadable,
             ..Self::default()
         };
-        let (mut begun, mut recorded) = (HashMap::<_, Vec<&Entry>>::new(), HashSet::new());
-        for entry in at(Step::Begun) {
-            begun.entry(entry.change.clone()).or_default().push(entry);
-        }
+        let (mut acts, mut recorded) = (Acts::of(log), HashSet::new());
 
         let (changes, inherited) = changes_and_inherited_marks(verified)?;
         let origins = changes.iter().filter_map(|it| Some((it.arrival()?.0, it.origin()?)));
@@ -64,8 +90,7 @@ impl Accounts {
                 (None, Action::Mark(stub)) => log::name_of_mark(round, stub),
                 (None, _) => String::new(),
             };
-            // One act accounts for one change, though two members' marks may name one stub.
-            let entry = begun.get_mut(&Some(name.clone())).and_then(Vec::pop);
+            let entry = acts.take(&name, &[change.member]);
             accounts.count(entry, change.issuer, act_of(change.action), change.member);
             recorded.insert(name);
         }
@@ -83,10 +108,12 @@ impl Accounts {
         for mark in inherited {
             let slots = successors(Some(mark.member), |slot| origins.get(slot).copied());
             // A record's origins are not checked, so they may form a circle.
-            let logged = slots.take(origins.len() + 1).filter_map(|slot| marked_in.get(&slot));
-            let entry = follows.iter().chain(logged.flatten()).find_map(|&made_in| {
-                begun.get_mut(&Some(log::name_of_mark(made_in, mark.stub)))?.pop()
-            });
+            let slots = Vec::from_iter(slots.take(origins.len() + 1));
+            let logged = slots.iter().filter_map(|slot| marked_in.get(slot));
+            let entry = follows
+                .iter()
+                .chain(logged.flatten())
+                .find_map(|&made_in| acts.take(&log::name_of_mark(made_in, mark.stub), &slots));
             accounts.count(entry, mark.issuer, Act::Paper, mark.member);
         }
 
