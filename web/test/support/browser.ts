@@ -79,12 +79,7 @@ export async function device(
     const strays = sent.filter(({ url }) => !hosts.includes(new URL(url).origin));
     assert.deepEqual(strays, []);
   });
-  const page = await context.newPage();
-  // On a host with only loopback, Chromium calls itself offline until it is told otherwise.
-  if (!(await page.evaluate("navigator.onLine"))) {
-    for (const isOffline of [true, false]) await context.setOffline(isOffline);
-  }
-  return { page, sent };
+  return { page: await context.newPage(), sent };
 }
 
 /** Checks what is on the screen with axe, light and dark, and that it fits the screen's width. */
