@@ -10,7 +10,7 @@ with Hall() as hall:
         hall.phone(links[id]).cast("For").context.close()
     assert hall.end_vote().code == 0
     for name in [] if CONTROL else hall.names:
-        until("the removal", lambda: hall.run("retire", name, "--round", round, "--remove", say="yes\n").code == 0)
+        until("the removal", lambda name=name: hall.run("retire", name, "--round", round, "--remove", say="yes\n").code == 0)
     if not CONTROL:
         until("the nodes to drop it", lambda: not any(hall.status(name, "vote/chair/votes/1") for name in hall.names))
     chair, _ = hall.console()
