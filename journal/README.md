@@ -105,7 +105,6 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [one-rule-for-which-vote-is-meant](one-rule-for-which-vote-is-meant.md): one rule says which vote is meant
 - [the-folder-follows-the-board](the-folder-follows-the-board.md): a node's folder follows the board
 - [what-the-first-fixes-cost](what-the-first-fixes-cost.md): what the first fixes after 0.4.0 cost
-- [copies-when-a-key-is-retired](copies-when-a-key-is-retired.md): how many copies there are when a key is retired
 - [which-formats-changed](which-formats-changed.md): which formats changed after 0.4.0, and why the others did not
 - [whose-fault-a-refusal-is](whose-fault-a-refusal-is.md): whose fault a mail server's refusal is
 
@@ -193,6 +192,8 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [bringing-in-the-open-cases](bringing-in-the-open-cases.md): bringing in a case for every open bug
 - [testing-the-first-fixes](testing-the-first-fixes.md): independent tests of 0.4.0, and of the first fixes after it
 - [testing-the-second-fixes](testing-the-second-fixes.md): what testers found in the first fixes' code, and in the second fixes
+- [a-model-of-the-counts](a-model-of-the-counts.md): both counters against a model of the guide
+- [the-pages-through-a-register](the-pages-through-a-register.md): testing the pages through a register's life
 
 ## Independent checks
 
@@ -491,8 +492,8 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [540](bug-540-paper-and-a-correction.md), fixed: after a correction, a member with a paper could vote online too
 - [541](bug-541-an-emptied-address-came-back.md), fixed: a code could go to an address that the list had dropped; with 542 and 543
 - [565](bug-565-the-projector-kept-an-old-outcome.md), fixed: a recount between two requests left "Carried" on the screen
-- [580](bug-580-a-rung-of-an-earlier-ladder.md), open: a rung of an earlier ladder holds up the seal
-- [581](bug-581-submitting-to-a-removed-round.md), open: `submit` keeps trying a round that the nodes have removed
+- [580](bug-580-a-rung-of-an-earlier-ladder.md), fixed: a rung of an earlier ladder holds up the seal
+- [581](bug-581-submitting-to-a-removed-round.md), fixed: `submit` keeps trying a round that the nodes have removed
 - [550](bug-550-a-mark-lost-by-a-revocation.md), open: a member who is revoked and added again loses their mark for paper
 - [582](bug-582-a-removed-round-kept-running.md), fixed: a removed round ran on in a folder that was being deleted
 - [583](bug-583-approve-deleted-a-board.md), fixed: `approve` deleted a meeting's board
@@ -552,42 +553,42 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [681](bug-681-a-register-that-slept.md), fixed: a register slept for a minute after its disk had room again
 - [686](bug-686-a-failed-write-that-nobody-awaited.md), fixed: a failed write was forgotten, and `make test` failed now and then
 - [687](bug-687-restores-wore-a-record-away.md), fixed: restores, one at a time, lost a finished vote's record
-- [688](bug-688-in-a-meeting-a-restored-node-copies.md), open: in a meeting a restored node copies the records again, but says "ready" before it has them
-- [689](bug-689-with-mirror-false-a-server-never-fetches.md), open: with `mirror = false`, a server never fetches again what it signed for in a finished round
+- [688](bug-688-in-a-meeting-a-restored-node-copies.md), fixed: in a meeting a restored node copies the records again, but says "ready" before it has them
+- [689](bug-689-with-mirror-false-a-server-never-fetches.md), fixed: with `mirror = false`, a server never fetches again what it signed for in a finished round
 - [690](bug-690-a-restored-server-confirms.md), fixed: restores during a meeting's vote left it stuck under `strict_secrecy`
-- [691](bug-691-in-a-meeting-extend-calls-a-cutoff.md), open: in a meeting, `extend` calls a cutoff certain that is not the cutoff, and `chair close` then tells a false close
-- [692](bug-692-chair-close-is-refused-for-a-vote.md), open: `chair close` is refused for a vote that opened late, and blames the chair's clock
+- [691](bug-691-in-a-meeting-extend-calls-a-cutoff.md), fixed: in a meeting, `extend` calls a cutoff certain that is not the cutoff, and `chair close` then tells a false close
+- [692](bug-692-chair-close-is-refused-for-a-vote.md), fixed: `chair close` is refused for a vote that opened late, and blames the chair's clock
 - [693](bug-693-a-reissue-in-the-middle-of-a-move.md), fixed: in the middle of a move, a reissue left the lost code working
 - [694](bug-694-a-request-taken-back-too-late.md), fixed: a removal that was taken back in the console still took the vote
 - [695](bug-695-no-mail-in-the-middle-of-a-move.md), fixed in part: with two issuers, a member who could vote got no code and no reminder
 - [696](bug-696-a-code-stored-again.md), fixed: the first of two codes was stored again after the member had removed it
-- [697](bug-697-a-meetings-report-is-never-held-against.md), open: a meeting's report is never held against the help desk's log
-- [698](bug-698-on-a-full-disk-the-chair-is.md), open: on a full disk the chair is told that a call failed, while the vote is open and cannot be shown or closed
+- [697](bug-697-a-meetings-report-is-never-held-against.md), fixed: a meeting's report is never held against the help desk's log
+- [698](bug-698-on-a-full-disk-the-chair-is.md), fixed: on a full disk the chair is told that a call failed, while the vote is open and cannot be shown or closed
 - [699](bug-699-a-meetings-letter-for-one-motion.md), fixed: a letter that was reissued during a meeting was for one motion
-- [700](bug-700-an-officers-draft-stops-every-motion-and.md), open: an officer's draft stops every motion and election of an approved meeting
+- [700](bug-700-an-officers-draft-stops-every-motion-and.md), fixed: an officer's draft stops every motion and election of an approved meeting
 - [701](bug-701-mail-on-a-full-disk.md), fixed: on a full disk, each run of `mail` sent the same members their code again
 - [702](bug-702-an-embargo-missing-from-the-mail.md), fixed: the mail did not say when an embargoed result is due
-- [703](bug-703-after-an-abort-submit-says-that-the.md), open: after an abort, `submit` says that the void ballot "stands"
-- [704](bug-704-submit-url-gives-up-at-once-if.md), open: `submit --url` gives up at once if its node is restarting
-- [705](bug-705-in-a-second-series-the-console-offers.md), open: in a second series the console offers the first series' report for the new vote
-- [706](bug-706-two-more-untrue-screens-on-the-ballot.md), open: two more untrue screens on the ballot page (of the kind of 642)
+- [703](bug-703-after-an-abort-submit-says-that-the.md), fixed: after an abort, `submit` says that the void ballot "stands"
+- [704](bug-704-submit-url-gives-up-at-once-if.md), fixed: `submit --url` gives up at once if its node is restarting
+- [705](bug-705-in-a-second-series-the-console-offers.md), fixed: in a second series the console offers the first series' report for the new vote
+- [706](bug-706-two-more-untrue-screens-on-the-ballot.md), fixed: two more untrue screens on the ballot page (of the kind of 642)
 - [707](bug-707-a-desk-that-asked-for-a-series.md), fixed: after a change of bodies, a short outage made the desk ask for `series.json`
 - [708](bug-708-a-roll-passed-after-a-call-off.md), fixed: a change of bodies that was called off still passed the roll on
 - [709](bug-709-a-restored-node-withdrew-from-its-register.md), fixed: a restored node withdrew its own approval of the register
-- [710](bug-710-after-restores-in-a-meeting-the-chairs.md), open: after restores in a meeting, the chair's call takes the lost keys, and the vote never opens
-- [711](bug-711-after-a-change-of-bodies-the-desk.md), open: after a change of bodies the desk is shut for up to three days more
-- [712](bug-712-serverblamed-misses-a-proved-liar-and-clockoff.md), open: ServerBlamed misses a proved liar, and ClockOff has nothing to fire on between a meeting's votes
-- [713](bug-713-preflight-passes-a-clock-that-is-a.md), open: `preflight` passes a clock that is a minute off, before a round begins and for a meeting
-- [714](bug-714-after-a-change-of-bodies-the-desk.md), open: after a change of bodies, the desk and the chair cannot reach earlier votes
-- [715](bug-715-a-replaced-round-keeps-a-restored-node.md), open: a replaced round keeps a restored node unready
-- [716](bug-716-the-way-to-replace-a-lost-organisers.md), open: the way to replace a lost organiser's key fails if its folder is lost with it
-- [717](bug-717-the-guides-remedy-for-a-lost-board.md), open: the guide's remedy for a lost board proposes the vote on the lost board again
-- [718](bug-718-the-package-replaces-a-restored-node-of.md), open: the package replaces a restored node of 0.3.0 during its round
-- [719](bug-719-a-server-that-was-away-for-a.md), open: a server that was away for a vote keeps that vote's secret after a change of bodies, and shows the round as retired
-- [720](bug-720-a-server-that-was-down-while-a.md), open: a server that was down while a series ended and the bodies changed can never join the new federation
+- [710](bug-710-after-restores-in-a-meeting-the-chairs.md), fixed: after restores in a meeting, the chair's call takes the lost keys, and the vote never opens
+- [711](bug-711-after-a-change-of-bodies-the-desk.md), fixed: after a change of bodies the desk is shut for up to three days more
+- [712](bug-712-serverblamed-misses-a-proved-liar-and-clockoff.md), fixed: ServerBlamed misses a proved liar, and ClockOff has nothing to fire on between a meeting's votes
+- [713](bug-713-preflight-passes-a-clock-that-is-a.md), fixed: `preflight` passes a clock that is a minute off, before a round begins and for a meeting
+- [714](bug-714-after-a-change-of-bodies-the-desk.md), fixed: after a change of bodies, the desk and the chair cannot reach earlier votes
+- [715](bug-715-a-replaced-round-keeps-a-restored-node.md), fixed: a replaced round keeps a restored node unready
+- [716](bug-716-the-way-to-replace-a-lost-organisers.md), fixed: the way to replace a lost organiser's key fails if its folder is lost with it
+- [717](bug-717-the-guides-remedy-for-a-lost-board.md), fixed: the guide's remedy for a lost board proposes the vote on the lost board again
+- [718](bug-718-the-package-replaces-a-restored-node-of.md), fixed: the package replaces a restored node of 0.3.0 during its round
+- [719](bug-719-a-server-that-was-away-for-a.md), fixed: a server that was away for a vote keeps that vote's secret after a change of bodies, and shows the round as retired
+- [720](bug-720-a-server-that-was-down-while-a.md), fixed: a server that was down while a series ended and the bodies changed can never join the new federation
 - [721](bug-721-a-meetings-period-after-an-outage.md), open: after a silent outage, a meeting's period can be too short for Chromium
-- [724](bug-724-a-reminder-between-two-votes.md), open: between two votes, a reminder takes the finished one
-- [729](bug-729-a-newcomer-with-only-a-name.md), open: a newcomer with only a name gets a late member's code
+- [724](bug-724-a-reminder-between-two-votes.md), fixed: between two votes, a reminder takes the finished one
+- [729](bug-729-a-newcomer-with-only-a-name.md), fixed: a newcomer with only a name gets a late member's code
 - [222](bug-222-open-after-the-cutoff.md), fixed: the public page called a vote open after its cutoff
 - [596](bug-596-a-withdrawn-rounds-page.md), fixed: a withdrawn round's page said that it would open
 - [596](bug-596-commands-and-a-withdrawn-round.md), fixed: commands took a withdrawn round for a live one
@@ -635,7 +636,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [676](bug-676-calling-a-change-off.md), fixed: a change of bodies could not be called off
 - [677](bug-677-an-old-board-needs-no-quorum.md), fixed: nodes that stayed through a change of bodies were never ready again
 - [679](bug-679-nobody-named-the-missing-approvals.md), fixed: nothing named the bodies that had not approved
-- [682](bug-682-an-outage-between-members-and-servers.md), fixed: an outage between members and servers lost timely ballots
+- [682](bug-682-an-outage-between-members-and-servers.md), open: an outage between members and servers lost timely ballots
 - [683](bug-683-a-named-blob-filled-a-disk.md), fixed: one liar stopped a server that had no room for the record
 - [684](bug-684-a-backlog-that-was-not-granted.md), fixed: servers gave their word while the kernel dropped callers
 - [685](bug-685-a-command-with-no-thread.md), fixed: a command that got no thread exited with 101
@@ -655,7 +656,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [727](bug-727-a-refutation-was-forgotten.md), fixed: a restarted node served a result that it had refuted
 - [728](bug-728-a-dead-round-keeps-its-files.md), open: a removed round that can never end keeps its files
 - [730](bug-730-a-leaver-signed-at-once.md), fixed: a body that left could pass the roll to a board that never started
-- [731](bug-731-a-newcomer-that-stays-away.md), fixed: a newcomer that says it is ready, and stays away
+- [731](bug-731-a-newcomer-that-stays-away.md), open: a newcomer that says it is ready, and stays away
 - [732](bug-732-a-restore-without-authenticated-time.md), fixed: a restored node voted without authenticated time
 - [733](bug-733-a-withdrawal-from-the-wrong-round.md), fixed: a candidate could not withdraw while a correction waited
 - [734](bug-734-an-unsigned-word-that-a-vote-is-dead.md), fixed: a vote moved to a new register on unsigned word
@@ -663,8 +664,8 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [736](bug-736-a-notice-missed-its-own-node.md), fixed: `give-up` missed its own node
 - [737](bug-737-a-zeroed-public-file.md), fixed: a kill could leave a public file full of zeros
 - [738](bug-738-a-registers-acts-among-the-readers.md), fixed: nginx sent a register's acts on the readers' connections
-- [739](bug-739-a-code-to-an-old-address.md), fixed: a live code could go to an address that had been replaced
-- [740](bug-740-a-withdrawn-candidate-on-the-ballot.md), fixed: the ballot page offered a candidate who had withdrawn
+- [739](bug-739-a-code-to-an-old-address.md), open: a live code could go to an address that had been replaced
+- [740](bug-740-a-withdrawn-candidate-on-the-ballot.md), open: the ballot page offered a candidate who had withdrawn
 - [741](bug-741-reserved-seats-in-a-blt-file.md), fixed: a BLT file was silent on reserved seats
 - [742](bug-742-a-note-dropped-between-two-votes.md), fixed: a page that came back between two votes dropped its note
 - [743](bug-743-a-page-that-is-cut-off.md), fixed: a meeting's page took 34 s to say that it was cut off
@@ -677,11 +678,11 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [750](bug-750-a-fetch-pinned-a-round.md), fixed: a reader's fetch kept a finished round in memory
 - [751](bug-751-a-checkpoint-outlived-its-run.md), fixed: a checkpoint could be written into a register's next run
 - [752](bug-752-a-renewal-fetched-the-old-certificate.md), fixed: a renewal fetched the old certificate
-- [753](bug-753-a-vote-that-keeps-the-next-shut.md), fixed: an open vote keeps the next round shut
+- [753](bug-753-a-vote-that-keeps-the-next-shut.md), open: an open vote keeps the next round shut
 - [754](bug-754-a-replaced-round-was-listed.md), fixed: nodes listed a round that a correction had replaced
 - [755](bug-755-abandoned-proposals-piled-up.md), fixed: abandoned proposals kept out new ones
 - [756](bug-756-secrets-on-stacks.md), fixed: copies of a retired secret may stay on threads' stacks
-- [757](bug-757-a-restored-note.md), fixed: after a restore, a reissue gave the lost code again
+- [757](bug-757-a-restored-note.md), open: after a restore, a reissue gave the lost code again
 - [758](bug-758-restores-after-a-change-of-bodies.md), fixed: restores after a change of bodies lost the earlier records
 - [759](bug-759-ready-with-nothing-fetched.md), fixed: a restored node that had fetched nothing was ready
 - [760](bug-760-no-alert-for-a-round-that-never-began.md), fixed: no alert fired for the secret of an approved round that never began
@@ -704,7 +705,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [779](bug-779-an-old-rung-renews-the-allowance.md), fixed: liars could renew the allowance with a rung of an earlier ladder
 - [780](bug-780-a-blob-set-aside-too-late.md), fixed: a finished round's damaged blob was set aside, and not fetched
 - [781](bug-781-ready-without-its-board.md), fixed: a node that was restored between rounds was ready without its board
-- [782](bug-782-a-damaged-note-blames-the-disk.md), open: a damaged note of an extension is called a full disk
+- [782](bug-782-a-damaged-note-blames-the-disk.md), fixed: a damaged note of an extension is called a full disk
 - [783](bug-783-a-lost-record-held-up-the-rest.md), fixed: a record that nobody had held up the other copies
 - [784](bug-784-a-late-abort.md), fixed: a late `abort` signed for the next vote
 - [785](bug-785-an-approval-without-its-key.md), fixed: a failed `approve` hid the key of a round that it had approved
@@ -712,3 +713,52 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [787](bug-787-an-invitation-to-an-ended-meeting.md), fixed: `mail` invited everyone to a meeting that had ended
 - [789](bug-789-three-silent-phones.md), open: three phones that fall silent move the cutoff
 - [790](bug-790-a-proposal-just-after-a-restart.md), fixed: `propose` refused a change of bodies just after the nodes had joined
+- [767](bug-767-an-old-list-undid-a-revocation.md), fixed: mending one row added a list's revoked members again
+- [768](bug-768-one-issuers-mistaken-revocation.md), fixed: one issuer of two could not undo its revocation
+- [788](bug-788-a-paper-voter-could-not-return.md), fixed: a revoked holder of a paper ballot could not be added to a rerun
+- [791](bug-791-a-removed-register-started-again.md), fixed: a removed register started again
+- [792](bug-792-an-empty-round-did-not-abort.md), fixed: an empty round with no secrets left did not abort
+- [793](bug-793-an-approval-still-counts.md), fixed: `retire` did not say that an approval still counts
+- [794](bug-794-successor-json-was-deleted.md), fixed: `propose` deleted `successor.json`
+- [795](bug-795-a-withdrawn-candidate-before-a-successor.md), fixed: a withdrawn candidate passed before a successor started
+- [796](bug-796-extend-without-the-manifest.md), fixed: `extend` failed with 1 on a node without the manifest
+- [797](bug-797-a-late-auditor-timed-out.md), fixed: a late auditor timed out on dropped early work
+- [798](bug-798-a-successors-pages-lost-their-words.md), fixed: a successor's pages lost the organiser's translations
+- [799](bug-799-a-lost-board-cannot-abort.md), open: a round whose board is lost cannot be aborted
+- [800](bug-800-copies-when-a-key-is-retired.md), open: how many copies there are when a key is retired
+- [801](bug-801-a-strangers-row-took-a-late-members-code.md), fixed: a late member's code went to whoever the list later gave that id
+- [802](bug-802-a-respelt-list-undid-an-address.md), fixed: saving the list again undid a desk's change of address
+- [803](bug-803-ready-and-out-of-every-vote.md), fixed: a restored server was ready, and out of every vote of its meeting
+- [804](bug-804-totals-that-came-late.md), fixed: the projector passed over totals that came after the count
+- [805](bug-805-a-chair-after-a-removal.md), fixed: the chair's screen stopped once the latest vote was removed
+- [806](bug-806-a-hidden-box.md), fixed: a motion needed a box that was hidden
+- [807](bug-807-the-turnout-of-a-correction.md), fixed: the console asked for the turnout of a correction that nobody had approved
+- [808](bug-808-a-vote-on-a-removed-register.md), fixed: a vote was proposed on a register that every node had removed
+- [809](bug-809-a-long-silent-member.md), fixed: a full server evicted a member who was silent for 10 s, and gave its word
+- [810](bug-810-starved-browsers.md), fixed: the lab could not tell starved browsers from servers that lose ballots
+- [811](bug-811-a-listed-caller-was-reset.md), fixed: a member at a listed address was reset in a flood of bundles
+- [812](bug-812-a-hall-that-wakes-at-once.md), fixed: a hall that wakes its phones at the chair's word was treated as a flood
+- [814](bug-814-a-slow-device-and-a-liar.md), fixed: a slow device that only a liar had answered did not hurry at the close
+- [815](bug-815-a-hidden-tab.md), fixed: a hidden tab could miss half of a short closing period
+- [816](bug-816-the-same-codes-for-two-votes.md), fixed: a copy of a vote's secrets was thought to give its codes to a second vote
+- [817](bug-817-ready-before-its-board-had-started.md), fixed: a restored node was ready before its board had started
+- [818](bug-818-sent-to-a-declined-register.md), fixed: a restored node was told to approve a register that all had declined
+- [819](bug-819-no-alert-for-a-restored-node.md), fixed: a restored node fired no alert
+- [820](bug-820-a-repeat-that-was-refused.md), fixed: `reissue --out` refused the repeat that it had advised
+- [821](bug-821-a-job-that-lost-its-name.md), fixed: "Verify the result" ended in "There is no such job"
+- [822](bug-822-an-invisible-character.md), fixed: an address with an invisible character was mailed as it was
+- [823](bug-823-two-steps-of-the-upgrade.md), fixed: a step of the upgrade named the wrong command
+- [825](bug-825-a-void-ballot-was-called-voted.md), fixed: `look-up --json` said only "voted" of an aborted round's ballot
+- [833](bug-833-a-silent-board-hid-paper-ballots.md), fixed: a silent board suppressed the warning about paper ballots
+- [834](bug-834-both-halves-on-a-disk.md), fixed: two visits could leave both typed codes on a browser's disk
+- [835](bug-835-sending-to-a-removed-round.md), fixed: a page that sent to a removed round never showed the next vote
+- [836](bug-836-smaller-faults-of-the-pages.md), fixed: three smaller faults of the pages
+- [837](bug-837-readiness-after-the-term.md), fixed: `/readyz` was wrong both ways after a register's term
+- [838](bug-838-the-rolls-own-workbook.md), fixed: a desk found nobody in the workbook that made an old roll
+- [839](bug-839-a-third-federation-lost-the-marks.md), fixed: a corrected rerun lost its marks when it went to a third federation
+- [840](bug-840-a-first-vote-lost-its-marks.md), fixed: a first vote that was held again with other bodies lost its marks
+- [841](bug-841-a-starting-node-refused-a-backup.md), fixed: a restored node that was starting refused a second backup
+- [842](bug-842-a-sender-who-is-shut-in.md), fixed: a closed relay sent good addresses to the post
+- [843](bug-843-a-refused-try-hid-a-mark.md), fixed: a refused try accounted for another member's mark
+- [844](bug-844-giving-up-a-finished-vote.md), fixed: `give-up` gave up a finished vote
+- [845](bug-845-a-candidate-with-no-seat-from-the-start.md), fixed: with every seat reserved, a Scottish count could elect the wrong person
