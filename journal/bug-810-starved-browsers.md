@@ -13,4 +13,4 @@
 
 A crowded host shares its cores out by thread, and 500 members had one thread beside the nodes' hundreds. With `--crowded` there is now a process for every ten visits a second, up to one a core. The three tests no longer run alone.
 
-**Test.** `a_run_whose_browsers_press_cast_on_time_and_then_starve_is_void_and_fails_its_test` exited with a broken promise before.
+**Tests.** `pages_that_get_no_opening_from_the_servers_break_promise_7_and_were_not_held_up` failed before, and `a_run_whose_browsers_press_cast_on_time_and_then_starve_is_void_and_fails_its_test` exited with a broken promise before.

@@ -3,6 +3,7 @@
 import http.client
 import json
 import multiprocessing
+import os
 import resource
 import socket
 import struct
@@ -112,3 +113,12 @@ class Rehearsal:
         early = {client["id"] for client in map(json.loads, (self.vote / "clients.jsonl").open()) if client["at_ms"] <= last_ms}
         history = map(json.loads, (self.out / "history.jsonl").open())
         return len(early), len(early - {line["id"] for line in history if line["outcome"] == "receipt"})
+
+
+def flooded_among_members(more=""):
+    """Plays 4,500 browsers through a flood of handshakes from the addresses that they share. Three servers have one core for their ports."""
+    flood = {"after": "open", "at_ms": 8000, "for_ms": 40_000, "do": "flood", "as": "handshakes", "among_members": True, "addresses": 20}
+    shape = "-n 4500 --window-s 45 --servers 3 --tolerate 1 --steady --tidy --browsers --think-s 4 --give-up-s 120"
+    run = Rehearsal(f"{shape} {more}", [flood], f"--no-mirror --port-core {max(os.sched_getaffinity(0))}")
+    run.finish()
+    return run

@@ -79,6 +79,16 @@ fn a_round_that_loses_timely_ballots_breaks_promise_7_and_fails_its_test_whateve
 }
 
 #[test]
+fn pages_that_get_no_opening_from_the_servers_break_promise_7_and_were_not_held_up() {
+    let (dir, shape) = (folder(), Shape { browsers: true, think_s: 0.0, ..calm() });
+    let (output, summary) = with_stopped("serve", &shape, dir.path());
+    let starved_ms = summary.generator.as_ref().unwrap().starved.waited_ms(10e3, 12e3);
+    // A crowded host may starve them too, which makes any run void.
+    let wanted = if starved_ms > 1000.0 { (Some(VOID), false) } else { (Some(BROKEN), true) };
+    assert_eq!((output.status.code(), summary.requests.held_up == 0), wanted, "{summary}");
+}
+
+#[test]
 fn a_cutoff_that_moves_or_a_seal_that_waits_with_no_fault_to_explain_it_breaks_promise_7() {
     let breaks = |auto_extend_s, until_ms, what: &str| {
         let (dir, shape) = (folder(), Shape { auto_extend_s, ..calm() });

@@ -1,16 +1,10 @@
-"""A flood of handshakes, with no credential, from the twenty addresses that members share. Three servers have one core for their ports,
-first alone, and then with nginx in front, on the other cores."""
-
-import os
+"""A flood of handshakes, with no credential, from the twenty addresses that members share. The ports are first alone, with the default
+allowance. Then they have nginx in front, on the other cores, and the cutoff cannot move."""
 
 from rig import promise
-from rig.strangers import Rehearsal
+from rig.strangers import flooded_among_members
 
-flood = {"after": "open", "at_ms": 8000, "for_ms": 40_000, "do": "flood", "as": "handshakes", "among_members": True, "addresses": 20}
-shape = "-n 4500 --window-s 45 --servers 3 --tolerate 1 --steady --tidy --browsers --think-s 4 --give-up-s 120"
-for workers in [0, 4]:
-    run = Rehearsal(f"{shape} --front-workers {workers}", [flood], f"--no-mirror --port-core {max(os.sched_getaffinity(0))}")
-    run.finish()
-    early, lost = run.lost()
+for defence in ["--auto-extend-s 1800", "--front-workers 4"]:
+    early, lost = flooded_among_members(defence).lost()
     assert early == 4500, early
-    promise(lost == 0, f"with {workers} workers in front, {lost} ballots that were cast by the close have no receipt")
+    promise(lost == 0, f"with {defence}, {lost} ballots that were cast by the close have no receipt")

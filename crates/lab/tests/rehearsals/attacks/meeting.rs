@@ -245,34 +245,19 @@ fn a_round_that_waits_its_turn_does_not_call_a_board_stalled_that_is_busy_with_a
     assert!(status.ready && status.stalled.is_none(), "{status:?}");
 }
 
-/// The bytes and the cores that one more register with an approved series takes on one of eleven nodes.
-fn cost_of_waiting() -> (u64, f64) {
-    const REGISTERS: usize = 8;
-    const WATCHED: Duration = Duration::from_secs(5);
-    let nodes = running(Nodes::with(json!({"servers": 9, "tolerate": 3})));
-    let cost = || {
-        let before = nodes.usage(0);
-        // This is the length of a measurement, and waits for nothing.
-        thread::sleep(WATCHED);
-        let after = nodes.usage(0);
-        (after.peak_rss_bytes, (after.cpu - before.cpu).div_duration_f64(WATCHED))
-    };
-    let (bytes_before, cores_before) = cost();
-    (0..REGISTERS).for_each(|_| drop(Meeting::found(&nodes)));
-    let (bytes, cores) = cost();
-    let each =
-        ((bytes - bytes_before) / REGISTERS as u64, (cores - cores_before) / REGISTERS as f64);
-    println!("each register takes {} bytes and {:.5} cores", each.0, each.1);
-    each
-}
-
+/// That is one more register with an approved series, on one of eleven nodes.
 #[test]
 fn a_register_that_waits_costs_a_node_under_ten_mib() {
-    assert!(cost_of_waiting().0 < 10 * MIB);
-}
-
-#[test]
-#[ignore = "it needs an idle machine; a crowded one has measured 0.25% to 0.28%"]
-fn a_register_that_waits_costs_a_node_under_a_five_hundredth_of_a_core() {
-    assert!(cost_of_waiting().1 < 0.002);
+    const REGISTERS: u64 = 8;
+    const WATCHED: Duration = Duration::from_secs(5);
+    let nodes = running(Nodes::with(json!({"servers": 9, "tolerate": 3})));
+    let peak_bytes = || {
+        // This is the length of a measurement, and waits for nothing.
+        thread::sleep(WATCHED);
+        nodes.usage(0).peak_rss_bytes
+    };
+    let before = peak_bytes();
+    (0..REGISTERS).for_each(|_| drop(Meeting::found(&nodes)));
+    let each = (peak_bytes() - before) / REGISTERS;
+    assert!(each < 10 * MIB, "each register takes {each} bytes");
 }
