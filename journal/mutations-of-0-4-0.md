@@ -23,4 +23,6 @@ These four rules are in the code, but their tests do not notice their removal:
 | `call-begins-anew-when-let-go` | That another simulation of liars who play for time would notice |
 | `desks-share-a-stub` | That one name makes two desks one. Each also draws its stubs at random. So the rule shows only when a copy names the other's stub. The patch breaks only the name, and the test of a lost answer catches it |
 
+All four are caught now. For the two about takeovers, a whole simulated round hid one lost timeout in its slack. `core/tests/takeovers.rs` drives the scheduler alone, and holds it to the tick.
+
 A patch that applies says little. Run each new one when it is written.

@@ -210,5 +210,5 @@ fn a_piece_that_takes_100_s_comes_little_more_than_once() {
 #[test]
 fn a_piece_that_takes_20_s_ends_early_in_the_third_spell_of_a_link_that_pauses() {
     let world = lone_piece(52, |ms| if ms % 16_000 < 10_000 { USUAL_RATE } else { 0 });
-    assert!(world.now_ms <= 34_000);
+    assert!(world.now_ms <= 34_000 && world.passed_over.is_empty());
 }
