@@ -11,6 +11,6 @@
 
 **Fix.** A task in the connections' queue notes each wait of over 100 ms. A lost ballot is the host's doing if the member's own timer was late, or if such waits add up to a second in the first half of the closing period. Any other loss breaks the promise. A void run still fails a test.
 
-A crowded host shares its cores out by thread, and 500 members had one thread beside the nodes' hundreds. With `--crowded` there is now a process for every ten visits a second, up to one a core. The three tests no longer run alone.
+A crowded host shares its cores out by thread, and 500 members had one thread beside the nodes' hundreds. With `--crowded` there is now a process for every ten visits a second, up to one a core. The three tests no longer run alone. Side by side on six cores with six busy loops, on a host with a load of over 100, each passed 20 times running.
 
 **Tests.** `pages_that_get_no_opening_from_the_servers_break_promise_7_and_were_not_held_up` failed before, and `a_run_whose_browsers_press_cast_on_time_and_then_starve_is_void_and_fails_its_test` exited with a broken promise before.
