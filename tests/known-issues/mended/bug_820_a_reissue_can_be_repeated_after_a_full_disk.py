@@ -21,5 +21,5 @@ with Cluster() as cluster:
     disk.free()
     if "run the same command again" in said.text:
         print(said := cluster.run(*reissue, cwd="annual"))
-    code_in = lambda name: next(row["code"] for row in rows(folder / name / "credentials.csv") if row["id"] == "10")
-    promise(said.code == 0 and code_in("letters-by-post") == code_in("new"), "the advised repeat is refused, and a void code waits for the post")
+    waiting, new = (next(row["code"] for row in rows(folder / it / "credentials.csv") if row["id"] == "10") for it in ["letters-by-post", "new"])
+    promise(said.code == 0 and waiting == new, "the advised repeat is refused, and a void code waits for the post")
