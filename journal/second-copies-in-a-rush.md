@@ -23,9 +23,9 @@ Those servers fall behind, their members ask others, and it lasts until the wave
 |---|---|
 | never relay what a peer has relayed | A liar that relays a ballot only to the member's next servers would delay it at any load |
 | a longer hedge | It would break the target of 1 s with a silent server, and changes the clients |
-| **a ration for second copies** | Built, and left out. A server relays 80 of them in each 100 ms at once. The rest wait a second, like those in a proposal, and go only if they are still undecided |
+| **a ration for second copies** | Built. A server relays 80 of them in each 100 ms at once. The rest wait a second, like those in a proposal, and go only if they are still undecided |
 
 At 5,000 members a second, three liars can make each honest server want about 60 in that time, so up to that rate they gain nothing by themselves. Beyond it, or with accomplices who use up the ration, a ballot can be a second later.
 From the close on nothing waits, so promise 7's relay is as it was, and the closing period gains nothing. Second copies of one-point ballots now take at most 10 Mbit/s of a link.
 
-**It is not in the release.** No round measured its gain, and one of its two tests failed on which ballots go at once. We did not trace that. The code is in [a patch](../bench/results/second-copies.patch).
+It was left out of 0.4.0, since one of its two tests failed. [The fault was the test's](bug-827-second-copies.md), and the ration is back.

@@ -10,20 +10,26 @@ use parmix_protocol::Submission;
 use super::pool::{Pool, Pooled};
 use crate::{
     Now,
-    closing::timers::{RELAY_AGAIN_MS, Timer},
+    closing::timers::{RELAY_AGAIN_MS, TICK_MS, Timer},
     gossip::Outgoing,
 };
 
 /// The most that a server relays again at a time. For ten peers that is 0.7 Mbit/s, and 3.3 in the closing period.
 const MAX_RELAYED_AGAIN_BYTES: usize = 1 << 14;
-/// The time that a proposed block gets to become final, before its submissions are relayed after all.
+/// The most submissions that a server relays at once in each [`TICK_MS`], of those that a peer has relayed already. Three
+/// liars among nine servers can hold back about 60 for each honest one, if 5,000 members vote in a second.
+const MAX_SECOND_COPIES: usize = 80;
+/// The time that a submission gets to become final by another node's relay or proposal, before it is relayed after all.
 const PROPOSAL_WAIT: Duration = Duration::from_millis(1000);
 
 #[derive(Default)]
 pub(super) struct Relay {
     just_accepted: Vec<Submission>,
-    /// What was in a proposed block when it was accepted, and since when it has waited. The oldest come first.
+    /// What seemed to be on its way when it was accepted, and since when it has waited. The oldest come first.
     put_off: VecDeque<(Duration, Submission)>,
+    /// How many submissions that a peer had relayed were accepted since `new_ration` was last due.
+    second_copies: usize,
+    new_ration: Timer,
     relay_again: Timer,
     /// The next repeat begins at this number in the pool, so that each submission has its turn.
     repeat_from: u64,
@@ -48,10 +54,20 @@ impl Relay {
         if pool.accepted().next().is_some_and(|old| has_waited(old, RELAY_AGAIN_MS, clock_ms)) {
             submissions.retain(|submission| !pool.was_relayed_here(submission));
         }
-        // What a leader has proposed needs no relay, unless its block fails or was shown only to some.
-        let was_proposed =
-            |it: &mut Submission| pool.get(it.digest()).is_some_and(|pooled| pooled.was_proposed);
-        self.put_off.extend(submissions.extract_if(.., was_proposed).map(|it| (now.steady, it)));
+        if self.new_ration.is_due(now.steady, TICK_MS) {
+            self.second_copies = 0;
+        }
+        let can_wait = |submission: &mut Submission| {
+            // What a leader has proposed needs no relay, unless its block fails or was shown only to some.
+            if pool.get(submission.digest()).is_some_and(|pooled| pooled.was_proposed) {
+                return true;
+            }
+            // In a rush, second copies fill thin links. That slows receipts, and so yet more members ask again.
+            let is_second_copy = pool.was_relayed_here(submission);
+            self.second_copies += usize::from(is_second_copy);
+            is_second_copy && self.second_copies > MAX_SECOND_COPIES
+        };
+        self.put_off.extend(submissions.extract_if(.., can_wait).map(|it| (now.steady, it)));
         let due = self
             .put_off
             .partition_point(|&(since, _)| is_urgent || since + PROPOSAL_WAIT <= now.steady);

@@ -109,6 +109,36 @@ fn what_a_peer_has_relayed_is_put_off_only_while_the_board_is_behind_and_has_its
     assert_eq!(relayed(&mut net, MIDDLE), bytes_of(&ballots));
 }
 
+/// Half of them reach the board by the peer's relay. It has sent the others to nobody else.
+#[test]
+fn in_a_rush_most_second_copies_wait_for_a_second_and_none_past_the_close() {
+    for (from_ms, wait_ms) in [(CLOSE - 3000, 1010), (CLOSE - 100, 100)] {
+        let mut net = Net::new(400);
+        net.now_ms = from_ms;
+        let ballots = ballots(&net, 400);
+        net.hand(6, 0, &ballots[..300]);
+        // The ration goes to those that come first, so they come one at a time.
+        ballots.chunks(1).for_each(|ballot| accept(&net, ballot, from_ms));
+        let at_once = [&ballots[..80], &ballots[300..]].concat();
+        assert_eq!(relayed(&mut net, from_ms + 50), bytes_of(&at_once));
+        let half = ballots[..150].iter().map(|ballot| ballot.bytes().clone());
+        net.finalize(net.block(net.now_ms, half.collect()));
+        assert_eq!(relayed(&mut net, from_ms + wait_ms), bytes_of(&ballots[150..300]));
+    }
+}
+
+#[test]
+fn at_the_rate_of_browsers_no_second_copy_waits() {
+    let mut net = Net::new(300);
+    let ballots = ballots(&net, 300);
+    net.hand(6, 0, &ballots);
+    for of_10_ms in ballots.chunks(7) {
+        accept(&net, of_10_ms, net.now_ms);
+        let until_ms = net.now_ms + 10;
+        assert_eq!(relayed(&mut net, until_ms), bytes_of(of_10_ms));
+    }
+}
+
 /// Server 6 relays 300 ballots to server 0 alone, and proposes them. Their members then come to server 0.
 fn asked_second(at_ms: Option<u64>) -> (Net, Vec<Submission>, Block) {
     let mut net = Net::new(300);
