@@ -61,6 +61,7 @@ pub(crate) struct Service {
     pub(crate) tls: Option<TlsAcceptor>,
     pub(crate) access: Access,
     pub(crate) accounts: Arc<Accounts>,
+    pub(crate) roll_call: Arc<RollCall>,
     /// The threads that the door runs on.
     pub(crate) intake: Handle,
     /// The threads of [`Lane::Reading`].
@@ -72,6 +73,14 @@ pub(crate) struct Service {
     pub(crate) has_room_for: Box<dyn Fn(Origin) -> bool + Send + Sync>,
     pub(crate) on_shed: Box<dyn Fn(Shed) + Send + Sync>,
     pub(crate) season: Box<dyn Fn() -> Season + Send + Sync>,
+}
+
+impl Service {
+    /// The origin of a call from `peer` to the address `own`, if it may come straight from a member's device.
+    /// A proxy or a gateway answers probes, whatever has become of the members behind it.
+    fn member(&self, peer: IpAddr, own: IpAddr) -> Option<Origin> {
+        Some(self.access.origin(peer)).filter(|origin| peer != own && !origin.is_listed())
+    }
 }
 
 /// What is at stake when an address in debt is turned away.
@@ -96,6 +105,8 @@ pub(crate) struct Shed {
     pub(crate) has_dropped: bool,
     /// The longest wait of a caller, if it is long.
     pub(crate) long_wait: Option<Duration>,
+    /// For how long members have been [missed](super::missed).
+    pub(crate) missed_for: Option<Duration>,
 }
 
 impl Shed {
@@ -163,7 +174,6 @@ pub(super) struct Tables {
     pub(super) readers: Arc<Table>,
     pub(super) spare: Arc<Table>,
     pub(super) back_line: Arc<BackLine>,
-    pub(super) roll_call: Arc<RollCall>,
     /// Whether the door is turning members away.
     pub(super) is_overloaded: Arc<AtomicBool>,
 }
@@ -209,9 +219,7 @@ impl Connection {
     ) {
         let Ok(own) = socket.local_addr() else { return };
         let own = own.ip().to_canonical();
-        // A proxy or a gateway answers probes, whatever has become of the members behind it.
-        let is_member = peer != own && !service.access.origin(peer).is_listed();
-        let line = is_member.then(|| tables.roll_call.line(&socket)).flatten();
+        let line = service.member(peer, own).and_then(|it| service.roll_call.line(&socket, it));
         let connection = Self::new(service, tables, peer, own, place, line);
         *connection.threads.lock() = turn.threads;
         let this = connection.clone();
@@ -350,13 +358,18 @@ impl Connection {
         response
     }
 
-    /// The roll call takes only connections that a page has asked to keep.
+    /// The roll call hears every request of a member's, but probes only connections that a page has asked to keep.
     fn offer_to_roll_call(&self, lane: Lane) {
+        if matches!(lane, Lane::Intake { .. } | Lane::Watching { .. })
+            && let Some(origin) = self.service.member(self.peer, self.own)
+        {
+            self.service.roll_call.hear(origin);
+        }
         let mut line = self.line.lock();
         *line = line.take().filter(|line| {
             matches!(lane, Lane::Intake { has_sequel: true } | Lane::Watching { has_sequel: true })
                 && (self.service.season)() != Season::Shut
-                && self.tables.roll_call.join(line)
+                && self.service.roll_call.join(line)
         });
     }
 
@@ -491,13 +504,13 @@ mod tests {
             has_room_for: Box::new(|_| true),
             on_shed: Box::new(drop),
             season: Box::new(|| Season::Open),
+            roll_call: Arc::default(),
         };
         let tables = Tables {
             intake: Table::new(1),
             readers: Table::new(1),
             spare: Table::new(1),
             back_line: BackLine::new(1, 1).into(),
-            roll_call: Arc::default(),
             is_overloaded: Arc::default(),
         };
         let place = tables.intake.take(Standing::Fresh, Instant::now()).unwrap();

@@ -137,7 +137,6 @@ impl Door {
                 readers: Table::new(connections / READERS_SHARE),
                 spare: Table::new(connections / SPARE_SHARE),
                 back_line: BackLine::new(connections / BACK_LINE_SHARE, threads).into(),
-                roll_call: Arc::default(),
                 is_overloaded: Arc::default(),
             },
             send_back,
@@ -158,10 +157,12 @@ impl Door {
 
     /// Serves the port on the caller's runtime.
     pub(crate) async fn run(self) -> Infallible {
-        let (service, roll_call) = (self.service.clone(), self.tables.roll_call.clone());
-        let report = |wait| (service.on_shed)(Shed::of_wait(wait));
+        let service = self.service.clone();
+        let report = |long_wait, missed_for| {
+            (service.on_shed)(Shed { long_wait, missed_for, ..Shed::default() });
+        };
         tokio::select! {
-            never = roll_call.report_outages(report) => never,
+            never = service.roll_call.report_outages(report) => never,
             never = self.let_callers_in() => never,
         }
     }
@@ -469,6 +470,7 @@ mod tests {
             has_room_for: Box::new(|_| true),
             on_shed: Box::new(drop),
             season: Box::new(move || season),
+            roll_call: Arc::default(),
         };
         Door::open(([127, 0, 0, 1], 0).into(), 8, service).unwrap()
     }
