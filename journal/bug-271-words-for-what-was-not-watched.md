@@ -13,6 +13,6 @@ A ballot is lost only if no other server gets it onto the board either, and we d
 
 For 273 we considered the board's height. A loaded board can lag by a second with no harm done, since its ballots are then pooled and hold up the word anyway. Only a missing change makes a server turn a good ballot away unseen.
 
-**What it costs.** An extension by hand that is agreed after the cutoff, to a time less than a period ahead, is followed by an automatic one if allowance is left. A lead of under half the tolerance is still not measured.
+**What it costs.** An extension by hand that is agreed after the cutoff, to a time less than a period ahead, is followed by an automatic one if allowance is left. [Bug 826](bug-826-a-ballot-before-its-code.md) mended shorter lags and smaller leads.
 
 **Tests.** `an_extension_that_comes_after_the_cutoff_and_its_own_close_gets_no_word`, `a_clock_that_is_somewhat_ahead_does_not_shorten_the_first_half` and `a_server_whose_roll_is_out_of_date_gives_no_word_unless_only_liars_say_so`, each with a mutation.

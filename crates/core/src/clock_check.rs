@@ -12,7 +12,7 @@ pub(crate) struct ClockCheck {
     me: NodeId,
     nodes: usize,
     allowed_ms: u64,
-    /// How far this node's clock is ahead of each peer's, where the latest heartbeat shows too much.
+    /// How far this node's clock is ahead of each peer's, where the latest heartbeat shows a difference.
     errors_ms: BTreeMap<NodeId, i64>,
 }
 
@@ -25,7 +25,7 @@ impl ClockCheck {
         Self { me, nodes, allowed_ms, errors_ms: BTreeMap::new() }
     }
 
-    /// For this node's heartbeat: the peers whose clocks are too far ahead of its own, and by how much.
+    /// For this node's heartbeat: the peers whose clocks are ahead of its own, and by how much.
     pub(crate) fn peers_ahead(&self) -> Vec<(NodeId, u64)> {
         let ahead = self.errors_ms.iter().filter(|(_, error_ms)| **error_ms < 0);
         ahead.map(|(&peer, error_ms)| (peer, error_ms.unsigned_abs())).collect()
@@ -39,10 +39,10 @@ impl ClockCheck {
         ahead: &[(NodeId, u64)],
         now_ms: u64,
     ) {
-        let excess = |ms| (ms > self.allowed_ms).then(|| i64::try_from(ms).unwrap_or(i64::MAX));
-        let behind_ms = excess(sent_ms.saturating_sub(now_ms)).map(|ms| -ms);
+        let signed = |ms| (ms > 0).then(|| i64::try_from(ms).unwrap_or(i64::MAX));
+        let behind_ms = signed(sent_ms.saturating_sub(now_ms)).map(|ms| -ms);
         let reported = ahead.iter().find(|(node, _)| *node == self.me);
-        match behind_ms.or(reported.and_then(|&(_, ms)| excess(ms))) {
+        match behind_ms.or(reported.and_then(|&(_, ms)| signed(ms))) {
             Some(error_ms) => self.errors_ms.insert(from, error_ms),
             None => self.errors_ms.remove(&from),
         };
@@ -50,6 +50,15 @@ impl ClockCheck {
 
     /// How far this node's clock is ahead of most nodes' (behind, if negative), if that is too far.
     pub(crate) fn error_ms(&self) -> Option<i64> {
+        self.offset_ms().filter(|ms| ms.unsigned_abs() > self.allowed_ms)
+    }
+
+    /// How far it is ahead at least, however little that is.
+    pub(crate) fn lead_ms(&self) -> u64 {
+        self.offset_ms().unwrap_or(0).max(0).unsigned_abs()
+    }
+
+    fn offset_ms(&self) -> Option<i64> {
         let mut errors_ms: Vec<_> = self.errors_ms.values().copied().collect();
         errors_ms.resize(self.nodes, 0);
         errors_ms.sort_unstable();

@@ -94,7 +94,7 @@ pub struct Heartbeat {
     pub holds_back: bool,
     /// How many changes to the roll its final board has.
     pub changes: u64,
-    /// The nodes whose clocks it finds too far ahead of its own, and by how many milliseconds.
+    /// The nodes whose clocks it finds ahead of its own, and by how many milliseconds.
     pub ahead: Vec<(NodeId, u64)>,
 }
 

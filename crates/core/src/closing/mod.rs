@@ -27,7 +27,7 @@ use parmix_protocol::{
     Consent, Progress, Round, Signed,
     manifest::{DEFAULT_CLOSING_MS, Times},
 };
-use timers::{HOLD, PATIENCE, PAUSE, REPEAT_MS, SILENT_MS, Timer, WAKING};
+use timers::{HOLD, PATIENCE, PAUSE, REPEAT_MS, RETURN_MS, SILENT_MS, Timer, WAKING};
 pub(crate) use wellness::Trouble;
 use wellness::Wellness;
 use words::Words;
@@ -91,6 +91,8 @@ pub(crate) struct Closing {
     last: Option<Reading>,
     /// When the node last woke from a pause, by its uptime.
     woke: Option<Duration>,
+    /// While it hears no quorum: its uptime at the last reading that had one.
+    cut_off: Option<Duration>,
     /// For how long it has had a quorum since the cutoff, without a break.
     unbroken: Duration,
     /// The same in all.
@@ -110,6 +112,7 @@ impl Closing {
             words: Words::new(&round),
             last: None,
             woke: None,
+            cut_off: None,
             unbroken: Duration::ZERO,
             waited: Duration::ZERO,
             repeat: Timer::default(),
@@ -211,6 +214,17 @@ impl Closing {
         let is_fast = reading.clock_lead_ms > (self.period.cutoff_ms - self.period.close_ms) / 4;
         if !had_quorum || was_stepped || is_fast || reading.lacks_changes {
             self.note_trouble(Trouble::Absent, last.clock.min(clock).unix_ms(), clock.unix_ms());
+        }
+        // Members may have been cut off too, and need as long again to find this server before the first half ends.
+        if reading.silence_ms > SILENT_MS {
+            // The reading says nothing of how long, if peers are catching up or have never been heard.
+            let noticed_for = uptime.saturating_sub(*self.cut_off.get_or_insert(last.uptime));
+            let back_ms = (noticed_for.as_millis() as u64 + SILENT_MS).min(RETURN_MS);
+            let half_ms = (self.period.cutoff_ms - self.period.close_ms) / 2;
+            let until_ms = clock.unix_ms() + back_ms.saturating_sub(half_ms);
+            self.note_trouble(Trouble::Absent, clock.unix_ms(), until_ms);
+        } else {
+            self.cut_off = None;
         }
         // The port is watched only until the cutoff, so a later period must not reach back into this time.
         if clock.has_reached(self.period.cutoff_ms) {

@@ -13,6 +13,8 @@ pub const PATIENCE: Duration = Duration::from_secs(2);
 /// The most that members get to connect again after an outage. Linux pauses for up to 64 s between two tries at a
 /// connection, and other systems for less.
 pub const LONGEST_CALM: Duration = Duration::from_secs(64);
+/// The most that a page needs to reach a server that has been silent, since a browser allows it few connections.
+pub const RETURN_MS: u64 = 8000;
 /// A server that wakes from a pause has this long to find a consent that its operator gave meanwhile.
 pub const WAKING: Duration = Duration::from_secs(2);
 /// The longest that a server holds back the seal, counted while it has a quorum. Other signers are back by then.

@@ -116,7 +116,7 @@ impl Ledger {
                 }
                 Err(Invalid::Store(_)) => return self.turn_away(Retry::Busy, arrived_ms),
                 Err(_) if progress.closed() => return refuse(Reason::Closed),
-                Err(Invalid::Early) => return Admission::Retry(Retry::Early),
+                Err(Invalid::Early) => return self.keep_early(submission, &progress, arrived_ms),
                 Err(_) => return self.turn_away(Retry::NoKey, arrived_ms),
             }
         }

@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use parmix_protocol::{Invalid, IssuerId, Reason, SignedChange, State, manifest::MAX_ISSUERS};
+use parmix_protocol::{
+    Invalid, IssuerId, Progress, Reason, SignedChange, State, manifest::MAX_ISSUERS,
+};
 
 use super::{Admission, Decision, Ledger, Retry};
 use crate::{
@@ -91,6 +93,12 @@ impl ChangePool {
     }
 }
 
+/// How many changes to the roll `board` has.
+pub(super) fn change_count(board: &Progress) -> u64 {
+    let reissued = board.credentials().changes().into_iter().flat_map(|all| all.reissued);
+    reissued.chain(board.credentials().alterations()).map(u64::from).sum()
+}
+
 impl Ledger {
     /// Whether the final state allows an authentic change to come next.
     pub(crate) fn allows(&self, change: &SignedChange) -> Result<(), Invalid> {
@@ -109,9 +117,7 @@ impl Ledger {
 
     /// How many changes the final board has.
     pub(crate) fn change_count(&self) -> u64 {
-        let board = self.snapshot().progress;
-        let reissued = board.credentials().changes().into_iter().flat_map(|all| all.reissued);
-        reissued.chain(board.credentials().alterations()).map(u64::from).sum()
+        change_count(&self.snapshot().progress)
     }
 
     /// Checks and pools an issuer's change.

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use parmix_crypto::Digest;
 use parmix_protocol::{Round, chain::NodeId};
 
-use super::{changes::ChangePool, pool::Pool, relay::Relay};
+use super::{changes::ChangePool, early::EarlyBallots, pool::Pool, relay::Relay};
 use crate::closing::{Closing, timers::Timer};
 
 pub(super) struct Intake {
     pub(super) closing: Closing,
     pub(super) pool: Pool,
+    pub(super) early: EarlyBallots,
     pub(super) changes: ChangePool,
     pub(super) relay: Relay,
     pub(super) prune: Timer,
@@ -23,6 +24,7 @@ impl Intake {
         Self {
             closing: Closing::new(round.clone(), round.as_server(me)),
             pool: Pool::new(round, round.as_server(me)),
+            early: EarlyBallots::default(),
             changes: ChangePool::default(),
             relay: Relay::default(),
             prune: Timer::default(),
@@ -33,6 +35,7 @@ impl Intake {
     /// Frees the memory of all that is of no use after the seal.
     pub(super) fn close(&mut self) {
         self.pool.clear();
+        self.early = EarlyBallots::default();
         self.relay = Relay::default();
     }
 }

@@ -5,6 +5,7 @@
 
 mod admission;
 mod changes;
+mod early;
 mod extending;
 mod intake;
 mod peers;

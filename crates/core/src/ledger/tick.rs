@@ -64,6 +64,7 @@ impl Ledger {
     /// Takes a reading of how the node is doing, and returns the gossip that is due.
     pub(crate) fn tick(&self, reading: Reading, key: &SigningKey) -> Vec<Outgoing> {
         let in_the_way = self.in_the_way.lock().upgrade().map(|open| open.snapshot().progress);
+        self.admit_early();
         let (state, now) = (self.state.read(), reading.now);
         if state.progress().closed() {
             return self.share_sightings(&state, key, now.clock.unix_ms());
@@ -130,6 +131,8 @@ impl Intake {
             pooled.given_ms.is_some_and(|given_ms| given_ms < middle_ms)
                 && state.refusal(&pooled.submission).is_none()
         };
-        self.closing.give_word(key, clock, || !self.pool.accepted().any(is_owed));
+        let is_decided =
+            || !self.early.are_due(state.progress()) && !self.pool.accepted().any(is_owed);
+        self.closing.give_word(key, clock, is_decided);
     }
 }

@@ -119,7 +119,7 @@ impl Core {
         let silence_ms = peers.presence.quorum_silence_ms(steady_ms);
         let peers_block_seal = peers.presence.is_seal_blocked(steady_ms);
         drop(peers);
-        let clock_lead_ms = self.clocks.lock().error_ms().unwrap_or(0).max(0).unsigned_abs();
+        let clock_lead_ms = self.clocks.lock().lead_ms();
         let reading =
             Reading { now, caught_up, lacks_changes, silence_ms, clock_lead_ms, peers_block_seal };
         let work_before = self.ledger.work(&[], now_ms);

@@ -1,5 +1,6 @@
 //! Which submissions get in after the cutoff.
 
+use parmix_conformance::Plan;
 use parmix_core::{
     Event, Now, PENALTY_MS,
     gossip::{Cost, Gossip},
@@ -11,7 +12,7 @@ use parmix_protocol::{
 };
 use rayon::prelude::*;
 
-use crate::net::{ALL, C, CLOSE, G, HONEST, LIARS, MIDDLE, Net, TAU};
+use crate::net::{ALL, ALLOWANCE, C, CLOSE, G, HONEST, LIARS, MIDDLE, Net, TAU};
 
 #[test]
 fn no_node_votes_for_a_ballot_after_the_tolerance_whenever_it_came_and_however_its_block_is_dated()
@@ -188,4 +189,23 @@ fn a_full_server_says_busy_and_a_hoard_does_not_crowd_out_what_it_accepted() {
         assert!(counted == accepted.len() || 2 * counted >= inputs, "{counted} of {inputs}");
     }
     assert!(accepted.iter().all(|ballot| net.is_input(ballot)));
+}
+
+/// A limit by design (docs/known-issues.md): no pool is stored, so only its client can bring such a ballot back.
+#[test]
+fn a_power_cut_drops_a_ballot_without_a_receipt_and_only_an_allowance_lets_it_be_sent_again() {
+    for (auto_extend_ms, is_sent_again) in [(0, true), (ALLOWANCE, false), (ALLOWANCE, true)] {
+        let mut net = Net::of(Plan { auto_extend_ms, ..Plan::nine(20) });
+        net.run_until(CLOSE, &ALL);
+        let ballot = net.ballot(0, 0);
+        assert_eq!(net.node(0).admit(&ballot, CLOSE), Admission::Accepted);
+        net.run_until(CLOSE + 100, &ALL);
+        net.run_until(C + 2 * TAU, &[]);
+        ALL.into_iter().for_each(|node| net.restart(node));
+        if is_sent_again {
+            net.node(0).admit(&ballot, net.now_ms);
+        }
+        net.run_to_seal(&ALL);
+        assert_eq!(net.is_input(&ballot), auto_extend_ms > 0 && is_sent_again);
+    }
 }

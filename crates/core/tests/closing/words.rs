@@ -12,7 +12,7 @@ use parmix_protocol::{
 };
 use rayon::prelude::*;
 
-use crate::net::{ALL, ALLOWANCE, C, CLOSE, G, MIDDLE, Net};
+use crate::net::{ALL, ALLOWANCE, C, CLOSE, G, MIDDLE, Net, TAU};
 
 /// Whether server 0 gives its word within half a second of its cutoff, or of now. It hears only heartbeats, so that no
 /// other word makes its own needless.
@@ -266,10 +266,72 @@ fn a_server_whose_roll_is_out_of_date_gives_no_word_unless_only_liars_say_so() {
         let mut net = Net::well_until(CLOSE);
         let block = net.block(CLOSE, vec![net.play.parties.issue(0, 0, 0)]);
         ahead.for_each(|node| drop(net.node(node).finalize(&block).unwrap()));
-        let ballot = Submission::parse(net.play.round(), net.play.submission_at(0, 1, &[1]));
+        // Its code never comes, so this ballot holds up nothing.
+        let ballot = Submission::parse(net.play.round(), net.play.submission_at(1, 1, &[1]));
         assert_eq!(net.node(0).admit(&ballot.unwrap(), CLOSE), Admission::Retry(Retry::Early));
         net.run_until(CLOSE + lag_ms, &ALL);
         net.node(0).finalize(&block).unwrap();
         assert_eq!(gives_word(&mut net), is_given, "behind for {lag_ms} ms");
+    }
+}
+
+/// Server 0 gets `strays` ballots under a code that is never issued, and one under a code that the next block issues.
+/// That block reaches it a moment later.
+fn ballot_before_its_code(strays: usize) -> (Net, Submission) {
+    let mut net = Net::well_until(MIDDLE - 200);
+    let under_new_code =
+        |member| Submission::parse(net.play.round(), net.play.submission_at(member, 1, &[1]));
+    let [ballot, stray] = [0, 1].map(|member| under_new_code(member).unwrap());
+    for early in std::iter::repeat_n(&stray, strays).chain([&ballot]) {
+        assert_eq!(net.node(0).admit(early, net.now_ms), Admission::Retry(Retry::Early));
+    }
+    net.run_until(MIDDLE + 200, &ALL);
+    net.finalize(net.block(MIDDLE - 300, vec![net.play.parties.issue(0, 0, 0)]));
+    (net, ballot)
+}
+
+#[test]
+fn a_ballot_that_came_just_before_its_code_holds_up_the_word_until_it_is_decided() {
+    for strays in [0, 100] {
+        let (mut net, ballot) = ballot_before_its_code(strays);
+        assert!(!gives_word(&mut net));
+        net.finalize(net.block(C - 1, vec![ballot.bytes().clone()]));
+        assert!(gives_word(&mut net));
+    }
+}
+
+#[test]
+fn a_server_that_had_no_room_to_keep_such_a_ballot_gives_no_word() {
+    assert!(!gives_word(&mut ballot_before_its_code(2000).0));
+}
+
+#[test]
+fn no_number_of_ballots_under_codes_that_never_come_holds_up_a_word() {
+    let mut net = Net::well_until(CLOSE);
+    let stray = Submission::parse(net.play.round(), net.play.submission_at(0, 1, &[1])).unwrap();
+    (0..2000).for_each(|_| _ = net.node(0).admit(&stray, CLOSE));
+    assert!(gives_word(&mut net));
+}
+
+#[test]
+fn a_clock_that_leads_by_under_half_the_tolerance_does_not_shorten_the_first_half() {
+    let cases = [(CLOSE - 3000, MIDDLE - 1, false), (CLOSE - 3000, MIDDLE, true)];
+    assert_words(&cases, |net, until_ms| {
+        net.skews_ms[0] = TAU as i64 / 3;
+        net.run_until(until_ms, &ALL);
+        net.node(0).admit(&net.ballot(0, 0), net.clock_ms(0));
+    });
+}
+
+#[test]
+fn after_a_long_cut_members_get_eight_seconds_to_return_before_the_first_half_ends() {
+    for (for_ms, back_ms, is_given) in [(9000, 7900, false), (9000, 8200, true), (5500, 6000, true)]
+    {
+        let mut net = Net::well_until(CLOSE - 2000);
+        let (cutoff_ms, middle_ms) = (C + 2 * G, MIDDLE + 2 * G);
+        assert!(ALL.iter().all(|&node| net.consent(node, 0..5, cutoff_ms)));
+        net.run_until(middle_ms - back_ms - for_ms, &ALL);
+        net.run_apart_until(middle_ms - back_ms, &[&ALL[..1], &ALL[1..]]);
+        assert_eq!(gives_word(&mut net), is_given, "{for_ms} ms, and back for {back_ms}");
     }
 }
