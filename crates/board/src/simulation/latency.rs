@@ -626,3 +626,36 @@ fn a_spell_of_hung_disks_is_over_within_ten_seconds_with_three_hung_and_one_lagg
     let waits = cases.map(|(lag_ms, three)| wait_beside_a_lagging_disk(lag_ms, three, hang_only));
     assert!(waits.max().unwrap() < Duration::from_secs(10));
 }
+
+/// A restart forgets the timeout, which must then grow to the disks' pace again.
+#[test]
+fn after_a_power_cut_the_wait_for_a_block_is_in_proportion_to_the_disks_pace() {
+    [10, 200, 400, 700, 1500, 3000].into_par_iter().for_each(|period_ms| {
+        with_three_in_a_row(async |world, _| {
+            let period = Duration::from_millis(period_ms);
+            (0..11).for_each(|node| world.crash(node));
+            world.start_all();
+            let Waits { longest, .. } = load_on_slow_disks(world, 30, period).await;
+            println!("after a power cut, with syncs of up to {period:?}: {longest:?}");
+            assert!(longest < Duration::from_secs(3) + period * 20, "{period:?}: {longest:?}");
+        });
+    });
+}
+
+/// The member's first server is one of the three, so the ballot comes a hedge late. The relay and the member's own
+/// trips come on top.
+#[test]
+#[should_panic(expected = "bug 832: three nodes that are cut off")]
+fn known_issue_832_entries_are_final_within_a_second_when_three_nodes_40_ms_away_are_cut_off() {
+    const HEDGE: Duration = Duration::from_millis(300);
+    with_three_in_a_row(async |world, three| {
+        world.network.delay = Duration::from_millis(40);
+        steady_load(world, 3).await;
+        for node in three {
+            world.network.cut.extend((0..11).flat_map(|peer| [(node, peer), (peer, node)]));
+        }
+        let waits = steady_load(world, 2).await;
+        let is_soon = HEDGE + waits.p99 < Duration::from_secs(1);
+        assert!(is_soon, "bug 832: three nodes that are cut off cost over a second: {waits:?}");
+    });
+}

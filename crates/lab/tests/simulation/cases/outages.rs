@@ -227,3 +227,68 @@ fn an_outage_in_the_period_extends_the_cutoff_also_after_a_hiccup_and_a_hiccup_a
         assert!(report.saw("input owed") && (*extends || report.seal_ms <= 1000), "{report:?}");
     }
 }
+
+/// Three servers are down for so long, and come back at each moment around the close.
+#[test]
+fn three_servers_that_restart_around_the_close_do_not_move_the_cutoff() {
+    let mut scenarios = Vec::new();
+    for back_ms in (CLOSE_MS - 1000..CUTOFF_MS).step_by(750) {
+        for (disk, for_ms) in [(Disk::Kept, 500), (Disk::Kept, 6000), (Disk::Restored, 2000)] {
+            let kill = Harm::Kill(Restart::with(disk));
+            let restart = |node| {
+                Strike::for_good(node, Cue::Start, back_ms - for_ms, kill.clone()).lasting(for_ms)
+            };
+            let round = Scenario { ends_at_seal: true, ..round(back_ms + for_ms, AUTO_EXTEND_MS) };
+            scenarios.push(round.with_strikes((0..3).map(restart)));
+        }
+    }
+    for report in play_all(&scenarios) {
+        assert!(report.extensions_ms.is_empty() && report.saw("input owed"), "{report:?}");
+    }
+}
+
+/// No member's request reaches six servers from just before the close until the cutoff, and they cannot tell.
+fn unreachable_quorum() -> Scenario {
+    let cut = |server| {
+        Strike::for_good(server, Cue::Start, CLOSE_MS - 1000, Harm::Unreachable)
+            .lasting(CLOSING_MS + 3000)
+    };
+    let rush_ms = Some(CLOSE_MS - 900..CLOSE_MS - 300);
+    let round = Scenario { rush_ms, ends_at_seal: true, ..round(0, AUTO_EXTEND_MS) };
+    round.with_strikes((0..6).map(cut))
+}
+
+/// With the witnesses they could seal by themselves. The other three relay what they get.
+#[test]
+fn a_quorum_that_members_cannot_reach_loses_nothing_while_it_hears_the_other_servers() {
+    assert!(play_all(&[unreachable_quorum()])[0].saw("input owed"));
+}
+
+/// The quorum sees just what it would if three servers had died, and that must not move the cutoff.
+#[test]
+#[should_panic(expected = "a ballot that was sent in time was not counted")]
+fn known_issue_682_a_quorum_that_is_cut_off_from_the_members_and_the_other_servers_loses_nothing() {
+    let strikes = |server| {
+        let cut = Harm::Cut { peers: Vec::from_iter(6..9), one_way: false };
+        Strike::for_good(server, Cue::Start, CLOSE_MS - 1000, cut).lasting(CLOSING_MS + 3000)
+    };
+    let round = unreachable_quorum().with_strikes((0..6).chain(9..11).map(strikes));
+    assert!(play_all(&[round])[0].saw("input owed"));
+}
+
+/// Three restart, and then three others die. Those who were well may be the three liars, so no seal would be safe.
+#[test]
+#[should_panic(expected = "bug 829: faults in turn")]
+fn known_issue_829_no_more_than_three_faults_at_a_time_do_not_move_the_cutoff() {
+    let kill = |node, at_ms| {
+        Strike::for_good(node, Cue::Start, at_ms, Harm::Kill(Restart::with(Disk::Kept)))
+    };
+    let round = Scenario { ends_at_seal: true, ..round(0, AUTO_EXTEND_MS) }
+        .with_strikes((0..3).map(|node| kill(node, CLOSE_MS - 300).lasting(600)))
+        .with_strikes((3..6).map(|node| kill(node, CUTOFF_MS - 500)));
+    assert_eq!(
+        play_all(&[round])[0].extensions_ms,
+        [0; 0],
+        "bug 829: faults in turn move the cutoff"
+    );
+}
