@@ -22,4 +22,10 @@ The case now counts all 300, with a cutoff that is 40 s later.
 
 **Cost.** Up to 64 members of each server get a packet a second while their connection lasts. The cutoff has one more cause to move than P22 lists. In a quiet vote a stranger can feign an outage with three connections to each server, where an extension took a flood. One more `unsafe` call.
 
-**What is left.** Servers behind a proxy, fewer than three connections, a minority that is cut off, and an outage of over two minutes, in which a tester of the fix lost 88 and 177 of 300. Two cases `bug_682_…` show it. Not tried: reading a local proxy's sockets through `sock_diag`.
+**The second fix.** A server forgot the outage after two minutes, or at a restart. A tester lost 88 and 177 of 300 by the first, and we 86 by the second. It now remembers it until members get through, and marks it on disk (`net/missed.rs`). Both cases, in `timed/mended`, count all 300. The cost is [bug 789](bug-789-three-silent-phones.md).
+
+**What is left.**
+
+- *Few members.* A member whose packets never arrive gives a server what an abstainer gives it, and one silent phone what a flat battery does. A rule that waited for those would extend nearly every vote. `bug_682_a_lone_ballot_…` shows it.
+- *A quorum that is cut off from the members and from three servers.* It sees three dead servers, which must not move the cutoff. `known_issue_682` shows it in the simulation, which has no roll call.
+- *A proxy.* We tried nginx on the same machine. As shipped, its sockets show nothing in an outage. With `so_keepalive=1:1:127`, `/proc/net/tcp` counts their unanswered probes. But nginx then probes every connection: 4,000 cost 6,900 packets a second, and each reading took 31 to 61 ms. So a fix is possible there, and is not built.
