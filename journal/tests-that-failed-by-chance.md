@@ -48,8 +48,3 @@ We also took the 45 real seconds out of the guides' first vote, and fixed the se
 ## What a second reader found
 
 Three tests now cover less. No member comes in the first moments of the flood of bundles. No test expects the warning for a missed round that was aborted. And with a fixed seed, CI tries no new cases of the property tests.
-
-## The remixes' cure
-
-The lab now decides who gets a blob. With `--lone-holder`, the liars' one honest holder serves the proofs of their shuffles to nobody, so any such shuffle that is accepted is lost with its disk.
-The eight tests have not yet passed 20 times on a loaded host with it, so they still run alone.

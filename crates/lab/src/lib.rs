@@ -84,11 +84,6 @@ pub struct NodeOptions {
     /// Have servers consent to a remix after this long, and not after ten minutes. They then run `parmix-liar`
     #[arg(long, value_name = "MS")]
     pub remix_after_ms: Option<u64>,
-    // Makes sure that this server's disk takes a blob with it, however slow the host is. Off, since
-    // an honest server serves all. Only tests of the remix need it. See journal/tests-that-failed-by-chance.md.
-    /// Let nobody fetch the proofs of the liars' shuffles from this server. It needs --remix-after-ms
-    #[arg(long, value_name = "SERVER", requires = "remix_after_ms", hide = true)]
-    pub lone_holder: Option<usize>,
 }
 
 /// How a rehearsal is run.

@@ -310,11 +310,6 @@ fn command(
     if let Some(after_ms) = options.remix_after_ms {
         args.extend(["--remix-after-ms".into(), after_ms.to_string().into()]);
     }
-    if options.lone_holder == Some(node) {
-        for lie in workload.lies() {
-            args.extend(["--lone-holder-for".into(), lie.server.to_string().into()]);
-        }
-    }
     for lie in lies {
         let from = lie.from.map(|moment| format!("@{moment}")).unwrap_or_default();
         args.extend(["--as".into(), format!("{}{from}", lie.lie).into()]);

@@ -26,9 +26,7 @@ use parmix_core::{
     worker::Honest,
 };
 use parmix_crypto::ServerId;
-use parmix_protocol::{
-    Offered, Refusal, Round, Signed, Submission, Task, chain::NodeId, manifest::ManifestError,
-};
+use parmix_protocol::{Refusal, Round, Signed, Submission, chain::NodeId, manifest::ManifestError};
 use parmix_server::{Node, Options, PASS_HEADER, Wiring, WorkerParts, unix_ms};
 
 use super::{
@@ -64,9 +62,6 @@ pub struct Args {
     /// How long to try to fetch a blob before consenting to a remix. `parmix` always waits ten minutes
     #[arg(long, value_name = "MS", default_value_t = PATIENCE_MS)]
     remix_after_ms: u64,
-    /// Serve no proof of these servers' shuffles, as if nobody had asked this node for one yet
-    #[arg(long, value_name = "SERVER")]
-    lone_holder_for: Vec<u16>,
 }
 
 /// Runs the node until it is stopped. It lies in every round of which it has the secret.
@@ -125,9 +120,7 @@ impl Wiring for LiarWiring {
     }
 
     fn blobs(&self, router: Router, node: &Arc<Node>) -> Router {
-        router
-            .layer(from_fn_with_state((self.liars.clone(), node.clone()), intercept))
-            .layer(from_fn_with_state((self.args.clone(), node.clone()), stay_lone_holder))
+        router.layer(from_fn_with_state((self.liars.clone(), node.clone()), intercept))
     }
 }
 
@@ -153,26 +146,6 @@ async fn carry_out_plans(liar: Arc<Liar>, node: Arc<Node>) {
         }
         let _ = tokio::time::timeout(TICK, blocks.changed()).await;
     }
-}
-
-async fn stay_lone_holder(
-    State((args, node)): State<(Arc<Args>, Arc<Node>)>,
-    request: Request,
-    honest: Next,
-) -> Response {
-    let path = request.uri().path();
-    let is_asked_for = |offered: &Offered| {
-        matches!(offered.id().task, Task::Shuffle { .. })
-            && args.lone_holder_for.contains(&offered.id().author.0)
-            && (offered.held().last())
-                .is_some_and(|proof| path.contains(&proof.blob.digest.to_string()))
-    };
-    if !args.lone_holder_for.is_empty()
-        && node.ledger().snapshot().progress.mix().is_some_and(|mix| mix.offers().any(is_asked_for))
-    {
-        return StatusCode::NOT_FOUND.into_response();
-    }
-    honest.run(request).await
 }
 
 async fn intercept(

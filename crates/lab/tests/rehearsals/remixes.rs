@@ -34,12 +34,6 @@ fn play(shape: &Shape, faults: Vec<Value>, wait_ms: u64, options: &[&str]) -> Pl
     rehearse_with(shape, faults, &[&["--remix-after-ms", &wait_ms], options].concat()).published()
 }
 
-/// On a slow host stand-ins would fetch the liars' blobs from the holder, and none would be lost. So the lab forbids that.
-fn play_loss(shape: &Shape, faults: Vec<Value>, options: &[&str]) -> Played {
-    let holder = HOLDER.to_string();
-    play(shape, faults, SHORT_WAIT_MS, &[&["--lone-holder", &holder], options].concat())
-}
-
 fn lie(server: usize, lie: &str, from: &str) -> Value {
     json!({"do": "misbehave", "server": server, "as": lie, "from": from})
 }
@@ -83,7 +77,7 @@ fn remixes(played: &Played) -> Vec<RemixReport> {
 
 #[track_caller]
 fn assert_mirrors_outlast(shape: &Shape, faults: Vec<Value>) -> Vec<RemixReport> {
-    let played = play_loss(shape, faults, MIRRORS);
+    let played = play(shape, faults, SHORT_WAIT_MS, MIRRORS);
     assert_eq!(played.summary.mirrors_verified, 8);
     remixes(&played)
 }
@@ -117,13 +111,13 @@ fn three_liars_who_fall_silent_and_a_machine_lost_in_decryption_cost_only_a_remi
 
 #[test]
 fn three_liars_and_a_disk_lost_after_the_result_cost_only_a_remix() {
-    let played = play_loss(&shape(), loss("result"), NO_COPIES);
+    let played = play(&shape(), loss("result"), SHORT_WAIT_MS, NO_COPIES);
     assert!(remixes(&played)[0].decrypted);
 }
 
 #[test]
 fn three_liars_who_fall_silent_and_a_machine_lost_after_the_result_cost_only_a_remix() {
-    let played = play_loss(&shape(), loss_and_silence("result"), NO_COPIES);
+    let played = play(&shape(), loss_and_silence("result"), SHORT_WAIT_MS, NO_COPIES);
     assert!(remixes(&played)[0].decrypted);
 }
 
@@ -174,7 +168,7 @@ fn three_liars_who_say_that_they_hold_the_record_prevent_no_remix_and_a_record_w
  {
     let mut faults = loss("result");
     faults.extend(THREE.map(|liar| lie(liar, "false-archive", "setup")));
-    let played = play_loss(&shape(), faults, NO_COPIES);
+    let played = play(&shape(), faults, SHORT_WAIT_MS, NO_COPIES);
     assert!(remixes(&played)[0].decrypted);
     let log = fs::read_to_string(played.path("logs/node-3.log")).unwrap();
     assert!(log.contains("told the lie false-archive"));
