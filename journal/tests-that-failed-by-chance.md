@@ -48,3 +48,8 @@ We also took the 45 real seconds out of the guides' first vote, and fixed the se
 ## What a second reader found
 
 Three tests now cover less. No member comes in the first moments of the flood of bundles. No test expects the warning for a missed round that was aborted. And with a fixed seed, CI tries no new cases of the property tests.
+
+## A cure for the remixes that failed
+
+We had the liars' one honest holder serve the proofs of their shuffles to nobody. Of three rounds on a loaded host, all had a remix. But in one it came before decryption, where the disk was to be lost after the result.
+We think that a checker named a hidden proof as lost, and did not trace it. The change is out again, and the eight tests still run alone. The next to try is a holder that serves a proof once it is named.
