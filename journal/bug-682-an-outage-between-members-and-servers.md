@@ -22,7 +22,7 @@ The case now counts all 300, with a cutoff that is 40 s later.
 
 **Cost.** Up to 64 members of each server get a packet a second while their connection lasts. The cutoff has one more cause to move than P22 lists. In a quiet vote a stranger can feign an outage with three connections to each server, where an extension took a flood. One more `unsafe` call.
 
-**The second fix.** A server forgot the outage after two minutes, or at a restart. A tester lost 88 and 177 of 300 by the first, and we 86 by the second. It now remembers it until members get through, and marks it on disk (`net/missed.rs`). Both cases, in `timed/mended`, count all 300. The cost is [bug 789](bug-789-three-silent-phones.md).
+**The second fix.** A server forgot the outage after two minutes, or at a restart. A tester lost 88 and 177 of 300 by the first, and we 86 by the second. It now remembers it until members get through, and marks it on disk (`net/missed.rs`). Both cases now count all 300. The cost is [bug 789](bug-789-three-silent-phones.md).
 
 **What is left.**
 
