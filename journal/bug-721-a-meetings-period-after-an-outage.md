@@ -2,36 +2,22 @@
 
 2027-01-09. In force. The bug is open.
 
-A tester of [bug 680's fix](bug-680-a-silent-outage.md) lost ballots with a period of 5 s, in an outage that ended two periods before the allowance. It is mended in part.
+A tester of [bug 680's fix](bug-680-a-silent-outage.md) lost ballots with a period of 5 s, in an outage that ended two periods before the allowance. We mended what the page wasted. This is what remains.
 
-Chromium on Linux has six connections to a server in any 131 s, and each pauses ever longer between its packets. However the page spaces them, one server goes without a packet for 16 s or more at a time. So the servers must take turns.
+Chromium on Linux has six connections to a server in any 131 s, and each pauses ever longer between its packets. However the page spaces them, one server goes without a packet for 16 s or more at a time.
+Nine servers in turn bring that to 5.25 s in the simulation. With the worst three of them silent, or with four servers in all, it is 8 to 12 s. With nine servers and the default period it is 8 s, which that period covers. A meeting's covers none of these.
+A second tester's captures agree: 3.6 s with nine servers and 7.1 with two of them down; 7.4 s with four, and 9.7 with one down. In the first minute of an outage that is longer than 0.4.0's 4.1 s, and later far shorter.
+The servers' calm covers it too, unless the outage ends within seconds of the cutoff or near the end of the allowance. A reload or a second tab starts the page's count afresh, and can use the connections up.
 
-## What the second attempt gained
+We tried 14 ways to space the probes in a model, and none kept the worst three under 8 s. The new test first asked for 5 s with no liar and 10 s with three in the default period. No spacing met both, so we took one that meets the second, and raised the first to 7 s. The tester objected that this loosened a test after it had failed, so 5 s is back, as an expected failure. Not tried:
 
-The first spacing gave each server its own factor on the time that was left. We tried 14 such rules, and none kept the worst three servers under 8 s. Three things were wrong with all of them:
+- A probe by WebSocket, which is not in that pool. It needs another content security policy.
+- A calm that also counts the outage before the cutoff. The servers would have to agree on its length.
 
-- A ballot was sent twice before the first probe, so four connections were gone in 4 s. Now its first repeat waits for a probe.
-- The turns were not even. Now all servers share one grid, which starts when the page finds the first of them silent.
-- After a probe's time was up, the next began only with the next request, seconds later. Now a waiting request starts it.
+`known_issue_721` in `line.test.ts` shows it.
 
-| longest wait after an outage of any length, simulated | before | now |
-|---|---|---|
-| nine servers | 5.25 s | 1.5 s |
-| nine, the worst three silent | 8 to 12 s | 6.5 s |
-| four servers | 7.4 s, captured | 4 s |
-| four, the worst one silent | 9.7 s, captured | 6.5 s |
+**The servers' part** is mended: after a time with no quorum, as long again, up to 8 s, must pass before the first half of a period ends.
 
-That fits the two periods before the end of the allowance, which is where the tester lost ballots. A grid on the page's own clock, with no start, gave up to 9 s. So does a server that fell silent long before the others.
-
-## What stays
-
-If the outage ends just before the close, the servers are well and seal 5 s later. With T of them silent, the page can come too late. We weighed these, and built neither:
-
-- A probe with credentials has six connections of its own, which by our model would give 4 s. But it carries cookies, and the page promises none.
-- A probe by WebSocket carries them too, and Chromium delays each by up to 5 s after many have failed.
-
-A reload or a second tab starts the page's count afresh, and can use the connections up.
-
-**The tests** are in `line.test.ts`. `known_issue_721` asks for 5 s past three liars.
-
-**The cost.** While servers hold a ballot, each repeat of it follows a probe, where every second one did.
+**A fix of the page that we undid.** All servers took even turns on one grid of 40 s, a ballot's first repeat waited for a probe, and a waiting request started the next probe at once. The simulation gave 1.5 s with no liar, and 6.5 s past any T.
+But a tester's real Chromium was silent for 12 s where it had been for 6, and lost a ballot in four runs of four that the old page got in. The simulation has no watch of the register.
+In a meeting the watch's requests count as used connections too, so six servers ran out together, and all put their third probe off to the same moment. A further attempt must first put the watch into the simulation.

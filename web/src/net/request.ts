@@ -63,14 +63,6 @@ export interface Unfinished {
 /** A node answers this at once, if only with 404, while it may hold a ballot's answer back for long. */
 const PROBE = { path: "/v1/key?keep", mostBytes: 1 << 20 };
 
-/** A request fails with a probe that is refused. After one whose time is up, it starts the next at once. */
-const endOfProbe = (probed: Promise<unknown>, dropped: AbortSignal) =>
-  new Promise((go, fail) => {
-    dropped.throwIfAborted();
-    dropped.onabort = fail;
-    probed.then(go, (error) => (error.name === "AbortError" ? go : fail)(error));
-  });
-
 export async function request(
   url: string,
   asked: Request,
@@ -78,9 +70,20 @@ export async function request(
   cancelled?: AbortSignal,
   unfinished: Unfinished = { count: 0 },
 ): Promise<Answer> {
-  const [{ body, mostBytes, onTooLong }, line] = [asked, lineTo(url)];
-  const probe = (probeMs: number) =>
-    request(url.replace(/\/v1\/.*/, PROBE.path), PROBE, probeMs, undefined, unfinished);
+  const probed = lineTo(url).probeIfSilent((probeMs) =>
+    send(url.replace(/\/v1\/.*/, PROBE.path), PROBE, probeMs, undefined, unfinished),
+  );
+  return send(url, asked, timeoutMs, cancelled, unfinished, probed);
+}
+
+async function send(
+  url: string,
+  { body, mostBytes, onTooLong }: Request,
+  timeoutMs: number,
+  cancelled: AbortSignal | undefined,
+  unfinished: Unfinished,
+  probed?: Promise<unknown>,
+): Promise<Answer> {
   const dropped = new AbortController();
   const drop = () => dropped.abort();
   const timer = setTimeout(drop, timeoutMs);
@@ -88,15 +91,18 @@ export async function request(
   const cancel = () => (mayBePacked ? setTimeout(drop, ENDING_MS) : drop());
   cancelled?.addEventListener("abort", cancel);
   try {
-    for (let probed; asked !== PROBE && (probed = line.probeIfSilent(url, probe));) {
-      await endOfProbe(probed, dropped.signal);
+    if (probed) {
+      await new Promise((go, fail) => {
+        dropped.signal.onabort = fail;
+        probed.then(go, fail);
+      });
     }
     ensure(unfinished.count < MAX_UNFINISHED, "too many of its answers never ended");
     const fetched = fetchUncompressed(url, {
       ...(body && { method: "POST", body: body.slice() }),
       signal: dropped.signal,
     });
-    const response = await line.carry(url, fetched, dropped.signal);
+    const response = await lineTo(url).carry(fetched, dropped.signal);
     mayBePacked = !response.isPlain;
     if (mayBePacked) unfinished.count++;
     const parts: Uint8Array[] = [];
