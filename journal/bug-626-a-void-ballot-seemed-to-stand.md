@@ -21,6 +21,6 @@ A tester of the fix opened the link afresh in a rerun that had itself been corre
 
 **A receipt that is left alone** asked only every 10 to 20 minutes until the cutoff, and so missed a shorter rerun. That wait was chosen for millions of members, and small votes had it too, though only they are held again so fast.
 It is now 1 to 2 ms for each member, and at least 1 to 2 minutes. If every member left a receipt in view, each of nine servers would have 300 handshakes a second, up to 600,000 members. A shorter wait would cost a member who only reads the receipt further connections.
-To be missed, a rerun must now close within that time of the abort, which would ask 500 ballots a second of a large roll. "A receipt that is left open" tests it.
+To be missed, a rerun must now close within that time of the abort, which would ask 500 ballots a second of a large roll. "A receipt that is left open" tests the shorter wait. With 2.4 million members nothing has changed, so the bug stays open, as `known_issue_626` shows.
 
 **The cost.** The pages have eleven new sentences, so an organiser's own translation needs those before `parmix pages` takes it again. With bugs 625 and 627 the ballot page grew by 5.6 KB, or 1.9 KB compressed.

@@ -113,6 +113,8 @@ function scriptOf(root: string, name: Name): string {
   return withNumberedKeys(withoutEnsuredTexts(root, script), keys);
 }
 
+/** A tab keeps these across a reload, which may bring another build. */
+const STORED_NAMES = ["orderSeed"];
 const CAMEL_CASE = /\b[a-z]+[A-Z]\w*/g;
 
 /** The names of the language and the browser, from the compiler's declarations. The API's have no capitals. */
@@ -126,7 +128,11 @@ function platformNames(): string[] {
 /** The properties that can be shortened: nothing outside the page knows them, and no string in it spells them. */
 function privateNames(code: string): string[] {
   const spelt = code.match(/(?<=["'`])[\w.|-]+(?=["'`])|(?<=\{)\w+(?=\})/g) ?? [];
-  const kept = new Set([...platformNames(), ...spelt.flatMap((text) => text.split(/\W/))]);
+  const kept = new Set([
+    ...STORED_NAMES,
+    ...platformNames(),
+    ...spelt.flatMap((text) => text.split(/\W/)),
+  ]);
   return [...new Set(code.match(CAMEL_CASE))].filter((name) => !kept.has(name));
 }
 

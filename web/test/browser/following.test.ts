@@ -10,6 +10,7 @@ import type { Round } from "../../src/protocol/round.ts";
 import { builtPage } from "../support/built.ts";
 import { PHONE, device, heading, inspect, launch, press, read } from "../support/browser.ts";
 import { until } from "../support/cluster.ts";
+import { knownIssue } from "../support/known.ts";
 import { cast, code, fillIn, lookUp, review, standing, submissions } from "../support/member.ts";
 import { FORM, keyBytes, manifest, statement } from "../support/pretend.ts";
 import {
@@ -230,6 +231,21 @@ test("a slow device hurries at the close, though its look-ups have heard only a 
   await page.clock.runFor(5_000);
   const asked = () => new Set(sent.filter(({ body }) => body).map(({ url }) => url));
   await until("every server has had the ballot in half a period", async () => asked().size === 9);
+});
+
+test("known_issue_626: a receipt that is left open hears of no rerun for minutes", async (t) => {
+  const { page, board } = await visit(t, HELD_AGAIN);
+  await review(page, BALLOT);
+  await cast(page);
+  await page.clock.install();
+  await page.reload();
+  await press(page, "Yes, carry on");
+  await page.getByText("Cast and confirmed").waitFor();
+  board.latest = 1;
+  await page.clock.fastForward(300_000);
+  await page.clock.runFor(2_000);
+  await press(page, "Look for the result");
+  knownIssue(626, "an open receipt shows a rerun of five minutes", board.shown.size > 0);
 });
 
 test("one server cannot hide an abort from a member who comes back to their receipt", async (t) => {

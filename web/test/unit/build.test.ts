@@ -52,6 +52,10 @@ test("each of the members' strings is in some page", () => {
   );
 });
 
+test("every build stores a draft's order under the same name", () => {
+  assert.ok(build()["ballot.html"]!.includes("orderSeed:"));
+});
+
 test("the lock file names no registry", () => {
   assert.doesNotMatch(read("package-lock.json"), /"resolved"/);
 });

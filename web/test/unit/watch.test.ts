@@ -136,13 +136,17 @@ for (const [conduct, lie] of Object.entries(LIES)) {
 
 test("an idle page costs T+1 held requests, and a result costs no more", async (t) => {
   const room = new Room(t);
+  // Three of the first holds are shorter, so that all end in turn.
+  await room.pass(3 * HOLD_MS);
+  assert.equal(room.asked.length, 4 + 3 + 3 * 4);
+  await room.pass(3 * HOLD_MS);
+  assert.equal(room.asked.length, 4 + 3 + 6 * 4);
+  // The fourth hold ends just now.
   await room.pass(1_000);
-  assert.equal(room.asked.length, 4 + 4);
-  await room.pass(2 * HOLD_MS);
-  assert.equal(room.asked.length, 4 + 3 * 4);
+  assert.equal(room.asked.length, 4 + 7 * 4);
   room.announce({ ...NOW, news: 2 });
   await room.pass(2 * TICK_MS);
-  assert.deepEqual([room.watch.isDecided, room.asked.length], [true, 4 + 4 * 4]);
+  assert.deepEqual([room.watch.isDecided, room.asked.length], [true, 4 + 8 * 4]);
 });
 
 test("three liars and a server that is behind hide a vote only for a moment", async (t) => {
