@@ -258,7 +258,7 @@ def main():
         line |= {"of_those_no_receipt": len(early - counted), "left_out": summary["requests"]["left_out"]}
         line |= {key: summary[key] for key in ("receipt_ms", "close_to_result_s", "close_to_verified_s")}
         line["broken"] = summary["broken"]
-        print(json.dumps(line | {"void": summary["generator"]["void"], "servers": found}))
+        print(json.dumps(line | {"void": summary["generator"]["void"], "held_up": summary["requests"].get("held_up"), "servers": found}))
 
 
 if __name__ == "__main__":

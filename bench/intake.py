@@ -210,6 +210,7 @@ def play(name, seed, args, scratch):
     notes += [f"unknown={requests['unknown']}"] if requests["unknown"] else []
     notes += [f"BROKEN={breach['promise']}" for breach in summary["broken"]]
     notes += [f"VOID: {generator['void']}"] if generator["void"] else []
+    notes += ["VOID: the host held up ballots that were lost"] if summary["requests"].get("held_up") else []
     return [
         *(name, seed, done.returncode, cast, summary["inputs"], *waits),
         *(requests["left_out_in_time"], requests["earliest_left_out_ms"], summary["connections_per_member"]),

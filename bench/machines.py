@@ -122,7 +122,7 @@ def play_clients(it, args, scratch):
 
 
 def browser_notes(summary):
-    void = summary["generator"]["void"]
+    void = summary["generator"]["void"] or (summary["requests"].get("held_up") and "the host held up ballots that were lost")
     lost, connections = summary["requests"]["left_out_in_time"], summary["connections_per_member"]
     return [f"lost={lost}", f"connections={connections}"] + ([f"VOID: {void}"] if void else [])
 

@@ -9,6 +9,6 @@
 **Fix.** It reads the granted length from the socket. We did not use the listener's own count of drops, which by our reading a stranger can raise with stray packets.
 
 **Tests.** `the_backlog_is_full_at_what_the_kernel_has_granted` is the steady one. The door first kept a copy of the length, and only the tester's case tested where it read that. Now it asks the socket at each comparison, so the unit test covers all of the fix.
-That case rests on a race, and plays eight rounds in six minutes. It is among the timed ones.
+That case rests on a race, and plays eight rounds in six minutes.
 
 **Cost.** One system call for each turn of the door.

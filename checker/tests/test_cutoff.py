@@ -109,14 +109,14 @@ class Delays(unittest.TestCase):
     def test_a_slow_receipt_gives_the_seal_no_more_time(self):
         self.assertEqual([self.is_late(1), self.is_late(1.001)], [False, True])
         dead = fault("kill", [0], CUTOFF_MS - 1000)
-        self.assertEqual([self.is_late(15, dead), self.is_late(15.001, dead)], [False, True])
+        self.assertEqual([self.is_late(10, dead), self.is_late(10.001, dead)], [False, True])
 
     def test_only_enough_operators_to_deny_a_quorum_hold_the_seal_for_a_minute(self):
         def signed(count):
             return [{"do": "extend", "server": server, "cutoff_ms": 900_000} for server in range(count)]
 
-        self.assertTrue(self.is_late(15.001, commands=signed(3)))
-        self.assertEqual([self.is_late(s, commands=signed(4)) for s in (75, 75.001)], [False, True])
+        self.assertTrue(self.is_late(10.001, commands=signed(3)))
+        self.assertEqual([self.is_late(s, commands=signed(4)) for s in (70, 70.001)], [False, True])
 
     def test_a_flood_gives_a_receipt_no_more_time(self):
         flood = [{"do": "flood", "applied_ms": 0}]

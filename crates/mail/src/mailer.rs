@@ -186,7 +186,9 @@ impl Mailer {
             fallen += u32::from(witness.is_proven);
         }
         // No address like it is taken. RFC 3463's codes for an unknown mailbox or domain are the only evidence left.
-        let has_code = |codes: &[&str]| why.split(' ').any(|word| codes.contains(&word));
+        // qmail writes its codes as (#5.7.1).
+        let words = || why.split([' ', '(', '#', ')']);
+        let has_code = |codes: &[&str]| words().any(|word| codes.contains(&word));
         let is_unknown = has_code(&["5.1.1", "5.1.2"]);
         // Where most members are at the sender's domain, the few outside it may well all be bad.
         if fallen == 0 && (is_unknown || at_home.len() >= witnesses.len()) {
@@ -194,7 +196,7 @@ impl Mailer {
                 witnesses.iter().map(|it| it.address.domain()).chain([refused.domain()]),
             );
             // Every code of class 7 is about policy, and none about a mailbox. Exim's closed relay has no code.
-            let is_policy = why.split(' ').any(|word| {
+            let is_policy = words().any(|word| {
                 word.starts_with("5.7.")
                     || word.to_lowercase().starts_with("relay") && !word.contains(['@', '.'])
             });

@@ -100,7 +100,7 @@ pub fn serve_with(
     setrlimit(Resource::Core, none).map_err(|error| Error::Start(error.into()))?;
     let folder = Folder::new(&options.dir);
     let (membership, settings) = (folder.membership()?, folder.settings()?);
-    let _lock = folder.lock()?;
+    let lock = folder.lock()?;
     let budget = Budget::new(settings.memory_mib);
     budget.apply();
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
@@ -130,10 +130,10 @@ pub fn serve_with(
     };
     let inner = runtime(io_threads, INNER_BLOCKING_THREADS).build().map_err(Error::Start)?;
     let outcome = inner.block_on(run(options, settings, Arc::new(resources), exchange));
-    // A node is safe to kill at any moment, so there is nothing to wait for.
-    // A connection moves between the port's runtimes with its timers, and would panic if either stopped first.
-    std::mem::forget(port);
-    inner.shutdown_background();
+    // A node is safe to kill at any moment, so there is nothing to wait for. No runtime is shut down: a task that returns
+    // from blocking, or a connection that has moved between the port's two, would panic at its next timer.
+    // The folder stays locked for as long as they run.
+    std::mem::forget((port, inner, lock));
     outcome
 }
 
