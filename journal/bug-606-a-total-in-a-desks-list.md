@@ -24,4 +24,5 @@ And in a newer export of all members, everyone with a new email address was refu
 A number that follows from nothing, such as a count that is out of date, cannot be told from a member unless the list has a column to compare.
 That is `known_issue_606`: such a list is, byte for byte, a right one.
 
-**A page's footer** in the middle, `1,Seite`, was taken for member 1. A row is now refused if its number is that of the next page, its neighbours are not the numbers beside it, and its other cells do not show it to be that member.
+**A page's footer** in the middle, `1,Seite`, was taken for member 1. A row is now refused if its number is that of the next page, its neighbours are not the numbers beside it, and it is unlike the other rows or its member's.
+At first it was enough that nothing vouched for the row, which refused member 1 in any list of arrivals.

@@ -415,6 +415,20 @@ fn commands_that_were_cut_short_go_on_with_the_same_codes() {
 }
 
 #[test]
+fn the_letters_secret_outlasts_an_invite_that_failed() {
+    let desk = Desk::with_manifest();
+    // No folder can be made where this file is.
+    desk.write("letters", "");
+    desk.run(INVITE).unwrap_err();
+    fs::remove_file(desk.0.path().join("letters")).unwrap();
+    assert!(
+        desk.run("forget").unwrap_err().contains("did not finish") && desk.has("letters.secret")
+    );
+    assert_eq!(desk.letters(LIST).unwrap().len(), 4);
+    assert!(!desk.has(parmix_office::issuer::letters::UNFINISHED_INVITE));
+}
+
+#[test]
 fn a_member_gets_the_same_link_however_the_list_is_sorted() {
     let desk = Desk::with_manifest();
     let letters = desk.letters(LIST).unwrap();

@@ -192,11 +192,8 @@ fn summaries(list: &List, on_file: &[OnFile], shared: &Shared) -> Vec<usize> {
             let counts_heading_too = above > 0 && below == 0 && number == above + 1;
             let counts_below = at == 0 && below > 1 && number == below;
             let adds_up = above > 1 && is_footer && number == sum;
-            let is_page = has_groups
-                && above > 0
-                && number == pages + 1
-                && !is_in_a_run
-                && (odd.binary_search(&at).is_ok() || !is_like_file);
+            let is_page =
+                above > 0 && number == pages + 1 && !is_in_a_run && odd.binary_search(&at).is_ok();
             pages += usize::from(is_page);
             is_page
                 || (counts_above && (is_footer || has_groups))
@@ -255,7 +252,7 @@ mod tests {
             ("id,why/42,Left/58,Left/88,Died/90,Died/93,Died/2,Leavers/3,Deaths/5,All", &[7, 8, 9]),
             ("id,why/5,All/2,Leavers/42,Left/58,Left/3,Deaths/88,Died/90,Died/93,Died", &[2, 3, 6]),
             ("id,name/41*/57*/1,Seite/60*/62*/64*/2,Seite/70*/72*/74*/76*", &[4, 8]),
-            ("id,why/41,Left/57,Died/1,Oldal/60,Moved/62,Expelled/64,Lapsed/66,Resigned", &[4]),
+            ("id,why/41,Left/57,Died/1,Oldal/60,Left/62,Died/64,Left/66,Left", &[4]),
             ("id/41/57/2", &[4]),
             ("id/41/57/Seite 1 von 1", &[4]),
             ("id/41/57/88/3.00", &[5]),
@@ -282,6 +279,7 @@ mod tests {
             "id,name/41,A. Lee/57,B. Berg/7,C. Chen",
             "id,name/1*/2*/3*/4,A new name/5*/6*/7*/8*/9*/10*",
             "id,name/41*/57*/1*/60*/62*/64*",
+            "id,came/41,9:01/57,9:02/1,9:03/60,9:04/62,9:05/64,9:06",
             "id/1/2/3",
             "id/3/4/5/6",
             "id/3",

@@ -78,6 +78,12 @@ pub fn prepare(folder: &Folder, files: &[PathBuf], everything: bool) -> Result<F
     let _lock = folder.lock()?;
     let is_over = everything || block_on(are_all_votes_over(folder))?;
     ensure!(is_over || roll::has_given_letters(folder)?, Refusal::NothingToForget);
+    ensure!(
+        is_over || !folder.has(letters::UNFINISHED_INVITE)?,
+        "nothing was destroyed, since the last try to make the letters did not finish. Make them again. If every member has \
+         their code all the same, remove the file {}",
+        letters::UNFINISHED_INVITE
+    );
     let mut letters = files.to_vec();
     for path in &letters {
         ensure!(folder.path(path).is_file(), "there is no file {}", path.display());

@@ -36,6 +36,8 @@ use crate::{
 pub const FOLDER: &str = "letters";
 /// Where the letters of `parmix issuer` are written, until they are whole. Only the holder of [`lock`] may use it.
 pub const DRAFT: &str = ".unfinished-letters";
+/// This file is there from when `parmix invite` begins to write letters, until it has written them all.
+pub const UNFINISHED_INVITE: &str = ".unfinished-invite";
 pub const MERGE_FILE: &str = "credentials.csv";
 /// The round's own template, if it has one. `parmix new` writes [`TEMPLATE`] there.
 pub const TEMPLATE_FILE: &str = "letter.html";

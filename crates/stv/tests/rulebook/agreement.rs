@@ -125,14 +125,14 @@ fn every_small_election_has_the_winners_of_the_guide() {
     let ballots = env::var("STV_BALLOTS").ok().map(|it| it.parse().unwrap());
     let part = env::var("STV_PART").unwrap_or("0/1".into());
     let part = Vec::from_iter(part.split('/').map(|it| it.parse().unwrap()));
-    compare(if ballots.is_some() { 1 } else { 23 }, |check| {
+    compare(if ballots.is_some() { 1 } else { 211 }, |check| {
         let mut fields = small_fields();
         fields.sort_by_key(|it| it.withdrawn.len());
         for mut field in fields.into_iter().skip(part[0]).step_by(part[1]) {
             let standing = Vec::from_iter(
                 field.lot.iter().copied().filter(|it| !field.withdrawn.contains(it)),
             );
-            let affordable = [6, 6, 6, 3, 2][standing.len()];
+            let affordable = [6, 6, 6, 4, 3][standing.len()];
             each(&mut field, &rankings(&standing), ballots.unwrap_or(affordable), check);
         }
     });

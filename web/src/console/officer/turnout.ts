@@ -45,7 +45,9 @@ function draw(
       Members: number(electorate),
     }),
     bar(share(voted, electorate)),
-    h("p", {}, hasClosed ? "The vote has closed." : time),
+    stage === "aborted"
+      ? note("warn", "This vote was aborted, so no ballot in it counts.")
+      : h("p", {}, hasClosed ? "The vote has closed." : time),
     rows.length > 0 && table("By region", ["Region", "Ballots", "Turnout", "Share"], rows),
     hasClosed && actions(button("primary", "Go to the result", next)),
   ];
