@@ -7,7 +7,7 @@
 **Cause.** Only the spellings of a number shared a pseudonym. For any other id a desk guessed how others might have spelt it, and it could not see an addition made at the same moment. Its guesses also left out every id with a moved hyphen, even if no member had the newcomer's layout.
 
 **Fix.** The shared pseudonym is now made from the id's letters and digits, so the board itself refuses the second spelling. Bug 608 shunned this because late members of 0.4.0 are stored under the old one. A look-up now names three pseudonyms, and a member keeps whichever they were added under.
-A server refuses a look-up with two. That is meant: a desk of 0.4.0 would not see a new late member, and would add them again.
+A desk of 0.4.0 may not see a new late member. Servers refused its look-ups, until [bug 847](bug-847-a-look-up-with-two-pseudonyms.md).
 
 `s1-23` and `s12-3` share that pseudonym, and on a roll of branches they are two people. When the board refuses the second, the desk tests whether the holder is such a neighbour, in a layout that members have. Only then does it add the newcomer under their very spelling.
 
@@ -24,3 +24,5 @@ So `add` now fetches the register's changes once, and tests some hundreds of spe
 A look-up for each guess, as before, allowed 16 guesses and left the race. `A01B02` is now `A1B2`, and a late `MO315` is held against `M0315`. `a01b2` and `a1b02` stay two, since random ids of one length meet so by chance.
 
 The tests are `an_id_is_compared_with_those_that_only_the_board_has`, and a third case, in which desks race. The loser of a race spends a late slot and a revocation. A spelling with rare signs and other zeros too is not guessed.
+
+**A tester of that** had both additions end UNCERTAIN, and both repeats gave a code. A repeat is now refused like a new addition. Its slot is not revoked, since it may be a confirmed other person's, so a `reissue` for that id would still give a code. The letter O is now guessed across desks too.

@@ -11,3 +11,4 @@
 **Tests.** The case in `tests/known-issues/mended`. The register's simulation forbade every addition of a member with a live half, and now allows just this one.
 
 **Cost.** It takes one of the other issuer's revocations. If the mistake was the second's, the member cannot vote between the two additions.
+That gap is open, and its case is expected to fail: the first issuer's move revokes the last live half.

@@ -11,3 +11,4 @@
 **Tests.** `a_strangers_row_in_the_list_mends_no_late_members`, and the tester's case in `tests/known-issues/mended`.
 
 **Cost.** A late member whom the list calls quite otherwise must be mended at the desk. With no column of names, nothing shows a stranger.
+That also hits "John Smith" for a desk's "Jon Smith", as a tester showed. At first only a whole mailing warned. Now every command that reads that row does.

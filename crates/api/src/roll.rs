@@ -11,6 +11,9 @@ use crate::HalfState;
 /// The most changes in one answer to `GET /v1/changes`.
 pub const CHANGES_PER_PAGE: usize = 1024;
 
+/// An answer is about so many of an inquiry's pseudonyms at most.
+const MAX_PSEUDONYMS: usize = 3;
+
 /// A pseudonym or a request's id, in hexadecimal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[schema(value_type = String)]
@@ -27,7 +30,7 @@ pub struct Inquiry {
     /// The person's slot on the roll, if they have one.
     pub on_roll: Option<MemberId>,
     /// The pseudonyms under which they may have been added.
-    pub pseudonyms: [Hex16; 3],
+    pub pseudonyms: Vec<Hex16>,
     /// Where the desk wants a free late slot, if it does.
     pub vacancy: Option<Vacancy>,
 }
@@ -62,7 +65,7 @@ pub struct Facts {
     /// The slot on the roll.
     pub on_roll: Option<SlotState>,
     /// For each pseudonym, the slots that the first issuer has given it, oldest first.
-    pub late: [Vec<SlotState>; 3],
+    pub late: Vec<Vec<SlotState>>,
     /// A late slot to which no issuer has given a key.
     pub free: Option<MemberId>,
 }
@@ -87,6 +90,13 @@ pub struct SlotState {
     pub halves: Vec<HalfState>,
 }
 
+impl Facts {
+    /// The slots of each pseudonym. One that was not asked about has none.
+    pub fn late_slots(&self) -> [&[SlotState]; MAX_PSEUDONYMS] {
+        std::array::from_fn(|at| self.late.get(at).map_or(&[][..], Vec::as_slice))
+    }
+}
+
 impl Inquiry {
     /// An honest server's answer, from one state of the register.
     pub fn answer(&self, roll: &Credentials, stage: u32, height: u64) -> Findings {
@@ -96,7 +106,7 @@ impl Inquiry {
             added_by,
             halves: roll.halves(member).map(HalfState::from).collect(),
         };
-        let late = self.pseudonyms.map(|pseudonym| {
+        let late = self.pseudonyms.iter().take(MAX_PSEUDONYMS).map(|pseudonym| {
             let added = roll.slots_of(IssuerId(0), pseudonym.0);
             let mut slots = Vec::from_iter(added.map(|(member, by)| slot(member, Some(Hex16(by)))));
             slots.reverse();
@@ -111,7 +121,7 @@ impl Inquiry {
             stage,
             done,
             on_roll: self.on_roll.map(|member| slot(member, None)),
-            late,
+            late: late.collect(),
             free,
         };
         Findings { height, revocations_left: roll.revocations_left(issuer), facts }

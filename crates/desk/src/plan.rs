@@ -42,7 +42,7 @@ impl Desk {
             issuer: self.issuer.id().0,
             request: Hex16(id),
             on_roll: self.people.slot(&self.key, &request.id)?,
-            pseudonyms: self.pseudonyms(&request.id).map(Hex16),
+            pseudonyms: self.pseudonyms(&request.id).map(Hex16).into(),
             vacancy,
         })
     }

@@ -76,7 +76,7 @@ impl Desk {
     /// adds at the same moment. The roll and that first addition never change, so neither does anybody's pseudonym.
     pub(crate) fn person<'a>(&self, id: &[u8], facts: &'a Facts) -> Result<Person<'a>, DamagedMap> {
         let ([shared, exact, old], [under_shared, under_exact, under_old]) =
-            (self.pseudonyms(id), &facts.late);
+            (self.pseudonyms(id), facts.late_slots());
         let on_roll = facts.on_roll.as_ref();
         let person = |pseudonym, late: &'a [SlotState], namesake| {
             Ok(Person { pseudonym, on_roll, late, namesake })
@@ -103,11 +103,8 @@ impl Desk {
     }
 
     /// Whether the late member who has the shared pseudonym in these facts has exactly this id.
-    pub fn holds_shared_pseudonym(
-        &self,
-        id: &[u8],
-        Facts { late: [shared, ..], .. }: &Facts,
-    ) -> bool {
+    pub fn holds_shared_pseudonym(&self, id: &[u8], facts: &Facts) -> bool {
+        let [shared, ..] = facts.late_slots();
         self.was_added_as(shared, id)
     }
 

@@ -123,3 +123,14 @@ fn return_wins_race((one, other): (u8, u8)) -> bool {
     assert_eq!(marked_at_the_opening(&mut net, &again), marked);
     has_returned
 }
+
+/// Release 0.4.0 added a revoked member with no origin.
+#[test]
+#[should_panic(expected = "bug 824")]
+fn known_issue_824_the_second_issuer_can_complete_an_addition_of_0_4_0() {
+    let mut net = Net::new(TWO_ISSUERS);
+    let (p, late) = (Parties::new(TWO_ISSUERS), net.register.file().members);
+    net.approved("A vote", 60_000, None);
+    make(&mut net, [p.revoke(0, 0, 0), p.revoke(0, 1, 0), p.add(late, 0, 7, 0)]);
+    assert_eq!(answer(&net, p.return_to(0, late, 1, 7, 0)), Admission::Accepted, "bug 824");
+}

@@ -281,6 +281,10 @@ impl Amendment {
         has_yielded
     }
 
+    pub fn has_name(&self) -> bool {
+        self.cells.iter().any(|(heading, own)| is_name(heading) && !is_blank(&own.cell))
+    }
+
     /// Whether the rows on file are about the addition or the move that gave this slot.
     pub fn is_for(&self, slot: MemberId) -> bool {
         self.rows.last().is_some_and(|row| row.slot.is_none_or(|own| own == slot))

@@ -102,19 +102,27 @@ impl Amendments {
             && !self.0.contains_key(&normalised(list.given_id(at)))
     }
 
+    /// Names each row of the members' list that is not used, since it may be another person's.
+    pub fn warn_of_strangers(&self, folder: &Folder, list: &List) {
+        for (id, row) in list.ids().into_iter().zip(list.table().rows()) {
+            let id = String::from_utf8_lossy(id);
+            if self.0.get(&*id).is_some_and(|it| it.disowns(&cells_of(list.table(), row))) {
+                folder.say(format!(
+                    "Warning: the list has {id:?} under another name than the desk added, so that row is not used. If it \
+                     is another person, add them under a free id. If not, give both the same name."
+                ));
+            }
+        }
+    }
+
     /// Notes in the folder which amended cells this part of the members' list has mended since.
     pub fn yield_to(&self, folder: &Folder, list: &List) -> Result<()> {
+        self.warn_of_strangers(folder, list);
         let mut mended = Vec::new();
         for (id, row) in list.ids().into_iter().zip(list.table().rows()) {
             let id = str::from_utf8(id)?;
             if let Some(amendment) = self.0.get(id) {
                 let listed = cells_of(list.table(), row);
-                if amendment.disowns(&listed) {
-                    folder.say(format!(
-                        "Warning: the list has {id:?} under another name than the desk added, so that row is not used. If it \
-                         is another person, add them under a free id. If not, give both the same name."
-                    ));
-                }
                 mended.extend(amendment.clone().yield_to(&listed).then_some((id, listed)));
             }
         }

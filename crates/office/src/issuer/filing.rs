@@ -257,7 +257,7 @@ impl Filing<'_> {
             ));
         }
         if was_for_another_name
-            && !amendments.0.get(&normalised(id)).is_some_and(|it| it.is_for(slot))
+            && !amendments.0.get(&normalised(id)).is_some_and(|it| it.is_for(slot) && it.has_name())
         {
             return Err(refuse(
                 "that id was added under another name, so the row may be a newcomer's, who needs another id",

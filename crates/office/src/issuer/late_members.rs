@@ -33,6 +33,6 @@ impl LateMembers {
         use parmix_desk::{Ask, Request};
         let request = Request { id: id.into(), name: String::new(), ask: Ask::Reissue };
         let inquiry = desk.inquiry(&request).unwrap();
-        inquiry.pseudonyms.map(|it| Self(HashMap::from([(it.0, (0, inquiry.request.0))])))
+        desk.pseudonyms(id.as_bytes()).map(|it| Self(HashMap::from([(it, (0, inquiry.request.0))])))
     }
 }

@@ -280,6 +280,7 @@ pub fn as_listed(plan: &Plan, issuer: IssuerId, wanted: &List) -> Result<List> {
     }
     // Of two rows with one id, either may have the address that is meant.
     let found = List::checked(found, &plan.id_column, None, roll.as_ref(), plan.folder.dir())?;
+    Amendments::read(&plan.folder).unwrap_or_default().warn_of_strangers(&plan.folder, &found);
     wanted.with_rows_of(&found)
 }
 

@@ -47,7 +47,11 @@ struct Newcomer {
 impl Newcomer {
     /// How another desk may have spelt it.
     fn guesses<'a>(&'a self, id: &'a [u8]) -> impl Iterator<Item = Vec<u8>> + 'a {
-        self.spellings.iter().cloned().chain(spelling::guesses(id)).filter(move |other| other != id)
+        let with_zeros =
+            spelling::with_zeros_for_letters(id).into_iter().flat_map(|it| spelling::guesses(&it));
+        let with_letter = String::from_utf8_lossy(id).replacen('0', "o", 1).into_bytes();
+        let all = self.spellings.iter().cloned().chain(spelling::guesses(id));
+        all.chain(with_zeros).chain([with_letter]).filter(move |other| other != id)
     }
 
     fn is_namesake(&self, id: &[u8], other: &[u8]) -> bool {
@@ -237,9 +241,14 @@ impl Newcomers {
         }
         let (desk, facts) = (counter.desk(), counter.facts(request).await?);
         let is_newcomer = desk.is_newcomer(request, &facts);
-        // The later of two that were added at once has been revoked, and must not come back unasked.
-        let late_namesake =
-            late_namesake.as_ref().filter(|_| is_newcomer || desk.needs_change(request, &facts));
+        // The later of two that were added at once gets no code unasked, by a new request or by a repeat. If they share a
+        // key, the board has seen to it that somebody was asked.
+        let late_namesake = late_namesake.as_ref().filter(|other| {
+            let may_be_unasked = spelling::key(other) != spelling::key(&request.id);
+            is_newcomer
+                || desk.needs_change(request, &facts)
+                || (may_be_unasked && !desk.has_slot_already(request, &facts))
+        });
         if let Some(other) = namesake.as_ref().filter(|_| is_newcomer).or(late_namesake) {
             return Err(Setback::Refused(Refusal::OtherSpelling(other.clone())));
         }
@@ -261,9 +270,7 @@ enum Mark {
 /// An id's own marks, or those that a namesake `of_another` spelling would have.
 fn marks(id: &[u8], of_another: bool) -> Vec<Mark> {
     let mut keys = spelling::keys(id);
-    if of_another {
-        keys.extend(spelling::with_zeros_for_letters(id).iter().flat_map(|it| spelling::keys(it)));
-    }
+    keys.extend(spelling::with_zeros_for_letters(id).iter().flat_map(|it| spelling::keys(it)));
     let number = keys.first().and_then(|key| {
         let digits = String::from_iter(key.matches(|it: char| it.is_ascii_digit()));
         let has_letters = (digits != *key) != of_another;
@@ -360,6 +367,8 @@ mod tests {
             ("a01b02", "a1b2"),
             ("a1b2", "a01-b02"),
             ("k-70", "k70"),
+            ("m0315", "mo315"),
+            ("mo315", "m0315"),
             ("k 0070", "k.70"),
             ("12-345", "12345"),
             ("m0315", "315"),

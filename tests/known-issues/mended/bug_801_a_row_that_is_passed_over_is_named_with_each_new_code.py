@@ -1,0 +1,20 @@
+"""P231: a desk adds "Jon Smith" with a wrong address. The next export has his row right, as "John Smith". His letter has not come,
+so it is reissued. In the control the list has the desk's spelling of his name."""
+
+from rig import CONTROL, promise
+from rig.console import change, members, set_up_mail
+from rig.office import merge_rows
+from rig.operator import AT_ONCE, Bodies
+from rig.smtp import Smtp
+
+with Bodies() as cluster:
+    cluster.open_round("annual", members=members(20), more=AT_ONCE + "late_members = 9\nreissues = 9\n")
+    folder, smtp = cluster.dir / "annual", Smtp()
+    set_up_mail(cluster, "annual")
+    (folder / "late.csv").write_text("id,name,email,address\n21,Jon Smith,jon@wrong.test,1 Wrong Road\n")
+    change(cluster, "annual", "add", "--list", "late.csv")
+    (folder / "members.csv").write_text(members(20) + f"21,{'Jon' if CONTROL else 'John'} Smith,john@right.test,9 Right Road\n")
+    print(post := cluster.ok("issuer", "reissue", "21", "--out", "new", cwd="annual"))
+    print(mail := cluster.ok("mail", "--again", "21", cwd="annual"))
+    to = [merge_rows(folder / "new")[0]["address"], *(it.to for it in smtp.mails)]
+    promise(to == ["9 Right Road", "john@right.test"] or all("Warning" in it.text for it in (post, mail)), f"the new code goes to {to}, with no warning")
