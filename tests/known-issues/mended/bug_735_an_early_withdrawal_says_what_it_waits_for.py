@@ -10,7 +10,7 @@ ELECTION = '[[question]]\ntitle = "Chair"\noptions = ["Ann", "Bo", "Cy"]\nseats 
 with Cluster() as cluster, open(cluster.dir / "said", "w") as out:
     cluster.open_round("vote", open="in 40m", more='approve_by = "in 30m"', tail=ELECTION)
     command = subprocess.Popen([cluster.parmix, "withdraw", "Bo", "--yes"], cwd=cluster.dir / "vote", stdout=out, stderr=out)
-    until("the first try to fail", lambda: "an answer to the withdrawal" in (cluster.dir / "said").read_text())
+    until("the first try to fail", lambda: "keeps trying" in (cluster.dir / "said").read_text())
     promise("Approve by" in (cluster.dir / "said").read_text(), "the command keeps trying, and does not say why")
     cluster.skip(1900)
     promise(command.wait(timeout=120) == 0, "the command gave up, and the candidate stays")
