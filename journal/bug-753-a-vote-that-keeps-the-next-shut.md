@@ -24,6 +24,6 @@ It is mended within the waiting round's allowance, and open beyond it.
 **Cost.** P22 did not list this among the causes for which a cutoff moves by itself. Its bounds hold: never past the allowance, and never without one. If the chair closes the open vote early, the waiting one keeps the longer window.
 
 **What is left.** With `auto_extend` off, or a wait of over 21 minutes by default, P22 forbids the servers to make it up, and only the operators can. `bug_753_a_chairs_open_vote_…` shows that, as an expected failure.
-Of two rounds that wait, the second may lose the time by which it was due before the first.
+A tester had two rounds wait together, and the second opened for seconds. So a round is not extended while another approved one is due before its allowance ends. A wait that grows past the allowance later can still leave a short window, as any wait could before.
 
 **Not built.** If a waiting server merely called itself unwell, the round would open for a period or two. If `approve` refused such a round, a chair could keep every vote of the organiser's out.

@@ -11,3 +11,5 @@
 **Test.** `mended/bug_803_*`.
 
 **Cost.** The node cannot tell a lost approval from one that was never given, so on that register it asks for a decision on later series too, once they are in force.
+
+A tester found the same after a removal that was taken back, where the journal stays. The series then gets the mark `lapsed`, which counts alike.

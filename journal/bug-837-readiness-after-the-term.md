@@ -6,6 +6,6 @@
 
 **Cause.** The call to approve a register ended with the term, and the need for a quorum did not.
 
-**Fix.** The call lasts until T + 1 servers have removed the register. A board needs no quorum after its term, unless a round is still live.
+**Fix.** The call lasts until the operator approves or removes the register. A board needs no quorum after its term, unless a round is still live.
 
 **Test.** `mended/bug_837_*`.

@@ -11,3 +11,5 @@
 **Test.** `mended/bug_840_*`.
 
 **Not built.** `propose` could follow the aborted round by itself when the titles agree. But a wrong guess takes the online vote from members who have no paper for this one.
+
+**Two holes,** from a tester of the fix. A rerun that was only proposed hid the aborted round, and no longer does. And an earlier board that did not answer counted as having no such round: `--replaces` is now taken then, and a new vote gets a warning.

@@ -26,3 +26,5 @@ with Cluster() as cluster:
     cluster.approve(correction, ["n4"])
     promise(within(120, (cluster.dir / "n4/rounds" / first / "key-retired").exists), "the replaced round stays on the node")
     promise(within(120, lambda: cluster.get("n4", "/readyz")), "the restored node does not become ready")
+    promise(within(30, lambda: first.encode() not in cluster.get("n4", "/v1/rounds")), "the restored node lists the replaced round")
+    promise(correction.encode() in cluster.get("n4", "/v1/rounds"), "the restored node does not list the correction")

@@ -53,3 +53,14 @@ fn a_short_wait_moves_no_close() {
     net.await_standing(&round, Standing::Open);
     assert_eq!(net.progress(&round).extensions(), []);
 }
+
+#[test]
+fn two_rounds_that_wait_together_are_not_extended() {
+    let mut net = Net::new(FOUR);
+    let [_, round] = behind_a_chairs_vote(&mut net, |times, _| {
+        (times.open_ms, times.auto_extend_ms) = (times.open_ms + 5000, 200_000);
+    });
+    net.approved("Another", 5000, None);
+    net.await_standing(&round, Standing::Aborted);
+    assert_eq!(net.replay(&round).extensions(), []);
+}

@@ -87,7 +87,7 @@ pub(super) fn twins(draft: &Draft) -> Result<String> {
     Ok(words)
 }
 
-/// The round `id`, if one of these `boards` has it. Fails if its vote may have a result there.
+/// The round `id`, if one of these `boards` has it, or does not answer. Fails if its vote may have a result there.
 pub(super) fn ended_without_result(boards: &[Board], id: Digest) -> Result<Option<RoundId>> {
     let of_its_vote = |status: &RegisterStatus| {
         let vote = status.rounds.iter().find(|it| it.id == id)?.vote;
@@ -95,7 +95,9 @@ pub(super) fn ended_without_result(boards: &[Board], id: Digest) -> Result<Optio
         Some(Vec::from_iter(rounds.map(|it| (it.id, it.standing))))
     };
     for board in boards {
-        if let Some(Some(rounds)) = block_on(async { Ok(board.ask(of_its_vote).await.agreed()) })? {
+        let said = block_on(async { Ok(board.ask(of_its_vote).await.agreed()) })?;
+        // A board that is gone has left its marks to its successor.
+        if let Some(rounds) = said.unwrap_or(Some(Vec::new())) {
             rounds.into_iter().try_for_each(|(id, standing)| refuse_if_held(id, Some(standing)))?;
             return Ok(Some(RoundId(id)));
         }
@@ -107,9 +109,12 @@ pub(super) fn ended_without_result(boards: &[Board], id: Digest) -> Result<Optio
 /// Fails if one has the draft's title, and returns a warning for each other.
 pub(super) fn unfinished(folder: &Folder, draft: &Draft, earlier: &[Board]) -> Result<String> {
     let (own, mut followed, mut words) = (Board::of(&draft.register)?, Vec::new(), String::new());
+    // A board never hears that a proposal is declined, so one that still waits does not count.
+    let goes_on = |it: &Item| {
+        it.standing.is_pending() || matches!(it.standing, Standing::Sealed | Standing::Retired)
+    };
     // Nodes that have removed a round no longer know its title, so that is asked apart.
     let facts = |status: &RegisterStatus| {
-        let goes_on = |it: &Item| !it.standing.is_final() || it.standing == Standing::Retired;
         let is_left = |it: &&Item| {
             it.standing == Standing::Aborted
                 && !status.rounds.iter().any(|other| other.vote == it.vote && goes_on(other))
@@ -122,10 +127,20 @@ pub(super) fn unfinished(folder: &Folder, draft: &Draft, earlier: &[Board]) -> R
                 .map(|it| (it.id, it.vote, it.shortlists.is_some())),
         )
     };
-    let follows =
-        |status: &RegisterStatus| Vec::from_iter(status.rounds.iter().filter_map(|it| it.follows));
+    let follows = |status: &RegisterStatus| {
+        Vec::from_iter(status.rounds.iter().filter(|it| goes_on(it)).filter_map(|it| it.follows))
+    };
     for board in [&own].into_iter().chain(earlier) {
-        let Some(left) = block_on(async { Ok(board.ask(facts).await.agreed()) })? else { continue };
+        let Some(left) = block_on(async { Ok(board.ask(facts).await.agreed()) })? else {
+            if board.0.register().id() != draft.register.id() {
+                words += &format!(
+                    "\nWARNING: too few servers answer for the earlier register {:.12}. If this holds one of its aborted \
+                     votes again, give `--replaces` and that round's id, or members with paper could vote twice.\n",
+                    board.0.register().id()
+                );
+            }
+            continue;
+        };
         for &(id, vote, has_withdrawal) in &left {
             let is_held_again =
                 left.iter().any(|it| it.1 == vote && followed.contains(&RoundId(it.0)));

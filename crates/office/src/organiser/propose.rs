@@ -165,10 +165,11 @@ pub fn prepare(folder: &Folder, &Request { replaces, tell_of_lost }: &Request) -
     let line = plan.register.as_ref().map(|_| Line::find(&home, &office)).transpose()?;
     let earlier_boards =
         line.as_ref().map_or(Ok(Vec::new()), |it| it.earlier_boards(&home, &office))?;
-    let rerun_of = match replaces.filter(|_| plan.series.is_none()) {
-        Some(id) => other_votes::ended_without_result(&earlier_boards, id)?,
-        None => None,
-    };
+    let rerun_of =
+        match replaces.filter(|&id| plan.series.is_none() && office.proposed(id).is_err()) {
+            Some(id) => other_votes::ended_without_result(&earlier_boards, id)?,
+            None => None,
+        };
     let vote = office.vote(draft::vote_key(&plan)?, replaces.filter(|_| rerun_of.is_none()))?;
     ensure!(
         rerun_of.is_none() || vote.last().is_none_or(|own| own.on.rerun_of() == rerun_of),

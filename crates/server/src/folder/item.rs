@@ -33,6 +33,7 @@ pub(super) const RECORDED: &str = "recorded";
 pub(super) const BEGUN: &str = "begun";
 pub(super) const NAMED: &str = "named";
 const SHUNNED: &str = "shunned";
+pub(super) const LAPSED: &str = "lapsed";
 pub(super) const ROLL: &str = "roll.bin";
 pub(super) const JOURNAL: &str = "journal";
 /// Registers come first, since the others need theirs.
@@ -45,6 +46,7 @@ const KINDS: [Kind; 3] = [Kind::Register, Kind::Round, Kind::Series];
 /// | `proposal.json`, and `register.json`, `manifest.json` or `series.json` | what the organiser proposed | fetched again |
 /// | `approved`, `retired`, `removed` | files whose names mark those steps | take the step again |
 /// | `stale` | marks that the node itself removed it, as a proposal that was over | it counts as declined |
+/// | `lapsed` | marks that a series' approval went with its register | the node does not ask for it again |
 /// | `shunned` | marks that so many peers say that they stay out of it that it cannot be running | marked again |
 #[derive(Clone, Debug)]
 pub struct ItemFolder {
@@ -152,10 +154,12 @@ impl ItemFolder {
 
     /// Whether this node knows that it takes no part in it. A restored node does not, since it has lost its approvals.
     pub(crate) fn stays_out(&self) -> Result<bool, FolderError> {
-        if self.kind == Kind::Register && self.state() == RoundState::Proposed {
-            return self.node.register(RegisterId(self.digest)).has_journal();
+        if self.kind == Kind::Register {
+            // One that is removed may have run, and others may keep its records.
+            let register = self.node.register(RegisterId(self.digest));
+            return Ok(self.state() == RoundState::Proposed && register.has_journal()?);
         }
-        Ok(self.try_has(REMOVED)? && !self.try_has(BEGUN)?)
+        Ok(self.try_has(REMOVED)? && !self.was_approved()?)
     }
 
     /// Whether too many peers stay out of it for it to be running, so that nobody counts on this node.

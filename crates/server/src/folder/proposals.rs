@@ -26,7 +26,7 @@ use super::{
     Folder, ItemFolder, Membership, RegisterFolder,
     error::{At, FolderError},
     files::{destroy_seed, write, write_json},
-    item::{APPROVED, BEGUN, NAMED, PROPOSAL, RECORDED, REMOVED, ROLL, STALE},
+    item::{APPROVED, BEGUN, LAPSED, NAMED, PROPOSAL, RECORDED, REMOVED, ROLL, STALE},
     life::{Claim, Keep},
 };
 use crate::durable::{Draft, create_dir_durably};
@@ -474,7 +474,7 @@ impl RegisterFolder {
     pub fn awaits_return_to(&self, series: Digest, now_ms: u64) -> Result<bool, FolderError> {
         let series = self.node.item(Kind::Series, series);
         Ok(series.state() == RoundState::Proposed
-            && self.has_lost_journal()?
+            && (self.has_lost_journal()? || series.try_has(LAPSED)?)
             && series.read_proposal()?.is_some_and(|it| now_ms <= it.terms.until_ms)
             && !self.node.identity()?.witness)
     }

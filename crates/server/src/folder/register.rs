@@ -18,7 +18,7 @@ use super::{
     Folder, ItemFolder, RoundFolder, Settings, create_private_dir,
     error::{At, FolderError},
     files::{Lock, destroy_seed, list, random_seed, read_if_there, write},
-    item::{APPROVED, REMOVED, RETIRED, ROLL},
+    item::{APPROVED, LAPSED, REMOVED, RETIRED, ROLL},
     one_time_keys::{box_key, read_name},
     round::set_roll_aside,
 };
@@ -179,6 +179,9 @@ impl RegisterFolder {
         for id in self.node.ids_of(Kind::Series)? {
             let series = self.node.item(Kind::Series, id);
             if series.proposed_on()? == Some(self.id()) && !series.is_retired() {
+                if series.try_has(APPROVED)? {
+                    series.mark(LAPSED)?;
+                }
                 series.unmark(&[APPROVED])?;
             }
         }

@@ -1,0 +1,7 @@
+# Bug 846: a node that missed a corrected list keeps the replaced round
+
+2027-01-09. In force. The bug is open.
+
+A tester of the repairs kept a server down while the list was corrected, and had the others remove the old register. The server then listed the old round as approved, and stayed unready. Its secret is destroyed, and no ballot is at risk.
+
+A node learns of a withdrawal only from that board, which nobody runs any more. Its peers' news says that the key is retired, but not why, and a round that was aborted with receipts must stay listed. The cure is news that says how a round ended, which was not built. `bug_846_*` shows it, as an expected failure.
