@@ -198,6 +198,7 @@ fn a_series_is_approved_only_once_the_one_that_it_replaces_is_dead() {
 fn a_backup_of_a_later_votes_folder_proposes_a_correction() {
     let (federation, first) = invited_vote(toml::Table::new());
     let mut later = later_vote(&federation, &first);
+    later.expect(0, "sed -i '0,/^title = .*/s//title = \"Later\"/' round.toml");
     later.expect(0, "cp -r . ../backup");
     propose(&mut later, 0, "");
     let mut backup = federation.desk("organiser/backup");
