@@ -194,6 +194,8 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [testing-the-second-fixes](testing-the-second-fixes.md): what testers found in the first fixes' code, and in the second fixes
 - [a-model-of-the-counts](a-model-of-the-counts.md): both counters against a model of the guide
 - [the-pages-through-a-register](the-pages-through-a-register.md): testing the pages through a register's life
+- [making-the-documents-agree](making-the-documents-agree.md): making the documents agree
+- [overload-played-again](overload-played-again.md): overload and floods, played again with their old limits
 
 ## Independent checks
 
@@ -530,7 +532,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [623](bug-623-paper-marked-in-the-wrong-vote.md), fixed: a copy of a desk marked paper in the wrong vote
 - [624](bug-624-the-desk-took-the-wrong-vote.md), fixed: the desk and the reminders took the wrong vote
 - [625](bug-625-the-checker-denied-a-counted-ballot.md), fixed: the checker denied a ballot that counted, and called that final
-- [626](bug-626-a-void-ballot-seemed-to-stand.md), fixed: after an abort the page said that the ballot stood
+- [626](bug-626-a-void-ballot-seemed-to-stand.md), open: after an abort the page said that the ballot stood
 - [627](bug-627-an-early-member-read-that-voting-was-over.md), fixed: a member who was early for the next vote read "Voting is over"
 - [628](bug-628-submit-took-the-old-vote.md), fixed: `submit --url` took the old vote after a change of bodies
 - [636](bug-636-a-waiting-page-stood-still.md), fixed: a waiting page never said that it was cut off, and kept an old date
@@ -714,7 +716,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [789](bug-789-three-silent-phones.md), open: three phones that fall silent move the cutoff
 - [790](bug-790-a-proposal-just-after-a-restart.md), fixed: `propose` refused a change of bodies just after the nodes had joined
 - [767](bug-767-an-old-list-undid-a-revocation.md), fixed: mending one row added a list's revoked members again
-- [768](bug-768-one-issuers-mistaken-revocation.md), fixed: one issuer of two could not undo its revocation
+- [768](bug-768-one-issuers-mistaken-revocation.md), open: one issuer of two could not undo its revocation
 - [788](bug-788-a-paper-voter-could-not-return.md), fixed: a revoked holder of a paper ballot could not be added to a rerun
 - [791](bug-791-a-removed-register-started-again.md), fixed: a removed register started again
 - [792](bug-792-an-empty-round-did-not-abort.md), fixed: an empty round with no secrets left did not abort
@@ -762,3 +764,17 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [843](bug-843-a-refused-try-hid-a-mark.md), fixed: a refused try accounted for another member's mark
 - [844](bug-844-giving-up-a-finished-vote.md), fixed: `give-up` gave up a finished vote
 - [845](bug-845-a-candidate-with-no-seat-from-the-start.md), fixed: with every seat reserved, a Scottish count could elect the wrong person
+- [813](bug-813-a-waiting-register.md), open: a register that waits takes over 0.2% of a core
+- [824](bug-824-an-addition-across-the-upgrade.md), open: the second issuer cannot complete 0.4.0's addition of a revoked member
+- [826](bug-826-a-ballot-before-its-code.md), fixed: a ballot that came before its code held up no word
+- [827](bug-827-second-copies.md), fixed: second copies of ballots filled thin links
+- [828](bug-828-a-power-cut-on-slow-disks.md), fixed: a slow seal after a power cut
+- [829](bug-829-faults-in-turn.md), open: faults in turn move the cutoff
+- [830](bug-830-an-unnamed-liar.md), open: a liar with false tallies can go unnamed
+- [831](bug-831-many-batches.md), fixed: many batches on few cores repeat work
+- [832](bug-832-three-nodes-cut-off.md), open: receipts take over a second with three nodes cut off
+- [846](bug-846-a-missed-correction.md), open: a node that missed a corrected list keeps the replaced round
+- [847](bug-847-a-look-up-with-two-pseudonyms.md), fixed: a look-up by the specification of 0.4.0 was refused
+- [848](bug-848-all-restored-after-approve-by.md), open: a round never opens if every node is restored after `approve_by`
+- [849](bug-849-forget-after-a-failed-invite.md), fixed: `forget` destroyed the codes after an `invite` that had written none
+- [850](bug-850-an-aborted-vote-looked-closed.md), fixed: the console's turnout called an aborted vote closed
