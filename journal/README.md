@@ -196,6 +196,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [the-pages-through-a-register](the-pages-through-a-register.md): testing the pages through a register's life
 - [making-the-documents-agree](making-the-documents-agree.md): making the documents agree
 - [overload-played-again](overload-played-again.md): overload and floods, played again with their old limits
+- [testing-the-third-fixes](testing-the-third-fixes.md): what testers found in the second fixes' code, and in the third fixes
 
 ## Independent checks
 
@@ -778,3 +779,4 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [848](bug-848-all-restored-after-approve-by.md), open: a round never opens if every node is restored after `approve_by`
 - [849](bug-849-forget-after-a-failed-invite.md), fixed: `forget` destroyed the codes after an `invite` that had written none
 - [850](bug-850-an-aborted-vote-looked-closed.md), fixed: the console's turnout called an aborted vote closed
+- [851](bug-851-a-panic-at-a-stop.md), fixed: a node could panic as it stopped

@@ -9,8 +9,8 @@ Our rule was that the stronger promise holds, unless it cannot be kept.
 
 | promise | what had been added or dropped | what follows |
 |---|---|---|
-| P8 | "nodes up to 40 ms apart", an exception for extensions, and no word of floods | It is missed. Bugs 55, 94 and 132 say where |
-| P22 | a list of causes, and a bound on delay | The causes now describe how to check it. Bug 789 breaks it |
+| P8 | "nodes up to 40 ms apart", an exception for extensions, and no word of floods | It is missed. Bugs 55, 94, 132 and 832 say where |
+| P22 | a list of causes, and a bound on delay | The causes now describe how to check it. Bugs 789 and 829 break it. The fixes of 682 and 753 each add a cause |
 | P61 | "A replaced round is gone" | A reader tried it on real nodes. The round is unlisted, its secret is destroyed and its status says "withdrawn". **Its files and its address stay** until an operator removes them |
 
 The files stay on purpose: a member with an old page must be told that the round is withdrawn (bug 596), and nothing is deleted but by a command that names it.

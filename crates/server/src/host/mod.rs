@@ -129,12 +129,17 @@ pub fn serve_with(
         stop_on_failure: options.stop_on_failure,
     };
     let inner = runtime(io_threads, INNER_BLOCKING_THREADS).build().map_err(Error::Start)?;
-    let outcome = inner.block_on(run(options, settings, Arc::new(resources), exchange));
-    // A node is safe to kill at any moment, so there is nothing to wait for. No runtime is shut down: a task that returns
-    // from blocking, or a connection that has moved between the port's two, would panic at its next timer.
-    // The folder stays locked for as long as they run.
-    std::mem::forget((port, inner, lock));
+    let outcome = run_and_leave(inner, run(options, settings, Arc::new(resources), exchange));
+    // A connection moves between the port's runtimes with its timers, and would panic if either stopped first.
+    // The folder stays locked for as long as any task runs.
+    std::mem::forget((port, lock));
     outcome
+}
+
+/// A node is safe to kill at any moment, so this waits for no other task. Nor does it shut the runtime down, since a task
+/// that returns from blocking would panic at its next timer.
+fn run_and_leave<T>(runtime: tokio::runtime::Runtime, work: impl Future<Output = T>) -> T {
+    std::mem::ManuallyDrop::new(runtime).block_on(work)
 }
 
 async fn run(
@@ -181,4 +186,24 @@ async fn run(
 async fn listen(address: SocketAddr, connections: usize, service: Service) -> Result<(), Error> {
     let door = Door::open(address, connections, service);
     match door.map_err(|error| Error::Listen(address, error))?.run().await {}
+}
+
+#[test]
+fn a_task_that_blocks_through_a_stop_can_still_set_a_timer() {
+    use std::{sync::mpsc, time::Duration};
+    let ((resume, resumed), (end, ended)) = (mpsc::channel(), mpsc::channel());
+    run_and_leave(runtime(2, 2).build().unwrap(), async {
+        let (block, blocked) = tokio::sync::oneshot::channel();
+        tokio::spawn(async move {
+            tokio::task::block_in_place(move || {
+                block.send(()).unwrap();
+                resumed.recv().unwrap()
+            });
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            end.send(()).unwrap();
+        });
+        blocked.await.unwrap();
+    });
+    resume.send(()).unwrap();
+    assert_eq!(ended.recv(), Ok(()));
 }
