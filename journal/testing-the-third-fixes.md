@@ -35,6 +35,8 @@ Another reader found three older tests looser than in 0.3.0. Two have their asse
 
 **Mutations.** About 155 of 353 ran on the code before these fixes. All were caught but the two about takeovers, which [now are](mutations-of-0-4-0.md). They took an hour at the lowest priority, so a whole run needs most of a machine.
 
+**The cost.** 200,000 ballots, three runs each in turn on 32 cores, d6e93643 against 4c7c8802: verified 46.4-50.2 s after the cutoff against 49.1-51.1; p99 178-184 ms against 178-191; 700-703 MiB against 692-709.
+
 ## Leads
 
 That could give a second vote or lose a ballot:
