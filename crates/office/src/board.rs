@@ -137,10 +137,11 @@ impl Board {
         Ok(said.agreed().flatten())
     }
 
-    pub fn refuse_if_withdrawn(&self, id: Digest) -> Result<()> {
+    /// Otherwise it returns how the round or series stands, if the nodes agree on that.
+    pub fn refuse_if_withdrawn(&self, id: Digest) -> Result<Option<Standing>> {
         let standing = self.standing(id)?.agreed().flatten();
         ensure!(standing != Some(Standing::Withdrawn), Refusal::Withdrawn { id });
-        refuse_if_void(id, standing)
+        refuse_if_void(id, standing).map(|()| standing)
     }
 
     /// Fails if the board shows that a correction with this `form` could bring back a candidate who has withdrawn from

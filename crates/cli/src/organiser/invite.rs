@@ -84,6 +84,15 @@ pub fn run(&Args { unapproved, output }: &Args) -> Result<ExitCode> {
                     words +=
                         "The round has closed, so no letters were written.\nNext: `parmix finish`.";
                 }
+                Letters::Aborted => {
+                    eprintln!(
+                        "{words}The round was aborted, so no letters were written. To hold the vote again, run `parmix propose`."
+                    );
+                    return Ok(Exit::Aborted.into());
+                }
+                Letters::SeriesEnded => {
+                    words += "The series has ended, so no letters were written.";
+                }
                 Letters::Written { are_printable, left_out } => {
                     words += &about_letters(&written, *are_printable, left_out)?
                 }

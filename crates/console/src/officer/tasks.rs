@@ -276,6 +276,10 @@ fn invite(folder: &Folder) -> Result<Option<String>> {
             }
             Letters::OfEarlierVote => None,
             Letters::TooLate => Some("The vote has closed, so only the pages were made.".into()),
+            Letters::Aborted => Some("The vote was aborted, so only the pages were made.".into()),
+            Letters::SeriesEnded => {
+                Some("The meeting has ended, so only the pages were made.".into())
+            }
             Letters::Written { left_out, .. } => (!left_out.is_empty()).then(|| {
                 format!(
                     "The help desk has voided the first code of {}, who get no letter.",

@@ -136,13 +136,14 @@ impl Unsent {
         let at_ms = unix_ms().max(last.map_or(0, |last| last.on.at_ms + 1));
         let times = plan.times(at_ms).with_context(plan::cannot_use)?;
         let mut keys = RoundKeys { salt: files::random_digest()?, of_nodes: Vec::new() };
+        let issuers = summary(plan)?.issuers;
         if plan.series.is_none() {
-            keys = office.choose_keys(times.latest_cutoff_ms, &keys)?;
+            keys = office.choose_keys(times.latest_cutoff_ms, &keys, &issuers)?;
         }
         let (manifest, mut notes) = (unplaced(plan, office, &keys, at_ms)?, Vec::new());
         let mut found = |succeeds: Option<(&Register, Previous)>| {
             let (federation, begin_by_ms) = (&office.federation, times.deal_by_ms);
-            let founding_keys = office.choose_keys(begin_by_ms.max(at_ms), &keys)?;
+            let founding_keys = office.choose_keys(begin_by_ms.max(at_ms), &keys, &issuers)?;
             let ends_ms = plan.term_end(begin_by_ms, at_ms)?;
             let mut file = federation.register_for(&manifest, &founding_keys, begin_by_ms, ends_ms);
             if let Some((old, previous)) = succeeds {

@@ -74,6 +74,10 @@ pub enum Letters {
     Forgotten,
     /// The round has closed.
     TooLate,
+    /// The round was aborted, after its pages or letters were made.
+    Aborted,
+    /// The series has ended, after its pages or letters were made.
+    SeriesEnded,
     Written {
         are_printable: bool,
         /// The ids that get none, since a change has voided their first code.
@@ -106,42 +110,43 @@ pub fn invite(folder: &Folder, unapproved: bool) -> Result<Invited> {
         ensure!(draft.is_unchanged(&plan, &office)?, Refusal::ChangedSinceProposal);
     }
     let board = Board::of(register)?;
-    board.refuse_if_withdrawn(id)?;
-    let found = match &draft.document {
-        Document::Series(series) => {
+    let standing = board.refuse_if_withdrawn(id)?;
+    // Pages that are out serve the register's later votes, so they can be made again once this one is over.
+    let is_out = has_given_letters || pages::are_made(folder, draft.manifest());
+    let over = match standing.filter(|_| is_out) {
+        Some(Standing::Sealed | Standing::Retired) => Some(Letters::TooLate),
+        Some(Standing::Aborted) => Some(Letters::Aborted),
+        Some(Standing::Ended) => Some(Letters::SeriesEnded),
+        _ => None,
+    };
+    let round = explain::typical_round(&draft.document)?;
+    let found = match (over, &draft.document) {
+        (Some(over), _) => {
+            Found { key_receipt: pages::key_receipt_in_use(folder, &round), occasion: Err(over) }
+        }
+        (None, Document::Series(series)) => {
             if !unapproved && !block_on(async { Ok(is_approved(&board, id).await) })? {
                 return Ok(Invited::SeriesNotInForce);
             }
-            Found {
-                key_receipt: Vec::new(),
-                occasion: Occasion::of_series(series),
-                is_closed: false,
-            }
+            Found { key_receipt: Vec::new(), occasion: Ok(Occasion::of_series(series)) }
         }
-        round => {
-            match find_round(
-                folder,
-                &board,
-                &explain::typical_round(round)?,
-                unapproved,
-                has_given_letters,
-            )? {
-                Ok(found) => found,
-                Err(nothing) => return Ok(nothing),
-            }
-        }
+        (None, _) => match find_round(folder, &board, &round, unapproved, has_given_letters)? {
+            Ok(found) => found,
+            Err(nothing) => return Ok(nothing),
+        },
     };
 
     let write_pages = || pages::write(&plan, propose::basis(&draft), &hosts, found.key_receipt);
     let pages = is_organiser.then(write_pages).transpose()?;
     plan.note_hosts(&hosts)?;
-    let letters = match &map {
-        None => Letters::OfEarlierVote,
-        Some(_) if roll::letters_are_forgotten(folder)? => Letters::Forgotten,
-        Some(_) if found.is_closed => Letters::TooLate,
-        Some(map) => {
+    let letters = match (&map, found.occasion) {
+        (_, Err(Letters::Aborted)) => Letters::Aborted,
+        (None, _) => Letters::OfEarlierVote,
+        (Some(_), _) if roll::letters_are_forgotten(folder)? => Letters::Forgotten,
+        (Some(_), Err(over)) => over,
+        (Some(map), Ok(occasion)) => {
             let credentials = Credentials::checked(&plan, register, map)?;
-            let left_out = credentials.write_letters(&plan, &found.occasion, &hosts)?;
+            let left_out = credentials.write_letters(&plan, &occasion, &hosts)?;
             Letters::Written { are_printable: plan.printed_letters, left_out }
         }
     };
@@ -157,8 +162,8 @@ pub fn invite(folder: &Folder, unapproved: bool) -> Result<Invited> {
 /// What the pages and the letters need to know from the nodes.
 struct Found {
     key_receipt: Vec<u8>,
-    occasion: Occasion,
-    is_closed: bool,
+    /// The error says why no letters are written.
+    occasion: Result<Occasion, Letters>,
 }
 
 /// The inner error says why nothing is written.
@@ -198,7 +203,9 @@ fn find_round(
     }
     let is_closed = stage >= Some(Stage::Sealed);
     let cutoff_ms = status.map_or(round.manifest().times.cutoff_ms, |status| status.cutoff_ms);
-    Ok(Ok(Found { key_receipt, occasion: Occasion::of_round(round, cutoff_ms), is_closed }))
+    let occasion =
+        if is_closed { Err(Letters::TooLate) } else { Ok(Occasion::of_round(round, cutoff_ms)) };
+    Ok(Ok(Found { key_receipt, occasion }))
 }
 
 async fn is_approved(board: &Board, series: Digest) -> bool {

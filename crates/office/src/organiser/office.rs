@@ -27,6 +27,7 @@ use parmix_crypto::{
 };
 use parmix_protocol::{
     federation::{Federation, OnRegister, OneTimeKey, RoundKeys, SignedTerms, Terms},
+    manifest::IssuerInfo,
     register::{Register, RegisterFile, RegisterId},
 };
 use parmix_server::durable::{create_dir_durably, write_durably};
@@ -95,7 +96,12 @@ impl Office {
     }
 
     /// Picks a one-time key for each node that has offered one which lasts until `until_ms`, and is not among `others`.
-    pub fn choose_keys(&self, until_ms: u64, others: &RoundKeys) -> Result<RoundKeys> {
+    pub fn choose_keys(
+        &self,
+        until_ms: u64,
+        others: &RoundKeys,
+        issuers: &[IssuerInfo],
+    ) -> Result<RoundKeys> {
         let federation = &self.federation;
         let client = FederationClient::new(federation)?;
         let answers = self.offered_keys(&client, others)?;
@@ -103,8 +109,9 @@ impl Office {
         known.resize(federation.nodes.len(), Vec::new());
         let mut proposed = self.taken()?;
         proposed.extend(others.of_nodes.iter().flatten());
-        // A manifest may hold no key twice, and a liar could offer another node's as its own.
+        // A manifest may hold no key twice, and a liar could offer another node's or an issuer's as its own.
         let mut listed = BTreeSet::from_iter(federation.nodes.iter().map(|node| node.key.0));
+        listed.extend(issuers.iter().map(|issuer| issuer.key.0));
         let mut of_nodes = Vec::new();
         for ((number, node), known) in federation.nodes.iter().enumerate().zip(&mut known) {
             let is_free = |key: &OneTimeKey| !proposed.contains(key) && key.is_by(node.key);

@@ -110,6 +110,11 @@ pub fn key_receipt_in_use(folder: &Folder, round: &Round) -> Vec<u8> {
     listing.map(|listing| listing.extras.key_receipt).unwrap_or_default()
 }
 
+/// Whether this folder has pages that serve the manifest's register.
+pub fn are_made(folder: &Folder, manifest: &Manifest) -> bool {
+    own_listing(folder, manifest).is_ok()
+}
+
 fn own_listing(folder: &Folder, manifest: &Manifest) -> Result<Listing> {
     read_listing(&folder.path(FOLDER).join(LISTING), manifest)
 }
