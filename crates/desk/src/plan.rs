@@ -85,6 +85,14 @@ impl Desk {
         }
     }
 
+    /// Whether one addition, by one issuer alone, is all that the board holds about a member. Nobody may have seen its code.
+    pub fn is_only_added(&self, request: &Request, facts: &Facts) -> bool {
+        let Ok(Person { on_roll: None, late: [slot], .. }) = self.person(&request.id, facts) else {
+            return false;
+        };
+        matches!(slot.halves[..], [HalfState { version: 1, revoked: false, .. }])
+    }
+
     pub(crate) fn plan(&self, request: &Request, facts: &Facts) -> Result<Plan, Refusal> {
         let person = self.subject(request, facts)?;
         let stamp = Stamp { stage: facts.stage, request: self.request_id(request) };

@@ -122,9 +122,11 @@ pub enum Refusal {
     OtherSpelling(Vec<u8>),
     /// A late member has an id with the same letters and digits, in a spelling that this desk does not know.
     LateNamesake,
+    /// This id has a late slot, and another spelling of it was added first. The desk does not know that they are two people.
+    AddedAfter(Vec<u8>),
     /// No member has an id of this shape, so it may be a slip, or a member's id in another form.
     UnusualId,
-    /// The member has been revoked, and the list that would add them is an old one: others in it have their votes already.
+    /// The member has been revoked, and the list that would add them may be an old one that is being run again.
     InOldList,
     /// The member has this slot already.
     HasSlot(MemberId),

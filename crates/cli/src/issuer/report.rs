@@ -196,12 +196,18 @@ impl<'a> Reporter<'a> {
                  Only if they are two people, add this one with --other-person",
                 printable(&String::from_utf8_lossy(&other))
             ),
+            Refusal::AddedAfter(other) => format!(
+                "this id was added after {}, who may be the same person, and must not get two votes. If so, revoke this \
+                 id, and use that one. Only if they are two people, go to the desk that added this one, or revoke them \
+                 and add them with --other-person and a new --request",
+                printable(&String::from_utf8_lossy(&other))
+            ),
             Refusal::UnusualId => "nobody in the members' list has an id of this shape, so it may be a slip, or a \
                                    member's id in another form. For a file, use --list. If the id is right, add \
                                    --unusual-id"
                 .into(),
-            Refusal::InOldList => "this member has been revoked, and stays so, since others in this list were on the roll \
-                 already. If the revocation was a mistake, add this member alone".into(),
+            Refusal::InOldList => "this member has been revoked, and stays so, since this list may be an old one: \
+                 others in it have votes, or all are late members. If the revocation was a mistake, add this member alone".into(),
             Refusal::HasSlot(slot) => format!(
                 "this member is on the roll already, as {}; use `parmix issuer reissue` for a new code, or `parmix \
                  issuer move` for another constituency",

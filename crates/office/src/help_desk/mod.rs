@@ -230,6 +230,11 @@ fn in_words(refusal: Refusal) -> String {
             "there is a member {}, who may be the same person",
             String::from_utf8_lossy(&other)
         ),
+        Refusal::AddedAfter(other) => format!(
+            "this id was added after {}, who may be the same person. If so, revoke this id. If not, go to the desk that \
+             added it",
+            String::from_utf8_lossy(&other)
+        ),
         Refusal::UnusualId => {
             "no member has an id of this shape. If it is right, and they are no member under \
                                another, ask again and tick the box that says so"

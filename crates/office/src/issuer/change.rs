@@ -16,6 +16,7 @@ use super::{
     desk::{Counter, Setback, each},
     desk_list,
     filing::{file_moves, file_rows, refuse_other_headings, take_rows_on_file},
+    later_namesakes,
     newcomers::Newcomers,
     out::{self, Out},
     paper::Pad,
@@ -26,6 +27,7 @@ use crate::{
     log::{self, Act, Authors, Entry, Step, Subject},
     names::normalised,
     output::count,
+    table::Table,
 };
 
 pub enum Change {
@@ -37,6 +39,17 @@ pub enum Change {
     Add(Destination),
     Move(Destination),
     Paper(Pad),
+}
+
+impl Change {
+    /// Whether it gives a code or a paper to whoever has a slot, with no clerk's word that they are no other member.
+    fn uses_a_slot_unasked(&self) -> bool {
+        match self {
+            Self::Reissue | Self::Paper(_) | Self::Revoke { to: Some(_) } => true,
+            Self::Move(destination) => !destination.other_person,
+            Self::Add(_) | Self::Revoke { to: None } => false,
+        }
+    }
 }
 
 /// One change, for each member at a [`Counter`].
@@ -108,15 +121,18 @@ pub async fn carry_out(counter: &mut Counter, order: &Order) -> Result<Carried> 
         }
     }
 
-    let (note, requests) =
+    let (note, mut requests) =
         if matches!(order.change, Change::Reissue) && order.name.trim().is_empty() {
             let (note, named) = unfinished::name(counter, requests).await?;
             (Some(note), named)
-        } else if addition.is_some() && requests.len() > 1 {
-            (None, without_returns_by_old_list(counter, requests).await)
+        } else if let Some((given, ..)) = addition.as_ref().filter(|_| requests.len() > 1) {
+            (None, without_returns_by_old_list(counter, given, requests).await)
         } else {
             (None, requests.into_iter().map(Ok).collect())
         };
+    if order.change.uses_a_slot_unasked() {
+        later_namesakes::refuse(counter, &mut requests).await?;
+    }
     let mut newcomers = match &order.change {
         Change::Add(to) => Newcomers::of(&counter.plan, &counter.map, &counter.list, to)?,
         _ => Newcomers::default(),
@@ -174,8 +190,11 @@ async fn take_back_namesakes(
         return Ok(());
     }
     let say = |words| counter.plan.folder.say(words);
+    // The repeat compares them, before it shows a code.
     let namesakes = newcomers.compare_with_board(counter).await.unwrap_or_else(|error| {
-        say(format!("Warning: the ids were not compared with any that another desk added at the same moment: {error}"));
+        for outcome in outcomes.iter_mut().filter(|it| is_new(it)) {
+            *outcome = Err(Setback::Unknown(format!(" ({error})")));
+        }
         Vec::new()
     });
     for (row, other) in namesakes {
@@ -303,17 +322,21 @@ async fn fits_allowance(counter: &Counter, requests: &[Request]) -> Result<bool>
     Ok(false)
 }
 
-/// A list that names a member who has a vote by another request is being run again, as to mend a row. It then undoes no
-/// revocation.
+/// A list that names a member who has a vote by another request is being run again, as to mend a row. So may one that has
+/// only late members' rows, even if all of them are revoked. Neither undoes a revocation.
 async fn without_returns_by_old_list(
     counter: &Counter,
+    given: &Table,
     requests: Vec<Request>,
 ) -> Vec<Result<Request, Setback>> {
     let (desk, found) = (counter.desk(), each(&requests, async |it| counter.facts(it).await).await);
     let is_uncertain = found.iter().any(|facts| matches!(facts, Err(Setback::Unknown(_))));
-    let is_old = zip(&requests, &found).any(|(request, facts)| {
-        facts.as_ref().is_ok_and(|facts| desk.has_slot_already(request, facts))
-    });
+    let has_only_late_rows =
+        given.headings().len() > 1 && !requests.iter().any(|request| counter.map.has(&request.id));
+    let is_old = has_only_late_rows
+        || zip(&requests, &found).any(|(request, facts)| {
+            facts.as_ref().is_ok_and(|facts| desk.has_slot_already(request, facts))
+        });
     let judged = zip(requests, found).map(|(request, facts)| {
         let facts = facts?;
         let is_return = desk.needs_change(&request, &facts) && !desk.is_newcomer(&request, &facts);

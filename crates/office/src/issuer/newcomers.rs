@@ -250,7 +250,9 @@ impl Newcomers {
                 || (may_be_unasked && !desk.has_slot_already(request, &facts))
         });
         if let Some(other) = namesake.as_ref().filter(|_| is_newcomer).or(late_namesake) {
-            return Err(Setback::Refused(Refusal::OtherSpelling(other.clone())));
+            let has_slot = !is_newcomer && !desk.needs_change(request, &facts);
+            let refusal = if has_slot { Refusal::AddedAfter } else { Refusal::OtherSpelling };
+            return Err(Setback::Refused(refusal(other.clone())));
         }
         if *is_unusual && is_newcomer { Err(Setback::Refused(Refusal::UnusualId)) } else { Ok(()) }
     }

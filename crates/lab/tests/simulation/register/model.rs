@@ -347,7 +347,7 @@ impl Model {
                 held(seats, issuer).is_some_and(|at| seats[at].slot == *slot)
             }
             Err(Refusal::OtherSpelling(other)) => !seats.is_empty() && *other != asked.request.id,
-            Err(Refusal::UnusualId | Refusal::InOldList) => false,
+            Err(Refusal::UnusualId | Refusal::InOldList | Refusal::AddedAfter(_)) => false,
             Err(Refusal::Voted) => person.votes.values().any(|vote| *vote == Vote::Ballot),
             Err(Refusal::OnPaper(_)) => person.votes.values().any(|vote| *vote != Vote::Ballot),
             Err(Refusal::Superseded) => {
@@ -447,7 +447,7 @@ fn describe(outcome: &Result<Done, Refusal>) -> &'static str {
         Ok(Done::HandOut { .. }) => "hand out",
         Ok(Done::Found { .. }) => "found",
         Err(Refusal::Stranger) => "stranger",
-        Err(Refusal::OtherSpelling(_)) => "other spelling",
+        Err(Refusal::OtherSpelling(_) | Refusal::AddedAfter(_)) => "other spelling",
         Err(Refusal::UnusualId) => "unusual id",
         Err(Refusal::InOldList) => "in an old list",
         Err(Refusal::HasSlot(_)) => "has a slot",
