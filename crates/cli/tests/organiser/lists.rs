@@ -57,6 +57,17 @@ fn a_list_gives_the_same_letters_however_it_was_saved() {
 }
 
 #[test]
+fn a_hidden_sheet_is_named_as_left_out() {
+    let desk = desk();
+    desk.write("round.toml", PLAN);
+    save(&desk, "members.xlsx", WORKBOOK);
+    let mut parmix = Command::new(env!("CARGO_BIN_EXE_parmix"));
+    let said = parmix.current_dir(&desk.0).arg("propose").output().unwrap().stderr;
+    let said = String::from_utf8(said).unwrap();
+    assert!(said.contains("members.xlsx is left out, since it is hidden"), "{said}");
+}
+
+#[test]
 fn a_total_a_footer_or_a_rule_is_refused_at_its_line() {
     let desk = desk();
     for stray in [

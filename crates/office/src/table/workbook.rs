@@ -69,6 +69,12 @@ fn read_sheet(
     notes: &mut Vec<String>,
 ) -> Result<Unpacked> {
     let (mut workbook, mut keyed, mut others) = (open(path)?, Vec::new(), Vec::new());
+    for sheet in workbook.sheets_metadata() {
+        if sheet.typ == SheetType::WorkSheet && sheet.visible != SheetVisible::Visible {
+            let (name, path) = (&sheet.name, path.display());
+            notes.push(format!("The sheet {name:?} of {path} is left out, since it is hidden."));
+        }
+    }
     for (name, top) in tops(&mut workbook)? {
         if top.find_headings(key).is_some() {
             keyed.push((name, top));
