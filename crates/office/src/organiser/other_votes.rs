@@ -8,6 +8,7 @@ use parmix_api::{
 use parmix_client::FederationClient;
 use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{
+    Stage,
     federation::{Kind, SignedTerms},
     register::{MAX_WAITING, Standing},
 };
@@ -53,10 +54,18 @@ pub(super) fn stranded(
     Ok(words)
 }
 
-/// Looks for the same vote on the board, for a folder that knows of no proposal of its own and so may be from a backup.
-/// Fails if one is planned for the same time. Any other gets a warning, since a body may well ask its question again.
-pub(super) fn twins(draft: &Draft) -> Result<String> {
-    let (board, own, mut words) = (Board::of(&draft.register)?, draft.manifest(), String::new());
+/// Looks for the same vote on its own board and the `earlier` ones, for a folder that knows of no proposal of its own and
+/// so may be from a backup. Fails if one is approved for the same time. Any other gets a warning: a body may well ask its
+/// question again, and a board never hears that a proposal is declined.
+pub(super) fn twins(draft: &Draft, earlier: &[Board]) -> Result<String> {
+    let own = Board::of(&draft.register)?;
+    [&own].into_iter().chain(earlier).map(|board| twins_on(board, draft)).collect()
+}
+
+fn twins_on(board: &Board, draft: &Draft) -> Result<String> {
+    let (own, mut words) = (draft.manifest(), String::new());
+    // A roll is handed over only between votes, so two boards never hold theirs at once.
+    let is_own_board = board.0.register().id() == draft.register.id();
     let namesakes = |status: &RegisterStatus| {
         let rounds = status.rounds.iter().filter(|it| it.title.as_deref() == Some(&*own.title));
         Vec::from_iter(rounds.map(|it| (it.id, it.standing)))
@@ -64,7 +73,7 @@ pub(super) fn twins(draft: &Draft) -> Result<String> {
     for (id, standing) in
         block_on(async { Ok(board.ask(namesakes).await.agreed()) })?.unwrap_or_default()
     {
-        if !standing.is_pending() && !matches!(standing, Standing::Sealed | Standing::Retired) {
+        if standing.is_final() && standing != Standing::Retired {
             continue;
         }
         let other = block_on(async { Ok(board.0.round(RoundId(id)).await.ok()) })?;
@@ -73,7 +82,7 @@ pub(super) fn twins(draft: &Draft) -> Result<String> {
             continue;
         }
         ensure!(
-            !standing.is_pending()
+            !(is_own_board && standing.is_pending())
                 || other.times.close_ms <= own.times.open_ms
                 || own.times.close_ms <= other.times.open_ms,
             "nothing was sent. Round {id:.12} has the same title and questions at the same time, so this folder may be \
@@ -219,12 +228,17 @@ pub(super) fn may_have_papers(folder: &Folder, board: &Board, id: Digest) -> Res
     let took_paper = own.is_none_or(|own| own.manifest().issuing.paper > 0);
     let has_marks = async {
         let client = board.0.round(RoundId(id)).await?;
-        Ok(client.round().manifest().issuing.paper > 0
-            && client
-                .overview()
-                .await
-                .ok()
-                .is_none_or(|it| it.roll_changes.iter().any(|&made| made > 0)))
+        if client.round().manifest().issuing.paper == 0 {
+            return Ok(false);
+        }
+        let Ok(status) = client.overview().await else { return Ok(true) };
+        let has_changes = status.roll_changes.iter().any(|&made| made > 0);
+        if !has_changes || status.stage != Stage::Aborted {
+            return Ok(has_changes);
+        }
+        // The status counts additions and revocations too. Only a round that has closed can show that it has no mark.
+        let stretches = client.turnout(|_| ()).await;
+        Ok(!stretches.is_ok_and(|all| all.iter().all(|it| it.is_closed && it.marks.is_empty())))
     };
     Ok(match board.standing(id)? {
         Said::Agreed(None | Some(Standing::Proposed | Standing::Void)) => false,

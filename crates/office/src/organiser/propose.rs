@@ -215,7 +215,7 @@ pub fn prepare(folder: &Folder, &Request { replaces, tell_of_lost }: &Request) -
         review.words += &line::differences(register, &unsent.draft.register);
     }
     if vote.is_empty() && line.is_some() {
-        review.words += &other_votes::twins(&unsent.draft)?;
+        review.words += &other_votes::twins(&unsent.draft, &earlier_boards)?;
         review.words += &match unsent.draft.manifest().follows {
             Some(id) => format!("\nThis holds round {id:.12} again, with other bodies.\n"),
             None => other_votes::unfinished(folder, &unsent.draft, &earlier_boards)?,
