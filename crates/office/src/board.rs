@@ -144,6 +144,26 @@ impl Board {
         refuse_if_void(id, standing).map(|()| standing)
     }
 
+    /// Fails if any round of the vote to which `id` belongs has a result here, or may yet get one. The folder that names
+    /// `id` may be from before a correction. Returns whether the board has that round.
+    pub fn refuse_if_vote_was_held(&self, id: Digest) -> Result<Said<bool>> {
+        let of_its_vote = |status: &RegisterStatus| {
+            let vote = status.rounds.iter().find(|it| it.id == id)?.vote;
+            let rounds = status.rounds.iter().filter(|it| it.vote == vote);
+            Some(Vec::from_iter(rounds.map(|it| (it.id, it.standing))))
+        };
+        Ok(match block_on(async { Ok(self.ask(of_its_vote).await) })? {
+            Said::Agreed(rounds) => {
+                for &(id, standing) in rounds.iter().flatten() {
+                    refuse_if_held(id, Some(standing))?;
+                }
+                Said::Agreed(rounds.is_some())
+            }
+            Said::NotStarted => Said::NotStarted,
+            Said::Unknown => Said::Unknown,
+        })
+    }
+
     /// Fails if the board shows that a correction with this `form` could bring back a candidate who has withdrawn from
     /// the `earlier` round. A board enforces that by itself, but only for a correction on its own register.
     pub fn check_candidates(&self, earlier: Digest, form: &Form) -> Result<()> {

@@ -16,12 +16,12 @@ use parmix_server::unix_ms;
 
 use super::{
     draft::Draft,
-    office::{OfVote, Office},
+    office::{OfVote, Office, notes_in},
 };
 use crate::{
     Folder, Refusal,
     blocking::block_on,
-    board::{Board, Said, refuse_if_held},
+    board::{Board, Said},
 };
 
 /// The later votes on the register of the `last` proposal, which a correction leaves without letters. Returns a warning
@@ -96,22 +96,44 @@ fn twins_on(board: &Board, draft: &Draft) -> Result<String> {
     Ok(words)
 }
 
-/// The round `id`, if one of these `boards` has it, or does not answer. Fails if its vote may have a result there.
-pub(super) fn ended_without_result(boards: &[Board], id: Digest) -> Result<Option<RoundId>> {
-    let of_its_vote = |status: &RegisterStatus| {
-        let vote = status.rounds.iter().find(|it| it.id == id)?.vote;
-        let rounds = status.rounds.iter().filter(|it| it.vote == vote);
-        Some(Vec::from_iter(rounds.map(|it| (it.id, it.standing))))
-    };
+/// The round `id`, if one of these `boards` has had it. Fails if its vote may have a result there. `home` is the folder
+/// with the roll.
+pub(super) fn ended_without_result(
+    home: &Folder,
+    boards: &[Board],
+    id: Digest,
+) -> Result<Option<RoundId>> {
+    let noted = notes_in(home.dir())?.into_iter().find(|it| it.terms.id == id);
+    let noted_on = noted.and_then(|it| Some(it.terms.on?.register));
     for board in boards {
-        let said = block_on(async { Ok(board.ask(of_its_vote).await.agreed()) })?;
-        // A board that is gone has left its marks to its successor.
-        if let Some(rounds) = said.unwrap_or(Some(Vec::new())) {
-            rounds.into_iter().try_for_each(|(id, standing)| refuse_if_held(id, Some(standing)))?;
+        // A board that is gone has left its marks to its successor, which takes any id. One with a slip would get none.
+        let is_noted = noted_on == Some(board.0.register().id());
+        if board.refuse_if_vote_was_held(id)?.agreed().unwrap_or(is_noted) {
             return Ok(Some(RoundId(id)));
         }
     }
     Ok(None)
+}
+
+/// Fails unless the round `id` of one of the `earlier` boards may be held again as the `draft`. Returns a warning if none
+/// of them can say.
+pub(super) fn check_rerun(earlier: &[Board], id: Digest, draft: &Draft) -> Result<String> {
+    let (mut is_listed, mut is_silent) = (false, false);
+    for board in earlier {
+        match board.refuse_if_vote_was_held(id)?.agreed() {
+            Some(has_it) => is_listed |= has_it,
+            None => is_silent = true,
+        }
+        // A successor knows of withdrawals only once it has started, and would then throw out a round that all had approved.
+        board.check_candidates(id, &draft.manifest().form)?;
+    }
+    if is_listed || !is_silent {
+        return Ok(String::new());
+    }
+    Ok(format!(
+        "\nWARNING: too few servers answer for the register of round {id:.12}. If that round or a correction of it has a \
+         result, this would be A SECOND VOTE.\n"
+    ))
 }
 
 /// Looks for aborted votes with marks for paper or withdrawals, which a `draft` that follows no round would leave behind.
@@ -144,7 +166,8 @@ pub(super) fn unfinished(folder: &Folder, draft: &Draft, earlier: &[Board]) -> R
             if board.0.register().id() != draft.register.id() {
                 words += &format!(
                     "\nWARNING: too few servers answer for the earlier register {:.12}. If this holds one of its aborted \
-                     votes again, give `--replaces` and that round's id, or members with paper could vote twice.\n",
+                     votes again, propose it from that vote's own folder, or give a first vote's id with `--replaces`. Members \
+                     with paper could otherwise vote twice.\n",
                     board.0.register().id()
                 );
             }

@@ -167,7 +167,7 @@ pub fn prepare(folder: &Folder, &Request { replaces, tell_of_lost }: &Request) -
         line.as_ref().map_or(Ok(Vec::new()), |it| it.earlier_boards(&home, &office))?;
     let rerun_of =
         match replaces.filter(|&id| plan.series.is_none() && office.proposed(id).is_err()) {
-            Some(id) => other_votes::ended_without_result(&earlier_boards, id)?,
+            Some(id) => other_votes::ended_without_result(&home, &earlier_boards, id)?,
             None => None,
         };
     let vote = office.vote(draft::vote_key(&plan)?, replaces.filter(|_| rerun_of.is_none()))?;
@@ -182,6 +182,7 @@ pub fn prepare(folder: &Folder, &Request { replaces, tell_of_lost }: &Request) -
                 // Another federation's notes know nothing of this folder's vote.
                 let (id, board) = (draft.document.id(), Board::of(&draft.register)?);
                 refuse_if_held(id, board.certain_standing(id)?)?;
+                board.refuse_if_vote_was_held(id)?;
                 left_behind = Some((board, id));
             }
         } else if stands(&draft, &plan, &office, &vote)? {
@@ -205,12 +206,10 @@ pub fn prepare(folder: &Folder, &Request { replaces, tell_of_lost }: &Request) -
         has_papers |= other_votes::may_have_papers(folder, &board, id)?
             && !inherits_marks(&unsent.draft, &board)?;
     }
-    // A successor knows of withdrawals only once it has started, and would then throw out a round that all had approved.
-    if let Some(earlier) = unsent.notes.last().and_then(|it| it.terms.on.as_ref()?.rerun_of()) {
-        let form = &unsent.draft.manifest().form;
-        earlier_boards.iter().try_for_each(|old| old.check_candidates(earlier.0, form))?;
-    }
     let mut review = review(&plan, list.as_ref(), &unsent, vote.last(), has_papers)?;
+    if let Some(earlier) = unsent.notes.last().and_then(|it| it.terms.on.as_ref()?.rerun_of()) {
+        review.words += &other_votes::check_rerun(&earlier_boards, earlier.0, &unsent.draft)?;
+    }
     if let Some(Line { register, to_succeed: Some(_) }) = &line {
         review.words += &line::differences(register, &unsent.draft.register);
     }
