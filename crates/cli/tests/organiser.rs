@@ -415,6 +415,18 @@ fn commands_that_were_cut_short_go_on_with_the_same_codes() {
 }
 
 #[test]
+fn the_letters_secret_outlasts_an_invite_that_could_not_note_its_beginning() {
+    let desk = Desk::with_manifest();
+    let marker = desk.0.path().join(parmix_office::issuer::letters::UNFINISHED_INVITE);
+    // No file can be made where this folder is.
+    fs::create_dir(&marker).unwrap();
+    desk.run(INVITE).unwrap_err();
+    fs::remove_dir(&marker).unwrap();
+    assert!(desk.run("forget").unwrap_err().contains("no letters to forget yet"));
+    assert_eq!(desk.letters(LIST).unwrap().len(), 4);
+}
+
+#[test]
 fn the_letters_secret_outlasts_an_invite_that_failed() {
     let desk = Desk::with_manifest();
     // No folder can be made where this file is.

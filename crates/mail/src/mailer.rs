@@ -186,8 +186,8 @@ impl Mailer {
             fallen += u32::from(witness.is_proven);
         }
         // No address like it is taken. RFC 3463's codes for an unknown mailbox or domain are the only evidence left.
-        // qmail writes its codes as (#5.7.1).
-        let words = || why.split([' ', '(', '#', ')']);
+        // A code may stand in brackets, as in qmail's (#5.7.1), and a word at the end of a sentence.
+        let words = || why.split([' ', '(', '#', ')', '[', ']']).map(|it| it.trim_end_matches('.'));
         let has_code = |codes: &[&str]| words().any(|word| codes.contains(&word));
         let is_unknown = has_code(&["5.1.1", "5.1.2"]);
         // Where most members are at the sender's domain, the few outside it may well all be bad.

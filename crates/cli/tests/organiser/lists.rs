@@ -418,3 +418,23 @@ fn an_empty_column_does_not_part_two_lists() {
         assert_eq!(names, ["Ada", "Bo", "Cy", "Di"]);
     }
 }
+
+#[test]
+fn a_line_leaves_the_address_only_if_the_template_prints_it_there() {
+    let desk = desk();
+    let row = |id| format!("{id},Ada,1 High St,Lille,France\n");
+    desk.write(
+        "members.csv",
+        &format!("id,name,street,town,country\n{}", ["3", "5", "7"].map(row).concat()),
+    );
+    desk.propose(PLAN).unwrap();
+    let letter = |inside: &str, outside: &str| {
+        let address = format!("<address>{{{{ letter.address }}}}{inside}</address>");
+        let each = format!("{address}{outside}{{{{ letter.code }}}}");
+        desk.write("letter.html", &format!("{{% for letter in letters %}}{each}{{% endfor %}}"));
+        desk.run(INVITE).map(|_| desk.read("letters/letters-00001.html")).unwrap()
+    };
+    let greeting = "{% if letter.country == 'France' %}Bonjour{% endif %} in {{ letter.town }}";
+    assert!(letter("{# letter.town #}", greeting).contains("1 High St\nLille\nFrance</address>"));
+    assert!(letter(" ({{ letter.country }})", "").contains("1 High St\nLille (France)</address>"));
+}

@@ -40,8 +40,8 @@ pub struct Address {
 
 impl Address {
     /// The columns that the plan names, or else those with the usual headings, in the list's order. One that the
-    /// letter's `template` prints by itself is not printed a second time.
-    pub fn of(plan: &Plan, table: &Table, template: &str) -> Result<Self> {
+    /// letter's template prints by itself in the envelope's `window` is not printed a second time.
+    pub fn of(plan: &Plan, table: &Table, window: &str) -> Result<Self> {
         let name = table.headings().iter().position(|it| same(it, "name"));
         // Bare ids, as typed at the help desk, have no address.
         if let Some(named) = plan.address_columns.as_ref().filter(|_| table.headings().len() > 1) {
@@ -58,7 +58,7 @@ impl Address {
         for heading in table.headings() {
             let is_part =
                 is_among(&PARTS, heading) || (has_address && is_among(&WIDER_PARTS, heading));
-            if is_part && (same(heading, "address") || !prints(template, heading)) {
+            if is_part && (same(heading, "address") || !prints(window, heading)) {
                 columns.push(table.column(heading)?);
             }
         }

@@ -66,9 +66,7 @@ impl Credentials {
             HashSet::new()
         };
         let line = self.register.line().as_round();
-        let unfinished = &folder.path(letters::UNFINISHED_INVITE);
         roll::note_letters_for(folder, line)?;
-        files::replace(unfinished, b"")?;
         let credential = |row: usize| {
             let slot = *self.slots.get(row).filter(|slot| !void.contains(slot))?;
             Some(self.issuer.credential(line, slot))
@@ -82,7 +80,7 @@ impl Credentials {
             credential,
             |_| false,
         )?;
-        files::remove(unfinished)?;
+        files::remove(&folder.path(letters::UNFINISHED_INVITE))?;
         let mut left_out = Vec::new();
         if !void.is_empty() {
             self.for_each_chunk("Naming those who get no letter", |chunk, slots| {

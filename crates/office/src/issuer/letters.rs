@@ -305,15 +305,14 @@ impl Layout {
         templates.set_undefined_behavior(UndefinedBehavior::SemiStrict);
         templates.add_template_owned(TEMPLATE_FILE, template.clone())?;
         let variables = Vec::from_iter(table.headings().iter().map(|it| address::variables(it)));
-        Ok(Self { address: Address::of(plan, table, &template)?, template, templates, variables })
+        let address = Address::of(plan, table, &printed_in_the_window(&template))?;
+        Ok(Self { address, template, templates, variables })
     }
 }
 
 /// Whether a tag of the template uses a letter's code, link or QR code. Comments, prose and conditions print none.
 fn prints_a_way_to_vote(template: &str) -> bool {
-    let live = without(&without(template, "{#", "#}"), "<!--", "-->");
-    let tags =
-        |start, end| live.split(start).skip(1).filter_map(move |it: &str| it.split(end).next());
+    let live = without_comments(template);
     let is_condition = |tag: &&str| {
         let tag = tag.trim_start_matches(['-', '+']).trim_start();
         tag.starts_with("if") || tag.starts_with("elif")
@@ -323,8 +322,25 @@ fn prints_a_way_to_vote(template: &str) -> bool {
         tag.split(&format!(".{name}")).skip(1).any(is_whole)
             || tag.split(['"', '\'']).any(|quoted| quoted == name)
     };
-    let mut printing = tags("{{", "}}").chain(tags("{%", "%}").filter(|tag| !is_condition(tag)));
+    let statements = between(&live, "{%", "%}").filter(|tag| !is_condition(tag));
+    let mut printing = between(&live, "{{", "}}").chain(statements);
     printing.any(|tag| WAYS_TO_VOTE.iter().any(|name| uses(tag, name)))
+}
+
+/// The expressions that the template prints in its `<address>`, which shows in the envelope's window.
+fn printed_in_the_window(template: &str) -> String {
+    let live = without_comments(template);
+    let window = between(&live, "<address", "</address>");
+    Vec::from_iter(window.flat_map(|it| between(it, "{{", "}}"))).join(" ")
+}
+
+fn without_comments(template: &str) -> String {
+    without(&without(template, "{#", "#}"), "<!--", "-->")
+}
+
+/// Whatever stands from each `start` to its `end`.
+fn between<'a>(text: &'a str, start: &'a str, end: &'a str) -> impl Iterator<Item = &'a str> {
+    text.split(start).skip(1).filter_map(move |it| it.split(end).next())
 }
 
 /// A text without whatever stands from each `start` to its `end`.

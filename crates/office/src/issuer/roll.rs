@@ -254,6 +254,8 @@ pub fn note_letters_for(folder: &Folder, line: RoundId) -> Result<()> {
         "this roll has given letters for another register, and their codes would work in this one too; begin again \
          in a new folder"
     );
+    // This comes first, since `forget` takes the note alone to mean that the letters were made.
+    files::replace(&folder.path(super::letters::UNFINISHED_INVITE), b"")?;
     files::replace(path, note.as_bytes())
 }
 

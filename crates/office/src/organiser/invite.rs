@@ -12,7 +12,11 @@ use anyhow::{Result, bail, ensure};
 use parmix_api::Status;
 use parmix_client::{Client, Options};
 use parmix_crypto::Digest;
-use parmix_protocol::{IssuerId, Round, Stage, federation::Document, register::Standing};
+use parmix_protocol::{
+    IssuerId, Round, Stage,
+    federation::Document,
+    register::{Register, Standing},
+};
 use serde::Serialize;
 
 use super::{
@@ -111,6 +115,12 @@ pub fn invite(folder: &Folder, unapproved: bool) -> Result<Invited> {
     }
     let board = Board::of(register)?;
     let standing = board.refuse_if_withdrawn(id)?;
+    ensure!(
+        matches!(standing, Some(Standing::Proposed | Standing::Approved | Standing::Open))
+            || !has_successor(&plan, register),
+        "nothing was written. A change of bodies was proposed after this vote, and pages from here would know only the \
+         old nodes. Make them in the folder of a vote with the new bodies"
+    );
     // Pages that are out serve the register's later votes, so they can be made again once this one is over.
     let is_out = has_given_letters || pages::are_made(folder, draft.manifest());
     let over = match standing.filter(|_| is_out) {
@@ -157,6 +167,15 @@ pub fn invite(folder: &Folder, unapproved: bool) -> Result<Invited> {
         letters,
         changes_from_ms,
     })))
+}
+
+/// Whether the folder with the roll knows of a later register than this one.
+fn has_successor(plan: &Plan, register: &Register) -> bool {
+    // A successor's `begin_by_ms` is the time of its proposal.
+    let proposed_ms = |it: &Register| it.file().previous.map(|_| it.file().begin_by_ms);
+    Folder::silent(plan.home())
+        .latest_register()
+        .is_ok_and(|latest| proposed_ms(&latest) > proposed_ms(register))
 }
 
 /// What the pages and the letters need to know from the nodes.
