@@ -28,7 +28,7 @@ with Life(3, 2, 1) as c:
     def ended():
         return c.status("n1", "vote").get("phase") in ("published", "aborted")
     if not within(25 if CONTROL else 5, ended):
-        print("approve the register:", c.run("approve", "n0", "--round", register, say="yes\n").__str__()[-500:])
+        print("approve the register:", c.run("approve", "n0", "--round", register, say="yes\nyes\n").__str__()[-500:])
     if not within(30, ended):
         print(c.run("status", cwd="vote"))
         for name in c.server_names:

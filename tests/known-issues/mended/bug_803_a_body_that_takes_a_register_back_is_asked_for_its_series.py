@@ -14,7 +14,7 @@ with Life() as cluster:
         print(cluster.ok("retire", name, "--round", register, "--remove", "--unfinished"))
         until("the board to stop", lambda name=name: not cluster.board(register, name))
         print(cluster.ok("rounds", name).out)
-        print(cluster.ok("approve", name, "--round", register, say="yes\n").out[-130:])
+        print(cluster.ok("approve", name, "--round", register, say="yes\nyes\n").out[-130:])
         if CONTROL:
             cluster.approve_series(series, [name])
         cluster.await_board(register)

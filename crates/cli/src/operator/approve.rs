@@ -69,8 +69,10 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     if args.round.is_named()
         && find(RoundState::Proposed).is_err()
         && let Ok(absent) = find(RoundState::Removed).or_else(|_| find(RoundState::Fetching))
+        && !fetch_again(&folder, &absent)?
     {
-        fetch_again(&folder, &absent)?;
+        eprintln!("\nNot approved. The register stays removed.");
+        return Ok(Exit::Unavailable.into());
     }
     let proposed = find(RoundState::Proposed)?;
     let (id, what, document) = (proposed.digest(), proposed.kind().noun(), proposed.document()?);
@@ -168,7 +170,8 @@ pub fn run(args: &Args) -> Result<ExitCode> {
 }
 
 /// Brings back a register that was removed, and waits for its files. A removed round's secret is gone for good.
-fn fetch_again(folder: &Folder, item: &ItemFolder) -> Result<()> {
+/// Returns false if the operator keeps the removal.
+fn fetch_again(folder: &Folder, item: &ItemFolder) -> Result<bool> {
     if let Some(on) = item.proposal().and_then(|it| it.terms.on) {
         ensure!(
             item.state() != RoundState::Removed
@@ -180,6 +183,15 @@ fn fetch_again(folder: &Folder, item: &ItemFolder) -> Result<()> {
         );
     }
     if item.kind() == Kind::Register {
+        // Nothing of it can be shown until it is back, so that step needs a yes of its own.
+        if item.state() == RoundState::Removed
+            && !confirm(&format!(
+                "Register {:.12} was removed here. Undo that, and fetch it as a proposal that you can read and approve?",
+                item.digest()
+            ))?
+        {
+            return Ok(false);
+        }
         folder.register(RegisterId(item.digest())).bring_back()?;
         eprintln!("Waiting for the node to fetch this register from the others.");
         let end = Instant::now() + FETCH_WAIT;
@@ -188,7 +200,7 @@ fn fetch_again(folder: &Folder, item: &ItemFolder) -> Result<()> {
             std::thread::sleep(FETCH_WAIT / 100);
         }
     }
-    Ok(())
+    Ok(true)
 }
 
 fn about_register(folder: &Folder, register: &Register) -> Result<String> {
