@@ -1,7 +1,7 @@
 //! How a node's folder follows its boards and its operator: a round's beginning, its end, and the deletion of whatever
 //! [`Life`] does not keep.
 
-use std::fs;
+use std::{fs, io::ErrorKind, path::Path};
 
 use parmix_crypto::{RoundId, sign::SigningKey};
 use parmix_protocol::{
@@ -88,8 +88,7 @@ impl ItemFolder {
         let stopped = (keep <= Keep::Chain).then(|| Lock::try_on(self.path()).ok());
         let Some(_lock) = stopped.flatten() else { return Ok(()) };
         if keep == Keep::Chain {
-            let blobs = self.data_dir().join("blobs");
-            return unless_missing(fs::remove_dir_all(&blobs)).map(drop).at(&blobs);
+            return delete_unless_busy(&self.data_dir().join("blobs"));
         }
         let mut kept = vec![PROPOSAL, APPROVED, RETIRED, REMOVED, STALE, KEY_RETIRED, RECORDED];
         // A later round brings its register back, and the node must then know how it has voted, if at all.
@@ -100,8 +99,7 @@ impl ItemFolder {
         for path in list(self.path())? {
             let name = path.file_name().unwrap_or_default().to_string_lossy();
             if !kept.iter().any(|kept| name.starts_with(kept)) {
-                if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) }
-                    .at(&path)?;
+                delete_unless_busy(&path)?;
             }
         }
         Ok(())
@@ -274,5 +272,14 @@ impl RoundFolder {
             );
         }
         Ok(())
+    }
+}
+
+/// A node holds no lock on a finished round, and may write to its folder until it has seen the removal. Its next tidying
+/// deletes what that leaves.
+fn delete_unless_busy(path: &Path) -> Result<(), FolderError> {
+    match if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) } {
+        Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty => Ok(()),
+        deleted => unless_missing(deleted).map(drop).at(path),
     }
 }

@@ -1,5 +1,7 @@
 //! Whose word ends a round or approves a register, and what a removal may take while a board runs.
 
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
 use parmix_protocol::{
     manifest::InSeries,
     register::{Act, RegisterId, Series},
@@ -121,6 +123,32 @@ fn a_declined_round_runs_until_its_board_has_ended_it_and_the_node_has_caught_up
     drop(held);
     assert_eq!(is_kept_by_tidying(&bodies, &round), [false; 2]);
     assert!(round.is_let_go() && round.manifest().is_ok());
+}
+
+#[test]
+fn a_finished_round_is_removed_although_the_node_is_still_writing_to_its_folder() {
+    let bodies = Bodies::new();
+    let sent = bodies.propose();
+    let register = bodies.approve(&sent, 0).register().unwrap();
+    let (round, _) = run(&register, &sent.round());
+    round.follow_retired_key().unwrap();
+    let blobs = round.data_dir().join("blobs");
+    // The deletion must take long enough for a write to fall into it.
+    (0..2000).for_each(|number| fs::write(blobs.join(format!("held-{number}")), "").unwrap());
+    let is_removed = AtomicBool::new(false);
+    let removal = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for number in (0..).take_while(|_| !is_removed.load(SeqCst)) {
+                let _ = fs::write(blobs.join(format!("fetched-{}", number % 5000)), "");
+            }
+        });
+        let removal = round.remove();
+        is_removed.store(true, SeqCst);
+        removal
+    });
+    removal.unwrap();
+    bodies.folders[0].tidy(bodies.now_ms).unwrap();
+    assert!(round.is_let_go() && !round.data_dir().exists());
 }
 
 #[test]
