@@ -218,6 +218,23 @@ fn the_report_tells_of_an_extension_a_remix_and_a_liar() {
 }
 
 #[test]
+fn result_and_verify_tell_of_a_remix() {
+    for is_remixed in [false, true] {
+        let mut play = Play::new(Plan::SMALL);
+        play.mix_until(1);
+        if is_remixed {
+            play.remix(0);
+        }
+        let desk = Desk::with_record(play.finish());
+        for command in ["result record", "verify record"] {
+            let (code, words) = desk.run(command, &[]);
+            let tells = words.contains("Ballots were mixed again");
+            assert_eq!((code, tells), (0, is_remixed), "{words}");
+        }
+    }
+}
+
+#[test]
 fn whoever_adds_a_few_paper_ballots_is_told_that_they_are_not_secret() {
     let desk = Desk::with_record(&MEETING);
     assert!(desk.run("result record --add totals", &[PAPER]).1.contains("NOT secret"));

@@ -236,7 +236,7 @@ fn crowds(round: &Round, result: &RoundResult) -> Vec<Value> {
     rows
 }
 
-fn track_name(round: &Round, track: Track, constituencies: &[ConstituencyId]) -> String {
+pub(super) fn track_name(round: &Round, track: Track, constituencies: &[ConstituencyId]) -> String {
     let kind = match track {
         Track::Ballots => "Ballots",
         Track::Answers => "Answers",

@@ -15,6 +15,7 @@ use parmix_protocol::{
 use super::{
     added::{Counted, Counts},
     declare::{ABORTED, Item, Sentence, names, percent},
+    report::track_name,
 };
 use crate::output::{count, node_name, node_names, utc};
 
@@ -65,6 +66,14 @@ impl fmt::Display for Words<'_> {
         for Extended { cutoff_ms, servers } in &result.extensions {
             let signers = node_names(round, servers.iter().copied());
             writeln!(f, "The cutoff was extended to {} by {signers}.", utc(*cutoff_ms))?;
+        }
+        for remix in &result.remixes {
+            let what = printable(&track_name(round, remix.track, &remix.constituencies));
+            let signers = node_names(round, remix.servers.iter().copied());
+            writeln!(
+                f,
+                "{what} were mixed again, since a file of the record was lost. {signers} consented."
+            )?;
         }
         result.blamed.iter().try_for_each(|blame| {
             writeln!(f, "Blamed: {} {}", node_name(round, blame.server), blame.evidence)
