@@ -69,6 +69,9 @@ const ENOUGH_MEMBERS_PER_SECOND: f64 = 250.0;
 /// For the logs, the changes to the roll, and whatever else does not follow the turnout.
 const SPARE_BYTES: u64 = 1 << 30;
 const ENOUGH_FILES: u64 = 16_384;
+/// The least memory in which a server has played its part in a round of so many ballots. The estimate of a node's peak is
+/// lower, since its caches shrink to fit, but it leaves the system nothing for the roll and the indexes.
+const MEASURED_MEMORY: (u64, u64) = (2 << 30, 12_000_000);
 /// A round's tolerance for clocks, unless its organiser sets another.
 const USUAL_TOLERANCE_MS: u64 = 500;
 const HAS_JOURNAL: &str = "the node has the record of its own votes";
@@ -194,7 +197,7 @@ async fn of_round(
         ("secrets", Ok(secrets(folder, &node))),
         ("journal", journal(folder, &node, &client).await),
         ("space", space(host, folder, &node, turnout).await),
-        ("memory", Ok(memory(&node.round, &node.settings, turnout))),
+        ("memory", Ok(memory(&node.round, Budget::new(node.settings.memory_mib), turnout))),
         ("link", Ok(link(&node.round, turnout))),
         ("speed", speed(&node.round, node.me, &node.settings, turnout)),
     ])
@@ -240,7 +243,7 @@ async fn of_series(
         ("series", Ok((Grade::Ok, in_one_line(item)))),
         ("journal", Ok(journal)),
         ("space", Ok(grade(free >= all, otherwise, fact, "make room"))),
-        ("memory", Ok(memory(&round, &settings, turnout))),
+        ("memory", Ok(memory(&round, Budget::new(settings.memory_mib), turnout))),
         ("link", Ok(link(&round, turnout))),
         ("speed", speed(&round, host.membership()?.me, &settings, turnout)),
     ])
@@ -548,8 +551,7 @@ fn bytes_in(dir: &Path) -> u64 {
     bytes
 }
 
-fn memory(round: &Round, settings: &Settings, turnout: Turnout) -> Finding {
-    let budget = Budget::new(settings.memory_mib);
+fn memory(round: &Round, budget: Budget, turnout: Turnout) -> Finding {
     let (has, needs) = (budget.bytes(), budget.peak_up_to(round, turnout.of(round)));
     let (what, for_changes) = (turnout.in_words(round), most_bytes_of_changes(round));
     let mut fact =
@@ -557,6 +559,16 @@ fn memory(round: &Round, settings: &Settings, turnout: Turnout) -> Finding {
     if has < needs {
         let advice = "add memory, ask the organiser for smaller batches, or give the `--turnout` that you expect";
         return (Grade::Fail, format!("{fact}; {advice}"));
+    }
+    let (bytes, ballots) = MEASURED_MEMORY;
+    let measured = bytes * ballots.min(turnout.of(round).into()) / ballots;
+    if has < measured {
+        let advice = format!(
+            "add memory, since no round of this size has been measured with under {} for the node, which takes a machine of {}",
+            HumanBytes(measured),
+            HumanBytes(measured / 2 * 3)
+        );
+        return (Grade::Warn, format!("{fact}; {advice}"));
     }
     fact += &format!(
         ", and {} more if the roll is changed as often as it may be",
@@ -664,4 +676,35 @@ fn speed(round: &Round, me: NodeId, settings: &Settings, turnout: Turnout) -> Re
          {late:.1} s of it after the cutoff, and checking everyone's {verifying:.0} s"
     );
     Ok(grade(late < SLOW_MIX_S, Grade::Warn, fact, "more cores would bring the result sooner"))
+}
+
+#[cfg(test)]
+mod tests {
+    use parmix_conformance::{Parties, Plan};
+    use parmix_protocol::manifest::{Manifest, default_batch_rows};
+
+    use super::*;
+
+    fn memory_for(members: u32, ballots: u32, mib: u64) -> Finding {
+        let plan = Plan { comment_bytes: 0, ..Plan::nine(1) };
+        let mut manifest = Parties::new(plan).round.manifest().clone();
+        manifest.batch_rows = default_batch_rows(&manifest.form, members, 9);
+        let (min_inputs, assumed_known) = (members / 5 * 2, members / 4);
+        let manifest = Manifest { members, min_inputs, assumed_known, min_cell: 100, ..manifest };
+        let budget = Budget::new(Some(mib));
+        memory(&Round::new(manifest).unwrap(), budget, Turnout(NonZeroU32::new(ballots)))
+    }
+
+    #[test]
+    fn twelve_million_ballots_ask_for_the_memory_that_was_measured_to_be_enough() {
+        // A node takes three quarters of a machine of 2 GiB.
+        let (grade, words) = memory_for(52_000_000, 12_000_000, 1536);
+        assert!(grade == Grade::Warn && words.contains("a machine of 3.00 GiB"), "{words}");
+        for (members, ballots, mib) in
+            [(52_000_000, 12_000_000, 2048), (2_400_000, 2_400_000, 1024)]
+        {
+            let (grade, words) = memory_for(members, ballots, mib);
+            assert!(grade == Grade::Ok, "{words}");
+        }
+    }
 }
