@@ -10,4 +10,6 @@
 
 **Test.** `mended/bug_795_*`.
 
-The case covers `propose`. The same check in `approve` has no test, since no command now makes such a proposal.
+One case covers `propose`. The other covers `approve`, with a correction that was made while every node was down.
+
+Both checks pass a proposal if the old board does not answer, as the first draft of that case showed just after a restart. The successor then throws the round out, and the organiser corrects it.

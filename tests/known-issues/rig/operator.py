@@ -9,6 +9,7 @@ from . import OLD_PARMIX, program, until
 from .cluster import PLAN, Cluster
 
 AT_ONCE = 'approve_by = "in 0s"\n'
+ELECTION = '[[question]]\ntitle = "Chair"\noptions = ["Ann", "Bo", "Cy"]\nseats = 1\n'
 MEETING = """title = "Congress"
 help = "Ask at the desk."
 open = "in 0s"
@@ -107,6 +108,25 @@ class Bodies(Cluster):
         for name in names:
             until("the successor to start", lambda name=name: self.get(name, self.path(folder) + "/v1/key"))
         return round
+
+    def rerun_without_ann(self):
+        """Ann withdraws from the vote `autumn`, which is aborted, and proposed again with other bodies. Returns their nodes."""
+        first, _ = self.hold("annual")
+        self.await_retirement(first)
+        self.later("autumn", "annual", open="in 70m", cutoff="in 5h", tail=ELECTION)
+        self.approve(aborted := self.propose("autumn"))
+        until("the withdrawal", lambda: self.run("withdraw", "Ann", cwd="autumn", say="yes\n").code == 0)
+        for name in "n0", "n1", "n2":
+            self.run("abort", name, "--round", aborted, "--reason", "A body has left.")
+        self.await_retirement(aborted)
+        federation, names = self.second_federation()
+        for name in names:
+            self.rejoin(name, "federation-2", federation)
+        self.await_readiness()
+        self.edit("autumn", "../federation", "../federation-2")
+        self.edit("autumn", '"Ann", ', "")
+        self.propose("autumn")
+        return names
 
     def make_federation(self, out, servers, witnesses):
         self.ids = getattr(self, "ids", {}) | {out: super().make_federation(out, servers, witnesses)}
