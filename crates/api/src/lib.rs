@@ -34,6 +34,8 @@ pub struct Problem {
 pub const NOT_RUNNING: &str = "this node is not running that round";
 /// The same for a register.
 pub const NOT_RUNNING_REGISTER: &str = "this node is not running that register";
+/// What a node's refusal of a proposal says if another proposal has one of its one-time keys. That never changes.
+pub const KEY_TAKEN: &str = "has taken the same one-time key";
 
 /// A stage in the words of a list of rounds.
 pub fn standing(stage: Stage) -> &'static str {

@@ -7,7 +7,7 @@ use futures::{
     future::{join_all, select},
     stream::{self, FuturesUnordered},
 };
-use parmix_api::RoundState;
+use parmix_api::{KEY_TAKEN, RoundState};
 use parmix_crypto::sign::SigningKey;
 use parmix_protocol::{
     Roll,
@@ -68,6 +68,19 @@ impl<'a> FederationClient<'a> {
     ) -> Vec<Result<RoundState, NodeError>> {
         let nodes = self.federation.numbered();
         join_all(nodes.map(|(id, _)| self.upload(id, proposal, &[], None, organiser))).await
+    }
+
+    /// Sends a proposal as [`mention`](Self::mention) does. Returns whether over T nodes refuse it for a one-time key.
+    pub async fn is_key_taken(&self, proposal: &SignedTerms, organiser: &SigningKey) -> bool {
+        let refuses = async |id| {
+            let answer = self.upload(id, proposal, &[], None, organiser);
+            matches!(
+                tokio::time::timeout(PROBE_TIMEOUT, answer).await,
+                Ok(Err(NodeError::Declined { status: REFUSED, message, .. })) if message.contains(KEY_TAKEN)
+            )
+        };
+        let answers = join_all(self.federation.numbered().map(|(id, _)| refuses(id))).await;
+        answers.into_iter().filter(|&refuses| refuses).count() > self.federation.tolerate.into()
     }
 
     /// Sends every node a round or a series with its file, after its register and the roll if the node lacks those.

@@ -381,7 +381,9 @@ impl Exchange {
 
     fn offer_keys(&self) -> Result<(), FolderError> {
         let Membership { federation, key, .. } = &self.membership;
-        let mut known = self.folder.peers_keys();
+        let (mut known, taken) = (self.folder.peers_keys(), self.folder.taken_keys()?);
+        // An absent peer cannot say which have been taken since, and a new federation's organiser has no note of them.
+        known.values_mut().for_each(|keys| keys.retain(|key| !taken.contains(key)));
         known.insert(key.public(), self.folder.unused_keys()?);
         let offers =
             federation.nodes.iter().map(|node| known.remove(&node.key).unwrap_or_default());

@@ -58,7 +58,10 @@ fn not_approved(error: &Error) -> Option<String> {
     let mut others = failures.clone();
     others.0.retain(|_, fault| !is_not_running(fault));
     (others != *failures).then(|| {
-        format!("The round waits for approvals, unless it was removed: too few of the nodes that answered run it.{others}")
+        format!(
+            "The round waits for approvals, unless it was removed: too few of the nodes that answered run it. After a change \
+             of bodies, those that leave may also have to run `parmix hand-over`. `parmix propose` names them.{others}"
+        )
     })
 }
 

@@ -329,6 +329,7 @@ fn register_to_keep(
             );
             Ok(None)
         }
+        None if !has_letters && office.is_refused_for_good(&register)? => Ok(None),
         None if has_letters || unix_ms() < file.begin_by_ms => Ok(Some(register)),
         None => {
             // A board that has missed its beginning may never start, if nodes have lost their journals since.

@@ -76,7 +76,10 @@ impl Line {
             return Ok(Self { register, to_succeed: None });
         }
         let previous = handover(&register, fate, office)?;
-        if is_ours(&noted) && noted.file().previous == Some(previous) {
+        if is_ours(&noted)
+            && noted.file().previous == Some(previous)
+            && !office.is_refused_for_good(&noted)?
+        {
             return Ok(Self { register: noted, to_succeed: None });
         }
         Ok(Self { register, to_succeed: Some(previous) })

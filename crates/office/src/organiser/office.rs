@@ -222,6 +222,13 @@ impl Office {
         })
     }
 
+    /// Whether the nodes refuse a register that they were sent, since an earlier proposal has one of its founding keys.
+    pub fn is_refused_for_good(&self, register: &Register) -> Result<bool> {
+        let Ok(Proposed { terms, .. }) = self.proposed(register.id().0) else { return Ok(false) };
+        let (client, key) = (FederationClient::new(&self.federation)?, self.key()?);
+        block_on(async { Ok(client.is_key_taken(&SignedTerms::new(terms, &key), &key).await) })
+    }
+
     /// The proposals of the folder's vote, oldest first. `issuer` finds them if the folder is a copy from before
     /// the first. A new folder takes over the vote of the round that it `replaces`.
     pub fn vote(

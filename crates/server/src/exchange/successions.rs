@@ -43,6 +43,14 @@ impl Exchange {
         Ok(())
     }
 
+    /// The names of the other nodes that have not said that they wait to run `successor`.
+    pub(crate) fn yet_to_approve(&self, successor: RegisterId) -> Vec<String> {
+        let (awaited_by, me) = (self.awaited_by.lock(), self.membership.me);
+        let waits = |node| awaited_by.get(&node).is_some_and(|ids| ids.contains(&successor));
+        let nodes = self.membership.federation.numbered();
+        nodes.filter(|&(id, _)| id != me && !waits(id)).map(|(_, node)| node.name.clone()).collect()
+    }
+
     /// Asks one peer, through `get`, for each succession that this node waits for.
     pub(super) async fn fetch_successions<S, F>(self: &Arc<Self>, get: impl Fn(String) -> F)
     where

@@ -114,7 +114,10 @@ pub enum FolderError {
     NotApproved(Digest),
     #[error("the proposal is for a round that is over, or has been withdrawn")]
     Stale,
-    #[error("proposal {1:.12} has taken the same one-time key of {0:?}; make the manifest again")]
+    #[error(
+        "proposal {1:.12} {taken} of {0:?}; change a time, and propose again",
+        taken = parmix_api::KEY_TAKEN
+    )]
     KeyTaken(String, Digest),
     #[error("this node knows {0:.12}, and the proposal does not describe it")]
     OtherFile(Digest),

@@ -7,6 +7,7 @@
 //! The board alone decides which round of a vote is in force.
 
 use std::{
+    collections::BTreeSet,
     fs,
     io::{self, Read},
     path::PathBuf,
@@ -16,7 +17,9 @@ use parmix_api::RoundState;
 use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{
     Roll,
-    federation::{BadProposal, Document, KEY_LIFE_MS, Kind, SignedTerms, Terms, round_name},
+    federation::{
+        BadProposal, Document, KEY_LIFE_MS, Kind, OneTimeKey, SignedTerms, Terms, round_name,
+    },
     manifest::MAX_MANIFEST_BYTES,
     register::{Act, RegisterId, TEXT_PART_BYTES},
 };
@@ -202,6 +205,12 @@ impl Folder {
             terms.federation == federation && !terms.is_of_version_3() && !is_old(terms, now_ms)
         };
         Ok(known.into_iter().map(|(_, terms)| terms).filter(is_recent).map(|it| it.id).collect())
+    }
+
+    /// The one-time keys that known proposals take, of any federation. A new proposal with one of them is refused.
+    pub(crate) fn taken_keys(&self) -> Result<BTreeSet<OneTimeKey>, FolderError> {
+        let known = self.proposals()?.into_iter();
+        Ok(known.flat_map(|(_, terms)| terms.keys.of_nodes).flatten().collect())
     }
 
     /// Does what time has made due, and finishes what a crash cut short. Trouble with one round does not keep

@@ -3,8 +3,9 @@
 use std::{path::PathBuf, sync::Arc};
 
 use parmix_api::RoundState;
-use parmix_protocol::register::{
-    Act, Register, RegisterError, RegisterId, RegisterState, Succession,
+use parmix_protocol::{
+    federation::Document,
+    register::{Act, Register, RegisterError, RegisterId, RegisterState, Succession},
 };
 
 use super::{
@@ -113,6 +114,20 @@ impl RegisterFolder {
         Ok(true)
     }
 
+    /// The rounds and series that the operator has approved on it, and that nothing has replaced.
+    pub(crate) fn approved_documents(&self) -> Result<Vec<Document>, FolderError> {
+        let mut documents = Vec::new();
+        for item in self.node.items()? {
+            if item.state() == RoundState::Approved
+                && item.proposed_on()? == Some(self.id())
+                && !self.node.is_replaced(item.digest())?
+            {
+                documents.extend(item.document_if_sound()?);
+            }
+        }
+        Ok(documents)
+    }
+
     /// Whether this is a successor whose board cannot start here, since the node has no proof that the roll is its.
     pub fn awaits_succession(&self) -> bool {
         !self.node.succession_file(self.id()).exists()
@@ -121,6 +136,5 @@ impl RegisterFolder {
 }
 
 fn inherit(successor: &Arc<Register>, bytes: &[u8]) -> Result<RegisterState, RegisterError> {
-    let succession: Succession = borsh::from_slice(bytes).or(Err(RegisterError::Successor))?;
-    RegisterState::succeeding(successor.clone(), &succession)
+    RegisterState::succeeding(successor.clone(), &Succession::parse(bytes, successor)?)
 }

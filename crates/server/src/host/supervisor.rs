@@ -41,6 +41,8 @@ struct Supervised {
     not_before: Instant,
     /// When to say that the register is approved and lacks its files, while that is so.
     remind_at: Option<Instant>,
+    /// Whether the log has said that this successor waits for its roll.
+    has_told_of_wait: bool,
 }
 
 impl Supervisor {
@@ -71,7 +73,8 @@ impl Supervisor {
     /// Returns whether the register should be running.
     fn look_at(&mut self, folder: &RegisterFolder) -> bool {
         let (id, now, state) = (folder.id(), Instant::now(), folder.state());
-        let new = || Supervised { run: None, not_before: now, remind_at: None };
+        let new =
+            || Supervised { run: None, not_before: now, remind_at: None, has_told_of_wait: false };
         let register = self.registers.entry(id).or_insert_with(new);
         let lacks_files = state == RoundState::Fetching && folder.is_approved();
         if !lacks_files {
@@ -91,7 +94,15 @@ impl Supervisor {
             Some(runner) if matches!(state, RoundState::Removed | RoundState::Proposed) => {
                 runner.stop()
             }
-            None if state == RoundState::Approved && folder.awaits_succession() => return false,
+            None if state == RoundState::Approved && folder.awaits_succession() => {
+                if !std::mem::replace(&mut register.has_told_of_wait, true) {
+                    tracing::info!(
+                        "register {:.12} is waiting for the roll to pass to it; /readyz says who may have to act",
+                        id.0
+                    );
+                }
+                return false;
+            }
             None if state == RoundState::Approved && now >= register.not_before => {
                 let report = self.report.clone();
                 let failed = move |error| drop(report.send((id, error)));

@@ -1,11 +1,19 @@
-//! Telling an operator which servers a running board waits for, before it starts a round or a series.
+//! Telling an operator whom a round or a series waits for: on a running board, or on a successor that lacks the roll.
 
 use std::{fmt, sync::Arc, time::Duration};
 
 use parmix_crypto::{Digest, RoundId};
-use parmix_protocol::register::Standing;
+use parmix_protocol::{
+    Round,
+    federation::Document,
+    register::{RegisterId, Series, Standing},
+};
 
-use super::{machine::gauge, monitoring::APPROVALS_NOTICE_MS, site::Site};
+use super::{
+    machine::gauge,
+    monitoring::APPROVALS_NOTICE_MS,
+    site::{Site, Survey},
+};
 use crate::{Error, folder::RoundState, node::RegisterNode};
 
 const LOOK_EVERY: Duration = Duration::from_secs(10);
@@ -14,16 +22,25 @@ const LOOK_EVERY: Duration = Duration::from_secs(10);
 #[derive(PartialEq)]
 pub(super) struct Awaited {
     id: Digest,
-    servers: Vec<String>,
+    /// The nodes that have not approved it.
+    nodes: Vec<String>,
+    /// Whether its board cannot start until the roll has passed to it.
+    lacks_roll: bool,
     is_urgent: bool,
 }
 
 impl Awaited {
-    pub(super) fn all(site: &Site) -> Vec<Self> {
+    pub(super) fn all(site: &Site, survey: &Survey) -> Vec<Self> {
         site.expected()
             .into_iter()
             .filter_map(|(_, node)| node)
             .flat_map(|node| Self::on(&node))
+            .chain(
+                survey
+                    .awaiting_roll
+                    .iter()
+                    .filter_map(|(id, it)| Self::on_successor(site, *id, it)),
+            )
             .collect()
     }
 
@@ -31,24 +48,31 @@ impl Awaited {
         let (state, now_ms, mut awaited) = (node.core.state(), node.clock.now_ms(), Vec::new());
         for listed in state.listed().iter().filter(|it| it.standing == Standing::Proposed) {
             let id = listed.id;
-            let times = state.round(RoundId(id)).map(|round| round.manifest().times);
-            let hours = state.series(id).map(|series| &series.file().hours);
-            let span = times.map(|times| (times.deal_by_ms, times.cutoff_ms));
-            let span = span.or_else(|| Some((hours?.first()?[0], hours?.last()?[1])));
+            let span = state.round(RoundId(id)).map(|round| Span::of_round(round));
+            let span = span.or_else(|| Span::of_series(state.series(id)?));
             let own = node.host_folder.find_item(id).map(|item| item.state());
-            let (Some((due_ms, end_ms)), Some(RoundState::Approved)) = (span, own) else {
-                continue;
-            };
+            let (Some(span), Some(RoundState::Approved)) = (span, own) else { continue };
             let approvals = state.approvals(id);
             let missing = node.register.servers().filter(|server| !approvals.contains(server));
             let servers =
                 missing.filter_map(|it| Some(node.register.node(it.into())?.name.clone()));
-            if now_ms < end_ms {
-                let is_urgent = now_ms + APPROVALS_NOTICE_MS >= due_ms;
-                awaited.push(Self { id, servers: servers.collect(), is_urgent });
+            if let Some(is_urgent) = span.is_urgent(now_ms) {
+                awaited.push(Self { id, nodes: servers.collect(), lacks_roll: false, is_urgent });
             }
         }
         awaited
+    }
+
+    /// A `document` that is approved here on a `successor` to which the roll has not passed.
+    fn on_successor(site: &Site, successor: RegisterId, document: &Document) -> Option<Self> {
+        let span = match document {
+            Document::Round(round) => Span::of_round(round),
+            Document::Series(series) => Span::of_series(series)?,
+            Document::Register(_) => return None,
+        };
+        let is_urgent = span.is_urgent(site.exchange.clock.now_ms())?;
+        let nodes = site.exchange.yet_to_approve(successor);
+        Some(Self { id: document.id(), nodes, lacks_roll: true, is_urgent })
     }
 
     pub(super) fn metric(all: &[Self]) -> String {
@@ -60,7 +84,38 @@ impl Awaited {
 
 impl fmt::Display for Awaited {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "the board is waiting for {} to approve {:.12}", self.servers.join(", "), self.id)
+        let (id, nodes) = (self.id, self.nodes.join(", "));
+        if !self.lacks_roll {
+            return write!(f, "the board is waiting for {nodes} to approve {id:.12}");
+        }
+        write!(f, "{id:.12} is waiting for the roll to pass to its register: ")?;
+        if !nodes.is_empty() {
+            write!(f, "{nodes} may have yet to approve it, and ")?;
+        }
+        write!(f, "servers that leave may have to run `parmix hand-over`")
+    }
+}
+
+/// When a proposal's approvals are due, and when it is too late for any.
+struct Span {
+    due_ms: u64,
+    end_ms: u64,
+}
+
+impl Span {
+    fn of_round(round: &Round) -> Self {
+        let times = round.manifest().times;
+        Self { due_ms: times.deal_by_ms, end_ms: times.cutoff_ms }
+    }
+
+    fn of_series(series: &Series) -> Option<Self> {
+        let hours = &series.file().hours;
+        Some(Self { due_ms: hours.first()?[0], end_ms: hours.last()?[1] })
+    }
+
+    /// There is no answer once it is too late.
+    fn is_urgent(&self, now_ms: u64) -> Option<bool> {
+        (now_ms < self.end_ms).then_some(now_ms + APPROVALS_NOTICE_MS >= self.due_ms)
     }
 }
 

@@ -43,6 +43,9 @@ type Shared = State<Arc<Site>>;
 const OWED_RECORD: &str = "this node is still fetching or checking its part of the record, so restore no other node yet. \
     If no node has that any more, drop the round with `parmix retire --remove`";
 
+const NO_JOURNAL_YET: &str = "this node has no record of its own votes there, and can rejoin only once the roll has passed \
+    to that register, so restore no other node yet";
+
 pub(super) fn routes() -> OpenApiRouter<Arc<Site>> {
     OpenApiRouter::new()
         .routes(routes!(rounds))
@@ -85,8 +88,15 @@ impl Site {
                 } else if register.awaits_return(self.exchange.clock.now_ms()).unwrap_or(false) {
                     // Until then it cannot know whether the others have declined that register.
                     survey.unattended.extend((!is_newly_restored).then(|| register.id()));
-                } else if register.state() == RoundState::Approved && !register.awaits_succession()
-                {
+                } else if register.state() == RoundState::Approved && register.awaits_succession() {
+                    let approved = register.approved_documents().unwrap_or_default();
+                    survey.awaiting_roll.extend(approved.into_iter().map(|it| (register.id(), it)));
+                    if !register.has_journal().unwrap_or(true)
+                        && !register.is_abandoned().unwrap_or(false)
+                    {
+                        survey.without_journal.push(register.id());
+                    }
+                } else if register.state() == RoundState::Approved {
                     survey.approved.push(register.id());
                 }
             }
@@ -272,6 +282,9 @@ async fn all_ready(State(site): Shared) -> Response {
     for id in &survey.unfetched {
         troubles.push(format!("register {:.12}: this node is fetching its files", id.0));
     }
+    for id in &survey.without_journal {
+        troubles.push(format!("register {:.12}: {NO_JOURNAL_YET}", id.0));
+    }
     troubles.extend(
         survey
             .unattended
@@ -305,7 +318,8 @@ async fn all_ready(State(site): Shared) -> Response {
     }
     if troubles.is_empty() {
         // The node serves its other votes meanwhile, so a proposal that waits leaves it ready.
-        let notes = String::from_iter(Awaited::all(&site).iter().map(|it| format!("{it}\n")));
+        let notes =
+            String::from_iter(Awaited::all(&site, &survey).iter().map(|it| format!("{it}\n")));
         return format!("ready\n{notes}").into_response();
     }
     problem(StatusCode::SERVICE_UNAVAILABLE, troubles.join("; "))
@@ -384,11 +398,12 @@ async fn all_metrics(State(site): Shared) -> impl IntoResponse {
     }
     let has_losses = survey.is_newly_restored
         || !survey.without_secret.is_empty()
+        || !survey.without_journal.is_empty()
         || !site.owed_records(&survey.without_register).is_empty();
     let help = "1 while it lacks a record or a proposal's secret, or has yet to learn what it lost";
     pages.push(super::machine::gauge("has_losses", "", help, has_losses.into()));
     pages.extend(super::machine::metrics(&site));
-    pages.push(Awaited::metric(&Awaited::all(&site)));
+    pages.push(Awaited::metric(&Awaited::all(&site, &survey)));
     ([(header::CONTENT_TYPE, OPEN_METRICS)], all + &merge_metrics(&pages))
 }
 

@@ -19,7 +19,7 @@ use parmix_api::{Problem, bundle, standing};
 use parmix_crypto::RoundId;
 use parmix_protocol::{
     Round, Submission,
-    federation::round_name,
+    federation::{Document, round_name},
     register::{RegisterId, Standing},
 };
 use tokio::{runtime::Handle, sync::Notify, time::timeout};
@@ -160,6 +160,10 @@ pub(super) struct Survey {
     pub unattended: Vec<RegisterId>,
     /// The registers whose boards should run.
     pub approved: Vec<RegisterId>,
+    /// What is approved on successors whose boards cannot start yet.
+    pub awaiting_roll: Vec<(RegisterId, Document)>,
+    /// Those successors for which this node has no journal. With too many such nodes, one would never start.
+    pub without_journal: Vec<RegisterId>,
     /// The rounds of version 3 that it keeps, retired or not.
     pub without_register: Vec<RoundId>,
 }

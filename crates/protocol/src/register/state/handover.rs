@@ -59,17 +59,21 @@ pub(super) fn link(before: Digest, entry: &[u8]) -> Digest {
 }
 
 fn digest_of(register: RegisterId, stage: u32, changes: Digest, votes: &[CarriedVote]) -> Digest {
-    let mut bytes = encode(&(register, stage, changes));
-    bytes.extend(votes.iter().flat_map(encode));
-    Digest::tagged("parmix v4 handover", &[&bytes])
+    digest_of_encoded(register, stage, changes, &Vec::from_iter(votes.iter().flat_map(encode)))
+}
+
+fn digest_of_encoded(register: RegisterId, stage: u32, changes: Digest, votes: &[u8]) -> Digest {
+    Digest::tagged("parmix v4 handover", &[&encode(&(register, stage, changes)), votes])
+}
+
+fn link_all(changes: &[SignedChange]) -> Digest {
+    changes.iter().fold(Digest::default(), |before, change| link(before, &change.to_entry()))
 }
 
 impl Handover {
     /// What the servers sign, and the successor names.
     pub fn digest(&self) -> Digest {
-        let entries = self.changes.iter().map(SignedChange::to_entry);
-        let changes = entries.fold(Digest::default(), |before, entry| link(before, &entry));
-        digest_of(self.register, self.stage, changes, &self.votes)
+        digest_of(self.register, self.stage, link_all(&self.changes), &self.votes)
     }
 }
 
@@ -89,6 +93,19 @@ impl Register {
 impl Succession {
     /// No succession is longer: a line's changes take under 48 MiB, which leaves room for six million marks.
     pub const MAX_BYTES: u64 = 256 << 20;
+
+    /// Decodes what anyone may have sent. Votes can take twenty times their bytes in memory, so they are decoded only if
+    /// they hash to the handover that `successor` names.
+    pub fn parse(mut bytes: &[u8], successor: &Register) -> Result<Self, RegisterError> {
+        let (predecessor, receipts, register, stage, changes): (_, _, _, _, Vec<SignedChange>) =
+            BorshDeserialize::deserialize(&mut bytes).or(Err(RegisterError::Successor))?;
+        let digest = digest_of_encoded(register, stage, link_all(&changes), bytes);
+        if successor.file().previous.is_none_or(|previous| previous.handover != digest) {
+            return Err(RegisterError::Successor);
+        }
+        let votes = read_votes(&mut bytes).or(Err(RegisterError::Successor))?;
+        Ok(Self { predecessor, receipts, handover: Handover { register, stage, changes, votes } })
+    }
 
     /// Checks that `register` is the one successor that the old servers agreed to, with this handover.
     fn founds(&self, register: &Register) -> Result<(), RegisterError> {
