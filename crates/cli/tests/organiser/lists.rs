@@ -60,6 +60,7 @@ fn a_list_gives_the_same_letters_however_it_was_saved() {
 fn a_hidden_sheet_is_named_as_left_out() {
     let desk = desk();
     desk.write("round.toml", PLAN);
+    fs::remove_file(desk.0.path().join("members.csv")).unwrap();
     save(&desk, "members.xlsx", WORKBOOK);
     let mut parmix = Command::new(env!("CARGO_BIN_EXE_parmix"));
     let said = parmix.current_dir(&desk.0).arg("propose").output().unwrap().stderr;
