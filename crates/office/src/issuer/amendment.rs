@@ -215,10 +215,19 @@ impl Amendment {
         if self.has_passed {
             return names.any(|(heading, cell)| !same(cell, self.own(heading)));
         }
-        let unlisted =
-            self.cells.iter().filter(|(heading, own)| is_blank(&own.listed) && is_name(heading));
+        // Only an addition brings a person whom the list may not know. A move's row has no cells.
+        if self.rows.iter().all(|row| row.cells.is_empty()) {
+            return false;
+        }
+        let (gaps, filled): (Vec<_>, Vec<_>) = names.partition(|(_, cell)| is_blank(cell));
+        // A part of the name that the list leaves empty contradicts nothing.
+        let unlisted = self.cells.iter().filter(|(heading, own)| {
+            is_name(heading)
+                && is_blank(&own.listed)
+                && !gaps.iter().any(|(gap, _)| same(gap, heading))
+        });
         let own = BTreeSet::from_iter(unlisted.flat_map(|(_, own)| words_of(&own.cell)));
-        let theirs = BTreeSet::from_iter(names.flat_map(|(_, cell)| words_of(cell)));
+        let theirs = BTreeSet::from_iter(filled.iter().flat_map(|(_, cell)| words_of(cell)));
         !own.is_subset(&theirs) && !theirs.is_subset(&own)
     }
 
@@ -466,6 +475,25 @@ mod tests {
         amendment.set("email", "desk@", &list("Bob Lee"));
         assert_eq!(amendment.cell("email", UNLISTED), "desk@");
         assert_eq!(amendment.cell("email", &list("LEE, Ann Mary")), "list@");
+    }
+
+    #[test]
+    fn a_name_that_is_filled_in_makes_no_stranger_of_the_lists_row() {
+        let headings = ["id", "first name", "surname", "email"].map(String::from);
+        let list = |first| ["11", first, "Lee", "list@"];
+        let cells = |first| {
+            Cells::from_iter(headings.clone().into_iter().zip(list(first).map(String::from)))
+        };
+        let (moved, added_by_id) = (&[][..], &[("id", "11")][..]);
+        for row in [None, Some(moved), Some(added_by_id)] {
+            let mut amendment = Amendment::default();
+            if let Some(row) = row {
+                amendment.admit(Row::new(MemberId(11), "", false, row), &cells(""));
+            }
+            amendment.set("first name", "Ann", &cells(""));
+            assert_eq!(amendment.of_row(&headings, list("").into_iter(), true), list("Ann"));
+            assert_eq!(amendment.disowns(&cells("Bea")), row == Some(added_by_id));
+        }
     }
 
     #[test]
