@@ -57,10 +57,12 @@ impl Board {
                 Ok(status) if status.height > 0 => {
                     let fact = fact(&status);
                     let alike = facts.iter().filter(|&other| *other == fact).count();
-                    if status.caught_up && alike + 1 >= register.threshold() {
+                    // A board that has handed over has no later word, and its nodes may never catch up again.
+                    let is_current = status.caught_up || status.successor.is_some();
+                    if is_current && alike + 1 >= register.threshold() {
                         return Said::Agreed(fact);
                     }
-                    facts.extend(status.caught_up.then_some(fact));
+                    facts.extend(is_current.then_some(fact));
                 }
                 Ok(_) => without_block += 1,
                 Err(NodeError::Declined { message, .. })
