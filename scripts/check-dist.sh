@@ -1,18 +1,20 @@
 #!/usr/bin/env bash
-# Checks what `make dist` has built. With no argument it does all four parts.
+# Checks what `make dist` has built. With no argument it does all five parts.
 #
-# usage: scripts/check-dist.sh [again] [lint] [round] [upgrade]
+# usage: scripts/check-dist.sh [again] [lint] [round] [upgrade] [upgrade-0.3]
 #
-#   again     builds the last commit from nothing in another folder, and expects the same hashes
-#   lint      runs lintian
-#   round     as root: boots a clean Debian with no network, installs the package, and holds a round
-#   upgrade   likewise, on nodes that have held a round with the last release
+#   again         builds the last commit from nothing in another folder, and expects the same hashes
+#   lint          runs lintian
+#   round         as root: boots a clean Debian with no network, installs the package, and holds a round
+#   upgrade       likewise, on nodes that have held a round with the last release
+#   upgrade-0.3   likewise from 0.3.0, whose protocol is another
 #
 # SUITE is the Debian release (bookworm). DEBIAN_MIRROR is where debootstrap gets it.
-# OLD_PACKAGE is the last release's package, which is otherwise built from its commit.
+# OLD_PACKAGE is the last release's package, and OLDER_PACKAGE that of 0.3.0. Each is otherwise built from its commit.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-LAST_RELEASE=3abadb8a
+LAST_RELEASE=4c7c8802
+RELEASE_0_3=3abadb8a
 work=$(mktemp -d --tmpdir=/var/tmp)
 trap 'rm -rf --one-file-system "$work"' EXIT
 
@@ -40,21 +42,27 @@ round() {
 upgrade() {
     copy_debian upgrade
     cp "$OLD_PACKAGE" "$root/srv/old.deb"
-    # That release took the time from timesyncd. chrony's package stays in apt's cache, for the upgrade to find.
-    quietly chroot "$root" apt-get install --yes --purge systemd-timesyncd
     boot upgrade
 }
 
-build_last_release() {
-    git clone --quiet --no-checkout . "$work/old"
-    git -C "$work/old" checkout --quiet $LAST_RELEASE
-    env -u CARGO_TARGET_DIR "$work/old/scripts/dist.sh"
-    OLD_PACKAGE=$(echo "$work"/old/dist/*.deb)
-    export OLD_PACKAGE
+upgrade-0.3() {
+    copy_debian upgrade-0.3
+    cp "$OLDER_PACKAGE" "$root/srv/old.deb"
+    # That release took the time from timesyncd. chrony's package stays in apt's cache, for the upgrade to find.
+    quietly chroot "$root" apt-get install --yes --purge systemd-timesyncd
+    boot upgrade-0.3
+}
+
+# Builds the package of a commit, and exports its path in the variable that is named first.
+build_release() {
+    git clone --quiet --no-checkout . "$work/$2"
+    git -C "$work/$2" checkout --quiet "$2"
+    env -u CARGO_TARGET_DIR "$work/$2/scripts/dist.sh"
+    export "$1=$(echo "$work/$2"/dist/*.deb)"
 }
 
 as_root() {
-    if [[ $(id -u) == 0 ]]; then "$1"; else sudo --preserve-env=SUITE,DEBIAN_MIRROR,OLD_PACKAGE scripts/check-dist.sh "$1"; fi
+    if [[ $(id -u) == 0 ]]; then "$1"; else sudo --preserve-env=SUITE,DEBIAN_MIRROR,OLD_PACKAGE,OLDER_PACKAGE scripts/check-dist.sh "$1"; fi
 }
 
 quietly() { "$@" >"$work/log" 2>&1 || { cat "$work/log" && exit 1; }; }
@@ -90,14 +98,18 @@ END
     [[ -e $root/srv/passed ]]
 }
 
-(($#)) || set -- again lint round upgrade
+(($#)) || set -- again lint round upgrade upgrade-0.3
 for part; do
     case $part in
         again | lint) $part ;;
         round) as_root round ;;
         upgrade)
-            [[ ${OLD_PACKAGE:-} ]] || build_last_release
+            [[ ${OLD_PACKAGE:-} ]] || build_release OLD_PACKAGE $LAST_RELEASE
             as_root upgrade
+            ;;
+        upgrade-0.3)
+            [[ ${OLDER_PACKAGE:-} ]] || build_release OLDER_PACKAGE $RELEASE_0_3
+            as_root upgrade-0.3
             ;;
         *) echo "There is no part $part." >&2 && exit 2 ;;
     esac

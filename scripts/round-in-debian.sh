@@ -2,8 +2,9 @@
 # Holds votes with the packaged parmix, as root inside the throwaway Debian of scripts/check-dist.sh.
 # North's node is the packaged service, on port 443, with a certificate by ACME. Three more servers share its machine.
 #
-#   round     North loses its disk during a vote, and comes back from its backup, installed from the tarball
-#   upgrade   the last release holds a vote, this one replaces it, and the same nodes hold another
+#   round         North loses its disk during a vote, and comes back from its backup, installed from the tarball
+#   upgrade       the last release holds a vote and approves the next. This one holds that and a third, with the same letters
+#   upgrade-0.3   0.3.0 holds a vote, this release replaces it, and the same nodes hold another
 set -Eeuo pipefail
 [[ $(systemd-detect-virt --container) == systemd-nspawn ]] || { echo "Run \`make check-dist\` instead." >&2 && exit 2; }
 trap 'echo "Failed at $(date +%T): $BASH_COMMAND"; journalctl --no-pager --lines 40 --unit "parmix*" --unit "chrony*"' ERR
@@ -68,33 +69,49 @@ END
     systemctl reload parmix
 }
 
-# Works in a new folder of this name, and sets `round`, `paper` and `links`.
-open_vote() {
-    step "Propose a vote, approve it, and make the letters"
-    mkdir "/srv/$1" && cd "/srv/$1"
-    printf '%s\n' id 1 2 3 >members.csv
+# Proposes the vote of this folder, to open in so many seconds, and has every body approve it. Sets `round` and `paper`.
+# Standard input has any further settings.
+approve_vote() {
     cat >round.toml <<END
-title = "The $1 vote"
-federation = "../federation"
-ballot_page = "https://vote.example.org/"
-checker_page = "https://check.example.org/"
-open = "in 0s"
-cutoff = "in 90s"
+title = "The ${PWD##*/} vote"
+$(cat)
+open = "in $1s"
+cutoff = "in $(($1 + 90))s"
 fewest_ballots = 3
 [[question]]
 title = "Do you accept the agreement?"
 options = ["Yes", "No"]
 END
     round=$(parmix propose <<<yes | sed -n 's/^Round //p')
-    north approve <<<yes | tee approval
+    north approve --round "$round" <<<yes | tee approval
     paper=$(grep -o 'KEY1[-0-9A-Z]*' approval)
     install --mode=644 "/var/lib/parmix/node/backups/$round.backup" stick.backup
     north backup --check "$PWD/stick.backup" <<<"$paper"
-    for body in "${OTHERS[@]}"; do parmix approve "/srv/$body" <<<yes >/dev/null 2>&1; done
+    for body in "${OTHERS[@]}"; do parmix approve "/srv/$body" --round "$round" <<<yes >/dev/null 2>&1; done
     retry curl -fsS $URL/readyz
     north preflight
+}
+
+# Works in a new folder of this name, and sets `round`, `paper` and `links`.
+open_vote() {
+    step "Propose a vote, approve it, and make the letters"
+    mkdir "/srv/$1" && cd "/srv/$1"
+    printf '%s\n' id 1 2 3 >members.csv
+    approve_vote 0 <<END
+federation = "../federation"
+ballot_page = "https://vote.example.org/"
+checker_page = "https://check.example.org/"
+END
     retry parmix invite
     mapfile -t links < <(grep -o 'https://vote.example.org/#[^,]*' letters/credentials.csv)
+}
+
+# Works in a new folder of this name, on the register of the vote `old`.
+plan_later_vote() {
+    step "Propose a later vote for the same letters, and approve it"
+    parmix new "/srv/$1" --after /srv/old
+    cd "/srv/$1"
+    approve_vote "$2" <<<"$(grep '^register = ' round.toml)"
 }
 
 vote() { parmix submit "${links[$1]}" --manifest manifest.json --answer "$2" --receipt "receipt-$1.bin"; }
@@ -114,6 +131,13 @@ count() {
     check_record record
 }
 
+hold_vote() {
+    vote 0 Yes
+    vote 1 No
+    vote 2 Yes
+    count
+}
+
 retire() {
     north retire --round "$round" --record "$PWD/record"
     [[ -z $(find /var/lib/parmix -name round.secret -o -name "$round.backup") ]]
@@ -131,11 +155,12 @@ round() {
     vote 1 No
 
     step "Lose North's machine, and restore it from the tarball"
+    # The guide's own commands install it.
+    sed -n '/^## Any other Linux/,/^## / {s/ && /; /g; /^sudo /p}' /usr/share/doc/parmix/install.md >/srv/install-tarball
     apt-get purge --quiet=2 parmix >/dev/null
     rm -r /var/lib/parmix/node
-    tar --extract --file /srv/parmix-*-linux.tar.gz --strip-components=1 --no-overwrite-dir --directory /usr/local
+    (cd /srv && bash -e install-tarball)
     hash -r
-    systemd-sysusers && systemd-tmpfiles --create parmix.conf && systemctl enable parmix
     north restore node "$PWD/stick.backup" <<<"$paper"
     systemctl start parmix
     retry curl -fsS $URL/readyz
@@ -153,11 +178,77 @@ round() {
     grep -q '<script' console.html
 }
 
-upgrade() {
-    step "Install the last release"
+install_old_package() {
+    step "Install the old release"
     install_package ./old.deb >/dev/null
     old_version=$(parmix --version)
     set_up_federation
+}
+
+replace_package() {
+    step "Upgrade"
+    install_package /srv/parmix_*.deb
+    [[ $(parmix --version) != "$old_version" ]]
+    systemctl restart "${OTHERS[@]}"
+    all_answer
+    cmp /usr/bin/parmix "/proc/$(systemctl show --property MainPID --value parmix)/exe"
+}
+
+check_old_round() {
+    step "The old round is still served, and verifies"
+    check_record record
+    retry parmix status --url $URL --round "$round"
+    parmix result --url $URL --round "$round" --csv | diff - counts.csv
+    parmix fetch again --url $URL --round "$round"
+    check_record again
+    north backup --check "$PWD/stick.backup" <<<"$paper"
+    retire
+}
+
+hold_new_vote() {
+    retry chronyc waitsync 1
+    open_vote new
+    hold_vote
+    retire
+}
+
+# The third member's first letter was replaced, and must stay void.
+hold_later_vote() {
+    step "Vote with the old letters"
+    parmix status --url $URL --round "$round" --until intake
+    if parmix submit "$void_link" --manifest manifest.json --answer No --receipt void.bin >refusal 2>&1; then false; fi
+    grep replaced refusal
+    hold_vote
+    retire
+}
+
+upgrade() {
+    install_old_package
+    retry chronyc waitsync 1
+    open_vote old
+    hold_vote
+    local old_round=$round old_paper=$paper
+
+    step "Replace a letter"
+    void_link=${links[2]}
+    links[2]=$(parmix issuer reissue 3 | grep -o 'https://vote.example.org/#[^ ]*')
+    plan_later_vote planned 60
+
+    replace_package
+    (cd /srv/old && round=$old_round paper=$old_paper check_old_round)
+
+    step "Make the pages again, which keeps the codes"
+    (cd /srv/old && parmix invite && grep -qF "${links[0]}" letters/credentials.csv)
+    hold_later_vote
+
+    retry chronyc waitsync 1
+    plan_later_vote later 0
+    hold_later_vote
+    hold_new_vote
+}
+
+upgrade-0.3() {
+    install_old_package
     open_vote old
     vote 0 Yes
     vote 1 No
@@ -170,28 +261,9 @@ upgrade() {
     vote 2 Yes
     count
 
-    step "Upgrade"
-    install_package /srv/parmix_*.deb
-    [[ $(parmix --version) != "$old_version" ]]
-    systemctl restart "${OTHERS[@]}"
-    all_answer
-    cmp /usr/bin/parmix "/proc/$(systemctl show --property MainPID --value parmix)/exe"
-
-    step "The old round is still served, and verifies"
-    retry parmix status --url $URL --round "$round"
-    parmix result --url $URL --round "$round" --csv | diff - counts.csv
-    parmix fetch again --url $URL --round "$round"
-    check_record again
-    north backup --check "$PWD/stick.backup" <<<"$paper"
-    retire
-
-    retry chronyc waitsync 1
-    open_vote new
-    vote 0 Yes
-    vote 1 No
-    vote 2 Yes
-    count
-    retire
+    replace_package
+    check_old_round
+    hold_new_vote
 }
 
 "$1"
