@@ -69,12 +69,14 @@ END
     systemctl reload parmix
 }
 
-# Proposes the vote of this folder, to open in so many seconds, and has every body approve it. Sets `round` and `paper`.
-# Standard input has any further settings.
+# Proposes the vote of this folder, to open in so many seconds, with any further setting. Every body approves it. Sets `round` and `paper`.
 approve_vote() {
     cat >round.toml <<END
 title = "The ${PWD##*/} vote"
-$(cat)
+ballot_page = "https://vote.example.org/"
+checker_page = "https://check.example.org/"
+federation = "../federation"
+${2:-}
 open = "in $1s"
 cutoff = "in $(($1 + 90))s"
 fewest_ballots = 3
@@ -97,11 +99,7 @@ open_vote() {
     step "Propose a vote, approve it, and make the letters"
     mkdir "/srv/$1" && cd "/srv/$1"
     printf '%s\n' id 1 2 3 >members.csv
-    approve_vote 0 <<END
-federation = "../federation"
-ballot_page = "https://vote.example.org/"
-checker_page = "https://check.example.org/"
-END
+    approve_vote 0
     retry parmix invite
     mapfile -t links < <(grep -o 'https://vote.example.org/#[^,]*' letters/credentials.csv)
 }
@@ -111,7 +109,7 @@ plan_later_vote() {
     step "Propose a later vote for the same letters, and approve it"
     parmix new "/srv/$1" --after /srv/old
     cd "/srv/$1"
-    approve_vote "$2" <<<"$(grep '^register = ' round.toml)"
+    approve_vote "$2" "$(grep '^register = ' round.toml)"
 }
 
 vote() { parmix submit "${links[$1]}" --manifest manifest.json --answer "$2" --receipt "receipt-$1.bin"; }
@@ -138,9 +136,10 @@ hold_vote() {
     count
 }
 
+# No secret may be left, but that of a round that is `to_come`.
 retire() {
     north retire --round "$round" --record "$PWD/record"
-    [[ -z $(find /var/lib/parmix -name round.secret -o -name "$round.backup") ]]
+    [[ -z $(find /var/lib/parmix -name round.secret ! -path "*/${to_come:-none}/*" -o -name "$round.backup") ]]
 }
 
 round() {
@@ -235,7 +234,7 @@ upgrade() {
     plan_later_vote planned 60
 
     replace_package
-    (cd /srv/old && round=$old_round paper=$old_paper check_old_round)
+    (cd /srv/old && to_come=$round round=$old_round paper=$old_paper check_old_round)
 
     step "Make the pages again, which keeps the codes"
     (cd /srv/old && parmix invite && grep -qF "${links[0]}" letters/credentials.csv)
