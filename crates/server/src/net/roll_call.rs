@@ -40,7 +40,7 @@ const AT_ONCE: Duration = Duration::from_millis(1500);
 const LEAST_SILENT: usize = 3;
 /// A silent connection then gives up its place, before the kernel runs out of probes. An outage outlasts that.
 const FORGOTTEN: Duration = Duration::from_secs(120);
-/// `TCP_CLOSE`: the other end has reset the connection.
+/// `TCP_CLOSE`: the other end has reset the connection, or the kernel has run out of probes.
 const CLOSED: u8 = 7;
 
 /// A second descriptor of a connection's socket, which it holds while it is in the sample or may yet join.
@@ -155,7 +155,7 @@ impl RollCall {
     fn call(&self, held: &mut Vec<Arc<OwnedFd>>, now: Instant) -> (Vec<Heard>, usize) {
         let (mut heard, mut left, mut silent) = (Vec::new(), 0, Vec::new());
         self.sample.lock().retain(|&(ref socket, origin)| {
-            let Some((socket, at)) = socket.upgrade().and_then(last_heard) else {
+            let Some((socket, at)) = socket.upgrade().and_then(|it| last_heard(it, now)) else {
                 left += 1;
                 return false;
             };
@@ -183,10 +183,13 @@ fn probe(socket: &OwnedFd) -> io::Result<()> {
     SockRef::from(socket).set_tcp_keepalive(&probes.with_retries(PROBES))
 }
 
-fn last_heard(socket: Arc<OwnedFd>) -> Option<(Arc<OwnedFd>, Instant)> {
-    let info = tcp_info(&socket).ok().filter(|info| info.tcpi_state != CLOSED)?;
+/// Gives nothing for a connection that its member has ended.
+fn last_heard(socket: Arc<OwnedFd>, now: Instant) -> Option<(Arc<OwnedFd>, Instant)> {
+    let info = tcp_info(&socket).ok()?;
     let silence_ms = info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv);
-    Some((socket, Instant::now().checked_sub(Duration::from_millis(silence_ms.into()))?))
+    let at = Instant::now().checked_sub(Duration::from_millis(silence_ms.into()))?;
+    // While this process is paused, the kernel may run out of probes and close it. That is no word from the member.
+    (info.tcpi_state != CLOSED || now - at >= FORGOTTEN).then_some((socket, at))
 }
 
 /// The connections that fell silent together with one that was last heard at `first`.
@@ -310,6 +313,30 @@ mod tests {
         assert!(roll_call.sample.lock().is_empty());
         roll_call.hear(hall());
         assert!(!is_outage(30));
+    }
+
+    #[test]
+    fn an_outage_outlasts_a_pause_in_which_the_kernel_closes_its_connections() {
+        for (next_call, is_outage) in [(FORGOTTEN / 2, false), (FORGOTTEN * 2, true)] {
+            let (roll_call, listener) =
+                (RollCall::default(), TcpListener::bind("127.0.0.1:0").unwrap());
+            let connect = || TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            let sockets = [(); 3].map(|()| connect());
+            let lines = sockets.each_ref().map(|it| roll_call.line(it, hall()).unwrap());
+            assert!(lines.iter().all(|line| roll_call.join(line)));
+            let (mut outages, mut held, start) = (Outages::default(), Vec::new(), Instant::now());
+            assert!(roll_call.look(&mut outages, &mut held, start + 2 * SILENT).0.is_some());
+            // A reset leaves a socket as the last probe does.
+            for socket in &sockets {
+                let (other_end, _) = listener.accept().unwrap();
+                SockRef::from(&other_end).set_linger(Some(Duration::ZERO)).unwrap();
+                drop(other_end);
+                assert!(socket.peek(&mut [0]).is_err());
+            }
+            drop(lines);
+            let (_, missed_since) = roll_call.look(&mut outages, &mut held, start + next_call);
+            assert_eq!(missed_since.is_some(), is_outage);
+        }
     }
 
     #[test]
