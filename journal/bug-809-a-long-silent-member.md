@@ -10,7 +10,7 @@ A member whose requests took 14 s cast 2 s before the close, and was not counted
 **Fix.** A place knows how far its connection has come. An eviction before the end of the handshake, or between the head of the first request and its answer, makes the server busy after any silence.
 
 We did not report every unanswered connection. A browser finishes a handshake that it no longer needs and keeps it as a spare, so a healthy full table would extend the vote.
-A finished handshake with no request therefore keeps the 10 s. A member's request travels with the end of the handshake.
+A finished handshake with no request therefore kept the 10 s. That lost a ballot too, and [bug 860](bug-860-evicted-after-the-handshake.md) makes it 30 s.
 
 **Tests.** `evicting_a_slow_caller_is_reported_unless_it_was_answered_or_is_long_unused`, and `timed/mended/bug_809_…`, which failed before.
 

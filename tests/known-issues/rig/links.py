@@ -20,6 +20,11 @@ class Link:
             await asyncio.sleep(self.free_at - time.monotonic())
 
 
+async def as_it_comes(reader):
+    while piece := await reader.read(8192):
+        yield piece
+
+
 class Relayed(Cluster):
     def __init__(self, *args):
         super().__init__(*args)
@@ -28,6 +33,11 @@ class Relayed(Cluster):
 
     async def intercept(self, name, request):
         """The whole answer to give in the node's place, if any."""
+
+    async def pieces(self, reader):
+        """What a client sends."""
+        async for piece in as_it_comes(reader):
+            yield piece
 
     def place(self, name, http):
         listener = socket.create_server(("127.0.0.1", 0))
@@ -40,7 +50,7 @@ class Relayed(Cluster):
     async def relay(self, name, port, reader, writer):
         async def pump(source, sink, link):
             try:
-                while piece := await source.read(8192):
+                async for piece in source:
                     if link is self.up and (answer := await self.intercept(name, piece)):
                         writer.write(answer)
                         await writer.drain()
@@ -56,4 +66,4 @@ class Relayed(Cluster):
             from_node, to_node = await asyncio.open_connection("127.0.0.1", port)
         except OSError:
             return writer.close()
-        await asyncio.gather(pump(reader, to_node, self.up), pump(from_node, writer, self.down))
+        await asyncio.gather(pump(self.pieces(reader), to_node, self.up), pump(as_it_comes(from_node), writer, self.down))

@@ -41,7 +41,7 @@ const SHORT_BACKLOG: u16 = 128;
 /// would fill with seconds' worth of callers.
 const SHORT_BACKLOG_KEPT: Duration = Duration::from_secs(5);
 /// So many callers may wait in the backlog, to spare listed ones a reset. A member waits for that many handshakes.
-const MOST_HELD_BACK: u32 = 512;
+const MOST_HELD_BACK: usize = 512;
 /// The kernel takes no more for a connection while this much waits to be sent. By default it takes megabytes.
 const MAX_UNSENT_BYTES: u32 = 32 << 10;
 /// The queue holds one connection for every so many in the table.
@@ -84,6 +84,13 @@ struct Caller {
     origin: Origin,
     /// Whether it has had a turn already, at which it had not yet sent anything.
     is_back: bool,
+}
+
+/// The callers that the kernel holds for a port.
+struct Backlog {
+    waiting: usize,
+    /// The most that it holds. `net.core.somaxconn` may grant less than was asked for.
+    granted: usize,
 }
 
 /// A listening port.
@@ -248,9 +255,14 @@ impl Door {
 
     /// Whether callers had better wait in the kernel's backlog than take another's place in the queue.
     fn holds_callers_back(&self) -> bool {
-        // Linux tells in this field how many wait in a listener's backlog.
-        let waiting = || tcp_info(self.listener.get_ref()).map_or(u32::MAX, |it| it.tcpi_unacked);
-        self.queue.is_full() || (self.queue.is_tight_for_listed() && waiting() < MOST_HELD_BACK)
+        let has_room = || self.backlog().is_ok_and(|it| it.waiting < MOST_HELD_BACK);
+        self.queue.is_full() || (self.queue.is_tight_for_listed() && has_room())
+    }
+
+    /// Linux tells of a listener's backlog in these two fields, and holds one caller more than it says.
+    fn backlog(&self) -> io::Result<Backlog> {
+        let info = tcp_info(self.listener.get_ref())?;
+        Ok(Backlog { waiting: info.tcpi_unacked as usize, granted: info.tcpi_sacked as usize + 1 })
     }
 
     fn shed(&mut self, now: Instant) {
@@ -276,10 +288,13 @@ impl Door {
     /// A flood that comes faster than it can be reset keeps members out unseen. Nobody can count them, so this
     /// reports one, which marks the time.
     fn watch_backlog(&mut self, has_callers: bool, now: Instant) {
-        // The kernel drops callers only while its backlog is full, and all of those are then accepted in a row.
-        let backlog = if self.last_overloaded.is_some() { SHORT_BACKLOG } else { BACKLOG };
-        let granted = held_at_most(self.listener.get_ref()).unwrap_or(usize::MAX);
-        self.members_shed.has_dropped |= self.accepted_in_a_row >= granted.min(backlog.into());
+        // The kernel drops callers only while its backlog is full. Those who filled it have been accepted in a row, or
+        // still wait. The door may hold them back until the backlog is long again, so it must count them now.
+        let asked = if self.last_overloaded.is_some() { SHORT_BACKLOG } else { BACKLOG };
+        let Backlog { waiting, granted } =
+            self.backlog().unwrap_or(Backlog { waiting: 0, granted: usize::MAX });
+        let in_a_row = self.accepted_in_a_row + waiting;
+        self.members_shed.has_dropped |= in_a_row >= granted.min(asked.into());
         if !has_callers {
             self.accepted_in_a_row = 0;
         }
@@ -418,12 +433,6 @@ impl Door {
     }
 }
 
-/// `net.core.somaxconn` may grant a shorter backlog than was asked for. Linux tells it in this field, and holds one
-/// caller more.
-fn held_at_most(listener: &net::TcpListener) -> io::Result<usize> {
-    Ok(tcp_info(listener)?.tcpi_sacked as usize + 1)
-}
-
 async fn wait_until_it_speaks(
     caller: Caller,
     place: Place,
@@ -511,12 +520,35 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_short_backlog_that_is_full_of_held_callers_is_reported_before_it_grows_again() {
+        for (held, wanted) in [(SHORT_BACKLOG - 1, false), (SHORT_BACKLOG, true)] {
+            let (mut door, start) = (door(Season::Closing), Instant::now());
+            door.last_overloaded = Some(start);
+            listen(door.listener.get_ref(), SHORT_BACKLOG.into()).unwrap();
+            door.queue.push(Standing::Listed, debtor(&door, start), start);
+            let address = door.address().unwrap();
+            let _callers = Vec::from_iter((1..held).map(|_| net::TcpStream::connect(address)));
+            while door.backlog().unwrap().waiting < held.into() {
+                assert!(start.elapsed() < PATIENCE, "the callers never reached the backlog");
+                yield_now().await;
+            }
+            for now in [start + SHORT_BACKLOG_KEPT; 2] {
+                let may_have_more = door.accept().await;
+                door.watch_backlog(may_have_more, now);
+                door.adjust_backlog(now);
+            }
+            assert_eq!((door.accepted_in_a_row, door.members_shed.has_dropped), (0, wanted));
+        }
+    }
+
+    #[tokio::test]
     async fn evicting_a_slow_caller_is_reported_unless_it_was_answered_or_is_long_unused() {
         for (silent_s, progress, wanted) in [
             (9, Progress::Connecting, true),
             (59, Progress::Connecting, true),
             (9, Progress::Connected, true),
-            (10, Progress::Connected, false),
+            (29, Progress::Connected, true),
+            (30, Progress::Connected, false),
             (59, Progress::Asking, true),
             (9, Progress::Answered, false),
         ] {

@@ -19,8 +19,9 @@ use super::accounts::Standing;
 const LEAVING_SHARE: usize = 8;
 /// A handshake and a request take less than this, on all but the slowest links.
 const UNDER_WAY: Duration = Duration::from_secs(1);
-/// A request follows its handshake at once. A connection that has brought none for this long is a browser's spare.
-const UNUSED: Duration = Duration::from_secs(10);
+/// A page gives a request up after this long. Until then, a connection that is silent after its handshake may be a
+/// slow member's as well as a browser's spare.
+const UNUSED: Duration = Duration::from_secs(30);
 
 pub(super) struct Table {
     capacity: usize,
