@@ -26,7 +26,7 @@ Of the twelve others than 721, eleven are repaired, and bug 768 has the last. **
 **A reader** compared 75 changed files of tests with their old forms, and found eight weaker. Five are put right, though the timed case of 27 has not run since. These are left:
 
 - Bug 55 is open again. Its case had been filed as mended, and fails. It is now an expected failure with a ceiling on the loss.
-- One starved process of the lab's browsers makes a run void, where a ballot that another process lost should make it broken. Tests fail either way.
+- One starved process of the lab's browsers makes a run void, where a ballot that another process lost should make it broken. Tests fail either way. It is now [mended](bug-861-pooled-starvation.md).
 - An idle page makes 19 requests in its first minute, where 16 were allowed. That is the cost of 743's fix.
 
 After that reading, two tests of the guides gave their later votes titles of their own, since `propose` now refuses the old ones (594, 840). The second refusal also meets a vote with a revocation and no mark: a round's status counts both together.
@@ -43,7 +43,7 @@ That could give a second vote or lose a ballot:
 
 - After two desks' uncertain additions of one member, the loser's slot stays, and `reissue` would give it a code.
 - If everyone in an old list is revoked, `add --list` with a new `--request` brings them all back.
-- A door holds back up to 512 callers, and a short backlog has room for 128. With TLS, an eviction after 10 s of silence that follows the handshake goes unnoticed.
+- A door holds back up to 512 callers, and a short backlog has room for 128 (now [859](bug-859-a-full-short-backlog.md)). With TLS, an eviction after 10 s of silence that follows the handshake goes unnoticed (now [860](bug-860-evicted-after-the-handshake.md)).
 - The check of 594 ignores earlier registers, and rounds that are not approved.
 
 Others:

@@ -54,6 +54,9 @@ pub struct Answer {
     /// How long after the request's `at_ms` this host got round to it.
     #[serde(skip)]
     pub lag_ms: f64,
+    /// Which process of the browsers played it.
+    #[serde(skip)]
+    pub process: Option<u16>,
 }
 
 /// A line of `history.jsonl`.

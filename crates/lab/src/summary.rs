@@ -92,6 +92,9 @@ pub struct Generator {
     /// The spells in which one of them left its sockets unread.
     #[serde(default)]
     pub starved: Crowding,
+    /// The same for each of them.
+    #[serde(default)]
+    pub starved_by_process: Vec<Crowding>,
     /// Why the run's figures say nothing about the nodes, if that is so.
     pub void: Option<String>,
 }

@@ -325,11 +325,13 @@ fn is_owed(closing: &Closing<'_>, line: &Line, answer: &Answer) -> bool {
     closing.owes_place(line.at_ms as f64, if has_given_up { answer.done_ms } else { f64::INFINITY })
 }
 
-/// Whether this host sent a ballot late, or starved its browsers in the half of the closing period that promise 7 needs.
+/// Whether this host sent a ballot late, or starved its browser in the half of the closing period that promise 7 needs.
 fn is_held_up(played: &Played, closing: &Closing<'_>, line: &Line, answer: &Answer) -> bool {
     let close_ms = closing.close_ms();
     let middle_ms = close_ms + closing.period_ms / 2.0;
-    let starved_ms = played.generator.as_ref().map(|it| it.starved.waited_ms(close_ms, middle_ms));
+    let browsers = played.generator.as_ref().zip(answer.process);
+    let starved = browsers.and_then(|(all, own)| all.starved_by_process.get(usize::from(own)));
+    let starved_ms = starved.map(|spells| spells.waited_ms(close_ms, middle_ms));
     // A page that servers keep waiting for the opening also sends late, and that is not the host's doing.
     line.at_ms as f64 + answer.lag_ms > close_ms + HELD_UP_MS || starved_ms > Some(HELD_UP_MS)
 }

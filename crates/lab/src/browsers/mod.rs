@@ -90,7 +90,7 @@ impl Browsers<'_> {
 
         workers.iter().for_each(|worker| self.waits.include(worker.process.id()));
 
-        let (mut casts, mut starved, mut shortage) = (Vec::new(), Vec::new(), None);
+        let (mut casts, mut starved, mut shortage) = (Vec::new(), vec![Vec::new(); count], None);
         let (mut cuts, mut next_poll) = (Vec::new(), Instant::now());
         for _ in self.lines {
             let report = self.next_report(&reports, &mut workers, &mut cuts, &mut next_poll)?;
@@ -102,10 +102,15 @@ impl Browsers<'_> {
                 casts.push((line.at_ms as f64, report.lag_ms));
             }
             shortage = shortage.or(report.shortage);
-            starved.extend(report.starved);
+            let process = number % count;
+            starved.get_mut(process).context("no such process")?.extend(report.starved);
             history.note(
                 number,
-                Answer { lag_ms: report.lag_ms, ..report.answer },
+                Answer {
+                    lag_ms: report.lag_ms,
+                    process: Some(process.try_into()?),
+                    ..report.answer
+                },
                 report.receipt,
             )?;
         }
@@ -122,7 +127,8 @@ impl Browsers<'_> {
             processes: count,
             cpu_s: rounded(usage.iter().map(|usage| usage.cpu.as_secs_f64()).sum()),
             rss_mib: mib(usage.iter().map(|usage| usage.peak_rss_bytes).sum()),
-            starved: Crowding::new(starved),
+            starved: Crowding::new(starved.concat()),
+            starved_by_process: starved.into_iter().map(Crowding::new).collect(),
             void: shortage.or_else(|| too_late(Spread::of(lags_ms)?)),
         };
         Ok((history.finish()?, generator))

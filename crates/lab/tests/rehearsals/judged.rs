@@ -82,10 +82,30 @@ fn a_round_that_loses_timely_ballots_breaks_promise_7_and_fails_its_test_whateve
 fn pages_that_get_no_opening_from_the_servers_break_promise_7_and_were_not_held_up() {
     let (dir, shape) = (folder(), Shape { browsers: true, think_s: 0.0, ..calm() });
     let (output, summary) = with_stopped("serve", &shape, dir.path());
-    let starved_ms = summary.generator.as_ref().unwrap().starved.waited_ms(10e3, 12e3);
-    // A crowded host may starve them too, which makes any run void.
-    let wanted = if starved_ms > 1000.0 { (Some(VOID), false) } else { (Some(BROKEN), true) };
-    assert_eq!((output.status.code(), summary.requests.held_up == 0), wanted, "{summary}");
+    assert_excuses_only_the_starved(&output, &summary);
+}
+
+#[test]
+fn one_starved_process_of_browsers_excuses_no_ballot_that_another_has_lost() {
+    let (dir, shape) =
+        (folder(), Shape { browsers: true, think_s: 0.0, submissions: 160, ..calm() });
+    let servers_and_one_process = |lab| match children(lab, "browsers").first() {
+        Some(&first) => [children(lab, "serve"), vec![first]].concat(),
+        None => Vec::new(),
+    };
+    let (output, summary) =
+        with_stopped_between([0, LATE_MS], servers_and_one_process, &shape, dir.path());
+    assert!(summary.generator.as_ref().unwrap().processes > 1, "{summary}");
+    assert!(summary.requests.held_up > 0, "{summary}");
+    assert_excuses_only_the_starved(&output, &summary);
+}
+
+/// For a [`calm`] round that has lost every ballot. A crowded host may starve any process.
+fn assert_excuses_only_the_starved(output: &Output, summary: &Summary) {
+    let all = &summary.generator.as_ref().unwrap().starved_by_process;
+    let starved = all.iter().filter(|spells| spells.waited_ms(10e3, 12e3) > 1000.0).count();
+    let wanted = (Some(if starved == all.len() { VOID } else { BROKEN }), starved > 0);
+    assert_eq!((output.status.code(), summary.requests.held_up > 0), wanted, "{summary}");
 }
 
 #[test]
