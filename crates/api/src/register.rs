@@ -106,6 +106,9 @@ pub struct Opening {
     /// The receipt of the chair's close in the round's chain, in hexadecimal.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub close: Option<String>,
+    /// The constituencies in which a candidate has withdrawn, with null for the common questions. A look-up says who.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub withdrawn_in: Vec<Option<u16>>,
 }
 
 impl Opening {

@@ -163,6 +163,9 @@ export class Visit implements Shown {
           newsCard(this.servers, true, member),
         ],
       }));
+    } else if (this.servers.withdrawals.areInDoubt && !this.servers.isLooking) {
+      // One liar may have ended the look-up. The ballot does not wait for this one, which a liar could hold up.
+      void this.#knowledge.ask("full");
     }
   }
 

@@ -70,6 +70,7 @@ export function follow(
       tellAhead(round);
       shown = present(round!, watch.first ?? register.order[0]!);
     }
+    shown?.servers.hearOfWithdrawals(latest.withdrawnIn);
     if (shown?.servers.hear(latest.closeMs, watch.isDecided)) shown.learn();
     isRumoured = latest.decidedBy.size > 0 && isResting();
     pace();

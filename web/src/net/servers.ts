@@ -4,6 +4,7 @@ import { attempt, ensure, equalBytes, toHex } from "../crypto/bytes.ts";
 import type { PublicKey } from "../crypto/encryption.ts";
 import type { Status } from "../protocol/api.ts";
 import type { Credential } from "../protocol/credential.ts";
+import { constituencyOf } from "../protocol/form.ts";
 import { type Receipt, checkKey, checkReceipt } from "../protocol/receipt.ts";
 import { type Reason, checkRefusal } from "../protocol/refusal.ts";
 import { type Round, closeOf } from "../protocol/round.ts";
@@ -76,6 +77,12 @@ export class Servers {
     this.isDecided = this.isClosed = true;
     this.onDecided();
     return true;
+  }
+
+  /** Takes where each server of a watch says that candidates have withdrawn. */
+  hearOfWithdrawals(said: (number | null)[][]): void {
+    const own = constituencyOf(this.round.manifest, this.member);
+    if (said.some((it) => it.includes(null) || it.includes(own))) this.withdrawals.suspect();
   }
 
   /** Takes the word of T+1 servers on how the round has ended. */

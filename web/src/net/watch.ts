@@ -29,10 +29,12 @@ export interface Latest {
   closeMs?: number;
   /** The servers that say that the round has a result, or is aborted. */
   decidedBy: Set<number>;
+  /** By server: the constituencies in which it says that a candidate has withdrawn, with null for all. */
+  withdrawnIn: (number | null)[][];
 }
 
 export class Watch {
-  latest: Latest = { stage: 0, decidedBy: new Set() };
+  latest: Latest = { stage: 0, decidedBy: new Set(), withdrawnIn: [] };
   /** The furthest that any server's clock may be ahead of this device's. T+1 have answered, so that covers an honest one. */
   aheadMs = 0;
   /** When each server last answered. */
@@ -192,7 +194,7 @@ export class Watch {
     if (answer.status === NOT_FOUND) return { stage: 0, news: OPEN };
     ensure(answer.status === OK, "no answer");
     const { register } = this.servers;
-    const { stage, round, receipt, close, news } = json<Opening>(answer);
+    const { stage, round, receipt, close, news, withdrawn_in } = json<Opening>(answer);
     ensure(Number.isSafeInteger(stage) && stage > 0, "not an opening");
     if (stage > this.latest.stage) {
       const id = fromHex(round);
@@ -202,12 +204,13 @@ export class Watch {
         checkOpening(chainOf(register, id), fromHex(receipt!)) === stage,
         "it is of another stage",
       );
-      this.latest = { stage, round: id, decidedBy: new Set() };
+      this.latest = { stage, round: id, decidedBy: new Set(), withdrawnIn: [] };
     }
     const { latest } = this;
     if (stage < latest.stage) return { stage, news: OPEN };
     if (close) latest.closeMs ??= checkClose(chainOf(register, latest.round!), fromHex(close));
     if (news === DECIDED) latest.decidedBy.add(server);
+    if (Array.isArray(withdrawn_in)) latest.withdrawnIn[server] = withdrawn_in;
     return { stage, news: news === DECIDED ? DECIDED : close ? CLOSED_EARLY : OPEN };
   }
 

@@ -10,8 +10,20 @@ const MOST_READ = 1024;
 
 export class Withdrawals {
   readonly #agreed = new Set<string>();
+  #isSuspected = false;
+  #hasSettled = false;
 
   constructor(private readonly threshold: number) {}
+
+  /** Takes one server's hint that this ballot has any. */
+  suspect(): void {
+    this.#isSuspected = true;
+  }
+
+  /** Whether T+1 servers must be asked. Once is enough, so a liar's hints cost one look-up. */
+  get areInDoubt(): boolean {
+    return this.#isSuspected && !this.#hasSettled;
+  }
 
   has(isLocal: boolean, question: number, option: number): boolean {
     return this.#agreed.has(nameOf(isLocal, question, option));
@@ -33,6 +45,7 @@ export class Withdrawals {
       if (sayers >= this.threshold) this.#agreed.add(name);
       else if (shown.length - sayers < this.threshold) isSettled = false;
     }
+    this.#hasSettled ||= isSettled;
     return isSettled;
   }
 }

@@ -8,7 +8,6 @@ import { TIMING as REAL_TIMING } from "../../src/net/timing.ts";
 import { blankBallot } from "../../src/protocol/form.ts";
 import { newsIn, troubleIn } from "../../src/protocol/reports.ts";
 import { SealedBallot } from "../../src/protocol/sealed.ts";
-import { knownIssue } from "../support/known.ts";
 import * as pretend from "../support/pretend.ts";
 import { type Reply, no, busy, ok, serve, wordOf } from "../support/serve.ts";
 
@@ -288,13 +287,20 @@ test("a candidate has withdrawn only if T+1 servers say so, and T cannot then de
   assert.deepEqual(await believes([0, 4, 5, 6, 7, 8]), [true, false]);
 });
 
-test("known_issue_740: the server that is asked first cannot hide a withdrawal", async (t) => {
+test("one server's hint of a withdrawal on this ballot stands until T+1 have answered, and counts once", async (t) => {
   serve(t, (server) => {
     const withdrawn = server === 0 ? [] : [{ question: 0, option: 1 }];
     const said = { voting: "open", now_ms: Date.now(), halves: [], withdrawn };
     return Response.json(said, { status: 404 });
   });
   const servers = new Servers(round, 0, TIMING);
+  const state = () => [servers.withdrawals.areInDoubt, servers.withdrawals.has(false, 0, 1)];
+  servers.hearOfWithdrawals([[], [5]]);
+  assert.deepEqual(state(), [false, false]);
+  servers.hearOfWithdrawals([[], [5], [null]]);
   await servers.lookUp(credential.member, "quick");
-  knownIssue(740, "one liar hides no withdrawal", servers.withdrawals.has(false, 0, 1));
+  assert.deepEqual(state(), [true, false]);
+  await servers.lookUp(credential.member, "full");
+  servers.hearOfWithdrawals([[null], [0]]);
+  assert.deepEqual(state(), [false, true]);
 });

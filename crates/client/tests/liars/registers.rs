@@ -96,6 +96,7 @@ impl World {
             news: 0,
             receipt,
             close: None,
+            withdrawn_in: Vec::new(),
         }
     }
 

@@ -3,6 +3,7 @@
 //! Each piece of news is made once. A page that waits costs a connection and a timer, and no thread.
 
 use std::{
+    collections::BTreeSet,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -71,8 +72,8 @@ async fn report(api: &RegisterApi, site: &Site, stage: u32, round: RoundId) -> O
     let name = state.listed().iter().find(|listed| listed.id == round.0)?.name()?;
     if site.folder.round(round).is_let_go() {
         let receipt = Some(receipt_from_the_board(&api.node, round).await?);
-        let news = Opening::ENDED;
-        api.openings.publish(&Opening { stage, round, name, news, receipt, close: None });
+        let (news, close, withdrawn_in) = (Opening::ENDED, None, Vec::new());
+        api.openings.publish(&Opening { stage, round, name, news, receipt, close, withdrawn_in });
         return Some(());
     }
     let node = site.await_round(&name).await?.node.clone();
@@ -85,8 +86,12 @@ async fn report(api: &RegisterApi, site: &Site, stage: u32, round: RoundId) -> O
         news: Opening::OPEN,
         receipt: Some(receipt_in_hex(&node, place).await?),
         close: None,
+        withdrawn_in: Vec::new(),
     };
     loop {
+        let withdrawn = node.ledger.snapshot().progress.withdrawn().clone();
+        let places = withdrawn.iter().map(|it| it.constituency.map(|id| id.0));
+        opening.withdrawn_in = Vec::from_iter(BTreeSet::from_iter(places));
         if let Some(place) = node.ledger.snapshot().progress.close_place() {
             (opening.news, opening.close) =
                 (Opening::CLOSED, Some(receipt_in_hex(&node, place).await?));
@@ -98,10 +103,15 @@ async fn report(api: &RegisterApi, site: &Site, stage: u32, round: RoundId) -> O
         if opening.news == Opening::ENDED {
             return Some(());
         }
-        let closed =
-            async { drop(blocks.wait_for(|now| now.progress.close_place().is_some()).await) };
+        let changed = async {
+            let has_news = blocks.wait_for(|now| {
+                now.progress.close_place().is_some() != opening.close.is_some()
+                    || now.progress.withdrawn().len() != withdrawn.len()
+            });
+            drop(has_news.await);
+        };
         tokio::select! {
-            () = closed, if opening.close.is_none() => {}
+            () = changed => {}
             () = node.results.first() => {}
         }
     }
