@@ -668,7 +668,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [737](bug-737-a-zeroed-public-file.md), fixed: a kill could leave a public file full of zeros
 - [738](bug-738-a-registers-acts-among-the-readers.md), fixed: nginx sent a register's acts on the readers' connections
 - [739](bug-739-a-code-to-an-old-address.md), open: a live code could go to an address that had been replaced
-- [740](bug-740-a-withdrawn-candidate-on-the-ballot.md), open: the ballot page offered a candidate who had withdrawn
+- [740](bug-740-a-withdrawn-candidate-on-the-ballot.md), fixed: the ballot page offered a candidate who had withdrawn
 - [741](bug-741-reserved-seats-in-a-blt-file.md), fixed: a BLT file was silent on reserved seats
 - [742](bug-742-a-note-dropped-between-two-votes.md), fixed: a page that came back between two votes dropped its note
 - [743](bug-743-a-page-that-is-cut-off.md), fixed: a meeting's page took 34 s to say that it was cut off
@@ -780,3 +780,25 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [849](bug-849-forget-after-a-failed-invite.md), fixed: `forget` destroyed the codes after an `invite` that had written none
 - [850](bug-850-an-aborted-vote-looked-closed.md), fixed: the console's turnout called an aborted vote closed
 - [851](bug-851-a-panic-at-a-stop.md), fixed: a node could panic as it stopped
+- [852](bug-852-a-no-undid-a-removal.md), fixed: a no to `approve` undid the removal of a register
+- [853](bug-853-directory-not-empty.md), fixed: `retire --remove` failed with "Directory not empty"
+- [854](bug-854-a-successor-that-waits-in-silence.md), fixed: a change of bodies that was stuck raised no alert
+- [855](bug-855-a-liars-used-key.md), open: a liar can have proposals refused after a change of bodies
+- [856](bug-856-a-remix-in-words.md), fixed: `result` and `verify` did not mention a remix
+- [857](bug-857-memory-that-was-measured.md), fixed: `preflight` passed less memory than was measured at 12 million
+- [858](bug-858-eleven-restored-nodes.md), fixed: no test took eleven restored nodes to a result
+- [859](bug-859-a-full-short-backlog.md), fixed: a full backlog of held callers was reported late, or never
+- [860](bug-860-evicted-after-the-handshake.md), fixed: with TLS, a slow member was evicted after the handshake, and the server gave its word
+- [861](bug-861-pooled-starvation.md), fixed: one starved process of browsers excused every lost ballot
+- [862](bug-862-an-absent-servers-used-keys.md), fixed: a server that was down had proposals refused after a change of bodies
+- [866](bug-866-a-register-refused-for-good.md), fixed: a register that was refused for a key was never founded anew
+- [867](bug-867-restores-while-a-successor-waits.md), fixed: restores in turn stranded a successor that waited for its roll
+- [869](bug-869-a-removed-register-that-never-ran.md), open: a restored node is sent to a register that all have removed
+- [870](bug-870-an-issuers-key-as-a-one-time-key.md), fixed: one liar could stop every later proposal
+- [871](bug-871-pages-after-the-first-vote.md), fixed: the upgrade could not make new pages once the first vote was over
+- [874](bug-874-a-liars-succession.md), fixed: one peer's succession took a node to several GiB
+- [875](bug-875-a-pause-in-an-outage.md), fixed: servers that were paused in an outage forgot it
+- [877](bug-877-pages-from-before-a-change-of-bodies.md), fixed: the upgrade put up pages on which nobody could vote
+- [878](bug-878-a-marker-after-what-it-guards.md), fixed: `forget` could still destroy the codes before any letter was made
+- [879](bug-879-a-server-that-asks-for-a-login.md), fixed: a mail server that asked for a login sent good addresses to the post
+- [880](bug-880-a-greeting-took-the-town.md), fixed: a greeting took the town out of every address
