@@ -42,9 +42,7 @@ fn two_bodies_are_replaced_and_every_code_and_change_stays_in_force() {
 
     let leavers = federation.replace_bodies([2, 3]);
     let mut organiser = next_vote(&federation);
-    // With the aborted vote's title, this could be a rerun that leaves its marks for paper behind.
-    assert!(organiser.expect(1, "echo yes | parmix propose").contains("give it another title"));
-    organiser.expect(0, "sed -i '0,/^title = .*/s//title = \"Autumn\"/' round.toml");
+    // It may have the aborted vote's title, since that vote had a revocation and no mark for paper.
     assert!(propose(&mut organiser, 0, "").contains("THE ROLL PASSES FOR GOOD"));
     // Those that stay could not run the successor by themselves.
     federation.approve(&organiser, [0, 1, 4]);
