@@ -12,6 +12,7 @@ use super::{
     Folder, RegisterFolder,
     error::{At, FolderError},
     files::{read_if_there, unless_missing, write},
+    item::BEGUN,
 };
 use crate::durable::{create_dir_durably, remove_durably};
 
@@ -108,6 +109,20 @@ impl RegisterFolder {
             if other.state() == RoundState::Approved
                 && other.read()?.file().previous.is_some_and(|it| it.register == self.id())
             {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Whether the node lacks its journal, and has left its federation for one that has begun no register yet. Once that
+    /// has, with this roll or with new letters, the old board may never have a quorum again.
+    pub(crate) fn is_forgotten_in_a_change(&self) -> Result<bool, FolderError> {
+        if self.has_journal()? || self.is_of_present_federation()? || self.is_abandoned()? {
+            return Ok(false);
+        }
+        for other in self.node.registers()? {
+            if other.try_has(BEGUN)? && other.is_of_present_federation()? {
                 return Ok(false);
             }
         }

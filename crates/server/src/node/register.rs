@@ -132,7 +132,14 @@ impl RegisterNode {
 
     /// The [trouble](Self::trouble), if it makes this node unready.
     pub(crate) fn why_unready(&self) -> Option<String> {
-        self.trouble().filter(|_| self.needs_quorum())
+        self.trouble().filter(|_| self.needs_quorum() || self.must_rejoin())
+    }
+
+    /// Whether the board has a roll that may yet pass on, and this node is one more that has lost its votes there.
+    fn must_rejoin(&self) -> bool {
+        self.core.state().successor().is_none()
+            && self.clock.now_ms() <= self.register.file().ends_ms
+            && self.folder.is_forgotten_in_a_change().unwrap_or(false)
     }
 
     /// Why the board could take no entry from this node now, in words for its operator.
