@@ -2,7 +2,7 @@
 
 2027-01-09. In force.
 
-**How it showed.** A tester of the core restored five of eleven nodes, each once `/readyz` passed on the last, between a change of bodies' proposal and its last approvals. The roll then passed to a board that could never start.
+**How it showed.** Testers of the core and of the operator's tools both found it. One restored five of eleven nodes, each once `/readyz` passed on the last, between a change of bodies' proposal and its last approvals. The roll then passed to a board that could never start.
 
 **Cause.** A restored node rejoins only on a running board, and a successor's [never begins again](bug-711-after-a-change-of-bodies-the-desk.md). `/readyz` left out a successor that does not run yet, so the losses added up unseen.
 

@@ -140,10 +140,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     findings.push(("clock", clock(&folder, &membership).await));
     for register in folder.registers()? {
         if register.awaits_return(unix_ms()).unwrap_or(false) {
-            findings.push((
-                "register",
-                Err(FolderError::Unattended(Kind::Register, register.digest()).into()),
-            ));
+            findings.push(("register", Err(register.advice_on_return().into())));
         }
     }
     for series in folder.items()?.iter().filter(|item| item.kind() == Kind::Series) {

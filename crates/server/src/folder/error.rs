@@ -110,6 +110,12 @@ pub enum FolderError {
         what = .0.noun()
     )]
     Unattended(Kind, Digest),
+    #[error(
+        "register {0:.12}: this node was restored while that register waits for the roll, so restore no other node yet. \
+         Approve its vote only if your body has decided to. If that change of bodies is called off, remove the vote, and \
+         then the register with `parmix retire --round {0:.12} --remove`"
+    )]
+    RestoredBeforeHandover(Digest),
     #[error("{0:.12} is not approved on this node")]
     NotApproved(Digest),
     #[error("the proposal is for a round that is over, or has been withdrawn")]

@@ -143,6 +143,16 @@ impl RegisterFolder {
         Ok(documents)
     }
 
+    /// What to tell the operator if it [awaits this node's return](Self::awaits_return). A successor that has never run may
+    /// never have had this body's yes, which passes the roll on for good.
+    pub fn advice_on_return(&self) -> FolderError {
+        if self.awaits_succession() {
+            FolderError::RestoredBeforeHandover(self.digest())
+        } else {
+            FolderError::Unattended(self.kind(), self.digest())
+        }
+    }
+
     /// Whether this is a successor whose board cannot start here, since the node has no proof that the roll is its.
     pub fn awaits_succession(&self) -> bool {
         !self.node.succession_file(self.id()).exists()

@@ -286,10 +286,7 @@ async fn all_ready(State(site): Shared) -> Response {
         troubles.push(format!("register {:.12}: {NO_JOURNAL_YET}", id.0));
     }
     troubles.extend(
-        survey
-            .unattended
-            .iter()
-            .map(|id| FolderError::Unattended(Kind::Register, id.0).to_string()),
+        survey.unattended.iter().map(|&id| site.folder.register(id).advice_on_return().to_string()),
     );
     let live = site.live_rounds();
     for (id, node) in site.boards(&survey) {
