@@ -427,6 +427,14 @@ fn the_letters_secret_outlasts_an_invite_that_could_not_note_its_beginning() {
 }
 
 #[test]
+fn the_help_of_submit_asks_for_what_a_code_needs() {
+    let desk = Desk::with_manifest();
+    let refusal = desk.run("submit 0000 --url http://127.0.0.1:1 --answer Yes").unwrap_err();
+    assert!(refusal.contains("a code needs --manifest;"), "{refusal}");
+    assert!(desk.run("submit --help").unwrap().contains("A code needs --manifest\n"));
+}
+
+#[test]
 fn the_letters_secret_outlasts_an_invite_that_failed() {
     let desk = Desk::with_manifest();
     // No folder can be made where this file is.

@@ -48,7 +48,7 @@ const BEGINNING_PATIENCE: Duration = Duration::from_secs(5);
 #[derive(clap::Args)]
 pub struct Args {
     /// The link or the code on your letter, or - to read it from standard input, where other users cannot
-    /// see it. A code needs --manifest or --url
+    /// see it. A code needs --manifest
     #[arg(allow_hyphen_values = true)]
     link: String,
     /// In a round with two issuers: the link or the code from the other one, or - for the next line
