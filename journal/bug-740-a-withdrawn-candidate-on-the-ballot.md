@@ -21,4 +21,6 @@ If any server names the member's, the page makes a look-up that needs T + 1. The
 
 **The tests.** "A candidate has withdrawn only if T+1 servers say so" and "one server's hint" in `servers.test.ts`, "a candidate who withdraws" in `following.test.ts`, and `withdrawal.test.ts`, in Chromium on real nodes.
 
+The browser test first failed with the fix in place. Cargo had kept the old pages in a build folder that was copied from another checkout.
+
 **The cost.** A member with such a candidate on their ballot asks T more servers, once. A liar among the T + 1 can make any member do so, where before it had to be the first.
