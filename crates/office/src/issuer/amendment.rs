@@ -215,8 +215,7 @@ impl Amendment {
         if self.has_passed {
             return names.any(|(heading, cell)| !same(cell, self.own(heading)));
         }
-        // Only an addition brings a person whom the list may not know. A move's row has no cells.
-        if self.rows.iter().all(|row| row.cells.is_empty()) {
+        if !self.is_of_addition() {
             return false;
         }
         let (gaps, filled): (Vec<_>, Vec<_>) = names.partition(|(_, cell)| is_blank(cell));
@@ -288,6 +287,11 @@ impl Amendment {
             }
         }
         has_yielded
+    }
+
+    /// Whether an addition has filed the member, so that they need no row in the list. A move's row has no cells.
+    pub fn is_of_addition(&self) -> bool {
+        self.rows.iter().any(|row| !row.cells.is_empty())
     }
 
     pub fn has_name(&self) -> bool {

@@ -99,7 +99,7 @@ impl Amendments {
     pub fn lack_row(&self, list: &List, at: usize) -> bool {
         list.table().headings().len() > 1
             && list.table().row(at).is_some_and(is_bare)
-            && !self.0.contains_key(&normalised(list.given_id(at)))
+            && !self.0.get(&normalised(list.given_id(at))).is_some_and(Amendment::is_of_addition)
     }
 
     /// Names each row of the members' list that is not used, since it may be another person's.

@@ -271,6 +271,14 @@ mod tests {
         assert_eq!(refused("id/41/57/88/9"), [5], "bug 606");
     }
 
+    /// Nothing tells this list from one of arrivals in which member 1 has a time of their own.
+    #[test]
+    #[should_panic(expected = "bug 883")]
+    fn known_issue_883_a_pages_number_among_cells_that_all_differ_is_refused() {
+        let rows = "id,why/41,Left/57,Died/1,Oldal/60,Moved/62,Expelled/64,Lapsed/66,Resigned";
+        assert_eq!(refused(rows), [4], "bug 883");
+    }
+
     #[test]
     fn a_true_member_with_a_low_number_or_an_odd_id_passes() {
         for rows in [

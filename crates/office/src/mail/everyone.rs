@@ -114,7 +114,8 @@ impl Mailing<'_> {
         };
         tally.unreached.row([&*plan.id_column, "name", &*plan.email_column, "next", "why"])?;
 
-        let mut late = BTreeSet::from_iter(amendments.0.keys().map(String::as_str));
+        let added = amendments.0.iter().filter(|(_, amendment)| amendment.is_of_addition());
+        let mut late = BTreeSet::from_iter(added.map(|(id, _)| id.as_str()));
         list.for_each_chunk("Going through the list", |chunk| {
             for member in chunk.members() {
                 late.remove(str::from_utf8(&member.id)?);
