@@ -15,15 +15,15 @@ The old check stays whole, as the part `upgrade-0.3`. Only there does the packag
 
 **What ran,** on Debian 12 with Rust 1.95.0. The program is that of `eb006f7a`, which numbered the release, and so lacks the last hour's fixes.
 
-| part | packed with the guides of | result |
-|---|---|---|
-| `again` | `eb006f7a` | The same bytes twice: the package `2586743b…`, the tarball `ce6f3e94…` |
-| `lint` | `74b4f715` | Nothing found |
-| `round` | `74b4f715` | Passed. With the guide of `eb006f7a` it had failed: [bug 863](bug-863-a-restore-from-the-tarball.md) |
-| `upgrade` | `74b4f715` | Passed, in 8 minutes |
-| `upgrade-0.3` | `74b4f715` | Passed, in 4 minutes |
+| part | result |
+|---|---|
+| `again` | The same bytes twice: the package `2586743b…`, the tarball `ce6f3e94…` |
+| `lint` | Nothing found |
+| `round` | Passed. With the guide of `eb006f7a` it had failed: [bug 863](bug-863-a-restore-from-the-tarball.md) |
+| `upgrade` | Passed, in 8 minutes |
+| `upgrade-0.3` | Passed, in 4 minutes |
 
-The last four used the scripts of `56094f4b`. 0.4.0's package was built from `4c7c8802`. That of 0.3.0 was packed by its own script from an earlier release build, to save compiling.
+For the last four, it was packed with the `install.md` of `74b4f715`, and checked by the scripts of `56094f4b`. 0.4.0's package was built from `4c7c8802`. That of 0.3.0 was packed by its own script from an earlier release build, to save compiling.
 The two upgrades began on copies of one clean Debian, made with the script's options. Both packages were given to the script, so its own building of an old release did not run.
 
 **Two failures were the new script's.** Its later vote lacked `ballot_page`. And it asked that no secret be left after the old round was retired, while the next vote rightly had one.
