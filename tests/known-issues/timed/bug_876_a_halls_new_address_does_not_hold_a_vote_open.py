@@ -4,7 +4,6 @@ all along. Half a minute later the chair calls a vote, all vote, and the chair c
 In the control the router keeps its address."""
 import contextlib
 import http.client
-import json
 import subprocess
 import threading
 import time
