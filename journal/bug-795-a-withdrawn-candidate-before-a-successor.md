@@ -10,6 +10,6 @@
 
 **Test.** `mended/bug_795_*`.
 
-One case covers `propose`. The other covers `approve`, with a correction that was made while every node was down.
+One case covers `propose`. The other covers `approve`, with a correction that was made while every node was down, and fails on a build without that check.
 
 Both checks pass a proposal if the old board does not answer, as the first draft of that case showed just after a restart. The successor then throws the round out, and the organiser corrects it.

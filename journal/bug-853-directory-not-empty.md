@@ -8,4 +8,4 @@
 
 **Fix.** A folder that fills while it is deleted counts as in use, as a locked one does. The node's tidying deletes the rest within five seconds. A lock on finished rounds would have put off nearly every removal, and a round of 0.3.0 takes an exclusive one to load.
 
-**Test.** `a_finished_round_is_removed_although_the_node_is_still_writing_to_its_folder`.
+**Test.** `a_finished_round_is_removed_although_the_node_is_still_writing_to_its_folder`, which fails without the fix.

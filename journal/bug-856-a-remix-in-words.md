@@ -6,4 +6,4 @@
 
 **Fix.** That text has a line for each remix, with the report's name for the track and the servers that consented.
 
-**Test.** `result_and_verify_tell_of_a_remix`.
+**Test.** `result_and_verify_tell_of_a_remix`, which fails without the fix.

@@ -8,6 +8,6 @@
 
 **Fix.** It warns below 2 GiB for the node at 12 million ballots or more, and in proportion for fewer. That asks nothing more at 2.4 million. It is no failure, since less is unmeasured and not known to be too little. Adding the whole roll to the estimate would ask for over 3 GiB, though servers with 2 did their part.
 
-**Test.** `twelve_million_ballots_ask_for_the_memory_that_was_measured_to_be_enough`.
+**Test.** `twelve_million_ballots_ask_for_the_memory_that_was_measured_to_be_enough`, which fails without the fix.
 
 **Not done.** No round of that size was played for this. None has passed with every node held to 2 GiB, as the known issues say.
