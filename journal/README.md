@@ -197,6 +197,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [making-the-documents-agree](making-the-documents-agree.md): making the documents agree
 - [overload-played-again](overload-played-again.md): overload and floods, played again with their old limits
 - [testing-the-third-fixes](testing-the-third-fixes.md): what testers found in the second fixes' code, and in the third fixes
+- [the-package-of-0-5-0](the-package-of-0-5-0.md): the package of 0.5.0
 
 ## Independent checks
 
@@ -802,3 +803,10 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [878](bug-878-a-marker-after-what-it-guards.md), fixed: `forget` could still destroy the codes before any letter was made
 - [879](bug-879-a-server-that-asks-for-a-login.md), fixed: a mail server that asked for a login sent good addresses to the post
 - [880](bug-880-a-greeting-took-the-town.md), fixed: a greeting took the town out of every address
+- [863](bug-863-a-restore-from-the-tarball.md), fixed: a machine that was set up from the tarball could not restore a round
+- [876](bug-876-a-halls-new-address.md), open: after a hall's address changes, a vote stays open
+- [881](bug-881-ready-before-rejoining-the-old-board.md), fixed: in a change of bodies, a restored node was ready before it had rejoined the old board
+- [884](bug-884-a-false-alarm-for-a-later-meeting.md), open: a server that was once restored raises an alarm for each later meeting
+- [885](bug-885-told-to-pass-the-roll-on.md), fixed: a restored node's operator was told to approve a successor that had never run
+- [886](bug-886-one-wording-of-a-translation.md), open: an organiser's translation has one wording for votes and for messages
+- [887](bug-887-a-false-help-text.md), fixed: the help of `submit` offered a way that is refused
