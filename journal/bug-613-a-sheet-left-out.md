@@ -11,3 +11,5 @@
 **Test.** The case in `tests/known-issues/mended`, since only a browser shows it.
 
 **Cost.** None.
+
+**Hidden sheets** were still left out with no word, as a later tester noted. They are now named too (`a_hidden_sheet_is_named_as_left_out`), and still not read.

@@ -25,4 +25,21 @@ A look-up for each guess, as before, allowed 16 guesses and left the race. `A01B
 
 The tests are `an_id_is_compared_with_those_that_only_the_board_has`, and a third case, in which desks race. The loser of a race spends a late slot and a revocation. A spelling with rare signs and other zeros too is not guessed.
 
-**A tester of that** had both additions end UNCERTAIN, and both repeats gave a code. A repeat is now refused like a new addition. Its slot is not revoked, since it may be a confirmed other person's, so a `reissue` for that id would still give a code. The letter O is now guessed across desks too.
+**A tester of that** had both additions end UNCERTAIN, and both repeats gave a code. A repeat is now refused like a new addition. Its slot is not revoked, since it may be a confirmed other person's. The letter O is now guessed across desks too.
+
+**That slot still gave a code** to `reissue` and `move`, and a paper. The board does not show who said `--other-person`.
+
+| option | verdict |
+|---|---|
+| The repeat revokes the slot | An old list at another desk would take a true member's vote. It does nothing if nobody repeats. |
+| A confirmed addition takes the exact pseudonym | Two desks that add one id at once, only one of them confirming, would get two slots. |
+| The request's id shows the confirmation | The best, and a change of format. Additions of 0.4.0 would lack it. |
+| **Only a desk that has the member on file may use the slot** | Chosen. A desk files a member only once their addition is finished. |
+
+`issuer/later_namesakes.rs` holds that rule. It applies while one addition is all that the board has about the member, and never with two issuers, where the second desk is asked.
+An addition whose second comparison gets no answer is now UNCERTAIN, where it gave its code with a warning. No test makes that comparison fail.
+
+The test is `mended/bug_722_the_later_namesakes_slot_…`. It puts both on the board with a confirmed addition from a third desk, which no other desk can tell from a lost race.
+
+It costs a reading of the members' list and of the register's changes, for the first reissue, move or paper of another desk's late member. A confirmed later namesake must go to their own desk, or be revoked and added again.
+A mailing does not follow the rule yet: [bug 888](bug-888-a-mailing-to-a-later-namesake.md).

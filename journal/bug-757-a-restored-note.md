@@ -13,3 +13,6 @@
 **Cost.** After a restore, repeating a list that really was unfinished voids the codes that it had given. A snapshot of the whole file system still brings a note back.
 A list that failed for some members still gives THE SAME codes until it succeeds, and says so, as the guide promises. Nothing in the command tells a repeat from a new loss of all its letters, so that takes `--request`.
 The case `bug_757_a_list_*` shows that, and is expected to fail.
+
+**Tried for the list:** to call a reissue finished if its only failures are members who have voted. The case then passed. But the plain repeat, after exit code 3, voided a letter that was in the post, which the guide promises that it never does. Both were run, and the change was dropped.
+The two histories have the same commands, folder and board, so no rule can serve both. Refusing the second run would show no lost code, but it breaks the same promise, and strands a clerk whose first output is gone.

@@ -6,9 +6,13 @@
 
 **Cause.** `add` both adds and mends, and judged each row alone.
 
-**Fix.** A list that names anybody who has a vote by another request is an old one, and brings no revoked member back. A list of only revoked members still adds them, and so does its repeat after a crash.
+**Fix.** A list that names anybody who has a vote by another request is an old one, and brings no revoked member back.
 An option for undoing a revocation was considered. It would break the documented `add` of a member who was revoked by mistake.
 
 **Test.** The case in `tests/known-issues/mended`.
 
 **Cost.** One more look-up for each row of a list of additions.
+
+**A list whose members were all revoked** still brought them back, and so did one with a newcomer's row added. Nothing tells that from undoing a mistake, so the desk no longer guesses: a list of several rows that are all late members' undoes no revocation.
+Members of the first roll are never mended by a list, so one that names any of them is meant. So are ids on the command line, and a single row.
+The test is `mended/bug_767_an_old_list_…`. A script that undoes several late members' revocations with their rows is now refused, and must name their ids.

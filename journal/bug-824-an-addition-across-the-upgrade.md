@@ -4,6 +4,10 @@
 
 **Found** by a tester of the upgrade. 0.4.0 named no origin, the new desk names one, and the board [demands that they agree](bug-609-an-addition-completed-a-move.md).
 
-**Open.** The second desk could name none too. But it cannot tell 0.4.0 from a first issuer that cheats, whose addition would then shed a mark for paper. We tried nothing else. The first issuer can revoke the member and add them again.
+**Open.** The second desk could name none too. But it cannot tell 0.4.0 from a first issuer that cheats, whose addition would then shed a mark for paper. The first issuer can revoke the member and add them again.
+
+**Tried:** the board takes the second issuer's return beside a first issuer's addition with no origin, if both have revoked the slot that it names. The bug's test then passed, and so did the property test of cheating issuers.
+But a new test showed that the second issuer alone can then bring a revoked member's mark for paper to any newcomer, who cannot vote online in the rerun. The board cannot tell an addition of 0.4.0 from a newcomer's.
+That is worse than the bug, and changes a voting rule, so it was dropped. The property test lacks that cheat.
 
 **Test.** `known_issue_824`, which is expected to fail.

@@ -29,7 +29,7 @@ Of the twelve others than 721, eleven are repaired, and bug 768 has the last. **
 - One starved process of the lab's browsers makes a run void, where a ballot that another process lost should make it broken. Tests fail either way. It is now [mended](bug-861-pooled-starvation.md).
 - An idle page makes 19 requests in its first minute, where 16 were allowed. That is the cost of 743's fix.
 
-After that reading, two tests of the guides gave their later votes titles of their own, since `propose` now refuses the old ones (594, 840). The second refusal also meets a vote with a revocation and no mark: a round's status counts both together.
+After that reading, two tests of the guides gave their later votes titles of their own, since `propose` now refuses the old ones (594, 840).
 
 Another reader found three older tests looser than in 0.3.0. Two have their assertions back. No test yet takes eleven real nodes that were all restored to a result, and bug 848 has the window that was given up.
 
@@ -41,15 +41,12 @@ Another reader found three older tests looser than in 0.3.0. Two have their asse
 
 That could give a second vote or lose a ballot:
 
-- After two desks' uncertain additions of one member, the loser's slot stays, and `reissue` would give it a code.
-- If everyone in an old list is revoked, `add --list` with a new `--request` brings them all back.
 - A door holds back up to 512 callers, and a short backlog has room for 128 (now [859](bug-859-a-full-short-backlog.md)). With TLS, an eviction after 10 s of silence that follows the handshake goes unnoticed (now [860](bug-860-evicted-after-the-handshake.md)).
-- The check of 594 ignores earlier registers, and rounds that are not approved.
 
 Others:
 
 - A liar might offer a used one-time key after a change of bodies, so that proposals are refused. `/readyz` seems to ignore an approved successor that awaits its succession.
 - Answering no to `approve` for a register still undoes its removal. `retire --remove` once failed with "Directory not empty".
-- A member who is revoked at the close and added again is looked up as not having voted. Hidden sheets of a workbook are left out unnamed.
+- A member who is revoked at the close and added again is looked up as "did not vote". A run showed no bug: that is true, and any member who is added after the close gets it. One who voted before the revocation still "has voted".
 - `result` and `verify` seemed not to mention a remix. The verifier of 0.4.0 calls a record with a return WRONG.
 - Under heavy load, a node in `attacks.test.ts` once refused connections. Nobody traced it.

@@ -1,0 +1,16 @@
+# Bug 864: after a change of bodies, a backup gave a vote a second result
+
+2027-01-09. In force.
+
+**Found** by a tester of the core. A later vote was corrected and held. The bodies changed, and the vote's folder came from a backup of before the correction. `propose` and every `approve` took it as a rerun, and it was counted.
+
+**Cause.** Each guard asked how the folder's own round stood, which was withdrawn. Only `--replaces` asked about all the rounds of its vote.
+
+**Fix.** `Board::refuse_if_vote_was_held` asks about the whole vote. `propose` calls it for the folder's round and for every rerun, and `approve` for a rerun at a body that has the old register. If no earlier board can say, `propose` warns.
+
+**Test.** `mended/bug_864_*`. It ends at `propose`, so no test reaches the check in `approve`.
+
+**Cost.** One more question to each earlier board.
+
+**What is left,** by reading. A board forgets what an ended round followed. So if a vote was aborted on one register and held on the next, a third can be given the first round's id. Only the warning about [the same title and questions](bug-594-a-later-vote-has-a-name.md) meets that.
+A successor cannot refuse by itself, since a handover does not say which votes have a result.
