@@ -5,7 +5,7 @@ use std::{path::PathBuf, sync::Arc};
 use parmix_api::RoundState;
 use parmix_protocol::{
     federation::Document,
-    register::{Act, Register, RegisterError, RegisterId, RegisterState, Succession},
+    register::{Act, Register, RegisterError, RegisterFile, RegisterId, RegisterState, Succession},
 };
 
 use super::{
@@ -115,18 +115,33 @@ impl RegisterFolder {
         Ok(true)
     }
 
-    /// Whether the node lacks its journal, and has left its federation for one that has begun no register yet. Once that
+    /// Whether the node lacks its journal, and has left its federation, and no later one has begun a register yet. Once one
     /// has, with this roll or with new letters, the old board may never have a quorum again.
     pub(crate) fn is_forgotten_in_a_change(&self) -> Result<bool, FolderError> {
         if self.has_journal()? || self.is_of_present_federation()? || self.is_abandoned()? {
             return Ok(false);
         }
+        let own = self.read()?;
         for other in self.node.registers()? {
-            if other.try_has(BEGUN)? && other.is_of_present_federation()? {
+            if other.try_has(BEGUN)?
+                && (other.is_of_present_federation()?
+                    || other.read().is_ok_and(|it| is_of_later_federation(it.file(), own.file())))
+            {
                 return Ok(false);
             }
         }
         Ok(true)
+    }
+
+    /// Whether the node has proof that the roll which this successor waits for has passed to another register.
+    pub(crate) fn is_passed_over(&self) -> Result<bool, FolderError> {
+        let source = |register: &Register| register.file().previous.map(|it| it.register);
+        let Some(wanted) = source(&self.read()?) else { return Ok(false) };
+        Ok(self.node.registers()?.iter().any(|other| {
+            other.id() != self.id()
+                && self.node.succession_file(other.id()).exists()
+                && other.read().is_ok_and(|it| source(&it) == Some(wanted))
+        }))
     }
 
     /// The rounds and series that the operator has approved on it, and that nothing has replaced.
@@ -158,6 +173,13 @@ impl RegisterFolder {
         !self.node.succession_file(self.id()).exists()
             && self.read().is_ok_and(|register| register.file().previous.is_some())
     }
+}
+
+/// Federations carry no date, but a node leaves one only between rounds, so their registers begin in their order.
+fn is_of_later_federation(one: &RegisterFile, other: &RegisterFile) -> bool {
+    one.begin_by_ms > other.begin_by_ms
+        && (one.organiser, &one.servers, &one.witnesses)
+            != (other.organiser, &other.servers, &other.witnesses)
 }
 
 fn inherit(successor: &Arc<Register>, bytes: &[u8]) -> Result<RegisterState, RegisterError> {

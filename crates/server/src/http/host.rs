@@ -44,7 +44,8 @@ const OWED_RECORD: &str = "this node is still fetching or checking its part of t
     If no node has that any more, drop the round with `parmix retire --remove`";
 
 const NO_JOURNAL_YET: &str = "this node has no record of its own votes there, and can rejoin only once the roll has passed \
-    to that register, so restore no other node yet";
+    to that register, so restore no other node yet. If the bodies have called off its votes, drop those with \
+    `parmix retire --remove --unfinished`";
 
 pub(super) fn routes() -> OpenApiRouter<Arc<Site>> {
     OpenApiRouter::new()
@@ -93,6 +94,7 @@ impl Site {
                     survey.awaiting_roll.extend(approved.into_iter().map(|it| (register.id(), it)));
                     if !register.has_journal().unwrap_or(true)
                         && !register.is_abandoned().unwrap_or(false)
+                        && !register.is_passed_over().unwrap_or(false)
                     {
                         survey.without_journal.push(register.id());
                     }
