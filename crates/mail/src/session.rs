@@ -185,10 +185,6 @@ impl Session {
         let Err(error) = self.connection.command(Rcpt::new(to.clone(), vec![])) else {
             return Ok(Ok(()));
         };
-        // RFC 4954 gives 530 one meaning: the sender must sign in.
-        if error.status().map(u16::from) == Some(530) {
-            return Err(Error::Refused(words(&error)));
-        }
         // The library drops the code of an answer that is not UTF-8. A letter by post is right whatever that was.
         let is_unreadable =
             std::error::Error::source(&error).is_some_and(|it| it.is::<Utf8Error>());
