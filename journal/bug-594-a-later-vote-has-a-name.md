@@ -18,3 +18,5 @@ So a folder that knows of no proposal of its own now asks the board for a round 
 
 That check first missed proposals that wait, and the boards before a change of bodies. It now warns of both (`mended/bug_594_a_vote_that_waits_…`). It refuses neither: a board never hears that a proposal is declined, and a vote on an earlier board is over.
 So the bodies can still approve two such proposals, if the organiser says yes to the warning.
+
+A proposal that no server has approved is on no board, and is not seen. The case failed once while it waited only for the id, which a node's status also names before the board lists it. It now waits for the title. That cause was read, and a probe did not show it.

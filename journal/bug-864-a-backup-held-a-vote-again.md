@@ -12,5 +12,8 @@
 
 **Cost.** One more question to each earlier board.
 
-**What is left,** by reading. A board forgets what an ended round followed. So if a vote was aborted on one register and held on the next, a third can be given the first round's id. Only the warning about [the same title and questions](bug-594-a-later-vote-has-a-name.md) meets that.
+**A tester of the fix** aborted a vote on one register, held it on the next, and gave a third the first round's id. We had seen that hole, and wrongly thought that a status does not say what an ended round followed.
+A round that follows the id now counts as of its vote, and the proposal's own board is asked too (`mended/bug_864_two_changes_…`).
+
+**What is left,** by reading. If the rerun followed another round of the vote than the one that is named, the later board does not link them. Only the warning about [the same title and questions](bug-594-a-later-vote-has-a-name.md) meets that.
 A successor cannot refuse by itself, since a handover does not say which votes have a result.

@@ -147,10 +147,14 @@ impl Board {
     }
 
     /// Fails if any round of the vote to which `id` belongs has a result here, or may yet get one. The folder that names
-    /// `id` may be from before a correction. Returns whether the board has that round.
+    /// `id` may be from before a correction. Returns whether the board has that vote.
     pub fn refuse_if_vote_was_held(&self, id: Digest) -> Result<Said<bool>> {
         let of_its_vote = |status: &RegisterStatus| {
-            let vote = status.rounds.iter().find(|it| it.id == id)?.vote;
+            // A later register knows the round only as the one that its rerun follows.
+            let is_linked = |it: &&parmix_api::register::Item| {
+                it.id == id || it.follows.is_some_and(|earlier| earlier.0 == id)
+            };
+            let vote = status.rounds.iter().find(is_linked)?.vote;
             let rounds = status.rounds.iter().filter(|it| it.vote == vote);
             Some(Vec::from_iter(rounds.map(|it| (it.id, it.standing))))
         };

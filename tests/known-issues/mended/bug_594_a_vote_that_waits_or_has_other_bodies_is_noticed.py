@@ -13,7 +13,7 @@ with Bodies() as cluster:
     cluster.copy("autumn", "backup")
     cluster.approve(waiting := cluster.propose("autumn"), ["n0"])
     for name in cluster.names:
-        until("the board to list it", lambda name=name: waiting.encode() in cluster.get(name, f"/registers/{register[:16]}/v1/status"))
+        until("the board to have its file", lambda name=name: b"The autumn vote" in cluster.get(name, f"/registers/{register[:16]}/v1/status"))
     said = cluster.run("propose", cwd="backup", say="no\n")
     promise(f"round {waiting[:12]} has the same title" in said.text, f"a proposal that waits is not named: {said}")
 

@@ -219,12 +219,17 @@ impl Amendment {
             return false;
         }
         let (gaps, filled): (Vec<_>, Vec<_>) = names.partition(|(_, cell)| is_blank(cell));
-        // A part of the name that the list leaves empty contradicts nothing.
-        let unlisted = self.cells.iter().filter(|(heading, own)| {
-            is_name(heading)
-                && is_blank(&own.listed)
-                && !gaps.iter().any(|(gap, _)| same(gap, heading))
-        });
+        let is_given = |heading: &str| self.given(heading).any(|cell| !cell.is_empty());
+        let unlisted = self.cells.iter().filter(|(_, own)| is_blank(&own.listed));
+        // The console files a newcomer's cells one by one, and not as a row.
+        let has_own_cells = unlisted
+            .clone()
+            .any(|(heading, own)| !(is_name(heading) || is_given(heading) || is_blank(&own.cell)));
+        // A name that a clerk has only filled in, where the list still has none, contradicts nothing.
+        let is_filled_in = |heading: &str| {
+            !(has_own_cells || is_given(heading)) && gaps.iter().any(|(gap, _)| same(gap, heading))
+        };
+        let unlisted = unlisted.filter(|(heading, _)| is_name(heading) && !is_filled_in(heading));
         let own = BTreeSet::from_iter(unlisted.flat_map(|(_, own)| words_of(&own.cell)));
         let theirs = BTreeSet::from_iter(filled.iter().flat_map(|(_, cell)| words_of(cell)));
         !own.is_subset(&theirs) && !theirs.is_subset(&own)

@@ -131,7 +131,7 @@ pub async fn carry_out(counter: &mut Counter, order: &Order) -> Result<Carried> 
             (None, requests.into_iter().map(Ok).collect())
         };
     if order.change.uses_a_slot_unasked() {
-        later_namesakes::refuse(counter, &mut requests).await?;
+        later_namesakes::refuse(counter, &mut requests).await;
     }
     let mut newcomers = match &order.change {
         Change::Add(to) => Newcomers::of(&counter.plan, &counter.map, &counter.list, to)?,

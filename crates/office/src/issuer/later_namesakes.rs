@@ -3,8 +3,7 @@
 //! The board shows which came later, but not whether a clerk has said that it is another person's. Only the desk that
 //! finished such an addition knows that, since it has the member on file. No other may put the slot to use.
 
-use anyhow::Result;
-use parmix_desk::{Refusal, Request};
+use parmix_desk::{Done, Refusal, Request, Turnout};
 
 use super::{
     add::Destination,
@@ -15,13 +14,10 @@ use super::{
 };
 
 /// Refuses each request that would give a code or a paper for such a slot. There is one request for each row of the list.
-pub(super) async fn refuse(
-    counter: &Counter,
-    requests: &mut [Result<Request, Setback>],
-) -> Result<()> {
+pub(super) async fn refuse(counter: &Counter, requests: &mut [Result<Request, Setback>]) {
     let is_late = |request: &Request| !counter.map.has(&request.id);
     if !requests.iter().flatten().any(is_late) {
-        return Ok(());
+        return;
     }
     // A file that cannot be read vouches for nobody.
     let on_file = Amendments::read(&counter.plan.folder).unwrap_or_default();
@@ -39,11 +35,11 @@ pub(super) async fn refuse(
     })
     .await;
     if !is_suspect.contains(&true) {
-        return Ok(());
+        return;
     }
 
     let Counter { plan, map, list, .. } = counter;
-    let mut newcomers = Newcomers::of(plan, map, list, &Destination::default())?;
+    let mut newcomers = Newcomers::beside(&on_file, plan, map, list, &Destination::default());
     let namesakes = newcomers.compare_with_board(counter).await;
     for (row, entry) in requests.iter_mut().enumerate() {
         let (Ok(request), Some(true)) = (&*entry, is_suspect.get(row)) else { continue };
@@ -54,10 +50,13 @@ pub(super) async fn refuse(
                 if let Some((_, other)) = namesakes.iter().find(|(at, _)| *at == row)
                     && spelling::key(other) != spelling::key(&request.id)
                 {
-                    *entry = Err(Setback::Refused(Refusal::AddedAfter(other.clone())));
+                    match counter.standing(other).await {
+                        Ok(Done::Found { turnout: Turnout::Revoked, .. }) => {}
+                        Ok(_) => *entry = Err(Setback::Refused(Refusal::AddedAfter(other.clone()))),
+                        Err(setback) => *entry = Err(setback),
+                    }
                 }
             }
         }
     }
-    Ok(())
 }

@@ -133,6 +133,17 @@ impl Newcomers {
         if destination.other_person {
             return Ok(Self::default());
         }
+        Ok(Self::beside(&Amendments::read(&plan.folder)?, plan, map, list, destination))
+    }
+
+    /// The same, with the `late` members whom this desk has on file.
+    pub fn beside(
+        late: &Amendments,
+        plan: &Plan,
+        map: &Map,
+        list: &List,
+        destination: &Destination,
+    ) -> Self {
         let wanted = list.ids().into_iter().flat_map(|id| marks(id, true));
         let mut survey = Survey {
             alike: wanted.map(|mark| (mark, Vec::new())).collect(),
@@ -149,7 +160,6 @@ impl Newcomers {
             plan.folder.say(format!("Warning: not all members' ids could be compared: {error:#}"));
             survey.unseen_shapes.extend(list.ids().into_iter().map(Shape::of));
         } else {
-            let late = Amendments::read(&plan.folder)?;
             survey.observe(&Vec::from_iter(late.0.keys().map(String::as_bytes)), |_| true);
         }
 
@@ -179,7 +189,7 @@ impl Newcomers {
                 late_namesake: None,
             });
         }
-        Ok(Self(newcomers))
+        Self(newcomers)
     }
 
     /// Looks on the board for namesakes that were added first. Returns the rows that have one, each with that id.

@@ -22,6 +22,7 @@ use crate::{
     Folder, Refusal,
     blocking::block_on,
     board::{Board, Said},
+    plan::Plan,
 };
 
 /// The later votes on the register of the `last` proposal, which a correction leaves without letters. Returns a warning
@@ -96,14 +97,19 @@ fn twins_on(board: &Board, draft: &Draft) -> Result<String> {
     Ok(words)
 }
 
-/// The round `id`, if one of these `boards` has had it. Fails if its vote may have a result there. `home` is the folder
-/// with the roll.
+/// The round `id`, if one of these `boards` has had it. Fails if its vote may have a result there.
 pub(super) fn ended_without_result(
-    home: &Folder,
+    plan: &Plan,
     boards: &[Board],
     id: Digest,
 ) -> Result<Option<RoundId>> {
-    let noted = notes_in(home.dir())?.into_iter().find(|it| it.terms.id == id);
+    let home = Folder::silent(plan.home());
+    let mut notes = [notes_in(plan.folder.dir())?, notes_in(home.dir())?].concat();
+    // The first federation's folder knows its later votes too. It may be gone.
+    if let Ok(first) = Plan::read(&home) {
+        notes.extend(notes_in(&home.path(&first.federation)).unwrap_or_default());
+    }
+    let noted = notes.into_iter().find(|it| it.terms.id == id);
     let noted_on = noted.and_then(|it| Some(it.terms.on?.register));
     for board in boards {
         // A board that is gone has left its marks to its successor, which takes any id. One with a slip would get none.
@@ -118,6 +124,7 @@ pub(super) fn ended_without_result(
 /// Fails unless the round `id` of one of the `earlier` boards may be held again as the `draft`. Returns a warning if none
 /// of them can say.
 pub(super) fn check_rerun(earlier: &[Board], id: Digest, draft: &Draft) -> Result<String> {
+    Board::of(&draft.register)?.refuse_if_vote_was_held(id)?;
     let (mut is_listed, mut is_silent) = (false, false);
     for board in earlier {
         match board.refuse_if_vote_was_held(id)?.agreed() {
@@ -166,8 +173,7 @@ pub(super) fn unfinished(folder: &Folder, draft: &Draft, earlier: &[Board]) -> R
             if board.0.register().id() != draft.register.id() {
                 words += &format!(
                     "\nWARNING: too few servers answer for the earlier register {:.12}. If this holds one of its aborted \
-                     votes again, propose it from that vote's own folder, or give a first vote's id with `--replaces`. Members \
-                     with paper could otherwise vote twice.\n",
+                     votes again, give `--replaces` and that round's id, or members with paper could vote twice.\n",
                     board.0.register().id()
                 );
             }

@@ -167,7 +167,7 @@ pub fn prepare(folder: &Folder, &Request { replaces, tell_of_lost }: &Request) -
         line.as_ref().map_or(Ok(Vec::new()), |it| it.earlier_boards(&home, &office))?;
     let rerun_of =
         match replaces.filter(|&id| plan.series.is_none() && office.proposed(id).is_err()) {
-            Some(id) => other_votes::ended_without_result(&home, &earlier_boards, id)?,
+            Some(id) => other_votes::ended_without_result(&plan, &earlier_boards, id)?,
             None => None,
         };
     let vote = office.vote(draft::vote_key(&plan)?, replaces.filter(|_| rerun_of.is_none()))?;
@@ -181,7 +181,10 @@ pub fn prepare(folder: &Folder, &Request { replaces, tell_of_lost }: &Request) -
             if !line::never_started(&Folder::silent(plan.home()), &office, &draft.register)? {
                 // Another federation's notes know nothing of this folder's vote.
                 let (id, board) = (draft.document.id(), Board::of(&draft.register)?);
-                refuse_if_held(id, board.certain_standing(id)?)?;
+                // To name the round is how the organiser goes on if its board is gone.
+                if rerun_of.is_none_or(|named| named.0 != id) {
+                    refuse_if_held(id, board.certain_standing(id)?)?;
+                }
                 board.refuse_if_vote_was_held(id)?;
                 left_behind = Some((board, id));
             }
