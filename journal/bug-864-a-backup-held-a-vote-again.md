@@ -15,5 +15,8 @@
 **A tester of the fix** aborted a vote on one register, held it on the next, and gave a third the first round's id. We had seen that hole, and wrongly thought that a status does not say what an ended round followed.
 A round that follows the id now counts as of its vote, and the proposal's own board is asked too (`mended/bug_864_two_changes_…`).
 
-**What is left,** by reading. If the rerun followed another round of the vote than the one that is named, the later board does not link them. Only the warning about [the same title and questions](bug-594-a-later-vote-has-a-name.md) meets that.
+We then noted, by reading, that a rerun might follow another round of the vote than the one that is named. The same tester showed it: a second result after one change of bodies.
+`propose` now walks the boards from the oldest, and asks each about every round that those before it had of the vote (`mended/bug_864_a_corrected_…`).
+
+**What is left.** `approve` asks only the board before. A board that is gone breaks the chain, and `propose` then warns only if no board knows the vote.
 A successor cannot refuse by itself, since a handover does not say which votes have a result.

@@ -146,24 +146,24 @@ impl Board {
         refuse_if_void(id, standing).map(|()| standing)
     }
 
-    /// Fails if any round of the vote to which `id` belongs has a result here, or may yet get one. The folder that names
-    /// `id` may be from before a correction. Returns whether the board has that vote.
-    pub fn refuse_if_vote_was_held(&self, id: Digest) -> Result<Said<bool>> {
+    /// Fails if any round of the vote to which `ids` belong has a result here, or may yet get one. The folder that names
+    /// a round may be from before a correction. Returns the rounds that the board has of that vote.
+    pub fn refuse_if_vote_was_held(&self, ids: &[Digest]) -> Result<Said<Vec<Digest>>> {
         let of_its_vote = |status: &RegisterStatus| {
-            // A later register knows the round only as the one that its rerun follows.
+            // A later register knows a round only as the one that its rerun follows.
             let is_linked = |it: &&parmix_api::register::Item| {
-                it.id == id || it.follows.is_some_and(|earlier| earlier.0 == id)
+                ids.contains(&it.id) || it.follows.is_some_and(|earlier| ids.contains(&earlier.0))
             };
-            let vote = status.rounds.iter().find(is_linked)?.vote;
-            let rounds = status.rounds.iter().filter(|it| it.vote == vote);
-            Some(Vec::from_iter(rounds.map(|it| (it.id, it.standing))))
+            let votes = Vec::from_iter(status.rounds.iter().filter(is_linked).map(|it| it.vote));
+            let rounds = status.rounds.iter().filter(|it| votes.contains(&it.vote));
+            Vec::from_iter(rounds.map(|it| (it.id, it.standing)))
         };
         Ok(match block_on(async { Ok(self.ask(of_its_vote).await) })? {
             Said::Agreed(rounds) => {
-                for &(id, standing) in rounds.iter().flatten() {
+                for &(id, standing) in &rounds {
                     refuse_if_held(id, Some(standing))?;
                 }
-                Said::Agreed(rounds.is_some())
+                Said::Agreed(Vec::from_iter(rounds.into_iter().map(|(id, _)| id)))
             }
             Said::NotStarted => Said::NotStarted,
             Said::Unknown => Said::Unknown,

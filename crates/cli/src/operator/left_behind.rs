@@ -58,7 +58,7 @@ pub fn check_vote(
         && let Some(old) = folder.predecessor_of(&folder.register(on.register).read()?)?
     {
         let board = Board::of(&old.read()?.into())?;
-        board.refuse_if_vote_was_held(earlier.0).context(TELL_THE_ORGANISER)?;
+        board.refuse_if_vote_was_held(&[earlier.0]).context(TELL_THE_ORGANISER)?;
         board.check_candidates(earlier.0, form).context(TELL_THE_ORGANISER)?;
     }
     for other in folder.items()?.into_iter().filter(|item| item.digest() != id) {

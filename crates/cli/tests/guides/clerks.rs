@@ -176,8 +176,21 @@ fn a_second_loss_voids_the_first_replacement_and_an_unfinished_reissue_voids_not
 
 #[test]
 fn an_unfinished_reissue_never_gives_a_code_that_another_desk_has_handed_over() {
+    a_copy_does_not_finish_a_reissue("true");
+}
+
+/// That release's note lacks the last 16 bytes, which tell it from its copies.
+#[test]
+fn an_unfinished_reissue_never_gives_that_code_with_a_note_of_0_4_0() {
+    a_copy_does_not_finish_a_reissue(
+        "ls .unfinished-reissue-* && truncate -s -16 .unfinished-reissue-*",
+    );
+}
+
+fn a_copy_does_not_finish_a_reissue(change_the_note: &str) {
     let (federation, organiser) = invited_vote(toml::toml! { reissues = 6 });
     organiser.expect(1, "parmix issuer reissue 1 --patience 500 > /dev/full");
+    organiser.expect(0, change_the_note);
     let elsewhere =
         "cp -r . ../other && cd ../other && parmix issuer reissue 1 --json --patience 500";
     let lost: serde_json::Value =

@@ -114,7 +114,7 @@ pub(super) fn ended_without_result(
     for board in boards {
         // A board that is gone has left its marks to its successor, which takes any id. One with a slip would get none.
         let is_noted = noted_on == Some(board.0.register().id());
-        if board.refuse_if_vote_was_held(id)?.agreed().unwrap_or(is_noted) {
+        if board.refuse_if_vote_was_held(&[id])?.agreed().map_or(is_noted, |it| !it.is_empty()) {
             return Ok(Some(RoundId(id)));
         }
     }
@@ -124,16 +124,18 @@ pub(super) fn ended_without_result(
 /// Fails unless the round `id` of one of the `earlier` boards may be held again as the `draft`. Returns a warning if none
 /// of them can say.
 pub(super) fn check_rerun(earlier: &[Board], id: Digest, draft: &Draft) -> Result<String> {
-    Board::of(&draft.register)?.refuse_if_vote_was_held(id)?;
-    let (mut is_listed, mut is_silent) = (false, false);
-    for board in earlier {
-        match board.refuse_if_vote_was_held(id)?.agreed() {
-            Some(has_it) => is_listed |= has_it,
+    let (mut of_vote, mut is_silent) = (vec![id], false);
+    // Oldest first, since a rerun may follow any round that the board before it had of the vote.
+    for board in earlier.iter().rev() {
+        match board.refuse_if_vote_was_held(&of_vote)?.agreed() {
+            Some(rounds) => of_vote.extend(rounds),
             None => is_silent = true,
         }
         // A successor knows of withdrawals only once it has started, and would then throw out a round that all had approved.
         board.check_candidates(id, &draft.manifest().form)?;
     }
+    Board::of(&draft.register)?.refuse_if_vote_was_held(&of_vote)?;
+    let is_listed = of_vote.len() > 1;
     if is_listed || !is_silent {
         return Ok(String::new());
     }

@@ -185,7 +185,7 @@ pub fn prepare(folder: &Folder, &Request { replaces, tell_of_lost }: &Request) -
                 if rerun_of.is_none_or(|named| named.0 != id) {
                     refuse_if_held(id, board.certain_standing(id)?)?;
                 }
-                board.refuse_if_vote_was_held(id)?;
+                board.refuse_if_vote_was_held(&[id])?;
                 left_behind = Some((board, id));
             }
         } else if stands(&draft, &plan, &office, &vote)? {
