@@ -10,4 +10,4 @@
 
 **Test.** `mended/bug_890_*`, which failed before. It also checks that the second federation's board still holds up a restored node.
 
-**Limit.** That order holds because `join` needs every round retired, which is normally after its register's `begin_by_ms`. Suppose that a register's only vote was approved and then removed unfinished, and that its "Approve by" lies after that of the next federation's register. In a further change of bodies, the second register then lacks the guard of bug 881. This was reasoned, and not run.
+**Limit.** A vote that lay far ahead upsets that order: [bug 891](bug-891-a-vote-far-ahead.md).

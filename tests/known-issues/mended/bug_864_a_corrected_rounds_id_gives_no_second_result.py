@@ -24,7 +24,7 @@ with Bodies() as cluster:
             return None
         cluster.skip(begins)
         for link in list(links.values())[:3]:
-            until("a ballot", lambda: cluster.vote(folder, link, "--round", round).code == 0, 30)
+            until("a ballot", lambda link=link: cluster.vote(folder, link, "--round", round).code == 0, 30)
         cluster.skip(ends)
         cluster.await_retirement(round, names)
         return cluster.get("n0", cluster.path(folder) + "/v1/result")
