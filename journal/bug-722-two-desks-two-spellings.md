@@ -42,7 +42,7 @@ An addition whose second comparison gets no answer is now UNCERTAIN, where it ga
 The test is `mended/bug_722_the_later_namesakes_slot_…`. It puts both on the board with a confirmed addition from a third desk, which no other desk can tell from a lost race.
 
 It costs a reading of the members' list and of the register's changes, for the first reissue, move or paper of another desk's late member. A confirmed later namesake must go to their own desk, or be revoked and added again.
-A mailing does not follow the rule yet: [bug 888](bug-888-a-mailing-to-a-later-namesake.md).
+Mail follows the same rule: [bug 888](bug-888-a-mailing-to-a-later-namesake.md).
 
 **A tester of that rule** added an id with a slip, revoked it, and added the right one. Other desks turned the true member away, and told the clerk to use the revoked id. A revoked namesake no longer counts (`mended/bug_722_a_revoked_slip_…`).
 A damaged `amendments.json` also stopped every late member's paper. It now only vouches for nobody, which no test shows.

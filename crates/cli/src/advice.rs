@@ -32,6 +32,7 @@ fn next_step(refusal: &Refusal) -> &'static str {
         | Refusal::Sent
         | Refusal::NotOnFile
         | Refusal::HalfMoved { .. }
+        | Refusal::LaterNamesake { .. }
         | Refusal::OnPaper { .. }
         | Refusal::RevokedHere { .. }
         | Refusal::NoVote { .. }

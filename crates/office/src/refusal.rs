@@ -87,6 +87,8 @@ pub enum Refusal {
          it then. Meanwhile their old codes work"
     )]
     HalfMoved { id: String },
+    #[error("nothing was sent, since {id:?} was {why}")]
+    LaterNamesake { id: String, why: String },
     #[error("the first codes are forgotten, so {id:?} needs a reissue; nothing was sent")]
     CodeForgotten { id: String },
     #[error(

@@ -137,7 +137,9 @@ fn look_up_in_each(folder: &Folder, id: &str, Several(rounds): Several) -> Resul
 
 /// Sends a member the code that is in force, at the address on file. `password` is the mail server's.
 pub fn resend(folder: &Folder, by: &str, id: &str, password: Option<&str>) -> Result<Outcome> {
-    use crate::Refusal::{CodeForgotten, HalfMoved, MailDeferred, NoVote, OnPaper, RevokedHere};
+    use crate::Refusal::{
+        CodeForgotten, HalfMoved, LaterNamesake, MailDeferred, NoVote, OnPaper, RevokedHere,
+    };
     let kind = mail::Kind::Again { ids: vec![id.to_owned()], by: by.to_owned() };
     let error = match mail::send(
         folder,
@@ -157,6 +159,7 @@ pub fn resend(folder: &Folder, by: &str, id: &str, password: Option<&str>) -> Re
         Some(HalfMoved { .. }) => {
             "their new code works only once the other issuer has made the same change, so send it then"
         }
+        Some(LaterNamesake { why, .. }) => &format!("this id was {why}"),
         Some(CodeForgotten { .. }) => {
             "the first codes are destroyed, so this member needs a new one"
         }

@@ -137,7 +137,7 @@ pub async fn carry_out(counter: &mut Counter, order: &Order) -> Result<Carried> 
         Change::Add(to) => Newcomers::of(&counter.plan, &counter.map, &counter.list, to)?,
         _ => Newcomers::default(),
     };
-    let mut outcomes = match newcomers.compare_with_board(counter).await {
+    let mut outcomes = match newcomers.compare_with_board(counter, &counter.list).await {
         Ok(_) => send(counter, order, &newcomers, requests.into_iter().enumerate()).await?,
         Err(error) => {
             requests.iter().map(|_| Err(Setback::Unknown(format!(" ({error})")))).collect()
@@ -191,12 +191,13 @@ async fn take_back_namesakes(
     }
     let say = |words| counter.plan.folder.say(words);
     // The repeat compares them, before it shows a code.
-    let namesakes = newcomers.compare_with_board(counter).await.unwrap_or_else(|error| {
-        for outcome in outcomes.iter_mut().filter(|it| is_new(it)) {
-            *outcome = Err(Setback::Unknown(format!(" ({error})")));
-        }
-        Vec::new()
-    });
+    let namesakes =
+        newcomers.compare_with_board(counter, &counter.list).await.unwrap_or_else(|error| {
+            for outcome in outcomes.iter_mut().filter(|it| is_new(it)) {
+                *outcome = Err(Setback::Unknown(format!(" ({error})")));
+            }
+            Vec::new()
+        });
     for (row, other) in namesakes {
         let Some(outcome) = outcomes.get_mut(row).filter(|it| is_new(it)) else { continue };
         let id = counter.list.given_id(row);

@@ -17,7 +17,7 @@ mod desk_list;
 mod filing;
 pub mod forget;
 mod late_members;
-mod later_namesakes;
+pub(crate) mod later_namesakes;
 pub mod letters;
 pub mod list;
 mod long_file;

@@ -196,10 +196,11 @@ impl Newcomers {
     pub async fn compare_with_board(
         &mut self,
         counter: &Counter,
+        list: &List,
     ) -> Result<Vec<(usize, Vec<u8>)>, parmix_client::Error> {
         if !self.0.is_empty() {
             let late = LateMembers::of(&counter.register.changes_after(0).await?);
-            self.compare_with(counter.desk(), &late, &counter.list);
+            self.compare_with(counter.desk(), &late, list);
         }
         let rows = self.0.iter().enumerate();
         Ok(rows.filter_map(|(row, it)| Some((row, it.late_namesake.clone()?))).collect())

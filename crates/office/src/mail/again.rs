@@ -12,7 +12,7 @@ use crate::{
     issuer::{
         amendments::Amendments,
         desk::Counter,
-        members,
+        later_namesakes, members,
         post::{self, Post},
     },
     log::{self, Act, Authors, Entry, Step, Subject},
@@ -26,7 +26,9 @@ impl Mailing<'_> {
         let (folder, list) = (&plan.folder, members::as_listed(plan, map.id(), list)?);
         self.tried_out(&list)?;
         let present = Present::fetch(self.counter, &self.values, list.table());
-        let present = Mutex::new(self.runtime.block_on(present)?);
+        let (present, amendments) = (self.runtime.block_on(present)?, Amendments::read(folder)?);
+        let later = later_namesakes::among(self.counter, &present.codes, &amendments, list.ids());
+        let (later, present) = (self.runtime.block_on(later)?, Mutex::new(present));
         let letter_of = |row| {
             let id = list.given_id(row);
             // Whoever asks after a move means the new code, and would take the old one for it.
@@ -42,8 +44,11 @@ impl Mailing<'_> {
             }
         };
         // One id that is wrong stops all before any is sent.
-        let (amendments, mut has_address) = (Amendments::read(folder)?, false);
-        for row in 0..list.members().len() {
+        let mut has_address = false;
+        for (row, member) in list.members().iter().enumerate() {
+            if let Some(why) = later.get(&member.id) {
+                bail!(Refusal::LaterNamesake { id: list.given_id(row).into(), why: why.clone() });
+            }
             has_address |= !is_blank(&letter_of(row)?.address);
             self.refuse_if_on_paper(list.given_id(row))?;
             ensure!(

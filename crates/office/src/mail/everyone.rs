@@ -1,6 +1,6 @@
 //! A mailing to the whole list, a chunk at a time, and the papers for those whom it does not reach.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use anyhow::Result;
 use parking_lot::Mutex;
@@ -17,6 +17,7 @@ use crate::{
         attendance::Attendance,
         codes::Codes,
         desk::{Counter, place},
+        later_namesakes,
         list::{Chunks, List},
         members::{self, Members},
         post::Post,
@@ -33,6 +34,8 @@ struct Run<'a> {
     outbox: Outbox,
     /// The run is for those who had a code when it began.
     at_start: Codes<'a>,
+    /// Why each of these gets no mail, by normalised id.
+    later_namesakes: HashMap<Vec<u8>, String>,
     present: Mutex<Present<'a>>,
 }
 
@@ -45,6 +48,7 @@ struct Tally {
     has_row: Vec<bool>,
     half_revoked: u64,
     half_moved: Vec<String>,
+    later_namesakes: u64,
     unreached: Writer<Vec<u8>>,
     /// Normalised ids.
     for_post: Vec<String>,
@@ -99,7 +103,19 @@ impl Mailing<'_> {
             let attendance = Attendance::fetch(&plan.folder, &counter.register, round);
             present.attendance = Some(self.runtime.block_on(attendance)?);
         }
-        let run = Run { mailing: self, mailer, outbox, at_start, present: present.into() };
+        let later_namesakes = self.runtime.block_on(later_namesakes::in_members_list(
+            counter,
+            &at_start,
+            &amendments,
+        ))?;
+        let run = Run {
+            mailing: self,
+            mailer,
+            outbox,
+            at_start,
+            later_namesakes,
+            present: present.into(),
+        };
         let mut tally = Tally {
             summary: Summary::default(),
             holders: 0,
@@ -109,6 +125,7 @@ impl Mailing<'_> {
             ],
             half_revoked: 0,
             half_moved: Vec::new(),
+            later_namesakes: 0,
             unreached: Writer::new(Vec::new(), list.head().dialect())?,
             for_post: Vec::new(),
         };
@@ -158,7 +175,13 @@ impl Run<'_> {
                 tally.found(self.at_start.slots_of(&member.id));
                 tally.half_moved.push(printable(chunk.given_id(row)));
             }
-            if self.present.lock().due(&member.id)?.is_some() {
+            if self.present.lock().due(&member.id)?.is_none() {
+                continue;
+            }
+            if let Some(why) = self.later_namesakes.get(&member.id) {
+                tally.unreached.row([chunk.given_id(row), "", "", "ask the other desks", why])?;
+                tally.later_namesakes += 1;
+            } else {
                 members.push(Member { run: self, chunk, row, written_to: Default::default() });
             }
         }
@@ -223,6 +246,12 @@ impl Run<'_> {
             folder.say(format!(
                 "Warning: no mail went to {} whom you have revoked and the other issuer has not. {file} names them.",
                 count(tally.half_revoked, "member")
+            ));
+        }
+        if tally.later_namesakes > 0 {
+            folder.say(format!(
+                "Warning: no mail went to {} who may have a code under another spelling of their id. {file} names them.",
+                count(tally.later_namesakes, "late member")
             ));
         }
         if !tally.half_moved.is_empty() {
