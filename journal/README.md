@@ -810,3 +810,13 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [885](bug-885-told-to-pass-the-roll-on.md), fixed: a restored node's operator was told to approve a successor that had never run
 - [886](bug-886-one-wording-of-a-translation.md), open: an organiser's translation has one wording for votes and for messages
 - [887](bug-887-a-false-help-text.md), fixed: the help of `submit` offered a way that is refused
+- [864](bug-864-a-backup-held-a-vote-again.md), fixed: after a change of bodies, a backup gave a vote a second result
+- [865](bug-865-any-id-to-replace.md), fixed: with the old board gone, `--replaces` took any id
+- [872](bug-872-a-filled-in-name.md), fixed: filling in a first name wiped the member's row
+- [873](bug-873-a-board-that-has-handed-over.md), fixed: once the leavers had stopped, the old board counted as silent
+- [882](bug-882-an-amendment-is-no-row.md), fixed: a changed member who left the list got a letter with no address
+- [883](bug-883-a-footer-among-cells-that-differ.md), open: a page's footer revokes member 1, if the list's other cells all differ
+- [888](bug-888-a-mailing-to-a-later-namesake.md), fixed: a mailing sends the code of a later namesake's slot
+- [889](bug-889-a-roll-that-went-elsewhere.md), fixed: a restored node waited for a roll that had gone to another register
+- [890](bug-890-unready-in-a-third-federation.md), fixed: a restored node turned unready when it joined a third federation
+- [891](bug-891-a-vote-far-ahead.md), open: a vote that lay far ahead turns off the guard of bug 881
