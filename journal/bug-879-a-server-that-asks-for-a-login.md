@@ -4,10 +4,12 @@
 
 A tester of the repairs had a server answer `530 SMTP authentication is required.` for addresses outside the sender's domain. Ten members got letters, and `mail` exited with 0. **0.4.0 got this right,** and our rewrite of who is blamed for a refusal had dropped its rule.
 
-**The fix.** If no address like the refused one is taken, 530 puts the mail off, as a code for policy does.
-We first ended the mailing at any 530, as 0.4.0 did. A tester of that fix had a server answer so for one address, and every mailing then stopped at that member. Other addresses now decide, as for every other refusal.
+**The fix.** 530 is a refusal that may pass, like a full mailbox. The mail is put off, the command exits with 4, and nobody is sent to the post for it.
+We first ended the mailing at any 530, as 0.4.0 did. A tester of that fix had a server answer so for one address, and every mailing then stopped at that member. We then let other addresses decide, and the next tester's server took a second domain of its own, so that 20 of 40 went to the post again. Both wrong guesses treated 530 as lasting.
+
+**The cost.** An address that a server refuses with 530 for good gets no letter. `not-mailed.csv` names it in every run.
 The same tester saw that the words which [842](bug-842-a-sender-who-is-shut-in.md) looks for were missed in square brackets and before a full stop. They are now found there.
 
 **What is left.** A closed relay that gives neither a code nor the word "relay" can still send one or two domains of such a list to the post. Those members get letters.
 
-**The test** is `mended/bug_879_*`. All three of its refusals fail without the fix. A second case has the lone address.
+**The test** is `mended/bug_879_*`. All three of its refusals fail without the fix. Two more cases have the lone address and the second domain.

@@ -20,3 +20,5 @@ Its first draft listed both spellings, which the check of the list refuses by it
 A confirmed other person gets mail only from the desk that added them. If the console of 0.4.0 added them, it filed no row, so they may have to be revoked and added again.
 
 **Not tried.** An `add --list` at another desk may file a row for a slot that is there already, and so vouch for it. A mark of the confirmation in the request's id would end all such guessing, and is a change of format.
+
+**A tester of the fix** saw a mailing leave out a true second person and exit with 0, so that a script saw success. It now exits with 3, as for a member with no row (`mended/bug_888_a_mailing_that_leaves_…`). The JSON has no count of them. The same tester found [bug 892](bug-892-a-revoked-slip-hides-a-namesake.md).

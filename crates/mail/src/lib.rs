@@ -85,6 +85,9 @@ pub struct Summary {
     pub deferred: u64,
     /// Members with a code, for whom no letter could be made since no row is on file.
     pub without_row: u64,
+    /// Late members who may have a code under another spelling of their id.
+    #[serde(skip)]
+    pub later_namesakes: u64,
 }
 
 impl Summary {

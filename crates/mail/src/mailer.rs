@@ -200,9 +200,7 @@ impl Mailer {
                 word.starts_with("5.7.")
                     || word.to_lowercase().starts_with("relay") && !word.contains(['@', '.'])
             });
-            // 530 asks the sender to sign in (RFC 4954).
-            let is_shut_in =
-                domains.len() >= ENOUGH_DOMAINS || is_policy || has_code(&["530", "5.4.5"]);
+            let is_shut_in = domains.len() >= ENOUGH_DOMAINS || is_policy || has_code(&["5.4.5"]);
             for address in &at_home {
                 if is_taken(address)? {
                     return Ok(match is_lasting && (is_unknown || !is_shut_in) {

@@ -188,9 +188,9 @@ impl Session {
         // The library drops the code of an answer that is not UTF-8. A letter by post is right whatever that was.
         let is_unreadable =
             std::error::Error::source(&error).is_some_and(|it| it.is::<Utf8Error>());
-        // Section 4.5.3.1.10 has 552 taken for 452.
-        let is_lasting =
-            is_unreadable || (error.is_permanent() && error.status().map(u16::from) != Some(552));
+        // Section 4.5.3.1.10 has 552 taken for 452. 530 lasts only until the sender signs in (RFC 4954).
+        let may_pass = matches!(error.status().map(u16::from), Some(530 | 552));
+        let is_lasting = is_unreadable || (error.is_permanent() && !may_pass);
         let why = self.note(&error);
         let why =
             if is_unreadable { "the server's answer is not in ASCII or UTF-8".into() } else { why };

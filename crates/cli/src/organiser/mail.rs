@@ -60,8 +60,9 @@ pub fn run(
         should_stop: &|| false,
         round: round.map_or(Which::Meant, Which::Id),
     };
-    let summary @ Summary { sent, sent_before, for_post, deferred, without_row } =
+    let summary @ Summary { sent, sent_before, for_post, deferred, without_row, later_namesakes } =
         mail::send(&terminal::here(), &request)?;
+    let left_out = without_row + later_namesakes;
     let mut words = format!("The mail server took {}.", count(sent, "mail"));
     if sent_before > 0 {
         words += &format!(" It had taken {sent_before} before.");
@@ -72,10 +73,10 @@ pub fn run(
             count(for_post, "member"),
             mail::todays_post()
         );
-    } else if for_post + deferred + without_row > 0 {
+    } else if for_post + deferred + left_out > 0 {
         words += &format!(
             "\nNo mail went to {}: {} says why.",
-            count(for_post + deferred + without_row, "member"),
+            count(for_post + deferred + left_out, "member"),
             request.kind.unreached_file()
         );
     }
@@ -88,7 +89,7 @@ pub fn run(
     output.print(summary, words)?;
     Ok(if deferred > 0 {
         Exit::Unavailable.into()
-    } else if without_row > 0 {
+    } else if left_out > 0 {
         Exit::Wrong.into()
     } else {
         ExitCode::SUCCESS

@@ -48,7 +48,6 @@ struct Tally {
     has_row: Vec<bool>,
     half_revoked: u64,
     half_moved: Vec<String>,
-    later_namesakes: u64,
     unreached: Writer<Vec<u8>>,
     /// Normalised ids.
     for_post: Vec<String>,
@@ -125,7 +124,6 @@ impl Mailing<'_> {
             ],
             half_revoked: 0,
             half_moved: Vec::new(),
-            later_namesakes: 0,
             unreached: Writer::new(Vec::new(), list.head().dialect())?,
             for_post: Vec::new(),
         };
@@ -180,7 +178,7 @@ impl Run<'_> {
             }
             if let Some(why) = self.later_namesakes.get(&member.id) {
                 tally.unreached.row([chunk.given_id(row), "", "", "ask the other desks", why])?;
-                tally.later_namesakes += 1;
+                tally.summary.later_namesakes += 1;
             } else {
                 members.push(Member { run: self, chunk, row, written_to: Default::default() });
             }
@@ -248,10 +246,10 @@ impl Run<'_> {
                 count(tally.half_revoked, "member")
             ));
         }
-        if tally.later_namesakes > 0 {
+        if tally.summary.later_namesakes > 0 {
             folder.say(format!(
                 "Warning: no mail went to {} who may have a code under another spelling of their id. {file} names them.",
-                count(tally.later_namesakes, "late member")
+                count(tally.summary.later_namesakes, "late member")
             ));
         }
         if !tally.half_moved.is_empty() {
