@@ -6,10 +6,11 @@ A tester of the repairs had a server answer `530 SMTP authentication is required
 
 **The fix.** 530 is a refusal that may pass, like a full mailbox. The mail is put off, the command exits with 4, and nobody is sent to the post for it.
 We first ended the mailing at any 530, as 0.4.0 did. A tester of that fix had a server answer so for one address, and every mailing then stopped at that member. We then let other addresses decide, and the next tester's server took a second domain of its own, so that 20 of 40 went to the post again. Both wrong guesses treated 530 as lasting.
+A third tester then forgot the login altogether, waited 71 s, and was told to check the port. If the other addresses are all refused too, the mailing now ends at once, as it did in 0.4.0.
 
 **The cost.** An address that a server refuses with 530 for good gets no letter. `not-mailed.csv` names it in every run.
 The same tester saw that the words which [842](bug-842-a-sender-who-is-shut-in.md) looks for were missed in square brackets and before a full stop. They are now found there.
 
 **What is left.** A closed relay that gives neither a code nor the word "relay" can still send one or two domains of such a list to the post. Those members get letters.
 
-**The test** is `mended/bug_879_*`. All three of its refusals fail without the fix. Two more cases have the lone address and the second domain.
+**The test** is `mended/bug_879_*`. All three of its refusals fail without the fix. Three more cases have the lone address, the second domain and the forgotten login.

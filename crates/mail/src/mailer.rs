@@ -211,7 +211,9 @@ impl Mailer {
             }
         }
         if witnesses.len() >= ENOUGH_WITNESSES {
-            return Err(if is_lasting { Error::Refused(why) } else { Error::Unavailable(why) });
+            // No wait helps a sender who has not signed in.
+            let is_refused = is_lasting || has_code(&["530"]);
+            return Err(if is_refused { Error::Refused(why) } else { Error::Unavailable(why) });
         }
         Ok(if is_lasting && is_unknown {
             Answer::AddressRefused(why)

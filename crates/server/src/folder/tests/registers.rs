@@ -88,6 +88,23 @@ fn a_key_is_destroyed_when_the_board_retires_its_round_though_the_proposal_comes
 }
 
 #[test]
+fn a_key_is_destroyed_when_its_round_has_a_secret_already_or_is_retired() {
+    let bodies = Bodies::new();
+    let round = bodies.approve(&bodies.propose(), 0);
+    let unused = bodies.temp.path().join("unused");
+    let offer = || {
+        fs::write(&unused, [7; 32]).unwrap();
+        round.take_secret(&unused).unwrap();
+        assert!(!unused.exists());
+    };
+    offer();
+    assert!(round.has_secret());
+    round.follow_retired_key().unwrap();
+    offer();
+    assert!(round.is_secret_gone());
+}
+
+#[test]
 fn a_backup_shows_an_old_disk_that_its_empty_journal_is_false() {
     for has_heard in [false, true] {
         let bodies = Bodies::new();
