@@ -198,6 +198,8 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [overload-played-again](overload-played-again.md): overload and floods, played again with their old limits
 - [testing-the-third-fixes](testing-the-third-fixes.md): what testers found in the second fixes' code, and in the third fixes
 - [the-package-of-0-5-0](the-package-of-0-5-0.md): the package of 0.5.0
+- [checking-0-5-0](checking-0-5-0.md): checking the promises of 0.5.0
+- [testing-the-last-fixes](testing-the-last-fixes.md): what testers found in the third fixes' code, and in the last fixes
 
 ## Independent checks
 
@@ -820,3 +822,4 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [889](bug-889-a-roll-that-went-elsewhere.md), fixed: a restored node waited for a roll that had gone to another register
 - [890](bug-890-unready-in-a-third-federation.md), fixed: a restored node turned unready when it joined a third federation
 - [891](bug-891-a-vote-far-ahead.md), open: a vote that lay far ahead turns off the guard of bug 881
+- [892](bug-892-a-revoked-slip-hides-a-namesake.md), open: a revoked slip hides a live namesake

@@ -26,6 +26,8 @@ The old check stays whole, as the part `upgrade-0.3`. Only there does the packag
 For the last four, it was packed with the `install.md` of `74b4f715`, and checked by the scripts of `56094f4b`. 0.4.0's package was built from `4c7c8802`. That of 0.3.0 was packed by its own script from an earlier release build, to save compiling.
 The two upgrades began on copies of one clean Debian, made with the script's options. Both packages were given to the script, so its own building of an old release did not run.
 
+**On `ed3565e9`,** with all fixes but two in `parmix mail`, `lint`, `round`, `upgrade` and `upgrade-0.3` passed again. `again` was not repeated.
+
 **Two failures were the new script's.** Its later vote lacked `ballot_page`. And it asked that no secret be left after the old round was retired, while the next vote rightly had one.
 
 **Seen, and left.** The package restarts chrony and then the node, so for up to a minute after an upgrade `status` says that the time is not authenticated. The alert waits ten minutes.

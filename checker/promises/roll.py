@@ -282,8 +282,10 @@ def a_refusal_was_true_and_stays_true(run):
     for line, slot in run.lines("reissue", "revoke", "add", "paper", code=REFUSED):
         if not is_refused(line):
             others = (x for x in slot.began("reissue", line["done_ms"]) if x["request"] != line["request"])
-            is_undone = any(x["issuer"] == line["issuer"] and not is_refused(x) for x in others)
-            if not is_undone or slot.halves[line["issuer"]].version < 2:
+            undoing = [x for x in others if x["issuer"] == line["issuer"] and not is_refused(x)]
+            # The round's record lacks a change after the seal, so only its code shows that version.
+            late = [credential(x["said"]["code"])[2] for x in undoing if x["code"] == DONE and x["done_ms"] >= run.cutoff_ms]
+            if not undoing or max([slot.halves[line["issuer"]].version, *late]) < 2:
                 yield f"{about(line)} was not superseded"
             continue
         void = slot.halves[line["issuer"]].revoked
