@@ -76,7 +76,7 @@ We ran every part of it once, side by side and not in one go, with seed 1. **As 
 `crashes` has no `auto_extend`, so an overload at its close loses ballots, which is bug 27. In the mended case of 27, all 22,000 ballots were counted though the run was void, with 127 s at p99.
 On the code before the last fixes, `browsers-in-a-blackout-at-cutoff` once lost 56 timely ballots in a void run, with the browsers' process starved for over a minute. It lost none in two later runs.
 
-**The checker's fault.** Two reissues for one member came just after the cutoff, and the first was rightly called superseded. The rule looked for the second in the round's record, which ends at the seal. It now takes the version of a late change from the code that it gave. The kept run passes the new rule.
+**The checker's fault.** Two reissues for one member came just after the cutoff, and the first was rightly called superseded. The rule looked for the second in the round's record, which ends at the seal. It now takes the version of a late change from the code that it gave. A reader found our first form of that looser, since it also excused an answer from before the cutoff. The rule now has their condition, and the kept run passes it.
 
 ## Mutations
 

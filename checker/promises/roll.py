@@ -284,7 +284,8 @@ def a_refusal_was_true_and_stays_true(run):
             others = (x for x in slot.began("reissue", line["done_ms"]) if x["request"] != line["request"])
             undoing = [x for x in others if x["issuer"] == line["issuer"] and not is_refused(x)]
             # The round's record lacks a change after the seal, so only its code shows that version.
-            late = [credential(x["said"]["code"])[2] for x in undoing if x["code"] == DONE and x["done_ms"] >= run.cutoff_ms]
+            after_cutoff = (x for x in undoing if min(x["done_ms"], line["done_ms"]) >= run.cutoff_ms)
+            late = [credential(x["said"]["code"])[2] for x in after_cutoff if x["code"] == DONE]
             if not undoing or max([slot.halves[line["issuer"]].version, *late]) < 2:
                 yield f"{about(line)} was not superseded"
             continue

@@ -97,8 +97,9 @@ fn a_key_is_destroyed_when_its_round_has_a_secret_already_or_is_retired() {
         round.take_secret(&unused).unwrap();
         assert!(!unused.exists());
     };
+    let secret = fs::read(round.secret_file()).unwrap();
     offer();
-    assert!(round.has_secret());
+    assert_eq!(fs::read(round.secret_file()).unwrap(), secret);
     round.follow_retired_key().unwrap();
     offer();
     assert!(round.is_secret_gone());
