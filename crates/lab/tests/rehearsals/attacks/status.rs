@@ -115,7 +115,9 @@ fn a_node_that_wakes_on_a_quiet_board_is_not_ready_at_its_old_height() {
     nodes.open();
     nodes.until_status(1, |status| status.ready);
     nodes.set_paused(1, true);
-    let paused_ms = nodes.until_status(0, |_| true).now_ms;
+    // The round can open before this node has set its clock forward, and that jump would pass for the wait below.
+    let is_set = |now_ms| now_ms > unix_ms() + HOUR_MS / 2;
+    let paused_ms = nodes.until_status(0, |status| is_set(status.now_ms)).now_ms;
     // The others rest for a while first, so that word of that waits in the sockets ahead of the block.
     nodes.until_status(0, |status| status.now_ms > paused_ms + 6000);
     nodes.vote(1);
