@@ -25,7 +25,7 @@ The last two need a change of format to end. No independent tester has tried the
 **Changed tests** were read by testers who had not written them, and found as strict. One assertion of `successors.rs` went with the needless refusal that it pinned. An earlier change had given `desk_list.rs` an easier list, which is back as the expected failure of 883.
 
 **An unsteady test.** `a_node_that_wakes_on_a_quiet_board_…` failed once, 3 s into a run that is meant to pause a node for 6 s. It had read its first time from a node that had not yet set its clock an hour forward, so that jump ended the wait. It now waits for the jump first, and a reader found it as strict.
-A case of bug 652 once printed the console's reminders before they were drawn, and broke there. It now waits for them.
+A case of bug 652 once printed the console's reminders before they were drawn, and broke there. The rig had waited for any heading, and the page has one from the start. It now waits for a screen's own, which also steadies the other cases that read a screen at once.
 On the overloaded host, `generator.test.ts` once saw Chromium call one server more than the lab's browser did. It then passed four times, and we did not trace it.
 
 ## The cost

@@ -27,7 +27,6 @@ with Cluster() as cluster, open_chromium() as chromium:
     console.restart()
 
     page = officer.page(chromium, "vote/annual/turnout")
-    page.get_by_label("Which reminder?").wait_for()
     print("After the restart:", shown(page).split("Reminders")[1].split("\n"))
     press(page, "Send a reminder")
     press(page, "Yes")

@@ -131,7 +131,8 @@ class Person:
         page = context.new_page()
         page.set_default_timeout(60_000)
         page.goto(f"{ORIGIN}/#/{screen}")
-        page.wait_for_selector("h1")
+        # The page has a plain heading before any screen is drawn.
+        page.wait_for_selector("h1[tabindex]")
         return page
 
 
