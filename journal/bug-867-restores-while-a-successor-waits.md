@@ -11,3 +11,5 @@
 **Test.** `mended/bug_867_*`, which failed before.
 
 **Not done.** The old servers still count such a node as ready to run the successor, so five journals that are lost at once lose the roll, as they lose any board. Counting only nodes with journals would keep the roll where it is. But it would also hold up a change with four restored, and nothing would then found a new successor.
+
+**So P28 stays broken for a successor,** since it lets any number be restored before a board has run. The fix only stops an operator who follows the guide. We first wrote that as an exception to the promise, and a reader caught it. No expected failure shows it.
