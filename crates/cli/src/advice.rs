@@ -45,6 +45,9 @@ fn next_step(refusal: &Refusal) -> &'static str {
              FOLDER`"
         }
         Refusal::LettersOfNoRegister { .. } => ". Begin a new vote with `parmix new FOLDER`",
+        Refusal::NeedsSuccessor { .. } => {
+            ". Write the vote again in a folder from `parmix new FOLDER --after THIS_VOTE`, and propose it there"
+        }
         Refusal::ChangedByVersion3 => " with `parmix new FOLDER`",
         Refusal::LeftOver { .. } => {
             ", and `parmix finish` would take it for this round's. Move it out of this folder, or begin with \

@@ -22,6 +22,7 @@ fn next_step(refusal: &Refusal) -> Option<&'static str> {
         OtherRegister => "Go to Approval, and propose it again.",
         FateUnknown { .. } => "Try again when more of them are up.",
         WasHeld { .. } | LettersOfNoRegister { .. } => "Go to Votes, and begin a new one.",
+        NeedsSuccessor { .. } => "Go to Votes, and begin a later vote with the same codes.",
         FixedByLetters { .. } => "Undo that change, or begin a new vote with new codes.",
         RollHasChanged { .. } => "Undo your change, and use the help desk.",
         SeriesInForce { .. } => "Ask them to end it, and propose again.",

@@ -6,7 +6,7 @@ use anyhow::Result;
 use parmix_api::host::HostStatus;
 use parmix_client::{Hosts, printable};
 use parmix_crypto::Digest;
-use parmix_protocol::{manifest::NodeInfo, register::Register};
+use parmix_protocol::manifest::NodeInfo;
 
 /// Each node's name, and its answer if it gave one. The servers come first.
 pub struct Approvals(Vec<(String, Option<bool>)>);
@@ -20,12 +20,6 @@ impl Approvals {
         let statuses = Hosts::new(urls.into_iter())?.statuses().await;
         let answers = statuses.into_iter().map(|status| Some(status?.approved.contains(&id)));
         Ok(Self(names.into_iter().zip(answers).collect()))
-    }
-
-    /// Whether those that have approved can run the `register`'s board, and start a round on it.
-    pub fn suffice_for(&self, register: &Register) -> bool {
-        self.count(true, usize::MAX) >= register.committee().quorum()
-            && self.count(true, register.server_count()) >= register.approvals_needed()
     }
 
     /// How many of the `first` nodes gave this answer.

@@ -1,9 +1,6 @@
 //! What a register's board says of a proposal. It alone decides which round of a vote is in force.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
@@ -13,13 +10,19 @@ use parmix_crypto::{Digest, sign::SigningKey};
 use parmix_protocol::{
     Reason,
     ballot::Form,
-    register::{Act, Register, SignedAct, Standing},
+    register::{Act, Register, RegisterId, SignedAct, Standing},
 };
+use tokio::time::timeout;
 
 use crate::{Refusal, approvals::Approvals, blocking::block_on};
 
 /// A person waits for each answer, and some nodes may be down.
 const TIMEOUT: Duration = Duration::from_secs(5);
+
+/// How long a command waits for the nodes.
+pub(crate) fn options() -> Options {
+    Options { timeout: TIMEOUT, patience: 4 * TIMEOUT, ..Options::default() }
+}
 
 /// A register's board, as its servers describe it.
 pub struct Board(pub RegisterClient);
@@ -42,8 +45,7 @@ impl<T> Said<T> {
 
 impl Board {
     pub fn of(register: &Arc<Register>) -> Result<Self> {
-        let options = Options { timeout: TIMEOUT, patience: 4 * TIMEOUT, ..Options::default() };
-        Ok(Self(RegisterClient::new(register.clone(), vec![], options)?))
+        Ok(Self(RegisterClient::new(register.clone(), vec![], options())?))
     }
 
     /// One fact from the servers' statuses.
@@ -91,13 +93,6 @@ impl Board {
         Ok(statuses.filter(|it| it.lost.contains(&register.id().0)).count() >= register.threshold())
     }
 
-    /// Whether so many nodes say that they do not run the board that the rest are no quorum.
-    pub fn is_deserted(&self) -> Result<bool> {
-        let (register, committee) = (self.0.register(), self.0.register().committee());
-        let gone = self.approvals(register.id().0)?.count(false, usize::MAX);
-        Ok(committee.keys().len() - gone < committee.quorum())
-    }
-
     /// Which of its nodes have approved `id`, by their own word.
     pub fn approvals(&self, id: Digest) -> Result<Approvals> {
         block_on(Approvals::ask(self.0.register().file().nodes(), id))
@@ -108,37 +103,6 @@ impl Board {
         block_on(async { Ok(self.ask(|status| Some(status.item(id)?.standing)).await) })
     }
 
-    /// As [`standing`](Self::standing), but waits a while for a board that enough servers run, while they catch up or
-    /// list its first proposal. A node that left such a board would take away the quorum that withdraws that proposal.
-    fn settled_standing(&self, id: Digest) -> Result<Said<Option<Standing>>> {
-        let (register, end) = (self.0.register(), Instant::now() + 4 * TIMEOUT);
-        loop {
-            let statuses = register.servers().map(|it| self.0.status(it.into()));
-            let statuses = block_on(async { Ok(join_all(statuses).await) })?;
-            let running = statuses.iter().flatten();
-            let blank = running.clone().filter(|it| it.rounds.is_empty() && it.series.is_empty());
-            let said = self.standing(id)?;
-            let is_settled = match said {
-                Said::Agreed(standing) => {
-                    standing.is_some() || blank.count() < register.threshold()
-                }
-                Said::NotStarted | Said::Unknown => false,
-            };
-            if is_settled || running.count() < register.approvals_needed() || Instant::now() > end {
-                return Ok(said);
-            }
-            std::thread::sleep(TIMEOUT / 25);
-        }
-    }
-
-    /// Fails unless it is certain how a proposal stands. It is for a vote that moves to another register, where no
-    /// board can keep it from having two results.
-    pub fn certain_standing(&self, id: Digest) -> Result<Option<Standing>> {
-        let said = self.settled_standing(id)?;
-        ensure!(said != Said::Unknown, Refusal::FateUnknown { id });
-        Ok(said.agreed().flatten())
-    }
-
     /// Otherwise it returns how the round or series stands, if the nodes agree on that.
     pub fn refuse_if_withdrawn(&self, id: Digest) -> Result<Option<Standing>> {
         let standing = self.standing(id)?.agreed().flatten();
@@ -146,28 +110,14 @@ impl Board {
         refuse_if_void(id, standing).map(|()| standing)
     }
 
-    /// Fails if any round of the vote to which `ids` belong has a result here, or may yet get one. The folder that names
-    /// a round may be from before a correction. Returns the rounds that the board has of that vote.
-    pub fn refuse_if_vote_was_held(&self, ids: &[Digest]) -> Result<Said<Vec<Digest>>> {
-        let of_its_vote = |status: &RegisterStatus| {
-            // A later register knows a round only as the one that its rerun follows.
-            let is_linked = |it: &&parmix_api::register::Item| {
-                ids.contains(&it.id) || it.follows.is_some_and(|earlier| ids.contains(&earlier.0))
-            };
-            let votes = Vec::from_iter(status.rounds.iter().filter(is_linked).map(|it| it.vote));
-            let rounds = status.rounds.iter().filter(|it| votes.contains(&it.vote));
-            Vec::from_iter(rounds.map(|it| (it.id, it.standing)))
+    /// The rounds of the vote to which round `id` belongs. The folder that names it may be from before a correction.
+    pub fn vote_of(&self, id: Digest) -> Result<Said<Vec<(Digest, Standing)>>> {
+        let rounds = |status: &RegisterStatus| {
+            let vote = status.item(id).and_then(|item| item.vote);
+            let rounds = status.rounds.iter().filter(|item| vote.is_some() && item.vote == vote);
+            Vec::from_iter(rounds.map(|item| (item.id, item.standing)))
         };
-        Ok(match block_on(async { Ok(self.ask(of_its_vote).await) })? {
-            Said::Agreed(rounds) => {
-                for &(id, standing) in &rounds {
-                    refuse_if_held(id, Some(standing))?;
-                }
-                Said::Agreed(Vec::from_iter(rounds.into_iter().map(|(id, _)| id)))
-            }
-            Said::NotStarted => Said::NotStarted,
-            Said::Unknown => Said::Unknown,
-        })
+        block_on(async { Ok(self.ask(rounds).await) })
     }
 
     /// Fails if the board shows that a correction with this `form` could bring back a candidate who has withdrawn from
@@ -177,22 +127,6 @@ impl Board {
         match block_on(async { Ok(self.ask(shortlists).await) })? {
             Said::Agreed(Some(shortlists)) => Ok(shortlists.allow(form)?),
             _ => Ok(()),
-        }
-    }
-
-    /// The same, but it also fails unless the board shows that the `earlier` round can take no further withdrawal.
-    pub fn check_last_candidates(&self, earlier: Digest, form: &Form) -> Result<()> {
-        let last = |status: &RegisterStatus| {
-            let ended = status.item(earlier).filter(|item| item.standing.is_final());
-            ended.map(|item| item.shortlists.clone())
-        };
-        let end = Instant::now() + 4 * TIMEOUT;
-        loop {
-            if let Said::Agreed(Some(last)) = block_on(async { Ok(self.ask(last).await) })? {
-                return Ok(last.map_or(Ok(()), |shortlists| shortlists.allow(form))?);
-            }
-            ensure!(Instant::now() < end, Refusal::FateUnknown { id: earlier });
-            std::thread::sleep(TIMEOUT / 25);
         }
     }
 
@@ -206,13 +140,38 @@ impl Board {
         block_on(async { Ok(self.ask(|status| status.changes > 0).await) })
     }
 
+    /// Returns once the board has the organiser's signed withdrawal of `id`.
     pub fn post_withdrawal(&self, id: Digest, act: &SignedAct) -> Result<()> {
-        match block_on(async { Ok(self.0.post(act).await) })? {
-            Outcome::Receipt(_) | Outcome::Refused(Reason::AlreadyDone) => Ok(()),
-            Outcome::Refused(reason) => bail!("the board does not withdraw {id:.12}: {reason}"),
-            Outcome::Unknown(failures) => Err(failures.of("an answer to the withdrawal").into()),
+        withdrawn(id, block_on(async { Ok(self.0.post(act).await) })?)
+    }
+
+    /// Withdraws `id` to make way for a proposal on the `register`. A board that has been left for another may have lost its
+    /// quorum, so its silence is no failure. Returns whether it is withdrawn.
+    pub fn withdraw_for(&self, register: RegisterId, id: Digest, act: &SignedAct) -> Result<bool> {
+        if register == self.0.register().id() {
+            return self.post_withdrawal(id, act).map(|()| true);
+        }
+        match block_on(async { Ok(timeout(TIMEOUT, self.0.post(act)).await) })? {
+            Ok(Outcome::Unknown(_)) | Err(_) => Ok(false),
+            Ok(outcome) => withdrawn(id, outcome).map(|()| true),
         }
     }
+}
+
+fn withdrawn(id: Digest, outcome: Outcome) -> Result<()> {
+    match outcome {
+        Outcome::Receipt(_) | Outcome::Refused(Reason::AlreadyDone) => Ok(()),
+        Outcome::Refused(reason) => bail!("the board does not withdraw {id:.12}: {reason}"),
+        Outcome::Unknown(failures) => Err(failures.of("an answer to the withdrawal").into()),
+    }
+}
+
+/// What to say when [`Board::withdraw_for`] has had no answer.
+pub fn not_withdrawn(id: Digest) -> String {
+    format!(
+        "WARNING: the old register's board has not withdrawn {id:.12}. Send no letters for that register. If the board \
+         comes back, have the bodies abort it."
+    )
 }
 
 /// Fails if a round that stands so has a result, or may yet get one whatever the organiser does.

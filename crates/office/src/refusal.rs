@@ -48,6 +48,10 @@ pub enum Refusal {
          vote"
     )]
     ChangedByVersion3,
+    #[error(
+        "nothing was sent. This vote belongs to register {register:.12}, and no vote moves to another. The members' codes do"
+    )]
+    NeedsSuccessor { register: RegisterId },
     #[error("{name} is from before this round")]
     LeftOver { name: &'static str },
     #[error("the bodies have approved series {id:.12}")]

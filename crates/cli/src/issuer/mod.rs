@@ -2,6 +2,7 @@
 
 mod args;
 mod change;
+mod hand_over;
 mod report;
 mod second;
 
@@ -39,6 +40,8 @@ pub enum Later {
     Move(change::AddArgs),
     /// As the second issuer: check the first's members against your own list, and make the roll
     Second(Output),
+    /// As the second issuer: sign that the register in successor.json has every change to the roll
+    HandOver(Output),
 }
 
 impl Command {
@@ -51,6 +54,7 @@ impl Command {
             Self::Issuer(Later::Add(args)) => block_on(change::place(args, Change::Add)),
             Self::Issuer(Later::Move(args)) => block_on(change::place(args, Change::Move)),
             Self::Issuer(Later::Second(output)) => second::run(output),
+            Self::Issuer(Later::HandOver(output)) => hand_over::run(output),
         }
     }
 }

@@ -21,8 +21,8 @@ use serde_json::{Value, json};
 
 use super::{
     backup,
-    left_behind::{LeftBehind, TELL_THE_ORGANISER, check_vote},
     place::{ALL_KINDS, NodeRound, in_one_line},
+    replaced::Replaced,
     rounds::{is_over, stage},
 };
 use crate::{
@@ -77,7 +77,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     let proposed = find(RoundState::Proposed)?;
     let (id, what, document) = (proposed.digest(), proposed.kind().noun(), proposed.document()?);
     super::clock::require_authenticated(&folder).context("nothing was approved")?;
-    let mut left = LeftBehind::default();
+    let (mut replaced, mut register) = (Replaced::default(), RegisterId(id));
     if let Document::Register(register) = &document {
         args.output.print(register.file(), about_register(&folder, register)?.trim_start())?;
     } else {
@@ -85,16 +85,23 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         let on = terms.on.as_ref().ok_or(FolderError::OldVersion(RoundId(id)))?;
         let round = explain::typical_round(&document)?;
         round.check_witnesses().context("do not approve it, and tell the organiser")?;
-        left = check_vote(&folder, &proposed, on, &round.manifest().form)?;
-        let register = about_register(&folder, &folder.register(on.register).read()?)?;
-        explain::show(&document, args.output, &(register + &notes(&folder, &round, &terms)?))?;
-        for old in &left.to_decline {
+        replaced = Replaced::by(&folder, &proposed, on, &round.manifest().form)?;
+        register = on.register;
+        let about = about_register(&folder, &folder.register(register).read()?)?;
+        explain::show(&document, args.output, &(about + &notes(&folder, &round, &terms)?))?;
+        for old in &replaced.in_doubt {
+            eprintln!(
+                "\nWARNING: {old:.12}, of the same vote, has started on another register, whose board is silent. If that has \
+                 letters, this is A SECOND VOTE."
+            );
+        }
+        for old in &replaced.to_decline {
             eprintln!(
                 "\nA yes also removes this earlier proposal of the vote, which has not opened on its register:\n  {}",
                 in_one_line(old)
             );
         }
-        if left.has_ended {
+        if replaced.has_ended {
             eprintln!(
                 "\nTHIS {} HAS ENDED, OR WAS WITHDRAWN, the other nodes say. `parmix rounds` shows any correction.",
                 what.to_uppercase()
@@ -115,18 +122,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         eprintln!("\nNot approved. Run this again when you have decided.");
         return Ok(Exit::Unavailable.into());
     }
-    for (board, old, act) in &left.to_withdraw {
-        board.post_withdrawal(*old, act).with_context(|| {
-            format!(
-                "nothing was approved, since {old:.12}, of the same vote, must be withdrawn first. Run this again. Only if its \
-                 board is lost, remove it with `parmix retire --round {old:.12} --remove --unfinished`"
-            )
-        })?;
-        // A candidate may have withdrawn while the operator was reading.
-        board
-            .check_last_candidates(*old, &explain::typical_round(&document)?.manifest().form)
-            .context(TELL_THE_ORGANISER)?;
-    }
+    replaced.withdraw(register)?;
     // The backup comes first, so that no round runs on a secret that has none.
     let written = (proposed.kind() == Kind::Round).then(|| folder.back_up(Some(RoundId(id))));
     let (backup, keep) = match written {
@@ -138,7 +134,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     };
     // The removals come first, since nobody runs `approve` again once it has succeeded.
     let mut removed = Vec::new();
-    for old in left.to_decline {
+    for old in replaced.to_decline {
         old.remove()?;
         removed.extend((old.kind() == Kind::Round && old.is_approved()).then(|| old.digest()));
     }

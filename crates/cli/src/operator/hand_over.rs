@@ -2,8 +2,8 @@
 
 use std::{path::PathBuf, process::ExitCode};
 
-use anyhow::{Context, Result, ensure};
-use parmix_office::{approvals::Approvals, organiser::line::differences};
+use anyhow::{Context, Result};
+use parmix_office::organiser::line::Offer;
 use parmix_protocol::register::Register;
 use serde_json::json;
 
@@ -12,7 +12,6 @@ use crate::{
     exit::Exit,
     files,
     output::{Output, confirm},
-    source::block_on,
 };
 
 #[derive(clap::Args)]
@@ -29,28 +28,25 @@ pub struct Args {
 pub fn run(Args { node, to, output }: &Args) -> Result<ExitCode> {
     let (folder, cannot_use) = (node.folder(), || format!("cannot use {}", to.display()));
     let successor = Register::parse(&files::read(to)?).with_context(cannot_use)?;
-    let old = folder.predecessor_of(&successor).with_context(cannot_use)?;
-    let old =
-        old.context("it succeeds no register that this node runs").with_context(cannot_use)?;
-    let id = successor.id();
-    eprint!("{}", differences(&old.read()?, &successor));
+    let (id, known) = (successor.id(), folder.lineage(&successor)?);
+    let mut offer = Offer::fetch(successor, known).with_context(cannot_use)?;
+    folder.check_successor(&offer.lineage, id, &offer.changes).context("nothing was signed")?;
+    eprint!("{}", offer.words()?);
+    let missing = offer.lineage.missing(id);
+    if !missing.is_ripe() {
+        eprintln!("\nNothing was signed: {missing}. Run this again once they have.");
+        return Ok(Exit::Unavailable.into());
+    }
     if !confirm(&format!("Is {id:.12} the register that was announced, and does your body agree?"))?
     {
         eprintln!("\nNothing was signed. Run this again when you have decided.");
         return Ok(Exit::Unavailable.into());
     }
-    // A board that never starts cannot give the roll back. This comes last, since a body may drop out meanwhile.
-    let approvals = block_on(Approvals::ask(successor.file().nodes(), id.0))?;
-    if !approvals.suffice_for(&successor) {
-        eprintln!(
-            "\nNothing was signed: too few of the new bodies are ready to run the new board. Run this again once they \
-             have approved.{}",
-            approvals.missing()
-        );
-        return Ok(Exit::Unavailable.into());
-    }
-    ensure!(folder.hand_over(&successor)?, "only a server can say this, not a witness");
-    let words =
-        "Agreed. Keep the node running until the organiser says that the new register has started.";
+    offer.lineage =
+        folder.hand_over(&offer.lineage, id, &offer.changes).context("nothing was signed")?;
+    let missing = offer.publish()?;
+    let words = format!(
+        "Agreed, and {missing}.\nKeep this node's folder until the organiser says that the new register has started."
+    );
     output.done(json!({"successor": id}), words)
 }

@@ -7,9 +7,9 @@ mod comments;
 mod extend;
 mod hand_over;
 mod keys;
-mod left_behind;
 mod place;
 mod preflight;
+mod replaced;
 mod rounds;
 mod serve;
 mod statements;
@@ -43,7 +43,7 @@ pub enum Command {
     Abort(statements::Args),
     /// Operator: ask that a chair may call no more votes; a majority of the servers decides
     EndSeries(statements::EndSeries),
-    /// Operator: as a body that leaves the federation, agree that its roll passes to the new one
+    /// Operator: as a body that leaves the federation, agree that its roll passes to a new register
     HandOver(hand_over::Args),
     /// Operator: tell the public that this server expects no result
     GiveUp(statements::Args),

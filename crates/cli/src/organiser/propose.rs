@@ -29,12 +29,17 @@ pub struct Args {
     /// A round from another folder that this one corrects. Its letters, if it has any, stop working
     #[arg(long, value_name = "ID")]
     replaces: Option<Digest>,
+    // Off, since every body must then approve again and new pages must be hosted. A board that its nodes call lost is
+    // left without it. See journal/changing-bodies-in-the-office.md.
+    /// Found a new register with the same bodies, since this one does not start or has stopped for good. Codes stay valid
+    #[arg(long)]
+    new_register: bool,
     #[command(flatten)]
     output: Output,
 }
 
-pub fn run(&Args { replaces, output }: &Args) -> Result<ExitCode> {
-    match prepare(Request { replaces, tell_of_lost: None })? {
+pub fn run(&Args { replaces, new_register, output }: &Args) -> Result<ExitCode> {
+    match prepare(Request { replaces, new_register, tell_of_lost: None })? {
         Prepared::AwaitsSecondIssuer => {
             let words = format!(
                 "Next: give {HANDOVER_FILE} and {} to the second issuer, privately. It runs `parmix issuer second`.\n\

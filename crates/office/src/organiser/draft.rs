@@ -2,7 +2,7 @@
 
 use std::{path::Path, sync::Arc};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use parmix_crypto::{
     RoundId,
     sign::{SigningKey, VerifyingKey},
@@ -19,7 +19,7 @@ use parmix_server::unix_ms;
 use super::{
     chair_folder,
     line::Line,
-    office::{OfVote, Office, Proposed, notes_in},
+    office::{OfVote, Office, Proposed},
 };
 use crate::{
     Folder, Refusal,
@@ -120,16 +120,15 @@ impl Draft {
 }
 
 impl Unsent {
-    /// The plan's proposal, after the others of its `vote`. It stays on the folder's register if it can, and must once
-    /// that `has_letters`. A later vote goes where its `line` says, and may be the `rerun_of` a round on an earlier
-    /// register of that.
+    /// The plan's proposal, after the others of its `vote`. A later vote goes where its `line` says. A first one stays on
+    /// the folder's register if it can, and must once that `has_letters`.
     pub(super) fn new(
         plan: &Plan,
         office: &Office,
         vote: &[OfVote],
         has_letters: bool,
         line: Option<&Line>,
-        rerun_of: Option<RoundId>,
+        new_register: bool,
     ) -> Result<Self> {
         let last = vote.last();
         // The order of a vote's proposals must not hang on this machine's clock.
@@ -155,7 +154,7 @@ impl Unsent {
                     issuing,
                     constituencies,
                     ends_ms,
-                    // The old register takes no change after the handover, so the desks must not wait for a date.
+                    // The desks have left the old register, so they must not wait for a date.
                     begin_by_ms: begin_by_ms.min(at_ms),
                     previous: Some(previous),
                     ..file
@@ -168,16 +167,14 @@ impl Unsent {
             anyhow::Ok(register)
         };
         let present = match line {
-            Some(&Line { ref register, to_succeed: Some(previous) }) => {
-                Some(found(Some((register, previous)))?)
+            Some(Line { register, founding: Some(founding), .. }) => {
+                Some(found(Some((register, founding.previous.clone())))?)
             }
             Some(Line { register, .. }) => Some(register.clone()),
             None => home_register(plan)?,
         };
-        let register = match register_to_keep(present, plan, office, &manifest, has_letters)? {
-            Some(register) => register,
-            None => found(None)?,
-        };
+        let kept = register_to_keep(present, plan, office, &manifest, has_letters, new_register)?;
+        let register = kept.map_or_else(|| found(None), Ok)?;
         // Mistakes in these would otherwise show only after every body has approved.
         open_roll(plan, &register)?;
         plan.hosts(&manifest)?;
@@ -189,11 +186,7 @@ impl Unsent {
                 followed = Some(earlier);
             }
         }
-        let follows = match followed {
-            Some(earlier) => Some(RoundId(earlier.id)),
-            None if rerun_of.is_some() => rerun_of,
-            None => round_before_handover(plan, vote, &register)?,
-        };
+        let follows = followed.map(|earlier| RoundId(earlier.id));
         let document = placed(plan, manifest, &register, follows, chair_folder::own_key)?;
         let earlier = followed.or(last).map(|it| &it.on);
         let on = OnRegister::new(&document, earlier, at_ms, &office.key()?);
@@ -203,37 +196,6 @@ impl Unsent {
         draft.register.fits(draft.manifest()).with_context(plan::cannot_use)?;
         Ok(Self { draft, notes })
     }
-}
-
-/// The folder's round on an earlier register of the line. A round that follows it inherits its marks and withdrawals.
-fn round_before_handover(
-    plan: &Plan,
-    vote: &[OfVote],
-    register: &Register,
-) -> Result<Option<RoundId>> {
-    if plan.series.is_some() || register.file().previous.is_none() {
-        return Ok(None);
-    }
-    let own = Draft::own(&plan.folder)?;
-    let Some(Draft { register: old, document: Document::Round(round) }) = own else {
-        return Ok(None);
-    };
-    if old.line() != register.line() || old.id() == register.id() {
-        return Ok(None);
-    }
-    // A handover knows only the rounds that reached its board.
-    if matches!(Board::of(&old)?.standing(round.id().0)?, Said::Agreed(Some(_))) {
-        return Ok(Some(round.id()));
-    }
-    // On a successor that never started, its terms name the round that did. Another federation's notes lack those.
-    let kept = notes_in(plan.folder.dir())?.into_iter().find(|it| it.terms.id == round.id().0);
-    let noted = vote.iter().find(|it| it.id == round.id().0).map(|it| it.on.clone());
-    let on = kept.and_then(|it| it.terms.on).or(noted);
-    anyhow::ensure!(
-        on.is_some() || round.manifest().follows.is_none(),
-        "nothing was sent. The folder `proposed` is missing here, so give --replaces and the id of the aborted round"
-    );
-    Ok(on.and_then(|on| on.rerun_of()))
 }
 
 /// The key that names the folder's vote, also in a copy from before the first proposal. In the first issuer's folder it is
@@ -289,9 +251,10 @@ fn register_to_keep(
     office: &Office,
     manifest: &Manifest,
     has_letters: bool,
+    new_register: bool,
 ) -> Result<Option<Arc<Register>>> {
     let Some(register) = present else {
-        anyhow::ensure!(
+        ensure!(
             !has_letters,
             Refusal::LettersOfNoRegister {
                 folder: plan.home().canonicalize()?.display().to_string()
@@ -300,6 +263,11 @@ fn register_to_keep(
         return Ok(None);
     };
     let file = register.file();
+    if has_letters && plan.register.is_none() {
+        let is_left = file.organiser != office.federation.organiser
+            || plan.folder.latest_register()?.id() != register.id();
+        ensure!(!is_left, Refusal::NeedsSuccessor { register: register.id() });
+    }
     let misfit = match register.fits(&on(manifest.clone(), &register)) {
         _ if file.organiser != office.federation.organiser => Some("its federation".into()),
         _ if manifest.times.latest_cutoff_ms > file.ends_ms => {
@@ -318,15 +286,9 @@ fn register_to_keep(
             bail!(Refusal::FixedByLetters { register: register.id(), what })
         }
         Some(_) => Ok(None),
-        None if Board::of(&register)?.is_lost()?
-            || (has_letters && office.is_removed_everywhere(&register)?) =>
-        {
-            anyhow::ensure!(
-                !has_letters,
-                "nothing was sent. The nodes have lost the board of register {:.12} for good, or removed it, and its letters with it. Begin \
-                 a new vote with `parmix new FOLDER`",
-                register.id()
-            );
+        None if plan.register.is_some() => Ok(Some(register)),
+        None if new_register || office.has_lost(&register)? => {
+            ensure!(!has_letters, Refusal::NeedsSuccessor { register: register.id() });
             Ok(None)
         }
         None if !has_letters && office.is_refused_for_good(&register)? => Ok(None),
@@ -352,7 +314,7 @@ fn unplaced(plan: &Plan, office: &Office, keys: &RoundKeys, now_ms: u64) -> Resu
 }
 
 fn on(manifest: Manifest, register: &Register) -> Manifest {
-    let line = register.file().previous.map(|previous| previous.first);
+    let line = register.file().previous.as_ref().map(|previous| previous.first);
     Manifest { register: Some(register.id()), line, ..manifest }
 }
 

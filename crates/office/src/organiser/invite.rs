@@ -15,13 +15,13 @@ use parmix_crypto::Digest;
 use parmix_protocol::{
     IssuerId, Round, Stage,
     federation::Document,
-    register::{Register, Standing},
+    register::Standing,
 };
 use serde::Serialize;
 
 use super::{
     draft::{self, Draft},
-    explain,
+    explain, line,
     office::Office,
     pages, propose,
 };
@@ -117,7 +117,7 @@ pub fn invite(folder: &Folder, unapproved: bool) -> Result<Invited> {
     let standing = board.refuse_if_withdrawn(id)?;
     ensure!(
         matches!(standing, Some(Standing::Proposed | Standing::Approved | Standing::Open))
-            || !has_successor(&plan, register),
+            || !line::is_superseded(&Folder::silent(plan.home()), register),
         "nothing was written. A change of bodies was proposed after this vote, and pages from here would know only the \
          old nodes. Make them in the folder of a vote with the new bodies"
     );
@@ -167,15 +167,6 @@ pub fn invite(folder: &Folder, unapproved: bool) -> Result<Invited> {
         letters,
         changes_from_ms,
     })))
-}
-
-/// Whether the folder with the roll knows of a later register than this one.
-fn has_successor(plan: &Plan, register: &Register) -> bool {
-    // A successor's `begin_by_ms` is the time of its proposal.
-    let proposed_ms = |it: &Register| it.file().previous.map(|_| it.file().begin_by_ms);
-    Folder::silent(plan.home())
-        .latest_register()
-        .is_ok_and(|latest| proposed_ms(&latest) > proposed_ms(register))
 }
 
 /// What the pages and the letters need to know from the nodes.

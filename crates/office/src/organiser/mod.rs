@@ -7,7 +7,7 @@
 //! | `register.json`, and `manifest.json` or `series.json` | `propose`, once the organiser has said yes | what was proposed last |
 //! | `chair/` | `propose`, for a series | see [`chair_folder`] |
 //! | `proposed/` | `propose` | copies of what the federation's folder notes of it |
-//! | `successor.json`, `successors/` | a later vote's `propose`, after a change of federation | see [`line`](mod@line) |
+//! | `successor.json`, `successors/` | a later vote's `propose`, when it founds a register | see [`line`](mod@line) |
 //! | `pages/`, `letters/` | `invite` | |
 //! | `record/`, `result/` | `finish` | |
 //!

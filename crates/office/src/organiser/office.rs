@@ -209,8 +209,13 @@ impl Office {
         Ok(Register::new(self.proposed(id.0)?.register.context("it is no register")?)?.into())
     }
 
+    /// Whether the nodes say that a register's board will never make another block.
+    pub fn has_lost(&self, register: &Arc<Register>) -> Result<bool> {
+        Ok(Board::of(register)?.is_lost()? || self.is_removed_everywhere(register)?)
+    }
+
     /// Whether every node says that it has removed a register that it was sent. One that keeps it can give the others its board.
-    pub fn is_removed_everywhere(&self, register: &Arc<Register>) -> Result<bool> {
+    fn is_removed_everywhere(&self, register: &Arc<Register>) -> Result<bool> {
         let Ok(Proposed { terms, .. }) = self.proposed(register.id().0) else { return Ok(false) };
         block_on(async {
             if Board::of(register)?.ask(|_| ()).await != Said::NotStarted {
@@ -247,8 +252,8 @@ impl Office {
         }
         if let Some(old) = replaces {
             let named = proposals.iter().find(|proposal| proposal.id == old).context(
-                "--replaces names no round that was proposed from here. If the federation's folder is from a backup, \
-                 first run `parmix propose` in that round's folder",
+                "--replaces names no round that was proposed from here. With other bodies a vote is a new one, so \
+                 leave that out. If the federation's folder is from a backup, first run `parmix propose` in that round's folder",
             )?;
             ensure!(
                 own_votes.iter().all(|&own| own == named.on.vote),

@@ -1,5 +1,7 @@
 //! What a proposal means for the other votes of its register, and they for it.
 
+use std::sync::Arc;
+
 use anyhow::{Result, bail, ensure};
 use parmix_api::{
     RoundState,
@@ -10,19 +12,19 @@ use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{
     Stage,
     federation::{Kind, SignedTerms},
-    register::{MAX_WAITING, Standing},
+    manifest::Times,
+    register::{MAX_WAITING, Register, Standing},
 };
 use parmix_server::unix_ms;
 
 use super::{
     draft::Draft,
-    office::{OfVote, Office, notes_in},
+    office::{OfVote, Office},
 };
 use crate::{
     Folder, Refusal,
     blocking::block_on,
-    board::{Board, Said},
-    plan::Plan,
+    board::{Board, Said, refuse_if_held},
 };
 
 /// The later votes on the register of the `last` proposal, which a correction leaves without letters. Returns a warning
@@ -38,7 +40,7 @@ pub(super) fn stranded(
             continue;
         }
         let (id, board) = (terms.id, Board::of(&register)?);
-        let fate = match (terms.kind, board.certain_standing(id).unwrap_or(None)) {
+        let fate = match (terms.kind, board.standing(id)?.agreed().flatten()) {
             (Kind::Series, Some(Standing::Approved)) => bail!(Refusal::SeriesInForce { id }),
             (_, Some(Standing::Proposed | Standing::Approved)) => {
                 to_withdraw.push((board, id));
@@ -55,155 +57,142 @@ pub(super) fn stranded(
     Ok(words)
 }
 
-/// Looks for the same vote on its own board and the `earlier` ones, for a folder that knows of no proposal of its own and
-/// so may be from a backup. Fails if one is approved for the same time. Any other gets a warning: a body may well ask its
-/// question again, and a board never hears that a proposal is declined.
-pub(super) fn twins(draft: &Draft, earlier: &[Board]) -> Result<String> {
-    let own = Board::of(&draft.register)?;
-    [&own].into_iter().chain(earlier).map(|board| twins_on(board, draft)).collect()
-}
-
-fn twins_on(board: &Board, draft: &Draft) -> Result<String> {
-    let (own, mut words) = (draft.manifest(), String::new());
-    // A roll is handed over only between votes, so two boards never hold theirs at once.
-    let is_own_board = board.0.register().id() == draft.register.id();
-    let namesakes = |status: &RegisterStatus| {
-        let rounds = status.rounds.iter().filter(|it| it.title.as_deref() == Some(&*own.title));
-        Vec::from_iter(rounds.map(|it| (it.id, it.standing)))
-    };
-    for (id, standing) in
-        block_on(async { Ok(board.ask(namesakes).await.agreed()) })?.unwrap_or_default()
-    {
-        if standing.is_final() && standing != Standing::Retired {
-            continue;
-        }
-        let other = block_on(async { Ok(board.0.round(RoundId(id)).await.ok()) })?;
-        let Some(other) = other.as_ref().map(|it| it.round().manifest()) else { continue };
-        if other.form != own.form || other.series.is_some() {
-            continue;
-        }
+/// Looks for the same vote on its own board, for a folder that knows of no proposal of its own and so may be from a backup.
+/// Fails if one is approved for the same time. Any other gets a warning: a body may well ask its question again, and a
+/// board never hears that a proposal is declined.
+pub(super) fn twins(draft: &Draft) -> Result<String> {
+    let (board, own, mut words) = (Board::of(&draft.register)?, draft.manifest(), String::new());
+    for (id, standing) in namesakes(&board, draft)?.unwrap_or_default() {
+        let Some(other) = twin(&board, id, standing, draft)? else { continue };
         ensure!(
-            !(is_own_board && standing.is_pending())
-                || other.times.close_ms <= own.times.open_ms
-                || own.times.close_ms <= other.times.open_ms,
+            !standing.is_pending()
+                || other.close_ms <= own.times.open_ms
+                || own.times.close_ms <= other.open_ms,
             "nothing was sent. Round {id:.12} has the same title and questions at the same time, so this folder may be \
              from a backup. To correct that round, give `--replaces {id}`. If this is another vote, give it another title"
         );
-        words += &format!(
-            "\nWARNING: round {id:.12} has the same title and questions, and this would be A SECOND VOTE. If this folder \
-             is from a backup, say no.\n"
-        );
+        words += &second_vote(id);
     }
     Ok(words)
 }
 
-/// The round `id`, if one of these `boards` has had it. Fails if its vote may have a result there.
-pub(super) fn ended_without_result(
-    plan: &Plan,
-    boards: &[Board],
-    id: Digest,
-) -> Result<Option<RoundId>> {
-    let home = Folder::silent(plan.home());
-    let mut notes = [notes_in(plan.folder.dir())?, notes_in(home.dir())?].concat();
-    // The first federation's folder knows its later votes too. It may be gone.
-    if let Ok(first) = Plan::read(&home) {
-        notes.extend(notes_in(&home.path(&first.federation)).unwrap_or_default());
-    }
-    let noted = notes.into_iter().find(|it| it.terms.id == id);
-    let noted_on = noted.and_then(|it| Some(it.terms.on?.register));
-    for board in boards {
-        // A board that is gone has left its marks to its successor, which takes any id. One with a slip would get none.
-        let is_noted = noted_on == Some(board.0.register().id());
-        if board.refuse_if_vote_was_held(&[id])?.agreed().map_or(is_noted, |it| !it.is_empty()) {
-            return Ok(Some(RoundId(id)));
-        }
-    }
-    Ok(None)
+/// The rounds with the draft's title, if enough servers agree on them.
+fn namesakes(board: &Board, draft: &Draft) -> Result<Option<Vec<(Digest, Standing)>>> {
+    let title = Some(&*draft.manifest().title);
+    let with_title = |status: &RegisterStatus| {
+        let rounds = status.rounds.iter().filter(|item| item.title.as_deref() == title);
+        Vec::from_iter(rounds.map(|item| (item.id, item.standing)))
+    };
+    block_on(async { Ok(board.ask(with_title).await.agreed()) })
 }
 
-/// Fails unless the round `id` of one of the `earlier` boards may be held again as the `draft`. Returns a warning if none
-/// of them can say.
-pub(super) fn check_rerun(earlier: &[Board], id: Digest, draft: &Draft) -> Result<String> {
-    let (mut of_vote, mut is_silent) = (vec![id], false);
-    // Oldest first, since a rerun may follow any round that the board before it had of the vote.
-    for board in earlier.iter().rev() {
-        match board.refuse_if_vote_was_held(&of_vote)?.agreed() {
-            Some(rounds) => of_vote.extend(rounds),
-            None => is_silent = true,
+/// The times of round `id`, if it has the draft's questions and may have a result.
+fn twin(board: &Board, id: Digest, standing: Standing, draft: &Draft) -> Result<Option<Times>> {
+    if standing.is_final() && standing != Standing::Retired {
+        return Ok(None);
+    }
+    let Ok(client) = block_on(async { Ok(board.0.round(RoundId(id)).await) })? else {
+        return Ok(None);
+    };
+    let other = client.round().manifest();
+    Ok((other.form == draft.manifest().form && other.series.is_none()).then_some(other.times))
+}
+
+fn second_vote(id: Digest) -> String {
+    format!(
+        "\nWARNING: round {id:.12} has the same title and questions, and this would be A SECOND VOTE. If this folder is \
+         from a backup, say no.\n"
+    )
+}
+
+/// What the line's earlier registers hold of a vote. None of it binds a later register, so the organiser must be told.
+#[derive(Default)]
+pub(super) struct Precedents {
+    pub warnings: String,
+    /// Whether members may hold paper ballots of it, and so could vote twice.
+    pub has_papers: bool,
+}
+
+impl Precedents {
+    /// Looks on the `earlier` registers for rounds with the title of the `draft`, and for the folder's `own` last proposal.
+    /// Fails if the vote of that has a result, or if the draft brings back a candidate who has withdrawn from it.
+    pub fn of(
+        folder: &Folder,
+        draft: &Draft,
+        own: Option<&Draft>,
+        earlier: &[Arc<Register>],
+    ) -> Result<Self> {
+        let mut found = Self::default();
+        for register in earlier {
+            let board = Board::of(register)?;
+            let own = own.filter(|own| own.register.id() == register.id());
+            let own = own.map(|own| own.document.id());
+            let mut rounds = match own {
+                Some(id) => board.vote_of(id)?.agreed().unwrap_or_default(),
+                None => Vec::new(),
+            };
+            for &(id, standing) in &rounds {
+                // The old nodes leave a round open only once they have given it up.
+                refuse_if_held(id, Some(standing).filter(|_| standing != Standing::Open))?;
+                board.check_candidates(id, &draft.manifest().form)?;
+            }
+            let Some(namesakes) = namesakes(&board, draft)? else {
+                found.warnings += &format!(
+                    "\nWARNING: too few servers answer for the earlier register {:.12}. If this vote has a result there, this \
+                     would be A SECOND VOTE. If it was stopped there, count none of its paper ballots.\n",
+                    register.id()
+                );
+                found.has_papers |= own.map_or(Ok(false), |id| may_have_papers(folder, &board, id))?;
+                continue;
+            };
+            rounds.retain(|round| !namesakes.contains(round));
+            for (id, standing) in namesakes.into_iter().chain(rounds) {
+                if matches!(standing, Standing::Sealed | Standing::Retired) {
+                    found.warnings.extend(twin(&board, id, standing, draft)?.map(|_| second_vote(id)));
+                    continue;
+                }
+                found.has_papers |= may_have_papers(folder, &board, id)?;
+                if let Err(error) = board.check_candidates(id, &draft.manifest().form) {
+                    found.warnings += &format!("\nWARNING: in round {id:.12}, of the same title, {error}.\n");
+                }
+            }
         }
-        // A successor knows of withdrawals only once it has started, and would then throw out a round that all had approved.
-        board.check_candidates(id, &draft.manifest().form)?;
+        Ok(found)
     }
-    Board::of(&draft.register)?.refuse_if_vote_was_held(&of_vote)?;
-    let is_listed = of_vote.len() > 1;
-    if is_listed || !is_silent {
-        return Ok(String::new());
-    }
-    Ok(format!(
-        "\nWARNING: too few servers answer for the register of round {id:.12}. If that round or a correction of it has a \
-         result, this would be A SECOND VOTE.\n"
-    ))
 }
 
 /// Looks for aborted votes with marks for paper or withdrawals, which a `draft` that follows no round would leave behind.
 /// Fails if one has the draft's title, and returns a warning for each other.
-pub(super) fn unfinished(folder: &Folder, draft: &Draft, earlier: &[Board]) -> Result<String> {
-    let (own, mut followed, mut words) = (Board::of(&draft.register)?, Vec::new(), String::new());
+pub(super) fn unfinished(folder: &Folder, draft: &Draft) -> Result<String> {
+    let (board, mut words) = (Board::of(&draft.register)?, String::new());
     // A board never hears that a proposal is declined, so one that still waits does not count.
-    let goes_on = |it: &Item| {
-        it.standing.is_pending() || matches!(it.standing, Standing::Sealed | Standing::Retired)
+    let goes_on = |item: &Item| {
+        item.standing.is_pending() || matches!(item.standing, Standing::Sealed | Standing::Retired)
     };
+    let left = |status: &RegisterStatus| {
+        let is_left = |item: &&Item| {
+            item.standing == Standing::Aborted
+                && !status.rounds.iter().any(|other| other.vote == item.vote && goes_on(other))
+        };
+        let left = status.rounds.iter().filter(is_left);
+        Vec::from_iter(left.map(|item| (item.id, item.shortlists.is_some())))
+    };
+    let left = block_on(async { Ok(board.ask(left).await.agreed()) })?.unwrap_or_default();
     // Nodes that have removed a round no longer know its title, so that is asked apart.
-    let facts = |status: &RegisterStatus| {
-        let is_left = |it: &&Item| {
-            it.standing == Standing::Aborted
-                && !status.rounds.iter().any(|other| other.vote == it.vote && goes_on(other))
-        };
-        Vec::from_iter(
-            status
-                .rounds
-                .iter()
-                .filter(is_left)
-                .map(|it| (it.id, it.vote, it.shortlists.is_some())),
-        )
-    };
-    let follows = |status: &RegisterStatus| {
-        Vec::from_iter(status.rounds.iter().filter(|it| goes_on(it)).filter_map(|it| it.follows))
-    };
-    for board in [&own].into_iter().chain(earlier) {
-        let Some(left) = block_on(async { Ok(board.ask(facts).await.agreed()) })? else {
-            if board.0.register().id() != draft.register.id() {
-                words += &format!(
-                    "\nWARNING: too few servers answer for the earlier register {:.12}. If this holds one of its aborted \
-                     votes again, give `--replaces` and that round's id, or members with paper could vote twice.\n",
-                    board.0.register().id()
-                );
-            }
+    let namesakes = namesakes(&board, draft)?.unwrap_or_default();
+    for (id, has_withdrawal) in left {
+        if !(has_withdrawal || may_have_papers(folder, &board, id)?) {
             continue;
-        };
-        for &(id, vote, has_withdrawal) in &left {
-            let is_held_again =
-                left.iter().any(|it| it.1 == vote && followed.contains(&RoundId(it.0)));
-            if is_held_again || !(has_withdrawal || may_have_papers(folder, board, id)?) {
-                continue;
-            }
-            let is_namesake = |status: &RegisterStatus| {
-                status
-                    .item(id)
-                    .is_some_and(|it| it.title.as_deref() == Some(&*draft.manifest().title))
-            };
-            let advice = format!(
-                "round {id:.12} was aborted, and may have marks for paper or withdrawals. To hold it again, give \
-                 `--replaces {id}`, or those members could vote twice"
-            );
-            ensure!(
-                block_on(async { Ok(board.ask(is_namesake).await.agreed()) })? != Some(true),
-                "nothing was sent: {advice}. If this is another vote, give it another title"
-            );
-            words += &format!("\nWARNING: {advice}.\n");
         }
-        followed
-            .extend(block_on(async { Ok(board.ask(follows).await.agreed()) })?.unwrap_or_default());
+        let advice = format!(
+            "round {id:.12} was aborted, and may have marks for paper or withdrawals. To hold it again, give \
+             `--replaces {id}`, or those members could vote twice"
+        );
+        ensure!(
+            !namesakes.contains(&(id, Standing::Aborted)),
+            "nothing was sent: {advice}. If this is another vote, give it another title"
+        );
+        words += &format!("\nWARNING: {advice}.\n");
     }
     Ok(words)
 }
@@ -253,7 +242,7 @@ pub(super) fn make_room(folder: &Folder, office: &Office, draft: &Draft) -> Resu
     Ok(())
 }
 
-/// Marks do not follow a vote to a register of another line. Whoever holds a paper ballot of the round that it leaves could vote twice.
+/// Marks do not follow a vote to another register. Whoever holds a paper ballot of the round that it leaves could vote twice.
 pub(super) fn may_have_papers(folder: &Folder, board: &Board, id: Digest) -> Result<bool> {
     let own = Draft::own(folder)?.filter(|own| own.document.id() == id);
     let took_paper = own.is_none_or(|own| own.manifest().issuing.paper > 0);

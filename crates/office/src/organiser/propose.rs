@@ -15,7 +15,7 @@ use parmix_protocol::{
     IssuerId, Round,
     chain::NodeId,
     federation::{Document, Kind, SignedTerms},
-    register::{Handover, Register, Standing},
+    register::{Act, Register, Standing},
 };
 use parmix_server::unix_ms;
 use serde::Serialize;
@@ -26,12 +26,13 @@ use super::{
     explain::{self, Explanation},
     line::{self, Line},
     office::{OfVote, Office, Proposed},
-    other_votes, pages,
+    other_votes::{self, Precedents},
+    pages,
 };
 use crate::{
     Folder, Refusal,
     blocking::block_on,
-    board::{Board, Said, refuse_if_held},
+    board::{Board, Said, not_withdrawn, refuse_if_held},
     files::{RECORD, RESULT, TOTALS},
     issuer::{
         letters, map,
@@ -47,6 +48,8 @@ use crate::{
 pub struct Request {
     /// A round from another folder that this one corrects.
     pub replaces: Option<Digest>,
+    /// Whether to leave a register that has failed, though its nodes do not say that its board is lost.
+    pub new_register: bool,
     /// The answer to [`Refusal::KeysTaken`]: whether to tell the nodes of that proposal, so that they offer new keys.
     pub tell_of_lost: Option<bool>,
 }
@@ -87,6 +90,8 @@ pub struct Ready {
     plan: Plan,
     office: Office,
     draft: Draft,
+    /// Only a later vote has one.
+    line: Option<Line>,
     _turn: Turn,
 }
 
@@ -132,7 +137,8 @@ impl Drop for Turn {
 }
 
 /// Makes the roll and the proposal, and sends neither. The folder is locked until the result is dropped.
-pub fn prepare(folder: &Folder, &Request { replaces, tell_of_lost }: &Request) -> Result<Prepared> {
+pub fn prepare(folder: &Folder, request: &Request) -> Result<Prepared> {
+    let &Request { replaces, new_register, tell_of_lost } = request;
     let _turn = Turn::take(folder)?;
     let plan = Plan::read(folder)?;
     let mut office = Office::open(&plan)?;
@@ -162,88 +168,64 @@ pub fn prepare(folder: &Folder, &Request { replaces, tell_of_lost }: &Request) -
     }
 
     let home = Folder::silent(plan.home());
-    let line = plan.register.as_ref().map(|_| Line::find(&home, &office)).transpose()?;
-    let earlier_boards =
-        line.as_ref().map_or(Ok(Vec::new()), |it| it.earlier_boards(&home, &office))?;
-    let rerun_of =
-        match replaces.filter(|&id| plan.series.is_none() && office.proposed(id).is_err()) {
-            Some(id) => other_votes::ended_without_result(&plan, &earlier_boards, id)?,
-            None => None,
-        };
-    let vote = office.vote(draft::vote_key(&plan)?, replaces.filter(|_| rerun_of.is_none()))?;
-    ensure!(
-        rerun_of.is_none() || vote.last().is_none_or(|own| own.on.rerun_of() == rerun_of),
-        "this folder has proposed a vote of its own. Have the bodies decline or abort that, and give --replaces in a new folder"
-    );
-    let mut left_behind = None;
-    if let Some(draft) = Draft::own(folder)? {
-        if line.as_ref().is_some_and(|line| !line.keeps(&draft.register)) {
-            if !line::never_started(&Folder::silent(plan.home()), &office, &draft.register)? {
-                // Another federation's notes know nothing of this folder's vote.
-                let (id, board) = (draft.document.id(), Board::of(&draft.register)?);
-                // To name the round is how the organiser goes on if its board is gone.
-                if rerun_of.is_none_or(|named| named.0 != id) {
-                    refuse_if_held(id, board.certain_standing(id)?)?;
-                }
-                board.refuse_if_vote_was_held(&[id])?;
-                left_behind = Some((board, id));
-            }
-        } else if stands(&draft, &plan, &office, &vote)? {
-            return Ok(Prepared::Unchanged(Box::new(Ready { plan, office, draft, _turn })));
+    let line = plan.register.as_ref().map(|_| Line::find(&home, &office, new_register)).transpose()?;
+    let vote = office.vote(draft::vote_key(&plan)?, replaces)?;
+    let own = match Draft::own(folder)? {
+        Some(draft)
+            if line.as_ref().map_or(!new_register, |line| line.keeps(&draft.register))
+                && stands(&draft, &plan, &office, &vote)? =>
+        {
+            return Ok(Prepared::Unchanged(Box::new(Ready { plan, office, draft, line, _turn })));
         }
-    }
-    let unsent = Unsent::new(&plan, &office, &vote, has_letters, line.as_ref(), rerun_of)?;
+        own => own,
+    };
+    let unsent = Unsent::new(&plan, &office, &vote, has_letters, line.as_ref(), new_register)?;
     let mut to_withdraw = check_earlier(&office, &vote, &unsent.draft)?;
     for name in [RECORD, RESULT, TOTALS] {
         ensure!(!folder.has(name)?, Refusal::LeftOver { name });
     }
-    let mut has_papers = false;
-    for earlier in vote.iter().filter(|it| it.on.register != unsent.draft.register.id()) {
-        // Another register of this federation and line is a successor that never started.
+    let draft = &unsent.draft;
+    let earlier_registers = line.as_ref().map(Line::earlier_registers).unwrap_or_default();
+    let Precedents { warnings, mut has_papers } =
+        Precedents::of(folder, draft, own.as_ref(), &earlier_registers)?;
+    for earlier in vote.iter().filter(|earlier| earlier.on.register != draft.register.id()) {
         let register = office.register(earlier.on.register)?;
-        has_papers |= register.line() != unsent.draft.register.line()
+        has_papers |= register.line() != draft.register.line()
             && other_votes::may_have_papers(folder, &Board::of(&register)?, earlier.id)?;
     }
-    if let Some((board, id)) = left_behind {
-        board.check_candidates(id, &unsent.draft.manifest().form)?;
-        has_papers |= other_votes::may_have_papers(folder, &board, id)?
-            && !inherits_marks(&unsent.draft, &board)?;
-    }
     let mut review = review(&plan, list.as_ref(), &unsent, vote.last(), has_papers)?;
-    if let Some(earlier) = unsent.notes.last().and_then(|it| it.terms.on.as_ref()?.rerun_of()) {
-        review.words += &other_votes::check_rerun(&earlier_boards, earlier.0, &unsent.draft)?;
+    if let Some(Line { register, founding: Some(founding), .. }) = &line {
+        review.words += &line::differences(register, &draft.register, &founding.changes)?;
     }
-    if let Some(Line { register, to_succeed: Some(_) }) = &line {
-        review.words += &line::differences(register, &unsent.draft.register);
+    if vote.is_empty() && line.as_ref().is_some_and(|line| line.founding.is_none()) {
+        review.words += &other_votes::twins(draft)?;
+        review.words += &other_votes::unfinished(folder, draft)?;
     }
-    if vote.is_empty() && line.is_some() {
-        review.words += &other_votes::twins(&unsent.draft, &earlier_boards)?;
-        review.words += &match unsent.draft.manifest().follows {
-            Some(id) => format!("\nThis holds round {id:.12} again, with other bodies.\n"),
-            None => other_votes::unfinished(folder, &unsent.draft, &earlier_boards)?,
-        };
-    }
+    review.words += &warnings;
     if let Some(last) = vote.last()
         && line.is_none()
         && last.on.register != unsent.draft.register.id()
     {
         review.words += &other_votes::stranded(&office, last, &mut to_withdraw)?;
     }
-    let ready = Ready { plan, office, draft: unsent.draft, _turn };
+    let ready = Ready { plan, office, draft: unsent.draft, line, _turn };
     Ok(Prepared::New(Box::new(Proposal { review, ready, notes: unsent.notes, to_withdraw })))
 }
 
 impl Proposal {
     /// The organiser says yes. It withdraws what this replaces, and makes this the folder's own.
-    pub fn accept(self) -> Result<Ready> {
-        let Ready { plan, office, draft, .. } = &self.ready;
+    pub fn accept(mut self) -> Result<Ready> {
+        let Ready { plan, office, draft, line, .. } = &mut self.ready;
         for (board, id) in self.to_withdraw {
-            board.withdraw(id, &office.key()?)?;
+            let act = Act::Withdraw { id }.sign(board.0.register().id(), &office.key()?);
+            if !board.withdraw_for(draft.register.id(), id, &act)? {
+                plan.folder.say(not_withdrawn(id));
+            }
         }
         // The office comes first, so that whatever is in the vote's folder can be sent.
         self.notes.iter().try_for_each(|note| office.note(note))?;
-        if plan.register.is_some() {
-            line::note(&Folder::silent(plan.home()), &draft.register)?;
+        if let Some(line) = line {
+            line.adopt(&draft.register)?;
         }
         draft.write(&plan.folder)?;
         Ok(self.ready)
@@ -257,8 +239,11 @@ fn stands(own: &Draft, plan: &Plan, office: &Office, vote: &[OfVote]) -> Result<
     if vote.last().is_none_or(|last| last.id != id) || !own.is_unchanged(plan, office)? {
         return Ok(false);
     }
-    let standing = Board::of(&own.register)?.standing(id)?;
-    Ok(!matches!(standing, Said::Agreed(Some(Aborted | Ended | Void | Withdrawn))))
+    let board = Board::of(&own.register)?;
+    Ok(match board.standing(id)? {
+        Said::Agreed(standing) => !matches!(standing, Some(Aborted | Ended | Void | Withdrawn)),
+        Said::NotStarted | Said::Unknown => !board.is_lost()?,
+    })
 }
 
 /// Fails if the vote cannot be proposed again. Returns the proposals that must be withdrawn first: a board withdraws a
@@ -270,6 +255,12 @@ fn check_earlier(office: &Office, vote: &[OfVote], new: &Draft) -> Result<Vec<(B
         board.check_candidates(id, &new.manifest().form)?;
         let is_round = office.proposed(id)?.terms.kind == Kind::Round;
         let is_same_register = on.register == new.register.id();
+        if !is_same_register && board.0.register().line() == new.register.line() {
+            // Its nodes stop that register before the new one starts, and leave a round open only if they have given it up.
+            let standing = board.standing(id)?.agreed().flatten();
+            refuse_if_held(id, standing.filter(|&standing| standing != Standing::Open))?;
+            continue;
+        }
         if is_same_register && is_round && new.manifest().follows.is_some() {
             refuse_if_held(id, board.standing(id)?.agreed().flatten())?;
             continue;
@@ -283,31 +274,11 @@ fn check_earlier(office: &Office, vote: &[OfVote], new: &Draft) -> Result<Vec<(B
             is_same_register || board.has_changes()? != Said::Agreed(true),
             Refusal::RollHasChanged { register: on.register }
         );
-        // A board that is lost or left withdraws nothing. Each `parmix approve` then sees to the old proposal.
-        if matches!(standing, Some(Standing::Proposed | Standing::Approved))
-            && (is_same_register || !(board.is_lost()? || board.is_deserted()?))
-        {
+        if matches!(standing, Some(Standing::Proposed | Standing::Approved)) {
             to_withdraw.push((board, id));
         }
     }
     Ok(to_withdraw)
-}
-
-/// Whether the marks of the `old` board reach this draft. A handover under release 0.4.0 carried none.
-fn inherits_marks(draft: &Draft, old: &Board) -> Result<bool> {
-    let previous = draft.register.file().previous.filter(|it| it.first == old.0.register().line());
-    let Some(previous) = previous.filter(|_| draft.manifest().follows.is_some()) else {
-        return Ok(false);
-    };
-    block_on(async {
-        let said = old.ask(|status| status.successor.map(|_| (status.stage, status.changes))).await;
-        let Said::Agreed(Some((stage, count))) = said else { return Ok(true) };
-        // A board that has handed over lists no changes, and its successor's begin with them.
-        let mut changes = Board::of(&draft.register)?.0.changes().await?;
-        changes.truncate(count as usize);
-        let bare = Handover { register: previous.register, stage, changes, votes: Vec::new() };
-        Ok(bare.digest() != previous.handover)
-    })
 }
 
 fn review(
@@ -385,16 +356,13 @@ impl Ready {
         if let Document::Series(series) = self.document() {
             chair_folder::equip(&self.plan.folder, self.register(), series)?;
         }
-        if self.plan.register.is_some() {
-            line::note_again(&Folder::silent(self.plan.home()), self.register())?;
-        }
-        let sent = block_on(send(self, heard))?;
+        let changes = self.line.as_ref().map_or(Ok(Vec::new()), Line::changes)?;
+        let sent = block_on(send(self, &changes, heard))?;
         if sent.is_spread {
             other_votes::make_room(&self.plan.folder, &self.office, &self.draft)?;
-        }
-        let home = Folder::silent(self.plan.home());
-        if let Some(words) = line::awaited_handover(&home, &self.office, self.register())? {
-            self.plan.folder.say(words);
+            if let Some(line) = &self.line {
+                line.announce()?.into_iter().for_each(|awaited| self.plan.folder.say(awaited));
+            }
         }
         Ok(sent)
     }
@@ -402,6 +370,7 @@ impl Ready {
 
 async fn send(
     Ready { plan, office, draft, .. }: &Ready,
+    changes: &[u8],
     mut heard: impl FnMut(&NodeAnswer),
 ) -> Result<Sent> {
     let Draft { register, document } = draft;
@@ -412,7 +381,7 @@ async fn send(
     let founding = (sign(register.id().0)?, register.file().to_bytes());
     let proposal = (sign(id)?, document.to_bytes());
 
-    let mut answers = pin!(client.propose(&founding, &roll, &proposal, &key));
+    let mut answers = pin!(client.propose(&founding, (&roll, changes), &proposal, &key));
     let (mut holders, mut approvals) = (0, 0);
     while let Some((node, answer)) = answers.next().await {
         holders += usize::from(matches!(answer, Ok(RoundState::Proposed | RoundState::Approved)));

@@ -1,0 +1,163 @@
+//! Which register of a line a later vote belongs on, and founding the next one (spec 5.8).
+//!
+//! | in the folder with the roll | what |
+//! |---|---|
+//! | `successor.json` | the register that the desk writes to, unless that is the first |
+//! | `successors/ID.json`, `ID.changes` | each successor that was proposed, and the list that it starts with |
+//! | `successors/lineage.json` | the signatures that this folder has made or seen. They outlast the nodes' disks |
+
+mod changes;
+mod kept;
+mod signing;
+
+use std::sync::Arc;
+
+use anyhow::{Result, bail};
+use parmix_client::line::{fetch_lineage, post_lineage};
+use parmix_protocol::register::{Lineage, Previous, Register};
+
+pub use self::signing::{Offer, differences, sign_as_issuer};
+use self::{changes::Survey, kept::Kept};
+use super::office::Office;
+use crate::{
+    Folder,
+    blocking::block_on,
+    board::options,
+};
+
+/// Where a vote that uses an earlier one's letters goes.
+pub(super) struct Line {
+    /// The vote's register, or the parent of the one that it founds.
+    pub register: Arc<Register>,
+    pub founding: Option<Founding>,
+    lineage: Lineage,
+    kept: Kept,
+}
+
+/// What a new register continues.
+pub(super) struct Founding {
+    pub previous: Previous,
+    /// The list of changes to the roll that it starts with.
+    pub changes: Vec<u8>,
+}
+
+impl Line {
+    /// `home` is the folder with the roll. With `new_register`, the vote goes on no register that exists.
+    pub fn find(home: &Folder, office: &Office, new_register: bool) -> Result<Self> {
+        let kept = Kept::new(home);
+        let mut lineage = kept.lineage()?;
+        ask_nodes(&mut lineage, office)?;
+        // The desk needs this even if nothing is proposed, as when the bodies have agreed to a change that was called off.
+        kept.keep(&lineage)?;
+        kept.advance_desk(lineage.current())?;
+
+        let is_ours = |register: &Register| {
+            !new_register && register.file().organiser == office.federation.organiser
+        };
+        let current = lineage.current().clone();
+        let mut attempts = Vec::from_iter(lineage.registers().cloned());
+        attempts.retain(|attempt| attempt.number() > current.number());
+        attempts.sort_by_key(|attempt| attempt.number());
+        let waiting = attempts.last().filter(|attempt| is_ours(attempt));
+        // Once an old node has signed an attempt it backs the current register no more, so there is no way back to that.
+        let is_left = waiting.is_some() || attempts.iter().any(|one| lineage.is_released(one.id()));
+        if is_ours(&current) && !is_left && !office.has_lost(&current)? {
+            return Ok(Self { register: current, founding: None, lineage, kept });
+        }
+
+        let survey = Survey::take(home, &lineage)?;
+        if let Some(attempt) = waiting
+            && survey.still_fits(&lineage, attempt, &kept)?
+            && !office.is_refused_for_good(attempt)?
+        {
+            return Ok(Self { register: attempt.clone(), founding: None, lineage, kept });
+        }
+        if let Some(round) = survey.unfinished {
+            bail!(
+                "nothing was sent. This vote needs a new register, and round {round:.12} is unfinished on the old one. Wait \
+                 for its result, or have the bodies abort it. If its board is lost, they can run `parmix give-up`"
+            );
+        }
+        signing::issuer_key(home, &survey.parent)?;
+        let previous = lineage.next(survey.parent.id(), &survey.changes);
+        let founding = Some(Founding { previous, changes: survey.changes });
+        Ok(Self { register: survey.parent, founding, lineage, kept })
+    }
+
+    /// The registers that have had the roll before the one on which the vote goes.
+    pub fn earlier_registers(&self) -> Vec<Arc<Register>> {
+        let founded = self.lineage.registers().filter(|one| self.lineage.is_founded(one.id()));
+        Vec::from_iter(founded.filter(|one| !self.keeps(one)).cloned())
+    }
+
+    /// Whether a proposal on `register` is still where it belongs.
+    pub fn keeps(&self, register: &Register) -> bool {
+        self.founding.is_none() && self.register.id() == register.id()
+    }
+
+    /// The organiser has said yes to a proposal on `register`. If that is new, the first issuer signs its list.
+    pub fn adopt(&mut self, register: &Arc<Register>) -> Result<()> {
+        let Some(founding) = self.founding.take() else {
+            // This calls off any attempt that the desk has been waiting for.
+            let is_founded = self.lineage.is_founded(register.id());
+            return if is_founded { self.kept.move_desk(register) } else { Ok(()) };
+        };
+        self.kept.keep_changes(register, &founding.changes)?;
+        signing::endorse(self.kept.home(), &mut self.lineage, register)?;
+        self.register = register.clone();
+        self.kept.keep(&self.lineage)
+    }
+
+    /// The list of changes that travels with the vote's register.
+    pub fn changes(&self) -> Result<Vec<u8>> {
+        self.kept.changes(&self.register)
+    }
+
+    /// Follows a proposal that the nodes have taken. It moves the desk there, and gives the nodes the signatures. Returns
+    /// who must still act before the register starts, if anyone.
+    pub fn announce(&self) -> Result<Option<String>> {
+        self.kept.advance_desk(&self.register)?;
+        if self.register.number() == 0 {
+            return Ok(None);
+        }
+        let (id, urls) = (self.register.id(), addresses([&self.register]));
+        block_on(async { Ok(post_lineage(&self.lineage, &urls, &options()).await?) })?;
+        let missing = self.lineage.missing(id);
+        let for_issuer = match missing.issuers.is_empty() {
+            true => "",
+            false => "\n  Give it successor.json, from the folder with the roll. It runs `parmix issuer hand-over`.",
+        };
+        Ok((!self.lineage.is_founded(id)).then(|| {
+            format!("The roll has NOT passed yet, and the desk waits: {missing}.{for_issuer}")
+        }))
+    }
+}
+
+/// Adds what the line's nodes and the federation's know. The folder may be from a backup, and lack whole registers.
+fn ask_nodes(lineage: &mut Lineage, office: &Office) -> Result<()> {
+    let mut asked = Vec::new();
+    loop {
+        let mut urls = addresses(lineage.registers());
+        urls.extend(office.federation.nodes.iter().map(|node| node.url.clone()));
+        urls.sort();
+        urls.dedup();
+        urls.retain(|url| !asked.contains(url));
+        if urls.is_empty() {
+            return Ok(());
+        }
+        block_on(async { Ok(fetch_lineage(lineage, &urls, &options()).await?) })?;
+        asked.extend(urls);
+    }
+}
+
+/// The public addresses of these registers' nodes, each once.
+fn addresses<'a>(registers: impl IntoIterator<Item = &'a Arc<Register>>) -> Vec<String> {
+    let nodes = registers.into_iter().flat_map(|register| register.file().nodes());
+    let urls = std::collections::BTreeSet::from_iter(nodes.map(|node| node.url.clone()));
+    Vec::from_iter(urls)
+}
+
+/// Whether the folder with the roll knows of a later register than this one.
+pub(super) fn is_superseded(home: &Folder, register: &Register) -> bool {
+    home.latest_register().is_ok_and(|latest| kept::rank(&latest) > kept::rank(register))
+}
