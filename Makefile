@@ -27,11 +27,12 @@ check: lint structure licences test-quick
 # The pages' tests take few cores and as long as both, so they run throughout, and the computing yields to them.
 SIDE_BY_SIDE := --no-print-directory --output-sync --jobs $(shell echo $$(( ($$(nproc) + 2) / 3 )))
 YIELDING := nice -n 19
+PARMIX_0_5 := $(TARGET)/tools/parmix-0.5.0/parmix
 LAST_PARMIX := $(TARGET)/tools/parmix-0.4.0/parmix
 OLD_PARMIX := $(TARGET)/tools/parmix-0.3.0/parmix
 test: $(addprefix need-,rust lints curl nginx exim pebble debhelper python deny nextest tlc node z3 valgrind chromium firefox)
 	-@scripts/install.sh wasm
-	$(MAKE) $(SIDE_BY_SIDE) built-tests lint release structure licences web/node_modules/.package-lock.json $(OLD_PARMIX)
+	$(MAKE) $(SIDE_BY_SIDE) built-tests lint release structure licences web/node_modules/.package-lock.json $(OLD_PARMIX) $(PARMIX_0_5)
 	scripts/recap.sh $(MAKE) $(SIDE_BY_SIDE) test-web test-in-turn
 
 test-in-turn: bins
@@ -123,11 +124,14 @@ test-audit: bins web/node_modules/.package-lock.json need-chromium need-firefox
 	cd web && EVERY=$(EVERY) $(YIELDING) npm run test:corpus
 
 # Expected failures: this fails once one of their bugs is gone.
-test-known-issues: bins $(OLD_PARMIX) $(addprefix need-,python curl nginx namespaces bindfs strace nftables exim chromium playwright)
+test-known-issues: bins $(OLD_PARMIX) $(PARMIX_0_5) $(addprefix need-,python curl nginx namespaces bindfs strace nftables exim chromium playwright)
 	tests/known-issues/run $(TARGET)/debug
 
 $(OLD_PARMIX): | need-rust
 	$(YIELDING) scripts/build-old-release.sh $(@D)
+
+$(PARMIX_0_5): | need-rust
+	$(YIELDING) scripts/build-old-release.sh $(@D) 44c34d58
 
 $(LAST_PARMIX): | need-rust
 	$(YIELDING) scripts/build-old-release.sh $(@D) 4c7c8802

@@ -17,6 +17,7 @@ ROOT = Path(__file__).resolve().parents[3]
 TOOLS = ROOT / os.environ.get("CARGO_TARGET_DIR", "target") / "tools"
 OLD_PARMIX = str(Path(os.environ.get("OLD_BIN", TOOLS / "parmix-0.3.0")) / "parmix")
 LAST_PARMIX = str(Path(os.environ.get("LAST_BIN", TOOLS / "parmix-0.4.0")) / "parmix")
+PARMIX_0_5 = str(TOOLS / "parmix-0.5.0" / "parmix")
 CONTROL = "--control" in sys.argv[2:]
 NOBODY = ["setpriv", "--reuid=65534", "--regid=65534", "--clear-groups"]
 

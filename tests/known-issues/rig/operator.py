@@ -5,7 +5,7 @@ import re
 import shutil
 import time
 
-from . import OLD_PARMIX, program, until
+from . import OLD_PARMIX, PARMIX_0_5, program, until
 from .cluster import PLAN, Cluster
 
 AT_ONCE = 'approve_by = "in 0s"\n'
@@ -151,3 +151,11 @@ class Old(Bodies):
         self.parmix = str(program("parmix"))
         for name in names:
             self.start(name)
+
+
+class From05(Old):
+    """A federation that begins on 0.5.0."""
+
+    def __init__(self, *args):
+        super().__init__(*args)
+        self.parmix = PARMIX_0_5
