@@ -124,7 +124,9 @@ impl Rehearsal {
                 FaultLine::Dishonest(lie) => {
                     self.events.cues.time_of(lie.from.unwrap_or(Moment::Open), lie.server)
                 }
-                FaultLine::Timed(_) | FaultLine::Flood(_) => began.get(&number).copied(),
+                FaultLine::Timed(_) | FaultLine::Flood(_) | FaultLine::CutMembers(_) => {
+                    began.get(&number).copied()
+                }
             };
             let applied_ms = began.map(|at| self.clock.ms(at).round() as i64);
             Applied { fault: line.clone(), applied_ms }
@@ -269,9 +271,18 @@ impl Rehearsal {
             }
         };
         let settings = &self.workload.round;
-        let is_crowded = self.options.crowded;
-        let browsers =
-            Browsers { round, settings, lines, servers, cluster, waits, is_crowded, keep_receipts };
+        let (is_crowded, longest_wait_ms) = (self.options.crowded, self.workload.longest_wait_ms());
+        let browsers = Browsers {
+            round,
+            settings,
+            lines,
+            servers,
+            cluster,
+            waits,
+            is_crowded,
+            keep_receipts,
+            longest_wait_ms,
+        };
         browsers.play(history).map(|(answers, generator)| (answers, Some(generator)))
     }
 
@@ -387,7 +398,7 @@ impl Rehearsal {
             let mut own = self.workload.timed_faults().filter(|fault| fault.server == node);
             self.workload.liars().contains(&node)
                 || own.any(|fault| {
-                    !matches!(fault.harm, Harm::Slow | Harm::Skew { .. })
+                    !matches!(fault.harm, Harm::Slow { .. } | Harm::Skew { .. })
                         && fault.for_ms.is_none_or(|ms| ms > GONE_MS)
                 })
         };

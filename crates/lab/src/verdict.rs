@@ -213,7 +213,8 @@ impl Rehearsal {
         let (outages, cutoff_ms) = (self.outages(played), judge.cutoff_ms());
         let closing = self.closing(judge, &outages);
         let patience_ms = parmix_client::Options::default().patience.as_millis() as f64;
-        let answers_owed = self.workload.troubled_nodes() <= self.nodes_to_spare();
+        let answers_owed = self.workload.troubled_nodes() <= self.nodes_to_spare()
+            && self.workload.member_cuts().next().is_none();
         let mut all = Requests { answers_owed, ..Requests::default() };
         for (line, answer) in self.sent(played) {
             let is_left_out = line.valid.is_some_and(|it| !judge.has_input(it.member));
@@ -252,7 +253,7 @@ impl Rehearsal {
         let give_up_ms = self.cutoff_ms() as f64 + self.workload.round.give_up().as_millis() as f64;
         let outage = |Applied { fault, applied_ms }: &Applied| match fault {
             FaultLine::Dishonest(lie) => Some(Outage::throughout(lie.server)),
-            FaultLine::Flood(_) => None,
+            FaultLine::Flood(_) | FaultLine::CutMembers(_) => None,
             // On other machines, someone else applies the faults, at times unknown here.
             FaultLine::Timed(fault) if self.is_attached => Some(Outage::throughout(fault.server)),
             FaultLine::Timed(fault) => applied_ms.map(|from_ms| {
@@ -266,7 +267,15 @@ impl Rehearsal {
             }),
         };
         let outages: Vec<_> = played.faults.iter().filter_map(outage).collect();
-        Outages::new(&outages, self.nodes_to_spare(), self.workload.round.tolerate)
+        let mut outages =
+            Outages::new(&outages, self.nodes_to_spare(), self.workload.round.tolerate);
+        for Applied { fault, applied_ms } in &played.faults {
+            if let (FaultLine::CutMembers(cut), &Some(from_ms)) = (fault, applied_ms) {
+                let for_ms = cut.for_ms.map_or(f64::INFINITY, |ms| ms as f64);
+                outages.add_member_cut(from_ms as f64, from_ms as f64 + for_ms);
+            }
+        }
+        outages
     }
 
     /// Whether the round had to end although one server lost its disk, beside as many faults as it can spare.

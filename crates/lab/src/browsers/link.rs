@@ -4,12 +4,8 @@
 use std::{
     collections::VecDeque,
     io,
-    net::{Ipv4Addr, SocketAddr},
+    net::Ipv4Addr,
     pin::Pin,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
     task::{Context, Poll, ready},
     time::Duration,
 };
@@ -21,28 +17,18 @@ use tokio::{
     time::{Instant, Sleep, sleep, sleep_until},
 };
 
+use super::route::{RETRANSMIT, Route};
 use crate::dial;
 
-/// How often bytes on a cut route are tried again. It is the shortest retransmission timeout of Linux.
-const RETRANSMIT: Duration = Duration::from_millis(200);
 /// A receiver's window: no more than this is read ahead.
 const MAX_CHUNKS_IN_FLIGHT: usize = 64;
-
-/// The way from the browsers to one server.
-pub struct Route {
-    pub address: SocketAddr,
-    pub round_trip: Duration,
-    /// Whether a fault now holds back what browsers send, and what the server sends.
-    pub is_cut_outward: AtomicBool,
-    pub is_cut_inward: AtomicBool,
-}
 
 /// The browser's end of a connection.
 pub struct Link(Option<Wire>);
 
 /// The socket, and the bytes that are on their way with the time at which each chunk arrives.
 struct Wire {
-    route: Arc<Route>,
+    route: Route,
     socket: TcpStream,
     outward: VecDeque<(Instant, Bytes)>,
     /// An empty chunk is the end of the stream.
@@ -53,17 +39,20 @@ struct Wire {
 }
 
 impl Link {
-    pub async fn connect(source: Option<Ipv4Addr>, route: Arc<Route>) -> io::Result<Self> {
-        while route.is_cut_outward.load(Relaxed) || route.is_cut_inward.load(Relaxed) {
+    pub async fn connect(source: Option<Ipv4Addr>, route: Route) -> io::Result<Self> {
+        while route.is_cut_outward() || route.is_cut_inward() {
             sleep(RETRANSMIT).await;
         }
         // A server accepts a connection when the third packet arrives, and the first bytes come right behind
         // that. So the real connection is made at that moment, and the first write has no further delay.
-        sleep(route.round_trip * 3 / 2).await;
+        sleep(route.round_trip() * 3 / 2 + route.connect_delay()).await;
+        while route.is_member_cut_off() {
+            sleep(RETRANSMIT).await;
+        }
         let socket = match dial::connect(source, route.address).await {
             Ok(socket) => socket,
             Err(error) => {
-                sleep(route.round_trip / 2).await;
+                sleep(route.round_trip() / 2).await;
                 return Err(error);
             }
         };
@@ -84,15 +73,16 @@ impl Link {
 }
 
 impl Wire {
-    fn arrival(&self) -> Instant {
-        Instant::now() + self.route.round_trip / 2
+    /// When so many bytes arrive that are sent now, unless earlier ones hold them up.
+    fn arrival(&self, bytes: usize) -> Instant {
+        Instant::now() + self.route.round_trip() / 2 + self.route.loss_delay(bytes)
     }
 
     /// Writes the chunks that are due. Returns when the next one is.
     fn send(&mut self, cx: &mut Context<'_>) -> Option<Instant> {
         let now = Instant::now();
         while let Some((due, chunk)) = self.outward.front_mut() {
-            if *due <= now && self.route.is_cut_outward.load(Relaxed) {
+            if *due <= now && self.route.is_cut_outward() {
                 *due = now + RETRANSMIT;
             }
             if *due > now {
@@ -119,7 +109,7 @@ impl Wire {
             };
             self.has_server_closed = buffer.filled().is_empty();
             let chunk = read.map(|()| Bytes::copy_from_slice(buffer.filled()));
-            self.inward.push_back((self.arrival(), chunk));
+            self.inward.push_back((self.arrival(buffer.filled().len()), chunk));
         }
     }
 
@@ -130,7 +120,7 @@ impl Wire {
             self.receive(cx);
             let now = Instant::now();
             if let Some((due, _)) = self.inward.front_mut().filter(|(due, _)| *due <= now) {
-                if !self.route.is_cut_inward.load(Relaxed) {
+                if !self.route.is_cut_inward() {
                     return Poll::Ready(());
                 }
                 *due = now + RETRANSMIT;
@@ -148,13 +138,17 @@ impl Wire {
 
     /// What was sent before the browser hung up still arrives, and the hang-up itself takes as long.
     async fn close(mut self) {
-        let closes = self.arrival();
+        let closes = self.arrival(0);
         while let Some(due) = std::future::poll_fn(|cx| Poll::Ready(self.send(cx))).await
             && due <= closes
         {
             sleep_until(due).await;
         }
         sleep_until(closes).await;
+        // A server must not learn of a member who is cut off even that they have hung up.
+        while self.route.is_member_cut_off() {
+            sleep(RETRANSMIT).await;
+        }
     }
 }
 
@@ -190,7 +184,11 @@ impl AsyncWrite for Link {
     ) -> Poll<io::Result<usize>> {
         let wire = self.wire()?;
         let is_first = std::mem::take(&mut wire.is_first_write);
-        let due = if is_first { Instant::now() } else { wire.arrival() };
+        let due = if is_first {
+            Instant::now() + wire.route.loss_delay(bytes.len())
+        } else {
+            wire.arrival(bytes.len())
+        };
         wire.outward.push_back((due, Bytes::copy_from_slice(bytes)));
         // The reader may be asleep already, with no timer for this chunk.
         cx.waker().wake_by_ref();
@@ -218,21 +216,46 @@ impl Drop for Link {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use tokio::{
         io::{AsyncReadExt, AsyncWriteExt},
         net::TcpListener,
     };
 
     use super::*;
+    use crate::{browsers::route::Conditions, workload::Share};
+
+    #[tokio::test]
+    async fn neither_bytes_nor_a_hang_up_leave_a_browser_that_is_cut_off() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (address, conditions) = (listener.local_addr().unwrap(), Arc::<Conditions>::default());
+        let route = |browser| Route { address, server: 0, browser, conditions: conditions.clone() };
+        let mut ends = Vec::new();
+        for browser in [0, 1] {
+            let link = Link::connect(None, route(browser)).await.unwrap();
+            ends.push((link, listener.accept().await.unwrap().0));
+        }
+        conditions.cuts.write().members.push(Share::TENTH);
+        let mut servers = Vec::new();
+        for (mut link, server) in ends {
+            link.write_u8(7).await.unwrap();
+            servers.push(server);
+        }
+        assert_eq!(servers[1].read_u8().await.unwrap(), 7);
+        assert!(tokio::time::timeout(2 * RETRANSMIT, servers[0].read_u8()).await.is_err());
+        conditions.cuts.write().members.clear();
+        assert!(servers[0].read_u8().await.is_err());
+    }
 
     #[tokio::test]
     async fn connecting_and_each_exchange_take_a_round_trip_and_the_server_sees_the_browsers_address()
      {
         let round_trip = Duration::from_millis(40);
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let (is_cut_outward, is_cut_inward) = Default::default();
         let address = listener.local_addr().unwrap();
-        let route = Arc::new(Route { address, round_trip, is_cut_outward, is_cut_inward });
+        let conditions = Arc::new(Conditions { round_trip, ..Conditions::default() });
+        let route = Route { address, server: 0, browser: 0, conditions };
         let source = Ipv4Addr::new(127, 16, 0, 9);
         let echo = tokio::spawn(async move {
             let (mut socket, from) = listener.accept().await.unwrap();

@@ -3,7 +3,7 @@
 //!
 //! This file deals the visits out to processes, since one process cannot hold their connections. In each,
 //! `worker` plays the members, `page`, `look_up` and `ballot` do what the page does, `network` does what the
-//! browser does for it, and `link` adds the round trip.
+//! browser does for it, and `link` adds what the `route` does to its bytes.
 
 mod ballot;
 mod link;
@@ -11,6 +11,7 @@ mod look_up;
 mod network;
 mod opening;
 mod page;
+mod route;
 mod tickets;
 pub mod worker;
 
@@ -27,10 +28,13 @@ use parmix_protocol::Round;
 use rayon::prelude::*;
 use serde::Serialize;
 
-use self::worker::{Cut, Job, LINGER, Report, Visit};
+use self::{
+    network::MAX_OPENING,
+    worker::{Job, LINGER, Report, Visit},
+};
 use crate::{
     clients::{Answer, History},
-    cluster::{Cluster, Process},
+    cluster::{ClientCuts, Cluster, Process},
     judge::Crowding,
     programs,
     script::Line,
@@ -64,6 +68,8 @@ pub struct Browsers<'a> {
     pub cluster: Option<&'a Cluster>,
     pub waits: &'a Waits,
     pub is_crowded: bool,
+    /// For how long at most faults can keep members waiting.
+    pub longest_wait_ms: u64,
     /// Whether the history holds the receipts themselves.
     pub keep_receipts: bool,
 }
@@ -91,7 +97,7 @@ impl Browsers<'_> {
         workers.iter().for_each(|worker| self.waits.include(worker.process.id()));
 
         let (mut casts, mut starved, mut shortage) = (Vec::new(), vec![Vec::new(); count], None);
-        let (mut cuts, mut next_poll) = (Vec::new(), Instant::now());
+        let (mut cuts, mut next_poll) = (ClientCuts::default(), Instant::now());
         for _ in self.lines {
             let report = self.next_report(&reports, &mut workers, &mut cuts, &mut next_poll)?;
             let number = usize::try_from(report.number)?;
@@ -139,7 +145,7 @@ impl Browsers<'_> {
         &self,
         reports: &Receiver<serde_json::Result<Report>>,
         workers: &mut [Worker],
-        told: &mut Vec<Cut>,
+        told: &mut ClientCuts,
         next_poll: &mut Instant,
     ) -> Result<Report> {
         loop {
@@ -163,7 +169,8 @@ impl Browsers<'_> {
         }
     }
 
-    /// Enough for the busiest second, and for every member to hold a connection to each server while all are silent.
+    /// Enough for the busiest second, for every member to hold a connection to each server while all are silent,
+    /// and for those who wait through an outage to hold as many as a browser will open.
     fn workers_needed(&self) -> usize {
         let most_within = |span_ms: i64| {
             let within = |(place, line): (usize, &Line)| {
@@ -172,7 +179,12 @@ impl Browsers<'_> {
             self.lines.iter().enumerate().map(within).max().unwrap_or(0)
         };
         let visit_ms = self.settings.think_ms() + SILENCE_MS + LINGER.as_millis() as i64;
-        let connections = most_within(visit_ms) * self.round.server_count();
+        let waiting = match self.longest_wait_ms as i64 {
+            0 => 0,
+            wait_ms => most_within(wait_ms + SILENCE_MS),
+        };
+        let connections =
+            (most_within(visit_ms) + MAX_OPENING * waiting) * self.round.server_count();
         let for_files = connections.div_ceil(parmix_server::make_room_for_files());
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let visits_per_s = if self.is_crowded { CROWDED_VISITS_PER_S } else { VISITS_PER_S };
@@ -191,6 +203,7 @@ impl Browsers<'_> {
             manifest: self.round.manifest().to_bytes(),
             servers: self.servers.clone(),
             round_trip_ms: self.settings.round_trip_ms,
+            loss_percent: self.settings.loss_percent,
             think_ms: self.settings.think_ms(),
             last_cutoff_ms: (self.settings.cutoff_ms() + self.settings.auto_extend_ms()) as i64,
             keep_receipts: self.keep_receipts,

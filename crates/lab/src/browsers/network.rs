@@ -3,7 +3,7 @@
 use std::{
     collections::VecDeque,
     io,
-    net::Ipv4Addr,
+    net::{Ipv4Addr, SocketAddr},
     sync::{
         Arc,
         atomic::{AtomicU32, Ordering::Relaxed},
@@ -30,7 +30,8 @@ use tokio_rustls::{
 };
 
 use super::{
-    link::{Link, Route},
+    link::Link,
+    route::{Conditions, Route},
     tickets::Tickets,
 };
 use crate::dial;
@@ -40,7 +41,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How a handshake ends if the server hangs up on it.
 const HUNG_UP: [io::ErrorKind; 2] = [io::ErrorKind::ConnectionReset, io::ErrorKind::UnexpectedEof];
 /// Chromium makes no more connections to one server.
-const MAX_OPENING: usize = 6;
+pub const MAX_OPENING: usize = 6;
 const MAX_ANSWER_BYTES: usize = 4 << 20;
 /// What Chromium sends with each of the page's requests.
 const HEADERS: [(&str, &str); 13] = [
@@ -65,7 +66,8 @@ const HEADERS: [(&str, &str); 13] = [
 
 /// What all the browsers of one process share.
 pub struct Internet {
-    pub routes: Vec<Arc<Route>>,
+    pub servers: Vec<SocketAddr>,
+    pub conditions: Arc<Conditions>,
     /// What the path of each request begins with.
     pub round_path: String,
     pub tls: ClientConfig,
@@ -82,6 +84,8 @@ pub struct Reply {
 /// One browser's connections.
 pub struct Network {
     internet: Arc<Internet>,
+    /// The number of its visit.
+    browser: u64,
     source: Option<Ipv4Addr>,
     servers: Vec<Arc<Mutex<Pool>>>,
     opened: Arc<AtomicU32>,
@@ -116,9 +120,9 @@ impl Pool {
 }
 
 impl Network {
-    pub fn new(internet: Arc<Internet>, source: Option<Ipv4Addr>) -> Self {
-        let servers = internet.routes.iter().map(|_| Arc::default()).collect();
-        Self { internet, source, servers, opened: Arc::default() }
+    pub fn new(internet: Arc<Internet>, browser: u64, source: Option<Ipv4Addr>) -> Self {
+        let servers = internet.servers.iter().map(|_| Arc::default()).collect();
+        Self { internet, browser, source, servers, opened: Arc::default() }
     }
 
     /// How many connections this browser has begun.
@@ -135,7 +139,7 @@ impl Network {
             if let Connection::Http2(shared) = &connection {
                 self.with_pool(server, |pool| pool.idle.push(Connection::Http2(shared.clone())));
             }
-            let response = match connection.send(self.route(server)?, path, body).await {
+            let response = match connection.send(&self.route(server)?, path, body).await {
                 Ok(response) => response,
                 // The server may have closed an idle connection just as it was used. Chromium then tries
                 // again by itself, and the page never knows.
@@ -174,8 +178,11 @@ impl Network {
         Some(action(&mut pool))
     }
 
-    fn route(&self, server: usize) -> Result<&Arc<Route>> {
-        self.internet.routes.get(server).ok_or_else(|| anyhow!("no such server"))
+    fn route(&self, server: usize) -> Result<Route> {
+        let &address =
+            self.internet.servers.get(server).ok_or_else(|| anyhow!("no such server"))?;
+        let conditions = self.internet.conditions.clone();
+        Ok(Route { address, server, browser: self.browser, conditions })
     }
 
     fn open(&self, server: usize) -> Result<()> {
@@ -192,7 +199,7 @@ impl Network {
             Arc::new(tls)
         });
         let (tls, internet, source) = (tls.clone(), self.internet.clone(), self.source);
-        let route = self.route(server)?.clone();
+        let route = self.route(server)?;
         let opened = self.opened.clone();
         let connecting = async move {
             let stream = match internet.shake_hands(source, &route, &tls).await {
@@ -232,7 +239,7 @@ impl Internet {
     async fn shake_hands(
         &self,
         source: Option<Ipv4Addr>,
-        route: &Arc<Route>,
+        route: &Route,
         tls: &Arc<ClientConfig>,
     ) -> io::Result<TlsStream<Link>> {
         let link = Link::connect(source, route.clone()).await.inspect_err(|error| {

@@ -1,13 +1,13 @@
 //! `parmix-lab browsers`: one process, with one thread, that plays its share of the browsers.
 //!
-//! Its standard input brings a [`Job`], and then the state of every route each time that a cut begins or
+//! Its standard input brings a [`Job`], and then the cuts in force each time that one begins or
 //! ends. It prints one [`Report`] for each visit. Each is a line of JSON.
 
 use std::{
     io::{self, BufWriter, Write},
     net::{Ipv4Addr, SocketAddr},
     rc::Rc,
-    sync::{Arc, atomic::Ordering::Relaxed, mpsc},
+    sync::{Arc, mpsc},
     thread,
     time::Duration,
 };
@@ -26,11 +26,11 @@ use tokio::{
 
 use super::{
     ballot::{self, Verdict},
-    link::Route,
     look_up::{Occasion, look_up},
     network::{Internet, Network},
     opening::ask_for_opening,
     page::{Page, Site},
+    route::Conditions,
 };
 use crate::{
     clients::{Answer, Outcome, stop_ms},
@@ -57,6 +57,7 @@ pub struct Job {
     pub manifest: Vec<u8>,
     pub servers: Vec<SocketAddr>,
     pub round_trip_ms: f64,
+    pub loss_percent: f64,
     pub think_ms: i64,
     /// The latest that the round may close by itself, from open.
     pub last_cutoff_ms: i64,
@@ -78,9 +79,6 @@ pub struct Visit {
     #[serde(with = "hex")]
     pub bytes: Vec<u8>,
 }
-
-/// Whether a fault holds back what browsers send to one server, and what it sends to them.
-pub type Cut = [bool; 2];
 
 /// What became of a visit.
 #[derive(Serialize, Deserialize)]
@@ -110,21 +108,20 @@ pub fn run() -> Result<()> {
     parmix_server::make_room_for_files();
     let mut job: Job = serde_json::from_str(&io::stdin().lines().next().context("no job")??)?;
     let visits = std::mem::take(&mut job.visits);
-    let mut routes = Vec::new();
-    for &address in &job.servers {
-        let round_trip = Duration::try_from_secs_f64(job.round_trip_ms / 1000.0)?;
-        let (is_cut_outward, is_cut_inward) = Default::default();
-        routes.push(Arc::new(Route { address, round_trip, is_cut_outward, is_cut_inward }));
-    }
+    let round_trip = Duration::try_from_secs_f64(job.round_trip_ms / 1000.0)?;
+    let (loss, cuts) = (job.loss_percent / 100.0, Default::default());
+    let (servers, conditions) =
+        (job.servers.clone(), Arc::new(Conditions { round_trip, loss, cuts }));
     let round = Round::parse(&job.manifest)?;
     let (round_path, tls) = (dial::round_path(&round)?, dial::chromium_tls()?);
-    let internet = Arc::new(Internet { routes, round_path, tls, shortage: None.into() });
+    let internet =
+        Arc::new(Internet { servers, conditions, round_path, tls, shortage: None.into() });
     let clock = Clock::opening_at(round.manifest().times.open_ms);
 
     // Pipes can block, so they have threads of their own.
     let (reports, finished) = mpsc::channel();
-    let routes = internet.routes.clone();
-    thread::spawn(move || follow_cuts(&routes));
+    let conditions = internet.conditions.clone();
+    thread::spawn(move || follow_cuts(&conditions));
     thread::spawn(move || print(&finished));
 
     let site = Site { round, clock, certified: Default::default() };
@@ -153,13 +150,9 @@ async fn note_starvation(clock: Clock, spells: mpsc::Sender<[f64; 2]>) {
     }
 }
 
-fn follow_cuts(routes: &[Arc<Route>]) -> Result<()> {
+fn follow_cuts(conditions: &Conditions) -> Result<()> {
     for line in io::stdin().lines() {
-        let cuts: Vec<Cut> = serde_json::from_str(&line?)?;
-        for (route, [outward, inward]) in routes.iter().zip(cuts) {
-            route.is_cut_outward.store(outward, Relaxed);
-            route.is_cut_inward.store(inward, Relaxed);
-        }
+        *conditions.cuts.write() = serde_json::from_str(&line?)?;
     }
     Ok(())
 }
@@ -181,7 +174,7 @@ fn print(reports: &mpsc::Receiver<Report>) -> Result<()> {
 impl Worker {
     async fn play(self: Rc<Self>, Visit { number, at_ms, via, member, source, bytes }: Visit) {
         let (site, clock, bytes) = (&self.site, self.site.clock, Bytes::from(bytes));
-        let network = Network::new(self.internet.clone(), source);
+        let network = Network::new(self.internet.clone(), number, source);
         let page = Page::open(site, network, member, ServerId(via));
         let mut answer = Answer { sent_ms: at_ms as f64, ..Answer::default() };
         let mut lag_ms = 0.0;

@@ -15,10 +15,10 @@ use crate::{
     clock::shifted,
     cues::RunState,
     events::Events,
-    workload::{Fault, Harm, Moment},
+    workload::{Fault, Harm, Moment, Share},
 };
 
-/// A slow node runs for this long, and then stands still nine times as long.
+/// A slow node runs for this long at a time.
 const SLOW_SLICE: Duration = Duration::from_millis(10);
 
 /// A token that delays the start: no node starts until every such token has been dropped.
@@ -88,9 +88,9 @@ impl FaultRun {
                 runs_its_course(holds_start);
                 machine.set_stopped(false);
             }
-            Harm::Slow => {
+            Harm::Slow { share } => {
                 drop(holds_start);
-                self.throttle(ends)
+                self.throttle(ends, share.unwrap_or(Share::TENTH))
             }
             Harm::Skew { by_ms } => {
                 machine.skew(*by_ms)?;
@@ -107,7 +107,7 @@ impl FaultRun {
         Ok(Some(began))
     }
 
-    fn throttle(&self, ends: Instant) {
+    fn throttle(&self, ends: Instant, share: Share) {
         let passes = |span| {
             self.events.cues.sleep_until(ends.min(Instant::now() + span), RunState::Over)
                 && Instant::now() < ends
@@ -116,7 +116,7 @@ impl FaultRun {
         let mut ran = SLOW_SLICE;
         loop {
             self.machine.set_stopped(true);
-            let goes_on = passes(9 * ran);
+            let goes_on = passes(stop_after(ran, share));
             self.machine.set_stopped(false);
             let resumed = Instant::now();
             if !(goes_on && passes(SLOW_SLICE)) {
@@ -124,5 +124,23 @@ impl FaultRun {
             }
             ran = resumed.elapsed();
         }
+    }
+}
+
+/// How long a node that `ran` so long must stand still, to have run for its `share` of the time.
+fn stop_after(ran: Duration, share: Share) -> Duration {
+    const LONGER_THAN_ANY_ROUND: f64 = 1e9;
+    let stop_s = ran.as_secs_f64() * (1.0 / share.get() - 1.0);
+    Duration::from_secs_f64(stop_s.min(LONGER_THAN_ANY_ROUND))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_node_stands_still_for_all_but_its_share_of_the_time() {
+        let stop_ms = |share: f64| stop_after(SLOW_SLICE, share.try_into().unwrap()).as_millis();
+        assert_eq!([0.1, 0.25, 0.5, 1.0].map(stop_ms), [90, 30, 10, 0]);
     }
 }

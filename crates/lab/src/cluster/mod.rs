@@ -6,6 +6,7 @@ mod faults;
 mod flooding;
 mod front;
 mod machine;
+mod member_cuts;
 mod network;
 pub mod pinning;
 mod ports;
@@ -35,12 +36,14 @@ use parmix_server::folder::Peer;
 pub use ports::Ports;
 pub use process::{Gauge, Process, Usage};
 use rustix::thread::CpuSet;
+use serde::{Deserialize, Serialize};
 
 use self::{
     distance::Distance,
     faults::FaultRun,
     flooding::FloodRun,
     machine::{Launch, Machine},
+    member_cuts::{InForce, MemberCutRun, client_routes},
     network::{End, Network},
 };
 use crate::{
@@ -50,11 +53,20 @@ use crate::{
     flood::Orders,
     programs,
     setup::{self, Site},
-    workload::{FaultLine, Harm, Moment, Workload},
+    workload::{FaultLine, Harm, Moment, Share, Workload},
 };
 
 /// Returns when its fault began, if it did.
 type FaultThread = JoinHandle<Result<Option<Instant>>>;
+
+/// The cuts that are now in force between clients and nodes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClientCuts {
+    /// For each node, whether what clients send to it is held back, and what it sends to them.
+    pub nodes: Vec<[bool; 2]>,
+    /// The shares of the browsers that reach no node.
+    pub members: Vec<Share>,
+}
 
 /// Nodes on loopback. Dropping it kills them.
 pub struct Cluster {
@@ -67,6 +79,7 @@ pub struct Cluster {
     strikes: Mutex<BTreeMap<usize, FaultThread>>,
     /// The connections and requests that floods have sent.
     flooded: Arc<AtomicU64>,
+    member_cuts: InForce,
     dir: PathBuf,
     /// Where each node listens, and how it reaches the others.
     pub sites: Vec<Site>,
@@ -81,13 +94,14 @@ impl Cluster {
     /// the workload cuts. It must be called within a tokio runtime.
     pub fn wire(workload: &Workload, dir: &Path) -> Result<Self> {
         let nodes = workload.round.nodes();
-        let mut network =
-            Network::new(workload.timed_faults().flat_map(|fault| match &fault.harm {
-                Harm::Cut { peers, .. } => {
-                    Network::routes(fault.server, nodes, peers.as_deref(), false)
-                }
-                _ => Vec::new(),
-            }));
+        let mut routes =
+            if workload.cuts_off_library() { client_routes(nodes) } else { Vec::new() };
+        for fault in workload.timed_faults() {
+            if let Harm::Cut { peers, .. } = &fault.harm {
+                routes.extend(Network::routes(fault.server, nodes, peers.as_deref(), false));
+            }
+        }
+        let mut network = Network::new(routes);
         let mut ports = Ports::default();
         let listens = (0..nodes).map(|_| ports.reserve_node()).collect::<Result<Vec<_>>>()?;
         let fronted = if workload.round.has_fronts() { workload.round.servers } else { 0 };
@@ -117,6 +131,7 @@ impl Cluster {
             events: Arc::default(),
             strikes: Mutex::default(),
             flooded: Arc::default(),
+            member_cuts: Arc::default(),
             dir: dir.to_owned(),
             sites,
             cores: Vec::new(),
@@ -184,6 +199,7 @@ impl Cluster {
         *self.events.lock() = [events].into_iter().chain(also).cloned().collect();
         self.start_faults(workload, events)?;
         self.start_floods(workload, round, events);
+        self.start_member_cuts(workload, events);
         Ok(())
     }
 
@@ -232,6 +248,21 @@ impl Cluster {
         }
     }
 
+    fn start_member_cuts(&self, workload: &Workload, events: &Arc<Events>) {
+        let proxied_nodes = if workload.cuts_off_library() { self.sites.len() } else { 0 };
+        for (number, line) in workload.faults.iter().enumerate() {
+            let &FaultLine::CutMembers(cut) = line else { continue };
+            let run = MemberCutRun {
+                cut,
+                events: events.clone(),
+                in_force: self.member_cuts.clone(),
+                network: self.network.clone(),
+                routes: client_routes(proxied_nodes),
+            };
+            self.strikes.lock().insert(number, thread::spawn(move || Ok(run.play())));
+        }
+    }
+
     /// How many connections and requests the floods have sent.
     pub fn flooded(&self) -> u64 {
         self.flooded.load(Relaxed)
@@ -242,10 +273,12 @@ impl Cluster {
         self.sites.iter().map(Site::entrance).collect()
     }
 
-    /// For each node, whether a cut now holds back what clients send to it, and what it sends to them.
-    pub fn client_cuts(&self) -> Vec<[bool; 2]> {
+    /// What browsers must hold back, since they go through no proxy.
+    pub fn client_cuts(&self) -> ClientCuts {
         let routes = |node| [(End::Clients, End::Node(node)), (End::Node(node), End::Clients)];
-        (0..self.sites.len()).map(|node| routes(node).map(|it| self.network.is_cut(it))).collect()
+        let cuts = |node| routes(node).map(|route| self.network.is_cut(route));
+        let nodes = (0..self.sites.len()).map(cuts).collect();
+        ClientCuts { nodes, members: self.member_cuts.lock().clone() }
     }
 
     /// Moves the threads of every running node's public port to `core`, and returns how many there are.

@@ -110,6 +110,9 @@ pub struct Shape {
     /// The round trip between a browser and each server
     #[arg(long, default_value_t = workload::default_round_trip_ms())]
     pub round_trip_ms: f64,
+    /// Of the packets between browsers and servers, each way
+    #[arg(long, default_value_t = 0.0)]
+    pub loss_percent: f64,
     /// Some of the browsers share this many addresses; 0 for none
     #[arg(long, default_value_t = workload::default_shared_addresses(), default_value_if("meeting", "true", "1"))]
     pub shared_addresses: u32,
@@ -235,6 +238,7 @@ impl Shape {
             give_up_s: self.give_up_s,
             clients: if self.browsers { Clients::Browsers } else { Clients::Library },
             round_trip_ms: self.round_trip_ms,
+            loss_percent: self.loss_percent,
             shared_addresses: self.shared_addresses,
             front_workers: self.front_workers,
             shared_share: self.shared_share,

@@ -62,6 +62,7 @@ impl Scenario {
         let mid_mix = (Moment::Step(round.tolerate), 0);
         let kill = |disk| Harm::Kill { disk, snapshot: None };
         let cut = Harm::Cut { peers: None, one_way: false };
+        let slow = Harm::Slow { share: None };
         match self {
             Self::KillBusiest => strike(&one, surge, &[kill(Disk::Kept)], None),
             Self::CutBusiest => strike(&one, (Moment::Close, -window_ms / 20), &[cut], None),
@@ -69,7 +70,7 @@ impl Scenario {
             Self::PauseOne => strike(&one, mid_mix, &[Harm::Pause], None),
             Self::KillMany => strike(&many, mid_mix, &[kill(Disk::Kept)], None),
             Self::PauseMany => strike(&many, mid_mix, &[Harm::Pause], None),
-            Self::SlowMany => strike(&many, (Moment::Close, 0), &[Harm::Slow], None),
+            Self::SlowMany => strike(&many, (Moment::Close, 0), &[slow], None),
             Self::CutMany => strike(&many, surge, &[cut], None),
             Self::PowerCut => {
                 let all: Vec<_> = (0..round.nodes()).collect();
@@ -79,7 +80,7 @@ impl Scenario {
                 let disks = [Disk::Empty, Disk::Old, Disk::Restored].map(kill);
                 [
                     strike(&many, mid_window, &disks, Some(1000)),
-                    strike(&many, surge, &[Harm::Pause, cut, Harm::Slow], Some(3000)),
+                    strike(&many, surge, &[Harm::Pause, cut, slow], Some(3000)),
                     strike(&many, mid_mix, &disks, Some(1000)),
                     strike(&many, (Moment::Decrypt, 0), &[kill(Disk::Kept)], None),
                 ]

@@ -34,8 +34,11 @@ pub struct Outages {
     /// Each fault, with its time for recovery.
     faulty: Vec<Outage>,
     spare: usize,
-    /// The stretches of time in which more nodes were faulty than the round can spare.
+    /// The stretches of time in which more nodes were faulty than the round can spare, or members were cut off,
+    /// in the order of their starts.
     too_many: Vec<(f64, f64)>,
+    /// Those in which members were cut off.
+    member_cuts: Vec<(f64, f64)>,
     owes_result: bool,
     /// How long a round must be healthy to serve a client.
     service_ms: f64,
@@ -55,7 +58,15 @@ impl Outages {
         let owes_result = survives(spare, &[Disk::Restored])
             && survives(tolerate.into(), &[Disk::Restored, Disk::Empty, Disk::Old]);
         let service_ms = DELAY_MS * f64::from(tolerate + 2);
-        Self { too_many: more_than(spare, &faulty), faulty, spare, owes_result, service_ms }
+        let (too_many, member_cuts) = (more_than(spare, &faulty), Vec::new());
+        Self { too_many, member_cuts, faulty, spare, owes_result, service_ms }
+    }
+
+    /// Notes that members could not reach the nodes. They are owed as much as when too many nodes are faulty.
+    pub fn add_member_cut(&mut self, from_ms: f64, until_ms: f64) {
+        let span = (from_ms, until_ms + RECOVERY_MS);
+        self.member_cuts.push(span);
+        self.too_many.insert(self.too_many.partition_point(|other| other.0 < from_ms), span);
     }
 
     /// Whether the round had to end.
@@ -79,12 +90,14 @@ impl Outages {
         self.owes_result && !self.too_many.iter().any(is_too_long)
     }
 
-    /// When the seal was due, if so few nodes failed from the close until then that they could not delay it.
+    /// When the seal was due, if so few nodes failed from the close until then that they could not delay it, and no
+    /// members were cut off.
     pub fn seal_due_ms(&self, close_ms: f64, cutoff_ms: f64) -> Option<f64> {
         let due_ms = cutoff_ms + self.service_ms;
         let in_span = self.faulty.iter().filter(|it| it.from_ms < due_ms && it.until_ms > close_ms);
         let nodes: BTreeSet<_> = in_span.map(|it| it.node).collect();
-        (nodes.len() <= self.spare).then_some(due_ms)
+        let overlaps = |&(from_ms, until_ms): &(f64, f64)| from_ms < due_ms && until_ms > close_ms;
+        (nodes.len() <= self.spare && !self.member_cuts.iter().any(overlaps)).then_some(due_ms)
     }
 
     /// Whether the round was healthy for long enough, between these times, to serve a client.
@@ -140,6 +153,15 @@ mod tests {
         let in_turn = outages(&[(0, 0.0, 1000.0), (1, 12e3, 13e3)], Disk::Kept);
         assert_eq!(in_turn.seal_due_ms(6000.0, 16e3), Some(22e3));
         assert_eq!(in_turn.seal_due_ms(5999.0, 16e3), None);
+    }
+
+    #[test]
+    fn a_cut_of_the_members_excuses_its_own_time_and_never_the_result() {
+        let mut cut = outages(&[], Disk::Kept);
+        cut.add_member_cut(10e3, 20e3);
+        assert!(cut.owes_result() && cut.was_healthy(0.0, 10e3) && !cut.was_healthy(0.0, 11e3));
+        assert!(cut.had_ended(15e3, 20e3) && !cut.had_ended(15e3, 19e3));
+        assert_eq!((cut.seal_due_ms(12e3, 22e3), cut.seal_due_ms(25e3, 35e3)), (None, Some(41e3)));
     }
 
     #[test]

@@ -6,7 +6,7 @@ use anyhow::{Error, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use super::Round;
+use super::{Round, Share};
 
 /// A fault or a lie.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +18,8 @@ pub enum FaultLine {
     Dishonest(Misbehaviour),
     /// An outsider floods the servers. It is not one of the T faults.
     Flood(Flood),
+    /// Members cannot reach the nodes, which still reach each other. It is not one of the T faults.
+    CutMembers(MemberCut),
 }
 
 /// Something that is done to a node at some moment of the round.
@@ -54,8 +56,12 @@ pub enum Harm {
     },
     /// SIGSTOP.
     Pause,
-    /// It runs a tenth of the time.
-    Slow,
+    /// It runs only some of the time.
+    Slow {
+        /// How much of the time. If absent, a tenth.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        share: Option<Share>,
+    },
     /// Its clock is wrong.
     Skew {
         /// Ahead, if positive.
@@ -125,6 +131,29 @@ pub struct Flood {
     /// Its only target. If absent, it floods every server.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub server: Option<usize>,
+}
+
+/// An outage between members and all the nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "do", rename = "cut-members")]
+pub struct MemberCut {
+    /// The moment that `at_ms` counts from.
+    pub after: Moment,
+    /// May be negative after `open`, `close` and `cutoff`.
+    #[serde(default, deserialize_with = "super::whole_ms")]
+    pub at_ms: i64,
+    /// How long it lasts; for good, if absent.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub for_ms: Option<u64>,
+    /// The browsers that it cuts off, by the places of their requests in the order of time.
+    #[serde(default = "MemberCut::default_share")]
+    pub share: Share,
+}
+
+impl MemberCut {
+    fn default_share() -> Share {
+        Share::ALL
+    }
 }
 
 /// What a flood sends.
@@ -208,6 +237,17 @@ impl FaultLine {
                 );
                 (Vec::from_iter(flood.server), [Some(flood.after), None])
             }
+            Self::CutMembers(cut) => {
+                ensure!(
+                    cut.share == Share::ALL || round.has_browsers(),
+                    "the library's clients are all one, so a share of them cannot be cut off; play browsers"
+                );
+                ensure!(
+                    !matches!(cut.after, Moment::Offer(_)),
+                    "cut-members names no server, so it cannot wait for one's offer"
+                );
+                (Vec::new(), [Some(cut.after), None])
+            }
         };
         if let Self::Timed(Fault { harm: Harm::Cut { peers: Some(peers), .. }, .. }) = self {
             nodes.extend(peers);
@@ -232,6 +272,12 @@ impl TryFrom<Value> for FaultLine {
         match line.get("do").and_then(Value::as_str) {
             Some("misbehave") => serde_json::from_value(line).map(Self::Dishonest),
             Some("flood") => serde_json::from_value(line).map(Self::Flood),
+            Some("cut-members") if line.get("server").is_some_and(|server| !server.is_null()) => {
+                Err(serde::de::Error::custom(
+                    "cut-members takes no server: it cuts off all of them",
+                ))
+            }
+            Some("cut-members") => serde_json::from_value(line).map(Self::CutMembers),
             _ => serde_json::from_value(line).map(Self::Timed),
         }
     }
@@ -302,6 +348,8 @@ mod tests {
             r#"{"after":"cutoff","at_ms":-500,"server":1,"do":"pause"}"#,
             r#"{"after":"open","at_ms":0,"server":1,"do":"skew","by_ms":-60000}"#,
             r#"{"after":"open","at_ms":0,"server":1,"do":"cut","peers":[0,2],"one_way":true}"#,
+            r#"{"after":"close","at_ms":-500,"server":1,"do":"slow","share":0.5}"#,
+            r#"{"do":"cut-members","after":"close","at_ms":-2000,"for_ms":9000,"share":0.25}"#,
             r#"{"do":"misbehave","server":2,"as":"drop","from":"step:1"}"#,
             r#"{"do":"flood","after":"close","at_ms":-60000,"for_ms":90000,"as":"idle","addresses":9}"#,
         ] {
@@ -312,8 +360,17 @@ mod tests {
 
     #[test]
     fn a_mistake_in_a_fault_is_named() {
-        let line = r#"{"after": "step", "server": 4, "do": "pause"}"#;
-        let error = serde_json::from_str::<FaultLine>(line).unwrap_err().to_string();
-        assert!(error.contains("\"step\" is no moment"), "{error}");
+        for (line, named) in [
+            (r#"{"after": "step", "server": 4, "do": "pause"}"#, "\"step\" is no moment"),
+            (
+                r#"{"after": "open", "server": 4, "do": "slow", "share": 0}"#,
+                "share must be above 0",
+            ),
+            (r#"{"after": "open", "do": "cut-members", "share": 50}"#, "at most 1, not 50"),
+            (r#"{"after": "open", "server": 4, "do": "cut-members"}"#, "takes no server"),
+        ] {
+            let error = serde_json::from_str::<FaultLine>(line).unwrap_err().to_string();
+            assert!(error.contains(named), "{error}");
+        }
     }
 }

@@ -4,6 +4,7 @@ mod fault;
 mod part;
 mod request;
 mod round;
+mod share;
 
 use std::{
     collections::BTreeSet,
@@ -12,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-pub use fault::{Disk, Fault, FaultLine, Flood, FloodKind, Harm, Misbehaviour, Moment};
+pub use fault::{Disk, Fault, FaultLine, Flood, FloodKind, Harm, MemberCut, Misbehaviour, Moment};
 pub use part::Part;
 pub use request::{Action, Copying, Mangling, Request};
 pub use round::{Clients, Constituency, Question, Round, Wording};
@@ -21,6 +22,7 @@ pub(crate) use round::{
     default_think_s,
 };
 use serde::{Deserialize, Deserializer};
+pub use share::Share;
 
 use crate::jsonl;
 
@@ -93,7 +95,7 @@ impl Workload {
     pub fn timed_faults(&self) -> impl Iterator<Item = &Fault> {
         self.faults.iter().filter_map(|line| match line {
             FaultLine::Timed(fault) => Some(fault),
-            FaultLine::Dishonest(_) | FaultLine::Flood(_) => None,
+            FaultLine::Dishonest(_) | FaultLine::Flood(_) | FaultLine::CutMembers(_) => None,
         })
     }
 
@@ -105,15 +107,39 @@ impl Workload {
         Vec::from_iter(failing.chain(lying).collect::<BTreeSet<_>>())
     }
 
-    /// Whether any link is ever cut.
+    /// The outages between members and nodes.
+    pub fn member_cuts(&self) -> impl Iterator<Item = &MemberCut> {
+        self.faults.iter().filter_map(|line| match line {
+            FaultLine::CutMembers(cut) => Some(cut),
+            FaultLine::Timed(_) | FaultLine::Dishonest(_) | FaultLine::Flood(_) => None,
+        })
+    }
+
+    /// Whether the library's client is ever cut off from all the nodes.
+    pub fn cuts_off_library(&self) -> bool {
+        !self.round.has_browsers() && self.member_cuts().next().is_some()
+    }
+
+    /// Whether any link through a proxy is ever cut.
     pub fn has_cuts(&self) -> bool {
         self.timed_faults().any(|fault| matches!(fault.harm, Harm::Cut { .. }))
+            || self.cuts_off_library()
+    }
+
+    /// For how long at most its faults can keep members waiting: not at all, if the round tolerates them.
+    pub fn longest_wait_ms(&self) -> u64 {
+        let stalls = self.troubled_nodes() > self.round.tolerate.into();
+        let of_nodes = self.timed_faults().filter(|_| stalls).map(|fault| fault.for_ms);
+        let lengths = of_nodes.chain(self.member_cuts().map(|cut| cut.for_ms));
+        // Faults that begin at different times can add up, and one for good lasts until the last member has come.
+        let distinct = BTreeSet::from_iter(lengths.map(|for_ms| for_ms.unwrap_or(u64::MAX)));
+        distinct.into_iter().fold(0, u64::saturating_add).min(self.round.cutoff_ms())
     }
 
     /// The lies of dishonest servers.
     pub fn lies(&self) -> impl Iterator<Item = &Misbehaviour> {
         self.faults.iter().filter_map(|line| match line {
-            FaultLine::Timed(_) | FaultLine::Flood(_) => None,
+            FaultLine::Timed(_) | FaultLine::Flood(_) | FaultLine::CutMembers(_) => None,
             FaultLine::Dishonest(lie) => Some(lie),
         })
     }

@@ -71,6 +71,9 @@ pub struct Round {
     /// Between a browser and each server.
     #[serde(default = "default_round_trip_ms")]
     pub round_trip_ms: f64,
+    /// Of the packets between browsers and servers, each way.
+    #[serde(default)]
+    pub loss_percent: f64,
     /// Some of the browsers share this many addresses. With 0, each has its own.
     #[serde(default = "default_shared_addresses")]
     pub shared_addresses: u32,
@@ -299,11 +302,12 @@ impl Round {
             self.early_seal_s.is_none_or(|lead_s| (0.0..self.window_s).contains(&lead_s)),
             "early_seal_s must be from 0 to less than window_s"
         );
+        ensure!((0.0..=90.0).contains(&self.loss_percent), "loss_percent must be from 0 to 90");
         ensure!((0.0..=1.0).contains(&self.shared_share), "shared_share must be from 0 to 1");
         ensure!((0.0..YEAR_S).contains(&self.give_up_s), "give_up_s must be from 0 to a year");
         ensure!(
-            (0.0..=3600.0).contains(&self.auto_extend_s),
-            "auto_extend_s must be from 0 to 3600"
+            (0.0..=7200.0).contains(&self.auto_extend_s),
+            "auto_extend_s must be from 0 to 7200"
         );
         ensure!((0.0..=7_776_000.0).contains(&self.reveal_s), "reveal_s must be from 0 to 90 days");
         ensure!((0.0..YEAR_S).contains(&self.think_s), "think_s must be from 0 to a year");

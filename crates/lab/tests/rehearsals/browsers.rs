@@ -27,6 +27,31 @@ fn browsers_get_every_kind_of_answer_over_tls_though_a_server_is_cut_off() {
     assert!(receipted().all(|line| wait_ms(line) >= 50.0), "a receipt beat the round trip");
 }
 
+/// When the requests that were sent in the first second of a cut of the members, from 0.5 s to 2.5 s, had their answers.
+fn answered_ms(shape: &Shape, share: f64) -> Vec<f64> {
+    let cut =
+        json!({"after": "open", "at_ms": 500, "for_ms": 2000, "do": "cut-members", "share": share});
+    let played = rehearse(&Shape { batches: None, ..shape.clone() }, [cut]).published();
+    let from_ms = played.summary.faults[0].applied_ms.unwrap() as f64;
+    let mut answered = Vec::new();
+    for line in played.lines("history.jsonl") {
+        let [sent_ms, done_ms] =
+            ["sent_ms", "done_ms"].map(|it| line[it].as_f64().unwrap() - from_ms);
+        if line["outcome"] == "receipt" && (500.0..1500.0).contains(&sent_ms) {
+            answered.push(done_ms);
+        }
+    }
+    answered
+}
+
+#[test]
+fn members_who_are_cut_off_from_all_nodes_are_counted_afterwards() {
+    for browsers in [true, false] {
+        let answered = answered_ms(&Shape { browsers, ..with_browsers() }, 1.0);
+        assert!(answered.len() > 10 && answered.iter().all(|&ms| ms >= 1999.0), "{answered:?}");
+    }
+}
+
 #[test]
 fn browsers_that_wait_for_each_opening_of_a_series_are_all_counted() {
     let shape = Shape { repeat: 2, batches: None, ..with_browsers() };
