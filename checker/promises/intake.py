@@ -47,7 +47,7 @@ def the_round_is_the_workloads(run):
         manifest, times = run.record.manifest, run.record.manifest["times"]
         embargo_ms = round(1000 * run.round.get("reveal_s", 0))
         for name, found, wanted in (
-            ("version", manifest["version"], 4),
+            ("version", manifest["version"], 5),
             ("servers", len(manifest["servers"]), run.round["servers"]),
             ("nodes", len(run.record.keys), run.nodes),
             ("tolerate", manifest["tolerate"], run.tolerate),

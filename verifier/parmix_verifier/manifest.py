@@ -16,7 +16,7 @@ from .hashing import tagged
 from .signatures import is_strong
 from .wordings import is_languages, is_line, is_prose, is_text
 
-VERSIONS = (3, 4)
+VERSIONS = (3, 4, 5)
 
 
 class _Optional(NamedTuple):
@@ -165,7 +165,7 @@ def other_version(data):
 def _parse_manifest(data):
     m = parse_json(data)
     require(type(m) is dict, "it is not an object")
-    require(m.get("version") in VERSIONS, "its version is neither 3 nor 4")
+    require(m.get("version") in VERSIONS, "its version is not 3, 4 or 5")
     _check_file("a manifest", m, _shape(m.get("languages")), data)
     return m
 

@@ -28,7 +28,7 @@ def check_register(manifest: Manifest, data: bytes) -> None:
     seats = [{"members": part["members"], "late_members": part["late_members"]} for part in parts]
     issuing = {field: value for field, value in m["issuing"].items() if field != "paper"}
     pairs = {
-        **{field: (m[field], r[field]) for field in ("version", "tolerate", "members", "roll")},
+        **{field: (m[field], r[field]) for field in ("tolerate", "members", "roll")},
         **{role: (_unboxed(m[role]), _in_round(r[role], m["nonce"])) for role in ("servers", "witnesses")},
         "line": (m.get("line"), r.get("previous", {}).get("first")),
         "organiser": (m.get("withdrawals", r["organiser"]), r["organiser"]),
@@ -37,6 +37,7 @@ def check_register(manifest: Manifest, data: bytes) -> None:
     }
     for field, (found, wanted) in pairs.items():
         require(found == wanted, f"the manifest does not have its `{field}`")
+    require(4 <= r["version"] <= m["version"], "its version is below 4, or above the manifest's")
     require(manifest.latest_cutoff <= r["ends_ms"], "the round may last beyond its term")
 
 
@@ -96,7 +97,7 @@ def _check_terms(s: Json) -> None:
     form, times = template["form"], template["times"]
     parts = form.get("constituencies", [])
     lengths = [s["least_window_ms"], s["notice_ms"], times["tolerance_ms"]]
-    require(s["version"] == 4, "its version is not 4")
+    require(s["version"] == template["version"], "its version is not its template's")
     require(is_strong(bytes.fromhex(s["chair"])), "the chair's key is not strong")
     require(all(len(span) == 2 and span[0] < span[1] < 2**52 for span in s["hours"]), "its hours are out of order")
     require(LEAST_LENGTH_MS <= min(lengths) and max(*lengths, s["announce_ms"]) < 2**52, "a length is out of range")

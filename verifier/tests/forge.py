@@ -70,7 +70,7 @@ def _node(number):
 def manifest_text(members=1, **changes):
     """Four servers that tolerate one. Every member on the roll has the same key."""
     manifest = {
-        "version": 4,
+        "version": 5,
         "languages": _ABSENT,
         "title": "TITLE",
         "description": _ABSENT,

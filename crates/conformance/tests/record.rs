@@ -354,7 +354,7 @@ fn a_claim_of_another_version_is_no_way_round_the_id() {
     let play = finished(Plan::SMALL);
     let dir = written(&play);
     let path = dir.path().join("manifest.json");
-    let older = fs::read_to_string(&path).unwrap().replace("\"version\": 4", "\"version\": 2");
+    let older = fs::read_to_string(&path).unwrap().replace("\"version\": 5", "\"version\": 2");
     fs::write(&path, &older).unwrap();
     let verdict = |id| verify(dir.path(), id, |_, _, _| ()).map(drop);
 

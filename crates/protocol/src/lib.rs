@@ -30,6 +30,7 @@ pub mod result;
 pub mod store;
 pub mod tally;
 pub mod text;
+pub mod version;
 
 mod act;
 mod authentic;

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use parmix_crypto::{BoxKey, Digest, RoundId, sign::VerifyingKey};
 use serde::{Deserialize, Serialize};
 
+pub use crate::version::{OLDEST_VERSION, VERSION};
 use crate::{
     ballot::Form,
     chain::overlap_for,
@@ -14,10 +15,6 @@ use crate::{
     text::{Lines, Text, TextError, check_languages},
 };
 
-/// The protocol version of the rounds that this code holds.
-pub const VERSION: u32 = 4;
-/// The oldest version whose manifests, records and receipts it reads.
-pub const OLDEST_VERSION: u32 = 3;
 /// The default for [`Times::closing_ms`].
 pub const DEFAULT_CLOSING_MS: u64 = 10_000;
 /// The longest `manifest.json` that anyone reads.
@@ -318,7 +315,7 @@ pub enum ManifestError {
     #[error("batches must be from 1 to {MAX_BATCHES}, and min_cell at least 1")]
     Batches,
     #[error(
-        "a series, a line, a withdrawal or a correction needs a register, and a register needs version 4"
+        "a series, a line, a withdrawal or a correction needs a register, and a register needs version 4 or later"
     )]
     Register,
     #[error("the early seal must come after the opening and before the close")]

@@ -10,8 +10,9 @@ use crate::{
     constituency::MAX_CONSTITUENCIES,
     encode::canonical_json,
     manifest::round_name,
-    manifest::{Issuing, MAX_ISSUERS, Manifest, ManifestError, NodeInfo, VERSION, check_board},
+    manifest::{Issuing, MAX_ISSUERS, Manifest, ManifestError, NodeInfo, check_board},
     register_id::RegisterId,
+    version::WITH_REGISTERS,
 };
 
 const LONGEST_TERM_MS: u64 = 366 * 24 * 3_600_000;
@@ -126,7 +127,7 @@ impl RegisterFile {
     }
 
     fn check(&self) -> Result<(), RegisterError> {
-        if self.version != VERSION {
+        if !WITH_REGISTERS.contains(&self.version) {
             return Err(ManifestError::Version(self.version).into());
         }
         check_board(self.servers.len(), self.witnesses.len(), self.tolerate)?;
@@ -296,7 +297,7 @@ impl Register {
         let seats = (manifest.form.constituencies.iter())
             .map(|part| Seats { members: part.members, late_members: part.late_members });
         let checks = [
-            ("register", manifest.register == Some(self.id) && manifest.version == file.version),
+            ("register", manifest.register == Some(self.id) && manifest.version >= file.version),
             ("line", manifest.line == file.previous.map(|previous| previous.first)),
             ("tolerance of dishonest servers", manifest.tolerate == file.tolerate),
             ("servers", manifest.servers == Vec::from_iter(servers)),

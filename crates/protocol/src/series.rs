@@ -11,11 +11,12 @@ use crate::{
     Round,
     ballot::{Kind, Question},
     encode::{canonical_json, encode},
-    manifest::{InSeries, Manifest, Times, VERSION},
+    manifest::{InSeries, Manifest, Times},
     outcome::{Decides, Rule},
     register_file::{Register, RegisterError, parse_canonical},
     register_id::RegisterId,
     text::Text,
+    version::WITH_REGISTERS,
 };
 
 /// The shortest window, notice and tolerance of a series, so that no promise hangs on less than a second.
@@ -146,7 +147,10 @@ impl SeriesFile {
         let lengths = [self.least_window_ms, self.notice_ms, times.tolerance_ms];
         let mut all_times = self.hours.iter().flatten().chain(&lengths).chain([&self.announce_ms]);
         let rules = [
-            ("it is of another protocol version", self.version == VERSION),
+            (
+                "it is of another protocol version",
+                WITH_REGISTERS.contains(&self.version) && self.version == self.template.version,
+            ),
             ("the chair's key is invalid", self.chair.is_strong()),
             (
                 "it needs hours, and each span must end after it begins",

@@ -9,8 +9,8 @@ with Cluster() as cluster:
     cluster.close("vote")
     cluster.ok("fetch", "record", cwd="vote")
     manifest = cluster.dir / "vote/record/manifest.json"
-    assert '"version": 4' in manifest.read_text()
-    manifest.write_text(manifest.read_text().replace('"version": 4', '"version": 2'))
+    assert '"version": 5' in manifest.read_text()
+    manifest.write_text(manifest.read_text().replace('"version": 5', '"version": 2'))
     said = cluster.run("verify", "record", cwd="vote")
     assert said.code in (1, 3) and "version" in said.text, said
     promise(said.code == 1, "a record of another version is called wrong, and not unverified")

@@ -5,7 +5,7 @@ import { tagged } from "../crypto/hash.ts";
 import { type Manifest, nodesOf } from "./api.ts";
 import { width } from "./form.ts";
 
-const VERSIONS = [3, 4];
+const VERSIONS = [3, 4, 5];
 
 export interface Round {
   id: Uint8Array;

@@ -51,7 +51,7 @@ const node = (number: number) => ({
 });
 
 export const manifest: Manifest = {
-  version: 4,
+  version: 5,
   title: "Annual ballot",
   tolerate: 3,
   servers: [0, 1, 2, 3, 4, 5, 6, 7, 8].map(node),

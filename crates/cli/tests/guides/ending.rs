@@ -72,7 +72,7 @@ fn a_round_of_an_older_version_can_be_retired() {
     let body = &federation.bodies[0];
     body.expect(
         0,
-        r#"sed -i 's/"version": [34]/"version": 2/' node/federation.json node/rounds/*/manifest.json"#,
+        r#"sed -i 's/"version": [35]/"version": 2/' node/federation.json node/rounds/*/manifest.json"#,
     );
     body.expect(0, r#"parmix retire node --round "$ROUND" --unfinished"#);
     body.expect(0, "test -z $(find node -name round.secret)");

@@ -69,7 +69,7 @@ fn manifests_and_rolls(files: &Files) -> Vec<Case> {
     let roll = |name, change: fn(&mut Vec<u8>)| {
         Case::refused("roll", name, "not the roll", files.clone().edit(ROLL, change))
     };
-    let version = "  \"version\": 4,\n";
+    let version = "  \"version\": 5,\n";
     let close = |time_ms: u64| format!("    \"close_ms\": {time_ms},\n");
     let closing =
         |name, to: &str| manifest("manifest", name, "close < cutoff", &close(TIMES.close_ms), to);
@@ -84,7 +84,7 @@ fn manifests_and_rolls(files: &Files) -> Vec<Case> {
             version,
             "  \"version\": 3,\n",
         ),
-        manifest("version", "next-version", "version 5", version, "  \"version\": 5,\n"),
+        manifest("version", "next-version", "version 6", version, "  \"version\": 6,\n"),
         manifest("board", "option-renamed", "at block 1", "Option 1", "Option 2"),
         manifest("manifest", "reformatted", "reformatted", "\n  ", "\n "),
         manifest(
@@ -92,11 +92,11 @@ fn manifests_and_rolls(files: &Files) -> Vec<Case> {
             "field-added",
             "unknown field",
             version,
-            "  \"version\": 4,\n  \"x\": 1,\n",
+            "  \"version\": 5,\n  \"x\": 1,\n",
         ),
         manifest("manifest", "field-repeated", "duplicate field", version, &version.repeat(2)),
         manifest("manifest", "field-missing", "missing field", version, ""),
-        manifest("version", "other-version", "version 2", "\"version\": 4", "\"version\": 2"),
+        manifest("version", "other-version", "version 2", "\"version\": 5", "\"version\": 2"),
         manifest(
             "version",
             "with-other-fields",
@@ -104,26 +104,26 @@ fn manifests_and_rolls(files: &Files) -> Vec<Case> {
             version,
             "  \"version\": 14,\n  \"x\": 1,\n",
         ),
-        manifest("manifest", "version-0", "version 0", "\"version\": 4", "\"version\": 0"),
+        manifest("manifest", "version-0", "version 0", "\"version\": 5", "\"version\": 0"),
         manifest(
             "manifest",
             "version-with-a-sign",
             "not a manifest",
-            "\"version\": 4",
+            "\"version\": 5",
             "\"version\": +2",
         ),
         manifest(
             "manifest",
             "version-with-a-zero",
             "not a manifest",
-            "\"version\": 4",
+            "\"version\": 5",
             "\"version\": 02",
         ),
         manifest(
             "manifest",
             "version-too-large",
             "not a manifest",
-            "\"version\": 4",
+            "\"version\": 5",
             "\"version\": 4294967296",
         ),
         manifest("manifest", "too-few-servers", "at least 9", "\"tolerate\": 2", "\"tolerate\": 4"),

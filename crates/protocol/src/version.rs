@@ -1,0 +1,12 @@
+//! The protocol's version numbers, and the tags that the present version adds.
+//!
+//! A tag keeps the number of the version that brought it in, so that older records hash as they did.
+
+use std::ops::RangeInclusive;
+
+/// The version of all that this code makes, and of the rounds that it holds.
+pub const VERSION: u32 = 5;
+/// The oldest version whose manifests, records and receipts it reads.
+pub const OLDEST_VERSION: u32 = 3;
+/// The versions that a register or a series can have. A register holds rounds of its own version, and of later ones.
+pub const WITH_REGISTERS: RangeInclusive<u32> = 4..=VERSION;
