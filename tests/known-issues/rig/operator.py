@@ -109,24 +109,27 @@ class Bodies(Cluster):
             until("the successor to start", lambda name=name: self.get(name, self.path(folder) + "/v1/key"))
         return round
 
-    def rerun_without_ann(self):
-        """Ann withdraws from the vote `autumn`, which is aborted, and proposed again with other bodies. Returns their nodes."""
-        first, _ = self.hold("annual")
-        self.await_retirement(first)
-        self.later("autumn", "annual", open="in 70m", cutoff="in 5h", tail=ELECTION)
-        self.approve(aborted := self.propose("autumn"))
-        until("the withdrawal", lambda: self.run("withdraw", "Ann", cwd="autumn", say="yes\n").code == 0)
-        for name in "n0", "n1", "n2":
-            self.run("abort", name, "--round", aborted, "--reason", "A body has left.")
-        self.await_retirement(aborted)
-        federation, names = self.second_federation()
+    def hand_over(self, name, home="annual"):
+        return self.run("hand-over", name, "--to", f"{home}/successor.json", say="yes\n")
+
+    def has_started(self, folder, name="n0"):
+        return self.get(name, self.path(folder) + "/v1/key")
+
+    def counts(self, folder, link):
+        """Whether the open vote of a successor takes this code. Anything but a receipt or a refusal breaks the case."""
+        said = self.vote(folder, link, "--round", self.round_of(folder))
+        assert said.code in (0, 3), said
+        return said.code == 0
+
+    def wipe(self, names, backup="identity"):
+        """These nodes lose their disks at once, and are restored. They are left stopped."""
         for name in names:
-            self.rejoin(name, "federation-2", federation)
-        self.await_readiness()
-        self.edit("autumn", "../federation", "../federation-2")
-        self.edit("autumn", '"Ann", ', "")
-        self.propose("autumn")
-        return names
+            if name in self.running:
+                self.stop(name)
+        for name in names:
+            shutil.rmtree(self.dir / name)
+            said = self.restore(name, backup)
+            assert said.code == 0, said
 
     def make_federation(self, out, servers, witnesses):
         self.ids = getattr(self, "ids", {}) | {out: super().make_federation(out, servers, witnesses)}

@@ -32,7 +32,7 @@ pub fn run(Args { node, to, output }: &Args) -> Result<ExitCode> {
     let mut offer = Offer::fetch(successor, known).with_context(cannot_use)?;
     folder.check_successor(&offer.lineage, id, &offer.changes).context("nothing was signed")?;
     eprint!("{}", offer.words()?);
-    let missing = offer.lineage.missing(id);
+    let missing = offer.missing()?;
     if !missing.is_ripe() {
         eprintln!("\nNothing was signed: {missing}. Run this again once they have.");
         return Ok(Exit::Unavailable.into());

@@ -1,11 +1,9 @@
 //! Follows docs/changing-bodies.md: two bodies are replaced, and the members keep their codes.
 
-use parmix_protocol::register::Register;
-
 use crate::{
     federation::Federation,
     guide::{Desk, block},
-    office::{abort, invited_vote, issuer, link, links, open, propose, resume, votes},
+    office::{abort, invited_vote_with_two_issuers, issuer, link, links, open, propose, resume, votes},
 };
 
 /// The next vote's folder, in the second federation.
@@ -25,75 +23,75 @@ fn next_vote(federation: &Federation) -> Desk {
     organiser
 }
 
-/// A command that succeeds once a body's server has agreed to the latest successor.
-fn has_agreed(home: &Desk) -> String {
-    let successor = Register::parse(home.read("successor.json").as_bytes()).unwrap();
-    format!("ls node/registers/*/acts/{}", successor.id())
-}
-
 #[test]
 fn two_bodies_are_replaced_and_every_code_and_change_stays_in_force() {
-    let (mut federation, home) = invited_vote(toml::Table::new());
-    let letters = links(&home, "letters");
+    let (mut federation, home, second) = invited_vote_with_two_issuers(toml::Table::new());
+    let (letters, seconds) = (links(&home, "letters"), links(&second, "letters"));
     issuer(&home, 0, "revoke 1");
+    issuer(&second, 0, "revoke 1");
     abort(&federation, &home);
-    let spare = federation.desk("spare");
-    home.expect(0, &format!("cp -a . {}", spare.dir.display()));
 
     let leavers = federation.replace_bodies([2, 3]);
     let mut organiser = next_vote(&federation);
-    // It may have the aborted vote's title, since that vote had a revocation and no mark for paper.
-    assert!(propose(&mut organiser, 0, "").contains("THE ROLL PASSES FOR GOOD"));
-    // Those that stay could not run the successor by themselves.
-    federation.approve(&organiser, [0, 1, 4]);
-    let has_agreed_to_first = has_agreed(&home);
-    federation.bodies[0].expect(0, &format!("sleep 6; ! {has_agreed_to_first}"));
-    home.send("successor.json", &leavers[0].0, "successor.json");
-    assert!(leavers[0].0.answer(4, "hand-over", "yes").contains("Not approved by"));
-    leavers[0].0.expect(0, "! ls node/registers/*/acts/*.handover");
-    federation.approve(&organiser, [2, 3]);
-    federation.bodies[..2].iter().for_each(|body| body.wait_for(&has_agreed_to_first));
-    // Two of the four old servers have agreed, which is one too few. So the old board still takes a change.
-    let reissued = issuer(&spare, 0, "reissue 2");
-    assert!(propose(&mut organiser, 0, "").contains("This replaces round"));
-    federation.approve(&organiser, 0..5);
-    federation.bodies[..2].iter().for_each(|body| body.wait_for(&has_agreed(&home)));
     let said = propose(&mut organiser, 0, "");
-    assert!(said.contains("unchanged") && said.contains("The roll has NOT passed yet"), "{said}");
+    assert!(said.contains("THE ROLL PASSES FOR GOOD") && said.contains("2 to revoke"), "{said}");
+    assert!(said.contains("parmix issuer hand-over"), "{said}");
+    // The second issuer has not heard of the change, and its new code makes the list out of date.
+    let reissued = issuer(&second, 0, "reissue 2");
+    home.send("successor.json", &second, "successor.json");
+    let (leaver, _) = &leavers[0];
+    home.send("successor.json", leaver, "successor.json");
+    assert!(leaver.answer(1, "hand-over", "yes").contains("lacks 1 of the changes"));
+    assert!(propose(&mut organiser, 0, "").contains("This replaces round"));
+
+    // No old node signs before every issuer has, or before enough bodies are ready to run the new board.
+    federation.approve(&organiser, [0, 1, 4]);
+    home.send("successor.json", leaver, "successor.json");
+    assert!(leaver.answer(4, "hand-over", "yes").contains("The scrutineers has not"));
+    home.send("successor.json", &second, "successor.json");
+    second.answer(4, "issuer-hand-over", "no");
+    assert!(second.answer(0, "issuer-hand-over", "yes").contains("Joins"));
+    assert!(leaver.answer(4, "hand-over", "yes").contains("too few of the new bodies"));
+    federation.approve(&organiser, [2, 3]);
+    // The three nodes that stay are one too few.
+    organiser.wait_for("parmix propose 2>&1 | grep 'NOT passed yet.*too few of the old bodies'");
     federation.bodies[0].expect(0, r#"! curl -f "$AT/v1/key""#);
 
-    let (leaver, _) = &leavers[0];
     home.send("register.json", leaver, "successor.json");
     assert!(leaver.answer(1, "hand-over", "yes").contains("succeeds no register"));
     home.send("successor.json", leaver, "successor.json");
     assert!(leaver.answer(0, "hand-over", "yes").contains("Leaves"));
     federation.bodies.iter().for_each(|body| body.wait_for(r#"curl -f "$AT/v1/key""#));
-    assert!(spare.expect(4, "parmix issuer look-up 3 --patience 2").contains("successor.json"));
+    second.expect(0, "mv successor.json elsewhere");
+    second.wait_for("{ parmix issuer look-up 3 --patience 2 2>&1 || true; } | grep successor.json");
+    second.expect(0, "mv elsewhere successor.json");
     let url = federation.bodies[0].get("URL");
-    let said = spare.expect(1, &format!("parmix submit {} --answer Yes --url {url}", letters["4"]));
+    let submit = format!("parmix submit {} --and {} --answer Yes --url {url}", letters["4"], seconds["4"]);
+    let said = second.expect(1, &submit);
     assert!(said.contains(home.get("ROUND")) && said.contains(organiser.get("ROUND")), "{said}");
     drop(leavers);
 
-    // A new node's proof is damaged, and its peers supply it again.
+    // A new node's list is damaged, and its peers supply it again.
     federation.nodes.fill_with(|| None);
-    federation.bodies[2].expect(0, "truncate --size -1 node/successions/*");
+    federation.bodies[2].expect(0, "truncate --size -1 node/registers/*/changes.bin");
     resume(&mut federation);
     assert!(propose(&mut organiser, 0, "").contains("unchanged"));
     organiser.follow("invite");
     assert!(organiser.read("pages/ballot.html").contains(federation.bodies[2].get("URL")));
     organiser.expect(0, "test ! -e letters");
 
-    home.send("successor.json", &spare, "successor.json");
-    issuer(&spare, 0, "revoke 3");
+    issuer(&home, 0, "revoke 3");
+    issuer(&second, 0, "revoke 3");
     open(&federation);
     let mut member = organiser.clone();
     member.set("OPTIONS", format!("--round {}", organiser.get("ROUND")));
     for void in ["1", "2", "3"] {
-        assert!(!votes(&member, &[&letters[void]]), "member {void}");
+        assert!(!votes(&member, &[&letters[void], &seconds[void]]), "member {void}");
     }
-    assert!(votes(&member, &[link(&reissued)]) && votes(&member, &[&letters["4"]]));
-    // Even a proposal that is refused tells the desk where the roll is.
-    home.expect(0, "rm successor.json");
+    assert!(votes(&member, &[&letters["2"], link(&reissued)]));
+    assert!(votes(&member, &[&letters["4"], &seconds["4"]]));
+    // Even a proposal that is refused tells the desk where the roll is, in a folder that has lost all word of it.
+    home.expect(0, "rm -r successor.json successors");
     let plan = organiser.read("round.toml");
     organiser.write("round.toml", &plan.replace("federation-2", "federation"));
     assert!(organiser.expect(1, "parmix propose").contains("nothing was sent"));

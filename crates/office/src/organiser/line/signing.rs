@@ -1,6 +1,9 @@
 //! Signing a successor: as an issuer, that its list of changes is complete, or as an old body, that the roll may pass.
 
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use parmix_client::{
@@ -20,10 +23,13 @@ use super::{
 use crate::{
     Folder,
     blocking::block_on,
-    board::options,
+    board::{Board, options},
     files::{self, SUCCESSOR},
     issuer::map::Map,
 };
+
+/// A node looks at its folder every five seconds.
+const SIGNING_PATIENCE: Duration = Duration::from_secs(30);
 
 /// A successor that has been proposed, with all that its nodes hold of it.
 pub struct Offer {
@@ -51,6 +57,24 @@ impl Offer {
         let changes = block_on(async { Ok(fetch_list(&successor, &options()).await?) })?;
         successor.check_list(&changes)?;
         Ok(Self { successor, lineage, changes, parent })
+    }
+
+    /// Who must still sign. A node signs a moment after its operator has approved, so this waits for those that have.
+    pub fn missing(&mut self) -> Result<Missing> {
+        let (id, urls) = (self.successor.id(), addresses([&self.successor]));
+        let (board, end) = (Board::of(&self.successor)?, Instant::now() + SIGNING_PATIENCE);
+        loop {
+            let missing = self.lineage.missing(id);
+            let quorum = self.successor.committee().quorum();
+            if missing.is_ripe()
+                || !missing.issuers.is_empty()
+                || Instant::now() > end
+                || board.approvals(id.0)?.count(true, usize::MAX) < quorum
+            {
+                return Ok(missing);
+            }
+            block_on(async { Ok(fetch_lineage(&mut self.lineage, &urls, &options()).await?) })?;
+        }
     }
 
     /// What it changes.
