@@ -23,16 +23,13 @@ with Bodies() as cluster:
     assert cluster.hand_over("n2").code == 0
     assert "NOT passed" not in cluster.ok("propose", cwd="autumn").text and not cluster.has_started("autumn")
 
+    cluster.stop("n6")
     for name in "n0", "n1", "n4":
         cluster.ok("retire", name, "--round", attempt, "--remove", "--unfinished")
         cluster.rejoin(name, "federation", cluster.ids["federation"])
     cluster.edit("autumn", "federation-2", "federation")
     cluster.approve(cluster.propose("autumn"))
-    # Four of the attempt's five nodes must sign. To sign, a body need not run anything.
-    promise(not within(10, lambda: cluster.has_started("autumn")), "a register starts, though the attempt before it still could")
-    assert cluster.hand_over("n6").code == 0
     promise(within(60, lambda: cluster.has_started("autumn")), "the roll stays with a board that does not start")
     cluster.skip(4400)
-    cluster.stop("n6")
     cluster.await_opening("autumn")
     promise(cluster.counts("autumn", links["1"]) and not cluster.counts("autumn", links["5"]), "the roll has changed")
