@@ -36,9 +36,7 @@ pub struct RegisterStatus {
     pub series: Vec<Item>,
     /// The servers that have a prekey on the board. A call needs M − T.
     pub prekeys: Vec<ServerId>,
-    /// The digest of what a successor would inherit, if the register could hand its roll over now.
-    pub handover: Option<Digest>,
-    /// The register to which it has handed its roll.
+    /// The founded register that has taken its place, if the node knows of one.
     pub successor: Option<RegisterId>,
     /// The rounds and series on this roll that the node holds and this board does not list, while they could take ballots:
     /// those that no server has approved yet, and those of a successor.

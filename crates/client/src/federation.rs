@@ -83,12 +83,13 @@ impl<'a> FederationClient<'a> {
         answers.into_iter().filter(|&refuses| refuses).count() > self.federation.tolerate.into()
     }
 
-    /// Sends every node a round or a series with its file, after its register and the roll if the node lacks those.
+    /// Sends every node a round or a series with its file, after its register if the node lacks that. The roll and a
+    /// successor's list of changes are `attached` to the register.
     /// Yields each node's answer as it comes.
     pub fn propose(
         &self,
         (founding, register): &(SignedTerms, Vec<u8>),
-        roll: &Roll,
+        attached: (&Roll, &[u8]),
         (proposal, file): &(SignedTerms, Vec<u8>),
         organiser: &SigningKey,
     ) -> impl Stream<Item = (NodeId, Result<RoundState, NodeError>)> {
@@ -118,7 +119,7 @@ impl<'a> FederationClient<'a> {
                             }
                         }
                     };
-                    let sent = self.upload(id, founding, register, Some(roll), organiser);
+                    let sent = self.upload(id, founding, register, Some(attached), organiser);
                     select(pin!(sent), pin!(from_peers)).await.factor_first().0?;
                 }
                 match known {
@@ -136,15 +137,16 @@ impl<'a> FederationClient<'a> {
         to: NodeId,
         proposal: &SignedTerms,
         file: &[u8],
-        roll: Option<&Roll>,
+        attached: Option<(&Roll, &[u8])>,
         organiser: &SigningKey,
     ) -> Result<RoundState, NodeError> {
         let both = self.federation.nodes.get(to.index()).zip(self.nodes.get(to.index()));
         let (node, endpoint) = both.expect("the callers number the federation's own nodes");
         let (id, head) = (proposal.terms.id, [&proposal.framed(), file].concat());
-        let len = head.len() as u64 + roll.map_or(0, |_| proposal.terms.roll_bytes);
+        let len = head.len() as u64 + attached.map_or(0, |_| proposal.terms.roll_bytes);
         let patience = 12 * PROBE_TIMEOUT + UPLOAD_TIME_PER_BYTE.mul_f64(len as f64);
-        let pieces = std::iter::once(Ok(head)).chain(roll.map(Roll::pieces).into_iter().flatten());
+        let rest = attached.map(|(roll, list)| roll.pieces().chain([Ok(list.to_vec())]));
+        let pieces = std::iter::once(Ok(head)).chain(rest.into_iter().flatten());
         let pass = organiser.sign(&upload_digest(id, node.key).0).to_string();
         let body = (Body::wrap_stream(stream::iter(pieces)), len);
         let answer = endpoint.upload(&format!("/v1/proposals/{id}"), &pass, body, patience).await?;

@@ -43,6 +43,7 @@ mod given_up;
 mod host;
 mod http;
 mod issuer;
+pub mod line;
 mod listed;
 mod opening;
 mod options;

@@ -72,7 +72,7 @@ pub enum Act {
     Call(Call),
     /// A server asks to end a series.
     EndSeries { id: Digest, server: ServerId },
-    /// A server agrees to pass the roll, as in the handover with this `digest`, to this `successor`.
+    /// Only on a stored board of version 4: a server agrees to pass the roll, as in the handover with this `digest`, to this `successor`.
     Handover { server: ServerId, digest: Digest, successor: RegisterId },
     /// A chair brings an open round's close forward. The round's chain repeats this entry.
     Close { round: RoundId, close_ms: u64 },
@@ -103,6 +103,11 @@ impl Act {
             Self::Close { round, .. } | Self::WithdrawCandidate { round, .. } => Some(round),
             _ => None,
         }
+    }
+
+    /// Whether it could lead to a change or a ballot, and so gets no vote from a node that has signed a later register.
+    pub fn uses_roll(&self) -> bool {
+        !matches!(self, Self::Withdraw { .. } | Self::EndSeries { .. } | Self::Fact { .. })
     }
 
     fn is_signed(&self) -> bool {

@@ -6,12 +6,15 @@ use parmix_crypto::{BoxKey, Digest, ServerId, sign::VerifyingKey};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
+    Roll,
     chain::{Committee, NodeId, quorum_for},
     constituency::MAX_CONSTITUENCIES,
     encode::canonical_json,
     manifest::round_name,
     manifest::{Issuing, MAX_ISSUERS, Manifest, ManifestError, NodeInfo, check_board},
+    register::ChangeList,
     register_id::RegisterId,
+    version::WITH_LINEAGE,
     version::WITH_REGISTERS,
 };
 
@@ -64,15 +67,49 @@ pub struct Seats {
 }
 
 /// Where a successor comes from (spec 5.8).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Previous {
-    /// The register that it succeeds.
+    /// Its parent: the founded register that it succeeds.
     pub register: RegisterId,
     /// The first register of the line.
     pub first: RegisterId,
-    /// The digest of the handover.
-    pub handover: Digest,
+    /// The digest of the handover. Only a successor of version 4 has this, and it has none of the fields below.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub handover: Option<Digest>,
+    /// Its number in the line, from 1.
+    #[serde(default, skip_serializing_if = "is_unnumbered")]
+    pub number: u16,
+    /// The changes to the roll that it starts with.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub changes: Option<ChangeList>,
+    /// The registers since its parent that may have been founded, and have never run, by ascending id.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub attempts: Vec<RegisterId>,
+}
+
+fn is_unnumbered(number: &u16) -> bool {
+    *number == 0
+}
+
+impl Previous {
+    fn is_valid_in(&self, version: u32) -> bool {
+        match self.changes {
+            None => {
+                version < WITH_LINEAGE
+                    && self.handover.is_some()
+                    && self.number == 0
+                    && self.attempts.is_empty()
+            }
+            Some(list) => {
+                version >= WITH_LINEAGE
+                    && self.handover.is_none()
+                    && self.number > 0
+                    && list.bytes <= ChangeList::MAX_BYTES
+                    && self.attempts.is_sorted_by(|one, next| one < next)
+            }
+        }
+    }
 }
 
 /// Why a register, a series, or a round on a register cannot be used.
@@ -87,10 +124,12 @@ pub enum RegisterError {
     Manifest(#[from] ManifestError),
     #[error("a register must end after it begins, and within 366 days")]
     Term,
-    #[error(
-        "this is not the successor, or not the handover, that the old register's servers agreed to"
-    )]
+    #[error("this register does not continue the line that it names")]
     Successor,
+    #[error("this is not the register's list of changes, or the issuers could not have made them")]
+    ChangeList,
+    #[error("a successor has a signature that is false, or is by a key with no part in it")]
+    Endorsement,
     #[error("the round does not fit its register in its {0}; propose it on a new register")]
     Misfit(&'static str),
     #[error("the series cannot be used: {0}")]
@@ -149,6 +188,9 @@ impl RegisterFile {
         if !(1..=LONGEST_TERM_MS).contains(&term_ms) || !exact_in_javascript {
             return Err(RegisterError::Term);
         }
+        if self.previous.as_ref().is_some_and(|previous| !previous.is_valid_in(self.version)) {
+            return Err(RegisterError::Successor);
+        }
         Ok(())
     }
 
@@ -169,7 +211,7 @@ impl RegisterFile {
 }
 
 /// A `register.json` that passed every check, with its id.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Register {
     file: RegisterFile,
     id: RegisterId,
@@ -200,7 +242,54 @@ impl Register {
 
     /// The first register of its line, which codes and changes name.
     pub fn line(&self) -> RegisterId {
-        self.file.previous.map_or(self.id, |previous| previous.first)
+        self.file.previous.as_ref().map_or(self.id, |previous| previous.first)
+    }
+
+    /// Its number in the line. A first register has 0, and so has every register of version 4.
+    pub fn number(&self) -> u16 {
+        self.file.previous.as_ref().map_or(0, |previous| previous.number)
+    }
+
+    /// The register that it succeeds.
+    pub fn parent(&self) -> Option<RegisterId> {
+        self.file.previous.as_ref().map(|previous| previous.register)
+    }
+
+    /// The registers whose nodes must sign it: its parent, and then the attempts since.
+    pub fn predecessors(&self) -> impl Iterator<Item = RegisterId> {
+        let attempts = self.file.previous.iter().flat_map(|previous| &previous.attempts);
+        self.parent().into_iter().chain(attempts.copied())
+    }
+
+    /// The list of changes that it starts with.
+    pub fn change_list(&self) -> Option<ChangeList> {
+        self.file.previous.as_ref()?.changes
+    }
+
+    /// The length of the roll and of that list, which travel behind its file.
+    pub fn attached_bytes(&self) -> u64 {
+        let roll = Roll::len_for(self.file.members, self.file.issuing.issuers.len());
+        roll + self.change_list().map_or(0, |list| u64::from(list.bytes))
+    }
+
+    /// Whether it has the line, the roll and the issuers of `other`.
+    pub fn shares_roll_with(&self, other: &Self) -> bool {
+        let (own, its) = (&self.file, &other.file);
+        (self.line(), own.members, own.roll, &own.issuing, &own.constituencies)
+            == (other.line(), its.members, its.roll, &its.issuing, &its.constituencies)
+    }
+
+    /// Checks that this names `old` as its parent, and keeps that one's roll, issuers and term.
+    pub fn continues(&self, old: &Self) -> Result<(), RegisterError> {
+        let continues = self.parent() == Some(old.id)
+            && self.shares_roll_with(old)
+            && self.file.ends_ms <= old.file.ends_ms;
+        continues.then_some(()).ok_or(RegisterError::Successor)
+    }
+
+    /// Whether one of its nodes has this key.
+    pub fn lists(&self, key: VerifyingKey) -> bool {
+        self.committee.keys().contains(&key)
     }
 
     /// The last part of its address on each node, `/registers/{name}`.
@@ -298,7 +387,7 @@ impl Register {
             .map(|part| Seats { members: part.members, late_members: part.late_members });
         let checks = [
             ("register", manifest.register == Some(self.id) && manifest.version >= file.version),
-            ("line", manifest.line == file.previous.map(|previous| previous.first)),
+            ("line", manifest.line == file.previous.as_ref().map(|previous| previous.first)),
             ("tolerance of dishonest servers", manifest.tolerate == file.tolerate),
             ("servers", manifest.servers == Vec::from_iter(servers)),
             ("witnesses", manifest.witnesses == self.witnesses_for(manifest.nonce)),

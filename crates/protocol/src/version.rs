@@ -10,3 +10,10 @@ pub const VERSION: u32 = 5;
 pub const OLDEST_VERSION: u32 = 3;
 /// The versions that a register or a series can have. A register holds rounds of its own version, and of later ones.
 pub const WITH_REGISTERS: RangeInclusive<u32> = 4..=VERSION;
+/// The first version whose successors carry their own proof, and need no handover on the old board.
+pub const WITH_LINEAGE: u32 = 5;
+
+/// What an issuer or a node signs to found a successor (spec 5.8).
+pub const ENDORSEMENT_TAG: &str = "parmix v5 endorsement";
+/// What a node signs to ask a peer for its lineage, and what that peer signs in answer.
+pub const LINEAGE_TAG: &str = "parmix v5 lineage";

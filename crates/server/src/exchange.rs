@@ -11,9 +11,10 @@ mod clocks;
 mod consents;
 mod earlier;
 pub(crate) mod evidence;
+mod handovers;
+mod lines;
 mod link;
 mod old_rounds;
-mod successions;
 mod turns;
 
 use std::{
@@ -106,8 +107,9 @@ pub(crate) struct Exchange {
     tried: parking_lot::Mutex<BTreeSet<(NodeId, RegisterId)>>,
     /// The nodes whose news it has followed up since its start, and itself.
     asked: parking_lot::Mutex<BTreeSet<NodeId>>,
-    /// The successors that each node, this one too, has approved and waits to run.
-    awaited_by: parking_lot::Mutex<BTreeMap<NodeId, BTreeSet<RegisterId>>>,
+    lines: lines::Lines,
+    /// By the asker's key, since it may be of another federation.
+    sending_lines: Quota<[u8; 32]>,
     /// Why each proposal that the log has told of was refused. Peers offer it again with every news.
     refusals: parking_lot::Mutex<BTreeMap<Digest, String>>,
 }
@@ -124,9 +126,6 @@ struct News {
     /// Those of them that it stays out of.
     #[serde(default)]
     shunned: BTreeSet<Digest>,
-    /// The successors that it has approved, and waits to run.
-    #[serde(default)]
-    awaited: BTreeSet<RegisterId>,
     #[serde(default)]
     earlier: Earlier,
 }
@@ -146,7 +145,7 @@ impl Exchange {
     pub(crate) fn new(folder: Folder, membership: Membership, clock: Arc<Clock>) -> Self {
         let receiving = Semaphore::new(usize::from(membership.federation.tolerate) + 1);
         let box_keys = Bytes::from("[]").into();
-        let (serving, (turns, retired_by, awaited_by, refusals)) =
+        let (serving, (turns, retired_by, refusals)) =
             (Quota::new(usize::MAX, 3), Default::default());
         Self {
             folder,
@@ -164,7 +163,8 @@ impl Exchange {
             evidence: Default::default(),
             asked: Default::default(),
             tried: Default::default(),
-            awaited_by,
+            lines: Default::default(),
+            sending_lines: Quota::new(32, 2),
             refusals,
         }
     }
@@ -177,6 +177,7 @@ impl Exchange {
     ) -> io::Result<()> {
         tasks.spawn(self.clone().keep_tidy());
         tasks.spawn(self.clone().keep_passing_consents_on());
+        tasks.spawn(self.clone().keep_lines());
         for link in self.links(settings)? {
             tasks.spawn(self.clone().keep_asking(link));
         }
@@ -293,7 +294,8 @@ impl Exchange {
         let routes = routes.route("/old-rounds/{id}/{part}", get(old_rounds::send));
         let routes = routes.route("/old-registers/{id}", get(earlier::send));
         let routes = routes.route("/evidence/{id}", get(evidence::send));
-        routes.route("/successions/{id}", get(successions::send)).with_state(self.clone())
+        let routes = routes.route("/lines/{line}", get(lines::send));
+        routes.route("/successions/{id}", get(handovers::send)).with_state(self.clone())
     }
 
     async fn keep_tidy(self: Arc<Self>) -> Result<(), Error> {
@@ -339,7 +341,7 @@ impl Exchange {
         if self.clock.is_trusted() {
             tidied = tidied.and(self.folder.expire_keys(now_ms));
         }
-        tidied.and(self.offer_keys()).and(followed).and(self.agree_to_successors())
+        tidied.and(self.offer_keys()).and(followed)
     }
 
     /// Retires each round whose key T+1 servers call retired, so that an honest one has seen the board say so (spec 3.18).
@@ -369,11 +371,10 @@ impl Exchange {
             self.folder.find_item(*id).is_some_and(|it| it.stays_out().unwrap_or(false))
         };
         let shunned = proposals.iter().copied().filter(stays_out).collect();
-        let awaited = self.awaited_by.lock().entry(self.membership.me).or_default().clone();
         let asking = self.membership.federation.nodes.get(asker.index());
         let earlier = self.folder.earlier_with(asking.ok_or(FolderError::NotListed)?.key)?;
         let (now_ms, box_keys) = (Some(self.clock.now_ms()), self.folder.unused_keys()?);
-        let news = News { now_ms, box_keys, proposals, retired, shunned, awaited, earlier };
+        let news = News { now_ms, box_keys, proposals, retired, shunned, earlier };
         let json = serde_json::json!(news).to_string().into_bytes();
         let signed = self.news_digest(self.membership.me, asker, nonce, &json);
         Ok([&self.membership.key.sign(&signed.0).0[..], &json].concat())
@@ -441,14 +442,13 @@ impl Exchange {
         timeout(PATIENCE, source.take(MOST_NEWS_BYTES).read_to_end(&mut answer)).await??;
         let json = self.signed_part(peer, nonce, &answer);
         let json = json.ok_or_else(|| io::Error::other("the peer has not signed this news"))?;
-        let News { now_ms, box_keys, proposals, retired, shunned, awaited, earlier } =
+        let News { now_ms, box_keys, proposals, retired, shunned, earlier } =
             serde_json::from_slice(json)?;
         if let Some(theirs_ms) = now_ms {
             self.clocks.note(peer, theirs_ms.abs_diff(self.clock.now_ms()), self.clock.uptime_ms());
         }
         self.shunned_by.lock().insert(peer, shunned);
         self.kept_by.lock().insert(peer, earlier);
-        self.awaited_by.lock().insert(peer, awaited);
         self.retired_by.lock().insert(peer, retired);
         self.blocking(move |it| {
             if let Some(node) = it.membership.federation.nodes.get(peer.index()) {
@@ -535,7 +535,7 @@ async fn proposal(
     let permit = exchange.serving.take(from).ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
     let found = exchange.blocking(move |it| {
         let item = it.folder.find_item(id)?;
-        Some((item.proposal()?, item.proposed_files()))
+        Some((item.proposal()?, item.files_to_send()))
     });
     let (proposal, paths) = found.await.ok().flatten().ok_or(StatusCode::NOT_FOUND)?;
     Ok(files_behind(proposal.framed().into(), paths, permit))

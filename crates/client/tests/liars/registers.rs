@@ -120,7 +120,6 @@ impl World {
         };
         say(Json(RegisterStatus {
             unlisted: vec![],
-            handover: None,
             successor: None,
             register: self.register.id(),
             node: NodeId(node),

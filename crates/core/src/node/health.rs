@@ -50,6 +50,13 @@ impl Health {
 }
 
 impl Core {
+    /// If a majority of the servers has given the round up: the first of their notices to lapse.
+    pub fn given_up(&self, clock_ms: u64) -> Option<GiveUp> {
+        let mut notices = self.notices.lock().all(clock_ms);
+        notices.sort_by_key(|notice| std::cmp::Reverse(notice.body.time_ms));
+        notices.into_iter().nth(self.ledger().round().majority() - 1).map(|notice| notice.body)
+    }
+
     pub(super) fn examine(&self, caught_up: bool, now: Now) -> Health {
         let (me, progress) = (self.ledger.me(), self.ledger.snapshot().progress);
         // A node that has seen the round end has missed nothing, and has no deadline left to keep.

@@ -84,6 +84,12 @@ fn admission(
 }
 
 impl RegisterCore {
+    /// Fails for an entry that `uses_roll`, once this node has stopped. Only a [founded](parmix_protocol::register::Lineage)
+    /// successor makes that refusal final, and the core knows of none.
+    pub(super) fn check_running(&self, uses_roll: bool) -> Result<(), Invalid> {
+        if uses_roll && self.is_stopped() { Err(Invalid::OutOfTurn) } else { Ok(()) }
+    }
+
     /// Checks and pools an act.
     pub fn admit_act(&self, act: &SignedAct, clock_ms: u64) -> Admission {
         if self.register.as_server(self.me).is_none() {
@@ -99,7 +105,7 @@ impl RegisterCore {
         }
         let (mut pools, board) = (self.pools.lock(), self.board());
         let author = board.state.author(&act.body).ok().flatten();
-        let verdict = board.judge_act(act, clock_ms);
+        let verdict = board.judge_act(act, clock_ms).and(self.check_running(act.body.uses_roll()));
         admission(board.state.place_of(act), verdict, || pools.acts.insert(act, author, is_own))
     }
 
@@ -119,7 +125,7 @@ impl RegisterCore {
         }
         let (mut pools, board) = (self.pools.lock(), self.board());
         let place = board.state.place_of_change(change);
-        admission(place, board.allows_change(change), || {
+        admission(place, board.allows_change(change).and(self.check_running(true)), || {
             pools.changes.insert(change.clone(), is_own)
         })
     }

@@ -6,6 +6,7 @@
 //! - Every pending round repeats the register's changes, and a round repeats its chair's close.
 //! - A round opens only when it has repeated all changes, and no other round takes ballots.
 //! - The register's section ends with the facts that the block's other sections bring about.
+//! - A node that has [stopped](RegisterCore::stop) backs nothing that changes the roll or leads to a ballot.
 
 mod acts;
 mod admission;
@@ -13,7 +14,14 @@ mod proposing;
 mod tip;
 mod voting;
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
 
 use acts::ActPool;
 use bytes::Bytes;
@@ -57,6 +65,7 @@ pub struct RegisterCore {
     splits: Splits,
     /// The prekeys whose secrets this server has, if it knows them and could replace any others on the board.
     held_prekeys: Mutex<Option<Vec<BoxKey>>>,
+    is_stopped: AtomicBool,
 }
 
 /// The final state as of one block.
@@ -130,7 +139,22 @@ impl RegisterCore {
             board: RwLock::new(Arc::new(board)),
             splits: Splits::default(),
             held_prekeys: Mutex::default(),
+            is_stopped: AtomicBool::new(false),
         })
+    }
+
+    /// Has this node back nothing more that [uses the roll](parmix_protocol::register::Act::uses_roll), and no section of a round that is not sealed,
+    /// since a later register of the line may run (spec 5.8). Sealed rounds go on to their end.
+    pub fn stop(&self) {
+        let mut pools = self.pools.lock();
+        self.is_stopped.store(true, Ordering::SeqCst);
+        pools.acts.retain(|act| !act.body.uses_roll());
+        pools.changes.retain(|_| false);
+    }
+
+    /// Whether it has been told to.
+    pub fn is_stopped(&self) -> bool {
+        self.is_stopped.load(Ordering::SeqCst)
     }
 
     /// The register.
@@ -146,6 +170,12 @@ impl RegisterCore {
     /// The register's final state.
     pub fn state(&self) -> RegisterState {
         self.board().state.clone()
+    }
+
+    /// The [height](Self::height), the [state](Self::state) and the [rounds](Self::rounds), all as of one block.
+    pub fn snapshot(&self) -> (u64, RegisterState, Vec<Arc<Core>>) {
+        let board = self.board();
+        (board.height, board.state.clone(), board.cores.values().cloned().collect())
     }
 
     /// The core of a live round.

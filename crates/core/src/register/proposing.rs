@@ -14,7 +14,7 @@ use parmix_protocol::{
 };
 
 use super::{
-    RegisterCore, UnsavedVote,
+    Board, RegisterCore, UnsavedVote,
     acts::Deadline,
     tip::{RoundTip, Tip, is_pending, live_rounds, note_facts, stage_to_open, takes_marks},
 };
@@ -49,7 +49,7 @@ impl Own {
 impl RegisterCore {
     /// Whether a block is needed after the `pending` ones, which are not final yet, and how soon.
     pub fn work(&self, pending: &[Arc<Block>], clock_ms: u64) -> Work {
-        let Some(mut tip) = self.tip(&self.board(), pending) else { return Work::None };
+        let Some(mut tip) = self.leaders_tip(&self.board(), pending) else { return Work::None };
         if self.draft_own(&mut tip, clock_ms).is_needed() {
             return Work::Urgent;
         }
@@ -64,11 +64,21 @@ impl RegisterCore {
     /// The content of this node's block after `pending`.
     pub fn propose(&self, pending: &[Arc<Block>], clock_ms: u64) -> UnsavedVote<Proposal> {
         let board = self.board();
-        let sections = self.tip(&board, pending).and_then(|tip| self.draft_sections(tip, clock_ms));
+        let sections =
+            self.leaders_tip(&board, pending).and_then(|tip| self.draft_sections(tip, clock_ms));
         let entries =
             chain::join(sections.iter().flatten().map(|(chain, section)| (*chain, section)));
         let cores = board.cores.values().cloned().collect();
         UnsavedVote { cores, value: Proposal { time_ms: clock_ms, entries } }
+    }
+
+    /// The tip, without the rounds for which this node proposes nothing.
+    fn leaders_tip(&self, board: &Board, pending: &[Arc<Block>]) -> Option<Tip> {
+        let mut tip = self.tip(board, pending)?;
+        if self.is_stopped() {
+            tip.rounds.retain(|&id, _| !is_pending(&tip.state, id));
+        }
+        Some(tip)
     }
 
     /// `None` if a final block has overtaken `tip`.

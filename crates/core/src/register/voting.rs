@@ -75,6 +75,8 @@ impl RegisterCore {
                 )?;
                 continue;
             };
+            let is_barred = self.is_stopped() && is_pending(&tip.state, id);
+            require(!is_barred, "this node has signed a later register")?;
             // The leader may have learnt before this node that the round's approval is final.
             let round = tip.rounds.get(&id).ok_or(Verdict::NotBefore(clock_ms + LOOK_AGAIN_MS))?;
             check_copies(&tip.state, id, round.copied(), &section.block, &demands)?;
@@ -127,10 +129,12 @@ fn judge_entry<'a>(
 ) -> Result<(), Invalid> {
     state.authenticate(entry)?;
     if Kind::of(entry) != Kind::Act {
+        core.check_running(true)?;
         demands.has_changes = true;
         return state.apply_change(&SignedChange::parse(entry)?);
     }
     let act = SignedAct::parse(entry)?;
+    core.check_running(act.body.uses_roll())?;
     // A leader can date its block as it likes, so only this node's clock shows that members get their notice.
     if Deadline::of(state, &act).is_some_and(|deadline| deadline.stops_voter(clock_ms)) {
         return Err(Reason::TooLate.into());

@@ -24,7 +24,7 @@ pub use committee::{Committee, NodeId, overlap_for, quorum_for};
 pub use fork::{FinalHeader, Fork};
 pub use page::read_page;
 pub use proposal::{Proposal, Verdict, Work};
-pub use section::{MARKER_BYTES, Section, chains_in, join, split};
+pub use section::{MARKER_BYTES, Section, chains_in, entries_of, join, split};
 pub use short::Extent;
 pub use tree::Tree;
 

@@ -50,6 +50,14 @@ pub fn chains_in(block: &Block) -> impl Iterator<Item = Digest> {
     markers.filter_map(|marker| marker.first_chunk().copied().map(Digest))
 }
 
+/// The entries of one chain's section, among those of a valid block. This hashes nothing.
+pub fn entries_of(entries: &[Bytes], chain: Digest) -> impl Iterator<Item = &Bytes> {
+    let is_marker = |entry: &Bytes| entry.first() == Some(&MARKER_TAG);
+    let is_own = move |entry: &Bytes| is_marker(entry) && entry.get(1..33) == Some(&chain.0[..]);
+    let from_marker = entries.iter().skip_while(move |entry| !is_own(entry));
+    from_marker.skip(1).take_while(move |entry| !is_marker(entry))
+}
+
 /// The sections of a whole block. Each is checked against its marker.
 pub fn split(block: &Block) -> Result<Vec<Section>, ChainError> {
     let (mut sections, mut rest) = (Vec::new(), block.entries());

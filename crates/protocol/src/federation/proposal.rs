@@ -12,10 +12,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{Document, Federation, Kind, RoundKeys};
 use crate::{
-    Roll, Round,
+    Round,
     encode::encode,
     manifest::MAX_MANIFEST_BYTES,
-    register::{Act, Register, RegisterId, SignedAct, Subject},
+    register::{Act, Register, RegisterId, SignedAct},
 };
 
 /// The longest proposal, as JSON. The keys of the largest board take an eighth of it.
@@ -44,7 +44,7 @@ pub struct Terms {
     /// The length of the file.
     #[serde(alias = "manifest_bytes")]
     pub file_bytes: u64,
-    /// The length of the roll, which only a register has.
+    /// The length of the roll, which only a register has, and of a successor's list of changes behind it.
     pub roll_bytes: u64,
     /// Where a round or a series belongs.
     #[serde(default)]
@@ -83,13 +83,7 @@ impl OnRegister {
         let register = manifest.register?;
         let followed = earlier.filter(|it| manifest.follows.is_some() && it.register == register);
         let mut proposes = followed.map(Self::acts).unwrap_or_default();
-        let mut own = document.acts(organiser).into_iter().next()?.body;
-        if let (Act::Propose { subject, .. }, Some(follows)) = (&mut own, manifest.follows)
-            && followed.is_none()
-            && manifest.line.is_some()
-        {
-            *subject = Subject::Rerun { follows };
-        }
+        let own = document.acts(organiser).into_iter().next()?.body;
         proposes.push(own.sign(register, organiser));
         let vote = earlier.map_or(document.id(), |earlier| earlier.vote);
         let mut withdraws = earlier.map(Self::withdrawals).unwrap_or_default();
@@ -107,14 +101,6 @@ impl OnRegister {
             proposes: encode(&proposes),
             withdraws: encode(&withdraws),
         })
-    }
-
-    /// The round on an earlier register of the line that this vote holds again.
-    pub fn rerun_of(&self) -> Option<parmix_crypto::RoundId> {
-        match self.acts().first()?.body {
-            Act::Propose { subject: Subject::Rerun { follows }, .. } => Some(follows),
-            _ => None,
-        }
     }
 
     /// The acts in [`withdraws`](Self::withdraws).
@@ -206,10 +192,7 @@ impl Terms {
         on: Option<OnRegister>,
     ) -> Self {
         let roll_bytes = match document {
-            Document::Register(register) => {
-                let file = register.file();
-                Roll::len_for(file.members, file.issuing.issuers.len())
-            }
+            Document::Register(register) => register.attached_bytes(),
             _ => 0,
         };
         Self {

@@ -6,10 +6,14 @@
 //! | [`Act`] | an entry of the register's own chain, other than a change to the roll |
 //! | [`Series`], [`Call`] | rounds that are approved once, and what a chair adds to make one |
 //! | [`RegisterState`] | what that chain has decided |
+//! | [`Lineage`], [`Knowledge`], [`Veto`] | the proof that founds a successor, and when a node refuses to sign it |
 
 mod candidates;
+mod change_list;
 mod kind;
+mod lineage;
 mod state;
+mod veto;
 
 pub(crate) use crate::act::TAG as ACT_TAG;
 pub use crate::act::{
@@ -21,8 +25,11 @@ pub use crate::series::{
 };
 pub use crate::{manifest::InSeries, register_id::RegisterId};
 pub use candidates::{NotShortlisted, Shortlists};
+pub use change_list::{ChangeList, Knowledge, parse_changes};
 pub use kind::Kind;
+pub use lineage::{Endorsement, Lineage, Missing, Role};
 pub use state::{
     CarriedVote, Handover, Listed, MAX_PREKEYS, MAX_WAITING, Prekeys, RegisterState, Standing,
     Succession,
 };
+pub use veto::Veto;

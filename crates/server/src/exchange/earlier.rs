@@ -14,7 +14,6 @@ use axum::{
 };
 use bytes::Bytes;
 use parmix_protocol::{
-    Roll,
     chain::NodeId,
     federation::{Document, Kind},
     manifest::MAX_MANIFEST_BYTES,
@@ -126,8 +125,7 @@ impl Exchange {
         let file = read(source, len.min(MAX_MANIFEST_BYTES as u64)).await?;
         let register = Register::parse(&file).ok().filter(|it| it.id() == folder.id());
         let register = register.ok_or(FolderError::OtherFile(folder.digest()))?;
-        let roll_bytes =
-            Roll::len_for(register.file().members, register.file().issuing.issuers.len());
+        let roll_bytes = register.attached_bytes();
         if register.file().nodes().all(|node| node.key != self.membership.key.public()) {
             return Err(FolderError::NotListed.into());
         }
@@ -142,7 +140,7 @@ impl Exchange {
     }
 }
 
-/// Sends a register's file behind its length, and then its roll.
+/// Sends a register's file behind its length, and then its roll and any list of changes.
 pub(super) async fn send(
     State(exchange): State<Arc<Exchange>>,
     Path(id): Path<RegisterId>,
@@ -150,7 +148,7 @@ pub(super) async fn send(
 ) -> Result<Body, StatusCode> {
     let from = exchange.sender(&headers).ok_or(StatusCode::FORBIDDEN)?;
     let permit = exchange.sending_old.take(from).ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
-    let paths = exchange.folder.register(id).proposed_files();
+    let paths = exchange.folder.register(id).files_to_send();
     let file = tokio::fs::metadata(paths.first().ok_or(StatusCode::NOT_FOUND)?).await;
     let len = file.or(Err(StatusCode::NOT_FOUND))?.len();
     Ok(files_behind(Bytes::copy_from_slice(&len.to_le_bytes()), paths, permit))

@@ -69,10 +69,10 @@ impl Folder {
     pub(crate) fn lost_predecessors(&self) -> Result<Vec<RegisterFolder>, FolderError> {
         let mut lost = Vec::new();
         for register in self.registers()?.iter().filter(|it| it.is_approved()) {
-            if let Some(previous) = register.read().ok().and_then(|it| it.file().previous)
-                && self.register(previous.register).may_be_lost()?
+            if let Some(parent) = register.read().ok().and_then(|it| it.parent())
+                && self.register(parent).may_be_lost()?
             {
-                lost.push(self.register(previous.register));
+                lost.push(self.register(parent));
             }
         }
         Ok(lost)

@@ -10,7 +10,7 @@ use parmix_protocol::{
     WrongRoll,
     chain::NodeId,
     federation::{BadFederation, BadProposal, Kind},
-    register::RegisterError,
+    register::{RegisterError, Veto},
 };
 
 /// Why a command cannot use a node's folder.
@@ -116,6 +116,12 @@ pub enum FolderError {
          then the register with `parmix retire --round {0:.12} --remove`"
     )]
     RestoredBeforeHandover(Digest),
+    #[error(
+        "this node has yet to read the board of register {0:.12} since its upgrade; start the node, and try again"
+    )]
+    Unread(Digest),
+    #[error(transparent)]
+    Veto(#[from] Veto),
     #[error("{0:.12} is not approved on this node")]
     NotApproved(Digest),
     #[error("the proposal is for a round that is over, or has been withdrawn")]

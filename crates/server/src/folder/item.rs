@@ -35,6 +35,7 @@ pub(super) const NAMED: &str = "named";
 const SHUNNED: &str = "shunned";
 pub(super) const LAPSED: &str = "lapsed";
 pub(super) const ROLL: &str = "roll.bin";
+pub(super) const CHANGES: &str = "changes.bin";
 pub(super) const JOURNAL: &str = "journal";
 /// Registers come first, since the others need theirs.
 const KINDS: [Kind; 3] = [Kind::Register, Kind::Round, Kind::Series];
@@ -124,6 +125,11 @@ impl ItemFolder {
     pub fn proposed_files(&self) -> Vec<PathBuf> {
         let roll = (self.kind == Kind::Register).then(|| self.dir.join(ROLL));
         [self.document_file()].into_iter().chain(roll).collect()
+    }
+
+    /// The same, and then a successor's list of changes, which is stored before its roll.
+    pub(crate) fn files_to_send(&self) -> Vec<PathBuf> {
+        [self.proposed_files(), vec![self.dir.join(CHANGES)]].concat()
     }
 
     /// How far it has come on this node.

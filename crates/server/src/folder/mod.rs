@@ -13,7 +13,8 @@
 //! | `backups/` | encrypted backups, for the operator to copy elsewhere | `parmix backup` |
 //! | `acme/` | the TLS certificate, and the account that ordered it | ordered again |
 //! | `registers/ID/` | a [`RegisterFolder`] | see there |
-//! | `successions/ID` | the proof that register ID has inherited a roll, with that roll's changes | fetched again |
+//! | `lines/ID.json` | the signatures on the successors of the line ID. This node's own stop it backing earlier registers | it asks its peers before it backs a change or an opening |
+//! | `successions/ID` | the proof that register ID, of version 4, has inherited a roll, with that roll's changes | fetched again |
 //! | `series/ID/` | an [`ItemFolder`] | see there |
 //! | `rounds/ID/` | a [`RoundFolder`] | see there |
 
@@ -24,14 +25,15 @@ mod error;
 mod files;
 mod following;
 mod item;
+mod known;
 mod life;
+mod line;
 mod moderation;
 mod one_time_keys;
 mod proposals;
 mod register;
 mod round;
 mod settings;
-mod successors;
 #[cfg(test)]
 mod tests;
 
@@ -48,6 +50,8 @@ pub use error::FolderError;
 pub use files::Lock;
 pub(crate) use files::random_seed;
 pub use item::ItemFolder;
+pub(crate) use known::KnownLog;
+pub(crate) use line::{LineStanding, LineWatch};
 pub use moderation::Moderation;
 pub(crate) use moderation::ModerationStamp;
 pub use parmix_api::RoundState;

@@ -29,7 +29,7 @@ use super::{
     Folder, ItemFolder, Membership, RegisterFolder,
     error::{At, FolderError},
     files::{destroy_seed, write, write_json},
-    item::{APPROVED, BEGUN, LAPSED, NAMED, PROPOSAL, RECORDED, REMOVED, ROLL, STALE},
+    item::{APPROVED, BEGUN, CHANGES, LAPSED, NAMED, PROPOSAL, RECORDED, REMOVED, ROLL, STALE},
     life::{Claim, Keep},
 };
 use crate::durable::{Draft, create_dir_durably};
@@ -102,7 +102,7 @@ impl Folder {
         self.write_files(item, &document, roll)
     }
 
-    /// Stores a file that is known to be the item's, and a register's roll if that is the one which the file names.
+    /// Stores a file that is known to be the item's, and a register's roll and list of changes if the file names those.
     pub(super) fn write_files(
         &self,
         item: &ItemFolder,
@@ -110,16 +110,25 @@ impl Folder {
         mut roll: impl Read,
     ) -> Result<(), FolderError> {
         let (path, mut draft) = (item.path().join(ROLL), None);
+        let mut list = None;
         if let Document::Register(register) = document {
             // The roll may be larger than the memory, so it is checked in the file that will hold it.
             remove_abandoned_rolls(item.path())?;
             let draft = draft.insert(Draft::beside(&path).at(&path)?);
             draft.file().lock().at(&path)?;
-            io::copy(&mut roll, &mut draft.file()).at(&path)?;
+            let list_bytes = register.change_list().map(|list| u64::from(list.bytes));
+            let roll_bytes = list_bytes.map_or(u64::MAX, |bytes| register.attached_bytes() - bytes);
+            io::copy(&mut roll.by_ref().take(roll_bytes), &mut draft.file()).at(&path)?;
             Roll::of_register(register, DiskRoll::open(draft.path(), Alarm::default())?)?;
+            if let Some(bytes) = list_bytes {
+                let list = list.insert(Vec::new());
+                roll.take(bytes).read_to_end(list).at(&path)?;
+                register.check_list(list)?;
+            }
         }
         let _lock = self.lock_rounds()?;
         if item.state() == RoundState::Fetching {
+            list.map_or(Ok(()), |list| write(&item.path().join(CHANGES), &list))?;
             draft.map_or(Ok(()), |draft| draft.persist(&path)).at(&path)?;
             write(&item.document_file(), &document.to_bytes())?;
             // A damaged roll was kept only in case there should be no other, and may be large.
@@ -288,7 +297,7 @@ impl Folder {
         proposal.check(&federation)?;
         proposal.terms.check_document(&federation, document)?;
         if let Document::Register(register) = document {
-            self.predecessor_of(register)?;
+            self.check_line(register)?;
         }
         if let Some((on, manifest)) = proposal.terms.on.as_ref().zip(document.manifest()) {
             let register = self.register(on.register);
@@ -522,8 +531,6 @@ fn stop_if_given_up(item: &ItemFolder, known: &Known) -> Result<(), FolderError>
         "register {:.12} stops, since all that was approved on it is called off; its files are kept",
         item.digest()
     );
-    // For a successor, that act is this server's agreement to pass the roll on.
-    item.take_back_acts()?;
     item.unmark(&[APPROVED])
 }
 

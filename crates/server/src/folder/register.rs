@@ -32,9 +32,11 @@ const LOST_JOURNAL: &str = "lost-journal";
 /// |---|---|---|
 /// | `roll.bin` | the members' keys | fetched again |
 /// | `roll.sums` | the roll's hash and checksums, so that a start need not read it | made again |
+/// | `changes.bin` | a successor's list of changes | fetched again |
+/// | `known` | the changes and rounds that the node has seen or backed, by which it judges a successor | made again as the board replays |
 /// | `journal/` | the node's votes | the node stays silent until it is safe to vote |
 /// | `data/` | the board | fetched again |
-/// | `acts/` | what the operator has signed for the board, a file for each round, series or successor | approvals are written again |
+/// | `acts/` | what the operator has signed for the board, a file for each round or series | approvals are written again |
 /// | `secrets/` | the prekeys, for rounds that a chair will call. No backup holds them | the node makes new ones |
 /// | `begun` | marks that its board has approved a round | marked again |
 /// | `named` | marks that the operator has approved it by its own id | approve it again |
@@ -157,7 +159,7 @@ impl RegisterFolder {
         for dir in [self.journal_dir(), self.data_dir(), self.acts_dir()] {
             create_dir_durably(&dir).at(&dir)?;
         }
-        let first_state = self.node.first_state(&register)?;
+        let first_state = self.first_state(&register)?;
         Ok(OpenedRegister {
             register,
             first_state,
@@ -204,7 +206,7 @@ impl RegisterFolder {
         for path in paths {
             let id = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok());
             let item = id.and_then(|id| self.node.find_item(id));
-            // An end or a handover that the operator asked for by its own command does not lapse with any folder.
+            // An end that the operator asked for by its own command does not lapse with any folder.
             let stands_alone = id.is_some() && path.extension().is_some();
             if (stands_alone || item.is_some_and(|item| item.is_approved() && !item.is_retired()))
                 && let Some(bytes) = read_if_there(&path)?

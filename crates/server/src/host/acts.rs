@@ -95,14 +95,14 @@ pub(super) async fn offer_prekeys(node: Arc<RegisterNode>) -> Result<(), Error> 
         return Ok(());
     }
     loop {
-        // A node that is behind would destroy the key of a round that it has yet to hear of. No call follows a handover.
-        while !node.caught_up() && node.core.state().successor().is_none() {
+        // A node that is behind would destroy the key of a round that it has yet to hear of. No call follows a successor.
+        while !node.caught_up() && node.successor().is_none() {
             sleep(LOOK_EVERY / 10).await;
         }
         let state = node.core.state();
         let is_running = |it: &Listed| it.is_series && it.standing == Standing::Approved;
         let offered = block_in_place(|| {
-            if !state.listed().iter().any(is_running) {
+            if !state.listed().iter().any(is_running) || node.successor().is_some() {
                 node.core.note_held_prekeys(Some(Vec::new()));
                 return node.folder.destroy_prekeys();
             }

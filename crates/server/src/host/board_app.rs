@@ -25,6 +25,7 @@ use parmix_protocol::{
 use tokio::sync::{mpsc, watch};
 
 use super::{
+    backing::Backing,
     checkpoint::{Checkpoint, Checkpoints, runs},
     followed::{Common, Followed},
     kept_inputs::RoundCheckpoint,
@@ -50,6 +51,7 @@ pub(super) enum Notice {
 }
 
 pub(super) struct BoardApp {
+    pub backing: Arc<Backing>,
     pub register: Arc<Register>,
     pub first_state: RegisterState,
     pub folder: RegisterFolder,
@@ -141,6 +143,8 @@ impl BoardApp {
             RegisterCore::start(setup, Box::new(move |it| begin(it).map_err(io::Error::other)));
         let core = Arc::new(core.map_err(Error::from_disk)?);
         core.note_held_prekeys(self.folder.prekeys_at_hand().ok());
+        self.backing.refresh(&core)?;
+        self.backing.settle(&core)?;
         self.blocks.send_replace(height);
         self.tell(Notice::Resumed(self.core.get_or_init(|| core).clone()));
         finished.iter().for_each(|&id| self.tell(Notice::FinishedEarlier(id)));
@@ -166,6 +170,7 @@ impl BoardApp {
         let now_in =
             |id: RoundId| self.rounds.get(id.0).map(|it| it.clock.now()).unwrap_or_default();
         let finalized = core.finalize(block, now_in)?;
+        self.backing.settle(core)?;
         for (section, entries) in &finalized.sections {
             if section.chain == self.register.id().0 {
                 self.own_sections.push(&section.block);
@@ -198,6 +203,41 @@ impl BoardApp {
             self.save_in_background(self.checkpoint_at(block), due);
         }
         Ok(())
+    }
+
+    fn draft(
+        &self,
+        core: &RegisterCore,
+        pending: &[Arc<Block>],
+        now_ms: u64,
+    ) -> Result<Proposal, Error> {
+        self.backing.refresh(core)?;
+        let proposal = core.propose(pending, now_ms).save().map_err(Error::from_disk)?;
+        // Read after the draft, it is at worst too high, which only keeps the note for longer.
+        let height = pending.last().map_or(0, |last| last.header().height).max(core.height()) + 1;
+        let may_back = self.backing.may_back(core, height, &proposal.entries)?;
+        Ok(if may_back { proposal } else { Proposal { entries: Vec::new(), ..proposal } })
+    }
+
+    fn judge(
+        &self,
+        core: &RegisterCore,
+        pending: &[Arc<Block>],
+        block: &Block,
+        now_ms: u64,
+    ) -> Result<Verdict, Error> {
+        /// The node may only be waiting for its peers' word on the line.
+        const LOOK_AGAIN_MS: u64 = 100;
+        self.backing.refresh(core)?;
+        let verdict = core.vote(pending, block, now_ms).save().map_err(Error::from_disk)?;
+        let height = block.header().height;
+        if verdict == Verdict::Accept
+            && height > core.height()
+            && !self.backing.may_back(core, height, block.entries())?
+        {
+            return Ok(Verdict::NotBefore(now_ms + LOOK_AGAIN_MS));
+        }
+        Ok(verdict)
     }
 
     fn save_in_background(&self, board: Checkpoint, rounds: Vec<RoundCheckpoint>) {
@@ -257,8 +297,7 @@ impl App for BoardApp {
 
     fn propose(&self, pending: &[Arc<Block>], now_ms: u64) -> Proposal {
         let Some(core) = self.core.get() else { return Proposal::default() };
-        let saved = core.propose(pending, now_ms).save();
-        self.unless_failed(saved.map_err(Error::from_disk)).unwrap_or_default()
+        self.unless_failed(self.draft(core, pending, now_ms)).unwrap_or_default()
     }
 
     fn gossiped(&self, digests: &[Digest]) -> Vec<Option<Bytes>> {
@@ -267,8 +306,7 @@ impl App for BoardApp {
 
     fn verify(&self, pending: &[Arc<Block>], block: &Block, now_ms: u64) -> Verdict {
         let Some(core) = self.core.get() else { return Verdict::Reject };
-        let saved = core.vote(pending, block, now_ms).save();
-        self.unless_failed(saved.map_err(Error::from_disk)).unwrap_or(Verdict::Reject)
+        self.unless_failed(self.judge(core, pending, block, now_ms)).unwrap_or(Verdict::Reject)
     }
 
     fn finalize(&self, block: Arc<Block>) {

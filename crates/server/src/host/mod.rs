@@ -4,6 +4,7 @@
 //! [`Resources`]. A register runs the rounds that its board approves.
 
 mod acts;
+mod backing;
 mod board_app;
 mod checkpoint;
 mod finished;
@@ -18,7 +19,6 @@ mod register;
 mod retiring;
 mod round;
 mod runner;
-mod succession;
 mod supervisor;
 mod wiring;
 

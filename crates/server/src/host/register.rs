@@ -14,6 +14,7 @@ use tracing::Instrument;
 
 use super::{
     Resources, acts,
+    backing::{self, Backing},
     board_app::{BoardApp, Notice},
     checkpoint::Checkpoints,
     finished::{Finished, Source},
@@ -22,12 +23,11 @@ use super::{
     own_sections::OwnSections,
     retiring,
     round::{RunningRound, watch_store},
-    succession,
 };
 use crate::{
     Error,
     clock::RoundClock,
-    folder::{OpenedRegister, RegisterFolder, RoundState},
+    folder::{LineWatch, OpenedRegister, RegisterFolder, RoundState},
     http,
     node::{Chain, QUEUED_MESSAGES, RegisterNode},
 };
@@ -75,7 +75,15 @@ pub(super) async fn run(
     let (notices, mut noticed) = mpsc::unbounded_channel();
     let (inboxes, unread): (Vec<_>, Vec<_>) =
         register.nodes().map(|_| mpsc::channel(QUEUED_MESSAGES)).unzip();
+    let has_lost_votes = folder.note_lost_journal()?;
+    let backing = Arc::new(Backing {
+        folder: resources.folder.clone(),
+        exchange: resources.site.exchange.clone(),
+        line: LineWatch::new(folder.clone(), register.clone(), common.key.public()).into(),
+        log: folder.open_known()?.into(),
+    });
     let app = Arc::new(BoardApp {
+        backing: backing.clone(),
         register: register.clone(),
         first_state: first_state.clone(),
         folder: folder.clone(),
@@ -92,7 +100,6 @@ pub(super) async fn run(
         blocks: watch::Sender::new(0),
         notices,
     });
-    let has_lost_votes = folder.note_lost_journal()?;
     let address = |(id, node): (NodeId, &NodeInfo)| {
         settings.peers.get(&id).map_or(&node.board, |it| &it.board).clone()
     };
@@ -131,6 +138,7 @@ pub(super) async fn run(
         has_lost_votes,
         host_folder: resources.folder.clone(),
         folder: folder.clone(),
+        founded_successor: backing.refresh(&core)?.successor.into(),
         core,
         board: board.clone(),
         chain: Chain::Sections { id, board: board.clone(), heights },
@@ -146,7 +154,7 @@ pub(super) async fn run(
     tasks.spawn(node.clone().keep_ticking());
     tasks.spawn(acts::post(node.clone(), app.rounds.clone()));
     tasks.spawn(acts::offer_prekeys(node.clone()));
-    tasks.spawn(succession::prove(node.clone()));
+    tasks.spawn(backing::keep_watching(backing, node.clone()));
     tasks.spawn(retiring::destroy_secrets(node.clone()));
     let _listed = http::serve_register(&node, &resources.site, resources.budget, &mut tasks);
 

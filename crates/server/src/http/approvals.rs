@@ -24,8 +24,8 @@ pub(super) struct Awaited {
     id: Digest,
     /// The nodes that have not approved it.
     nodes: Vec<String>,
-    /// Whether its board cannot start until the roll has passed to it.
-    lacks_roll: bool,
+    /// What its register waits for, if the roll has yet to pass to that.
+    lacks_roll: Option<String>,
     is_urgent: bool,
 }
 
@@ -57,7 +57,7 @@ impl Awaited {
             let servers =
                 missing.filter_map(|it| Some(node.register.node(it.into())?.name.clone()));
             if let Some(is_urgent) = span.is_urgent(now_ms) {
-                awaited.push(Self { id, nodes: servers.collect(), lacks_roll: false, is_urgent });
+                awaited.push(Self { id, nodes: servers.collect(), lacks_roll: None, is_urgent });
             }
         }
         awaited
@@ -71,8 +71,11 @@ impl Awaited {
             Document::Register(_) => return None,
         };
         let is_urgent = span.is_urgent(site.exchange.clock.now_ms())?;
-        let nodes = site.exchange.yet_to_approve(successor);
-        Some(Self { id: document.id(), nodes, lacks_roll: true, is_urgent })
+        let awaited = site
+            .exchange
+            .what_successor_awaits(successor)
+            .unwrap_or_else(|error| error.to_string());
+        Some(Self { id: document.id(), nodes: Vec::new(), lacks_roll: Some(awaited), is_urgent })
     }
 
     pub(super) fn metric(all: &[Self]) -> String {
@@ -85,14 +88,12 @@ impl Awaited {
 impl fmt::Display for Awaited {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (id, nodes) = (self.id, self.nodes.join(", "));
-        if !self.lacks_roll {
-            return write!(f, "the board is waiting for {nodes} to approve {id:.12}");
+        match &self.lacks_roll {
+            None => write!(f, "the board is waiting for {nodes} to approve {id:.12}"),
+            Some(awaited) => {
+                write!(f, "{id:.12} is waiting for the roll to pass to its register: {awaited}")
+            }
         }
-        write!(f, "{id:.12} is waiting for the roll to pass to its register: ")?;
-        if !nodes.is_empty() {
-            write!(f, "{nodes} may have yet to approve it, and ")?;
-        }
-        write!(f, "servers that leave may have to run `parmix hand-over`")
     }
 }
 

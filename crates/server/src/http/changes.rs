@@ -25,7 +25,7 @@ const LONGEST_WAIT: Duration = Duration::from_secs(10);
 const UNDECIDED: Unavailable =
     Unavailable("the board has not decided yet; send the same bytes again");
 
-const HANDED_OVER: Unavailable = Unavailable(parmix_api::register::HANDED_OVER);
+pub(super) const HANDED_OVER: Unavailable = Unavailable(parmix_api::register::HANDED_OVER);
 
 /// Takes an issuer's mark for paper, and answers with its receipt once it is final. The same bytes may be sent again.
 #[utoipa::path(post, path = "/v1/changes", tag = "issuer",
@@ -89,6 +89,9 @@ pub(super) async fn register_change(
         Ok(change) => {
             let (blocks, admission) = (node.subscribe(), node.core.admit_change(&change));
             api.port.settle(origin, admission);
+            if matches!(admission, Admission::Retry(_)) && node.core.is_stopped() {
+                return Err(HANDED_OVER);
+            }
             await_decision(admission, blocks, || node.wake(), || node.core.change_decision(&change))
                 .await?
         }
@@ -135,7 +138,10 @@ pub(super) async fn look_up(
 
 /// The register's state, unless a successor may have changed the roll since.
 fn with_roll(api: &register::RegisterApi) -> Result<RegisterState, Unavailable> {
-    Some(api.ready()?.core.state()).filter(RegisterState::has_roll).ok_or(HANDED_OVER)
+    if api.node.core.is_stopped() || api.node.successor().is_some() {
+        return Err(HANDED_OVER);
+    }
+    Ok(api.ready()?.core.state())
 }
 
 #[derive(Deserialize)]

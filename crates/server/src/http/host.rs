@@ -54,6 +54,8 @@ pub(super) fn routes() -> OpenApiRouter<Arc<Site>> {
         .routes(routes!(super::machine::host_status))
         .routes(routes!(box_keys))
         .routes(routes!(propose))
+        .routes(routes!(super::lines::lineage, super::lines::take_lineage))
+        .routes(routes!(super::lines::knowledge))
         .routes(routes!(alive))
         .routes(routes!(all_ready))
         .routes(routes!(all_metrics))
@@ -290,8 +292,13 @@ async fn all_ready(State(site): Shared) -> Response {
     troubles.extend(
         survey.unattended.iter().map(|&id| site.folder.register(id).advice_on_return().to_string()),
     );
-    let live = site.live_rounds();
+    let mut live = site.live_rounds();
     for (id, node) in site.boards(&survey) {
+        // A round that was given up can hold back no later vote once its register has a successor.
+        if node.as_ref().is_some_and(|node| node.successor().is_some() && node.trouble().is_some())
+        {
+            live.retain(|served| served.round.manifest().register != Some(id));
+        }
         let series = node.as_deref().and_then(unattended_series);
         troubles.extend(series.map(|id| FolderError::Unattended(Kind::Series, id).to_string()));
         // A live round says all that its register would.
@@ -326,6 +333,9 @@ async fn all_ready(State(site): Shared) -> Response {
 
 /// A series in force that this server must approve again.
 fn unattended_series(node: &RegisterNode) -> Option<Digest> {
+    if node.core.is_stopped() {
+        return None;
+    }
     let (state, now_ms) = (node.core.state(), node.clock.now_ms());
     let in_force =
         state.listed().iter().filter(|it| it.is_series && it.standing == Standing::Approved);

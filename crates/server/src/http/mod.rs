@@ -13,6 +13,7 @@ mod extension;
 mod findings;
 mod host;
 mod intake;
+mod lines;
 mod machine;
 mod members;
 mod monitoring;

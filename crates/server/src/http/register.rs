@@ -187,8 +187,7 @@ pub(super) async fn register_status(State(api): Shared) -> Json<RegisterStatus> 
         rounds,
         series,
         prekeys: node.register.servers().filter(has_prekey).collect(),
-        handover: state.can_hand_over().then(|| state.handover_digest()),
-        successor: state.successor(),
+        successor: node.successor(),
         unlisted: proposed.iter().copied().filter(|&id| state.standing(id).is_none()).collect(),
     })
 }
@@ -267,6 +266,9 @@ async fn decide(
         Admission::Decided(decision) => {
             api.port.settle(origin, admission);
             return Ok(decision);
+        }
+        Admission::Retry(Retry::Early) if node.core.is_stopped() => {
+            return Err(super::changes::HANDED_OVER);
         }
         Admission::Retry(Retry::Early) => return Err(NOT_YET),
         Admission::Retry(retry) => return Err(retry.into()),

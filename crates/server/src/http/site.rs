@@ -83,6 +83,7 @@ pub(crate) struct Site {
     pub(super) survey: Kept<u64, Survey>,
     /// What the operator has approved. Anyone may ask, so the folder is not read each time.
     pub(super) approved: Kept<u64, Vec<parmix_crypto::Digest>>,
+    pub(super) line_readers: crate::net::Quota<Origin>,
     pub(super) findings: super::findings::Findings,
 }
 
@@ -203,6 +204,10 @@ impl Site {
             listed: Notify::new(),
             survey: Kept::default(),
             approved: Kept::default(),
+            line_readers: crate::net::Quota::new(
+                super::lines::PERMITS,
+                super::lines::PERMITS_PER_ADDRESS,
+            ),
             findings: Default::default(),
         }
     }
@@ -443,6 +448,9 @@ impl Site {
                 }
                 // The handler of the organiser's upload checks a pass before it reads any of it.
                 (Scope::Host, &Method::PUT, path) if path.starts_with("/v1/proposals/") => {
+                    route(Lane::Reading, RequestBody::Streamed)
+                }
+                (Scope::Host, &Method::POST, path) if path.starts_with("/v1/lines/") => {
                     route(Lane::Reading, RequestBody::Streamed)
                 }
                 _ => route(Lane::Reading, RequestBody::Ignored(bundle::MOST_BYTES)),

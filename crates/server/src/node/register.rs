@@ -9,7 +9,7 @@ use parmix_crypto::{Digest, RoundId, ServerId, sign::SigningKey};
 use parmix_protocol::{
     Signable, Signed,
     chain::NodeId,
-    register::{Register, Series, Standing},
+    register::{Register, RegisterId, Series, Standing},
 };
 use tokio::{
     sync::{Notify, mpsc, watch},
@@ -33,6 +33,8 @@ pub(crate) struct RegisterNode {
     pub has_lost_votes: bool,
     pub host_folder: Folder,
     pub folder: RegisterFolder,
+    /// The successor that the node's lineage proves, if any.
+    pub founded_successor: parking_lot::Mutex<Option<RegisterId>>,
     pub core: Arc<RegisterCore>,
     pub board: Board,
     /// The register's own chain.
@@ -125,21 +127,21 @@ impl RegisterNode {
         }
         let is_over = self.clock.now_ms() > self.register.file().ends_ms
             && state.live_rounds().next().is_none();
-        state.successor().is_none()
-            && (self.core.height() == 0
-                || !(is_over || self.folder.is_left_behind().unwrap_or(false)))
+        let has_left =
+            || self.folder.is_of_present_federation().is_ok_and(|is_present| !is_present);
+        self.successor().is_none()
+            && !self.core.is_stopped()
+            && (self.core.height() == 0 || !(is_over || has_left()))
+    }
+
+    /// The founded register that has taken this one's place.
+    pub(crate) fn successor(&self) -> Option<RegisterId> {
+        self.core.state().successor().or(*self.founded_successor.lock())
     }
 
     /// The [trouble](Self::trouble), if it makes this node unready.
     pub(crate) fn why_unready(&self) -> Option<String> {
-        self.trouble().filter(|_| self.needs_quorum() || self.must_rejoin())
-    }
-
-    /// Whether the board has a roll that may yet pass on, and this node is one more that has lost its votes there.
-    fn must_rejoin(&self) -> bool {
-        self.core.state().successor().is_none()
-            && self.clock.now_ms() <= self.register.file().ends_ms
-            && self.folder.is_forgotten_in_a_change().unwrap_or(false)
+        self.trouble().filter(|_| self.needs_quorum())
     }
 
     /// Why the board could take no entry from this node now, in words for its operator.

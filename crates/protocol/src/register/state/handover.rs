@@ -1,4 +1,4 @@
-//! Passing a roll, with its changes, to a successor (spec 5.8).
+//! Replaying how a board of version 4 passed its roll to a successor (spec 5.9). No voter takes such an act any more.
 
 use std::{collections::BTreeSet, io, sync::Arc};
 
@@ -7,9 +7,9 @@ use parmix_crypto::{Digest, ServerId};
 
 use super::{CarriedVote, RegisterState, Standing};
 use crate::{
-    Invalid, Place, Reason, Receipt, SignedChange,
+    Invalid, Reason, Receipt, SignedChange,
     encode::encode,
-    register::{Act, Previous, Register, RegisterError, RegisterId},
+    register::{Act, Register, RegisterError, RegisterId},
 };
 
 /// How often a server may agree to a handover. A change to the roll makes it start again.
@@ -77,17 +77,8 @@ impl Handover {
     }
 }
 
-impl Register {
-    /// Checks that this names `old` as the register before it, and keeps that one's roll, issuers and term.
-    pub fn continues(&self, old: &Self) -> Result<Previous, RegisterError> {
-        let (file, before) = (self.file(), old.file());
-        let keeps_roll = (file.members, file.roll, &file.issuing, &file.constituencies)
-            == (before.members, before.roll, &before.issuing, &before.constituencies);
-        let names_it = |it: &Previous| (it.register, it.first) == (old.id(), old.line());
-        (file.previous.filter(names_it))
-            .filter(|_| keeps_roll && file.ends_ms <= before.ends_ms)
-            .ok_or(RegisterError::Successor)
-    }
+fn named_handover(successor: &Register) -> Option<Digest> {
+    successor.file().previous.as_ref()?.handover
 }
 
 impl Succession {
@@ -100,7 +91,7 @@ impl Succession {
         let (predecessor, receipts, register, stage, changes): (_, _, _, _, Vec<SignedChange>) =
             BorshDeserialize::deserialize(&mut bytes).or(Err(RegisterError::Successor))?;
         let digest = digest_of_encoded(register, stage, link_all(&changes), bytes);
-        if successor.file().previous.is_none_or(|previous| previous.handover != digest) {
+        if named_handover(successor) != Some(digest) {
             return Err(RegisterError::Successor);
         }
         let votes = read_votes(&mut bytes).or(Err(RegisterError::Successor))?;
@@ -111,12 +102,13 @@ impl Succession {
     fn founds(&self, register: &Register) -> Result<(), RegisterError> {
         let Self { predecessor, receipts, handover } = self;
         let old = Register::parse(predecessor)?;
-        let previous = register.continues(&old)?;
+        register.continues(&old)?;
+        let named = named_handover(register).ok_or(RegisterError::Successor)?;
         let mut agreed = BTreeSet::new();
         for receipt in receipts.iter().take(old.server_count()) {
             if let Ok(Act::Handover { server, digest, successor }) =
                 receipt.act(&old).map(|it| it.body)
-                && (digest, successor) == (previous.handover, register.id())
+                && (digest, successor) == (named, register.id())
             {
                 agreed.insert(server);
             }
@@ -124,7 +116,7 @@ impl Succession {
         if agreed.len() < old.approvals_needed() {
             return Err(RegisterError::Successor);
         }
-        if handover.digest() != previous.handover {
+        if handover.digest() != named {
             return Err(RegisterError::Successor);
         }
         Ok(())
@@ -164,9 +156,7 @@ impl RegisterState {
         if let Some((agreed, _)) = self.handed_to {
             return agreed;
         }
-        *self.handover_digest.get_or_init(|| {
-            digest_of(self.register.id(), self.stage, self.changes_digest, &self.votes_to_carry())
-        })
+        digest_of(self.register.id(), self.stage, self.changes_digest, &self.votes_to_carry())
     }
 
     /// A board of release 0.4.0 handed over no vote, and must replay.
@@ -175,22 +165,13 @@ impl RegisterState {
     }
 
     /// Whether the register could hand its roll over now.
-    pub fn can_hand_over(&self) -> bool {
+    fn can_hand_over(&self) -> bool {
         self.has_roll && self.has_begun && self.pending_rounds().next().is_none()
     }
 
     /// The register to which this one has handed its roll.
     pub fn successor(&self) -> Option<RegisterId> {
         self.handed_to.map(|(_, successor)| successor)
-    }
-
-    /// Where the servers' agreements to that handover stand in the register's chain.
-    pub fn places_of_handover(&self) -> Vec<Place> {
-        let alike = self
-            .agreements
-            .iter()
-            .filter(|((digest, to, _), _)| Some((*digest, *to)) == self.handed_to);
-        alike.map(|(_, &place)| place).collect()
     }
 
     /// Whether the roll is this register's. It is not after a handover, nor for a successor that was given none.
@@ -204,11 +185,11 @@ impl RegisterState {
         digest: Digest,
         successor: RegisterId,
     ) -> Result<(), Invalid> {
-        if self.agreements.contains_key(&(digest, successor, server)) {
+        if self.agreements.contains(&(digest, successor, server)) {
             return Err(Reason::AlreadyDone.into());
         }
         self.check_roll()?;
-        if self.agreements.keys().filter(|(.., by)| *by == server).count() >= MAX_AGREEMENTS {
+        if self.agreements.iter().filter(|(.., by)| *by == server).count() >= MAX_AGREEMENTS {
             return Err(Reason::RegisterFull.into());
         }
         if !self.can_hand_over()
@@ -216,8 +197,8 @@ impl RegisterState {
         {
             return Err(Invalid::OutOfTurn);
         }
-        Arc::make_mut(&mut self.agreements).insert((digest, successor, server), self.next);
-        let alike = self.agreements.keys().filter(|it| (it.0, it.1) == (digest, successor));
+        Arc::make_mut(&mut self.agreements).insert((digest, successor, server));
+        let alike = self.agreements.iter().filter(|it| (it.0, it.1) == (digest, successor));
         if alike.count() < self.register.approvals_needed() {
             return Ok(());
         }

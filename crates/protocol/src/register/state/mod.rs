@@ -7,6 +7,7 @@ mod calls;
 mod carried;
 mod copies;
 mod handover;
+mod inheriting;
 mod listing;
 mod proposals;
 mod voters;
@@ -14,7 +15,7 @@ mod withdrawals;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{Arc, OnceLock},
+    sync::Arc,
 };
 
 use arrivals::Origins;
@@ -52,12 +53,10 @@ pub struct RegisterState {
     changes: VectorSync<Bytes>,
     changes_digest: Digest,
     has_roll: bool,
-    /// Each handover's digest and successor that a server has agreed to, and where it has.
-    agreements: Arc<BTreeMap<(Digest, RegisterId, ServerId), Place>>,
+    /// Each handover's digest and successor that a server has agreed to.
+    agreements: Arc<BTreeSet<(Digest, RegisterId, ServerId)>>,
     /// The handover's digest and the successor, once enough servers have agreed to them.
     handed_to: Option<(Digest, RegisterId)>,
-    /// Every status has this digest, which takes a pass over all marks. Each entry empties the cell.
-    handover_digest: Arc<OnceLock<Digest>>,
     /// The vote of each round that came with the handover.
     carried: Arc<BTreeMap<RoundId, u16>>,
     /// Every round and series that there has been, in order.
@@ -88,7 +87,7 @@ enum File {
 }
 
 impl RegisterState {
-    /// The state before the first section. A successor needs [`RegisterState::succeeding`].
+    /// The state before the first section. A successor needs [`RegisterState::inheriting`].
     pub fn new(register: Arc<Register>) -> Self {
         Self {
             next: Place { height: 0, index: 0 },
@@ -106,7 +105,6 @@ impl RegisterState {
             has_roll: register.file().previous.is_none(),
             agreements: Arc::default(),
             handed_to: None,
-            handover_digest: Arc::default(),
             carried: Arc::default(),
             listed: Arc::default(),
             live: BTreeMap::new(),
@@ -278,7 +276,6 @@ impl RegisterState {
 
     fn end_entry(&mut self) {
         self.next.index += 1;
-        self.handover_digest = Arc::default();
     }
 
     /// Where this very change is in the register's chain. One that it has inherited is nowhere.

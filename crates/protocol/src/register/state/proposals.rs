@@ -81,7 +81,8 @@ impl RegisterState {
         }
         if let Subject::Rerun { follows } = subject {
             let is_series = self.find(follows.0).is_some_and(|listed| listed.is_series);
-            if is_series || self.register.file().previous.is_none() {
+            // No vote crosses to a successor, unless a handover of version 4 has carried it there.
+            if is_series || self.register.parent().is_none() || self.register.number() > 0 {
                 return Err(Reason::Malformed.into());
             }
             vote = self.vote_of(follows);

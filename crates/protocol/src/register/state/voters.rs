@@ -26,6 +26,10 @@ impl RegisterState {
 
     /// As [`apply_act`](Self::apply_act), for an act that is in no final block yet.
     pub fn apply_new_act(&mut self, act: &SignedAct) -> Result<(), Invalid> {
+        // Only a stored board of version 4 holds one.
+        if matches!(act.body, Act::Handover { .. }) {
+            return Err(Reason::Malformed.into());
+        }
         let mut after = self.clone();
         after.apply_act(act)?;
         // This is no final refusal: with other prekeys, the same call makes another round.
@@ -40,11 +44,6 @@ impl RegisterState {
             if may_hold_ballots && after.standing == Standing::Withdrawn {
                 return Err(Invalid::OutOfTurn);
             }
-        }
-        if let Act::Handover { digest, .. } = act.body
-            && digest != self.handover_digest()
-        {
-            return Err(Invalid::OutOfTurn);
         }
         if let Act::Approve { id, .. } = act.body
             && self.standing(id) == Some(Standing::Proposed)

@@ -311,19 +311,6 @@ fn a_round_that_was_declined_under_0_4_0_stays_declined() {
 }
 
 #[test]
-fn an_agreement_to_pass_the_roll_on_lapses_as_soon_as_the_successors_vote_is_called_off() {
-    let bodies = Bodies::new();
-    let (first, next) = (bodies.propose(), bodies.propose());
-    let (old, round) = (bodies.approve(&first, 0).register().unwrap(), bodies.approve(&next, 0));
-    let (before, successor) = (old.acts_to_post().unwrap(), next.register_id());
-    let act = old.sign(|server| Act::Handover { server, digest: NONCE, successor }).unwrap();
-    old.keep_acts(&successor.to_string(), act.as_slice()).unwrap();
-    assert_eq!(old.acts_to_post().unwrap().len(), before.len() + 1);
-    round.remove().unwrap();
-    assert_eq!(old.acts_to_post().unwrap(), before);
-}
-
-#[test]
 fn the_registers_of_past_votes_keep_no_new_one_from_a_restored_node() {
     let mut bodies = Bodies::new();
     let past = Vec::from_iter((0..crate::folder::proposals::MOST_HELD).map(|_| bodies.propose()));

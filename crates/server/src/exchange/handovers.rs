@@ -1,4 +1,4 @@
-//! What peers tell each other of a successor: that they are ready to run it, and then what it inherits.
+//! How a restored node gets back the proof that a successor of version 4 starts from (spec 5.9). No new one is made.
 
 use std::{io, sync::Arc};
 
@@ -18,39 +18,9 @@ use tokio::{
 use tokio_util::io::ReaderStream;
 
 use super::{Exchange, NotStored, PATIENCE, read};
-use crate::folder::{FolderError, RegisterFolder, RoundState};
+use crate::folder::RegisterFolder;
 
 impl Exchange {
-    /// Has this server agree to pass its roll to each successor that it has approved, once that has enough nodes to
-    /// run. A board that never starts cannot give the roll back.
-    pub(super) fn agree_to_successors(&self) -> Result<(), FolderError> {
-        let mut awaited = self.folder.registers()?;
-        awaited.retain(|it| it.state() == RoundState::Approved && it.awaits_succession());
-        let ids = awaited.iter().map(RegisterFolder::id).collect();
-        self.awaited_by.lock().insert(self.membership.me, ids);
-        for folder in awaited {
-            let (successor, mut ready) = (folder.read()?, self.awaited_by.lock().clone());
-            ready.retain(|_, ids| ids.contains(&successor.id()));
-            let servers = ready.keys().filter_map(|&node| successor.as_server(node));
-            // Peers have their numbers in the node's present federation, which may no longer be the successor's.
-            if successor.file().organiser == self.membership.federation.organiser
-                && ready.len() >= successor.committee().quorum()
-                && servers.count() >= successor.approvals_needed()
-            {
-                self.folder.agree_to_approved(&successor)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// The names of the other nodes that have not said that they wait to run `successor`.
-    pub(crate) fn yet_to_approve(&self, successor: RegisterId) -> Vec<String> {
-        let (awaited_by, me) = (self.awaited_by.lock(), self.membership.me);
-        let waits = |node| awaited_by.get(&node).is_some_and(|ids| ids.contains(&successor));
-        let nodes = self.membership.federation.numbered();
-        nodes.filter(|&(id, _)| id != me && !waits(id)).map(|(_, node)| node.name.clone()).collect()
-    }
-
     /// Asks one peer, through `get`, for each succession that this node waits for.
     pub(super) async fn fetch_successions<S, F>(self: &Arc<Self>, get: impl Fn(String) -> F)
     where
@@ -59,7 +29,7 @@ impl Exchange {
     {
         let awaited = self.blocking(|it| {
             let mut registers = it.folder.registers().unwrap_or_default();
-            registers.retain(RegisterFolder::awaits_succession);
+            registers.retain(RegisterFolder::awaits_handover);
             Vec::from_iter(registers.iter().map(RegisterFolder::id))
         });
         for id in awaited.await.unwrap_or_default() {
