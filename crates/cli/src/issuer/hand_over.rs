@@ -24,6 +24,8 @@ pub fn run(output: Output) -> Result<ExitCode> {
         eprintln!("\nNothing was signed. Run this again when you have decided.");
         return Ok(Exit::Unavailable.into());
     };
-    let words = format!("Signed, and {missing}.\nYour help desk works again once the new register has started.");
+    let words = format!(
+        "Signed, and {missing}.\nYour help desk works again once the new register has started."
+    );
     output.done(json!({"successor": here().latest_register()?.id()}), words)
 }

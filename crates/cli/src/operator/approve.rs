@@ -7,11 +7,11 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use parmix_crypto::RoundId;
-use parmix_office::organiser::line;
+use parmix_office::organiser::line::Offer;
 use parmix_protocol::{
     Round,
     federation::{Document, Kind, Terms},
-    register::{Register, RegisterId},
+    register::{Register, RegisterId, Veto},
 };
 use parmix_server::{
     folder::{Folder, FolderError, ItemFolder, RoundState},
@@ -199,12 +199,22 @@ fn fetch_again(folder: &Folder, item: &ItemFolder) -> Result<bool> {
     Ok(true)
 }
 
+/// Fails for a successor that this node will not sign.
 fn about_register(folder: &Folder, register: &Register) -> Result<String> {
-    let mut words = explain::about_register(register);
-    if folder.register(register.id()).awaits_succession()
-        && let Some(old) = folder.predecessor_of(register)?
-    {
-        words += &line::differences(&old.read()?, register);
+    let (mut words, held) = (explain::about_register(register), folder.register(register.id()));
+    if register.number() == 0 || !held.awaits_succession() {
+        return Ok(words);
+    }
+    let offer = Offer::new(register.clone(), folder.lineage(register)?, Some(held.change_list()?))?;
+    words += &offer.words()?;
+    match folder.check_successor(&offer.lineage, register.id(), &offer.changes) {
+        // The node may only be behind, and signs by itself once it has caught up.
+        Err(FolderError::Veto(veto @ Veto::Unfinished(_))) => {
+            words += &format!("  WARNING: your node does not sign yet, since {veto}.\n");
+        }
+        checked => {
+            checked.context("nothing was approved, since this node cannot sign the new register")?
+        }
     }
     Ok(words)
 }

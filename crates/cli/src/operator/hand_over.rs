@@ -29,7 +29,7 @@ pub fn run(Args { node, to, output }: &Args) -> Result<ExitCode> {
     let (folder, cannot_use) = (node.folder(), || format!("cannot use {}", to.display()));
     let successor = Register::parse(&files::read(to)?).with_context(cannot_use)?;
     let (id, known) = (successor.id(), folder.lineage(&successor)?);
-    let mut offer = Offer::fetch(successor, known).with_context(cannot_use)?;
+    let mut offer = Offer::new(successor, known, None).with_context(cannot_use)?;
     folder.check_successor(&offer.lineage, id, &offer.changes).context("nothing was signed")?;
     eprint!("{}", offer.words()?);
     let missing = offer.missing()?;

@@ -3,7 +3,9 @@
 use crate::{
     federation::Federation,
     guide::{Desk, block},
-    office::{abort, invited_vote_with_two_issuers, issuer, link, links, open, propose, resume, votes},
+    office::{
+        abort, invited_vote_with_two_issuers, issuer, link, links, open, propose, resume, votes,
+    },
 };
 
 /// The next vote's folder, in the second federation.
@@ -66,7 +68,8 @@ fn two_bodies_are_replaced_and_every_code_and_change_stays_in_force() {
     second.wait_for("{ parmix issuer look-up 3 --patience 2 2>&1 || true; } | grep successor.json");
     second.expect(0, "mv elsewhere successor.json");
     let url = federation.bodies[0].get("URL");
-    let submit = format!("parmix submit {} --and {} --answer Yes --url {url}", letters["4"], seconds["4"]);
+    let submit =
+        format!("parmix submit {} --and {} --answer Yes --url {url}", letters["4"], seconds["4"]);
     let said = second.expect(1, &submit);
     assert!(said.contains(home.get("ROUND")) && said.contains(organiser.get("ROUND")), "{said}");
     drop(leavers);

@@ -12,11 +12,7 @@ use anyhow::{Result, bail, ensure};
 use parmix_api::Status;
 use parmix_client::{Client, Options};
 use parmix_crypto::Digest;
-use parmix_protocol::{
-    IssuerId, Round, Stage,
-    federation::Document,
-    register::Standing,
-};
+use parmix_protocol::{IssuerId, Round, Stage, federation::Document, register::Standing};
 use serde::Serialize;
 
 use super::{

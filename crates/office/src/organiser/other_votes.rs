@@ -142,18 +142,22 @@ impl Precedents {
                      would be A SECOND VOTE. If it was stopped there, count none of its paper ballots.\n",
                     register.id()
                 );
-                found.has_papers |= own.map_or(Ok(false), |id| may_have_papers(folder, &board, id))?;
+                found.has_papers |=
+                    own.map_or(Ok(false), |id| may_have_papers(folder, &board, id))?;
                 continue;
             };
             rounds.retain(|round| !namesakes.contains(round));
             for (id, standing) in namesakes.into_iter().chain(rounds) {
                 if matches!(standing, Standing::Sealed | Standing::Retired) {
-                    found.warnings.extend(twin(&board, id, standing, draft)?.map(|_| second_vote(id)));
+                    found
+                        .warnings
+                        .extend(twin(&board, id, standing, draft)?.map(|_| second_vote(id)));
                     continue;
                 }
                 found.has_papers |= may_have_papers(folder, &board, id)?;
                 if let Err(error) = board.check_candidates(id, &draft.manifest().form) {
-                    found.warnings += &format!("\nWARNING: in round {id:.12}, of the same title, {error}.\n");
+                    found.warnings +=
+                        &format!("\nWARNING: in round {id:.12}, of the same title, {error}.\n");
                 }
             }
         }

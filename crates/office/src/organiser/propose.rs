@@ -168,7 +168,8 @@ pub fn prepare(folder: &Folder, request: &Request) -> Result<Prepared> {
     }
 
     let home = Folder::silent(plan.home());
-    let line = plan.register.as_ref().map(|_| Line::find(&home, &office, new_register)).transpose()?;
+    let line =
+        plan.register.as_ref().map(|_| Line::find(&home, &office, new_register)).transpose()?;
     let vote = office.vote(draft::vote_key(&plan)?, replaces)?;
     let own = match Draft::own(folder)? {
         Some(draft)

@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use parmix_client::line::fetch_knowledge;
+use parmix_client::line::{fetch_knowledge, fetch_list};
 use parmix_crypto::RoundId;
 use parmix_protocol::{
     SignedChange,
@@ -94,6 +94,11 @@ pub(super) fn count_omitted(changes: &[SignedChange], list: &[u8]) -> Result<usi
     };
     let listed = HashSet::<_>::from_iter(parse_changes(list)?.iter().map(name));
     Ok(changes.iter().filter(|change| !listed.contains(&name(change))).count())
+}
+
+/// The list that a successor starts with, from its nodes.
+pub(super) fn list_of(successor: &Register) -> Result<Vec<u8>> {
+    block_on(async { Ok(fetch_list(successor, &options()).await?) })
 }
 
 fn knowledge_of(register: &Arc<Register>) -> Result<Vec<Knowledge>> {

@@ -3,14 +3,14 @@
 use std::{fs, sync::Arc};
 
 use anyhow::{Context, Result};
-use parmix_client::line::fetch_list;
 use parmix_protocol::register::{ChangeList, Lineage, Register};
 use parmix_server::durable::create_dir_durably;
 
+use super::changes::list_of;
 use crate::{
     Folder,
     blocking::block_on,
-    board::{Board, Said, options},
+    board::{Board, Said},
     files::{self, SUCCESSOR},
 };
 
@@ -52,7 +52,11 @@ impl Kept {
     }
 
     /// A successor of version 4 carries no proof, so the boards must say which of those that were proposed got the roll.
-    fn founded_by_version_4(&self, first: &Register, latest: &Register) -> Result<Vec<Arc<Register>>> {
+    fn founded_by_version_4(
+        &self,
+        first: &Register,
+        latest: &Register,
+    ) -> Result<Vec<Arc<Register>>> {
         let mut proposed = vec![Arc::new(first.clone()), Arc::new(latest.clone())];
         for entry in fs::read_dir(self.successors.dir()).into_iter().flatten() {
             let path = entry?.path();
@@ -67,15 +71,20 @@ impl Kept {
         let mut founded = Vec::new();
         for successor in proposed.iter().filter(|register| register.parent().is_some()) {
             let id = successor.id();
-            let heir = match proposed.iter().find(|parent| Some(parent.id()) == successor.parent()) {
-                Some(parent) => block_on(async { Ok(Board::of(parent)?.ask(|status| status.successor).await) })?,
+            let heir = match proposed.iter().find(|parent| Some(parent.id()) == successor.parent())
+            {
+                Some(parent) => {
+                    block_on(async { Ok(Board::of(parent)?.ask(|status| status.successor).await) })?
+                }
                 None => Said::Unknown,
             };
             let is_founded = match heir.agreed() {
                 Some(heir) => heir == Some(id),
                 // A board that has handed over may be gone, so its silence leaves the desk's register in force.
                 None if id == latest.id() => true,
-                None => block_on(async { Ok(Board::of(successor)?.ask(|_| ()).await) })?.agreed().is_some(),
+                None => block_on(async { Ok(Board::of(successor)?.ask(|_| ()).await) })?
+                    .agreed()
+                    .is_some(),
             };
             if is_founded || proposed.iter().any(|later| later.parent() == Some(id)) {
                 founded.push(successor.clone());
@@ -102,7 +111,7 @@ impl Kept {
         if let Some(changes) = own.filter(|changes| ChangeList::of(changes) == named) {
             return Ok(changes);
         }
-        let changes = block_on(async { Ok(fetch_list(register, &options()).await?) }).with_context(|| {
+        let changes = list_of(register).with_context(|| {
             format!(
                 "neither this folder nor the nodes have the changes that register {:.12} starts with. Run this again when \
                  they are up, or give --new-register",

@@ -19,11 +19,7 @@ use parmix_protocol::register::{Lineage, Previous, Register};
 pub use self::signing::{Offer, differences, sign_as_issuer};
 use self::{changes::Survey, kept::Kept};
 use super::office::Office;
-use crate::{
-    Folder,
-    blocking::block_on,
-    board::options,
-};
+use crate::{Folder, blocking::block_on, board::options};
 
 /// Where a vote that uses an earlier one's letters goes.
 pub(super) struct Line {
@@ -120,12 +116,14 @@ impl Line {
         if self.register.number() == 0 {
             return Ok(None);
         }
-        let (id, urls) = (self.register.id(), addresses([&self.register]));
+        let (id, urls) = (self.register.id(), addresses(self.lineage.registers()));
         block_on(async { Ok(post_lineage(&self.lineage, &urls, &options()).await?) })?;
         let missing = self.lineage.missing(id);
         let for_issuer = match missing.issuers.is_empty() {
             true => "",
-            false => "\n  Give it successor.json, from the folder with the roll. It runs `parmix issuer hand-over`.",
+            false => {
+                "\n  Give it successor.json, from the folder with the roll. It runs `parmix issuer hand-over`."
+            }
         };
         Ok((!self.lineage.is_founded(id)).then(|| {
             format!("The roll has NOT passed yet, and the desk waits: {missing}.{for_issuer}")

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use parmix_client::{
-    line::{fetch_lineage, fetch_list, post_lineage},
+    line::{fetch_lineage, post_lineage},
     printable,
 };
 use parmix_crypto::sign::SigningKey;
@@ -18,7 +18,7 @@ use parmix_protocol::{
 
 use super::{
     addresses,
-    changes::{SECOND_ISSUERS_LIST, count_omitted, held_by_desk},
+    changes::{SECOND_ISSUERS_LIST, count_omitted, held_by_desk, list_of},
 };
 use crate::{
     Folder,
@@ -41,8 +41,12 @@ pub struct Offer {
 }
 
 impl Offer {
-    /// `lineage` is what the signer knows of the line already.
-    pub fn fetch(successor: Register, mut lineage: Lineage) -> Result<Self> {
+    /// The signer knows this `lineage` already, and may hold the list of `changes`. The nodes supply the rest.
+    pub fn new(
+        successor: Register,
+        mut lineage: Lineage,
+        changes: Option<Vec<u8>>,
+    ) -> Result<Self> {
         ensure!(
             successor.number() > 0,
             "it succeeds no register, or an earlier release proposed it; ask the organiser for the latest {SUCCESSOR}"
@@ -52,9 +56,11 @@ impl Offer {
         let urls = addresses(lineage.registers());
         block_on(async { Ok(fetch_lineage(&mut lineage, &urls, &options()).await?) })?;
         let parent = successor.parent().and_then(|id| lineage.get(id)).cloned();
-        let parent = parent.context("no node knows the register before it; run this again when the new nodes are up")?;
+        let parent = parent.context(
+            "no node knows the register before it; run this again when the new nodes are up",
+        )?;
         successor.continues(&parent)?;
-        let changes = block_on(async { Ok(fetch_list(&successor, &options()).await?) })?;
+        let changes = changes.map_or_else(|| list_of(&successor), Ok)?;
         successor.check_list(&changes)?;
         Ok(Self { successor, lineage, changes, parent })
     }
@@ -85,7 +91,8 @@ impl Offer {
     /// Gives the successor's nodes the signatures in its lineage. Fails unless an honest one has them, to pass them on.
     pub fn publish(&self) -> Result<Missing> {
         let urls = addresses([&self.successor]);
-        let answers = block_on(async { Ok(post_lineage(&self.lineage, &urls, &options()).await?) })?;
+        let answers =
+            block_on(async { Ok(post_lineage(&self.lineage, &urls, &options()).await?) })?;
         ensure!(
             answers.iter().flatten().count() >= self.successor.threshold(),
             "it is signed, but too few of the new nodes took the signature. Run this again when they are up"
@@ -100,14 +107,20 @@ pub fn sign_as_issuer(
     agrees: impl FnOnce(&Offer) -> Result<bool>,
 ) -> Result<Option<Missing>> {
     let _lock = folder.lock()?;
-    ensure!(folder.has(SUCCESSOR)?, "there is no {SUCCESSOR} here; save the organiser's in this folder");
-    let offer = Offer::fetch(folder.latest_register()?, Lineage::new(&folder.register()?));
+    ensure!(
+        folder.has(SUCCESSOR)?,
+        "there is no {SUCCESSOR} here; save the organiser's in this folder"
+    );
+    let offer = Offer::new(folder.latest_register()?, Lineage::new(&folder.register()?), None);
     let mut offer = offer.with_context(|| format!("cannot use {SUCCESSOR}"))?;
     let changes = held_by_desk(folder)?;
     let lost = count_omitted(&changes, &offer.changes)?;
     // Once the register runs, the desk holds its later changes too.
     if lost > 0 && !offer.lineage.is_founded(offer.successor.id()) {
-        files::replace(&folder.path(SECOND_ISSUERS_LIST), &Knowledge { changes, ..Knowledge::default() }.list())?;
+        files::replace(
+            &folder.path(SECOND_ISSUERS_LIST),
+            &Knowledge { changes, ..Knowledge::default() }.list(),
+        )?;
         bail!(
             "nothing was signed, since the new register's list lacks {lost} of the changes that this desk has seen. Give \
              {SECOND_ISSUERS_LIST} to the organiser, who saves it in the folder with the roll and runs `parmix propose` again"
