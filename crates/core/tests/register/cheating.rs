@@ -10,9 +10,9 @@ use parmix_protocol::{IssuerId, Round, SignedChange, register::Standing};
 use proptest::prelude::*;
 
 use crate::{
+    handovers::{hand_over, propose_rerun},
     marks::abort,
     net::{FOUR, Net},
-    successors::{change_bodies, propose_rerun},
     withdrawals::withdrawal,
 };
 
@@ -210,7 +210,7 @@ impl Vote {
             }
             (Step::Abort, Some(round)) => abort(&mut self.net, &round),
             (Step::Correct, _) => self.correct(),
-            (Step::ChangeBodies, None) => change_bodies(&mut self.net, "https://new.example"),
+            (Step::ChangeBodies, None) => hand_over(&mut self.net, "https://new.example"),
             _ => {}
         }
     }

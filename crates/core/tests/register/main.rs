@@ -13,6 +13,7 @@ mod chair;
 mod changes;
 mod cheating;
 mod corrections;
+mod handovers;
 mod leaders;
 mod marks;
 mod net;

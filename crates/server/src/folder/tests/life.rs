@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use parmix_protocol::{
     manifest::InSeries,
-    register::{Act, RegisterId, Series},
+    register::{RegisterId, Series},
 };
 
 use super::{super::files::list, *};

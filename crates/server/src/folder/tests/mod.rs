@@ -4,6 +4,7 @@
 
 mod evidence;
 mod life;
+mod lines;
 mod lives;
 mod news;
 mod organiser;
