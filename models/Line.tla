@@ -42,7 +42,8 @@ Init == /\ file = [r \in {0} |-> [number |-> 0, parent |-> 0, attempts |-> {}, l
 
 Named(r) == {file[r].parent} \cup file[r].attempts
 Needed(r, p) == IF p = file[r].parent THEN Quorum ELSE ToBlock
-Founded(r) == r = 0 \/ \A p \in Named(r) : Cardinality({n \in Honest : r \in node[p][n].given}) + 1 >= Needed(r, p)
+HasEnough(r, p) == Cardinality({n \in Honest : r \in node[p][n].given}) + 1 >= Needed(r, p)
+Founded(r) == r = 0 \/ \A p \in Named(r) : HasEnough(r, p)
 
 \* The sets of honest nodes that make so many with the liar.
 Groups(size, among) == {group \in SUBSET among : Cardinality(group) + 1 = size}
@@ -69,11 +70,14 @@ Passes(r, p, own) ==
     /\ Keeps("inherited changes") /\ Founded(p) /\ file[p].list => file[r].list
     /\ Keeps("finished rounds") => ~own.open
 
+\* Without restores, signatures that fall short only bind their nodes, so those of one register come together.
+Signers(r, p) == IF "restore" \in Acts THEN {{n} : n \in Honest} ELSE Groups(Needed(r, p), Honest)
+
 Sign ==
-    \E r \in Registers \ {0} : \E p \in Named(r), n \in Honest :
-        /\ ~Founded(r) /\ Passes(r, p, node[p][n])
-        /\ node' = [node EXCEPT ![p][n] =
-                       [@ EXCEPT !.given = @ \cup {r}, !.signed = @ \cup {r}, !.stopped = Keeps("a lasting stop")]]
+    \E r \in Registers \ {0} : \E p \in Named(r) : \E group \in Signers(r, p) :
+        /\ ~HasEnough(r, p) /\ \A n \in group : Passes(r, p, node[p][n])
+        /\ node' = [node EXCEPT ![p] = [n \in Honest |-> IF n \notin group THEN @[n] ELSE
+                       [@[n] EXCEPT !.given = @ \cup {r}, !.signed = @ \cup {r}, !.stopped = Keeps("a lasting stop")]]]
         /\ UNCHANGED <<file, revoked, open>>
 
 \* A quorum votes for a block.  It is final at once, though no honest voter need learn that.

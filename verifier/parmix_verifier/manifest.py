@@ -181,7 +181,15 @@ def parse_register(data: bytes) -> dict[str, Any]:
         "constituencies": _optional_unless_empty([{"members": u32, "late_members": u32}]),
         "organiser": _hex,
         **dict.fromkeys(["begin_by_ms", "ends_ms"], u64),
-        "previous": _Optional(dict.fromkeys(["register", "first", "handover"], _hex)),
+        "previous": _Optional(
+            {
+                **dict.fromkeys(["register", "first"], _hex),
+                "handover": _Optional(_hex),
+                "number": _optional_unless_empty(_unsigned(16)),
+                "changes": _Optional({"digest": _hex, "bytes": u32}),
+                "attempts": _optional_unless_empty([_hex]),
+            }
+        ),
     }
     register: dict[str, Any] = parse_json(data)
     _check_file("a register", register, shape, data)

@@ -13,6 +13,7 @@ Json = dict[str, Any]
 LONGEST_TERM_MS = 366 * 24 * 3_600_000
 LEAST_LENGTH_MS, LEAST_ANNOUNCE_MS = 1000, 60_000
 MAX_WORDING_BYTES = 2**16
+MAX_CHANGE_LIST_BYTES = 2**28
 
 
 def check_register(manifest: Manifest, data: bytes) -> None:
@@ -20,6 +21,7 @@ def check_register(manifest: Manifest, data: bytes) -> None:
     r, m = parse_register(data), manifest.fields
     require(tagged("parmix v4 register", data).hex() == m["register"], "it is not the one that the manifest names")
     require(0 < r["ends_ms"] - r["begin_by_ms"] <= LONGEST_TERM_MS and r["ends_ms"] < 2**52, "its term is out of range")
+    require("previous" not in r or _is_valid_previous(r["previous"], r["version"]), "it does not continue its line")
     organiser = bytes.fromhex(r["organiser"])
     require(is_strong(organiser), "the organiser's key is not strong")
     require(organiser not in manifest.committee.keys + manifest.issuers, "a key occurs twice")
@@ -39,6 +41,19 @@ def check_register(manifest: Manifest, data: bytes) -> None:
         require(found == wanted, f"the manifest does not have its `{field}`")
     require(4 <= r["version"] <= m["version"], "its version is below 4, or above the manifest's")
     require(manifest.latest_cutoff <= r["ends_ms"], "the round may last beyond its term")
+
+
+def _is_valid_previous(previous: Json, version: int) -> bool:
+    """A successor of version 4 names a handover (5.9), and a later one its number and its list of changes (5.8)."""
+    fields = previous.keys() - {"register", "first"}
+    if version == 4:
+        return fields == {"handover"}
+    attempts = previous.get("attempts", [])
+    return (
+        fields - {"attempts"} == {"number", "changes"}
+        and previous["changes"]["bytes"] <= MAX_CHANGE_LIST_BYTES
+        and attempts == sorted(set(attempts))
+    )
 
 
 def _unboxed(nodes: list[Json]) -> list[Json]:
