@@ -1,16 +1,17 @@
-"""During a chair's vote, the holder of the organiser's key uploads two proposals, which no body approves.
+"""During a chair's vote, the holder of the organiser's and the issuer's keys uploads two proposals, which no body approves.
 
 The first is of a successor whose term ends at once. The second has the open vote's id, names that successor as its register,
 and has no file. The control leaves the second out.
 """
 
 import json
-import struct
 import time
 
 from rig import CONTROL, promise, within
-from rig.guards import Guards, Organiser
-from rig.signing import canonical, tagged
+from rig.guards import Guards, Issuer, Organiser
+from rig.signing import canonical, send, sign, tagged
+
+EMPTY_LIST = "af1349b9f5f9a1a6a0404dea36dcc9499bcb25c9adc112b7cc9a93cae41f3262"
 
 with Guards() as cluster:
     series, links = cluster.open_meeting("congress")
@@ -18,17 +19,22 @@ with Guards() as cluster:
     round = cluster.call("congress", "Motion 1")
     cluster.await_standing(register, round, "open")
 
-    # After this vote's seal the stage is 2, and the roll has no change (spec 5.8).
     keys, now = organiser.keys(), int(time.time() * 1000)
-    handover = tagged("parmix v4 handover", bytes.fromhex(register) + struct.pack("<I", 2) + bytes(32)).hex()
     file = json.loads(cluster.get("n1", f"/registers/{register[:16]}/v1/register"))
     file |= {"nonce": organiser.nonce(keys), "begin_by_ms": now, "ends_ms": now + 1}
-    file = canonical(file | {"previous": {"register": register, "first": register, "handover": handover}})
+    first, changes = json.loads((cluster.dir / "congress/register.json").read_text()), {"digest": EMPTY_LIST, "bytes": 0}
+    file = canonical(file | {"previous": {"register": register, "first": register, "number": 1, "changes": changes}})
     successor = tagged("parmix v4 register", file).hex()
     roll = cluster.get("n1", f"/rounds/{cluster.board(register)['rounds'][0]['name']}/v1/roll")
+    issuer = Issuer(cluster, "congress", 0).seed
+    signature = sign(issuer, tagged("parmix v5 endorsement", b"\0" + bytes.fromhex(successor))).hex()
+    endorsement = {"role": "issuer", "key": first["issuing"]["issuers"][0]["key"], "signature": signature}
+    lineage = [{"register": first, "endorsements": []}, {"register": json.loads(file), "endorsements": [endorsement]}]
     other_keys = organiser.keys()
     for name in cluster.names:
         answer = organiser.upload(name, "register", successor, keys, now, file=file, roll=roll)
+        assert answer[0] == 200, answer
+        answer = send(f"{cluster.urls[name]}/v1/lines/{register}", json.dumps(lineage).encode())
         assert answer[0] == 200, answer
         if not CONTROL:
             print(name, organiser.upload(name, "round", round, other_keys, now, register=successor))

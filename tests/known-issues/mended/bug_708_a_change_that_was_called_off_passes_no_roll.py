@@ -12,7 +12,7 @@ from rig.operator import Bodies
 STAYING = ["n0", "n1", "n2"]
 
 with Bodies() as cluster:
-    first, _ = cluster.hold("annual")
+    first, links = cluster.hold("annual")
     cluster.await_retirement(first)
     cluster.make_node("n5", 5)
     cluster.make_node("n6", 6, is_witness=True)
@@ -21,11 +21,11 @@ with Bodies() as cluster:
         cluster.rejoin(name, "federation-2", federation)
     cluster.later("autumn", "annual", "federation-2", open="in 70m", cutoff="in 2h")
     round = cluster.propose("autumn")
-    old, new = (json.loads((cluster.dir / vote / "manifest.json").read_text())["register"] for vote in ("annual", "autumn"))
+    old = json.loads((cluster.dir / "annual/manifest.json").read_text())["register"]
     cluster.stop("n3")
     cluster.stop("n4")
     cluster.approve(round, list(cluster.running))
-    within(40, lambda: all((cluster.dir / name / "registers" / old / "acts" / new).exists() for name in STAYING))
+    until("those that stay to sign", lambda: "have signed: n3, n4 can" in cluster.run("propose", cwd="autumn").text)
 
     cluster.stop("n5")
     cluster.stop("n6")
@@ -44,3 +44,11 @@ with Bodies() as cluster:
 
     until("the old board to run", lambda: board().get("caught_up"))
     promise(not within(15, lambda: board().get("successor")), "the roll has passed, after every body had called the change off")
+
+    # Those that have signed back the old register no more, so the old bodies need a new one.
+    cluster.edit("autumn", "federation-2", "federation")
+    cluster.approve(cluster.propose("autumn"))
+    promise(within(60, lambda: cluster.has_started("autumn")), "the old bodies cannot hold the vote")
+    cluster.skip(4400)
+    cluster.await_opening("autumn")
+    promise(cluster.counts("autumn", links["1"]), "the codes are lost")

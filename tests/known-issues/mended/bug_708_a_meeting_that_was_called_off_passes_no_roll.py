@@ -1,10 +1,9 @@
-"""A change of bodies begins with a meeting. The old board lacks its quorum, and the bodies remove the series and go back.
+"""A change of bodies begins with a meeting. The bodies that stay approve it and then remove it, and only then do the newcomers approve.
 
-Their nodes run meanwhile. In the control they also remove the successor register, which no guide says.
+In the control they also remove the successor register, which no guide says.
 """
 
 import json
-import time
 
 from rig import CONTROL, promise, until, within
 from rig.life import Life
@@ -25,28 +24,19 @@ with Changing() as cluster:
     federation = cluster.make_federation("federation-2", STAYING + ["n5"], ["n6"])
     for name in STAYING + ["n5", "n6"]:
         cluster.rejoin(name, "federation-2", federation)
-    cluster.new_meeting("autumn",after="annual",more='federation="../federation-2"')
-    round = cluster.propose_series("autumn")
-    old, new = cluster.register("annual"),cluster.register("autumn")
-    cluster.stop("n3")
-    cluster.stop("n4")
-    cluster.approve_series(round, list(cluster.running))
-    within(40, lambda: all((cluster.dir / name / "registers" / old / "acts" / new).exists() for name in STAYING))
+    cluster.new_meeting("autumn", after="annual", more='federation = "../federation-2"')
+    series = cluster.propose_series("autumn")
+    old, new = cluster.register("annual"), cluster.register("autumn")
 
-    cluster.stop("n5")
-    cluster.stop("n6")
+    def signers(role):
+        entries = json.loads(cluster.get("n0", f"/v1/lines/{old}"))
+        return [one["key"] for entry in entries for one in entry["endorsements"] if one["role"] == role]
+
+    cluster.approve_series(series, STAYING)
+    until("those that stay to say that they are ready", lambda: len(signers("successor")) == 3)
     for name in STAYING:
-        cluster.ok("retire", name, "--round", round, "--remove", "--unfinished")
-        if CONTROL:
-            cluster.ok("retire", name, "--round", new, "--remove", "--unfinished")
-    time.sleep(7)
-    for name in STAYING:
-        cluster.rejoin(name, "federation", cluster.ids["federation"])
-    cluster.start("n3")
-    cluster.start("n4")
-
-    def board():
-        return json.loads(cluster.get("n0", f"/registers/{old[:16]}/v1/status") or "{}")
-
-    until("the old board to run", lambda: board().get("caught_up"))
-    promise(not within(15, lambda: board().get("successor")), "the roll has passed, after every body had called the change off")
+        for id in [series, new][: 1 + CONTROL]:
+            cluster.ok("retire", name, "--round", id, "--remove", "--unfinished")
+    cluster.approve_series(series, ["n5", "n6"])
+    until("n0 to hear that the newcomers are ready", lambda: len(signers("successor")) >= 4)
+    promise(not within(15, lambda: signers("predecessor")), "a node signs the roll away, after its body has called the change off")

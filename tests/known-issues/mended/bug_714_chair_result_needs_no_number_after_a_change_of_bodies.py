@@ -29,6 +29,7 @@ with Changing() as cluster:
         cluster.rejoin(name, "federation-2", federation)
     cluster.later("autumn", "congress", more='federation = "../federation-2"')
     cluster.approve(cluster.propose("autumn"), STAYING + ["n5", "n6"])
+    assert cluster.hand_over("n4", "congress").code == 0
     until("the successor to start", lambda: cluster.get("n0", cluster.path("autumn") + "/v1/key"))
 
     for name in STAYING + ["n3", "n4"] * (not CONTROL):

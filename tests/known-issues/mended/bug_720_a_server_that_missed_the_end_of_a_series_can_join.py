@@ -27,7 +27,8 @@ with Life() as cluster:
         cluster.start(name)
     cluster.later("autumn", "congress", open="in 3h", cutoff="in 4h", more='federation = "../federation-2"')
     cluster.approve(round := cluster.propose("autumn"), names)
-    cluster.ok("hand-over", "n3", "--to", "congress/successor.json", say="yes\n")
+    for name in "n3", "n4":
+        cluster.ok("hand-over", name, "--to", "congress/successor.json", say="yes\n")
     cluster.await_standing(cluster.register("autumn"), round, "approved")
     for name in [] if CONTROL else ["n3", "n4"]:
         cluster.stop(name)

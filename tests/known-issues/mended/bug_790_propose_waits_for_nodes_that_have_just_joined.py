@@ -19,11 +19,11 @@ with Bodies() as cluster, ThreadPoolExecutor() as pool:
         return pool.submit(cluster.run, "propose", cwd="autumn", say="yes\nyes\n")
 
     if not CONTROL:
-        # The command calls all servers at once, so the others have refused it by the time that the leaver has its request.
-        with socket.create_server(("127.0.0.1", int(cluster.urls["n3"].split(":")[-1]))) as leaver:
+        # The command calls all nodes at once, so the others have refused it by the time that this one has its request.
+        with socket.create_server(("127.0.0.1", int(cluster.urls["n0"].split(":")[-1]))) as absent:
             proposing = propose()
-            with leaver.accept()[0] as call:
-                assert b"/registers/" in call.recv(4096)
+            with absent.accept()[0] as call:
+                assert call.recv(4096)
     for name in [*names, "n3"]:
         cluster.launch(name)
     if CONTROL:

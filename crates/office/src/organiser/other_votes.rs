@@ -148,10 +148,13 @@ impl Precedents {
             };
             rounds.retain(|round| !namesakes.contains(round));
             for (id, standing) in namesakes.into_iter().chain(rounds) {
-                if matches!(standing, Standing::Sealed | Standing::Retired) {
+                // A lost board may have gone further than the nodes that remember it.
+                if matches!(standing, Standing::Open | Standing::Sealed | Standing::Retired) {
                     found
                         .warnings
                         .extend(twin(&board, id, standing, draft)?.map(|_| second_vote(id)));
+                }
+                if standing == Standing::Retired {
                     continue;
                 }
                 found.has_papers |= may_have_papers(folder, &board, id)?;

@@ -241,10 +241,9 @@ fn stands(own: &Draft, plan: &Plan, office: &Office, vote: &[OfVote]) -> Result<
         return Ok(false);
     }
     let board = Board::of(&own.register)?;
-    Ok(match board.standing(id)? {
-        Said::Agreed(standing) => !matches!(standing, Some(Aborted | Ended | Void | Withdrawn)),
-        Said::NotStarted | Said::Unknown => !board.is_lost()?,
-    })
+    let is_over =
+        matches!(board.standing(id)?, Said::Agreed(Some(Aborted | Ended | Void | Withdrawn)));
+    Ok(!is_over && !board.is_lost()?)
 }
 
 /// Fails if the vote cannot be proposed again. Returns the proposals that must be withdrawn first: a board withdraws a

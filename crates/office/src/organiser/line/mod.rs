@@ -10,16 +10,29 @@ mod changes;
 mod kept;
 mod signing;
 
-use std::sync::Arc;
+use std::{
+    collections::BTreeSet,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Result, bail};
-use parmix_client::line::{fetch_lineage, post_lineage};
-use parmix_protocol::register::{Lineage, Previous, Register};
+use futures::future::join_all;
+use parmix_client::{
+    FederationClient,
+    line::{fetch_lineage, post_lineage},
+};
+use parmix_protocol::{
+    chain::quorum_for,
+    register::{Lineage, Previous, Register},
+};
 
 pub use self::signing::{Offer, differences, sign_as_issuer};
 use self::{changes::Survey, kept::Kept};
 use super::office::Office;
 use crate::{Folder, blocking::block_on, board::options};
+
+const RESTART_TIME: Duration = Duration::from_secs(10);
 
 /// Where a vote that uses an earlier one's letters goes.
 pub(super) struct Line {
@@ -41,6 +54,9 @@ impl Line {
     /// `home` is the folder with the roll. With `new_register`, the vote goes on no register that exists.
     pub fn find(home: &Folder, office: &Office, new_register: bool) -> Result<Self> {
         let kept = Kept::new(home);
+        if home.latest_register()?.file().organiser != office.federation.organiser {
+            await_nodes(office)?;
+        }
         let mut lineage = kept.lineage()?;
         ask_nodes(&mut lineage, office)?;
         // The desk needs this even if nothing is proposed, as when the bodies have agreed to a change that was called off.
@@ -131,6 +147,20 @@ impl Line {
     }
 }
 
+/// Nodes restart to join a new federation, so a script may get here before they are back.
+fn await_nodes(office: &Office) -> Result<()> {
+    let (federation, end) = (&office.federation, Instant::now() + RESTART_TIME);
+    let client = FederationClient::new(federation)?;
+    loop {
+        let probes = federation.numbered().map(|(node, _)| client.probe(node));
+        let up = block_on(async { Ok(join_all(probes).await) })?.into_iter().flatten().count();
+        if up >= quorum_for(federation.nodes.len()) || Instant::now() > end {
+            return Ok(());
+        }
+        std::thread::sleep(RESTART_TIME / 40);
+    }
+}
+
 /// Adds what the line's nodes and the federation's know. The folder may be from a backup, and lack whole registers.
 fn ask_nodes(lineage: &mut Lineage, office: &Office) -> Result<()> {
     let mut asked = Vec::new();
@@ -151,7 +181,7 @@ fn ask_nodes(lineage: &mut Lineage, office: &Office) -> Result<()> {
 /// The public addresses of these registers' nodes, each once.
 fn addresses<'a>(registers: impl IntoIterator<Item = &'a Arc<Register>>) -> Vec<String> {
     let nodes = registers.into_iter().flat_map(|register| register.file().nodes());
-    let urls = std::collections::BTreeSet::from_iter(nodes.map(|node| node.url.clone()));
+    let urls = BTreeSet::from_iter(nodes.map(|node| node.url.clone()));
     Vec::from_iter(urls)
 }
 
