@@ -99,7 +99,7 @@ open_vote() {
     step "Propose a vote, approve it, and make the letters"
     mkdir "/srv/$1" && cd "/srv/$1"
     printf '%s\n' id 1 2 3 >members.csv
-    approve_vote 0
+    approve_vote 0 "member_count = 3"
     retry parmix invite
     mapfile -t links < <(grep -o 'https://vote.example.org/#[^,]*' letters/credentials.csv)
 }

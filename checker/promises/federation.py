@@ -156,6 +156,7 @@ class Round:
             help = "Ask the secretariat."
             federation = "{self.federation.folder / "federation"}"
             members = "members.csv"
+            member_count = {self.members}
             ballot_page = "https://vote.example/"
             checker_page = "https://check.example/"
             printed_letters = false

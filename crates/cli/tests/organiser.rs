@@ -2,6 +2,8 @@
 
 #![allow(clippy::indexing_slicing, clippy::unwrap_used, reason = "this is a test")]
 
+#[path = "support/counts.rs"]
+mod counts;
 #[path = "organiser/library.rs"]
 mod library;
 #[path = "organiser/lists.rs"]
@@ -57,6 +59,9 @@ impl Desk {
     }
 
     fn answer(&self, command: &str, answer: &str) -> Result<String, String> {
+        if command == "propose" {
+            counts::state_counts(self.0.path());
+        }
         let mut typed = tempfile::tempfile().unwrap();
         writeln!(typed, "{answer}").and_then(|()| typed.rewind()).unwrap();
         let mut parmix = Command::new(env!("CARGO_BIN_EXE_parmix"));
@@ -105,7 +110,7 @@ impl Desk {
 }
 
 #[test]
-fn the_file_that_new_writes_lacks_only_the_turnout_and_is_never_overwritten() {
+fn the_file_that_new_writes_lacks_only_the_count_and_the_turnout_and_is_never_overwritten() {
     let desk = Desk::with_server_at("https://north.example");
     desk.run("new .").unwrap();
     // Its dates are too far off for a one-time key.
@@ -116,6 +121,8 @@ fn the_file_that_new_writes_lacks_only_the_turnout_and_is_never_overwritten() {
         plan = plan.replace(&format!("2030-{day}:00[Europe/Oslo]"), &format!("in {hours}h"));
     }
     plan = plan.replace("2030-12-31 23:59[Europe/Oslo]", "in 9 days");
+    desk.write("round.toml", &plan);
+    assert!(desk.run("propose --json").unwrap_err().contains("say how many members you have"));
     assert!(desk.preview(&plan).unwrap_err().contains("say how few members"));
     let plan = plan.replacen("#lowest_turnout", "lowest_turnout", 1);
     assert!(desk.preview(&plan).unwrap_err().contains("as in fewest_ballots"));
@@ -490,7 +497,8 @@ fn repeated_empty_and_short_rows_get_no_vote_and_are_named_by_line() {
     ] {
         for line_end in ["\n", "\r\n", "\r"] {
             desk.write("members.csv", &format!("{start}{row}\n").replace('\n', line_end));
-            let complaint = desk.propose(&format!("{PLAN}id_column = 'email'")).unwrap_err();
+            let complaint =
+                desk.propose(&format!("{PLAN}id_column = 'email'\nmember_count = 2")).unwrap_err();
             assert!(complaint.contains(why) && complaint.lines().count() == 2, "{complaint}");
         }
     }
@@ -542,7 +550,8 @@ fn lists_of_one_column_that_are_joined_without_a_line_end_are_refused() {
     let desk = Desk::with_server_at("https://north.example");
     for second in ["id\n3\n", "ID\r\n3", "\u{feff}id\n3\n", "\"id\"\n3\n"] {
         desk.write("members.csv", &format!("id\n1\n2{second}"));
-        assert!(desk.preview(PLAN).unwrap_err().contains("line 3: "), "{second}");
+        let complaint = desk.preview(&format!("{PLAN}member_count = 2")).unwrap_err();
+        assert!(complaint.contains("line 3: "), "{second}");
     }
     desk.write("members.csv", "id,name\nastrid,\ndavid,\n");
     desk.preview(PLAN).unwrap();
@@ -608,6 +617,60 @@ fn a_roll_gives_letters_for_one_register_only() {
     desk.run("forget --everything").unwrap();
     assert!(desk.propose(&plan).unwrap_err().contains("which fixes late_members"));
     assert!(!desk.has("letters.secret") && !desk.has("issuer.secret"));
+}
+
+#[test]
+fn a_setting_that_the_letters_have_fixed_is_refused() {
+    let desk = Desk::with_server_at("https://north.example");
+    let day = jiff::Zoned::now().date() + jiff::Span::new().days(50);
+    let plan = |hour| format!("{PLAN}member_count = 4\nterm_ends = '{day} {hour}:00+00:00'");
+    desk.propose(&plan(10)).unwrap();
+    assert!(desk.propose(&plan(11)).unwrap().contains("It takes a new register"));
+    desk.letters(LIST).unwrap();
+    assert!(desk.propose(&plan(12)).unwrap_err().contains("which fixes term_ends"));
+    let recounted = plan(11).replace("= 4", "= 5");
+    assert!(desk.propose(&recounted).unwrap_err().contains("member_count is not"));
+    // A folder of 0.5.0 has no count.
+    assert!(desk.propose(&plan(11).replace("member_count = 4", "")).unwrap().contains("unchanged"));
+}
+
+#[test]
+fn a_later_vote_refuses_every_setting_that_it_cannot_obey() {
+    let (first, later) = (Desk::with_manifest(), Desk(TempDir::new().unwrap()));
+    first.letters(LIST).unwrap();
+    let federation = format!("{:?}", first.0.path().join("federation"));
+    let plan = PLAN.replace("\"federation\"", &federation).replace("in 2h", "in 4h");
+    let plan = format!("register = {:?}{}", first.0.path(), plan.replace("in 1h", "in 3h"));
+    for setting in [
+        "members = 'members.csv'",
+        "members = 3",
+        "member_count = 3",
+        "id_column = 'name'",
+        "email_column = 'mail'",
+        "address_columns = ['name']",
+        "issuer = 'Another'",
+        "second_issuer = 'Another'",
+        "printed_letters = false",
+        "term_ends = 'in 9 days'",
+    ] {
+        let complaint = later.preview(&format!("{plan}{setting}")).unwrap_err();
+        let name = setting.split(' ').next().unwrap();
+        assert!(complaint.contains(&format!("cannot obey {name};")), "{complaint}");
+    }
+    let moved = later.preview(&plan.replace("vote.example", "new.example")).unwrap_err();
+    assert!(moved.contains("cannot obey another ballot_page"), "{moved}");
+    later.write("members.csv", &LIST.replace("5,Bo\n", ""));
+    assert!(later.preview(&plan).unwrap_err().contains("cannot obey members.csv here"));
+    later.write("members.csv", LIST);
+    later.preview(&format!("{plan}member_count = 4")).unwrap();
+}
+
+#[test]
+fn two_questions_cannot_share_a_name() {
+    let question = "[[question]]\ntitle = 'Agreed?'\noptions = ['A', 'B']\n";
+    let plan = format!("{PLAN}{question}{}", question.replace("Agreed", "agreed"));
+    let complaint = Desk::with_server_at("https://north.example").preview(&plan).unwrap_err();
+    assert!(complaint.contains("two questions are called"), "{complaint}");
 }
 
 #[test]

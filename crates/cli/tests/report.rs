@@ -47,7 +47,8 @@ impl Desk {
     }
 }
 
-const PAPER: &str = r#"from = "paper", question = 1, ballots = 2, votes = { "Option 1" = 2 }"#;
+const PAPER: &str =
+    r#"from = "paper", question = "Choose one", ballots = 2, votes = { "Option 1" = 2 }"#;
 
 #[track_caller]
 fn assert_says(text: &str, phrases: &[&str]) {
@@ -102,8 +103,8 @@ fn totals_may_spell_a_name_otherwise_but_not_give_it_twice() {
 #[test]
 fn added_totals_change_an_outcome_and_the_online_count_stands_beside_them() {
     let desk = Desk::with_record(&MEETING);
-    let local = r#"from = "paper", constituency = "Region 3", question = 1, ballots = 2, blank = 1, spoiled = 1"#;
-    let ranked = r#"from = "meeting", question = 3, ballots = 3, rankings = [{ order = ["Option 4", "Option 1"], ballots = 3 }]"#;
+    let local = r#"from = "paper", constituency = "Region 3", question = "Choose any", ballots = 2, blank = 1, spoiled = 1"#;
+    let ranked = r#"from = "meeting", question = "Rank three", ballots = 3, rankings = [{ order = ["Option 4", "Option 1"], ballots = 3 }]"#;
     let totals = [PAPER, local, ranked];
     let (_, words) = desk.run("result record --add totals", &totals);
     assert_says(
@@ -145,7 +146,7 @@ fn the_count_sheet_and_the_ranked_ballots_have_the_paper_ballots_or_say_that_the
     assert_says(&desk.run("result record --count-sheet", &[]).1, &["WITHOUT THE PAPER BALLOTS"]);
     assert_says(&desk.run("result record --blt 3", &[]).1, &["Warning: this leaves out"]);
 
-    let paper = r#"from = "paper", question = 3, ballots = 2, rankings = [{ order = ["Option 4"], ballots = 2 }]"#;
+    let paper = r#"from = "paper", question = "Rank three", ballots = 2, rankings = [{ order = ["Option 4"], ballots = 2 }]"#;
     let (code, sheet) = desk.run("result record --count-sheet --add totals", &[paper]);
     assert!(code == 0 && !sheet.contains("PAPER") && !sheet.contains("Warning"), "{sheet}");
     let ballots = |blt: String| {
@@ -161,14 +162,19 @@ fn the_count_sheet_and_the_ranked_ballots_have_the_paper_ballots_or_say_that_the
 fn totals_that_the_record_rules_out_are_refused() {
     let desk = Desk::with_record(&MEETING);
     let blank = |from, more: &str, ballots| {
-        format!("from = \"{from}\", question = 1, ballots = {ballots}, blank = {ballots}{more}")
+        let title = if more.is_empty() { "Choose one" } else { "Choose any" };
+        format!(
+            "from = \"{from}\", question = {title:?}, ballots = {ballots}, blank = {ballots}{more}"
+        )
     };
     let region = |number| format!(", constituency = \"Region {number}\"");
     let (paper, meeting) = (
         |more: &str, ballots| blank("paper", more, ballots),
         |ballots| blank("meeting", "", ballots),
     );
-    let cases: [(&[&str], &str); 9] = [
+    let cases: [(&[&str], &str); 11] = [
+        (&[&PAPER.replace("\"Choose one\"", "1")], "give the question's title"),
+        (&[&PAPER.replace("Choose one", "Choose any")], "needs its constituency too"),
         (&[&paper("", 3)], "3 paper ballots, and 2 members marked"),
         (&[&paper(&region(0), 1)], "1 paper ballots, and 0 members marked"),
         (&[&meeting(4)], "4 ballots, and 3 members had not voted"),
@@ -176,7 +182,10 @@ fn totals_that_the_record_rules_out_are_refused() {
         (&[&paper(&region(1), 0)], "was aborted"),
         (&[&paper("", 1), &paper("", 1)], "already"),
         (&[&PAPER.replace("= 2 }", "= 9 }")], "cannot give these 9 votes"),
-        (&[&PAPER.replace("= 1,", "= 2,").replace("= 2 }", "= 3 }")], "cannot give these 3 votes"),
+        (
+            &[&PAPER.replace("Choose one", "choose up to  four").replace("= 2 }", "= 3 }")],
+            "cannot give these 3 votes",
+        ),
         (&[&PAPER.replace("Option 1", "Yes")], "exactly one of the options"),
     ];
     for (totals, why) in cases {

@@ -41,7 +41,7 @@ def check(said, is_as_clean):
 
 def at_desk(command, ids, state):
     (cluster.dir / "desk/list.csv").write_bytes(save(clean(ids).replace("North", "Isles") if command == "move" else clean(ids)))
-    said = cluster.run("issuer", command, "--list", "list.csv", "--json", cwd="desk")
+    said = cluster.run("issuer", command, "--list", "list.csv", "--expect", 3, "--json", cwd="desk")
     check(said, lambda _: [(it["id"], it["state"]) for it in map(json.loads, said.out.splitlines())] == [(str(id), state) for id in ids])
 
 
@@ -51,8 +51,8 @@ with Cluster() as cluster:
     change(cluster, "desk", "reissue", "199")
     cluster.open_round("small", members=clean(THREE))
     set_up_mail(cluster, "small")
-    cluster.new("draft")
-    cluster.new("first", members=clean(THREE), more='second_issuer = "Scrutineer"')
+    cluster.new("draft", more="member_count = 3")
+    cluster.new("first", members=clean(THREE), more='second_issuer = "Scrutineer"\nmember_count = 3')
     cluster.run("propose", cwd="first")
     smtp, console = Smtp(), Console(cluster)
 
@@ -73,7 +73,7 @@ with Cluster() as cluster:
         found = " ".join(f"line {it['line']}: {it['what']}" for it in checked["problems"])
         promise(cause in found if cause else checked["members"] == 3 and not found, f"the console says {checked}")
         said = cluster.run("propose", cwd="draft", say="no\n")
-        promise((cause or "exactly 3 members") in said.text, f"propose says {said}")
+        promise((cause or "Members         3,") in said.text, f"propose says {said}")
         check(cluster.run("issuer", "second", cwd=second), lambda said: "3 members" in said.text)
         check(cluster.run("invite", cwd=copy), lambda _, copy=copy: (copy / "letters/letters-00001.html").read_text().count("Åse 1") >= 3)
         smtp.mails.clear()

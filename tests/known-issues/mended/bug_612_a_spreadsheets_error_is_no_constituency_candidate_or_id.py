@@ -4,7 +4,7 @@ from rig import CONTROL, promise
 from rig.cluster import Cluster
 from rig.office import members, shown
 
-QUESTION = '[[question]]\ntitle = "Who should be your delegate?"\noptions_from = "candidates.csv"\nseats = 1'
+QUESTION = '[[question]]\ntitle = "Who should be your delegate?"\noptions_from = "candidates.csv"\nseats = 1\ncandidate_count = 4'
 CANDIDATES = "region,name,description\nNorth,Gita,\nNorth,Hugo,\nSouth,Ines,\nSouth,Jon,\n"
 ROWS = {
     'a constituency "#N/A"': ("5001,Bo Berg,9 Low Road,Town,#N/A\n5008,Cy Chen,3 Low Road,Town,#N/A\n", ""),

@@ -19,6 +19,7 @@ with Cluster() as cluster, open_chromium() as chromium:
     vote = officer.ok("POST", "votes", {"title": "Annual", "is_meeting": False})
     page = officer.page(chromium, f"vote/{vote}/members")
     page.get_by_label("The list of members").set_input_files(cluster.dir / "list.xlsx")
+    page.get_by_label("How many members?").fill("500" if CONTROL else "300")
     press(page, "Check the list")
     until("the check", lambda: officer.ask("GET", f"votes/{vote}/jobs/check")[0] == 200)
     job = officer.follow(vote, "check")

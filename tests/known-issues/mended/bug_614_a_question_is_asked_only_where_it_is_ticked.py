@@ -23,6 +23,7 @@ with Cluster() as cluster, open_chromium() as chromium:
         card.get_by_label("Each region has its own candidates").check()
         card.get_by_label("The file of candidates").set_input_files(file)
         card.get_by_text("The candidates are uploaded").wait_for()
+        card.get_by_label("How many candidates?").fill("4")
     card.get_by_text("More", exact=True).click()
     box = card.get_by_label("Ask it only in North")
     is_ticked = box.is_visible() and box.is_enabled() and box.is_checked()

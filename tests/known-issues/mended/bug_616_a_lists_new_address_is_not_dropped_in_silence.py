@@ -9,7 +9,7 @@ STREET = "1 High Street" if CONTROL else "9 New Road"
 with Cluster() as cluster:
     cluster.open_round("vote", members=members())
     (cluster.dir / "vote/moved.csv").write_text(f"id,name,address,town,region\n1007,Name 1,{STREET},Town,North\n")
-    said = cluster.run("issuer", "reissue", "--list", "moved.csv", "--out", "again", cwd="vote")
+    said = cluster.run("issuer", "reissue", "--list", "moved.csv", "--expect", 1, "--out", "again", cwd="vote")
     print(said)
     if said.code == 0:
         [address] = addresses(cluster.dir / "vote/again")

@@ -7,7 +7,7 @@ from rig.office import addresses, members, merge_rows
 with Cluster() as cluster:
     _, links = cluster.open_round("vote", members=members())
     (cluster.dir / "vote/lost.csv").write_text("id\n1007\n1014\n" if CONTROL else "id,name\n1007,Name 1\n1014,Name 2\n")
-    said = cluster.run("issuer", "reissue", "--list", "lost.csv", "--out", "again", cwd="vote", say="yes\n")
+    said = cluster.run("issuer", "reissue", "--list", "lost.csv", "--expect", 2, "--out", "again", cwd="vote", say="yes\n")
     print(said)
     if said.code != 0:
         assert not CONTROL, said

@@ -13,6 +13,7 @@ with Cluster() as cluster, open_chromium() as chromium:
     vote = console.officer.ok("POST", "votes", {"title": "Annual", "is_meeting": False})
     first, second = (it.page(chromium, f"vote/{vote}/members") for it in (console.officer, console.add("deputy", "officer")))
     first.locator("input[type=file]").set_input_files(cluster.dir / "right.csv")
+    first.get_by_label("How many members?").fill("50")
     press(first, "Check the list")
     first.get_by_text("50 members").wait_for()
     if CONTROL:

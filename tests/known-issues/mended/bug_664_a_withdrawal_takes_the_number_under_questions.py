@@ -1,7 +1,5 @@
-"""A candidate stands for chair and for treasurer, and withdraws from the first. The officer gives the number that
-Questions shows for it. A region's own question stands above both, and in the control below them."""
-
-import re
+"""A candidate stands for chair and for treasurer, and withdraws from the first. The officer chooses that
+election by its name. A region's own question stands above both, and in the control below them."""
 
 from rig import CONTROL, promise, until
 from rig.chromium import open_chromium
@@ -19,15 +17,11 @@ with Cluster() as cluster, open_chromium() as chromium:
     tail = ELECTIONS + LOCAL if CONTROL else LOCAL + ELECTIONS
     cluster.open_round("annual", members=roll, more='constituency_column = "region"', tail=tail)
     officer = Console(cluster).officer
-    cards = officer.page(chromium, "vote/annual/questions").locator("fieldset").all()
-    card = next(it for it in cards if it.get_by_label("The question", exact=True).input_value() == "Chair")
-    number = re.search(r"\d+", card.locator("legend").inner_text())[0]
-
     page = officer.page(chromium, "vote/annual/turnout")
     page.get_by_label("Their name, as on the ballot").fill("Candidate A")
-    page.get_by_label("The question's number").fill(number)
+    page.get_by_label("The election").select_option(label="Chair")
     press(page, "Withdraw them")
     def job():
         return officer.ask("GET", "votes/annual/jobs/withdraw")[1]
     said = until("the question", lambda: job().get("error") or " ".join(job().get("remarks", [])))
-    promise("Chair" in said, f"Questions calls the chair's election {number}, and with that number the console asks: {said}")
+    promise("Chair" in said, f"the officer chose the chair's election, and the console asks: {said}")

@@ -17,6 +17,6 @@ with Cluster() as cluster:
         (folder / (name := "leavers.csv")).write_text("id\n103\nA0111\nA0117\n")
     else:
         workbook(folder / (name := "leavers.xlsx"), {"Leavers": [["id"], ["103"], [111], [117]]}, '"A"0000')
-    print(cluster.run("issuer", "revoke", "--list", name, cwd="annual"))
+    print(cluster.run("issuer", "revoke", "--list", name, "--expect", 3, cwd="annual"))
     said = cluster.vote("annual", links["111"])
     promise(said.code == 0, f"the list names A0111, and member 111 has lost their vote: {said}")

@@ -16,6 +16,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 from . import edit, program, until
+from .counts import state_counts
 
 FIRST_PORT = 20000
 PLAN = """title = "Annual vote"
@@ -70,6 +71,10 @@ class Cluster:
             self.stop(name)
 
     def run(self, *args, cwd=".", say="", before=(), timeout=600):
+        # Releases that are kept for the upgrade's cases need no counts, and the oldest knows none.
+        if args[:1] == ("propose",) or args[:2] == ("issuer", "second"):
+            if self.parmix == str(program("parmix")):
+                state_counts(self.dir / cwd)
         command = [*before, self.parmix, *map(str, args)]
         return Said(subprocess.run(
             command, cwd=self.dir / cwd, input=say, text=True, errors="replace", capture_output=True, timeout=timeout,

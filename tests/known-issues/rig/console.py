@@ -7,6 +7,7 @@ import re
 import subprocess
 
 from . import until
+from .counts import state_counts
 from .smtp import MAIL_PORT
 
 CONSOLE_PORT = 8600
@@ -50,8 +51,11 @@ class Console:
 
     def __init__(self, cluster):
         self.cluster, self.log = cluster, cluster.dir / "console.log"
+        for plan in cluster.dir.glob("*/round.toml"):
+            state_counts(plan.parent)
         self.start()
-        self.officer = Person(until("the first link", lambda: re.search(r"\S+/join/\S+", self.log.read_text()))[0], "officer")
+        link = until("the first link", lambda: re.search(r"\S+/join/\S+", self.log.read_text()))[0]
+        self.officer = Person(link, "officer", cluster.dir)
 
     def start(self):
         with open(self.log, "a") as log:
@@ -72,7 +76,7 @@ class Console:
         self.officer.sign_in()
 
     def add(self, name, role="clerk"):
-        return Person(self.officer.ok("POST", "people", {"name": name, "role": role}), name)
+        return Person(self.officer.ok("POST", "people", {"name": name, "role": role}), name, self.cluster.dir)
 
     def settle(self, clerk, vote, **asked):
         """The clerk asks for a change, and the officer confirms it. Returns the outcome, or the refusal."""
@@ -81,8 +85,8 @@ class Console:
 
 
 class Person:
-    def __init__(self, link, name):
-        self.name, self.cookie, self.key = name, "", ""
+    def __init__(self, link, name, workspace=None):
+        self.name, self.cookie, self.key, self.workspace = name, "", "", workspace
         self.key = self.ok("POST", "join", {"token": link.split("/")[-1], "name": name, "password": PASSWORD})["key"]
 
     def sign_in(self):
@@ -104,6 +108,8 @@ class Person:
         return answer
 
     def begin(self, vote, task, **given):
+        if task in ("check", "propose") and self.workspace:
+            state_counts(self.workspace / vote)
         self.ok("POST", f"votes/{vote}/jobs/{task}", given)
 
     def follow(self, vote, task, only_until=lambda: False):

@@ -6,6 +6,7 @@ const PLACES: Record<string, string> = {
   id_column: "“Membership number”, under Members",
   constituency_column: "“Region”, under Members",
   member_count: "“How many members?”, under Members",
+  candidate_count: "“How many candidates?”, below the file of candidates",
   address_columns: "“The postal address”, under Members",
   email_column:
     "“Mail address”, under Members, or once the codes are made in Details, All settings",

@@ -22,6 +22,7 @@ export interface Asked {
   description?: Text;
   options?: Choice[];
   options_from?: string;
+  candidate_count?: number;
   only_in?: string[];
   choose_up_to?: number;
   rank_up_to?: number;
@@ -29,7 +30,8 @@ export interface Asked {
   seats?: number;
   method?: "meek" | "scottish";
   carried_by?: string;
-  roles?: string[];
+  /** In the order of the options, or each role's option by its title. */
+  roles?: string[] | Record<string, string>;
   quorum?: string;
 }
 
@@ -63,6 +65,7 @@ const SHOWN: (keyof Asked)[] = [
   "description",
   "options",
   "options_from",
+  "candidate_count",
   "only_in",
   "choose_up_to",
   "rank_up_to",
@@ -120,7 +123,7 @@ function fitsTheForm(asked: Asked): boolean {
   return (
     Object.keys(asked).every((key) => SHOWN.includes(key as keyof Asked)) &&
     parts.every((it) => isOneLine(it.title) && typeof it.description !== "object") &&
-    (asked.roles ?? []).every((role, at) => role === ROLES[at]) &&
+    (!asked.roles || (Array.isArray(asked.roles) && asked.roles.every((role, at) => role === ROLES[at]))) &&
     (!asked.rank_up_to || !!asked.seats)
   );
 }
@@ -205,18 +208,24 @@ export function editor(asked: Asked, regions?: Regions, series?: Allowed): Edito
     return note("good", "The candidates are uploaded. Save the questions to use them.");
   };
   const columns = `A CSV file with a row for each, and the columns “${regions?.column}”, “name” and perhaps “description”. Just the regions in it are asked.`;
+  const nominated = input(asked.candidate_count, { type: "number", min: 2, required: true });
   const ofCandidates = h(
     "div",
     {},
     candidates && hint("This question has its file. Another would replace it."),
     filePicker("The file of candidates", ".csv", columns, takeCandidates),
+    field(
+      "How many candidates?",
+      nominated,
+      "In all regions together. Take it from the nominations, and not from the file.",
+    ),
   );
   function follow() {
     const [first = "", second = "", third] = linesOf(options);
     const abstaining = third ? `, and “${third}” is an abstention` : "";
     fill(meaning, `I have checked that “${first}” is for, and “${second}” is against${abstaining}`);
     ofOrder.hidden = kind.value !== "motion" || (first === "Yes" && second === "No" && !third);
-    ofCandidates.hidden = !isLocal.checked;
+    ofCandidates.hidden = nominated.disabled = !isLocal.checked;
     isLocal.setCustomValidity(isLocal.checked && !candidates ? "Upload their file first." : "");
     ofMotion.hidden = order.hidden = kind.value !== "motion";
     ofOptions.hidden = options.disabled = isLocal.checked;
@@ -269,6 +278,7 @@ export function editor(asked: Asked, regions?: Regions, series?: Allowed): Edito
       only_in: only.length > 0 ? only : undefined,
       ...(isLocal.checked && {
         options_from: candidates,
+        candidate_count: nominated.valueAsNumber,
         options: undefined,
         only_in: undefined,
       }),
@@ -288,7 +298,7 @@ export function editor(asked: Asked, regions?: Regions, series?: Allowed): Edito
   ];
   fill(folded, h("summary", {}, "More"), more);
   const fields = [
-    field("The question", title),
+    field("The question", title, "This is also its name in totals that are counted by hand."),
     row(field("Kind", kind), ofMotion),
     (places.length > 0 || isLocal.checked) &&
       ticked(isLocal, "Each region has its own candidates, from a file"),

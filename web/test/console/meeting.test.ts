@@ -43,6 +43,7 @@ test("a chair holds a vote by keyboard, and the projector follows it through a r
   await officer.ok("PUT", "votes/congress/files/members.csv", "id\n11\n12\n13\n14\n");
   const set = {
     members: "members.csv",
+    member_count: 4,
     help: "Ask in the hall.",
     open: "in 1s",
     close: "in 2h",

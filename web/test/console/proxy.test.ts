@@ -78,6 +78,7 @@ test("an officer joins, uploads and checks a long list in Firefox, through nginx
   await page.evaluate(`location.hash = "#/vote/annual/members"`);
   await find("h1", "Members");
   await ((await page.$("input[type=file]")) as ElementHandle<HTMLInputElement>).uploadFile(list);
+  await (await page.waitForSelector("input[type=number]"))!.type("900");
   await (await find("button", "Check the list")).press("Enter");
   await find("h2", "900 members");
   assert.deepEqual(errors, []);

@@ -58,7 +58,7 @@ test("an officer's slips and second thoughts", async (t) => {
   await bodies.federate(officer);
   await officer.ok("POST", "votes", { title: "Postal", is_meeting: false });
   await officer.ok("PUT", `${PATH}/files/members.csv`, "id,name\n1,Old\n");
-  await set({ members: "members.csv" });
+  await set({ members: "members.csv", member_count: LIST.trim().split("\n").length - 1 });
   await page.goto(office.url);
   await signIn(page, "Olga");
   await title(page, "Votes");
@@ -95,7 +95,7 @@ test("an officer's slips and second thoughts", async (t) => {
   });
 
   await t.test("two regional elections each have their own file of candidates", async () => {
-    const local = { seats: 1, options_from: "candidates.csv" };
+    const local = { seats: 1, options_from: "candidates.csv", candidate_count: 2 };
     await set({ question: ["Chair", "Treasurer"].map((title) => ({ title, ...local })) });
     await open("Questions");
     for (const number of [1, 2]) {
@@ -203,9 +203,10 @@ test("an officer's slips and second thoughts", async (t) => {
     await fillIn(page, { "Their name, as on the ballot": "Kai" });
     await click(page, "Withdraw them");
     await sees(page, "stands in several elections");
-    await fillIn(page, { "Their name, as on the ballot": "Kai", "The question's number": "2" });
+    await fillIn(page, { "Their name, as on the ballot": "Kai" });
+    await page.getByLabel("The election").selectOption({ label: "Treasurer" });
     await click(page, "Withdraw them");
-    await sees(page, "Treasurer");
+    await sees(page, 'question 2, "Treasurer"');
     await click(page, "Yes");
     await sees(page, "They have withdrawn.");
   });

@@ -106,6 +106,7 @@ async function uploadMembers(page: Page): Promise<void> {
   const faulty = "Member no,name,Region\n1,Ada,North\n1,Bo,North\n2,Cy,Isles\n2,Di,Isles\n";
   const file = { name: "list.csv", mimeType: "text/csv", buffer: Buffer.from(faulty) };
   await page.getByLabel("The list of members").setInputFiles(file);
+  await fillIn(page, { "How many members?": "4" });
   await click(page, "Check the list");
   await sees(page, "2 problems");
   assert.match(await page.locator(".note.bad").innerText(), /Row 3: [^]*Row 5: /);
@@ -115,6 +116,9 @@ async function uploadMembers(page: Page): Promise<void> {
   await sees(page, MARKUP);
   assert.equal(await page.locator(".note.bad, img").count(), 0);
   await page.getByLabel("Region", { exact: true }).selectOption("Region");
+  await click(page, "Check the list");
+  await sees(page, "more rows than the 4 members");
+  await fillIn(page, { "How many members?": "8" });
   await click(page, "Check the list");
   await sees(page, "8 members");
   await inspect(page, "console-members");
@@ -418,6 +422,7 @@ async function laterVote(page: Page): Promise<void> {
     .getByLabel("The file of candidates")
     .setInputFiles({ name: "ours.csv", mimeType: "text/csv", buffer });
   await sees(page, "The candidates are uploaded.");
+  await fillIn(page, { "How many candidates?": "4" });
   await click(page, "Save and continue");
   const inDays = (days: number) =>
     new Date(Date.now() + days * 24 * HOUR_MS).toISOString().slice(0, 11) + "12:00";

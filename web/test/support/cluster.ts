@@ -316,7 +316,7 @@ function planFile(plan: Plan, ballotUrl: string, checkerUrl: string): string {
   const size =
     typeof members === "number"
       ? `members = ${members}\nfewest_ballots = ${Math.floor(members / 10) + 1}`
-      : "";
+      : `member_count = ${members.trim().split("\n").length - 1}`;
   const usual = ['title = "Annual ballot of the Federation"', ...FORM.questions.map(question)];
   if (plan.isSeries) {
     return `federation = "federation"

@@ -4,7 +4,7 @@ use std::{path::PathBuf, time::Duration};
 
 use parmix_crypto::RoundId;
 use parmix_office::issuer::{
-    desk::{Named, Visit},
+    desk::{Effect, Named, Visit},
     which::Which,
 };
 
@@ -19,6 +19,10 @@ pub struct Args {
     /// A CSV file of members, for many at once
     #[arg(long, value_name = "FILE")]
     list: Option<PathBuf>,
+    /// How many members the list has, by its source. A list that voids codes needs this, unless it has a column such as
+    /// name that matches what is on file
+    #[arg(long, value_name = "NUMBER", requires = "list")]
+    expect: Option<usize>,
     /// The id of a round on this register, for look-ups, paper and the dates in letters [default: the one that the
     /// board shows to be meant]
     #[arg(long, value_name = "ID")]
@@ -46,9 +50,10 @@ pub struct ChangeArgs {
 }
 
 impl Args {
-    pub fn visit(&self) -> Visit {
+    pub fn visit(&self, effect: Effect) -> Visit {
+        let in_file = |path| Named::InFile { path, expected: self.expect, effect };
         Visit {
-            members: self.list.clone().map_or_else(|| Named::Ids(self.ids.clone()), Named::InFile),
+            members: self.list.clone().map_or_else(|| Named::Ids(self.ids.clone()), in_file),
             round: match (self.round, &self.manifest) {
                 (Some(id), _) => Which::Id(id),
                 (_, Some(path)) => Which::Manifest(path.clone()),

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use parmix_office::issuer::{
     add::Destination,
     change::{Change, Order, carry_out},
-    desk::Counter,
+    desk::{Counter, Effect},
     paper::Pad,
     unfinished::Note,
 };
@@ -107,6 +107,8 @@ async fn run(
     change: Change,
     out: Option<PathBuf>,
 ) -> Result<ExitCode> {
+    let effect =
+        if matches!(change, Change::Add(_)) { Effect::GivesVotes } else { Effect::TakesVotes };
     let order = Order {
         change,
         name: request,
@@ -114,7 +116,8 @@ async fn run(
         authors: Authors::alone(&user()),
         sign_of_sending: None,
     };
-    let mut counter = Counter::open_to_change(&here(), &members.visit(), order.purpose()).await?;
+    let mut counter =
+        Counter::open_to_change(&here(), &members.visit(effect), order.purpose()).await?;
     let carried = carry_out(&mut counter, &order).await?;
     let news = match order.change {
         Change::Reissue => "has a new credential, and the old one no longer works",

@@ -10,6 +10,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use parmix_office::issuer::{
     change::Change,
+    desk::Effect,
     look_up::{self, LookedUp},
 };
 
@@ -57,7 +58,7 @@ impl Command {
 
 async fn look_up(args: &args::Args) -> Result<ExitCode> {
     let LookedUp { map, list, terms, round, outcomes, is_aborted } =
-        look_up::look_up(&here(), &args.visit()).await?;
+        look_up::look_up(&here(), &args.visit(Effect::Nothing)).await?;
     let round = round.as_deref();
     Reporter { desk: &map.0, list: &list, terms, round, is_aborted, news: "", hosts: None }
         .show(args.output, outcomes)

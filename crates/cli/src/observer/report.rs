@@ -30,13 +30,13 @@ use crate::{
 
   [[totals]]
   from = "paper"              # or "meeting"
-  question = 1                # for a local question, also: constituency = "North"
+  question = "Do we merge?"   # its title; for a local one, also: constituency = "North"
   ballots = 120               # with the blank and the spoiled ones
   blank = 3
   spoiled = 2
   votes = { "For" = 70, "Against" = 45 }
 
-Each constituency's own questions count from 1. If no paper came back for a question, give it ballots = 0.
+If no paper came back for a question, give it ballots = 0.
 
 For a ranked question, in place of votes:
 

@@ -20,7 +20,7 @@ use serde_json::json;
 
 use crate::{
     exit::Exit,
-    output::{Output, confirm, count, utc},
+    output::{Output, confirm, utc},
     terminal::here,
 };
 
@@ -61,7 +61,7 @@ pub fn run(&Args { replaces, output }: &Args) -> Result<ExitCode> {
         }
         Prepared::New(proposal) => {
             output.print(&proposal.review.explanation, &proposal.review.words)?;
-            if !confirm(&question(&proposal.review))? {
+            if !confirm(question(&proposal.review))? {
                 eprintln!("\nNothing was sent. Run `parmix propose` again when all is right.");
                 return Ok(Exit::Unavailable.into());
             }
@@ -82,14 +82,12 @@ fn prepare(request: Request) -> Result<Prepared> {
     propose::prepare(&here(), &Request { tell_of_lost, ..request })
 }
 
-fn question(review: &Review) -> String {
-    match review.members.map(|members| count(members, "member")) {
-        _ if review.has_papers => "THE DESKS MAY HAVE HANDED OUT PAPER BALLOTS. Those members' codes work again in the new round, so they \
-            must be marked again and get new papers.\nWill no earlier paper be counted, is all this right, and shall it go to the bodies?".into(),
-        Some(members) => format!(
-            "Does your register have exactly {members}, is all this right, and shall it go to the bodies?"
-        ),
-        None => "Is all this right, and shall it go to the bodies?".into(),
+fn question(review: &Review) -> &'static str {
+    if review.has_papers {
+        "THE DESKS MAY HAVE HANDED OUT PAPER BALLOTS. Those members' codes work again in the new round, so they \
+         must be marked again and get new papers.\nWill no earlier paper be counted, is all this right, and shall it go to the bodies?"
+    } else {
+        "Is all this right, and shall it go to the bodies?"
     }
 }
 

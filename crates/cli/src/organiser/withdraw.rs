@@ -3,7 +3,10 @@
 use std::{process::ExitCode, time::Duration};
 
 use anyhow::{Result, ensure};
-use parmix_office::organiser::withdraw::{self, Request};
+use parmix_office::{
+    organiser::withdraw::{self, Request},
+    plan::Naming,
+};
 use parmix_server::unix_ms;
 
 use crate::{
@@ -17,9 +20,9 @@ const PAUSE: Duration = Duration::from_secs(1);
 pub struct Args {
     /// The candidate, as the ballot names them
     candidate: String,
-    /// If they stand in several elections: the question's number. The first is 1
-    #[arg(long, value_name = "NUMBER")]
-    question: Option<u32>,
+    /// If they stand in several elections: the question's title, or its number on the ballot
+    #[arg(long, value_name = "TITLE")]
+    question: Option<Naming>,
     /// The constituency whose local question it is
     #[arg(long, value_name = "NAME")]
     constituency: Option<String>,

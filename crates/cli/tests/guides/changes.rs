@@ -257,7 +257,7 @@ fn invite_writes_no_letter_whose_code_it_has_made_void() {
 fn a_new_letter_has_the_row_on_file_or_no_code_is_voided() {
     let (federation, organiser) = invited_vote(toml::toml! { late_members = 10 });
     organiser.write("lost.csv", "id,name\n1,A caller\n");
-    issuer(&organiser, 0, "reissue --list lost.csv --out again");
+    issuer(&organiser, 0, "reissue --list lost.csv --expect 1 --out again");
     let merged = organiser.read("again/credentials.csv");
     assert!(merged.contains("Member 1,North") && !merged.contains("caller"), "{merged}");
 

@@ -198,6 +198,14 @@ pub fn write_plan(organiser: &Desk, changes: toml::Table) {
     let mut plan: toml::Table = block("file=round.toml").parse().unwrap();
     // These tests skip their clocks to the cutoff, so they give that in place of the guide's close.
     plan.remove("close");
+    // Many tests have other members than the guide.
+    if organiser.dir.join("members.csv").exists()
+        && organiser.read("members.csv") != block("file=members.csv")
+        || changes.contains_key("register")
+        || changes.contains_key("members")
+    {
+        plan.remove("member_count");
+    }
     plan.extend(toml::toml! { open = "in 0s" cutoff = "in 1h" fewest_ballots = 1 });
     // To the nodes, a skip of their clocks is an outage at the cutoff.
     plan.extend(toml::toml! { auto_extend = "off" });

@@ -95,6 +95,9 @@ impl Desk {
     /// Runs commands that must end with `code`, and returns what they printed.
     #[track_caller]
     pub fn expect(&self, code: i32, script: &str) -> String {
+        if script.contains("parmix propose") || script.contains("parmix issuer second") {
+            crate::counts::state_counts(&self.dir);
+        }
         let mut command = self.command("timeout");
         let output =
             command.args([LIMIT_S, "bash", "-euo", "pipefail", "-c", script]).output().unwrap();

@@ -7,6 +7,8 @@ mod casting;
 mod changes;
 mod clerks;
 mod corrections;
+#[path = "../support/counts.rs"]
+mod counts;
 mod desks;
 mod ending;
 mod extending;

@@ -26,7 +26,7 @@ fn every_problem_of_the_list_and_the_plan_shows_at_once() {
         .replace("fewest_ballots = 1", "");
     desk.write(
         "round.toml",
-        &format!("{plan}{QUESTION}seats = 5\n{QUESTION}{QUESTION}quorum = '5%'\n"),
+        &format!("member_count = 4{plan}{QUESTION}seats = 5\n{QUESTION}{QUESTION}quorum = '5%'\n"),
     );
     let problems = check(&Folder::silent(desk.0.path())).problems;
     let found = Vec::from_iter(problems.iter().map(|it| (it.about, it.line)));
@@ -44,7 +44,7 @@ fn a_preview_is_the_ballot_that_is_then_proposed_and_writes_nothing() {
     for rest in [QUESTION, "[series]\n"] {
         let desk = Desk::with_server_at("https://north.example");
         let folder = &Folder::silent(desk.0.path());
-        desk.write("round.toml", &format!("{PLAN}{rest}"));
+        desk.write("round.toml", &format!("member_count = 4{PLAN}{rest}"));
         let files = || std::fs::read_dir(&desk.0).unwrap().count();
         let (before, checked, shown) = (files(), check(folder), preview(folder).unwrap());
         assert!(

@@ -22,9 +22,14 @@ fn save(desk: &Desk, file: &str, bytes: &[u8]) {
     fs::write(desk.0.path().join(file), bytes).unwrap();
 }
 
+fn counted(members: usize) -> String {
+    format!("{PLAN}member_count = {members}\n")
+}
+
+/// For a list with one row too many.
 fn refusal_of(desk: &Desk, list: &str) -> String {
     desk.write("members.csv", list);
-    desk.preview(PLAN).expect_err(list)
+    desk.preview(&counted(list.lines().count() - 2)).expect_err(list)
 }
 
 #[test]
@@ -59,7 +64,7 @@ fn a_list_gives_the_same_letters_however_it_was_saved() {
 #[test]
 fn a_hidden_sheet_is_named_as_left_out() {
     let desk = desk();
-    desk.write("round.toml", PLAN);
+    desk.write("round.toml", &counted(3));
     fs::remove_file(desk.0.path().join("members.csv")).unwrap();
     save(&desk, "members.xlsx", WORKBOOK);
     let mut parmix = Command::new(env!("CARGO_BIN_EXE_parmix"));
@@ -124,10 +129,10 @@ fn an_id_that_a_spreadsheet_has_changed_gives_no_second_vote() {
 #[test]
 fn a_member_who_looks_like_none_passes_only_with_the_registers_count() {
     let desk = desk();
-    let counted = |count| desk.preview(&format!("{PLAN}member_count = {count}"));
+    let counted = |count| desk.preview(&counted(count));
     for member in ["07,Dara,", "Flat 5,Dara,", "9,,", "3,Dara,"] {
-        assert!(refusal_of(&desk, &format!("{CLEAN}{member}\n")).contains("set member_count"));
-        assert!(counted(3).unwrap_err().contains("member_count says 3"), "{member}");
+        assert!(refusal_of(&desk, &format!("{CLEAN}{member}\n")).contains("line 5: "));
+        assert!(counted(3).unwrap_err().contains("than the 3 members"), "{member}");
         assert!(counted(4).unwrap().contains("Members         4,"), "{member}");
     }
     for stray in ["Total,3,", "07,Chen,3 High St"] {
@@ -141,11 +146,11 @@ fn a_workbook_gives_what_it_shows_or_says_what_it_cannot_give() {
     let desk = desk();
     let preview = |bytes: &[u8]| {
         save(&desk, "members.xlsx", bytes);
-        desk.preview(PLAN)
+        desk.preview(&counted(3))
     };
     _ = fs::remove_file(desk.0.path().join("members.csv"));
     save(&desk, "members.ods", b"");
-    assert!(desk.preview(PLAN).unwrap_err().contains("save it as .xlsx"));
+    assert!(desk.preview(&counted(3)).unwrap_err().contains("save it as .xlsx"));
     // A postcode with the format 00000, two merged addresses, and an address that is #N/A.
     let shown = preview(include_bytes!("formats.xlsx")).unwrap();
     assert!(shown.contains("Ann / 1 High St / 02134"), "{shown}");
@@ -172,7 +177,7 @@ fn several_files_make_one_list_whose_size_can_be_pinned() {
             "line 3 of south.csv: \"02\" is the same number as \"2\" on line 3 of north.csv",
         ),
         ("id,town\n3,Oslo\n4,Oslo\n", "give them the same"),
-        ("id,name\n3,Chen\n", "has 3 members, and member_count says 4"),
+        ("id,name\n3,Chen\n", "fewer rows than the 4 members that member_count says"),
     ] {
         desk.write("south.csv", south);
         let complaint = desk.preview(&plan).unwrap_err();
@@ -185,28 +190,16 @@ fn several_files_make_one_list_whose_size_can_be_pinned() {
 }
 
 /// The joined list is, byte for byte, a right list of three other members. Only their number shows it.
-/// The joined list is, byte for byte, a right list of three other members.
 #[test]
-#[should_panic(expected = "bug 67: a list that has lost two members is refused")]
-fn known_issue_67_a_list_without_a_heading_that_is_joined_without_a_line_end_is_refused() {
+fn a_list_that_lost_members_in_a_join_is_refused_with_or_without_its_count() {
     let desk = desk();
     desk.write("members.csv", &["id\n1\n2", "3\n4\n"].concat());
-    assert!(desk.preview(PLAN).is_err(), "bug 67: a list that has lost two members is refused");
-}
-
-#[test]
-fn a_list_that_lost_members_in_a_join_fails_its_count() {
-    let desk = desk();
-    desk.write("members.csv", &["id\n1\n2", "3\n4\n"].concat());
-    assert!(
-        desk.preview(&format!("{PLAN}member_count = 4")).unwrap_err().contains("has 3 members")
-    );
+    let miscounted = desk.preview(&counted(4)).unwrap_err();
+    assert!(miscounted.contains("fewer rows than the 4 members"), "{miscounted}");
     desk.write("round.toml", PLAN);
-    let mut propose = Command::new(env!("CARGO_BIN_EXE_parmix"));
-    let asked = propose.current_dir(&desk.0).arg("propose").output().unwrap().stderr;
-    assert!(
-        String::from_utf8(asked).unwrap().contains("Does your register have exactly 3 members")
-    );
+    let uncounted = desk.run("propose --json").unwrap_err();
+    assert!(uncounted.contains("as member_count"), "{uncounted}");
+    assert!(!miscounted.contains('3') && !uncounted.contains('3'));
 }
 
 #[test]
@@ -231,9 +224,9 @@ fn a_letter_has_the_whole_address_and_never_one_of_two() {
     for headings in ["name,address,name,phone", "name,address,firm,Address"] {
         desk.write("members.csv", &format!("id,{headings}\n1,Ada,1 High St,Acme,9 Works Rd\n"));
         assert!(address("").unwrap_err().contains("twice, over columns"), "{headings}");
-        assert!(
-            refusal_of(&self::desk(), &desk.read("members.csv")).contains("twice, over columns")
-        );
+        let fresh = self::desk();
+        fresh.write("members.csv", &desk.read("members.csv"));
+        assert!(fresh.preview(PLAN).unwrap_err().contains("twice, over columns"));
     }
     desk.write("members.csv", "id,name,phone,phone\n1,Ada,+47 22 33 ext. 12,\n");
     assert_eq!(address("").unwrap(), "Ada\n");
@@ -270,7 +263,9 @@ fn names_that_look_alike_match_across_files() {
     );
     let candidates = "Candidates\t\nregion\tname\nMalmo\u{308}\tGita\nMALMÖ\tHugo\n\t\nOld\u{a0}Town\tInes\nOld  Town\tJon\n";
     save(&desk, "candidates.csv", &utf16(candidates));
-    let shown = desk.preview(&format!("{PLAN}{REGIONS}[constituency.'old town']\n")).unwrap();
+    let shown = desk
+        .preview(&format!("{PLAN}{REGIONS}candidate_count = 4\n[constituency.'old town']\n"))
+        .unwrap();
     for part in ["The 2 constituencies", "1  Gita\n      2  Hugo", "1  Ines\n      2  Jon"] {
         assert!(shown.contains(part), "{shown}");
     }
@@ -293,7 +288,7 @@ fn each_option_of_a_motion_has_a_certain_role() {
 #[test]
 fn a_plan_saved_on_windows_is_the_same_plan() {
     let desk = desk();
-    let plan = format!("{PLAN}description = '''\nAssemblée.\n\nIn May.'''\n");
+    let plan = format!("{PLAN}member_count = 4\ndescription = '''\nAssemblée.\n\nIn May.'''\n");
     desk.propose(&plan).unwrap();
     let windows = plan.replace('\n', "\r\n");
     for bytes in [format!("\u{feff}{windows}").into(), utf16(&windows)] {
@@ -341,24 +336,29 @@ fn a_template_is_refused_if_any_one_member_gets_no_code_from_it() {
 }
 
 #[test]
-#[should_panic(expected = "bug 612")]
-fn known_issue_612_a_total_with_an_unknown_label_and_no_number_is_no_candidate() {
-    let desk = desk();
+fn a_total_with_an_unknown_label_and_no_number_is_no_candidate() {
+    let (desk, plan) = (desk(), format!("{}{REGIONS}", counted(4)));
     desk.write("members.csv", "id,region\n11,North\n12,North\n13,North\n14,North\n");
     desk.write("candidates.csv", "region,name\nNorth,Gita\nNorth,Hugo\nNorth,Razem\n");
-    let shown = desk.preview(&format!("{PLAN}{REGIONS}"));
-    assert!(!shown.is_ok_and(|it| it.contains("Razem")), "bug 612");
+    desk.write("round.toml", &plan);
+    let uncounted = desk.run("propose --json").unwrap_err();
+    assert!(uncounted.contains("as candidate_count"), "{uncounted}");
+    let miscounted = desk.preview(&format!("{plan}candidate_count = 2")).unwrap_err();
+    assert!(miscounted.contains("more rows than the 2 candidates"), "{miscounted}");
+    assert!(!miscounted.contains('3') && !uncounted.contains('3'));
 }
 
 #[test]
 fn a_spreadsheets_error_is_no_id_constituency_or_candidate_in_any_language() {
-    let (desk, plan) = (desk(), format!("{PLAN}{REGIONS}"));
-    let refusal = |member: &str, candidate: &str| {
+    let desk = desk();
+    let outcome = |member: &str, candidate: &str, count: usize| {
+        let plan = format!("{PLAN}{REGIONS}candidate_count = {count}");
         desk.write("members.csv", &format!("id,region\n11,North\n{member}\n13,North\n14,North\n"));
         let candidates = format!("region,name,description\nNorth,Gita,\nNorth,Hugo,\n{candidate}");
         desk.write("candidates.csv", &candidates);
         desk.preview(&plan).err().unwrap_or_default()
     };
+    let refusal = |member: &str, candidate: &str| outcome(member, candidate, 2);
     for error in ["#N/A", "#NV", "#Н/Д", "#HIÁNYZIK", "#DIV/0!", "#¿NOMBRE?", "####", "Err:502"]
     {
         assert!(refusal(&format!("{error},North"), "").contains("line 3: "), "{error}");
@@ -386,7 +386,7 @@ fn a_spreadsheets_error_is_no_id_constituency_or_candidate_in_any_language() {
         "Cy,2 terms",
         "Plan 2,\nNorth,Jon,",
     ] {
-        assert_eq!(refusal("", &format!("North,{row}")), "");
+        assert_eq!(outcome("", &format!("North,{row}"), 2 + row.lines().count()), "");
     }
 }
 
@@ -409,7 +409,7 @@ fn an_empty_column_does_not_part_two_lists() {
         let desk = desk();
         desk.write("a.csv", "id,name\n11,Ada\n25,Bo\n");
         desk.write("b.csv", ",id,name,\n,37,Cy,\n,49,Di,\n");
-        desk.propose(&format!("{PLAN}members = {files}")).unwrap();
+        desk.propose(&format!("{}members = {files}", counted(4))).unwrap();
         desk.run(INVITE).unwrap();
         let merged = desk.read("letters/credentials.csv");
         let mut rows = csv::Reader::from_reader(merged.as_bytes());

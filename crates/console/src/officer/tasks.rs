@@ -16,8 +16,8 @@ use parmix_office::{
         propose::{self, Prepared, Ready, Review},
         withdraw,
     },
-    output::{count, some_of, utc},
-    plan::Plan,
+    output::{some_of, utc},
+    plan::{Naming, Plan},
 };
 use serde::Deserialize;
 use utoipa::ToSchema;
@@ -239,9 +239,6 @@ fn question(review: &Review) -> String {
         text += "Paper ballots may have been handed out. Those members' codes will work again, so none of those papers may \
                  be counted.\n";
     }
-    if let Some(members) = review.members {
-        text += &format!("Does your register have exactly {}? ", count(members, "member"));
-    }
     text + "Is all this right, and shall it go to the bodies?"
 }
 
@@ -300,7 +297,8 @@ fn withdraw(folder: &Folder, job: &Job, given: Particulars) -> Result<bool> {
             region.as_deref(),
         )
     };
-    let question = question.map(on_ballot).transpose()?;
+    let question =
+        question.map(on_ballot).transpose()?.map(|number| Naming::Number(number as usize));
     let withdrawal = withdraw::prepare(
         folder,
         &withdraw::Request { candidate, question, constituency: region },

@@ -14,7 +14,6 @@ use parmix_protocol::Reason;
 use super::{
     add::Destination,
     desk::{Counter, Setback, each},
-    desk_list,
     filing::{file_moves, file_rows, refuse_other_headings, take_rows_on_file},
     later_namesakes,
     newcomers::Newcomers,
@@ -88,7 +87,6 @@ impl Order {
 
 /// Fails before anything is changed, if the letters could not be written afterwards.
 pub async fn carry_out(counter: &mut Counter, order: &Order) -> Result<Carried> {
-    desk_list::refuse_doubts(&counter.list)?;
     if let Some(outcomes) = counter.all_in_doubt() {
         return Ok(Carried { outcomes, hosts: None, letters: Ok(()), note: None });
     }

@@ -16,7 +16,8 @@ use parmix_protocol::{Stage, constituency::ConstituencyId};
 use parmix_server::unix_ms;
 use tokio::time::{Instant, sleep};
 
-use super::{list::List, map::Map, which::Which};
+pub use super::desk_list::Effect;
+use super::{desk_list, list::List, map::Map, which::Which};
 use crate::{
     Folder, Refusal,
     board::{Board, Said},
@@ -45,7 +46,12 @@ pub struct Visit {
 pub enum Named {
     Ids(Vec<String>),
     /// A table like the members' list.
-    InFile(PathBuf),
+    InFile {
+        path: PathBuf,
+        /// How many members the clerk knows it to have.
+        expected: Option<usize>,
+        effect: Effect,
+    },
     /// For work that goes through the whole list by itself.
     Nobody,
 }
@@ -78,7 +84,9 @@ pub struct Counter {
 impl Visit {
     pub fn list(&self, plan: &Plan) -> Result<List> {
         match &self.members {
-            Named::InFile(path) => super::desk_list::read(plan, path),
+            Named::InFile { path, expected, effect } => {
+                desk_list::read(plan, path, *expected, *effect)
+            }
             Named::Nobody => List::chunk(
                 Table::of_column("nobody", &plan.id_column, [""; 0])?,
                 &plan.id_column,

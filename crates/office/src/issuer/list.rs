@@ -16,8 +16,6 @@ use crate::{
 
 /// The columns that the mail-merge file adds.
 pub const ADDED_COLUMNS: [&str; 5] = ["link", "code", "voter_number", "checker", "audit"];
-pub(super) const STATE_THE_COUNT: &str =
-    "set member_count in round.toml to the number in your register";
 
 /// A list in which every row is a member, with an id of its own.
 pub struct List {
@@ -34,8 +32,8 @@ pub struct List {
 /// What becomes of two ids that are [spellings](spelling::key) of one.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Twins {
-    /// Each would get a vote, if this list made the roll.
-    Refused,
+    /// Every such pair is named, as a hint at the row that is too many.
+    Doubted,
     /// The register's count will refuse the list if it has a row too many.
     Counted,
     /// A desk's list names members who may well be two, and `parmix issuer add` judges each new one by itself.
@@ -92,7 +90,6 @@ pub(super) fn id_column(table: &Table, heading: &str) -> Result<usize> {
 }
 
 impl List {
-    /// The caller must settle its [doubts](Self::doubts).
     pub(super) fn read(
         folder: &Folder,
         source: Source,
@@ -102,7 +99,6 @@ impl List {
         let (table, mut pattern) =
             (Table::of_source(folder, source, key(heading))?, Pattern::default());
         pattern.observe(&table, id_column(&table, heading)?);
-        pattern.observe_neighbours(&table);
         Self::whole(table, heading, Some(&pattern), roll, folder.dir())
     }
 
@@ -225,31 +221,18 @@ impl List {
         self.refused.binary_search(&row).is_ok()
     }
 
-    pub(super) fn add_doubts(&mut self, rows: Vec<usize>) {
-        self.doubtful.extend(rows);
-        self.doubtful.sort_unstable();
-        self.doubtful.dedup();
-    }
-
-    pub(super) fn doubtful_ids(&self) -> impl Iterator<Item = &[u8]> {
-        self.doubtful.iter().filter_map(|&row| Some(&self.members.get(row)?.id[..]))
-    }
-
-    /// `remains` is given each doubtful row's position and id.
-    pub(super) fn retain_doubts(&mut self, remains: impl Fn(usize, &[u8]) -> bool) {
-        self.doubtful.retain(|&row| self.members.get(row).is_some_and(|it| remains(row, &it.id)));
-    }
-
-    /// `way_out` says what to do about a row that is a member after all.
-    pub(super) fn doubts(&self, way_out: &str) -> Problems {
-        let doubt = |&row: &usize| {
-            let what = format!(
-                "{:?} looks like a note or a total, and not a member; take the row out. If it is a member, {way_out}",
-                self.given_id(row)
-            );
-            self.table.problem(row, what)
-        };
-        self.doubtful.iter().map(doubt).collect()
+    /// Hints at rows that may be no members. None is given for an id that `is_member`.
+    pub(super) fn doubts(&self, is_member: impl Fn(&[u8]) -> bool) -> Problems {
+        let mut doubts = Problems::default();
+        for &row in &self.doubtful {
+            if self.members.get(row).is_some_and(|member| !is_member(&member.id)) {
+                let id = self.given_id(row);
+                doubts.add(|| {
+                    self.table.problem(row, format!("{id:?} looks like a note or a total"))
+                });
+            }
+        }
+        doubts
     }
 
     /// These members, with the rows that `known` has for them. One whom it lacks has only an id.
@@ -310,7 +293,7 @@ pub(super) fn compare(list: &List, twins: Twins, is_on_roll: impl Fn(&[u8]) -> b
         let is_twin = |&&(first, id): &&(usize, &[u8])| match twins {
             _ if spelling::are_apart(id, &member.id) => false,
             _ if is_on_roll(id) && is_on_roll(&member.id) => false,
-            Twins::Refused => true,
+            Twins::Doubted => true,
             Twins::Counted => {
                 !may_be_two_people(list, first, row, ids::bare(id) == ids::bare(&member.id))
             }
@@ -325,7 +308,7 @@ pub(super) fn compare(list: &List, twins: Twins, is_on_roll: impl Fn(&[u8]) -> b
             let kind = if own.contains(char::is_alphabetic) { "id" } else { "number" };
             let what = format!(
                 "{own:?} is the same {kind} as {other:?} on {}; take one out. If they are two people, list them in one \
-                 file, with their names, and {STATE_THE_COUNT}",
+                 file, with their names",
                 table.place(first)
             );
             problems.add(|| table.problem(row, what));

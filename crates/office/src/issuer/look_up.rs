@@ -41,12 +41,12 @@ pub async fn look_up(folder: &Folder, visit: &Visit) -> Result<LookedUp> {
         return in_version_3(folder, visit).await;
     }
     let counter = match visit.members {
-        Named::InFile(_) => Counter::open(folder, visit, Purpose::LookUp).await?,
+        Named::InFile { .. } => Counter::open(folder, visit, Purpose::LookUp).await?,
         _ => Counter::open_despite_doubt(folder, visit, Purpose::LookUp).await?,
     };
     let outcomes = match (counter.all_in_doubt(), &visit.members) {
         (Some(uncertain), ..) => uncertain,
-        (_, Named::InFile(_)) => all_at_once(folder, &counter).await?,
+        (_, Named::InFile { .. }) => all_at_once(folder, &counter).await?,
         _ => one_by_one(folder, &counter).await,
     };
     let is_named = !matches!(visit.round, Which::Meant) && outcomes.iter().any(Result::is_ok);

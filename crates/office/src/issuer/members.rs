@@ -17,7 +17,7 @@ use parmix_protocol::{IssuerId, constituency::ConstituencyId};
 use super::{
     amendments::{Amendments, Cells, cells_of},
     census::Census,
-    list::{self, Chunks, List, STATE_THE_COUNT, Twins},
+    list::{self, Chunks, List, Twins},
     map::Map,
     repeats::Repeats,
     spelling,
@@ -27,7 +27,7 @@ use crate::{
     Folder,
     names::normalised,
     plan::{self, MEMBERS_FILE, Plan},
-    table::{Problem, Problems, Source, Table, WORKBOOK_EXTENSIONS},
+    table::{Problem, Problems, Source, Stated, Table, WORKBOOK_EXTENSIONS},
 };
 
 /// A slot's number has 32 bits.
@@ -66,42 +66,48 @@ impl Members {
         Self::checked(plan, issuer, None)
     }
 
-    /// Whoever is on the `roll` is a member, however their row looks.
+    /// Whoever is on the `roll` is a member, however their row looks. Without one, the plan must say how many there are.
     fn checked(plan: &Plan, issuer: IssuerId, roll: Option<&Map>) -> Result<Self> {
         let is_on_roll = |id: &[u8]| roll.is_some_and(|roll| roll.has(id));
+        let stated = roll.is_none().then(|| plan.stated_members()).transpose()?;
         let (mut members, mut problems) = Self::survey(plan, sources(plan, issuer, roll)?)?;
-        let (mut repeats, mut doubts) = (Repeats::new(plan.folder.dir()), Problems::default());
+        let (mut repeats, mut hints) = (Repeats::new(plan.folder.dir()), Problems::default());
         members.read("Checking the list", |table, pattern, place| {
-            let (mut list, own) =
-                List::judged(table, &plan.id_column, pattern, roll, place.in_file)?;
-            list.retain_doubts(|_, id| !is_on_roll(id));
+            let (list, own) = List::judged(table, &plan.id_column, pattern, roll, place.in_file)?;
             problems.append(members.of_file(place.file, own));
-            doubts.append(members.of_file(place.file, list.doubts(STATE_THE_COUNT)));
+            hints.append(members.of_file(place.file, list.doubts(is_on_roll)));
             problems.append(members.of_file(place.file, members.census.homeless(&list)?));
             repeats.add(list.sound_ids(), place.in_list)
         })?;
-        if plan.member_count.is_none() {
-            problems.append(doubts);
-        }
-        let twins = if plan.member_count.is_some() { Twins::Counted } else { Twins::Refused };
-        problems.append(
-            repeats.problems(|rows| Ok(list::compare(&members.pick(rows)?, twins, is_on_roll)))?,
-        );
+        problems.append(repeats.problems(|rows| {
+            let alike = members.pick(rows)?;
+            let certain = list::compare(&alike, Twins::Counted, is_on_roll);
+            let doubted = list::compare(&alike, Twins::Doubted, is_on_roll).shown.into_iter();
+            hints.append(doubted.filter(|hint| !certain.shown.contains(hint)).collect());
+            Ok(certain)
+        })?);
         problems.append(members.census.misspellings());
         problems.append(
             members
                 .census
                 .errors(|name| roll.is_some_and(|roll| roll.constituency(name).is_some())),
         );
-        problems.refuse(members.head.name())?;
-        if let Some(expected) = plan.member_count {
-            ensure!(
-                members.count == expected,
-                "{} has {} members, and member_count says {expected}; find those that are missing or too many, or \
-                 correct member_count",
-                members.head.name(),
-                members.count
-            );
+        let name = members.head.name();
+        match stated {
+            Some(count) if problems.is_empty() => {
+                Stated { count, by: "member_count", of: "members" }.confirm(
+                    members.count,
+                    &name,
+                    hints.clone(),
+                )?;
+                hints.warn(&plan.folder, &name);
+            }
+            // Until the faulty rows are mended, their number says nothing.
+            Some(count) if count == members.count => problems.refuse(name)?,
+            _ => {
+                problems.append(hints);
+                problems.refuse(name)?;
+            }
         }
         members.parts = members.census.parts();
         Ok(members)
@@ -123,8 +129,7 @@ impl Members {
         };
         let (mut files, mut problems, mut done) = (Vec::new(), Problems::default(), 0);
         for (number, mut source) in sources.into_iter().enumerate() {
-            let (mut chunks, mut pattern, before) =
-                (Vec::new(), Pattern::new(plan.member_count.is_some()), members.count);
+            let (mut chunks, mut pattern, before) = (Vec::new(), Pattern::default(), members.count);
             let (key, file) = (list::key(&plan.id_column), members.head.file_name(number));
             let scanned = source.scan(key, |table| {
                 members.head.admit(&table)?;
@@ -141,12 +146,6 @@ impl Members {
             let has_rows = members.count > before || !scanned.problems.is_empty();
             ensure!(has_rows, "{} lists no members", source.name().display());
             problems.append(members.of_file(number, scanned.problems));
-            if pattern.may_count_its_rows() {
-                source.scan(key, |table| {
-                    pattern.observe_neighbours(&table);
-                    Ok(())
-                })?;
-            }
             let pattern = source.is_file().then_some(pattern);
             files.push(File { source, chunks, pattern });
             let mut room = KEPT_BYTES;

@@ -323,8 +323,10 @@ mod tests {
 
             prop_assume!(!spelling::are_apart(listed_id.as_bytes(), late_id.as_bytes()));
             let both = format!("{HEADINGS}\"{listed}\",Ann,North\n\"{late}\",Bo,North\n");
-            let (_dir, plan, map) = with_roll(&both);
-            prop_assert!(members::Members::for_new_roll(&plan, map.id()).is_err());
+            let (_dir, mut plan, map) = with_roll(&both);
+            plan.member_count = Some(1);
+            let refusal = members::Members::for_new_roll(&plan, map.id()).err().unwrap();
+            prop_assert!(refusal.to_string().contains("line 3: "));
         }
     }
 
@@ -355,7 +357,8 @@ mod tests {
     fn ids_of_a_branch_and_a_number_are_compared_number_by_number() {
         let ids = (0..15).flat_map(|branch| (0..40).map(move |it| format!("s{branch}-{it}")));
         let rows = String::from_iter(ids.map(|id| id + ",Ann,North\n"));
-        let (_dir, plan, map) = with_roll(&format!("{HEADINGS}{rows}"));
+        let (_dir, mut plan, map) = with_roll(&format!("{HEADINGS}{rows}"));
+        plan.member_count = Some(600);
         assert_eq!(members::Members::for_new_roll(&plan, map.id()).unwrap().count(), 600);
         let late = judged(&["s2-9", "s1-23", "s14-5"], &["s0-29", "s12-3", "s02-09", "s12/3"]);
         assert_eq!(

@@ -49,8 +49,8 @@ impl Repeats {
     }
 
     /// `compare` finds the repeats among the rows at some ascending positions.
-    pub fn problems(self, compare: impl Fn(&[u32]) -> Result<Problems>) -> Result<Problems> {
-        let compared = |suspects: &mut Vec<u32>| {
+    pub fn problems(self, mut compare: impl FnMut(&[u32]) -> Result<Problems>) -> Result<Problems> {
+        let mut compared = |suspects: &mut Vec<u32>| {
             suspects.sort_unstable();
             suspects.dedup();
             compare(&std::mem::take(suspects))

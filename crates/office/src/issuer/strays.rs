@@ -1,7 +1,7 @@
 //! Rows of a list that are no members: totals, footers, rules, and the headings of a list that was joined on.
 //!
-//! Each would get a code, and count towards every share of the roll. A member who is taken for one is refused with
-//! the way out, and never dropped. Looks are only a guess, so a `member_count` that agrees with the list overrules them.
+//! Each would get a code, and count towards every share of the roll. No reader can tell all of them from members, so a
+//! count from outside the list decides. What is merely odd is a hint at the row that the count has no room for.
 
 use rayon::prelude::*;
 
@@ -15,15 +15,13 @@ use crate::{
 };
 
 /// A count of the rows is looked for among so many at the end.
-pub const MAX_FOOTER_ROWS: usize = 3;
+const MAX_FOOTER_ROWS: usize = 3;
 /// Fewer rows than this show no pattern that a further one could break.
 const MIN_PATTERN_ROWS: usize = 3;
 
 /// What the rows of one file have in common. It can judge a row once it has observed them all.
 #[derive(Default)]
 pub struct Pattern {
-    /// Whether a `member_count` will show a row too many.
-    is_counted: bool,
     id_column: usize,
     headings: Vec<String>,
     rows: usize,
@@ -34,17 +32,9 @@ pub struct Pattern {
     /// The rows without words, and those whose id is no number. Counting stops once there are two.
     wordless: usize,
     unnumbered: usize,
-    /// The last position that equals its row's id.
-    last_count: Option<usize>,
-    /// The ids that are within one of a position in the footer.
-    near_the_end: Vec<usize>,
 }
 
 impl Pattern {
-    pub fn new(is_counted: bool) -> Self {
-        Self { is_counted, ..Self::default() }
-    }
-
     /// Takes the file's next rows.
     pub fn observe(&mut self, table: &Table, id_column: usize) {
         self.id_column = id_column;
@@ -59,27 +49,7 @@ impl Pattern {
             self.unnumbered +=
                 table.par_rows().filter(|row| self.number_of(*row).is_none()).count();
         }
-        let len = table.rows().len();
-        for at in len.saturating_sub(MAX_FOOTER_ROWS)..len {
-            let id = table.row(at).and_then(|row| self.number_of(row));
-            self.last_count = id.filter(|&id| id == self.rows + at).or(self.last_count);
-        }
-        self.rows += len;
-    }
-
-    /// Whether one of the last rows has the number of those above it for its id. Only then must all rows be shown a
-    /// second time, to [`Self::observe_neighbours`].
-    pub fn may_count_its_rows(&self) -> bool {
-        self.last_count.is_some_and(|at| self.rows - at <= MAX_FOOTER_ROWS)
-    }
-
-    pub fn observe_neighbours(&mut self, table: &Table) {
-        let near = self.rows.saturating_sub(MAX_FOOTER_ROWS + 1)..=self.rows;
-        let ids =
-            table.par_rows().filter_map(|row| self.number_of(row)).filter(|id| near.contains(id));
-        for id in ids.collect::<Vec<_>>() {
-            self.near_the_end.extend((!self.near_the_end.contains(&id)).then_some(id));
-        }
+        self.rows += table.rows().len();
     }
 
     /// Why the row with this normalised id cannot be a member.
@@ -93,47 +63,33 @@ impl Pattern {
         if is_error(given) && 2 * self.like_errors <= self.rows {
             return Some(format!("its id {given:?} is a spreadsheet's error; mend it"));
         }
-        if !self.is_counted && matches!(&self.headings[..], [heading] if id.ends_with(heading)) {
-            // A list that lacks its last line end makes one line of its last id and the next list's heading.
-            return Some(
-                "it ends with the heading, as if two lists were joined there. If it is a true id, give the list a \
-                 second column, or set member_count"
-                    .into(),
-            );
-        }
         if !id.contains(char::is_alphanumeric) {
             return Some(format!("{given:?} is no id; take the row out"));
         }
-        let is_total = (self.is_odd(id) || !self.has_words(row)) && begins_with_total(id);
-        let is_vouched_for = self.is_counted && (self.has_words(row) || self.wordless > 1);
-        (is_total && !is_vouched_for).then(|| {
-            format!(
-                "{given:?} looks like a total, and not a member; take the row out. If it is a member, fill its row in, \
-                 and set member_count"
-            )
+        let is_alone_without_words = !self.has_words(row) && self.wordless == 1;
+        (is_alone_without_words && begins_with_total(id)).then(|| {
+            format!("{given:?} is a total, and not a member; take the row out. If it is a member, fill its row in")
         })
     }
 
     /// Whether the row at this position looks like a note or a total, as a member's may too.
     pub fn is_doubtful(&self, at: usize, row: Row<'_>, id: &str) -> bool {
-        let rows_left = self.rows - at;
-        let count = number(id.as_bytes()).filter(|&count| count <= at);
-
+        let (rows_left, number) = (self.rows - at, number(id.as_bytes()));
         let is_note = self.is_odd(id) && (is_phrase(id) || !self.has_words(row));
+        let is_total = (self.is_odd(id) || !self.has_words(row)) && begins_with_total(id);
+        // A list that lacks its last line end makes one line of its last id and the next list's heading.
+        let is_joint = matches!(&self.headings[..], [heading] if id.ends_with(heading));
         let is_labelled =
             || self.has_only_a_label(row) && row.cells().any(|cell| is_label(&normalised(cell)));
-        // Among consecutive numbers, an id may well equal its position.
-        let counts_the_rows = || {
-            let has_neighbour = self.near_the_end.iter().any(|other| other.abs_diff(at) == 1);
-            at >= MIN_PATTERN_ROWS && count == Some(at) && !has_neighbour
-        };
+        let has_pattern = at >= MIN_PATTERN_ROWS;
         let lacks_words = || at > 1 && !self.has_words(row) && self.wordless == 1;
-        let lacks_a_number =
-            || at >= MIN_PATTERN_ROWS && number(id.as_bytes()).is_none() && self.unnumbered == 1;
+        let lacks_a_number = has_pattern && number.is_none() && self.unnumbered == 1;
         is_note
-            || ((rows_left == 1 || count.is_some()) && is_labelled())
-            || (rows_left <= MAX_FOOTER_ROWS && counts_the_rows())
-            || (rows_left == 1 && (lacks_words() || lacks_a_number()))
+            || is_total
+            || is_joint
+            || ((rows_left == 1 || number.is_some_and(|count| count <= at)) && is_labelled())
+            || (rows_left <= MAX_FOOTER_ROWS && has_pattern && number == Some(at))
+            || (rows_left == 1 && (lacks_words() || lacks_a_number))
     }
 
     fn is_odd(&self, id: &str) -> bool {
@@ -195,7 +151,7 @@ fn is_label(cell: &str) -> bool {
 }
 
 /// The number that a normalised id spells.
-pub fn number(id: &[u8]) -> Option<usize> {
+fn number(id: &[u8]) -> Option<usize> {
     spelling::key(id).parse().ok()
 }
 

@@ -58,6 +58,7 @@ pub fn preview(folder: &Folder) -> Result<Manifest> {
 impl Checked {
     fn judge(&mut self, folder: &Folder) -> Option<()> {
         let plan = self.unless_fault(About::Plan, Plan::read(folder))?;
+        self.unless_fault(About::Plan, plan.refuse_idle_settings(None));
         let (list, parts) = self.unless_fault(About::List, read_list(&plan)).unwrap_or_default();
         self.members =
             Some(parts.iter().map(|part| part.members).sum()).filter(|&members| members > 0);
@@ -71,6 +72,7 @@ impl Checked {
             self.add(about, &error);
         }
         if self.problems.is_empty() {
+            self.unless_fault(About::Questions, plan.check_new_questions(&trial.roll))?;
             let draft =
                 self.unless_fault(About::Plan, Draft::trial(&plan, &trial.ingredients()))?;
             self.unless_fault(

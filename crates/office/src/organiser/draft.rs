@@ -109,7 +109,10 @@ impl Draft {
         }
         let at_ms = terms.on.as_ref().map_or(0, |on| on.at_ms);
         // A plan whose cutoff lies before the proposal cannot be the one that was proposed.
-        if !has_issuers(plan, &self.register) || plan.times(at_ms).is_err() {
+        if !has_issuers(plan, &self.register)
+            || !plan.has_term_of(&self.register)
+            || plan.times(at_ms).is_err()
+        {
             return Ok(false);
         }
         let manifest = unplaced(plan, office, &terms.keys, at_ms)?;
@@ -311,6 +314,7 @@ fn register_to_keep(
         Err(RegisterError::Misfit("issuers")) => Some("late_members and reissues".into()),
         Err(RegisterError::Misfit(field)) => Some(format!("its {field}")),
         _ if !has_issuers(plan, &register) => Some("its issuers".into()),
+        _ if !plan.has_term_of(&register) => Some(format!("term_ends, at {}", utc(file.ends_ms))),
         outcome => outcome.map(|()| None)?,
     };
     match misfit {

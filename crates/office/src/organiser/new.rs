@@ -19,7 +19,8 @@ const INHERITED: [&str; 7] = [
     "reissues",
 ];
 /// The settings that only the folder with the roll needs.
-const OF_THE_ROLL: [&str; 9] = [
+const OF_THE_ROLL: [&str; 10] = [
+    "email_column",
     "issuer",
     "second_issuer",
     "members",

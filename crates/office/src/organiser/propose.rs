@@ -75,9 +75,6 @@ pub struct Review {
     pub explanation: Explanation,
     /// The explanation, followed by notes on the letters, the register and what this replaces.
     pub words: String,
-    /// The number to compare with the organisation's register, if this makes the roll. A list that has lost or gained
-    /// rows may show it only by that.
-    pub members: Option<u32>,
     /// Whether a round on another register may have had paper ballots, which must not be counted.
     pub has_papers: bool,
 }
@@ -147,6 +144,8 @@ pub fn prepare(folder: &Folder, &Request { replaces, tell_of_lost }: &Request) -
         has_letters || !old_secret::has_confirmed_a_change(folder)?,
         Refusal::ChangedByVersion3
     );
+    let fixed_roll = has_letters.then(|| draft::summary(&plan).ok()).flatten();
+    plan.refuse_idle_settings(fixed_roll.map(|roll| roll.members()))?;
     // A long list takes minutes to read. What was proposed already is judged by the time of that proposal.
     if Draft::own(folder)?.is_none() {
         plan.times(unix_ms()).with_context(plan::cannot_use)?;
@@ -189,9 +188,11 @@ pub fn prepare(folder: &Folder, &Request { replaces, tell_of_lost }: &Request) -
                 left_behind = Some((board, id));
             }
         } else if stands(&draft, &plan, &office, &vote)? {
-            return Ok(Prepared::Unchanged(Box::new(Ready { plan, office, draft, _turn })));
+            let ready = Ready { plan, office, draft, _turn }.checked()?;
+            return Ok(Prepared::Unchanged(Box::new(ready)));
         }
     }
+    plan.check_new_questions(&draft::summary(&plan)?)?;
     let unsent = Unsent::new(&plan, &office, &vote, has_letters, line.as_ref(), rerun_of)?;
     let mut to_withdraw = check_earlier(&office, &vote, &unsent.draft)?;
     for name in [RECORD, RESULT, TOTALS] {
@@ -229,7 +230,7 @@ pub fn prepare(folder: &Folder, &Request { replaces, tell_of_lost }: &Request) -
     {
         review.words += &other_votes::stranded(&office, last, &mut to_withdraw)?;
     }
-    let ready = Ready { plan, office, draft: unsent.draft, _turn };
+    let ready = Ready { plan, office, draft: unsent.draft, _turn }.checked()?;
     Ok(Prepared::New(Box::new(Proposal { review, ready, notes: unsent.notes, to_withdraw })))
 }
 
@@ -347,9 +348,7 @@ fn review(
         }
     }
     let explanation = Explanation::of(&draft.document)?.in_zone(plan.zone());
-    let (words, members) =
-        (format!("{explanation}{notes}"), list.map(|_| draft.manifest().members));
-    Ok(Review { explanation, words, members, has_papers })
+    Ok(Review { words: format!("{explanation}{notes}"), explanation, has_papers })
 }
 
 /// What the pages are built from.
@@ -362,6 +361,13 @@ pub fn basis(Draft { register, document }: &Draft) -> Basis {
 }
 
 impl Ready {
+    fn checked(self) -> Result<Self> {
+        if !self.needs_pages() {
+            self.plan.refuse_own_pages()?;
+        }
+        Ok(self)
+    }
+
     pub fn document(&self) -> &Document {
         &self.draft.document
     }

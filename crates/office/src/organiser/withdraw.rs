@@ -20,7 +20,7 @@ use crate::{
     blocking::block_on,
     board::Board,
     output::utc,
-    plan::{Plan, option_called},
+    plan::{Naming, Plan, option_called},
     result::declare::{constituency_called, names},
 };
 
@@ -28,8 +28,7 @@ use crate::{
 #[derive(Deserialize)]
 pub struct Request {
     pub candidate: String,
-    /// From 1, among the common questions or among the constituency's own.
-    pub question: Option<u32>,
+    pub question: Option<Naming>,
     pub constituency: Option<String>,
 }
 
@@ -103,14 +102,14 @@ fn find(round: &Round, request: &Request) -> Result<(Candidate, String)> {
     let mut places = vec![
         request.constituency.as_deref().map(|name| constituency_called(round, name)).transpose()?,
     ];
-    if request.constituency.is_none() && request.question.is_none() {
+    if request.constituency.is_none() && !matches!(request.question, Some(Naming::Number(_))) {
         places.extend((0..).map(ConstituencyId).map(Some).take(form.constituencies.len()));
     }
     let mut found = Vec::new();
     for constituency in places {
         for (question, asked) in (0..).zip(form.questions_of(constituency)) {
             if asked.seats().is_some()
-                && request.question.is_none_or(|number| number == question + 1)
+                && request.question.iter().all(|named| named.fits(question as usize, &asked.title))
                 && let Ok(option) = option_called(&asked.options, &request.candidate)
             {
                 let place = constituency

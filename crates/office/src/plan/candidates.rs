@@ -5,7 +5,7 @@ use parmix_protocol::text::{Lines, Text};
 use crate::{
     names::normalised,
     table::{
-        Row, Table,
+        Row,
         litter::{is_error, is_total},
     },
 };
@@ -18,9 +18,8 @@ pub struct Columns {
 }
 
 impl Columns {
-    /// What is wrong with the row at this position, and the fix.
-    pub fn objection(&self, table: &Table, at: usize) -> Option<String> {
-        let row = table.row(at)?;
+    /// What is wrong with the row, and the fix.
+    pub fn objection(&self, row: Row<'_>) -> Option<String> {
         for (column, lines) in [(Some(self.name), Lines::One), (self.description, Lines::Many)] {
             let cell = column.map_or("", |column| row.cell(column).trim());
             if is_error(cell) {
@@ -30,40 +29,18 @@ impl Columns {
                 return Some(error.to_string());
             }
         }
-        let name = row.cell(self.name).trim();
-        let has_letter = |row: Row<'_>| row.cell(self.name).contains(char::is_alphabetic);
-        let is_rule = !name.contains(char::is_alphanumeric) && table.rows().any(has_letter);
-        let label = normalised(name).replace(&normalised(row.cell(self.home)), "");
-        (is_rule || is_total(&normalised(name)) || is_total(label.trim()) || self.is_count(table, at, row)).then(|| {
-            format!(
-                "{name:?} looks like a total or a rule, and not a candidate; take the row out. If it is one, give a \
-                 fuller name, and no number in a cell where the others have none"
-            )
-        })
+        None
     }
 
-    /// Whether a row ends its constituency with the number of those above it, in a column where most rows have no number.
-    fn is_count(&self, table: &Table, at: usize, row: Row<'_>) -> bool {
-        let number = |cell: &str| cell.split_whitespace().find_map(|it| it.parse::<usize>().ok());
-        let home = normalised(row.cell(self.home));
-        let is_at_home = |other: &Row<'_>| normalised(other.cell(self.home)) == home;
-        if table.row(at + 1).is_some_and(|next| is_at_home(&next)) {
-            return false;
-        }
-        let counts = |column: usize, count: usize| {
-            let plain =
-                table.rows().map(|other| number(other.cell(column)).is_none().then_some(other));
-            let above = plain.clone().take(at).flatten();
-            count > 0
-                && 2 * plain.flatten().count() > table.rows().len()
-                && [above.clone().count(), above.filter(is_at_home).count()].contains(&count)
-        };
-        let name = row.cell(self.name).trim();
-        // "2 candidates" and "In all: 2" count something. "Plan 2" and the statement "2 terms" do not.
-        let in_name = name.rsplit(':').next().and_then(|it| it.split_whitespace().next());
-        let cells = [(self.name, in_name.unwrap_or_default())].into_iter();
-        let mut cells =
-            cells.chain(self.description.map(|column| (column, row.cell(column).trim())));
-        cells.any(|(column, cell)| cell.parse().is_ok_and(|count| counts(column, count)))
+    /// Whether the row looks like a total or a rule, as a candidate's may too.
+    pub fn is_doubtful(&self, row: Row<'_>) -> bool {
+        let name = normalised(row.cell(self.name));
+        let label = name.replace(&normalised(row.cell(self.home)), "");
+        let is_number = |cell: &str| cell.trim().parse::<u32>().is_ok();
+        !name.contains(char::is_alphanumeric)
+            || is_total(&name)
+            || is_total(label.trim())
+            || name.split([' ', ':']).any(is_number)
+            || self.description.is_some_and(|column| is_number(row.cell(column)))
     }
 }

@@ -3,6 +3,8 @@
 mod candidates;
 mod constituencies;
 mod faults;
+mod naming;
+mod obeyed;
 mod questions;
 mod roles;
 mod series;
@@ -35,7 +37,8 @@ use self::{
     turnout::{Limits, Turnout},
 };
 pub use self::{
-    faults::About, questions::option_called, roles::Role, series::Vote, times::LEAST_PERIODS,
+    faults::About, naming::Naming, questions::option_called, roles::Role, series::Vote,
+    times::LEAST_PERIODS,
 };
 use crate::{Folder, Refusal, files};
 
@@ -56,6 +59,9 @@ pub struct Plan {
     /// Where it was read. Its paths start there.
     #[serde(skip, default = "unread")]
     pub folder: Folder,
+    /// The settings as they were written, without defaults.
+    #[serde(skip)]
+    written: toml::Table,
     #[serde(default)]
     languages: Vec<String>,
     pub title: Text,
@@ -219,7 +225,19 @@ impl Plan {
             };
             error.context(cannot_use() + hint)
         })?;
-        Ok(Self { folder: folder.clone(), ..plan })
+        Ok(Self { folder: folder.clone(), written: files::read_toml(path)??, ..plan })
+    }
+
+    /// How many members a new roll must have.
+    pub fn stated_members(&self) -> Result<usize> {
+        let numbered = match self.members {
+            Some(Members::Numbered(count)) => Some(count as usize),
+            _ => None,
+        };
+        self.member_count.or(numbered).context(
+            "say how many members you have, as member_count in round.toml. Take the number from your membership system, and \
+             not from the list: only then can it show a row that was lost, or a total that passes for a member",
+        )
     }
 
     /// The folder that holds the register and its roll.

@@ -16,11 +16,11 @@ use serde::Deserialize;
 use super::{
     Plan, RollSummary,
     candidates::Columns,
-    roles::{self, Role},
+    roles::{self, Roles},
 };
 use crate::{
     names,
-    table::{Key, Table},
+    table::{Key, Problems, Stated, Table},
 };
 
 #[derive(Deserialize)]
@@ -32,6 +32,8 @@ pub struct Asked {
     options: Vec<Choice>,
     /// A table with each constituency's own options.
     options_from: Option<PathBuf>,
+    /// How many options it has, in all constituencies together.
+    candidate_count: Option<usize>,
     only_in: Option<Vec<String>>,
     choose_up_to: Option<u16>,
     rank_up_to: Option<u16>,
@@ -42,7 +44,7 @@ pub struct Asked {
     random_order: bool,
     seats: Option<u16>,
     carried_by: Option<String>,
-    roles: Option<Vec<Role>>,
+    roles: Option<Roles>,
     quorum: Option<String>,
     method: Option<Counting>,
     #[serde(default)]
@@ -91,7 +93,7 @@ impl Category {
     }
 }
 
-fn is_called(text: &Text, name: &str) -> bool {
+pub(super) fn is_called(text: &Text, name: &str) -> bool {
     text.wordings().iter().any(|(_, wording)| names::same(wording, name))
 }
 
@@ -127,6 +129,22 @@ impl Plan {
             }
         }
         Ok((common, local))
+    }
+
+    /// What a new proposal needs, and one from an earlier release may lack.
+    pub fn check_new_questions(&self, roll: &RollSummary) -> Result<()> {
+        for asked in self.question.iter().filter(|asked| asked.options_from.is_some()) {
+            ensure!(
+                asked.candidate_count.is_some(),
+                "say how many candidates stand in the question {:?}, in all constituencies together, as candidate_count \
+                 below its options_from. Take the number from the nominations, and not from the file: only then can it \
+                 show a row that was lost, or a total that passes for a candidate",
+                &*asked.title
+            );
+        }
+        let (common, local) =
+            self.questions(&self.question, roll).with_context(super::cannot_use)?;
+        local.iter().chain([&common]).try_for_each(|together| refuse_one_title_twice(together))
     }
 
     /// The place of this file's question with that `number` among the common ones of a form, or among a constituency's
@@ -213,6 +231,7 @@ impl Plan {
             (!asked.reserved.is_empty()).then(|| table.column("category")).transpose()?;
 
         let (mut options, mut problems) = (vec![Slate::default(); roll.parts.len()], Vec::new());
+        let mut hints = Problems::default();
         let columns = Columns { home, name: title, description };
         for (at, row) in table.rows().enumerate() {
             let cell = |column| Some(row.cell(column).trim()).filter(|cell| !cell.is_empty());
@@ -220,8 +239,10 @@ impl Plan {
                 problems.push(format!("{}: it needs a {column} and a name", table.place(at)));
                 continue;
             };
-            if let Some(what) = columns.objection(&table, at) {
+            if let Some(what) = columns.objection(row) {
                 problems.push(format!("{}: {what}", table.place(at)));
+            } else if columns.is_doubtful(row) {
+                hints.add(|| table.problem(at, format!("{title:?} looks like a total or a rule")));
             }
             let description = description.and_then(cell).map(Text::from);
             let category = category.and_then(cell).unwrap_or_default();
@@ -251,6 +272,10 @@ impl Plan {
             }
         }
         table.refuse(&problems)?;
+        if let Some(count) = asked.candidate_count {
+            let stated = Stated { count, by: "candidate_count", of: "candidates" };
+            stated.confirm(table.rows().len(), &table.name(), hints)?;
+        }
         ensure!(
             options.iter().any(|own| !own.choices.is_empty()),
             "{} lists nobody",
@@ -283,6 +308,11 @@ impl Asked {
         slate @ Slate { choices, .. }: &Slate,
         languages: &[String],
     ) -> Result<Question> {
+        ensure!(
+            self.options_from.is_some()
+                || self.candidate_count.is_none_or(|count| count == choices.len()),
+            "candidate_count is not the number of its options; look for one that is missing or too many"
+        );
         // One setting serves for constituencies with few candidates and with many.
         let most =
             if self.options_from.is_some() { u16::try_from(choices.len())? } else { u16::MAX };
@@ -305,7 +335,7 @@ impl Asked {
             );
         }
         if self.carried_by.is_some() {
-            options = roles::in_order(options, self.roles.as_deref())?;
+            options = roles::in_order(options, self.roles.as_ref())?;
         } else {
             ensure!(self.roles.is_none(), "roles goes with carried_by");
         }
@@ -346,6 +376,16 @@ impl Asked {
             reserved: reserved.collect::<Result<_>>()?,
         }))
     }
+}
+
+/// A question's title is its name, in totals and in withdrawals.
+pub(super) fn refuse_one_title_twice(questions: &[Question]) -> Result<()> {
+    if let Some(title) = namesake(questions.iter().map(|question| &question.title), &[]) {
+        bail!(
+            "two questions are called {title:?}, so no total could say which it is for; give each its own title"
+        );
+    }
+    Ok(())
 }
 
 /// A wording that two of these titles share in one language. Their translations must be [`sorted`].

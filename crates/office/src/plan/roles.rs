@@ -1,10 +1,25 @@
 //! What each option of a motion counts as. The manifest says so by their order: for, against, and abstaining.
 
-use anyhow::{Result, bail, ensure};
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, bail, ensure};
 use parmix_protocol::ballot::Choice;
 use serde::Deserialize;
 
+use super::questions::option_called;
 use crate::names::{skeleton, tidy};
+
+/// The setting `roles`.
+#[derive(Deserialize)]
+#[serde(
+    untagged,
+    expecting = "expected the titles of options under for, against and perhaps abstain"
+)]
+pub enum Roles {
+    /// Each option's, in their order. Such a list can be copied from a motion whose order is another.
+    InOrder(Vec<Role>),
+    ByTitle(BTreeMap<Role, String>),
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -58,36 +73,78 @@ impl Role {
 
 /// A motion's options in the manifest's order. Without `roles` they must be in that order already, and each whole
 /// title must say so, in every language.
-pub fn in_order(options: Vec<Choice>, roles: Option<&[Role]>) -> Result<Vec<Choice>> {
-    const FIX: &str = "say what each option counts as, in their order, as in roles = [\"against\", \"for\"]; a third is \"abstain\"";
-    if let Some(roles) = roles {
-        ensure!(roles.len() == options.len(), "roles must give one role for each option");
-        let mut paired = Vec::from_iter(roles.iter().copied().zip(options));
-        paired.sort_by_key(|&(role, _)| role);
-        ensure!(
-            paired.iter().map(|&(role, _)| role).eq(Role::ALL.into_iter().take(roles.len())),
-            "roles must have \"for\" and \"against\" once each, and may have \"abstain\""
-        );
-        return Ok(Vec::from_iter(paired.into_iter().map(|(_, option)| option)));
+pub fn in_order(options: Vec<Choice>, roles: Option<&Roles>) -> Result<Vec<Choice>> {
+    let own = match roles {
+        None => {
+            check_titles(&options, &Role::ALL, true)?;
+            return Ok(options);
+        }
+        Some(Roles::InOrder(roles)) => {
+            ensure!(roles.len() == options.len(), "roles must give one role for each option");
+            check_titles(&options, roles, false)?;
+            roles.clone()
+        }
+        Some(Roles::ByTitle(titles)) => by_title(&options, titles)?,
+    };
+    let mut paired = Vec::from_iter(own.into_iter().zip(options));
+    paired.sort_by_key(|&(role, _)| role);
+    ensure!(
+        paired.iter().map(|&(role, _)| role).eq(Role::ALL.into_iter().take(paired.len())),
+        "roles must have \"for\" and \"against\" once each, and may have \"abstain\""
+    );
+    Ok(Vec::from_iter(paired.into_iter().map(|(_, option)| option)))
+}
+
+/// Each option's role.
+fn by_title(options: &[Choice], titles: &BTreeMap<Role, String>) -> Result<Vec<Role>> {
+    let mut roles = BTreeMap::new();
+    for (&role, title) in titles {
+        let option = option_called(options, title).context("in roles")?;
+        ensure!(roles.insert(option, role).is_none(), "roles names {title:?} twice");
     }
+    let role_of = |(number, option): (u16, &Choice)| {
+        let role = roles.get(&number).copied();
+        role.with_context(|| format!("roles does not say what {:?} counts as", &*option.title))
+    };
+    (0..).zip(options).map(role_of).collect()
+}
+
+/// Refuses a title that states another role than its place gives it, or one that states none but `must`.
+fn check_titles(options: &[Choice], roles: &[Role], must: bool) -> Result<()> {
     let mut unstated = None;
-    for (option, role) in options.iter().zip(Role::ALL) {
+    for (option, &role) in options.iter().zip(roles) {
         for (_, title) in option.title.wordings() {
             match Role::stated_by(title) {
                 Some(stated) if stated == role => {}
                 Some(_) => bail!(
-                    "in its place, {title:?} would count as {}. Put the options in the order for, against, \
-                     abstain, or {FIX}",
-                    role.in_words()
+                    "in its place, {title:?} would count as {}. {}",
+                    role.in_words(),
+                    ask_for_roles(options)
                 ),
                 None => unstated = unstated.or(Some((title, role))),
             }
         }
     }
-    if let Some((title, role)) = unstated {
-        bail!("it is not certain that {title:?} is {}; {FIX}", role.in_words());
+    if let Some((title, role)) = unstated.filter(|_| must) {
+        bail!(
+            "it is not certain that {title:?} is {}. {}",
+            role.in_words(),
+            ask_for_roles(options)
+        );
     }
-    Ok(options)
+    Ok(())
+}
+
+/// It gives no example: one that fitted any motion could be pasted, and would reverse half of them.
+fn ask_for_roles(options: &[Choice]) -> String {
+    let titles = Vec::from_iter(options.iter().map(|option| format!("{:?}", &*option.title)));
+    let abstaining =
+        if options.len() > 2 { ", and roles.abstain to that of the third" } else { "" };
+    format!(
+        "Which of {} carries the motion, and which defeats it? In this question, set roles.for to the title of the one, \
+         and roles.against to that of the other{abstaining}",
+        titles.join(", ")
+    )
 }
 
 #[cfg(test)]
@@ -96,10 +153,13 @@ mod tests {
 
     use super::{Role::*, *};
 
-    fn ordered(titles: &str, roles: Option<&[Role]>) -> Result<String> {
+    fn ordered(titles: &str, roles: Option<&str>) -> Result<String> {
+        let roles = roles
+            .map(|text| text.parse::<toml::Value>().unwrap().try_into::<Roles>())
+            .transpose()?;
         let options =
             titles.split('/').map(|title| Choice { title: title.into(), description: None });
-        let options = in_order(options.collect(), roles)?;
+        let options = in_order(options.collect(), roles.as_ref())?;
         Ok(Vec::from_iter(options.iter().map(|it| &*it.title)).join("/"))
     }
 
@@ -124,7 +184,7 @@ mod tests {
             "I accept the offer/I reject it",
         ] {
             assert!(
-                ordered(titles, None).unwrap_err().to_string().contains("roles = "),
+                ordered(titles, None).unwrap_err().to_string().contains("roles.for"),
                 "{titles}"
             );
         }
@@ -163,12 +223,39 @@ mod tests {
 
     #[test]
     fn roles_put_the_options_in_the_manifests_order() {
-        assert_eq!(
-            ordered("Yes/Abstain/No", Some(&[For, Abstain, Against])).unwrap(),
-            "Yes/No/Abstain"
-        );
-        for roles in [&[For, Abstain][..], &[For, For], &[For]] {
-            assert!(ordered("A/B", Some(roles)).is_err());
+        for roles in [
+            "['for', 'abstain', 'against']",
+            "{ against = 'no', for = 'Yes', abstain = 'Abstain' }",
+        ] {
+            assert_eq!(ordered("Yes/Abstain/No", Some(roles)).unwrap(), "Yes/No/Abstain");
         }
+        for roles in [
+            "['for', 'abstain']",
+            "['for', 'for']",
+            "['for']",
+            "{ for = 'A' }",
+            "{ for = 'A', against = 'A' }",
+            "{ for = 'A', abstain = 'B' }",
+            "{ for = 'Yes', against = 'No' }",
+        ] {
+            assert!(ordered("A/B", Some(roles)).is_err(), "{roles}");
+        }
+    }
+
+    #[test]
+    fn a_refusal_asks_for_each_option_by_its_title_and_has_nothing_to_paste() {
+        for titles in ["Accept the offer/Reject the offer", "Reject/Accept"] {
+            let refusal = ordered(titles, None).unwrap_err().to_string();
+            assert!(titles.split('/').all(|title| refusal.contains(title)), "{refusal}");
+            assert!(!refusal.contains(['=', '[', '{']), "{refusal}");
+        }
+    }
+
+    #[test]
+    fn only_roles_by_title_can_overrule_what_a_title_states() {
+        let refusal = ordered("Accept/Reject", Some("['against', 'for']")).unwrap_err();
+        assert!(refusal.to_string().contains("\"Accept\" would count as a vote against"));
+        let roles = Some("{ for = 'Reject', against = 'Accept' }");
+        assert_eq!(ordered("Accept/Reject", roles).unwrap(), "Reject/Accept");
     }
 }

@@ -13,7 +13,7 @@ use serde::Deserialize;
 use serde_json::json;
 
 use super::{
-    questions::{Asked, sorted},
+    questions::{Asked, refuse_one_title_twice, sorted},
     roles,
     turnout::Limits,
 };
@@ -164,6 +164,7 @@ impl Vote {
             }
             questions.push(question);
         }
+        refuse_one_title_twice(&questions)?;
         let description = self.description.as_ref().map(|text| sorted(text, languages));
         Ok(Wording { title: sorted(&self.title, languages), description, questions })
     }

@@ -13,7 +13,7 @@ use parmix_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{files, names};
+use crate::{files, names, plan::Naming};
 
 /// As many digits of a round's id as the commands show.
 const SHORTEST_ID: usize = 12;
@@ -33,8 +33,7 @@ pub struct Added {
     pub from: Counted,
     /// The name of the constituency whose local question it is.
     pub constituency: Option<String>,
-    /// The first is 1.
-    pub question: usize,
+    pub question: Naming,
     /// All of them, blank and spoiled ones included.
     ballots: u32,
     #[serde(default)]

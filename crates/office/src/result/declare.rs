@@ -121,11 +121,9 @@ pub fn items_with<'a>(
 fn attach(round: &Round, items: &mut [Item<'_>], totals: &Added) -> Result<()> {
     let constituency = totals.constituency.as_deref();
     let constituency = constituency.map(|name| constituency_called(round, name)).transpose()?;
-    let is_it =
-        |item: &&mut Item| (item.constituency, item.number + 1) == (constituency, totals.question);
-    let item = items.iter_mut().find(is_it).context(
-        "there is no such question. The common ones count from 1, and so do each constituency's own",
-    )?;
+    let number = totals.question.find(&round.manifest().form, constituency)?;
+    let is_it = |item: &&mut Item| (item.constituency, item.number) == (constituency, number);
+    let item = items.iter_mut().find(is_it).context("there is no such question in the result")?;
     ensure!(
         item.online.is_some(),
         "that question was aborted, since too few voted online in its constituency. Take the table out"

@@ -5,6 +5,7 @@ mod number_format;
 mod outline;
 mod problems;
 mod source;
+mod stated;
 mod text;
 mod workbook;
 
@@ -23,6 +24,7 @@ pub use self::{
     outline::{Sheet, outline},
     problems::{Problem, Problems},
     source::Source,
+    stated::Stated,
     workbook::EXTENSIONS as WORKBOOK_EXTENSIONS,
 };
 

@@ -4,9 +4,12 @@ use std::fmt;
 
 use serde::Serialize;
 
+use crate::Folder;
+
 /// A list of millions can have a fault in every row.
 const MOST_KEPT: usize = 1000;
 const MOST_IN_WORDS: usize = 20;
+const MAX_WARNINGS: usize = 3;
 
 /// Why a table is refused. A front gets it from an error with `downcast_ref`.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -53,6 +56,16 @@ impl Problems {
 
     pub fn is_empty(&self) -> bool {
         self.total == 0
+    }
+
+    /// Shows hints about a `file` that is used all the same.
+    pub fn warn(&self, folder: &Folder, file: &str) {
+        for hint in self.shown.iter().take(MAX_WARNINGS) {
+            folder.say(format!("Warning: {file} has as many rows as you said, but see {hint}."));
+        }
+        if let more @ 1.. = self.total.saturating_sub(MAX_WARNINGS) {
+            folder.say(format!("Warning: {more} more of its rows are like that."));
+        }
     }
 
     /// Fails with these problems of `file`, if there are any.

@@ -79,7 +79,7 @@ async function columns(vote: Vote): Promise<Child> {
     name,
     box: checkbox(plan.address_columns?.map(named).includes(name)),
   }));
-  const expected = input(plan.member_count, { type: "number", min: 1 });
+  const expected = input(plan.member_count, { type: "number", min: 1, required: true });
   const check = async () => {
     const address = lines.filter(({ box }) => box.checked).map(({ name }) => name);
     const isAddressNew = lines.some(({ box }) => box.checked !== box.defaultChecked);
@@ -88,7 +88,7 @@ async function columns(vote: Vote): Promise<Child> {
       email_column: email.value || null,
       id_column: id.value,
       constituency_column: region.value || null,
-      member_count: expected.valueAsNumber || null,
+      member_count: expected.valueAsNumber,
     };
     await vote.save({ set });
     await start(job.path);
@@ -100,7 +100,11 @@ async function columns(vote: Vote): Promise<Child> {
     ),
     row(
       field("Mail address", email, "To send the codes by mail."),
-      field("How many members?", expected, "Optional. It catches lost rows."),
+      field(
+        "How many members?",
+        expected,
+        "Take it from your membership system, and not from this file. It shows lost rows, and totals.",
+      ),
     ),
     h(
       "details",
@@ -130,7 +134,7 @@ function problems(checked?: Checked): Child {
     checked.more_problems > 0 && h("li", {}, `And ${number(checked.more_problems)} more.`);
   return note(
     "bad",
-    h("strong", {}, `${all}. Mend the file, and upload it again.`),
+    h("strong", {}, `${all}. Mend the file and upload it again, or correct the number.`),
     h("ul", {}, items, more),
     whereToSet(own.map(({ what }) => what).join("\n")),
   );

@@ -14,7 +14,7 @@ const TOTALS = "totals.toml";
 const TOTALS_EXAMPLE = `round = "the id under Approval"
 [[totals]]
 from = "meeting" # or "paper"
-question = 1
+question = "The question, as under Questions" # for a region's own, also: constituency = "North"
 ballots = 12
 votes = { "Yes" = 7, "No" = 5 }`;
 const HOLD_AGAIN = "To hold it again with the same codes, give it new times and propose it again.";

@@ -2,6 +2,7 @@
 
 import { bar } from "../../ui/counts.ts";
 import { type Child, button, foreign, h, note } from "../../ui/dom.ts";
+import { words } from "../../ui/wording.ts";
 import { moment, number, percent, share } from "../../ui/language.ts";
 import { actions, card, field, figures, form, hint, input, row, select, table } from "../forms.ts";
 import { isRunning, jobPanel, start } from "../job.ts";
@@ -57,7 +58,10 @@ function withdrawal(vote: Vote): Child {
   if (vote.folder.listed.has_result || !vote.plan.question?.some((it) => it.seats)) return;
   const job = vote.job("withdraw", "Withdraw them", "Asking the servers");
   const name = input("", { required: true });
-  const question = input("", { type: "number", min: 1 });
+  const elections = vote.plan.question.flatMap(({ title, seats }, at): [string, string][] =>
+    seats ? [[String(at + 1), words(title)]] : [],
+  );
+  const question = select([["", "The only one that they stand in"], ...elections]);
   const { regions } = vote.folder;
   const region = select([
     ["", "Not a region's own"],
@@ -66,12 +70,12 @@ function withdrawal(vote: Vote): Child {
   const send = () =>
     start(job.path, {
       candidate: name.value,
-      question: question.valueAsNumber || null,
+      question: Number(question.value) || null,
       region: region.value || null,
     });
   const fields = row(
     field("Their name, as on the ballot", name),
-    field("The question's number", question, "As under Questions. Only if they stand in several."),
+    field("The election", question),
     regions.length > 0 && field("Its region", region),
   );
   return card(

@@ -119,7 +119,7 @@ fn write_trial(dir: &Path, hosts: &mut PageHosts) -> Result<()> {
     )?;
     let plan =
         include_str!("playground.toml").replace("BALLOT", &ballot).replace("CHECKER", &checker);
-    fs::write(trial.join("round.toml"), plan)?;
+    fs::write(trial.join("round.toml"), plan.replace("COUNT", &MEMBERS.len().to_string()))?;
     let rows = (101..).zip(MEMBERS).map(|(id, name)| format!("{id},{name},{id}@example.org\n"));
     Ok(fs::write(trial.join("members.csv"), format!("id,name,email\n{}", String::from_iter(rows)))?)
 }

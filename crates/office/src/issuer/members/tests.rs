@@ -84,7 +84,7 @@ fn workbook(formats: [&str; 3]) -> Vec<u8> {
 
 /// The first row of such a workbook, if its address can be printed.
 fn first_row(formats: [&str; 3], roll: Option<&Map>) -> Result<String> {
-    let (_dir, plan) = vote("", &[("members.xlsx", &workbook(formats))]);
+    let (_dir, plan) = vote("member_count = 2", &[("members.xlsx", &workbook(formats))]);
     let first = Members::checked(&plan, IssuerId(0), roll)?.pick(&[0])?;
     crate::issuer::address::Address::of(&plan, first.table(), "")?;
     Ok(Vec::from_iter(first.table().row(0).unwrap().cells()).join(" "))
@@ -114,16 +114,17 @@ fn a_roll_that_was_made_without_a_workbooks_format_keeps_its_members() {
 fn two_spellings_are_two_members_only_by_the_count_or_on_a_roll_that_has_both() {
     let text = format!("{HEADINGS}1-23,Ann,North\n1/23,Bo,North\n");
     let (_dir, plan, roll) = with_roll(&text);
-    assert!(refusal(&text).to_string().contains("line 3: \"1/23\" is the same number as"));
-    assert!(refusal(&text.replace("1/23", "1-023")).to_string().contains("is the same number"));
+    assert!(refusal(&text, 1).to_string().contains("line 3: \"1/23\" is the same number as"));
+    assert!(refusal(&text.replace("1/23", "1-023"), 1).to_string().contains("is the same number"));
     assert_eq!(Members::checked(&plan, IssuerId(0), Some(&roll)).unwrap().count(), 2);
     assert!(Members::checked(&plan, IssuerId(0), Some(&roll_of(vec![b"1-23"]))).is_err());
     let (_dir, plan) = vote("member_count = 2", &[(MEMBERS_FILE, text.as_bytes())]);
     assert_eq!(Members::for_new_roll(&plan, IssuerId(0)).unwrap().count(), 2);
 }
 
-fn refusal(text: &str) -> anyhow::Error {
-    let (_dir, plan) = vote("", &[(MEMBERS_FILE, text.as_bytes())]);
+fn refusal(text: &str, members: usize) -> anyhow::Error {
+    let (_dir, plan) =
+        vote(&format!("member_count = {members}"), &[(MEMBERS_FILE, text.as_bytes())]);
     Members::of_issuer(&plan, IssuerId(0)).err().unwrap()
 }
 
@@ -150,7 +151,7 @@ fn every_cell_and_line_is_read_alike_wherever_a_chunk_ends() {
         for bytes in
             [text.replace('\n', "\r\n").into(), text.trim_end().replace('\n', "\r").into(), wide]
         {
-            let (_dir, plan) = vote("", &[(MEMBERS_FILE, &bytes)]);
+            let (_dir, plan) = vote("member_count = 80", &[(MEMBERS_FILE, &bytes)]);
             let mut read = Vec::new();
             let visit = |chunk: &List| {
                 assert_eq!(chunk.first_row(), read.len());
@@ -173,7 +174,7 @@ fn sorting_on_disk_gives_the_slots_and_the_digest_that_sorting_in_memory_does() 
     let turned: String = (1400..1700).map(|id| format!("Ward {};{id};Bo Berg\n", id % 7)).collect();
     let files = [format!("{HEADINGS}{}", rows(1000..1400)), format!("Region;ID;Name\n{turned}")];
     let (dir, plan) = vote(
-        "members = ['a.csv', 'b.csv']",
+        "members = ['a.csv', 'b.csv']\nmember_count = 700",
         &[("a.csv", files[0].as_bytes()), ("b.csv", files[1].as_bytes())],
     );
     let (members, key) = (Members::of_issuer(&plan, IssuerId(0)).unwrap(), PseudonymKey([5; 32]));
@@ -219,7 +220,7 @@ fn problems_of_every_kind_are_reported_at_once_in_the_order_of_their_lines() {
         .zip(10..)
         .map(|((row, _), hundreds)| rows(hundreds * 100..hundreds * 100 + 99) + row);
     let problems: Problems =
-        refusal(&format!("{HEADINGS}{}", String::from_iter(parts))).downcast().unwrap();
+        refusal(&format!("{HEADINGS}{}", String::from_iter(parts)), 891).downcast().unwrap();
     assert_eq!(problems.total, faults.len(), "{problems}");
     for ((problem, (_, words)), line) in problems.shown.iter().zip(faults).zip((101..).step_by(100))
     {
@@ -245,24 +246,32 @@ fn a_repeat_is_found_among_more_lawful_twins_than_are_compared_at_once() {
         );
     }
     let one_id: Problems =
-        refusal(&format!("{HEADINGS}{}", rows([5000; 3000]))).downcast().unwrap();
+        refusal(&format!("{HEADINGS}{}", rows([5000; 3000])), 3000).downcast().unwrap();
     assert!(one_id.is_partial && one_id.total > 0);
 }
 
 #[test]
-fn a_last_row_that_counts_the_others_is_refused_unless_its_neighbour_is_anywhere_above() {
+fn a_last_row_that_counts_the_others_is_named_if_the_count_has_no_room_for_it() {
     let counted = format!("{HEADINGS}{}{}", rows(1000..1200), rows([200]));
-    assert!(
-        refusal(&counted).to_string().contains("line 202: \"200\" looks like a note or a total")
-    );
-    let (_dir, plan) = vote("", &[(MEMBERS_FILE, counted.replace("1000,", "199,").as_bytes())]);
+    let refusal = refusal(&counted, 200).to_string();
+    assert!(refusal.contains("line 202: \"200\" looks like a note or a total"), "{refusal}");
+    assert!(refusal.contains("more rows than the 200 members") && !refusal.contains(" 201"));
+    let (_dir, plan) = vote("member_count = 201", &[(MEMBERS_FILE, counted.as_bytes())]);
     assert!(Members::of_issuer(&plan, IssuerId(0)).is_ok());
+}
+
+#[test]
+fn only_a_new_roll_needs_the_count() {
+    let (_dir, plan, roll) = with_roll(&format!("{HEADINGS}{}", rows(1000..1037)));
+    let refusal = Members::for_new_roll(&plan, IssuerId(0)).err().unwrap().to_string();
+    assert!(refusal.contains("member_count") && !refusal.contains("37"), "{refusal}");
+    assert_eq!(Members::checked(&plan, IssuerId(0), Some(&roll)).unwrap().count(), 37);
 }
 
 #[test]
 fn a_list_that_changes_between_two_readings_gives_no_changed_row() {
     let text = format!("{HEADINGS}{}", rows(1000..1200));
-    let (dir, plan) = vote("", &[(MEMBERS_FILE, text.as_bytes())]);
+    let (dir, plan) = vote("member_count = 200", &[(MEMBERS_FILE, text.as_bytes())]);
     let members = Members::of_issuer(&plan, IssuerId(0)).unwrap();
     for changed in [
         text.replace("1100,", "9999,"),
@@ -281,15 +290,17 @@ fn a_list_that_changes_between_two_readings_gives_no_changed_row() {
 #[test]
 fn a_list_past_a_limit_is_refused_before_its_end_is_read() {
     let wards: String = (0..1100).map(|id| format!("{id},Ann Lee,Ward {id}\n")).collect();
-    let error = refusal(&format!("{HEADINGS}{wards}\0")).to_string();
+    let error = refusal(&format!("{HEADINGS}{wards}\0"), 1100).to_string();
     assert!(
         error.contains("line 1002") && error.contains("more than 1000 constituencies"),
         "{error}"
     );
 
-    let error =
-        refusal(&format!("{HEADINGS}{}1,\"Bo,Ward 1\n{}\0", rows(100..200), rows(1000..2000)))
-            .to_string();
+    let error = refusal(
+        &format!("{HEADINGS}{}1,\"Bo,Ward 1\n{}\0", rows(100..200), rows(1000..2000)),
+        1101,
+    )
+    .to_string();
     assert!(error.contains("line 102: a cell begins with a quote"), "{error}");
 
     let (_dir, plan) = vote("member_count = 5000000000", &[]);
@@ -311,8 +322,10 @@ fn a_desk_reads_the_list_only_as_far_as_its_member_and_takes_neither_of_two_rows
 fn a_roll_is_made_again_the_same_from_whatever_a_kill_left() {
     use crate::issuer::roll::{self, ROLL_FILE, SUMMARY_FILE};
 
-    let (dir, plan) =
-        vote("", &[(MEMBERS_FILE, format!("{HEADINGS}{}", rows(1000..1200)).as_bytes())]);
+    let (dir, plan) = vote(
+        "member_count = 200",
+        &[(MEMBERS_FILE, format!("{HEADINGS}{}", rows(1000..1200)).as_bytes())],
+    );
     let make = || {
         assert!(
             roll::make_as_first(&plan, &Members::of_issuer(&plan, IssuerId(0)).unwrap()).unwrap()
