@@ -123,7 +123,8 @@ function fitsTheForm(asked: Asked): boolean {
   return (
     Object.keys(asked).every((key) => SHOWN.includes(key as keyof Asked)) &&
     parts.every((it) => isOneLine(it.title) && typeof it.description !== "object") &&
-    (!asked.roles || (Array.isArray(asked.roles) && asked.roles.every((role, at) => role === ROLES[at]))) &&
+    (!asked.roles ||
+      (Array.isArray(asked.roles) && asked.roles.every((role, at) => role === ROLES[at]))) &&
     (!asked.rank_up_to || !!asked.seats)
   );
 }

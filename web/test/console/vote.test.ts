@@ -187,10 +187,10 @@ async function propose(page: Page): Promise<void> {
   await click(page, "Review the proposal");
   await click(page, "No");
   await click(page, "Review the proposal");
-  await sees(page, "exactly 8 members");
+  await sees(page, "shall it go to the bodies");
   assert.ok(!existsSync(join(office.dir, VOTE, "manifest.json")), "a no proposes nothing");
   await page.reload();
-  await sees(page, "exactly 8 members");
+  await sees(page, "shall it go to the bodies");
   await inspect(page, "console-review");
   await click(page, "Yes");
 

@@ -341,14 +341,14 @@ fn no_round_is_proposed_beside_an_earlier_one_s_totals_record_or_result() {
 #[test]
 fn the_second_issuer_reads_its_own_list_whatever_the_first_names() {
     let federation = Federation::set_up();
-    let settings = toml::toml! { second_issuer = "The scrutineers" members = "theirs.csv" };
+    let settings = toml::toml! { second_issuer = "The scrutineers" members = "theirs.csv" member_count = 11 };
     let (mut first, second) = (new_vote(&federation, "vote", settings), federation.desk("second"));
     first.write("theirs.csv", &(first.read("members.csv") + "99,Nobody,North\n"));
     propose(&mut first, 0, "");
     for file in ["for-second-issuer.secret", "round.toml", "members.csv", "theirs.csv"] {
         first.send(file, &second, file);
     }
-    assert!(second.expect(1, "parmix issuer second").contains("you have 10, and it has 11"));
+    assert!(second.expect(1, "parmix issuer second").contains("fewer rows than the 11 members"));
 }
 
 #[test]
