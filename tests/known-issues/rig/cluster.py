@@ -73,7 +73,7 @@ class Cluster:
     def run(self, *args, cwd=".", say="", before=(), timeout=600):
         # Releases that are kept for the upgrade's cases need no counts, and the oldest knows none.
         if args[:1] == ("propose",) or args[:2] == ("issuer", "second"):
-            if self.parmix == str(program("parmix")):
+            if "/parmix-0." not in self.parmix:
                 state_counts(self.dir / cwd)
         command = [*before, self.parmix, *map(str, args)]
         return Said(subprocess.run(

@@ -16,7 +16,7 @@ fn new_meeting(federation: &Federation) -> Desk {
     organiser.expect(0, &format!("cd ..\n{}", block("step=new-meeting")));
     organiser.write("members.csv", &list_of(&usual_members()));
     let mut plan: toml::Table = block("file=meeting.toml").parse().unwrap();
-    plan.extend(toml::toml! { open = "in 1h" close = "in 2h" member_count = 10 fewest_ballots = 2 });
+    plan.extend(toml::toml! { open = "in 1h" close = "in 2h" fewest_ballots = 2 });
     organiser.write("round.toml", &plan.to_string());
     organiser
 }
