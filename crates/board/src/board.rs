@@ -20,7 +20,7 @@ use tokio::sync::{oneshot, watch};
 use crate::{
     app::App,
     config::Config,
-    engine::PARTITION,
+    engine::{PARTITION, VoteFiles, sections_in},
     error::Error,
     guard::Mark,
     health::Health,
@@ -75,8 +75,8 @@ fn renew_journal(journal_dir: &Path) -> Result<(), Error> {
     let mark = mark_path(journal_dir);
     renew(&mark, &draft, &fs::read(&mark).map_err(Error::disk(&mark))?)?;
     let votes = folder.join(PARTITION);
-    let sections = files_in(&votes).map_err(Error::disk(&votes))?;
-    for section in &sections {
+    let sections = sections_in(&votes).map_err(Error::disk(&votes))?;
+    for (_, section) in &sections {
         renew(section, &draft, &read_section(section).map_err(Error::disk(section))?)?;
     }
     if !sections.is_empty() {
@@ -104,19 +104,6 @@ fn read_section(path: &Path) -> io::Result<Vec<u8>> {
         let holds_no_vote = fs::metadata(path)?.len() <= SECTION_HEADER_LEN;
         if holds_no_vote && fs::read(path).is_err() { Ok(Vec::new()) } else { Err(error) }
     })
-}
-
-fn files_in(folder: &Path) -> io::Result<Vec<PathBuf>> {
-    let mut files = Vec::new();
-    if folder.try_exists()? {
-        for entry in fs::read_dir(folder)? {
-            let entry = entry?;
-            if entry.file_type()?.is_file() {
-                files.push(entry.path());
-            }
-        }
-    }
-    Ok(files)
 }
 
 /// A node's board. It runs until it fails, is stopped, or the last clone is dropped.
@@ -282,8 +269,10 @@ impl Launch {
             feed(&replica, &tasks);
             tasks.spawn(probe_disk(probe, tasks.clone()));
             *slot.write() = Arc::downgrade(&replica);
+            let folder = config.journal_dir.join("board");
+            let votes = VoteFiles { storage: context.child("journal"), folder };
             tokio::select! {
-                error = replica.run(context.child("engine"), context.child("journal")) => error,
+                error = replica.run(context.child("engine"), votes) => error,
                 _ = stopped => Error::Stopped,
             }
         })

@@ -55,9 +55,11 @@ impl Files {
         let mut held = HashMap::new();
         for file in fs::read_dir(&blobs)? {
             let file = file?;
-            match file.file_name().to_str().and_then(|name| name.parse().ok()) {
-                Some(digest) => drop(held.insert(digest, file.metadata()?.len())),
-                None => fs::remove_file(file.path())?,
+            let name = file.file_name().to_string_lossy().into_owned();
+            if let Ok(digest) = name.parse() {
+                held.insert(digest, file.metadata()?.len());
+            } else if name.starts_with(crate::durable::UNFINISHED) {
+                fs::remove_file(file.path())?;
             }
         }
         // A crash may have come between a rename and the sync that makes it last.

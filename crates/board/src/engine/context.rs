@@ -118,17 +118,9 @@ impl<E: Environment, S: Storage> Storage for Context<E, S> {
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
-        // The storage does not say why it could not list a folder, and a journal that cannot be listed is
-        // discarded as corrupt. So ask the system, and try once more in case the shortage has just ended.
-        let mut has_had_files = false;
         loop {
             match self.storage.scan(partition).await {
                 Err(error) if is_out_of_files(&error) => self.wait_for_files().await,
-                Err(Error::ReadFailed) if !can_open_a_file() => {
-                    has_had_files = false;
-                    self.wait_for_files().await;
-                }
-                Err(Error::ReadFailed) if !has_had_files => has_had_files = true,
                 outcome => return outcome,
             }
         }
@@ -146,10 +138,6 @@ impl<E: Environment, S> Context<E, S> {
 fn is_out_of_files(error: &Error) -> bool {
     let (Error::BlobOpenFailed(.., cause) | Error::Io(cause)) = error else { return false };
     Shortage::behind(cause.as_ref()).is_some()
-}
-
-fn can_open_a_file() -> bool {
-    std::fs::File::open("/").err().is_none_or(|error| Shortage::behind(&error).is_none())
 }
 
 impl<E: Environment, S: Storage> Supervisor for Context<E, S> {

@@ -41,11 +41,11 @@ impl Journal {
         let mut journal = Self::default();
         let artifacts = match replay(context, keys.in_order().len()).await {
             Ok(artifacts) => artifacts,
-            Err(error) if is_io_error(&error) => return Err(Error::Engine(error.to_string())),
-            Err(error) => {
+            Err(error) if is_damage(&error) => {
                 tracing::warn!(%error, "the vote journal cannot be read; starting a new one");
                 return Ok(None);
             }
+            Err(error) => return Err(Error::Engine(error.to_string())),
         };
         for artifact in artifacts {
             let certificate = match artifact {
@@ -68,7 +68,7 @@ impl Journal {
         Ok(Some(journal))
     }
 
-    /// Deletes a corrupt journal, and returns an empty one.
+    /// Gives up a corrupt journal, and returns an empty one.
     pub async fn discard<E: Environment, S: Storage>(
         context: &Context<E, S>,
     ) -> Result<Self, Error> {
@@ -82,20 +82,17 @@ impl Journal {
     }
 }
 
-/// If a read fails, or a write or sync of the replay, the votes may well be intact, and cannot be replaced.
-fn is_io_error(error: &journal::Error) -> bool {
-    use commonware_runtime::Error::*;
+/// Whether the bytes were read, and are wrong. After any other error the votes may be intact, and cannot be replaced.
+fn is_damage(error: &journal::Error) -> bool {
+    use commonware_runtime::Error::{BlobCorrupt, BlobInsufficientLength, InvalidChecksum};
+    use journal::Error::{ChecksumMismatch, Codec, Corruption, InvalidBlobSize, Runtime};
     matches!(
         error,
-        journal::Error::Runtime(
-            Io(_)
-                | ReadFailed
-                | WriteFailed
-                | PartitionCreationFailed(_)
-                | BlobOpenFailed(..)
-                | BlobResizeFailed(..)
-                | BlobSyncFailed(..)
-        )
+        Runtime(BlobCorrupt(..) | BlobInsufficientLength | InvalidChecksum)
+            | ChecksumMismatch(..)
+            | Codec(_)
+            | Corruption(_)
+            | InvalidBlobSize(..)
     )
 }
 
@@ -132,14 +129,18 @@ async fn replay<E: Environment, S: Storage>(
 
 #[cfg(test)]
 mod tests {
-    use commonware_runtime::Error::{BlobInsufficientLength, ReadFailed};
+    use commonware_runtime::{BlobVersion, Error::*};
 
     use super::*;
 
-    /// The runtime says `ReadFailed`, with no cause, if it cannot list the journal's files or read their headers.
     #[test]
-    fn a_read_that_fails_with_no_cause_is_no_sign_of_a_corrupt_journal() {
-        assert!(is_io_error(&journal::Error::Runtime(ReadFailed)));
-        assert!(!is_io_error(&journal::Error::Runtime(BlobInsufficientLength)));
+    fn only_wrong_bytes_are_a_sign_of_a_corrupt_journal() {
+        let (known, found) = (BlobVersion::new(0), BlobVersion::new(1));
+        let newer = BlobVersionMismatch { expected: known..=known, found };
+        for error in [ReadFailed, PartitionCorrupt("votes".into()), Closed, Timeout, newer] {
+            assert!(!is_damage(&journal::Error::Runtime(error)));
+        }
+        assert!(!is_damage(&journal::Error::InvalidBlobName("abcd".into())));
+        assert!(is_damage(&journal::Error::Runtime(BlobInsufficientLength)));
     }
 }

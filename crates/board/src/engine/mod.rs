@@ -6,6 +6,7 @@ mod context;
 mod journal;
 mod network;
 mod section;
+mod vote_files;
 
 use std::{sync::Arc, time::Duration};
 
@@ -24,6 +25,7 @@ pub(crate) use self::{
     context::{Context, Environment},
     journal::{Journal, PARTITION},
     network::Network,
+    vote_files::{VoteFiles, sections_in},
 };
 use crate::{
     error::Error,

@@ -71,6 +71,17 @@ pub(super) fn list(dir: &Path) -> Result<Vec<PathBuf>, FolderError> {
     entries.map(|entry| Ok(entry.at(dir)?.path())).collect()
 }
 
+/// The files in a folder of secrets. Any may be a draft or a copy of one, but a folder there is not the node's.
+pub(super) fn list_secrets(dir: &Path) -> Result<Vec<PathBuf>, FolderError> {
+    let mut files = Vec::new();
+    for path in list(dir)? {
+        if unless_missing(fs::metadata(&path)).at(&path)?.is_some_and(|found| found.is_file()) {
+            files.push(path);
+        }
+    }
+    Ok(files)
+}
+
 pub(crate) fn random_seed() -> Seed {
     let mut seed = Seed::default();
     getrandom::fill(seed.as_mut()).expect("the operating system gives randomness");

@@ -16,7 +16,7 @@ use parmix_protocol::{
 use super::{
     Folder,
     error::{At, FolderError},
-    files::{destroy_seed, list, read_if_there, unless_missing, write},
+    files::{destroy_seed, list, list_secrets, read_if_there, unless_missing, write},
 };
 use crate::{
     disk::note_path,
@@ -181,7 +181,7 @@ impl ItemFolder {
 
     /// Whether it is certain that no secret of it is here.
     pub fn is_secret_gone(&self) -> bool {
-        list(&self.secrets_dir()).is_ok_and(|files| files.is_empty())
+        list_secrets(&self.secrets_dir()).is_ok_and(|files| files.is_empty())
     }
 
     /// The organiser's proposal, unless it is missing or damaged. A running node then fetches it again.
@@ -226,7 +226,7 @@ impl ItemFolder {
         let is_own_backup = self.try_has(APPROVED)? || self.try_has(RETIRED)?;
         // A `restore` that was killed leaves a draft of the secret beside it.
         let mut destroyed = false;
-        for path in list(&self.secrets_dir())? {
+        for path in list_secrets(&self.secrets_dir())? {
             destroyed |= destroy_seed(&path)?;
         }
         if is_own_backup || destroyed {

@@ -18,7 +18,8 @@ use super::{
     Folder, create_private_dir,
     error::{At, FolderError},
     files::{
-        destroy_seed, list, random_seed, read_if_there, read_seed, unless_missing, write_json,
+        destroy_seed, list_secrets, random_seed, read_if_there, read_seed, unless_missing,
+        write_json,
     },
 };
 use crate::durable::write_secret;
@@ -31,7 +32,7 @@ impl Folder {
     /// The keys that this node offers, those that last longest first.
     pub fn unused_keys(&self) -> Result<Vec<OneTimeKey>, FolderError> {
         let signer = SigningKey::from_seed(&*self.key_seed()?);
-        let mut keys = Vec::from_iter(list(&self.keys_dir())?.iter().filter_map(read_name));
+        let mut keys = Vec::from_iter(list_secrets(&self.keys_dir())?.iter().filter_map(read_name));
         keys.sort_by(|one, other| other.cmp(one));
         let sign = |(expires_ms, key)| OneTimeKey::new(key, expires_ms, &signer);
         Ok(keys.into_iter().take(FRESH_KEYS).map(sign).collect())
@@ -41,7 +42,7 @@ impl Folder {
     /// taken one, which is then its round secret.
     pub(crate) fn expire_keys(&self, now_ms: u64) -> Result<(), FolderError> {
         let _lock = self.lock_rounds()?;
-        for path in list(&self.keys_dir())? {
+        for path in list_secrets(&self.keys_dir())? {
             if read_name(&path).is_some_and(|(expires_ms, _)| expires_ms < now_ms) {
                 destroy_seed(&path)?;
             }
@@ -50,7 +51,7 @@ impl Folder {
     }
 
     pub(super) fn destroy_unused_keys(&self) -> Result<(), FolderError> {
-        list(&self.keys_dir())?.iter().try_for_each(|path| destroy_seed(path).map(drop))
+        list_secrets(&self.keys_dir())?.iter().try_for_each(|path| destroy_seed(path).map(drop))
     }
 
     /// Destroys the key that `round` lists for this server, if that is still among the unused ones.
@@ -58,7 +59,7 @@ impl Folder {
         // A liar could list this node's key as its own.
         let own_key = SigningKey::from_seed(&*self.key_seed()?).public();
         let own = round.manifest().servers.iter().find(|server| server.key == own_key);
-        for path in list(&self.keys_dir())? {
+        for path in list_secrets(&self.keys_dir())? {
             if let Some((_, key)) = read_name(&path)
                 && own.is_some_and(|server| server.box_key == Some(key))
             {
@@ -72,7 +73,7 @@ impl Folder {
     pub(super) fn renew_keys(&self, now_ms: u64) -> Result<(), FolderError> {
         let _lock = self.lock_rounds()?;
         let mut fresh = 0;
-        for path in list(&self.keys_dir())? {
+        for path in list_secrets(&self.keys_dir())? {
             let held = match read_seed(&path) {
                 Ok(seed) => seed.map(|seed| box_key(&seed)),
                 Err(FolderError::Damaged(_)) => None,
@@ -129,7 +130,7 @@ impl Folder {
         self.keys_dir().join(format!("{}-{}", key.expires_ms, key.key))
     }
 
-    fn keys_dir(&self) -> PathBuf {
+    pub(super) fn keys_dir(&self) -> PathBuf {
         self.secrets_dir().join("box-keys")
     }
 

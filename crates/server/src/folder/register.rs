@@ -17,7 +17,7 @@ use zeroize::Zeroizing;
 use super::{
     Folder, ItemFolder, RoundFolder, Settings, create_private_dir,
     error::{At, FolderError},
-    files::{Lock, destroy_seed, list, random_seed, read_if_there, write},
+    files::{Lock, destroy_seed, list, list_secrets, random_seed, read_if_there, write},
     item::{APPROVED, LAPSED, REMOVED, RETIRED, ROLL},
     one_time_keys::{box_key, read_name},
     round::set_roll_aside,
@@ -256,12 +256,12 @@ impl RegisterFolder {
     /// Destroys the prekeys, once no series is left to take them.
     pub fn destroy_prekeys(&self) -> Result<(), FolderError> {
         let _lock = self.node.lock_rounds()?;
-        list(&self.secrets_dir())?.iter().try_for_each(|path| destroy_seed(path).map(drop))
+        list_secrets(&self.secrets_dir())?.iter().try_for_each(|path| destroy_seed(path).map(drop))
     }
 
     pub(super) fn held_prekeys(&self) -> Result<Vec<(u64, BoxKey, PathBuf)>, FolderError> {
         let mut held = Vec::new();
-        for path in list(&self.secrets_dir())? {
+        for path in list_secrets(&self.secrets_dir())? {
             held.extend(read_name(&path).map(|(number, key)| (number, key, path.clone())));
         }
         held.sort();

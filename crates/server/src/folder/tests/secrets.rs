@@ -487,3 +487,15 @@ fn a_restored_node_knows_its_losses_once_all_but_t_servers_have_told_it() {
     }
     assert!(!folder.is_newly_restored());
 }
+
+#[test]
+fn a_stray_folder_among_the_secrets_keeps_no_secret_alive_and_no_key_from_being_made() {
+    let bodies = Bodies::new();
+    let (folder, sent) = (&bodies.folders[0], bodies.propose());
+    let round = bodies.approve(&sent, 0);
+    for dir in [folder.keys_dir(), round.secrets_dir()] {
+        fs::create_dir(dir.join("@eaDir")).unwrap();
+    }
+    folder.tidy(bodies.now_ms).unwrap();
+    assert!(round.retire().unwrap() && round.is_secret_gone());
+}
