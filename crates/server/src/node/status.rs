@@ -28,6 +28,7 @@ const OLD_BOARD: &str = "the board has stopped for good: this round is of parmix
                          Unless another node has its end, hold a new round";
 
 /// The nodes that cannot play their part, as this node sees it.
+#[derive(Default)]
 struct Missing {
     absent: Vec<NodeId>,
     catching_up: Vec<NodeId>,
@@ -165,7 +166,7 @@ impl Node {
             health.has_just_woken.then(|| "this node stood still, and is catching up".to_owned());
         let behind = health
             .is_behind
-            .then(|| "this node is catching up on blocks that it missed".to_owned());
+            .then(|| "this node is catching up on blocks that it missed; if that lasts, check whether its disk or its link is slow".to_owned());
         let seal = health.is_seal_overdue.then(|| {
             match waiting(&self.ledger.snapshot().progress, &self.missing(health), health) {
                 Some((_, Waiting { message, .. })) => {
@@ -265,14 +266,18 @@ impl Node {
     }
 
     fn missing(&self, health: &Health) -> Missing {
+        let board = self.chain.health();
+        // The others may have finished the round, and then they send no heartbeats for it.
+        if board.is_left_behind {
+            return Missing::default();
+        }
         let Contact { in_step, present, .. } =
             self.core.contact(self.caught_up(), self.driver.clock.now());
         let can_work =
             |&it: &_| present.contains(&it) && (self.has_worker() || Some(it) != self.server());
         let unable = self.round().servers().filter(|server| in_step && !can_work(server));
         let (absent, catching_up) = (health.absent.clone(), health.catching_up.clone());
-        let not_voting = self.chain.health().not_voting;
-        Missing { absent, catching_up, not_voting, unable: unable.collect() }
+        Missing { absent, catching_up, not_voting: board.not_voting, unable: unable.collect() }
     }
 }
 
@@ -324,7 +329,8 @@ fn waiting_for_quorum(round: &Round, missing: &Missing) -> Option<Waiting> {
 
 fn waiting(progress: &Progress, missing: &Missing, health: &Health) -> Option<(Need, Waiting)> {
     let (round, keygen) = (progress.round(), progress.keygen());
-    if progress.ending().is_some() {
+    // A node that is working through old blocks knows only what the round once waited for.
+    if progress.ending().is_some() || health.is_behind {
         return None;
     }
     if let Some(waiting) = waiting_for_quorum(round, missing) {
