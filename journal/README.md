@@ -732,6 +732,10 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [798](bug-798-a-successors-pages-lost-their-words.md), fixed: a successor's pages lost the organiser's translations
 - [799](bug-799-a-lost-board-cannot-abort.md), open: a round whose board is lost cannot be aborted
 - [800](bug-800-copies-when-a-key-is-retired.md), open: how many copies there are when a key is retired
+- [witnesses-keep-the-record](witnesses-keep-the-record.md): a key is retired on the word of all nodes but T
+- [bug-893-nothing-is-deleted-unread](bug-893-nothing-is-deleted-unread.md): stray files, and unknown errors
+- [bug-909-a-slow-node-blamed-the-others](bug-909-a-slow-node-blamed-the-others.md): a node that is behind names nobody
+- [version-5-on-older-registers](version-5-on-older-registers.md): a new protocol version on the same letters
 - [801](bug-801-a-strangers-row-took-a-late-members-code.md), fixed: a late member's code went to whoever the list later gave that id
 - [802](bug-802-a-respelt-list-undid-an-address.md), fixed: saving the list again undid a desk's change of address
 - [803](bug-803-ready-and-out-of-every-vote.md), fixed: a restored server was ready, and out of every vote of its meeting

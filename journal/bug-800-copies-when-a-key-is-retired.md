@@ -1,6 +1,6 @@
 # Bug 800: how many copies there are when a key is retired
 
-2027-01-09. In force.
+2027-01-09. Replaced by [witnesses-keep-the-record](witnesses-keep-the-record.md).
 
 A key is retired once M − T servers say that they hold the record. If T of them lie, M − 2T honest disks have it: three of nine. We looked for a way to raise that, and changed no rule.
 

@@ -27,8 +27,8 @@ def no_host_ends_for_a_round_that_fails(run):
 @check("H")
 def retiring_destroys_that_rounds_secret_and_no_other(run):
     servers = len(run.manifest["servers"])
-    mirrors = [(seen["status"] or {}).get("mirror") for seen in run.seen[:servers]]
-    is_archived = mirrors.count({"state": "verified"}) >= servers - run.manifest["tolerate"]
+    mirrors = [(seen["status"] or {}).get("mirror") for seen in run.seen]
+    is_archived = mirrors.count({"state": "verified"}) >= len(mirrors) - run.manifest["tolerate"]
     for node, (seen, retired) in enumerate(zip(run.seen, run.notes["retired"])):
         if run.name == "early" and retired["code"] == DONE and seen["has_secret"]:
             yield f"node {node} has the secret of a round that it retired"

@@ -42,9 +42,9 @@ def a_remix_has_a_majority_for_one_recorded_blob(run):
 def no_remix_comes_after_the_key_is_retired(run: Any) -> Iterator[str]:
     since = 0
     for position, _ in remixes(run):
-        servers = {one.server for one in run.record.archived if since < one.position < position}
-        if len(servers) >= run.round["servers"] - run.tolerate:
-            yield f"a remix came after servers {sorted(servers)} had archived the record"
+        nodes = {one.server for one in run.record.archived if since < one.position < position}
+        if len(nodes) >= len(run.manifest["servers"] + run.manifest["witnesses"]) - run.tolerate:
+            yield f"a remix came after nodes {sorted(nodes)} had archived the record"
         since = position
 
 

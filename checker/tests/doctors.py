@@ -694,8 +694,8 @@ def a_remix_for_a_made_up_blob(run):
 
 @caught_by(remixes.no_remix_comes_after_the_key_is_retired, "small-remix")
 def a_remix_after_all_but_t_have_archived(run):
-    position, servers = run.record.remixes[0].position - 1, range(run.round["servers"] - run.tolerate)
-    run.record.archived += [run.record.deals[0]._replace(server=one, position=position) for one in servers]
+    position, nodes = run.record.remixes[0].position - 1, len(run.manifest["servers"] + run.manifest["witnesses"])
+    run.record.archived += [run.record.deals[0]._replace(server=one, position=position) for one in range(nodes - run.tolerate)]
 
 
 @caught_by(remixes.one_lost_disk_costs_two_waits_at_most, "small-remix")

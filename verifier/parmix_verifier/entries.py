@@ -153,8 +153,8 @@ def receipted(manifest, receipt):
     return entry
 
 
-def check_signed(manifest, tag, server, body, signature):
-    require(server < manifest.servers, f"there is no server {server}")
+def check_signed(manifest, tag, server, body, signature, signers=None):
+    require(server < (signers or manifest.servers), f"there is no server {server}")
     message = tagged(tag, manifest.round + u16(server) + body)
     valid = signatures.is_valid(manifest.committee.keys[server], message, signature)
     require(valid, f"the signature of server {server} is false")
@@ -272,5 +272,6 @@ def read_statement(manifest, entry):
     fields = [read(reader) for read in readers]
     signature = reader.take(64)
     reader.finish()
-    check_signed(manifest, "parmix v3 statement", server, entry[3:-64], signature)
+    signers = manifest.archivists if kind == "Archived" else manifest.servers
+    check_signed(manifest, "parmix v3 statement", server, entry[3:-64], signature, signers)
     return Statement(server, kind, fields)

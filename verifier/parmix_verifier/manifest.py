@@ -244,6 +244,7 @@ class Manifest:
         self.register, self.series = bytes.fromhex(m["register"]) if "register" in m else None, m.get("series")
         self.close = times.get("close_ms", self.cutoff)
         self.committee = Committee(self.round, keys, self.register)
+        self.archivists = len(keys) if self.version >= 5 else len(m["servers"])
 
         if self.register:
             require(self.version >= 4, "version 3 has no register")

@@ -321,7 +321,7 @@ class State:
     def _check_may_follow_the_ending(self) -> None:
         require(self.ending.ending == "published", "the round is aborted")
         require(self.ending.height < self.height, "the round has ended in this block")
-        require(len(self.archived) < self.manifest.servers - self.manifest.tolerate, "the key is retired")
+        require(len(self.archived) < self.manifest.archivists - self.manifest.tolerate, "the key is retired")
 
     def _archived(self, s: int, height: int) -> None:
         require(self.manifest.version >= 4, "version 3 has no such statement")

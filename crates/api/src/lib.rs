@@ -226,9 +226,9 @@ pub struct Status {
     /// Whether it still has its round secret a day after the round should have ended.
     #[serde(default)]
     pub secret_overdue: bool,
-    /// The servers that have said on the board that they hold the latest record, and have verified it.
+    /// The nodes that have said on the board that they hold the latest record, and have verified it.
     #[serde(default)]
-    pub archived_by: Vec<ServerId>,
+    pub archived_by: Vec<NodeId>,
     /// Whether the board has retired the round's key. No remix can follow, and servers destroy their round secrets.
     #[serde(default)]
     pub key_retired: bool,

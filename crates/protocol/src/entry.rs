@@ -84,7 +84,7 @@ pub enum Statement {
     /// A majority of the servers lacks a blob of the record, so its track is mixed again. Any server may bring
     /// that to the board, even after the result.
     Remix(Remix),
-    /// It holds the whole record durably, and has verified it. See
+    /// It holds the whole record durably, and has verified it. A witness may say this too. See
     /// [`Progress::is_key_retired`](crate::Progress::is_key_retired).
     Archived {
         /// The record's last block.
@@ -112,6 +112,10 @@ impl Statement {
 
 impl Signable for Statement {
     const TAG: &'static str = "parmix v3 statement";
+
+    fn is_open_to_witnesses(&self, round: &Round) -> bool {
+        matches!(self, Self::Archived { .. }) && round.archivists() > round.server_count()
+    }
 }
 
 impl Signed<Statement> {

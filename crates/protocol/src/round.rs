@@ -220,6 +220,11 @@ impl Round {
         (node.index() < self.server_count()).then_some(ServerId(node.0))
     }
 
+    /// How many nodes may say that they hold the record: all, or in version 4 the servers.
+    pub fn archivists(&self) -> usize {
+        if self.manifest.version >= 5 { self.manifest.node_count() } else { self.server_count() }
+    }
+
     /// A server's signing key.
     pub fn server_key(&self, server: ServerId) -> Option<&VerifyingKey> {
         self.manifest.servers.get(server.index()).map(|node| &node.key)

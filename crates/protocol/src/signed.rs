@@ -13,6 +13,11 @@ use crate::{Round, encode::encode, register::Register};
 pub trait Signable: BorshSerialize {
     /// The domain of its signatures.
     const TAG: &'static str;
+
+    /// Whether a witness of `round` may sign it too, with its number as a node in the place of a server's.
+    fn is_open_to_witnesses(&self, _round: &Round) -> bool {
+        false
+    }
 }
 
 /// `body`, with a signature that claims to be `server`'s.
@@ -50,7 +55,10 @@ impl<T: Signable> Signed<T> {
 
     /// Checks the signature against the manifest.
     pub fn check(&self, round: &Round) -> Result<(), Forged> {
-        self.check_with(round.id(), round.server_key(self.server))
+        let may_sign =
+            round.server_key(self.server).is_some() || self.body.is_open_to_witnesses(round);
+        let signer = round.node(self.server.into()).filter(|_| may_sign);
+        self.check_with(round.id(), signer.map(|node| &node.key))
     }
 
     /// Checks the signature of something that was signed for a register.

@@ -1,5 +1,5 @@
-//! Records in which servers said that they held an earlier record. The small round has seven servers and T = 2, so five
-//! retire its key.
+//! Records in which nodes said that they held an earlier record. The small round has seven servers, a witness and T = 2, so
+//! six nodes retire its key, or five servers in version 4.
 
 use parmix_protocol::Statement;
 
@@ -11,11 +11,17 @@ pub(super) fn honest() -> Vec<Case> {
         let mut play = Play::new(plan);
         for attempt in 0..times {
             let end = play.finish().height();
-            play.archive(0..4, end).remix(3 * attempt);
+            play.archive(0..5, end).remix(3 * attempt);
         }
         play.finish().files()
     };
+    let mut witnessed = Play::new(Plan::SMALL);
+    let end = witnessed.finish().height();
     vec![
+        Case::valid(
+            "archived-by-a-witness",
+            witnessed.archive(3..8, end).remix(0).finish().files(),
+        ),
         Case::valid("archived-and-remixed-twice", archived_and_remixed(Plan::SMALL, 2)),
         Case::valid("archived-and-remixed-with-comments", archived_and_remixed(Plan::APART, 1)),
     ]
@@ -25,17 +31,31 @@ pub(super) fn forged() -> Vec<Case> {
     let mut ended = Play::new(Plan::SMALL);
     let end = ended.finish().height();
     let entry = after("entry", &ended);
+    let mut ended_4 = Play::new(Plan { version: 4, ..Plan::SMALL });
+    let end_4 = ended_4.finish().height();
+    let entry_4 = after("entry", &ended_4);
     let alone = |check, name, says, play: &mut Play| Case::refused(check, name, says, play.files());
     let (mut old, mut apart) =
         (Play::new(Plan { version: 3, ..Plan::SMALL }), Play::new(Plan::APART));
     let (old_end, answers_end) = (old.finish().height(), apart.finish_track().height());
     vec![
-        entry("remix-after-the-key-is-retired", "is retired", &|p| p.archive(2..7, end).remix(0))
+        entry("remix-after-the-key-is-retired", "is retired", &|p| p.archive(2..8, end).remix(0))
             .by(1),
         entry("archived-after-the-key-is-retired", "is retired", &|p| {
-            p.archive(0..6, end).remix(0)
+            p.archive(0..7, end).remix(0)
         })
-        .by(5),
+        .by(6),
+        entry("archived-by-no-node", "signature", &|p| p.archive([8], end).remix(0)),
+        entry("remix-by-a-witness", "signature", &|p| {
+            p.say(7, Statement::Remix(p.parties.remix(0..4, p.loss(0), 0)))
+        }),
+        entry_4("archived-by-a-witness-in-version-4", "signature", &|p| {
+            p.archive([7], end_4).remix(0)
+        }),
+        entry_4("remix-after-five-servers-in-version-4", "is retired", &|p| {
+            p.archive(2..7, end_4).remix(0)
+        })
+        .by(1),
         entry("archived-twice", "said before", &|p| p.archive([3, 3], end).remix(0)).by(3),
         entry("archived-during-a-remix", "not at the stage", &|p| p.remix(0).archive([3], end))
             .by(3),

@@ -33,6 +33,7 @@ pub fn cases() -> Vec<Case> {
         .chain(super::declared::forged())
         .chain(super::remixed::forged())
         .chain(super::archived::forged())
+        .chain(super::stored::forged())
         .chain(super::registered::forged())
         .chain(super::rulebook::forged())
         .chain(super::speeds::forged())

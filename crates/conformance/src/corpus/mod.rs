@@ -12,6 +12,7 @@ mod remixed;
 mod rulebook;
 mod short;
 mod speeds;
+mod stored;
 mod tampered;
 
 use std::{fs, io, path::Path};

@@ -10,13 +10,13 @@ fn is_retired(play: &Play) -> bool {
 }
 
 #[test]
-fn the_word_of_all_servers_but_t_retires_the_key_and_ends_remixes() {
+fn the_word_of_all_nodes_but_t_retires_the_key_and_ends_remixes() {
     let mut play = small();
     let end = play.finish().height();
     let remix = Statement::Remix(play.parties.remix(0..4, play.loss(0), 0));
-    assert!(!is_retired(play.archive(0..4, end)));
+    assert!(!is_retired(play.archive(0..5, end)));
     assert_eq!(judge(&play, 1, remix.clone()), Ok(()));
-    assert!(is_retired(play.archive([6], end)));
+    assert!(is_retired(play.archive([7], end)));
     assert_eq!(judge(&play, 1, remix), Err(Invalid::KeyRetired));
 }
 
@@ -24,7 +24,7 @@ fn the_word_of_all_servers_but_t_retires_the_key_and_ends_remixes() {
 fn archiving_changes_neither_the_record_nor_the_result() {
     let mut play = small();
     let (end, result) = (play.finish().height(), play.result());
-    let retired = progress(play.archive(0..2, end).archive(2..5, end));
+    let retired = progress(play.archive(0..2, end).archive(2..6, end));
     let read = |blob: Blob| play.blobs.get(&blob.digest).ok_or(());
     assert_eq!(retired.end_height(), Some(end));
     assert_eq!(RoundResult::of(&retired, read), Ok(Some(result)));
@@ -34,8 +34,8 @@ fn archiving_changes_neither_the_record_nor_the_result() {
 fn a_remix_starts_the_count_afresh() {
     let mut play = small();
     let first = play.finish().height();
-    let second = play.archive(0..4, first).remix(0).finish().height();
-    assert!(!is_retired(play.archive(3..7, second)));
+    let second = play.archive(0..5, first).remix(0).finish().height();
+    assert!(!is_retired(play.archive(3..8, second)));
     assert_eq!(
         judge(&play, 0, Statement::Archived { end_height: first }),
         Err(Invalid::OtherRecord)
@@ -59,13 +59,13 @@ fn an_abort_retires_the_key() {
 }
 
 #[test]
-#[should_panic(expected = "bug 800: the key is retired with one true copy")]
-fn known_issue_800_with_2t_plus_1_servers_a_liar_and_a_lost_disk_cost_only_a_remix() {
+fn with_2t_plus_1_servers_a_liar_and_a_lost_disk_cost_only_a_remix() {
     let mut play = Play::new(Plan { servers: 3, witnesses: 1, tolerate: 1, ..Plan::SMALL });
     let end = play.start_mixing().finish().height();
     let remix = Statement::Remix(play.parties.remix(1..3, play.loss(0), 0));
     assert_eq!(judge(&play, 1, remix.clone()), Ok(()));
     // Server 0 lies, and server 1 then loses its disk.
     play.archive(0..2, end);
-    assert!(judge(&play, 1, remix).is_ok(), "bug 800: the key is retired with one true copy");
+    assert!(judge(&play, 1, remix).is_ok(), "the key is retired with one true copy");
+    assert!(is_retired(play.archive([3], end)));
 }

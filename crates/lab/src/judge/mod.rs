@@ -241,7 +241,8 @@ impl Judge {
         let has_majority = 2 * signers.len() > self.terms.servers;
         self.found.note_if(!has_majority, 4, "a remix lacks a majority", signers.len());
         let archived = std::mem::take(&mut self.archived_by).len();
-        let is_retired = archived + usize::from(round.manifest().tolerate) >= self.terms.servers;
+        let is_retired =
+            archived + usize::from(round.manifest().tolerate) >= round.manifest().node_count();
         self.found.note_if(is_retired, 4, "a remix came after the key was retired", archived);
         if let Some(consent) = consents.first() {
             self.shuffles.remix(consent.body.loss.batch.0, &mut self.found);

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::{Blamed, Credentials, Keygen, Mix, Place, early::EarlySeal, speeds::Speeds};
 use crate::{
     Entry, Extension, Invalid, Reason, Round, Submission,
+    chain::NodeId,
     constituency::Turnout,
     manifest::Times,
     outcome::Candidate,
@@ -127,7 +128,7 @@ pub struct Progress {
     /// The round as it last ended, before a remix took it up again.
     reopened: Option<Arc<Progress>>,
     /// The servers that hold the record of the present ending.
-    archived_by: BTreeSet<ServerId>,
+    archived_by: BTreeSet<NodeId>,
 }
 
 impl Progress {
@@ -345,18 +346,17 @@ impl Progress {
         if self.ending.is_some() { Some(self) } else { self.reopened.as_deref() }
     }
 
-    /// The servers that have said that they hold the latest record, and have verified it.
-    pub fn archived_by(&self) -> &BTreeSet<ServerId> {
+    /// The nodes that have said that they hold the latest record, and have verified it.
+    pub fn archived_by(&self) -> &BTreeSet<NodeId> {
         &self.archived_by
     }
 
     /// Whether nothing will ever be mixed or decrypted again, so that every round secret may go (spec 3.18).
     ///
-    /// That follows an abort, or the word of M − T servers that they hold the record. T servers that never give theirs
-    /// cannot prevent it, and T that give it falsely leave M − 2T true copies.
+    /// That follows an abort, or the word of all nodes but T that they hold the record. T nodes that never give theirs
+    /// cannot prevent it, and T that give it falsely leave n − 2T true copies.
     pub fn is_key_retired(&self) -> bool {
-        let manifest = self.round.manifest();
-        let enough = manifest.servers.len() - usize::from(manifest.tolerate);
+        let enough = self.round.archivists() - usize::from(self.round.manifest().tolerate);
         self.stage() == Stage::Aborted || self.archived_by.len() >= enough
     }
 

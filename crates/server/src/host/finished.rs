@@ -339,11 +339,11 @@ impl Finished {
         (self.is_withdrawn() || (is_done && copy.is_whole(&self.folder))).then_some(copy.verdict)
     }
 
-    /// Whether it lacks blobs that it signed for. A server that has said on the board that it holds the record has signed
+    /// Whether it lacks blobs that it signed for. A node that has said on the board that it holds the record has signed
     /// for them all, unless it is `excused` or its operator has since turned the mirror off.
     fn owes_blobs(&self, node: &Node, excused: bool) -> bool {
         let progress = node.ledger.snapshot().progress;
-        let is_archive = node.server().is_some_and(|me| progress.archived_by().contains(&me));
+        let is_archive = progress.archived_by().contains(&node.me);
         if is_archive && self.settings().mirror && !excused {
             return progress.record_blobs().iter().any(|held| !node.files.holds(held.blob));
         }

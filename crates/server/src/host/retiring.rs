@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use parmix_core::{Event, disk::Disk};
 use parmix_crypto::RoundId;
 use parmix_protocol::{
-    Progress, Statement,
+    Progress,
     register::{Listed, Standing},
 };
 use tokio::{task::spawn_blocking, time::sleep};
@@ -20,13 +20,13 @@ use crate::{
 const SAY_AGAIN_AFTER: Duration = Duration::from_secs(2);
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(60);
 
-/// Says on the board that this server holds the record, whenever that is true and the board lacks its word.
+/// Says on the board that this node holds the record, whenever that is true and the board lacks its word.
 ///
 /// It takes no round secret, so a server that was retired by hand still helps the others to retire.
 pub(super) async fn say_archived(node: Arc<Node>) -> Result<(), Error> {
-    let Some(me) = node.server().filter(|_| node.round().manifest().version > 3) else {
+    if node.round().manifest().version == 3 || node.me.index() >= node.round().archivists() {
         return Ok(());
-    };
+    }
     let mut verified = node.results.mirror.verified_to();
     loop {
         let end_height = *verified.borrow_and_update();
@@ -36,7 +36,7 @@ pub(super) async fn say_archived(node: Arc<Node>) -> Result<(), Error> {
         }
         let is_due = |_: &u64| {
             progress.end_height() == end_height
-                && !progress.archived_by().contains(&me)
+                && !progress.archived_by().contains(&node.me)
                 && holds_record(&node, &progress)
         };
         let Some(end_height) = end_height.filter(is_due) else {
@@ -46,9 +46,7 @@ pub(super) async fn say_archived(node: Arc<Node>) -> Result<(), Error> {
             }
             continue;
         };
-        if let Some(signed) = node.sign(Statement::Archived { end_height }) {
-            node.driver.handle(Event::Statement(signed))?;
-        }
+        node.driver.handle(Event::Statement(node.sign_archived(end_height)))?;
         sleep(SAY_AGAIN_AFTER).await;
     }
 }

@@ -72,7 +72,6 @@ impl RunningRound {
                 // The first heartbeat must not call a server unable that is about to read its secret.
                 node.driver.has_worker.store(may_have_secret(&node.folder), SeqCst);
                 tasks.spawn(work(server, node.clone(), followed.clone(), common.clone()));
-                tasks.spawn(retiring::say_archived(node.clone()));
                 if common.wiring.admit(node.round()).is_ok() {
                     tasks.spawn(work_without_secret(node.clone()));
                 }
@@ -81,6 +80,7 @@ impl RunningRound {
                     tasks.spawn(node.clone().watch_proxy());
                 }
             }
+            tasks.spawn(retiring::say_archived(node.clone()));
             node.driver.start(unread, &mut tasks);
             tasks.spawn(watch_consents(followed.clone()));
             followed.span.in_scope(|| tracing::info!(node = %node.me, "running"));

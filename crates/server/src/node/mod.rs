@@ -37,7 +37,9 @@ pub(crate) use mirror::Mirror;
 pub(crate) use mixing::Mixing;
 use parmix_core::{Core, Health, mixer::owed};
 use parmix_crypto::{ServerId, sign::SigningKey};
-use parmix_protocol::{Held, Round, Signable, Signed, chain::NodeId, register::Standing};
+use parmix_protocol::{
+    Held, Round, Signable, Signed, Statement, chain::NodeId, register::Standing,
+};
 pub(crate) use register::{RegisterNode, kept_series, series_file};
 pub(crate) use results::{Published, Results};
 pub(crate) use status::Wait;
@@ -110,6 +112,12 @@ impl Node {
     /// Signs as a server, unless it is a witness.
     pub fn sign<T: Signable>(&self, body: T) -> Option<Signed<T>> {
         Some(Signed::new(self.round().id(), self.server()?, &self.key, body))
+    }
+
+    /// Signs that it holds the record which ends at `end_height`. That is the one statement that a witness makes.
+    pub(crate) fn sign_archived(&self, end_height: u64) -> Signed<Statement> {
+        let statement = Statement::Archived { end_height };
+        Signed::new(self.round().id(), ServerId(self.me.0), &self.key, statement)
     }
 
     /// Whether it has caught up with the board, and so votes.

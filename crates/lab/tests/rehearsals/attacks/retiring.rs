@@ -3,7 +3,6 @@
 use std::fs;
 
 use parmix_api::Mirror;
-use parmix_crypto::ServerId;
 use parmix_protocol::Stage;
 use parmix_server::folder::Settings;
 
@@ -30,7 +29,9 @@ fn archived_by_too_few() -> Nodes {
     nodes.vote(8);
     nodes.finish(0);
     nodes.until_status(WITNESS, |status| status.mirror == Mirror::Verified);
-    nodes.until_status(0, |status| status.archived_by == [ServerId(0), ServerId(1)]);
+    nodes.until_status(0, |status| {
+        status.archived_by.iter().map(|node| node.index()).eq([0, 1, WITNESS])
+    });
     nodes
 }
 

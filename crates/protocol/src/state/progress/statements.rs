@@ -104,7 +104,7 @@ impl Progress {
         if end_height != latest {
             return Err(Invalid::OtherRecord);
         }
-        if self.archived_by.insert(server) { Ok(()) } else { Err(Invalid::Repeated) }
+        if self.archived_by.insert(server.into()) { Ok(()) } else { Err(Invalid::Repeated) }
     }
 
     fn add_speed(&mut self, server: ServerId, deadline_ms: u64, speed: u32) -> Result<(), Invalid> {
