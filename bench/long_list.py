@@ -124,7 +124,8 @@ def hold_vote(commands: Commands, root: Path, args: argparse.Namespace, nodes: l
     for folder in (vote, second):
         folder.mkdir()
         (folder / "members.csv").symlink_to(args.file.resolve())
-        (folder / "round.toml").write_text(PLAN.format(members=members, printed=json.dumps(args.printed), second='second_issuer = "Scrutineers"' * args.two_issuers))
+        plan = PLAN.format(members=members, printed=json.dumps(args.printed), second='second_issuer = "Scrutineers"' * args.two_issuers)
+        (folder / "round.toml").write_text(plan)
     if args.two_issuers:
         commands.run(vote, "propose", label="propose, up to the handover")
         (vote / "for-second-issuer.secret").rename(second / "for-second-issuer.secret")

@@ -341,7 +341,8 @@ fn no_round_is_proposed_beside_an_earlier_one_s_totals_record_or_result() {
 #[test]
 fn the_second_issuer_reads_its_own_list_whatever_the_first_names() {
     let federation = Federation::set_up();
-    let settings = toml::toml! { second_issuer = "The scrutineers" members = "theirs.csv" member_count = 11 };
+    let settings =
+        toml::toml! { second_issuer = "The scrutineers" members = "theirs.csv" member_count = 11 };
     let (mut first, second) = (new_vote(&federation, "vote", settings), federation.desk("second"));
     first.write("theirs.csv", &(first.read("members.csv") + "99,Nobody,North\n"));
     propose(&mut first, 0, "");

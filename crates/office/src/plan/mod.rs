@@ -37,7 +37,10 @@ use self::{
     turnout::{Limits, Turnout},
 };
 pub use self::{
-    faults::About, naming::Naming, questions::option_called, roles::Role, series::Vote,
+    faults::About,
+    naming::{Naming, option_called},
+    roles::Role,
+    series::Vote,
     times::LEAST_PERIODS,
 };
 use crate::{Folder, Refusal, files};

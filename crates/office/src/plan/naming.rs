@@ -1,12 +1,16 @@
-//! How a person says which question they mean.
+//! How a person says which question or option they mean.
 
 use std::{convert::Infallible, str::FromStr};
 
 use anyhow::{Context, Result, ensure};
-use parmix_protocol::{ballot::Form, constituency::ConstituencyId};
+use parmix_protocol::{
+    ballot::{Choice, Form},
+    constituency::ConstituencyId,
+    text::Text,
+};
 use serde::Deserialize;
 
-use super::questions::is_called;
+use crate::names;
 
 /// A question's name is its title, which the signed manifest has. So it means the same in every file and on every
 /// screen, and to an auditor who has only the record.
@@ -20,7 +24,7 @@ pub enum Naming {
 
 impl Naming {
     /// Whether it fits the question at this position, from 0.
-    pub fn fits(&self, position: usize, title: &parmix_protocol::text::Text) -> bool {
+    pub fn fits(&self, position: usize, title: &Text) -> bool {
         match self {
             Self::Number(number) => *number == position + 1,
             Self::Title(wanted) => is_called(title, wanted),
@@ -63,4 +67,18 @@ impl FromStr for Naming {
     fn from_str(text: &str) -> Result<Self, Infallible> {
         Ok(text.parse().map_or_else(|_| Self::Title(text.into()), Self::Number))
     }
+}
+
+pub(super) fn is_called(text: &Text, name: &str) -> bool {
+    text.wordings().iter().any(|(_, wording)| names::same(wording, name))
+}
+
+/// The number of the one option that has this title, in any language.
+pub fn option_called(choices: &[Choice], title: &str) -> Result<u16> {
+    let mut called = (0..).zip(choices).filter(|(_, choice)| is_called(&choice.title, title));
+    let (option, _) = called
+        .next()
+        .with_context(|| format!("no option is called {title:?}; give its whole title"))?;
+    ensure!(called.next().is_none(), "several options are called {title:?}");
+    Ok(option)
 }

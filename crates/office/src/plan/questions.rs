@@ -16,6 +16,7 @@ use serde::Deserialize;
 use super::{
     Plan, RollSummary,
     candidates::Columns,
+    naming::{is_called, option_called},
     roles::{self, Roles},
 };
 use crate::{
@@ -91,20 +92,6 @@ impl Category {
         let seats = self.seats.min(options.len().try_into()?);
         Ok((!options.is_empty()).then_some(Reserved { category, seats, options }))
     }
-}
-
-pub(super) fn is_called(text: &Text, name: &str) -> bool {
-    text.wordings().iter().any(|(_, wording)| names::same(wording, name))
-}
-
-/// The number of the one option that has this title, in any language.
-pub fn option_called(choices: &[Choice], title: &str) -> Result<u16> {
-    let mut called = (0..).zip(choices).filter(|(_, choice)| is_called(&choice.title, title));
-    let (option, _) = called
-        .next()
-        .with_context(|| format!("no option is called {title:?}; give its whole title"))?;
-    ensure!(called.next().is_none(), "several options are called {title:?}");
-    Ok(option)
 }
 
 impl Plan {

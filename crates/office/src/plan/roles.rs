@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use parmix_protocol::ballot::Choice;
 use serde::Deserialize;
 
-use super::questions::option_called;
+use super::naming::option_called;
 use crate::names::{skeleton, tidy};
 
 /// The setting `roles`.
