@@ -1,5 +1,6 @@
 """Every file of `vectors/`, as its README says to check it."""
 
+import json
 import unittest
 from functools import cache
 from itertools import combinations
@@ -12,7 +13,7 @@ from parmix_verifier.deal import REPETITIONS, Setup
 from parmix_verifier.encoding import Reader, integer, pieces, u32
 from parmix_verifier.errors import Refused, refusal
 from parmix_verifier.group import G, mul
-from parmix_verifier.hashing import Stream, Transcript, chain, digest
+from parmix_verifier.hashing import Stream, Transcript, chain, digest, tagged
 from parmix_verifier.layout import Layout, permutation
 from parmix_verifier.manifest import Manifest
 from parmix_verifier.packing import unpack
@@ -115,6 +116,21 @@ class Vectors(unittest.TestCase):
         self.assertEqual(entries.read_opening(entries.receipted(manifest, x(v["opening_receipt"]))), 1)
         taken = [act[:4] for act in v["acts"] if not refusal(entries.read_close, manifest, x(act))]
         self.assertEqual(taken, ["0708"])
+
+    def test_lines(self):
+        """A round's record has no lineage, so only its signatures are checked here."""
+        v = vectors("lines")
+        for case in v["cases"]:
+            why = refusal(check_register, Manifest(case["manifest"].encode()), case["register_file"].encode())
+            self.assertEqual(not why, case["valid"], case["name"])
+        (entry,) = (entry for entry in json.loads(v["lineage"]) if "previous" in entry["register"])
+        named = {"digest": digest(x(v["list"])).hex(), "bytes": len(x(v["list"]))}
+        self.assertEqual(entry["register"]["previous"]["changes"], named)
+        self.assertEqual(len(entry["endorsements"]), 9)
+        for one in entry["endorsements"]:
+            role = bytes([["issuer", "successor", "predecessor"].index(one["role"])])
+            signed = tagged("parmix v5 endorsement", role + x(v["successor"]))
+            self.assertTrue(signatures.is_valid(x(one["key"]), signed, x(one["signature"])))
 
     def test_encoding(self):
         v = vectors("encoding")

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parmix_crypto::{Digest, sign::SigningKey};
 use parmix_protocol::{
     manifest::{Issuing, Manifest, NodeInfo, Times},
-    register::{Call, Register, RegisterFile, Seats, Series, SeriesFile, Sort, Wording},
+    register::{Call, Lineage, Register, RegisterFile, Seats, Series, SeriesFile, Sort, Wording},
 };
 
 const START_MS: u64 = 1_800_000_000_000;
@@ -34,6 +34,8 @@ pub enum Home {
     Alone,
     /// On a register, where the organiser proposed it.
     Register,
+    /// The same, on a successor that has inherited no change.
+    Successor,
     /// On a register, where a chair called it.
     Series,
 }
@@ -44,11 +46,11 @@ pub const WINDOW_MS: u64 = 10_000;
 pub const NOTICE_MS: u64 = 3000;
 
 /// Makes a register for a manifest, and moves the manifest onto it.
-pub(crate) fn put_on_register(manifest: &mut Manifest) -> Arc<Register> {
+pub(crate) fn put_on_register(manifest: &mut Manifest, home: Home) -> Arc<Register> {
     let keyless = |node: &NodeInfo| NodeInfo { box_key: None, ..node.clone() };
     let seats = (manifest.form.constituencies.iter())
         .map(|part| Seats { members: part.members, late_members: part.late_members });
-    let register = Register::new(RegisterFile {
+    let mut register = Register::new(RegisterFile {
         version: manifest.version,
         name: "A played register".into(),
         nonce: Digest::of(b"a played register"),
@@ -65,6 +67,11 @@ pub(crate) fn put_on_register(manifest: &mut Manifest) -> Arc<Register> {
         previous: None,
     })
     .unwrap();
+    if home == Home::Successor {
+        let previous = Some(Lineage::new(&register).next(register.id(), &[]));
+        manifest.line = Some(register.id());
+        register = Register::new(RegisterFile { previous, ..register.file().clone() }).unwrap();
+    }
     let box_keys = Vec::from_iter(manifest.servers.iter().map(|server| server.box_key));
     manifest.register = Some(register.id());
     manifest.servers = register.servers_for(manifest.nonce, &box_keys);

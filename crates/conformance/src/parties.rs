@@ -343,7 +343,8 @@ impl Parties {
         if plan.translated {
             translate(&mut manifest);
         }
-        let register = (plan.home != Home::Alone).then(|| home::put_on_register(&mut manifest));
+        let register =
+            (plan.home != Home::Alone).then(|| home::put_on_register(&mut manifest, plan.home));
         let called_on = register.as_ref().filter(|_| plan.home == Home::Series);
         let series = called_on.map(|register| home::put_in_series(register, &mut manifest));
         edit(&mut manifest);

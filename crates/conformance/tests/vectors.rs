@@ -512,3 +512,82 @@ fn vectors_of_registers() {
         }),
     );
 }
+
+#[test]
+fn vectors_of_lines() {
+    use parmix_conformance::Home;
+    use parmix_protocol::{
+        Round,
+        chain::NodeId,
+        manifest::Manifest,
+        register::{
+            ChangeList, Endorsement, Lineage, Previous, Register, RegisterFile, RegisterId, Role,
+        },
+    };
+
+    let parties =
+        Parties::new(Plan { home: Home::Register, servers: 4, tolerate: 1, ..Plan::SMALL });
+    let (first, list) = (
+        parties.register.clone().unwrap(),
+        [parties.issue(3, 0, 0), parties.revoke(4, 0, 0)].concat(),
+    );
+    let mut lineage = Lineage::new(&first);
+    let sound = lineage.next(first.id(), &list);
+    let file = |version, previous: Previous| RegisterFile {
+        version,
+        previous: Some(previous),
+        ..first.file().clone()
+    };
+    let successor = Register::new(file(5, sound.clone())).unwrap();
+    let id = successor.id();
+    lineage.insert(&successor).unwrap();
+    lineage.endorse(id, Endorsement::sign(Role::Issuer, id, &Parties::issuer_key(0))).unwrap();
+    for role in [Role::Successor, Role::Predecessor] {
+        for node in 0..4 {
+            lineage
+                .endorse(id, Endorsement::sign(role, id, &Parties::node_key(NodeId(node))))
+                .unwrap();
+        }
+    }
+    assert!(lineage.is_founded(id));
+
+    let (handover, [low, high]) =
+        (Some(Digest::of(b"a handover")), [1, 2].map(|byte| RegisterId(Digest([byte; 32]))));
+    let handed = Previous { handover, number: 0, changes: None, ..sound.clone() };
+    let too_long = Some(ChangeList { bytes: ChangeList::MAX_BYTES + 1, ..ChangeList::of(&list) });
+    let text = |bytes| String::from_utf8(bytes).unwrap();
+    let cases = [
+        ("a successor", true, file(5, sound.clone())),
+        (
+            "after two attempts",
+            true,
+            file(5, Previous { number: 3, attempts: vec![low, high], ..sound.clone() }),
+        ),
+        ("of version 4", true, file(4, handed.clone())),
+        ("a handover in version 5", false, file(5, handed)),
+        ("a list in version 4", false, file(4, sound.clone())),
+        ("a handover and a list", false, file(5, Previous { handover, ..sound.clone() })),
+        ("no number", false, file(5, Previous { number: 0, ..sound.clone() })),
+        ("no list", false, file(5, Previous { changes: None, ..sound.clone() })),
+        ("too long a list", false, file(5, Previous { changes: too_long, ..sound.clone() })),
+        (
+            "attempts out of order",
+            false,
+            file(5, Previous { attempts: vec![high, low], ..sound.clone() }),
+        ),
+        ("an attempt twice", false, file(5, Previous { attempts: vec![low, low], ..sound })),
+    ]
+    .map(|(name, valid, file)| {
+        let bytes = file.to_bytes();
+        assert_eq!(Register::parse(&bytes).is_ok(), valid, "{name}");
+        let register = Some(RegisterId(Digest::tagged("parmix v4 register", &[&bytes])));
+        let manifest =
+            Manifest { register, line: Some(first.id()), ..parties.round.manifest().clone() };
+        let manifest = text(Round::new(manifest).unwrap().manifest().to_bytes());
+        json!({"name": name, "valid": valid, "register_file": text(bytes), "manifest": manifest})
+    });
+    pin(
+        "lines.json",
+        json!({"cases": cases, "successor": id, "list": hex(list), "lineage": text(lineage.to_bytes())}),
+    );
+}

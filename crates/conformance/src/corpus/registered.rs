@@ -35,7 +35,10 @@ pub(super) fn honest() -> Vec<Case> {
     closed.open().close(EARLIEST_CLOSE_MS);
     let before_first_cutoff = closed.parties.extension(0..4, TIMES.cutoff_ms - 1000);
     let apart = Plan { home: Home::Register, ..Plan::APART };
+    let mut succeeding = Play::new(Plan { home: Home::Successor, ..PROPOSED });
+    succeeding.changes = vec![succeeding.parties.issue(3, 0, 0)];
     vec![
+        Case::valid("on-a-successor-with-a-change", succeeding.finish().files()),
         Case::valid("on-a-register-with-a-change-from-before", changed.finish().files()),
         Case::valid("correction", correction(0).finish().files()),
         Case::valid("correction-with-inherited-marks", inheriting.finish().files()),
