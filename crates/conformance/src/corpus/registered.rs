@@ -36,7 +36,8 @@ pub(super) fn honest() -> Vec<Case> {
     let before_first_cutoff = closed.parties.extension(0..4, TIMES.cutoff_ms - 1000);
     let apart = Plan { home: Home::Register, ..Plan::APART };
     let mut succeeding = Play::new(Plan { home: Home::Successor, ..PROPOSED });
-    succeeding.changes = vec![succeeding.parties.issue(3, 0, 0)];
+    succeeding.changes = changed.changes.clone();
+    succeeding.post([succeeding.parties.issue(12, 0, 0)]);
     vec![
         Case::valid("on-a-successor-with-a-change", succeeding.finish().files()),
         Case::valid("on-a-register-with-a-change-from-before", changed.finish().files()),
