@@ -38,6 +38,11 @@ for status in '' '{"phase":"intake"}' '{"phase":"answers-published"}'; do
 done
 upgrade 3 approved '{"given_up":true}' && upgrade 3 approved '{"phase":"published"}' && upgrade 3 'approved ended.json' '' &&
     upgrade 3 'approved retired' '' && upgrade 3 '' '' && upgrade 4 approved '' || fail "The package refuses an upgrade that is safe."
+for phase in intake answers-published published; do
+    ! said=$(upgrade 4 begun "{\"phase\":\"$phase\"}") && [[ $said == *"round 0123"* ]] || fail "The package replaces a round of version 4: $phase"
+done
+upgrade 4 begun '{"phase":"ready"}' && upgrade 4 'begun retired' '{"phase":"published"}' && upgrade 5 begun '{"phase":"intake"}' ||
+    fail "The package refuses an upgrade from version 4 that is safe."
 
 commands=$(tar/bin/parmix --help | sed -n '/^Commands:/,/^$/ s/^  \([a-z-]\+\).*/\1/p' | grep -vx help)
 for root in deb/usr tar; do

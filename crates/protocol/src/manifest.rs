@@ -408,6 +408,11 @@ impl Manifest {
         if self.version == 3 { Blocks::ByRows } else { Blocks::ByRowsAndWidth }
     }
 
+    /// Whether it is of an earlier version. Its record verifies, but no node opens it.
+    pub fn is_outdated(&self) -> bool {
+        self.version < VERSION
+    }
+
     /// Servers, then witnesses.
     pub fn nodes(&self) -> impl Iterator<Item = &NodeInfo> {
         self.servers.iter().chain(&self.witnesses)

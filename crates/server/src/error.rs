@@ -23,6 +23,12 @@ pub enum Error {
     Tls(PathBuf, String),
     #[error("cannot listen on {0}: {1}; stop what holds the port, or change it in node.toml")]
     Listen(SocketAddr, io::Error),
+    #[error(
+        "round {0:.12} is of protocol version 4 and is not finished, so this program will not start, and has changed \
+         nothing. Run parmix 0.5.0 until `parmix rounds` shows that round as retired. If it will never finish, run \
+         `parmix retire --round {0:.12} --unfinished`"
+    )]
+    UnfinishedOldRound(parmix_crypto::RoundId),
     #[error("cannot start: {0}")]
     Start(io::Error),
     #[error(

@@ -118,7 +118,8 @@ pub(super) fn takes_marks(state: &RegisterState, round: RoundId, copied: usize) 
 pub(super) fn stage_to_open(state: &RegisterState, round: RoundId, copied: usize) -> Option<u32> {
     let is_ready =
         state.standing(round.0) == Some(Standing::Approved) && copied == state.copies_due(round);
-    (is_ready && state.may_open(round)).then_some(state.stage() + 1)
+    let is_current = state.round(round).is_some_and(|round| !round.manifest().is_outdated());
+    (is_ready && is_current && state.may_open(round)).then_some(state.stage() + 1)
 }
 
 /// Tells the register's draft what a round's section has brought about, and returns those facts as entries.

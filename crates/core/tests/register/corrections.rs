@@ -154,3 +154,19 @@ fn the_organiser_can_withdraw_a_round_until_it_opens() {
     net.post(&withdraw(&waiting));
     assert_eq!(net.standing(&waiting), Standing::Withdrawn);
 }
+
+#[test]
+fn a_round_of_an_earlier_version_never_opens_and_its_correction_does() {
+    let mut net = Net::new(parmix_conformance::Plan { version: 4, ..FOUR });
+    let old = net.approved("An election", 0, None);
+    let overdue_ms = net.now_ms + 10_000;
+    net.run_until(|net| net.now_ms > overdue_ms);
+    assert_eq!(net.standing(&old), Standing::Approved);
+
+    let mut manifest = net.round("The same election", 0, Some(&old)).manifest().clone();
+    manifest.version = parmix_protocol::version::VERSION;
+    let new = parmix_protocol::Round::new(manifest).unwrap();
+    net.propose(&new);
+    net.approve(new.id().0);
+    net.await_standing(&new, Standing::Open);
+}

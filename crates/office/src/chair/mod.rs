@@ -248,6 +248,11 @@ impl Chair {
 
     async fn post_call(&self, vote: &Vote, length_ms: u64, meant: Option<u32>) -> Result<Called> {
         let rules = self.series.file();
+        ensure!(
+            !rules.template.is_outdated(),
+            "this series is of an earlier protocol version, so its votes would not open. Have the organiser run \
+             `parmix propose` again, and give you the new chair's folder"
+        );
         let wording = vote.wording(rules)?;
         ensure!(
             length_ms >= rules.least_window_ms,

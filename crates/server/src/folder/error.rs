@@ -59,7 +59,7 @@ pub enum FolderError {
     #[error("that key does not open this file; it is another backup's key, or the file is damaged")]
     WrongBackupKey,
     #[error(
-        "round {0:.12} is of protocol version 3, which this program serves but no longer starts; ask the organiser to \
+        "round {0:.12} is of an earlier protocol version, which this program serves but no longer starts; ask the organiser to \
          upgrade and propose it again, and decline it with `parmix retire --round {0:.12} --remove`"
     )]
     OldVersion(RoundId),

@@ -157,7 +157,13 @@ impl Folder {
         let membership = self.membership()?;
         let item = self.find_item(id).ok_or(BadProposal::NotTheOrganisers)?;
         let _lock = self.lock_rounds()?;
-        let terms = self.check_proposed(&item, &item.document()?)?;
+        let document = item.document()?;
+        let terms = self.check_proposed(&item, &document)?;
+        let is_outdated =
+            matches!(&document, Document::Round(round) if round.manifest().is_outdated());
+        if is_outdated && !item.was_approved()? {
+            return Err(FolderError::OldVersion(RoundId(id)));
+        }
         let known = self.proposals()?;
         self.settle(&membership, &item, &terms, &known, now_ms)?;
         item.sync()?;

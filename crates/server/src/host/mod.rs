@@ -20,6 +20,7 @@ mod round;
 mod runner;
 mod succession;
 mod supervisor;
+mod upgrade;
 mod wiring;
 
 use std::{net::SocketAddr, path::PathBuf, sync::Arc};
@@ -101,6 +102,7 @@ pub fn serve_with(
     let folder = Folder::new(&options.dir);
     let (membership, settings) = (folder.membership()?, folder.settings()?);
     let lock = folder.lock()?;
+    upgrade::refuse_unfinished_round(&folder)?;
     let budget = Budget::new(settings.memory_mib);
     budget.apply();
     let cores = std::thread::available_parallelism().map_or(1, usize::from);

@@ -41,6 +41,7 @@ struct Missing {
 /// What a round can wait for.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Need {
+    NewProposal,
     Quorum,
     Deals,
     Words,
@@ -332,6 +333,15 @@ fn waiting(progress: &Progress, missing: &Missing, health: &Health) -> Option<(N
     // A node that is working through old blocks knows only what the round once waited for.
     if progress.ending().is_some() || health.is_behind {
         return None;
+    }
+    let is_unopened = matches!(progress.stage(), Stage::KeyGeneration | Stage::Ready);
+    if round.manifest().is_outdated() && is_unopened {
+        let message = "waiting for the organiser to run `parmix propose` again: this round is of an \
+                       earlier protocol version, and will not open";
+        return Some((
+            Need::NewProposal,
+            Waiting { nodes: Vec::new(), message: message.into(), recent: true },
+        ));
     }
     if let Some(waiting) = waiting_for_quorum(round, missing) {
         return Some((Need::Quorum, waiting));

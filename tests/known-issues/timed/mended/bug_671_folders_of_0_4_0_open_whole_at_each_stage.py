@@ -1,4 +1,5 @@
 """A vote with two issuers is taken up to one stage by 0.4.0, and from there to its result by this release. So for each stage.
+While it is open or unfinished, this release refuses to start, and 0.4.0 goes on.
 
 The console then opens the folder, and the same letters serve a later vote.
 """
@@ -6,7 +7,7 @@ The console then opens the folder, and the same letters serve a later vote.
 import json
 import shutil
 
-from rig import LAST_PARMIX, promise, until
+from rig import LAST_PARMIX, program, promise, until
 from rig.console import Console
 from rig.operator import AT_ONCE, Old
 
@@ -27,9 +28,11 @@ def stages(cluster):
     give("second", "vote", "roll.bin", "roll.json")
     console = Console(cluster)
     yield "the roll"
-    round = cluster.propose("vote")
+    cluster.propose("vote")
     yield "the proposal"
+    round = cluster.propose("vote")
     cluster.approve(round)
+    cluster.await_opening("vote")
     yield "the approval"
     give("vote", "second", "manifest.json", "register.json")
     first, second = map(cluster.invite, ["vote", "second"])
@@ -60,11 +63,22 @@ def stages(cluster):
     cluster.ok("finish", cwd="autumn")
 
 
-for last in range(7):
+def refuses(cluster):
+    cluster.stop("n0")
+    cluster.parmix = str(program("parmix"))
+    said = cluster.run("serve", "n0", timeout=60)
+    cluster.parmix = LAST_PARMIX
+    cluster.start("n0")
+    return said.code != 0 and "is not finished" in said.text
+
+
+for last in "the roll", "the proposal", "the result":
     federation = Old()
     federation.parmix = LAST_PARMIX
     with federation:
-        for number, stage in enumerate(stages(federation)):
-            if number == last:
+        for stage in stages(federation):
+            if stage == last:
                 print("The upgrade comes after", stage)
                 federation.upgrade()
+            elif federation.parmix == LAST_PARMIX and stage not in ("the roll", "the proposal"):
+                promise(refuses(federation), f"a node starts after {stage}")
