@@ -1,14 +1,16 @@
 # Each target installs what it needs; see scripts/install.sh.
-.PHONY: demo release dist check test soak lint structure licences test-quick test-release test-clusters test-logic \
+.PHONY: demo release dist check test soak renew lint structure licences test-quick test-release test-clusters test-logic \
 	test-backends test-taint test-verifier test-promises test-models test-web test-console test-audit test-known-issues \
-	check-promises check-dist check-arm mutations web wasm test-wasm bins built-tests test-in-turn
+	test-new-cases check-promises check-dist check-arm mutations web wasm test-wasm bins built-tests
 TARGET := $(or $(CARGO_TARGET_DIR),target)
 export PATH := $(HOME)/.cargo/bin:$(abspath $(TARGET))/tools/node/bin:$(PATH):$(abspath $(TARGET))/tools/bin
 
 # `make demo N=200000` is the large one. `make demo OPEN=1` lets you vote, for MINUTES, and opens the console.
+# A small vote does not need the release, which takes several times as long to build.
+DEMO_PROFILE := $(shell [ "$(or $(N),0)" -gt 2000 ] && echo release || echo demo)
 demo: need-rust
-	cargo build --release --locked
-	$(TARGET)/release/parmix-lab demo \
+	cargo build --profile $(DEMO_PROFILE) --locked --package parmix-cli --package parmix-lab
+	$(TARGET)/$(DEMO_PROFILE)/parmix-lab demo \
 		$(if $(N),--submissions $(N)) $(if $(OPEN),--console --open $(MINUTES))
 
 # `parmix` as it is released. Built alone, it gets none of the features that only the lab turns on.
@@ -22,30 +24,19 @@ dist: need-rust need-python need-debhelper
 # For the inner loop: all that is quick.
 check: lint structure licences test-quick
 
-# Tools are installed first, one at a time. Then all is compiled, and then all is tested.
-# Clusters need their cores on time, so they start once whatever only computes has ended.
-# The pages' tests take few cores and as long as both, so they run throughout, and the computing yields to them.
-SIDE_BY_SIDE := --no-print-directory --output-sync --jobs $(shell echo $$(( ($$(nproc) + 2) / 3 )))
-YIELDING := nice -n 19
-PARMIX_0_5 := $(TARGET)/tools/parmix-0.5.0/parmix
-LAST_PARMIX := $(TARGET)/tools/parmix-0.4.0/parmix
-OLD_PARMIX := $(TARGET)/tools/parmix-0.3.0/parmix
-test: $(addprefix need-,rust lints curl nginx exim pebble debhelper python deny nextest tlc node z3 valgrind chromium firefox)
-	-@scripts/install.sh wasm
-	$(MAKE) $(SIDE_BY_SIDE) built-tests lint release structure licences web/node_modules/.package-lock.json $(OLD_PARMIX) $(PARMIX_0_5)
-	scripts/recap.sh $(MAKE) $(SIDE_BY_SIDE) test-web test-in-turn
+# One graph of jobs, which scripts/runner/stages.py lists. SOAK=1 adds those of `make soak`, as CI does.
+# A heavy stage is skipped if tests/passes.txt shows that it has passed with the same inputs. ALL=1 skips none.
+test: need-rust need-python
+	tests/run $(if $(SOAK),--soak) $(if $(ALL),--all)
 
-test-in-turn: bins
-	$(MAKE) test-logic test-audit test-models test-taint test-backends test-release test-wasm
-	$(MAKE) test-clusters test-console test-promises test-verifier
+# Many seeds of random faults; PARMIX_SEEDS and BOARD_SEEDS ask for more. New cases for the property tests.
+# The audit page on the whole corpus, or with fewer than 16 cores on a share of it. The cases that take real processes.
+soak: need-rust need-python
+	tests/run seeds new-cases corpus cases
 
-# Many seeds of random faults; PARMIX_SEEDS and BOARD_SEEDS ask for more. Then new cases for the property tests.
-# Then the audit page on the whole corpus, or with fewer than 16 cores on a share of it. Then the open bugs that take real processes to show.
-soak: need-rust need-nextest
-	$(NEXTEST) soak
-	scripts/new-cases.sh
-	$(MAKE) --no-print-directory test-audit EVERY=$$(( ($$(nproc) + 15) / $$(nproc) ))
-	$(MAKE) --no-print-directory test-known-issues
+# Notes in tests/passes.txt which heavy stages have passed here with the present inputs.
+renew: need-rust need-python
+	tests/run --renew
 
 # In a folder of its own, so that it need not wait for the tests' build.
 lint: need-rust need-lints need-python
@@ -57,7 +48,7 @@ structure: need-python
 	python3 -m doctest scripts/import-circles.py
 	scripts/import-circles.py
 	scripts/check-journal.py
-	scripts/test-recap.sh
+	cd scripts && python3 -m unittest discover --start-directory runner/tests --top-level-directory .
 	scripts/mutations.sh --only-apply
 
 # The crates, and the npm packages that go into the pages.
@@ -83,63 +74,51 @@ NEXTEST := cargo nextest run --workspace --locked --profile
 built-tests: need-rust
 	cargo test --workspace --locked --no-run
 
-test-clusters: bins need-nextest need-curl need-nginx need-pebble need-exim
-	$(NEXTEST) clusters
+# These stages have many jobs each. `test-audit` takes every eighth record of the corpus, unless you say EVERY=1.
+test-clusters test-verifier test-promises test-models test-console test-audit: test-%: need-rust need-python
+	tests/run $*
 
-test-logic: bins need-python need-nextest need-z3 need-curl need-exim
-	$(YIELDING) $(NEXTEST) logic
-	$(YIELDING) cargo test --workspace --locked --doc
+test-logic: need-rust need-python
+	tests/run logic z3
+
+test-web: need-rust need-python
+	tests/run web browsers
+
+# The cases of open bugs are expected failures, so this also fails once one of those bugs is gone.
+test-known-issues: need-rust need-python
+	tests/run cases
+
+test-new-cases: need-rust need-nextest
+	scripts/new-cases.sh
 
 # The arithmetic that this processor would not choose by itself.
 test-backends: need-rust need-nextest
 	for backend in avx2 plain off; do \
-		PARMIX_SIMD=$$backend $(YIELDING) $(NEXTEST) logic --filterset 'package(parmix-crypto)' || exit; \
+		PARMIX_SIMD=$$backend $(NEXTEST) logic --filterset 'package(parmix-crypto)' || exit; \
 	done
-	$(YIELDING) cargo test --locked --package parmix-simd --features wasm-field --test against_dalek
+	cargo test --locked --package parmix-simd --features wasm-field --test against_dalek
 
 # Optimised as a release is, since it is the compiler that might add a branch.
 test-taint: need-rust need-valgrind
-	$(YIELDING) cargo test --release --locked --package parmix-crypto --features taint --test taint
+	cargo test --release --locked --package parmix-crypto --features taint --test taint --target-dir $(TARGET)/taint
 
-test-verifier: bins need-python
-	cd verifier && ls tests/test_*.py | xargs --max-args 1 --max-procs $$(( ($$(nproc) + 3) / 4 )) ./python -m unittest
-
-test-promises: bins need-python
-	checker/python -m unittest discover --start-directory checker/tests --top-level-directory checker
-
-# The TLA+ models. Some configurations break a rule on purpose, and TLC must find what goes wrong.
-test-models: need-python need-tlc
-	$(YIELDING) models/check
-
-test-web: bins web/node_modules/.package-lock.json need-chromium need-firefox
-	cd web && npm test
-
-test-console: bins web/node_modules/.package-lock.json need-chromium need-firefox need-nginx need-namespaces
-	cd web && npm run test:console
-
-# The audit page on the conformance corpus, in two browsers. All of it takes half an hour of CPU, so this takes every
-# eighth record unless you say EVERY=1.
-EVERY ?= 8
-test-audit: bins web/node_modules/.package-lock.json need-chromium need-firefox
-	cd web && EVERY=$(EVERY) $(YIELDING) npm run test:corpus
-
-# Expected failures: this fails once one of their bugs is gone.
-test-known-issues: bins $(OLD_PARMIX) $(PARMIX_0_5) $(addprefix need-,python curl nginx namespaces bindfs strace nftables exim chromium playwright)
-	tests/known-issues/run $(TARGET)/debug
-
+# Earlier releases, for the tests of an upgrade.
+OLD_PARMIX := $(TARGET)/tools/parmix-0.3.0/parmix
+LAST_PARMIX := $(TARGET)/tools/parmix-0.4.0/parmix
+PARMIX_0_5 := $(TARGET)/tools/parmix-0.5.0/parmix
 $(OLD_PARMIX): | need-rust
-	$(YIELDING) scripts/build-old-release.sh $(@D)
+	scripts/build-old-release.sh $(@D)
 
 $(PARMIX_0_5): | need-rust
-	$(YIELDING) scripts/build-old-release.sh $(@D) 44c34d58
+	scripts/build-old-release.sh $(@D) 44c34d58
 
 $(LAST_PARMIX): | need-rust
-	$(YIELDING) scripts/build-old-release.sh $(@D) 4c7c8802
+	scripts/build-old-release.sh $(@D) 4c7c8802
 
 # Rehearsals judged by the checker: small ones that attack the deadlines or mix faults, a federation, and four with 200,000 submissions.
 # `make check-promises RUN=liars N=50000 SEED=7` runs one.
 PLAY = checker/play --parmix $(TARGET)/release/parmix $(if $(N),--submissions $(N)) $(if $(SEED),--seed $(SEED))
-check-promises: need-rust need-python need-namespaces need-chrony $(LAST_PARMIX)
+check-promises: need-rust need-python need-namespaces need-chrony $(LAST_PARMIX) $(PARMIX_0_5)
 	cargo build --release --locked
 ifdef RUN
 	$(PLAY) $(RUN) --flags='$(FLAGS)'
@@ -181,7 +160,7 @@ wasm: need-rust need-wasm
 # Fails if that is stale. The sources' hash says so anywhere. Only Debian 12 has the toolchain that can confirm the bytes.
 test-wasm: need-rust
 	scripts/wasm.sh --check-sources
-	$(YIELDING) scripts/wasm.sh --check-bytes
+	scripts/wasm.sh --check-bytes
 
 # With an example among the targets, cargo picks the same features as for the tests, and so reuses their build.
 bins: need-rust

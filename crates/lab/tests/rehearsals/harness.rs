@@ -144,9 +144,12 @@ pub fn children(parent: u32, subcommand: &str) -> Vec<Pid> {
 }
 
 /// Waits until there are cores for one more cluster. File locks make this hold across test processes.
+/// `PARMIX_CLUSTERS` says how many may run at once.
 pub fn cluster_permit() -> File {
     LazyLock::force(&PARMIX);
-    let clusters = thread::available_parallelism().unwrap().get().div_ceil(4);
+    let by_cores = || thread::available_parallelism().unwrap().get().div_ceil(4);
+    let clusters =
+        std::env::var("PARMIX_CLUSTERS").map_or_else(|_| by_cores(), |set| set.parse().unwrap());
     let take = |number| {
         let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("cluster-{number}.lock"));
         Some(File::create(path).unwrap()).filter(|file| file.try_lock().is_ok())
