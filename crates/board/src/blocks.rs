@@ -20,6 +20,7 @@ use crate::{
     read_ahead::ReadAhead,
     store::Store,
     tasks::Tasks,
+    timings::Part,
     watched::Watched,
 };
 
@@ -179,7 +180,8 @@ impl Blocks {
 
     /// See [`Store::commit`].
     pub async fn commit(self: &Arc<Self>, chain: Vec<(Arc<Block>, Finality)>) -> Result<(), Error> {
-        self.blocking(move |blocks| blocks.store.commit(&chain)).await?;
+        let commit = self.blocking(move |blocks| blocks.store.commit(&chain));
+        self.tasks.timed(Part::SyncFinality, commit).await?;
         let view = self.store.tip().view;
         self.received.update(|received| received.forget_through(view));
         Ok(())
@@ -191,8 +193,8 @@ impl Blocks {
             return Ok(());
         }
         let block = block.clone();
-        self.blocking(move |blocks| blocks.store.keep(&block).map(|()| blocks.received.wake()))
-            .await
+        let keep = move |blocks: &Self| blocks.store.keep(&block).map(|()| blocks.received.wake());
+        self.tasks.timed(Part::SyncBlock, self.blocking(keep)).await
     }
 
     pub fn request_history(&self, peer: NodeId, first: u64, last: u64) {

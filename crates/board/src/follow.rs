@@ -17,6 +17,7 @@ use crate::{
     message::{Control, encode},
     store::Stored,
     tasks::Tasks,
+    timings::Part,
     votes::Certificates,
     watched::Watched,
 };
@@ -361,7 +362,9 @@ impl BlockFollower {
     fn apply(&self, blocks: Vec<Arc<Block>>) {
         for block in blocks {
             let (height, view) = (block.header().height, block.header().view);
+            let began = self.tasks.now();
             self.app.finalize(block);
+            self.tasks.spent(Part::Apply, began);
             self.applied.update(|applied| *applied = Applied { height, view });
         }
         self.work.notify_one();

@@ -5,6 +5,8 @@ use std::time::Duration;
 use parmix_api::traffic::Received;
 use parmix_protocol::chain::NodeId;
 
+use crate::timings::Timings;
+
 /// What a node is doing on the board. Only a node that is `Voting` should answer clients.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Mode {
@@ -35,6 +37,8 @@ pub struct Health {
     pub is_left_behind: bool,
     /// The bytes received from other nodes since the start, but for the app's own gossip.
     pub received: Received,
+    /// Where the time of its views has gone.
+    pub timings: Timings,
     /// The other nodes that have sent nothing for some seconds.
     pub unheard: Vec<NodeId>,
     /// The other nodes that have sent no vote for some seconds. A node that takes part repeats its

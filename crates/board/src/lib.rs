@@ -82,6 +82,7 @@ mod rivals;
 mod simulation;
 mod store;
 mod tasks;
+mod timings;
 mod votes;
 mod watched;
 
@@ -99,3 +100,4 @@ pub use mesh::can_be_called;
 pub use names::resolve;
 pub use port::{Listening, Port, listen};
 pub use store::Stored;
+pub use timings::{Part, Spent, Timings};

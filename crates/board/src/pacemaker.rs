@@ -34,6 +34,7 @@ use crate::{
     config::Timeouts,
     reputation::{Reputation, Treatment},
     tasks::Tasks,
+    timings::Part,
     votes::{Keys, Vote},
     watched::Watched,
 };
@@ -287,6 +288,7 @@ impl Pacemaker {
             }
             let proposed = state.proposed.filter(|_| view == current);
             let notarized = self.tasks.now();
+            self.tasks.stopwatch.note_votes(view, notarized);
             let proposed = proposed.unwrap_or(notarized);
             state.position.tip = Some(Tip { view, digest, entries, proposed, notarized });
             if entries > 0 {
@@ -300,6 +302,7 @@ impl Pacemaker {
                 && let Some(peer) = state.peers.get_mut(leader.index())
             {
                 peer.view_took = Some(self.tasks.since(since));
+                self.tasks.spent(Part::View, since);
                 if len.is_some_and(|len| len <= SMALL_BLOCK_BYTES) {
                     peer.small_view_took = peer.view_took;
                 }
@@ -314,6 +317,9 @@ impl Pacemaker {
     pub fn note_nullified(&self, view: u64) {
         self.state.update(|state| {
             let Position { view: current, tip, due, .. } = state.position;
+            if let Some((since, _)) = due.filter(|_| view == current) {
+                self.tasks.spent(Part::LostView, since);
+            }
             // A leader has failed only if it owed a block, and had time for one. If being skipped by others counted,
             // it would never be forgiven. A block that came too late counts against it too.
             let was_owed = view == current

@@ -187,8 +187,13 @@ impl Replica {
         self.tasks.spawn(self.rivals.clone().compare());
         self.tasks.spawn(self.probe.clone().time_disks());
         let rng = context.child("confirming");
-        let mut context =
-            Context::new(context, journal, self.backoff.clone(), self.pacemaker.clone());
+        let mut context = Context::new(
+            context,
+            journal,
+            self.backoff.clone(),
+            self.pacemaker.clone(),
+            self.tasks.clone(),
+        );
         let take_part = async {
             let guard = self.joiner.join(&mut context).await?;
             self.tasks.spawn(self.joiner.clone().wait_out_silence(guard.clone()));
@@ -307,6 +312,7 @@ impl Replica {
             is_left_behind: applied.view < self.certificates.final_view()
                 || self.pacemaker.is_left_behind(),
             received: self.links.received(),
+            timings: self.tasks.stopwatch.read(),
             unheard,
             not_voting,
             stranded: self.joiner.stranded(),

@@ -11,7 +11,11 @@ use futures::future::{self, BoxFuture, Either};
 use tokio::sync::oneshot;
 use tracing::{Instrument, Span};
 
-use crate::{error::Error, watched::Watched};
+use crate::{
+    error::Error,
+    timings::{Part, Stopwatch},
+    watched::Watched,
+};
 
 /// The tasks of one node. They all end with the context that this was made from, and the first
 /// of them to fail stops the node.
@@ -21,11 +25,17 @@ pub(crate) struct Tasks {
     failure: Arc<Watched<Option<Error>>>,
     /// Names the round in what the tasks log.
     span: Span,
+    pub stopwatch: Arc<Stopwatch>,
 }
 
 impl Tasks {
     pub fn new(context: impl Spawner + Clock) -> Self {
-        Self { runtime: Arc::new(context), failure: Arc::default(), span: Span::current() }
+        Self {
+            runtime: Arc::new(context),
+            failure: Arc::default(),
+            span: Span::current(),
+            stopwatch: Arc::default(),
+        }
     }
 
     pub fn now(&self) -> SystemTime {
@@ -47,6 +57,19 @@ impl Tasks {
             Either::Left((result, _)) => Some(result),
             Either::Right(_) => None,
         }
+    }
+
+    /// Counts the time from `since` until now as one `part` of a view.
+    pub fn spent(&self, part: Part, since: SystemTime) {
+        self.stopwatch.add(part, since, self.now());
+    }
+
+    /// Counts the time that `work` takes as one `part` of a view, unless it is given up.
+    pub async fn timed<T>(&self, part: Part, work: impl Future<Output = T>) -> T {
+        let began = self.now();
+        let result = work.await;
+        self.spent(part, began);
+        result
     }
 
     pub fn spawn(&self, task: impl Future<Output = Result<(), Error>> + Send + 'static) {

@@ -398,8 +398,10 @@ impl Rehearsal {
             let mut own = self.workload.timed_faults().filter(|fault| fault.server == node);
             self.workload.liars().contains(&node)
                 || own.any(|fault| {
-                    !matches!(fault.harm, Harm::Slow { .. } | Harm::Skew { .. })
-                        && fault.for_ms.is_none_or(|ms| ms > GONE_MS)
+                    !matches!(
+                        fault.harm,
+                        Harm::Slow { .. } | Harm::SlowDisk { .. } | Harm::Skew { .. }
+                    ) && fault.for_ms.is_none_or(|ms| ms > GONE_MS)
                 })
         };
         let expected: Vec<_> =

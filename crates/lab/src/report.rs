@@ -155,6 +155,10 @@ impl Rehearsal {
             mirrors_verified: mirrors().filter(|mirror| **mirror == Mirror::Verified).count(),
             remixes,
             blamed: blamed.iter().map(|server| server.index()).collect(),
+            busy_share: played.ending.and_then(|ending| {
+                let seconds = (self.clock.ms(ending.at) - self.cutoff_ms() as f64) / 1000.0;
+                played.costs.busy_share(&self.workload.round.server_cores, seconds)
+            }),
             costs: played.costs,
             faults: played.faults,
             waited_for: played.waited_for,

@@ -36,6 +36,8 @@ pub struct Summary {
     /// What the nodes used.
     #[serde(flatten)]
     pub costs: Costs,
+    /// With `server_cores`, the share of those cores that the servers used from the manifest's cutoff to the result.
+    pub busy_share: Option<f64>,
     /// The wall time of verifying the record, if there is one.
     pub verify_s: Option<f64>,
     /// The CPU time of that.
@@ -100,7 +102,7 @@ pub struct Generator {
 }
 
 /// What the nodes used. Without a result, "to result" runs until the rehearsal gave up.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Costs {
     /// All nodes, cutoff to result.
     pub server_cpu_s: f64,
@@ -117,6 +119,15 @@ pub struct Costs {
     pub received_mib: f64,
     /// Each node's part.
     pub nodes: Vec<NodeCosts>,
+}
+
+impl Costs {
+    /// The share of their `cores` that the servers used in the `seconds` from the cutoff to the result.
+    pub fn busy_share(&self, cores: &[usize], seconds: f64) -> Option<f64> {
+        let available_s = cores.iter().sum::<usize>() as f64 * seconds;
+        let used_s: f64 = self.nodes.iter().take(cores.len()).map(|server| server.cpu_s).sum();
+        (available_s > 0.0).then(|| rounded(used_s / available_s))
+    }
 }
 
 /// What one node used.
@@ -396,6 +407,23 @@ pub fn decompress_us() -> f64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_busy_share_is_of_the_servers_own_cores_and_leaves_witnesses_out() {
+        let node = |cpu_s| NodeCosts {
+            cpu_s,
+            window_cpu_s: 50.0,
+            after_result_cpu_s: 50.0,
+            peak_rss_mib: 0.0,
+            received_mib: 0.0,
+            seal_to_result: None,
+        };
+        let costs = Costs { nodes: [20.0, 4.0, 9.0].map(node).into(), ..Costs::default() };
+        assert_eq!(
+            (costs.busy_share(&[3, 1], 10.0), costs.busy_share(&[], 10.0)),
+            (Some(0.6), None)
+        );
+    }
 
     #[test]
     fn percentiles_are_by_nearest_rank() {

@@ -254,6 +254,7 @@ impl Rehearsal {
         let outage = |Applied { fault, applied_ms }: &Applied| match fault {
             FaultLine::Dishonest(lie) => Some(Outage::throughout(lie.server)),
             FaultLine::Flood(_) | FaultLine::CutMembers(_) => None,
+            FaultLine::Timed(fault) if !fault.is_failure() => None,
             // On other machines, someone else applies the faults, at times unknown here.
             FaultLine::Timed(fault) if self.is_attached => Some(Outage::throughout(fault.server)),
             FaultLine::Timed(fault) => applied_ms.map(|from_ms| {
@@ -288,7 +289,7 @@ impl Rehearsal {
         // A server without its journal needs the word of the others that are left, and of all before the seal.
         let can_rejoin = 2 * quorum >= nodes + tolerate.max(nodes / 3) + 2;
         let (mut lost, mut others) = (BTreeSet::new(), BTreeSet::from_iter(self.workload.liars()));
-        for fault in self.workload.timed_faults() {
+        for fault in self.workload.failures() {
             let is_back = fault.for_ms.is_some_and(|ms| ms < wait_ms);
             let is_sealed = !matches!(
                 fault.after,

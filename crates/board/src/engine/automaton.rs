@@ -26,6 +26,7 @@ use crate::{
     error::Error,
     follow::{Ancestry, BlockFollower},
     pacemaker::Pacemaker,
+    timings::Part,
     votes::{AnyCertificate, Payload, Scheme, digest, payload},
 };
 
@@ -64,7 +65,7 @@ impl Automaton {
     }
 
     async fn build(self, view: u64, parent: Digest) -> Result<Option<Payload>, Error> {
-        let blocks = &self.follower.blocks;
+        let BlockFollower { blocks, tasks, .. } = &*self.follower;
         self.pacemaker.time_to_propose(view).await;
         let Ancestry { height, pending } = self.follower.ancestry(parent).await?;
         self.pacemaker.note_own_proposal(view);
@@ -76,7 +77,7 @@ impl Automaton {
             );
             (compact.announce(&block), block)
         });
-        let (message, block) = block.await?;
+        let (message, block) = tasks.timed(Part::Build, block).await?;
         if let Err(error) = block.check_size() {
             tracing::error!(%error, "proposing nothing in this view");
             return Ok(None);
@@ -85,14 +86,20 @@ impl Automaton {
             return Ok(None);
         }
         blocks.keep(&block).await?;
+        tasks.stopwatch.note_ready(&block, tasks.now());
         self.network.propose(block.digest(), message);
         Ok(Some(payload(block.digest())))
     }
 
     async fn check(self, view: u64, parent: Digest, name: Digest) -> Result<Option<bool>, Error> {
         let BlockFollower { blocks, tasks, .. } = &*self.follower;
+        let (position, proposed) = (self.pacemaker.position(), tasks.now());
+        if let Some((due, _)) = position.due.filter(|_| position.view == view) {
+            tasks.spent(Part::WaitForLeader, due);
+        }
         let block = blocks.wait_for(name).await?;
         let Ancestry { height, pending } = self.follower.ancestry(parent).await?;
+        tasks.spent(Part::WaitForBlock, proposed);
         let header = block.header();
         if (header.height, header.view, header.parent) != (height, view, parent)
             || !self.may_back(&pending, &block)
@@ -101,8 +108,13 @@ impl Automaton {
         }
         loop {
             let (pending, judged) = (pending.clone(), block.clone());
-            match self.app.call(move |app, now_ms| app.verify(&pending, &judged, now_ms)).await? {
-                Verdict::Accept => return blocks.keep(&block).await.map(|()| Some(true)),
+            let verdict = self.app.call(move |app, now_ms| app.verify(&pending, &judged, now_ms));
+            match tasks.timed(Part::Check, verdict).await? {
+                Verdict::Accept => {
+                    blocks.keep(&block).await?;
+                    tasks.stopwatch.note_ready(&block, tasks.now());
+                    return Ok(Some(true));
+                }
                 Verdict::Reject => return Ok(Some(false)),
                 Verdict::NotBefore(time_ms) => {
                     let wait =

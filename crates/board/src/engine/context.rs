@@ -18,7 +18,7 @@ use parmix_api::shortage::Shortage;
 use rand_core::{CryptoRng, TryCryptoRng, TryRng};
 
 use super::{NEVER, section::Section};
-use crate::{backoff::Backoff, pacemaker::Pacemaker};
+use crate::{backoff::Backoff, pacemaker::Pacemaker, tasks::Tasks};
 
 /// The label of the engine's task that votes. It sleeps only to wait for a view's timeout.
 const VOTER: &str = "voter";
@@ -33,12 +33,19 @@ pub(crate) struct Context<E, S> {
     storage: Arc<S>,
     backoff: Arc<Backoff>,
     pacemaker: Arc<Pacemaker>,
+    tasks: Tasks,
     is_voter: bool,
 }
 
 impl<E: Environment, S: Storage> Context<E, S> {
-    pub fn new(inner: E, storage: S, backoff: Arc<Backoff>, pacemaker: Arc<Pacemaker>) -> Self {
-        Self { inner, storage: Arc::new(storage), backoff, pacemaker, is_voter: false }
+    pub fn new(
+        inner: E,
+        storage: S,
+        backoff: Arc<Backoff>,
+        pacemaker: Arc<Pacemaker>,
+        tasks: Tasks,
+    ) -> Self {
+        Self { inner, storage: Arc::new(storage), backoff, pacemaker, tasks, is_voter: false }
     }
 }
 
@@ -95,8 +102,9 @@ impl<E: Environment, S: Storage> Storage for Context<E, S> {
             match self.storage.open_versioned(partition, name, versions.clone()).await {
                 Err(error) if is_out_of_files(&error) => self.wait_for_files().await,
                 outcome => {
-                    return outcome
-                        .map(|(blob, len, version)| (Section::new(blob, len), len, version));
+                    return outcome.map(|(blob, len, version)| {
+                        (Section::new(blob, len).timed_by(self.tasks.clone()), len, version)
+                    });
                 }
             }
         }
@@ -160,7 +168,8 @@ impl<E: Environment, S: Storage> Supervisor for Context<E, S> {
     fn child(&self, label: &'static str) -> Self {
         let (storage, backoff) = (self.storage.clone(), self.backoff.clone());
         let (pacemaker, is_voter) = (self.pacemaker.clone(), label == VOTER);
-        Self { inner: self.inner.child(label), storage, backoff, pacemaker, is_voter }
+        let tasks = self.tasks.clone();
+        Self { inner: self.inner.child(label), storage, backoff, pacemaker, tasks, is_voter }
     }
 
     fn with_attribute(self, key: &'static str, value: impl std::fmt::Display) -> Self {
@@ -183,8 +192,8 @@ impl<E: Environment, S: Storage> Spawner for Context<E, S> {
         Fut: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        let Self { inner, storage, backoff, pacemaker, is_voter } = self;
-        inner.spawn(move |inner| task(Self { inner, storage, backoff, pacemaker, is_voter }))
+        let Self { inner, storage, backoff, pacemaker, tasks, is_voter } = self;
+        inner.spawn(move |inner| task(Self { inner, storage, backoff, pacemaker, tasks, is_voter }))
     }
 
     async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {

@@ -10,9 +10,13 @@
 use commonware_runtime::{Blob, Error, Handle, IoBufs, IoBufsMut, ReadOptions, WriteOptions};
 use parking_lot::Mutex;
 
+use crate::{tasks::Tasks, timings::Part};
+
 pub(crate) struct Section<B> {
     file: B,
     lens: Mutex<Lens>,
+    /// Counts the time that syncs take.
+    tasks: Option<Tasks>,
 }
 
 #[derive(Clone, Copy)]
@@ -25,7 +29,22 @@ struct Lens {
 
 impl<B: Blob> Section<B> {
     pub fn new(file: B, len: u64) -> Self {
-        Self { file, lens: Mutex::new(Lens { written: len, kept: len, has_failed: false }) }
+        Self {
+            file,
+            lens: Mutex::new(Lens { written: len, kept: len, has_failed: false }),
+            tasks: None,
+        }
+    }
+
+    pub fn timed_by(self, tasks: Tasks) -> Self {
+        Self { tasks: Some(tasks), ..self }
+    }
+
+    async fn timed<T>(&self, syncs: bool, work: impl Future<Output = T>) -> T {
+        match &self.tasks {
+            Some(tasks) if syncs => tasks.timed(Part::SyncVote, work).await,
+            _ => work.await,
+        }
     }
 
     async fn end_sync(&self, outcome: Result<(), Error>) -> Result<(), Error> {
@@ -79,12 +98,9 @@ impl<B: Blob> Blob for Section<B> {
             lens.written = lens.written.max(offset + bufs.len() as u64);
         }
         let options = options.without(WriteOptions::DONT_CACHE);
-        let outcome = self.file.write_at(offset, bufs, options).await;
-        if options.contains(WriteOptions::SYNC) || outcome.is_err() {
-            self.end_sync(outcome).await
-        } else {
-            outcome
-        }
+        let syncs = options.contains(WriteOptions::SYNC);
+        let outcome = self.timed(syncs, self.file.write_at(offset, bufs, options)).await;
+        if syncs || outcome.is_err() { self.end_sync(outcome).await } else { outcome }
     }
 
     async fn resize(&self, len: u64) -> Result<(), Error> {
@@ -95,7 +111,7 @@ impl<B: Blob> Blob for Section<B> {
     }
 
     async fn sync(&self) -> Result<(), Error> {
-        self.end_sync(self.file.sync().await).await
+        self.end_sync(self.timed(true, self.file.sync()).await).await
     }
 
     async fn start_sync(&self) -> Handle<()> {

@@ -26,7 +26,7 @@ use tracing_subscriber::EnvFilter;
 
 use self::world::{World, simulate};
 use crate::{
-    Mode,
+    Mode, Part,
     links::Channel,
     store::simulated::{Cache, Folder},
 };
@@ -152,6 +152,25 @@ fn random_faults_do_not_stop_a_board_so_large_that_certificates_go_to_few() {
     let fails = |&seed: &u64| catch_unwind(|| faults::run_on(seed, 16)).is_err();
     let failed: Vec<_> = seeds.into_par_iter().filter(fails).collect();
     assert!(failed.is_empty(), "set BOARD_SEED to replay one of {failed:?}");
+}
+
+#[test]
+fn a_node_reports_each_part_of_its_views_and_the_views_of_a_dead_leader_as_lost() {
+    simulate(0, 5, async |world| {
+        world.start_all();
+        world.finalize(1, A_WHILE).await;
+        world.crash(4);
+        for _ in 0..10 {
+            world.finalize(1, A_WHILE).await;
+        }
+        let timings = world.running().next().unwrap().node.health().timings;
+        assert!(timings.by_name().all(|(_, spent)| spent.count > 0), "{timings:?}");
+        let [views, lost, votes] =
+            [Part::View, Part::LostView, Part::WaitForVotes].map(|part| timings.of(part));
+        assert!(views.count >= 11 && timings.full_blocks == 0, "{timings:?}");
+        assert!(Duration::ZERO < votes.time && votes.time < views.time, "{timings:?}");
+        assert!(views.time + lost.time < world.now(), "{timings:?}");
+    });
 }
 
 #[test]

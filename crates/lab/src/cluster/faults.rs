@@ -92,6 +92,11 @@ impl FaultRun {
                 drop(holds_start);
                 self.throttle(ends, share.unwrap_or(Share::TENTH))
             }
+            Harm::SlowDisk { by_ms } => {
+                machine.set_disk_slowed(*by_ms, true)?;
+                runs_its_course(holds_start);
+                machine.set_disk_slowed(*by_ms, false)?;
+            }
             Harm::Skew { by_ms } => {
                 machine.skew(*by_ms)?;
                 runs_its_course(holds_start);

@@ -15,6 +15,7 @@ use rustix::thread::CpuSet;
 use super::{
     disk,
     process::{Process, Usage},
+    slow_disk::SlowDisk,
 };
 use crate::{
     setup::{AUTHORITY_FILE, front_folder},
@@ -33,6 +34,8 @@ pub struct Launch {
     pub log: PathBuf,
     /// The cores that it has to itself, if it has any.
     pub cores: Option<CpuSet>,
+    /// Whether some fault will slow its disk.
+    pub has_slow_disk: bool,
     /// Takes each line of its standard output.
     pub on_line: Arc<dyn Fn(&str) + Send + Sync>,
 }
@@ -50,6 +53,7 @@ struct State {
     kills: usize,
     stops: usize,
     skew_ms: i64,
+    slow_disk: Option<SlowDisk>,
     earlier_runs: Usage,
     this_run: Usage,
     /// How each run ended that nobody had killed.
@@ -59,7 +63,9 @@ struct State {
 impl Machine {
     /// A machine that is switched off, which counts as one kill.
     pub fn new(launch: Launch) -> Result<Self> {
-        let machine = Self { launch, state: Mutex::new(State { kills: 1, ..State::default() }) };
+        let slow_disk = launch.has_slow_disk.then(|| SlowDisk::beside(&launch.dir)).transpose()?;
+        let machine =
+            Self { launch, state: Mutex::new(State { kills: 1, slow_disk, ..State::default() }) };
         machine.skew(0)?;
         Ok(machine)
     }
@@ -110,6 +116,16 @@ impl Machine {
             .context("cannot set a node's clock")
     }
 
+    /// Starts or ends one fault that makes each of its syncs longer.
+    pub fn set_disk_slowed(&self, by_ms: u32, slowed: bool) -> Result<()> {
+        let mut state = self.state.lock();
+        state
+            .slow_disk
+            .as_mut()
+            .context("this node's disk cannot be slowed")?
+            .set_slowed(by_ms, slowed)
+    }
+
     /// The id of its process, unless it is dead.
     pub fn process_id(&self) -> Option<u32> {
         self.state.lock().process.as_ref().map(Process::id)
@@ -141,6 +157,7 @@ impl Machine {
         self.launch.cores.inspect(|&cores| super::pinning::hold(&mut command, cores));
         command.args(args).arg("--clock-offset-file").arg(self.clock_file());
         command.arg("--stop-on-failure").stderr(log);
+        state.slow_disk.iter().for_each(|disk| disk.apply_to(&mut command));
         // A node calls its own front.
         let authority = front_folder(&self.launch.dir).join(AUTHORITY_FILE);
         if authority.exists() {
@@ -193,6 +210,7 @@ mod tests {
             dir: dir.join("node"),
             log: dir.join("log"),
             cores: None,
+            has_slow_disk: false,
             on_line: Arc::new(move |line| drop(send.send(line.to_owned()))),
         };
         let machine = Machine::new(launch).unwrap();

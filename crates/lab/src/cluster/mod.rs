@@ -11,6 +11,7 @@ mod network;
 pub mod pinning;
 mod ports;
 mod process;
+mod slow_disk;
 
 use std::{
     collections::BTreeMap,
@@ -182,7 +183,9 @@ impl Cluster {
                 Arc::new(move |line: &str| rounds.lock().iter().for_each(|it| it.hear(node, line)));
             let log = logs.join(format!("node-{node}.log"));
             let cores = self.cores.get(node).copied();
-            let launch = Launch { program, args, dir, log, cores, on_line };
+            let has_slow_disk = (workload.timed_faults())
+                .any(|fault| fault.server == node && matches!(fault.harm, Harm::SlowDisk { .. }));
+            let launch = Launch { program, args, dir, log, cores, has_slow_disk, on_line };
             self.machines.push(Machine::new(launch)?.into());
         }
         Ok(())

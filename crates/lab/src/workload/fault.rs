@@ -62,6 +62,12 @@ pub enum Harm {
         #[serde(skip_serializing_if = "Option::is_none")]
         share: Option<Share>,
     },
+    /// Each of its syncs takes longer.
+    #[serde(rename = "slow-disk")]
+    SlowDisk {
+        /// How much longer.
+        by_ms: u32,
+    },
     /// Its clock is wrong.
     Skew {
         /// Ahead, if positive.
@@ -206,6 +212,12 @@ pub enum Moment {
 }
 
 impl Fault {
+    /// Whether it makes its node one of the faulty. A disk that is only as slow as a cheap one excuses nothing.
+    pub fn is_failure(&self) -> bool {
+        const CHEAP_DISK_MS: u32 = 20;
+        !matches!(self.harm, Harm::SlowDisk { by_ms: ..=CHEAP_DISK_MS })
+    }
+
     /// Whether the node comes back without some of its blobs.
     pub fn loses_data(&self) -> bool {
         matches!(self.harm, Harm::Kill { disk, .. } if disk != Disk::Kept)
@@ -349,6 +361,7 @@ mod tests {
             r#"{"after":"open","at_ms":0,"server":1,"do":"skew","by_ms":-60000}"#,
             r#"{"after":"open","at_ms":0,"server":1,"do":"cut","peers":[0,2],"one_way":true}"#,
             r#"{"after":"close","at_ms":-500,"server":1,"do":"slow","share":0.5}"#,
+            r#"{"after":"open","at_ms":0,"server":1,"do":"slow-disk","by_ms":10}"#,
             r#"{"do":"cut-members","after":"close","at_ms":-2000,"for_ms":9000,"share":0.25}"#,
             r#"{"do":"misbehave","server":2,"as":"drop","from":"step:1"}"#,
             r#"{"do":"flood","after":"close","at_ms":-60000,"for_ms":90000,"as":"idle","addresses":9}"#,

@@ -99,10 +99,14 @@ impl Workload {
         })
     }
 
+    /// Those of them that make their node one of the faulty.
+    pub fn failures(&self) -> impl Iterator<Item = &Fault> {
+        self.timed_faults().filter(|fault| fault.is_failure())
+    }
+
     /// The nodes that fail or lie before there is a key, ascending.
     pub fn troubled_at_setup(&self) -> Vec<usize> {
-        let failing =
-            self.timed_faults().filter(|it| it.after == Moment::Setup).map(|it| it.server);
+        let failing = self.failures().filter(|it| it.after == Moment::Setup).map(|it| it.server);
         let lying = self.lies().filter(|it| it.from == Some(Moment::Setup)).map(|it| it.server);
         Vec::from_iter(failing.chain(lying).collect::<BTreeSet<_>>())
     }
@@ -129,7 +133,7 @@ impl Workload {
     /// For how long at most its faults can keep members waiting: not at all, if the round tolerates them.
     pub fn longest_wait_ms(&self) -> u64 {
         let stalls = self.troubled_nodes() > self.round.tolerate.into();
-        let of_nodes = self.timed_faults().filter(|_| stalls).map(|fault| fault.for_ms);
+        let of_nodes = self.failures().filter(|_| stalls).map(|fault| fault.for_ms);
         let lengths = of_nodes.chain(self.member_cuts().map(|cut| cut.for_ms));
         // Faults that begin at different times can add up, and one for good lasts until the last member has come.
         let distinct = BTreeSet::from_iter(lengths.map(|for_ms| for_ms.unwrap_or(u64::MAX)));
@@ -151,14 +155,14 @@ impl Workload {
 
     /// How many nodes fail or lie at some time.
     pub fn troubled_nodes(&self) -> usize {
-        let failing = self.timed_faults().map(|fault| fault.server);
+        let failing = self.failures().map(|fault| fault.server);
         failing.chain(self.liars()).collect::<BTreeSet<_>>().len()
     }
 
     /// Whether a blob of the record can be left with no holder that serves it. It has T+1, so that takes more
     /// than T servers that fail or lie.
     pub fn may_lose_a_blob(&self) -> bool {
-        let troubled = self.timed_faults().map(|fault| fault.server).chain(self.liars());
+        let troubled = self.failures().map(|fault| fault.server).chain(self.liars());
         let servers = BTreeSet::from_iter(troubled.filter(|&it| it < self.round.servers.into()));
         servers.len() > self.round.tolerate.into()
     }

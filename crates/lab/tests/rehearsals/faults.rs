@@ -262,3 +262,14 @@ fn two_rounds_on_the_same_processes_both_outlast_a_lost_disk_and_a_liar() {
         beside.len() > played.summary.inputs && !played.lines("beside/timeline.jsonl").is_empty()
     );
 }
+
+/// A ballot needs a block and two votes on the disks of a quorum, one after another.
+#[test]
+fn slow_disks_on_every_node_delay_each_receipt_by_its_syncs_and_lose_no_ballot() {
+    let shape = Shape { servers: 4, tolerate: 1, batches: None, ..small() };
+    let played =
+        rehearse(&shape, each(0..5, "open", -500, &json!({"do": "slow-disk", "by_ms": 20})));
+    let played = played.published();
+    assert!(played.summary.requests.answers_owed);
+    assert!(played.summary.receipt_ms.is_some_and(|waits| waits.p50 >= 60.0), "{}", played.summary);
+}

@@ -1,6 +1,6 @@
 //! Health and metrics. They count requests, and say nothing of who made them.
 
-use std::time::Instant;
+use std::{sync::atomic::AtomicU64, time::Instant};
 
 use axum::{
     Json,
@@ -10,6 +10,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use parmix_api::{Mirror, Problem, Status};
+use parmix_board::Timings;
 use parmix_protocol::Stage;
 use prometheus_client::{
     encoding::text::encode,
@@ -184,6 +185,7 @@ fn registry(Api { node, traffic, .. }: &Api) -> Registry {
         received.get_or_create(&[("kind", kind)]).inc_by(bytes);
     }
     registry.register("received_bytes", "From other nodes", received);
+    register_view_timings(&mut registry, node.chain.health().timings);
     registry.register("http_answers", "Answers on the public port", traffic.answers.clone());
     registry.register(
         "receipt_seconds",
@@ -191,4 +193,22 @@ fn registry(Api { node, traffic, .. }: &Api) -> Registry {
         traffic.receipt_seconds.clone(),
     );
     registry
+}
+
+/// The rounds of one register share its board, and so these figures.
+fn register_view_timings(registry: &mut Registry, timings: Timings) {
+    let counts = Family::<[(&str, &str); 1], Counter>::default();
+    let seconds = Family::<[(&str, &str); 1], Counter<f64, AtomicU64>>::default();
+    for (part, spent) in timings.by_name() {
+        counts.get_or_create(&[("part", part)]).inc_by(spent.count);
+        seconds.get_or_create(&[("part", part)]).inc_by(spent.time.as_secs_f64());
+    }
+    registry.register("view_parts", "How often each part of the board's views has ended", counts);
+    registry.register(
+        "view_part_seconds",
+        "What each part of the board's views has taken",
+        seconds,
+    );
+    let full_blocks = ConstCounter::new(timings.full_blocks);
+    registry.register("full_blocks", "Blocks within a twentieth of a limit on size", full_blocks);
 }

@@ -97,6 +97,10 @@ fn a_register_that_fails_leaves_the_other_alone_and_starts_again_once_mended() {
     assert!(
         metrics.contains(&format!("parmix_inputs{{round=\"{:.12}\"}}", nodes.stage.round.id()))
     );
+    let synced = metrics.lines().find(|line| {
+        line.starts_with("parmix_view_part_seconds_total{") && line.contains("part=\"sync_vote\"")
+    });
+    assert!(synced.is_some_and(|line| !line.ends_with(" 0.0")), "{metrics}");
 
     // The journal is lost, and so is the roll, which peers supply.
     fs::remove_file(&journal).unwrap();
