@@ -4,6 +4,7 @@ import json
 import math
 import os
 import re
+from dataclasses import replace
 from pathlib import Path
 
 from . import cases
@@ -17,9 +18,11 @@ NEXTEST = "cargo nextest run --workspace --locked --profile".split()
 # The tests of the profile `logic` that wait for no clock and no socket.
 PROOFS = "binary(bounds)"
 SIMULATIONS = "binary(simulation) | (package(parmix-board) & test(/^simulation::/))"
-ARITHMETIC = " | ".join(f"package(parmix-{crate})" for crate in "crypto simd protocol core stv conformance audit".split())
+ARITHMETIC = " | ".join(f"package(parmix-{crate})" for crate in "crypto simd protocol core stv conformance".split())
+# These have eleven nodes, and clients who must be on time.
+PLAYS_A_WORKLOAD = re.compile(r"rehearsals::(?!attacks::)")
 # These need a blob that only one honest server has fetched. On a crowded host there may be none, which fails them.
-NEEDS_A_LOST_BLOB = re.compile(r"^remixes::.*(cost_only_a_remix|costs_a_remix|prevent_no_remix)")
+NEEDS_A_LOST_BLOB = re.compile(r"rehearsals::remixes::.*(cost_only_a_remix|costs_a_remix|prevent_no_remix)")
 BROWSERS = ["node", "chromium", "firefox"]
 BROWSER_VERSIONS = [
     "for browser in $CHROMIUM chromium chromium-browser google-chrome $FIREFOX firefox-esr firefox; do $browser --version || true; done",
@@ -56,7 +59,7 @@ def ran_one_test(code: int, output: str) -> tuple[bool, str]:
     return has_passed, "passes" if has_passed else f"FAILS with exit code {code}"
 
 
-def rust_tests(profile: str, cores: float, seconds: float, is_timed: bool) -> list[Job]:
+def rust_tests(profile: str, cores: float) -> list[Job]:
     """A job for each test of one of nextest's profiles."""
     listed = output_of(f"cargo nextest list --workspace --locked --profile {profile} --message-format json")
     # The runner decides how many clusters run at once.
@@ -65,11 +68,18 @@ def rust_tests(profile: str, cores: float, seconds: float, is_timed: bool) -> li
     for suite in json.loads(listed)["rust-suites"].values():
         for name, test in suite["testcases"].items():
             if test["filter-match"]["status"] == "matches":
-                jobs.append(Job(
-                    f"{suite['binary-name']}::{name}", [suite["binary-path"], "--exact", name, "--nocapture"],
-                    8 if NEEDS_A_LOST_BLOB.match(name) else cores, is_timed, seconds, limit_s=LIMIT_S if is_timed else None,
-                    folder=Path(suite["cwd"]), environment=settings, judge=ran_one_test,
-                ))
+                command = [suite["binary-path"], "--exact", name, "--nocapture"]
+                jobs.append(Job(f"{suite['binary-name']}::{name}", command, cores, folder=Path(suite["cwd"]), environment=settings, judge=ran_one_test))
+    return jobs
+
+
+def clusters() -> list[Job]:
+    jobs = []
+    for job in rust_tests("clusters", cores=1.5):
+        job = replace(job, is_timed=True, seconds=12, limit_s=LIMIT_S)
+        if PLAYS_A_WORKLOAD.match(job.name):
+            job = replace(job, cores=8 if NEEDS_A_LOST_BLOB.match(job.name) else 2.5, seconds=35)
+        jobs.append(job)
     return jobs
 
 
@@ -168,7 +178,7 @@ def all_stages(tools: list[str], builds_tests: bool) -> list[Stage]:
         Stage("z3", lambda: [nextest("", "logic", PROOFS, share=0.125, seconds=200)], built, ["nextest", "z3"],
               inputs=Inputs(["parmix-simd"], facts=["z3 --version"])),
         Stage("logic", logic, upgrades, ["nextest", "curl", "exim"]),
-        Stage("clusters", lambda: rust_tests("clusters", 1.5, 25, is_timed=True), upgrades,
+        Stage("clusters", clusters, upgrades,
               ["nextest", "curl", "nginx", "pebble", "exim"], part(0.375)),
         Stage("verifier", lambda: python_tests("verifier", re.compile("parmix-lab")), upgrades, max_at_once=part(0.125)),
         Stage("promises", lambda: python_tests("checker", re.compile("")), upgrades, max_at_once=1),
@@ -179,7 +189,7 @@ def all_stages(tools: list[str], builds_tests: bool) -> list[Stage]:
         # All of the corpus takes half an hour of CPU, so a small machine takes a share.
         corpus_stage("corpus", int(every or math.ceil(16 / CORES))),
         # Each starts a thread for every core, and plays more seeds on more cores.
-        Stage("seeds", lambda: rust_tests("soak", part(0.5), 60, is_timed=False), built, ["nextest"], 1,
+        Stage("seeds", lambda: rust_tests("soak", part(0.5)), built, ["nextest"], 1,
               Inputs(["parmix-lab", "parmix-board"], facts=["nproc", "env | grep -E '^(PARMIX|BOARD)_' | sort"])),
         Stage("new-cases", lambda: make("test-new-cases", share=0.125), built, ["nextest"]),
         Stage("cases", lambda: [cases.job(case) for case in cases.find()], upgrades,
