@@ -5,19 +5,27 @@
 //! makes all `w + 1` columns alike.
 
 use std::{
+    collections::HashSet,
     fmt,
     ops::Range,
     sync::{Arc, OnceLock},
 };
 
-use curve25519_dalek::{RistrettoPoint, Scalar, ristretto::RistrettoBasepointTable};
+use curve25519_dalek::{
+    RistrettoPoint, Scalar, ristretto::RistrettoBasepointTable, traits::Identity,
+};
 use parmix_simd::{Backend, Table};
 
 use crate::{
     Digest, Error, Result,
     bulk::Rows,
     group::{self, Element, G, Reader, WORD},
+    stream::Stream,
 };
+
+/// A key is refused if `a·Y ± a'·Y'` or `a·Y` is `b·G`, with factors up to the first of these and `|b|` up to the second.
+const SMALL_FACTOR: usize = 4;
+const SMALL_OFFSET: usize = 16;
 
 /// The size of a ciphertext that holds `width` points.
 pub const fn ciphertext_len(width: usize) -> usize {
@@ -34,7 +42,11 @@ pub enum Blocks {
     ByRowsAndWidth,
 }
 
-/// A round's encryption key. Clones share their memory.
+/// A round's encryption key: one point for each point of a plaintext. Clones share their memory.
+///
+/// **The points must be independent.** A row is re-encrypted with one factor for all its columns, so
+/// whoever knows a linear relation among the points and the generator can follow each row through a
+/// shuffle, whose proof still holds. A key from [`keygen`](crate::keygen) has no such relation.
 #[derive(Clone)]
 pub struct PublicKey(Arc<Inner>, Blocks);
 
@@ -45,17 +57,60 @@ struct Inner {
     mask_tables: OnceLock<Vec<Table>>,
 }
 
+/// Points of which nobody should know a linear relation. A [`PublicKey`] is made only of these.
+struct Independent(Vec<Element>);
+
+impl Independent {
+    /// For points of unknown origin. It finds the relations that come of making a wide key out of one point.
+    fn checked(points: Vec<Element>) -> Result<Self> {
+        let offsets = |from: RistrettoPoint| {
+            std::iter::successors(Some(from), |point| Some(point + G.point()))
+                .take(SMALL_OFFSET + 1)
+        };
+        let mut seen = HashSet::new();
+        let mut note = |related: Vec<RistrettoPoint>| {
+            let encoded = RistrettoPoint::double_and_compress_batch(&related);
+            let are_new = encoded.into_iter().all(|encoding| seen.insert(encoding.0));
+            if are_new { Ok(()) } else { Err(Error::RelatedKey) }
+        };
+        note(offsets(RistrettoPoint::identity()).collect())?;
+        for point in &points {
+            let point = *point.nonzero()?.point();
+            let multiples = std::iter::successors(Some(point), |multiple| Some(multiple + point));
+            let signed = multiples.take(SMALL_FACTOR).flat_map(|multiple| [multiple, -multiple]);
+            note(signed.flat_map(offsets).collect())?;
+        }
+        Ok(Self(points))
+    }
+}
+
 impl PublicKey {
-    /// Reads one or more points, none of them the identity.
+    /// Reads a key of 1 to 65,535 points, such as one that [`to_bytes`](Self::to_bytes) gave.
+    ///
+    /// It refuses the identity, and with [`Error::RelatedKey`] a point that is repeated or negated,
+    /// or that is a small multiple of another or of the generator, or a few generators away from
+    /// one. No test finds every relation: the secret of each point must have been drawn by itself.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
-        Self::new(Reader::new(bytes, bytes.len())?.elements(bytes.len() / WORD)?)
+        let width = u16::try_from(bytes.len() / WORD).or(Err(Error::Length))?;
+        Self::new(Independent::checked(Reader::new(bytes, bytes.len())?.elements(width.into())?)?)
     }
 
-    pub(crate) fn new(components: Vec<Element>) -> Result<Self> {
+    /// A key whose secrets nobody knows, for timing and tests. Nothing that is encrypted to it can be decrypted.
+    pub fn stand_in(width: usize) -> Result<Self> {
+        let hashed = |at: u64| Stream::new("parmix stand-in key", &at.to_le_bytes()).point().into();
+        Self::new(Independent((0..).take(width).map(hashed).collect()))
+    }
+
+    /// The sums of the dealers' constant terms. One honest dealer makes them independent, and with none the key is known anyway.
+    pub(crate) fn of_deals(sums: impl Iterator<Item = RistrettoPoint>) -> Result<Self> {
+        let points = sums.map(|sum| Element::from(sum).nonzero());
+        Self::new(Independent(points.collect::<Result<_>>()?))
+    }
+
+    fn new(Independent(components): Independent) -> Result<Self> {
         if components.is_empty() {
             return Err(Error::Length);
         }
-        components.iter().try_for_each(|component| component.nonzero().map(drop))?;
         let digest = Digest::of(&group::concat(&components));
         Ok(Self(
             Arc::new(Inner {
@@ -84,8 +139,8 @@ impl PublicKey {
         if columns == (0..self.width()) {
             return Ok(self.clone());
         }
-        Ok(Self::new(self.0.components.get(columns).ok_or(Error::Length)?.to_vec())?
-            .with_blocks(self.blocks()))
+        let some = self.0.components.get(columns).ok_or(Error::Length)?;
+        Ok(Self::new(Independent(some.to_vec()))?.with_blocks(self.blocks()))
     }
 
     /// The concatenated components.

@@ -15,6 +15,12 @@ pub enum Error {
     /// Not the canonical encoding of a point, or the identity where that is forbidden.
     #[error("a point is not canonically encoded, or is the identity where that is forbidden")]
     Point,
+    /// The points of an encryption key have a known relation, so a shuffle under it would hide nothing.
+    #[error(
+        "the key's points repeat, or follow from each other or from the generator, so it would hide \
+         nothing; draw the secret of each point by itself, as `keygen` does"
+    )]
+    RelatedKey,
     /// A proof is false, or one of its scalars is not canonical.
     #[error("the proof does not hold")]
     Proof,

@@ -22,8 +22,8 @@
 //!
 //! let round = RoundId(Digest::of(b"an example"));
 //! let secret = RoundSecret::from_bytes([1; 32]);
-//! // Any point can stand in for the key that `keygen` makes. One point carries 30 bytes.
-//! let key = PublicKey::from_bytes(&secret.box_key().0)?;
+//! // This stands in for the key that `keygen` makes. Each of its points carries 30 bytes.
+//! let key = PublicKey::stand_in(1)?;
 //!
 //! let mut batch = Vec::new();
 //! for number in 0..3 {

@@ -13,7 +13,6 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use curve25519_dalek::constants::RISTRETTO_BASEPOINT_COMPRESSED;
 use http_body_util::{BodyExt, Full};
 use hyper::{Method, Request, StatusCode, client::conn::http1, header::HOST};
 use hyper_util::rt::TokioIo;
@@ -232,9 +231,7 @@ impl Attacker {
         let key = match self.fetch_key().await {
             Some(key) => key,
             // A flood may begin before there is a key.
-            None => {
-                PublicKey::from_bytes(&RISTRETTO_BASEPOINT_COMPRESSED.0.repeat(self.round.width()))?
-            }
+            None => PublicKey::stand_in(self.round.width())?,
         };
         let (id, manifest) = (self.round.id(), self.round.manifest());
         let stranger = SigningKey::from_seed(&rand::random());

@@ -5,7 +5,7 @@
 use std::{io, num::NonZeroU32, sync::Arc, time::Duration};
 
 use axum::{Router, http::request::Parts, routing::get};
-use parmix_crypto::{MemberId, PublicKey, RoundId, RoundSecret, sign::SigningKey, submission};
+use parmix_crypto::{MemberId, PublicKey, RoundId, sign::SigningKey, submission};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle};
 
@@ -86,8 +86,7 @@ fn checker() -> io::Result<impl Fn() -> std::future::Ready<()> + Clone + Send + 
     const WIDTH: usize = 6;
     let (round, member, signer) =
         (RoundId(Default::default()), MemberId(0), SigningKey::from_seed(&[0; 32]));
-    let key = RoundSecret::from_bytes([0; 32]).box_key().0.repeat(WIDTH);
-    let key = Arc::new(PublicKey::from_bytes(&key).map_err(io::Error::other)?);
+    let key = Arc::new(PublicKey::stand_in(WIDTH).map_err(io::Error::other)?);
     let body = submission::encrypt(round, &key, member, &[0; 30 * WIDTH], &[0; 32])
         .map_err(io::Error::other)?;
     let (signature, signer) = (signer.sign(&[0; 32]), signer.public());

@@ -643,7 +643,7 @@ fn speed(round: &Round, me: NodeId, settings: &Settings, turnout: Turnout) -> Re
         return Ok((Grade::Ok, "a witness mixes nothing".into()));
     }
     let secret = RoundSecret::from_bytes([0; 32]);
-    let key = &PublicKey::from_bytes(&secret.box_key().0.repeat(round.width()))?;
+    let key = &PublicKey::stand_in(round.width())?;
     let plaintext = round.manifest().form.spoiled();
     let mut row = submission::encrypt(round.id(), key, MemberId(0), &plaintext, &[0; 32])?;
     row.truncate(round.ciphertext_len());

@@ -51,7 +51,7 @@ impl RoundKeys {
         Ok(Self {
             round: setup.round,
             tolerate: setup.tolerate,
-            key: PublicKey::new(constants.copied().map(Element::from).collect())?,
+            key: PublicKey::of_deals(constants.copied())?,
             columns: 0..setup.width,
             verification: setup.servers().map(keys_of).collect(),
         })

@@ -52,7 +52,7 @@ impl Mixed {
 fn a_shuffler_keeps_the_right_root_for_every_point_of_its_output() {
     use crate::{Digest, RoundId, group::G};
 
-    let key = PublicKey::from_bytes(&G.bytes().repeat(2)).unwrap();
+    let key = PublicKey::stand_in(2).unwrap();
     let mut randomness = Transcript::new("test", RoundId(Digest([1; 32])));
     let (input, order) = (G.bytes().repeat(3 * 704), randomness.draw(b'a').numbers(704));
     let mixed = Mixed::new(&key, key.rows(&input).unwrap(), order, &mut randomness).unwrap();

@@ -255,3 +255,28 @@ fn a_key_that_is_empty_or_hides_nothing_is_refused() {
     assert_eq!(PublicKey::from_bytes(&[&key[..], &[0; 32]].concat()), Err(Error::Point));
     assert_eq!(PublicKey::from_bytes(&with_top_bit(&key, 1)), Err(Error::Point));
 }
+
+#[test]
+fn a_key_whose_points_are_related_is_refused() {
+    let [y, z] = [1, 2].map(|seed| G * Scalar::from_bytes_mod_order(hash(&[seed])));
+    let times = |factor: u8, point| point * Scalar::from(factor);
+    for (name, points) in [
+        ("one point twice", vec![y, y]),
+        ("twice, and apart", vec![y, z, y]),
+        ("its negation", vec![y, -y]),
+        ("its double", vec![z, y, y + y]),
+        ("two multiples of one point", vec![times(3, y), -times(4, y)]),
+        ("the next secret", vec![y, y + G]),
+        ("an earlier secret", vec![y, y - times(16, G)]),
+        ("a multiple and an offset", vec![y, times(2, y) + times(5, G)]),
+        ("the generator", vec![G]),
+        ("the generator, negated", vec![y, -G]),
+        ("a small secret", vec![times(16, G), z]),
+    ] {
+        assert_eq!(PublicKey::from_bytes(&encode(&points)), Err(Error::RelatedKey), "{name}");
+    }
+    assert_eq!(PublicKey::from_bytes(&encode(&[y, z])).map(|key| key.width()), Ok(2));
+    let wide = PublicKey::stand_in(64).unwrap();
+    assert_eq!(PublicKey::from_bytes(&wide.to_bytes()), Ok(wide));
+    assert_eq!(PublicKey::from_bytes(&encode(&[y]).repeat(1 << 16)), Err(Error::Length));
+}

@@ -43,7 +43,9 @@ fn the_group_and_its_encodings() {
         crate::encoding::invalid_points().into_iter().map(|(name, bytes)| (name, bytes, false));
     let mut points = vec![json!({"name": "the identity", "bytes": hex([0; 32]), "valid": true})];
     points.extend(valid.chain(invalid).map(|(name, bytes, valid)| {
-        json!({"name": name, "bytes": hex(&bytes), "valid": agreed(name, valid, PublicKey::from_bytes(&bytes))})
+        // A small multiple of the generator is a point, though it is no key.
+        let read = PublicKey::from_bytes(&bytes).err().filter(|&error| error != Error::RelatedKey);
+        json!({"name": name, "bytes": hex(&bytes), "valid": agreed(name, valid, read.map_or(Ok(()), Err))})
     }));
     let pieces = (0..12).map(|row| world.plaintext(row)).chain([vec![0xff; 30]]).map(|piece| {
         json!({"piece": hex(&piece), "point": hex(encode(&encoding::encode(&piece).unwrap()))})
