@@ -1,6 +1,6 @@
 //! Who is still in the count, and what reserved seats and the lot mean for them. Both methods share this.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use parmix_protocol::{ballot::Question, outcome::Seating};
 
@@ -26,6 +26,8 @@ pub(crate) struct Field {
     elected: Seating,
     /// The elected together with the hopefuls.
     not_excluded: Seating,
+    /// For a hopeful that has the quota and no seat: those that took it with as many votes, and more at an earlier stage.
+    beaten: BTreeMap<usize, Vec<usize>>,
 }
 
 impl Field {
@@ -43,7 +45,14 @@ impl Field {
             candidates.push(Candidate { status, votes: 0, place_in_lot });
         }
         let seats = question.seats()?;
-        (lot.len() == candidates.len()).then_some(Self { seats, candidates, elected, not_excluded })
+        let is_whole = lot.len() == candidates.len();
+        is_whole.then_some(Self {
+            seats,
+            candidates,
+            elected,
+            not_excluded,
+            beaten: BTreeMap::new(),
+        })
     }
 
     pub(crate) fn status(&self, option: usize) -> Status {
@@ -114,30 +123,38 @@ impl Field {
             let took_its_seat = |&winner: &usize| {
                 let mut others = self.elected.clone();
                 others.remove(winner);
-                self.history(winner, earlier) == history && others.has_room_for(option)
+                self.votes_of(winner) == self.votes_of(option) && others.has_room_for(option)
             };
-            let tied_with = Vec::from_iter(winners.iter().copied().filter(took_its_seat));
-            if !tied_with.is_empty() {
-                lost_by_lot.push(self.exclude(option, tied_with));
+            let rivals = winners.iter().copied().filter(took_its_seat);
+            let (tied_with, behind): (Vec<_>, _) =
+                rivals.partition(|&winner| self.history(winner, earlier) == history);
+            if tied_with.is_empty() {
+                self.beaten.insert(option, behind);
+            } else {
+                lost_by_lot.push(self.exclude(option, tied_with, behind));
             }
         }
         let stage = |option| Stage::Elected { option, votes: self.votes_of(option), quota };
         winners.into_iter().map(stage).chain(lost_by_lot).collect()
     }
 
-    /// Excludes the one of `tied` that the lot chooses.
-    pub(crate) fn exclude_one_of(&mut self, mut tied: Vec<usize>) -> Vec<Stage> {
+    /// Excludes the one of `tied` that the lot chooses. An earlier stage has put them `behind` others with as many votes.
+    pub(crate) fn exclude_one_of(
+        &mut self,
+        mut tied: Vec<usize>,
+        behind: Vec<usize>,
+    ) -> Vec<Stage> {
         let chosen = tied.iter().copied().min_by_key(|&option| self.place_in_lot(option));
         tied.retain(|&option| Some(option) != chosen);
-        Vec::from_iter(chosen.map(|option| self.exclude(option, tied)))
+        Vec::from_iter(chosen.map(|option| self.exclude(option, tied, behind)))
     }
 
-    fn exclude(&mut self, option: usize, tied_with: Vec<usize>) -> Stage {
+    fn exclude(&mut self, option: usize, tied_with: Vec<usize>, behind: Vec<usize>) -> Stage {
         self.set(option, Status::Excluded);
         let votes = self.votes_of(option);
         let is_below = |(other, theirs)| theirs < votes && !tied_with.contains(&other);
         let is_last = !self.all(Status::Hopeful).any(is_below);
-        Stage::Excluded { option, votes, tied_with, is_last }
+        Stage::Excluded { option, votes, tied_with, behind, is_last }
     }
 
     /// Excludes each hopeful for which all the seats that are left are reserved for others.
@@ -145,7 +162,11 @@ impl Field {
         let mut seatless = Vec::from_iter(self.all(Status::Hopeful));
         seatless.retain(|&(option, _)| !self.elected.has_room_for(option));
         seatless.iter().for_each(|&(option, _)| self.set(option, Status::Excluded));
-        seatless.into_iter().map(|(option, votes)| Stage::PassedOver { option, votes }).collect()
+        let stage = |(option, votes)| {
+            let behind = self.beaten.remove(&option).unwrap_or_default();
+            Stage::PassedOver { option, votes, behind }
+        };
+        seatless.into_iter().map(stage).collect()
     }
 
     /// Ends a count that is no longer contested.

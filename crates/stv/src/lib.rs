@@ -19,7 +19,7 @@ use parmix_protocol::{
 };
 use serde::Serialize;
 
-pub use crate::stages::{Fate, Stage, Standing, Step, WonByLot};
+pub use crate::stages::{Fate, Stage, Standing, Step, WonByLot, WonEarlier};
 use crate::{
     field::Field,
     stages::{ONE, Sheet},
@@ -41,6 +41,8 @@ pub struct Count {
     pub tied: bool,
     /// The ties in which it did decide a seat.
     pub won_by_lot: Vec<WonByLot>,
+    /// The ties that the Scottish rules broke for a winner by an earlier stage.
+    pub won_earlier: Vec<WonEarlier>,
     /// Each election and exclusion, in the order of the count.
     pub steps: Vec<Step>,
     /// The figures behind every stage.
@@ -95,9 +97,11 @@ pub fn count(
     let winners = Vec::from_iter(count.stages().filter_map(Stage::winner));
     let mut transfers = count.standings.iter().filter_map(|standing| standing.transfer);
     let tied = count.stages().any(Stage::used_the_lot) || transfers.any(|it| it.by_lot);
-    let won_by_lot = WonByLot::all(&Vec::from_iter(count.stages()), &winners);
+    let stages = Vec::from_iter(count.stages());
+    let (won_by_lot, won_earlier) =
+        (WonByLot::all(&stages, &winners), WonEarlier::all(&stages, &winners));
     let steps = Vec::from_iter(count.stages().map(Stage::step));
-    Ok(Count { winners, tied, won_by_lot, steps, ..count })
+    Ok(Count { winners, tied, won_by_lot, won_earlier, steps, ..count })
 }
 
 /// Whether the rankings have only the question's options, and their votes can be added up.
@@ -120,22 +124,23 @@ impl Count {
         Sheet { question, withdrawn: &self.withdrawn, standings: &self.standings }.to_string()
     }
 
-    /// What the lot did, if it was needed.
-    pub fn lot_in_words(&self, question: &Question) -> Option<String> {
-        if self.won_by_lot.is_empty() {
+    /// How each tie that gave a seat was broken, and whether the lot was needed for any other.
+    pub fn ties_in_words(&self, question: &Question) -> Option<String> {
+        let mut told = Vec::from_iter(self.won_earlier.iter().map(|tie| tie.in_words(question)));
+        told.extend(self.won_by_lot.iter().map(|tie| tie.in_words(question)));
+        if self.tied && self.won_by_lot.is_empty() {
             let is_above_last =
                 |stage: &Stage| matches!(stage, Stage::Excluded { is_last: false, .. });
             let lots = Vec::from_iter(self.stages().filter(|stage| stage.used_the_lot()));
             let tie = match lots.as_slice() {
                 [] => "a tie for the largest surplus",
+                _ if !told.is_empty() => "another tie",
                 lots if lots.iter().copied().any(is_above_last) => "a tie",
                 _ => "a tie for last place",
             };
-            return self
-                .tied
-                .then(|| format!("At one stage of the count, {tie} was broken by lot."));
+            told.push(format!("At one stage of the count, {tie} was broken by lot."));
         }
-        Some(Vec::from_iter(self.won_by_lot.iter().map(|tie| tie.in_words(question))).join(" "))
+        (!told.is_empty()).then(|| told.join(" "))
     }
 
     /// A sentence or two for each option that was elected or excluded, in the order of the count.

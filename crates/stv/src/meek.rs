@@ -137,7 +137,7 @@ impl Meek<'_> {
     fn exclude_lowest(&mut self) -> Vec<Stage> {
         let lowest = self.field.excludable().map(|(_, votes)| votes).min().unwrap_or(0);
         let tied = self.field.excludable().filter(|&(_, votes)| votes <= lowest + self.surplus);
-        self.field.exclude_one_of(tied.map(|(option, _)| option).collect())
+        self.field.exclude_one_of(tied.map(|(option, _)| option).collect(), Vec::new())
     }
 
     fn note(&mut self, stages: Vec<Stage>) {

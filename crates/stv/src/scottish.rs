@@ -79,7 +79,8 @@ impl Scottish<'_> {
                 transfer = self.largest_surplus(&over);
                 if transfer.is_none() {
                     let excludable = self.field.excludable().map(|(option, _)| option).collect();
-                    stages.extend(self.field.exclude_one_of(self.narrowed(excludable, Ord::min)));
+                    let (last, ahead) = self.narrowed(excludable, Ord::min);
+                    stages.extend(self.field.exclude_one_of(last, ahead));
                 }
             }
             self.transfer(transfer.map(|it| it.option));
@@ -91,21 +92,23 @@ impl Scottish<'_> {
     }
 
     fn largest_surplus(&self, over: &[(usize, u64)]) -> Option<Transfer> {
-        let tied = self.narrowed(over.iter().map(|&(option, _)| option).collect(), Ord::max);
+        let (tied, parted) =
+            self.narrowed(over.iter().map(|&(option, _)| option).collect(), Ord::max);
         let option = tied.iter().copied().max_by_key(|&option| self.field.place_in_lot(option))?;
-        Some(Transfer { option, by_lot: tied.len() > 1 })
+        Some(Transfer { option, by_lot: tied.len() > 1, by_earlier_stage: !parted.is_empty() })
     }
 
     /// Those of `options` with the `extreme` votes. A tie goes back to the latest stage at which they differed.
+    /// Those that only such a stage has parted from them come second.
     fn narrowed(
         &self,
-        mut options: Vec<usize>,
+        options: Vec<usize>,
         extreme: fn(Vec<u64>, Vec<u64>) -> Vec<u64>,
-    ) -> Vec<usize> {
+    ) -> (Vec<usize>, Vec<usize>) {
         let history = |option: &usize| self.field.history(*option, &self.standings);
-        let wanted = options.iter().map(history).reduce(extreme);
-        options.retain(|option| Some(history(option)) == wanted);
-        options
+        let wanted = options.iter().map(history).reduce(extreme).unwrap_or_default();
+        let is_level = |&option: &usize| wanted.first() == Some(&self.field.votes_of(option));
+        options.into_iter().filter(is_level).partition(|option| history(option) == wanted)
     }
 
     /// Passes on the surplus of this option, if any, and the ballots of the excluded at their present value.

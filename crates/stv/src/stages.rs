@@ -17,9 +17,11 @@ pub enum Stage {
     /// It reached the quota.
     Elected { option: usize, votes: u64, quota: u64 },
     /// `tied_with` is empty unless the lot chose it. It `is_last` unless reserved seats keep one with fewer votes.
-    Excluded { option: usize, votes: u64, tied_with: Vec<usize>, is_last: bool },
-    /// The seats that were left were reserved for others.
-    PassedOver { option: usize, votes: u64 },
+    /// Those that it is `behind` had as many votes, and stayed in for having had more at an earlier stage.
+    Excluded { option: usize, votes: u64, tied_with: Vec<usize>, behind: Vec<usize>, is_last: bool },
+    /// The seats that were left were reserved for others. Those that it is `behind` took the last open ones, with as
+    /// many votes, for having had more at an earlier stage.
+    PassedOver { option: usize, votes: u64, behind: Vec<usize> },
     /// No more options were left than seats.
     Remaining { option: usize, votes: u64 },
 }
@@ -47,6 +49,8 @@ pub enum Fate {
     Excluded,
     /// It was tied for the fewest, and the lot chose it.
     ExcludedByLot,
+    /// It was tied, and had had fewer votes at an earlier stage.
+    ExcludedByEarlierStage,
     /// It had the fewest votes of those that no reserved seat needed.
     ExcludedUnreserved,
     /// It lost a tie by lot, while reserved seats kept an option with fewer votes.
@@ -110,6 +114,49 @@ impl WonByLot {
     }
 }
 
+/// A tie that an earlier stage broke in favour of an option that has a seat.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, utoipa::ToSchema)]
+pub struct WonEarlier {
+    /// The options that were tied, in the ballot's order.
+    pub tied: Vec<u16>,
+    /// Those of them that had had more votes at the latest stage at which they differed.
+    pub ahead: Vec<u16>,
+}
+
+impl WonEarlier {
+    /// Every such tie among `stages`. Exclusions from one tie that follow each other are told once.
+    pub(crate) fn all(stages: &[&Stage], winners: &[u16]) -> Vec<Self> {
+        let numbers =
+            |options: &[usize]| Vec::from_iter(options.iter().map(|&option| option as u16));
+        let mut ties = Vec::<Self>::new();
+        for stage in stages {
+            let ahead = numbers(stage.behind());
+            if !ahead.iter().any(|option| winners.contains(option)) {
+                continue;
+            }
+            let mut tied =
+                [&ahead[..], &numbers(stage.tied_with()), &[stage.step().option]].concat();
+            tied.sort_unstable();
+            let is_told = |last: &Self| {
+                last.ahead == ahead && tied.iter().all(|option| last.tied.contains(option))
+            };
+            if !ties.last().is_some_and(is_told) {
+                ties.push(Self { tied, ahead });
+            }
+        }
+        ties
+    }
+
+    /// "Bo and Cy tied, and Cy went ahead for having had more votes at an earlier stage."
+    pub fn in_words(&self, question: &Question) -> String {
+        let [tied, ahead] = [&self.tied, &self.ahead]
+            .map(|options| listed(question, options.iter().map(|&option| option.into())));
+        format!(
+            "{tied} tied, and {ahead} went ahead for having had more votes at an earlier stage."
+        )
+    }
+}
+
 /// The figures at one point of the count, and what was decided from them.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Standing {
@@ -126,12 +173,19 @@ pub(crate) struct Transfer {
     pub(crate) option: usize,
     /// Whether the lot put it before an equal surplus.
     pub(crate) by_lot: bool,
+    /// Whether an earlier stage did.
+    pub(crate) by_earlier_stage: bool,
 }
 
 impl Standing {
     /// Each option's votes, in billionths.
     pub fn votes(&self) -> &[u64] {
         &self.votes
+    }
+
+    /// What was decided from them.
+    pub fn stages(&self) -> &[Stage] {
+        &self.stages
     }
 }
 
@@ -174,8 +228,13 @@ impl fmt::Display for Sheet<'_> {
                 }
                 stage.write(f, question)?;
             }
-            if let Some(Transfer { option, by_lot }) = standing.transfer {
-                let how = if by_lot { ", chosen by lot" } else { "" };
+            if let Some(Transfer { option, by_lot, by_earlier_stage }) = standing.transfer {
+                let how = match (by_earlier_stage, by_lot) {
+                    (false, false) => "",
+                    (false, true) => ", chosen by lot",
+                    (true, false) => ", chosen by an earlier count",
+                    (true, true) => ", chosen by an earlier count and by lot",
+                };
                 writeln!(f, "Transfer surplus{how}: {}", title(question, option))?;
             }
         }
@@ -194,10 +253,11 @@ impl Stage {
     pub(crate) fn step(&self) -> Step {
         let (&Self::Elected { option, votes, .. }
         | &Self::Excluded { option, votes, .. }
-        | &Self::PassedOver { option, votes }
+        | &Self::PassedOver { option, votes, .. }
         | &Self::Remaining { option, votes }) = self;
         let fate = match self {
             Self::Elected { .. } | Self::Remaining { .. } => Fate::Elected,
+            _ if !self.behind().is_empty() && !self.used_the_lot() => Fate::ExcludedByEarlierStage,
             Self::Excluded { is_last, .. } => match (is_last, self.used_the_lot()) {
                 (true, false) => Fate::Excluded,
                 (true, true) => Fate::ExcludedByLot,
@@ -210,10 +270,26 @@ impl Stage {
     }
 
     pub(crate) fn used_the_lot(&self) -> bool {
-        matches!(self, Self::Excluded { tied_with, .. } if !tied_with.is_empty())
+        !self.tied_with().is_empty()
+    }
+
+    fn tied_with(&self) -> &[usize] {
+        if let Self::Excluded { tied_with, .. } = self { tied_with } else { &[] }
+    }
+
+    fn behind(&self) -> &[usize] {
+        match self {
+            Self::Excluded { behind, .. } | Self::PassedOver { behind, .. } => behind,
+            Self::Elected { .. } | Self::Remaining { .. } => &[],
+        }
     }
 
     fn write(&self, f: &mut fmt::Formatter<'_>, question: &Question) -> fmt::Result {
+        if !self.behind().is_empty() {
+            let loser = title(question, self.step().option.into());
+            let ahead = named(question, self.behind());
+            writeln!(f, "Break tie by an earlier count: {loser} had fewer than {ahead}")?;
+        }
         match self {
             Self::Elected { option, .. } => writeln!(f, "Elect: {}", title(question, *option)),
             Self::Remaining { option, .. } => {
@@ -234,6 +310,10 @@ impl Stage {
 
     pub(crate) fn in_words(&self, question: &Question, is_last: bool) -> String {
         let then = |words| if is_last { "" } else { words };
+        let fewer_earlier = |behind| {
+            let others = named(question, behind);
+            format!("being tied with {others} and having had fewer at an earlier stage")
+        };
         match self {
             Self::Elected { option, votes, quota } => format!(
                 "{} is elected with {}, having reached the quota of {}.{}",
@@ -242,24 +322,41 @@ impl Stage {
                 rounded(*quota),
                 then(" What is not needed of those passes to the next preferences.")
             ),
-            Self::Excluded { option, votes, tied_with, is_last } => {
+            Self::Excluded { option, votes, tied_with, behind, is_last } => {
                 let others = named(question, tied_with);
                 let why = match (is_last, self.used_the_lot()) {
+                    (_, false) if !behind.is_empty() => fewer_earlier(behind),
                     (true, false) => "the fewest".to_owned(),
                     (true, true) => format!("by lot, being tied for last place with {others}"),
                     (false, false) => "the fewest of those whom no reserved seat needs".to_owned(),
                     (false, true) => format!("by lot, being tied with {others}"),
                 };
+                let spared = if self.used_the_lot() && !behind.is_empty() {
+                    format!(
+                        " {} had as many, but more at an earlier stage.",
+                        named(question, behind)
+                    )
+                } else {
+                    String::new()
+                };
                 let (title, votes) = (title(question, *option), as_votes(*votes));
                 format!(
-                    "{title} is excluded with {votes}, {why}. Those pass to the next preferences."
+                    "{title} is excluded with {votes}, {why}. Those pass to the next preferences.{spared}"
                 )
             }
-            Self::PassedOver { option, votes } => format!(
-                "{} is excluded with {}, since the seats that are left are reserved for others.",
-                title(question, *option),
-                as_votes(*votes)
-            ),
+            Self::PassedOver { option, votes, behind } => {
+                let (title, votes) = (title(question, *option), as_votes(*votes));
+                if behind.is_empty() {
+                    format!(
+                        "{title} is excluded with {votes}, since the seats that are left are reserved for others."
+                    )
+                } else {
+                    let why = fewer_earlier(behind);
+                    format!(
+                        "{title} is excluded with {votes}, {why}. The seats that are left are reserved for others."
+                    )
+                }
+            }
             Self::Remaining { option, votes } => format!(
                 "{} is elected with {}, since no more candidates are left than seats.",
                 title(question, *option),

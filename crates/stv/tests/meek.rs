@@ -134,7 +134,7 @@ fn a_seat_that_the_lot_gave_is_told_as_such_and_no_other_is() {
         }
         let count =
             parmix_stv::count(0, question, &election.tally.questions[0], &[], lot.into()).unwrap();
-        (count.lot_in_words(question).unwrap(), serde_json::to_string(&count.steps).unwrap())
+        (count.ties_in_words(question).unwrap(), serde_json::to_string(&count.steps).unwrap())
     };
     let (words, steps) = told(2, &[(5, &[0]), (5, &[1])], &[1, 0]);
     assert_eq!(words, "Ann and Bo tied, and Ann won by lot.");

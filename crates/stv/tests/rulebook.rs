@@ -16,7 +16,7 @@ use parmix_protocol::{
     outcome::{Method, Reserved, Rule},
     tally::{QuestionTally, Rankings},
 };
-use parmix_stv::{Count, Fate, WonByLot};
+use parmix_stv::{Count, Fate, WonByLot, WonEarlier};
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use serde_json::json;
@@ -157,13 +157,55 @@ fn a_scottish_tie_goes_back_to_earlier_stages_before_it_goes_to_the_lot() {
 }
 
 #[test]
+fn a_seat_that_goes_by_an_earlier_stage_is_told_as_a_tie_and_not_put_down_to_the_lot() {
+    let piles: [(u64, &[u16]); 5] = [(4, &[0]), (2, &[1]), (2, &[2]), (1, &[3, 1]), (1, &[4, 2])];
+    let election = Election { lot: vec![4, 3, 2, 1, 0], ..Election::scottish(5, 2, &piles) };
+    let (count, question) = (election.count(), election.question());
+    assert_eq!(count.won_earlier, [WonEarlier { tied: vec![1, 2], ahead: vec![2] }]);
+    assert!(count.steps.iter().any(|it| (it.option, it.fate) == (1, Fate::ExcludedByEarlierStage)));
+    let ties = count.ties_in_words(&question).unwrap();
+    assert!(ties.contains("more votes at an earlier stage") && ties.contains("another tie"));
+    let words = count.in_words(&question).concat();
+    assert!(words.contains("3 votes, being tied with") && !words.contains("3 votes, the fewest"));
+    assert!(count.sheet(&question).contains("Break tie by an earlier count"));
+}
+
+#[test]
+fn an_earlier_stage_that_gives_the_last_open_seat_is_told() {
+    let piles: [(u64, &[u16]); 5] = [(5, &[0]), (4, &[1]), (1, &[2, 0]), (2, &[2, 1]), (3, &[3])];
+    let election = Election::scottish(4, 2, &piles).reserving(1, &[3]);
+    let count = election.count();
+    assert_eq!(count.won_earlier, [WonEarlier { tied: vec![0, 1], ahead: vec![0] }]);
+    assert!(count.steps.iter().any(|it| (it.option, it.fate) == (1, Fate::ExcludedByEarlierStage)));
+}
+
+#[test]
+fn nobody_is_called_last_who_is_level_with_one_who_stays() {
+    for seed in 0..3000 {
+        let count = Election::random(seed).count();
+        let mut steps = count.steps.iter();
+        let mut gone = BTreeSet::from_iter(count.withdrawn.iter().map(|&it| usize::from(it)));
+        let is_free = Election::random(seed).rule.reserved.is_empty();
+        for standing in &count.standings {
+            for step in steps.by_ref().take(standing.stages().len()) {
+                let (option, votes) = (usize::from(step.option), standing.votes());
+                gone.insert(option);
+                let is_level = |other| !gone.contains(&other) && votes[other] == votes[option];
+                let has_rival = is_free && (0..votes.len()).any(is_level);
+                assert!(!(step.fate == Fate::Excluded && has_rival), "seed {seed}");
+            }
+        }
+    }
+}
+
+#[test]
 fn a_lot_between_equal_surpluses_is_told_since_it_can_change_a_winner() {
     let piles: [(u64, &[u16]); 2] = [(3, &[3, 0, 1, 4]), (3, &[0, 4, 2, 1])];
     let mut election = Election::scottish(5, 3, &piles).reserving(2, &[1, 2, 3]);
     let count = election.count();
     election.lot.reverse();
     assert_ne!(count.winners, election.count().winners);
-    assert!(count.tied && count.lot_in_words(&election.question()).unwrap().contains("surplus"));
+    assert!(count.tied && count.ties_in_words(&election.question()).unwrap().contains("surplus"));
 }
 
 #[test]

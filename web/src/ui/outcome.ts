@@ -33,7 +33,9 @@ export type OutcomeKey = `result.${
   | "withdrawn"
   | "reserved"
   | "tied"
+  | "otherTie"
   | "wonByLot"
+  | "wonEarlier"
   | `step.${Count["steps"][number]["fate"]}`}`;
 
 type Translate = (key: OutcomeKey, values?: Record<string, string | number>) => string;
@@ -124,6 +126,9 @@ function findingOf(
           winners: namesOf(question, winners),
         }),
       );
+      const earlier = count.won_earlier.map(({ tied, ahead }) =>
+        t("result.wonEarlier", { tied: namesOf(question, tied), ahead: namesOf(question, ahead) }),
+      );
       const stages = count.steps.map(({ option, votes, fate }): [string, number] => [
         t(`result.step.${fate}`, {
           name: namesOf(question, [option]),
@@ -131,9 +136,10 @@ function findingOf(
         }),
         votes,
       ]);
-      const tie = count.tied && lots.length === 0 ? t("result.tied") : "";
+      const lot = t(earlier.length > 0 ? "result.otherTie" : "result.tied");
+      const tie = count.tied && lots.length === 0 ? lot : "";
       return {
-        headline: [winners(count.winners), lots.map((lot) => [h("br"), lot])],
+        headline: [winners(count.winners), [...earlier, ...lots].map((said) => [h("br"), said])],
         reason: [t(`result.${question.rule?.method ?? "transferable"}`), tie].join(" "),
         stages,
       };

@@ -140,7 +140,9 @@ test("a seat that was won by lot is told as such, and the stages are shown", asy
     { option: 0, votes: 7.5, fate: "elected" },
   ];
   const won_by_lot = [{ tied: [0, 1], winners: [0] }];
-  const winners = [{ question: 1, winners: [2, 0], tied: true, won_by_lot, steps }];
+  const winners = [
+    { question: 1, winners: [2, 0], tied: true, won_by_lot, won_earlier: [], steps },
+  ];
   const page = await visit(t, manifest, (path) => ({ summary, winners })[path] ?? status);
   await press(page, "Look for the result");
   const card = page.locator(".card", { hasText: "won by lot" }).last();
@@ -153,6 +155,23 @@ test("a seat that was won by lot is told as such, and the stages are shown", asy
     await card.locator("ol").innerText(),
     /is elected\. Votes: 15\.\n.+by lot.+7\.50\.\n/,
   );
+});
+
+test("a seat that went by an earlier stage is told as a tie, and not put down to the lot", async (t) => {
+  const { manifest, summary, winners } = meeting(1);
+  Object.assign(winners[0]!, {
+    tied: true,
+    won_earlier: [{ tied: [0, 1], ahead: [0] }],
+    steps: [{ option: 1, votes: 3, fate: "excludedByEarlierStage" }],
+  });
+  const status = { caught_up: true, phase: "published", mirror: { state: "verified" } };
+  const page = await visit(t, manifest, (path) => ({ summary, winners })[path] ?? status);
+  await press(page, "Look for the result");
+  const card = page.locator(".card", { hasText: "Candidate A went ahead" }).last();
+  await card.getByText("another tie was broken by lot").waitFor();
+  await card.getByText("The counts").click();
+  assert.match(await card.locator("ol").innerText(), /B is tied, .+ at an earlier stage/);
+  await inspect(page, "member-earlier-stage");
 });
 
 test("a member reads the method, the reserved seats, and who withdrew", async (t) => {

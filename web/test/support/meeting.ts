@@ -113,6 +113,16 @@ export function meeting(count: number): { manifest: Manifest; summary: Result; w
       by_track: [...regions.filter((n) => n !== SHORT + 1).map(common), ...regions.map(local)],
       changes: { reissued: [3], added: 2, revoked: 1, inputs: 4, on_paper: 37 },
     },
-    winners: [{ question: 1, winners: [2, 0], tied: false, lot: [], won_by_lot: [], steps: [] }],
+    winners: [
+      {
+        question: 1,
+        winners: [2, 0],
+        tied: false,
+        lot: [],
+        won_by_lot: [],
+        won_earlier: [],
+        steps: [],
+      },
+    ],
   };
 }
