@@ -209,6 +209,7 @@ fn the_report_tells_of_an_extension_a_remix_and_a_liar() {
     assert_says(
         &desk.report().unwrap(),
         &[
+            "Close, as extended",
             "Cutoff, as extended",
             "by Body 0, Body 1, Body 2, Body 3.",
             "Ballots were mixed again",
@@ -239,4 +240,9 @@ fn whoever_adds_a_few_paper_ballots_is_told_that_they_are_not_secret() {
     let desk = Desk::with_record(&MEETING);
     assert!(desk.run("result record --add totals", &[PAPER]).1.contains("NOT secret"));
     assert!(!desk.run("result record", &[]).1.contains("NOT secret"));
+    for (command, is_exposed) in [("report record --add totals", true), ("report record", false)] {
+        let said = desk.run(command, &[PAPER]).1;
+        let warnings = [said.contains("NOT secret"), desk.report().unwrap().contains("not secret")];
+        assert_eq!(warnings, [is_exposed; 2], "{said}");
+    }
 }

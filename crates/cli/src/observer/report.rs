@@ -10,7 +10,11 @@ use anyhow::{Context, Result, ensure};
 use parmix_client::excerpt;
 use parmix_crypto::RoundId;
 use parmix_office::log::Log;
-use parmix_office::result::{follow::verify_offline, report::html};
+use parmix_office::result::{
+    declare::{Item, PAPER_EXPOSED, items_with},
+    follow::verify_offline,
+    report::html,
+};
 use parmix_record::folder::BOARD;
 use serde_json::json;
 
@@ -89,6 +93,10 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     let out = args.out.display();
     fs::write(&args.out, html(&verified, &added, &log)?)
         .with_context(|| format!("cannot write {out}"))?;
+    let items = items_with(verified.record().progress(), verified.result(), &added)?;
+    if items.iter().any(Item::exposes_paper) {
+        eprintln!("Warning: {PAPER_EXPOSED} Take care who sees the report.");
+    }
     let words = format!("The record is right. Open {out} in a browser, and print it.");
     args.output.done(json!({"valid": true, "report": args.out}), words)
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, ensure};
 use parmix_protocol::{
     Progress, Round,
+    anonymity::Figures,
     ballot::Question,
     constituency::ConstituencyId,
     outcome::{Finding, Majority},
@@ -163,6 +164,20 @@ pub fn percent(part: u64, whole: u64) -> String {
     format!("{}.{}%", tenths / 10, tenths % 10)
 }
 
+/// Among how many the least hidden sender is.
+pub fn least_crowd(figures: &Figures) -> u64 {
+    let crowd = |bits: f64| whole_people(bits.exp2());
+    crowd(figures.worst_sender_entropy_bits).min(crowd(figures.ideal_entropy_bits))
+}
+
+/// A crowd is never overstated. It is rounded down, as on the pages, but for the error of taking a logarithm and undoing it.
+pub fn whole_people(crowd: f64) -> u64 {
+    (crowd + 1e-3) as u64
+}
+
+/// What whoever adds totals must be told if one [`exposes_paper`](Item::exposes_paper).
+pub const PAPER_EXPOSED: &str = "So few voted on paper that these totals are NOT secret: the record has those members' voter numbers.";
+
 /// Fewer paper ballots than this hardly hide each other.
 const FEWEST_SECRET_ON_PAPER: u64 = 10;
 
@@ -313,9 +328,10 @@ impl Item<'_> {
                         format!("Give its BLT file to another program. Here, {why}."),
                     )
                 }
-                Some(count) => {
-                    (elected(&count.winners), count.lot_in_words(self.question).unwrap_or_default())
-                }
+                Some(count) => (
+                    elected(&count.winners),
+                    count.ties_in_words(self.question).unwrap_or_default(),
+                ),
             },
         };
         if !self.withdrawn.is_empty() {

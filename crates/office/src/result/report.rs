@@ -18,11 +18,14 @@ use serde_json::{Value, json};
 use super::{
     accounts::Accounts,
     added::{Added, Counted, Counts},
-    declare::{self, Item, names, percent},
+    declare::{self, Item, least_crowd, names, percent},
 };
 use crate::log::Log;
 
 const TEMPLATE: &str = include_str!("report.html");
+/// How many characters of figures and headings, with the gaps between them, fit beside a name on A4 or Letter.
+const COLUMNS_WIDTH: usize = 60;
+const GAP_WIDTH: usize = 2;
 
 /// The report on a record. Only one that has been verified can have it.
 pub fn html(verified: &Verified, added: &[Added], log: &Log) -> Result<String> {
@@ -39,6 +42,9 @@ pub fn html(verified: &Verified, added: &[Added], log: &Log) -> Result<String> {
         "opened": progress.opening().map(|opened| time(opened.time_ms)),
         "planned_opening": time(times.open_ms),
         "closed_early": progress.close_place().is_some(),
+        "extended_close": result.extensions.last().filter(|_| times.closing_ms() > 0).map(|last| {
+            time(last.cutoff_ms.saturating_sub(times.closing_ms()))
+        }),
         "close": (times.closing_ms() > 0).then(|| time(times.close_ms)),
         "cutoff": time(times.cutoff_ms),
         "reveal": (times.reveal_ms > 0).then(|| time(times.reveal_ms)),
@@ -57,6 +63,7 @@ pub fn html(verified: &Verified, added: &[Added], log: &Log) -> Result<String> {
         "ending": ending(round, result),
         "has_added": !added.is_empty(),
         "awaits_paper": items.iter().any(Item::awaits_paper),
+        "exposes_paper": items.iter().any(Item::exposes_paper),
         "questions": Vec::from_iter(items.iter().map(|item| question(round, result, item))),
         "constituencies": constituencies(round, result),
         "conduct": conduct(round, result),
@@ -119,6 +126,7 @@ fn question(round: &Round, result: &RoundResult, item: &Item<'_>) -> Value {
         "number": item.number + 1,
         "title": &*question.title,
         "options": Vec::from_iter(question.options.iter().map(|option| &*option.title)),
+        "has_columns": fits_in_columns(question.options.iter().map(|option| &*option.title), result.inputs),
         "how": how,
         "rule": question.rule.as_ref().map(|rule| rule.in_words(question)),
         "method": question.method(),
@@ -129,6 +137,15 @@ fn question(round: &Round, result: &RoundResult, item: &Item<'_>) -> Value {
         "stages": last.and_then(|it| it.transfers.as_ref()).map(|count| count.in_words(question)),
         "regions": if item.constituency.is_none() { by_region(round, result, item.number) } else { Vec::new() },
     })
+}
+
+/// Whether a printed table has room for a column for each of these options, and for the blank and the spoiled.
+fn fits_in_columns<'a>(titles: impl Iterator<Item = &'a str>, ballots: u32) -> bool {
+    // Outside the alphabets, a character is about as wide as two letters.
+    let width = |word: &str| word.chars().map(|part| 1 + usize::from(part >= '\u{1100}')).sum();
+    let figures = grouped(ballots.into()).len();
+    let column = |title: &str| title.split(' ').map(width).fold(figures, usize::max) + GAP_WIDTH;
+    titles.chain(["Blank", "Spoiled"]).map(column).sum::<usize>() <= COLUMNS_WIDTH
 }
 
 fn column(name: &str, counts: &Counts) -> Value {
@@ -205,11 +222,10 @@ fn crowds(round: &Round, result: &RoundResult) -> Vec<Value> {
     };
     let row = |name: String, inputs: u32, report: &[Scenario]| {
         let scenario = |percent| report.iter().find(|it| it.known_percent == percent);
-        // Rounded down, but for the error of taking a logarithm and undoing it.
         let crowd = |percent| {
             scenario(percent).map_or(0, |it| {
-                let crowd = (it.figures.worst_sender_entropy_bits.exp2() + 1e-3) as u64;
-                crowd.min(u64::from(inputs).saturating_sub(it.figures.known_inputs))
+                least_crowd(&it.figures)
+                    .min(u64::from(inputs).saturating_sub(it.figures.known_inputs))
             })
         };
         let known = scenario(None).map_or(0, |it| it.figures.known_inputs);
@@ -268,4 +284,13 @@ fn grouped(number: u64) -> String {
         ..1000 => number.to_string(),
         _ => format!("{},{:03}", grouped(number / 1000), number % 1000),
     }
+}
+
+#[test]
+fn options_have_columns_only_if_their_words_and_figures_fit_the_paper() {
+    let fit = |titles: &[&str], ballots| fits_in_columns(titles.iter().copied(), ballots);
+    assert!(fit(&["For", "Against", "Abstain"], 2_400_000));
+    assert!(fit(&["Ann", "Bo", "Cy", "Di", "Ed", "Flo"], 900));
+    assert!(!fit(&["Ann", "Bo", "Cy", "Di", "Ed", "Flo"], 2_400_000));
+    assert!(!fit(&["Arbeitszeitflexibilisierungsvereinbarung", "Betriebsrentenanpassung"], 900));
 }

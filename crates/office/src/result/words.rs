@@ -14,7 +14,7 @@ use parmix_protocol::{
 
 use super::{
     added::{Counted, Counts},
-    declare::{ABORTED, Item, Sentence, names, percent},
+    declare::{ABORTED, Item, PAPER_EXPOSED, Sentence, least_crowd, names, percent, whole_people},
     report::track_name,
 };
 use crate::output::{count, node_name, node_names, utc};
@@ -50,7 +50,7 @@ impl fmt::Display for Words<'_> {
                 // The table is of the common questions, and a local one may hide its voters far less.
                 if let Some((crowd, track)) = least_local_crowd(by_track) {
                     let name = printable(&names(round, &track.constituencies));
-                    writeln!(f, "In local questions the least crowd is {crowd:.0}, in {name}.")?;
+                    writeln!(f, "In local questions the least crowd is {crowd}, in {name}.")?;
                 }
                 if let Some(TrackResult { tally, anonymity }) = apart {
                     let (written, spoiled) = (tally.comments, tally.spoiled);
@@ -120,7 +120,7 @@ impl Words<'_> {
             let place = item.constituency.map(|id| names(round, &[id]) + ": ").unwrap_or_default();
             let transfers = item.last().and_then(|last| last.transfers.as_ref());
             let lot =
-                transfers.and_then(|count| count.lot_in_words(item.question)).unwrap_or_default();
+                transfers.and_then(|count| count.ties_in_words(item.question)).unwrap_or_default();
             let line = format!("{place}{}  {headline}. {lot}", &*item.question.title);
             writeln!(f, "  {}", printable(line.trim_end()))?;
         }
@@ -132,10 +132,7 @@ impl Words<'_> {
             )?;
         }
         if items.iter().any(Item::exposes_paper) {
-            writeln!(
-                f,
-                "So few voted on paper that these totals are NOT secret: the record has those members' voter numbers."
-            )?;
+            writeln!(f, "{PAPER_EXPOSED}")?;
         }
         if items.iter().any(|item| item.total.is_some()) {
             writeln!(
@@ -260,15 +257,15 @@ fn write_changes(f: &mut fmt::Formatter<'_>, round: &Round, changes: &Changes) -
 }
 
 /// The local track that hides a voter least from the attacker that the manifest assumes, and among how many.
-fn least_local_crowd(by_track: &[TrackReport]) -> Option<(f64, &TrackReport)> {
+fn least_local_crowd(by_track: &[TrackReport]) -> Option<(u64, &TrackReport)> {
     let mut crowds = Vec::new();
     for track in by_track.iter().filter(|it| it.track == Track::Local) {
         if let TrackOutcome::Published { anonymity, .. } = &track.outcome {
             let assumed = anonymity.iter().find(|it| it.known_percent.is_none())?;
-            crowds.push((assumed.figures.worst_sender_entropy_bits.exp2(), track));
+            crowds.push((least_crowd(&assumed.figures), track));
         }
     }
-    crowds.into_iter().min_by(|a, b| a.0.total_cmp(&b.0))
+    crowds.into_iter().min_by_key(|&(crowd, _)| crowd)
 }
 
 fn write_anonymity(f: &mut fmt::Formatter<'_>, report: &[Scenario]) -> fmt::Result {
@@ -287,11 +284,10 @@ fn write_anonymity(f: &mut fmt::Formatter<'_>, report: &[Scenario]) -> fmt::Resu
             None if figures.known_inputs > 0 => figures.known_inputs.to_string(),
             None => continue,
         };
-        let (worst, best) =
-            (figures.worst_sender_entropy_bits.exp2(), figures.ideal_entropy_bits.exp2());
+        let (worst, best) = (least_crowd(figures), whole_people(figures.ideal_entropy_bits.exp2()));
         let batches: Vec<_> =
-            figures.batches.iter().map(|it| format!("{:.0}", it.effective_set)).collect();
-        writeln!(f, "{known:>10}  {worst:>12.0}  {best:>10.0}  {}", batches.join(" "))?;
+            figures.batches.iter().map(|it| whole_people(it.effective_set).to_string()).collect();
+        writeln!(f, "{known:>10}  {worst:>12}  {best:>10}  {}", batches.join(" "))?;
     }
     Ok(())
 }
@@ -311,6 +307,21 @@ mod tests {
         let words = fmt::from_fn(|f| write_counts(f, &question, &counts)).to_string();
         assert!(words.contains("97   68.3%  For"), "{words}");
         assert!(words.contains("of the 142 who chose. Blank: 11, or 7.2% of all"), "{words}");
+    }
+
+    #[test]
+    fn a_crowd_is_rounded_down() {
+        let scenario = serde_json::json!({
+            "known_percent": 0, "known_inputs": 0, "ideal_entropy_bits": 174_f64.log2(),
+            "worst_sender_entropy_bits": 173.9_f64.log2(),
+            "batches": [{
+                "batch": 0, "outputs": 174, "unknown_outputs": 174, "entropy_bits": 7.4,
+                "min_entropy_bits": 7.4, "effective_set": 172.6,
+            }],
+        });
+        let report = [serde_json::from_value(scenario).unwrap()];
+        let words = fmt::from_fn(|f| write_anonymity(f, &report)).to_string();
+        assert!(words.ends_with("173         174  172\n"), "{words}");
     }
 
     #[test]
