@@ -1,5 +1,6 @@
 // Members' comments, a page at a time. The node does the searching: there may be millions.
 
+import { utf8 } from "../crypto/bytes.ts";
 import { button, fill, h, note } from "../ui/dom.ts";
 import { apiUrl, fetchJson } from "./node.ts";
 import { Pace } from "./pace.ts";
@@ -10,6 +11,8 @@ const PAGE = 8;
 /** The most that a node gives at once. */
 const LONGEST_PAGE = 200;
 const WITHHELD = 403;
+/** The longest search that a node takes. */
+const MAX_QUERY_BYTES = 200;
 
 interface Page {
   total: number;
@@ -57,7 +60,9 @@ export function comments(count: number): HTMLElement {
 
   const submit = (event: Event) => {
     event.preventDefault();
-    void load(input.value, 0);
+    const typed = input.value.trim();
+    if (utf8(typed).length > MAX_QUERY_BYTES) fill(status, t("comments.tooLong"));
+    else void load(typed, 0);
   };
   const search = h(
     "form",

@@ -13,6 +13,7 @@ import { percent, share } from "../ui/language.ts";
 import { spoken, words } from "../ui/wording.ts";
 import { headlineOf } from "./anonymity.ts";
 import { section } from "./parts.ts";
+import { plain } from "./search.ts";
 import { t } from "./text.ts";
 
 /** So many are all listed. Of more, a few are, and the reader searches for the others. */
@@ -49,9 +50,7 @@ export function regions(manifest: Manifest, result: Regional): Child {
   const search = h("input", { type: "search", id: "region" });
   search.addEventListener("input", () => {
     const wanted = plain(search.value);
-    show(
-      wanted ? all.filter(({ name }) => contains(plain(name), wanted)) : all.slice(0, FIRST_FEW),
-    );
+    show(wanted ? all.filter(({ name }) => plain(name).includes(wanted)) : all.slice(0, FIRST_FEW));
   });
   const isLong = all.length > ALL_LISTED;
   show(isLong ? all.slice(0, FIRST_FEW) : all);
@@ -80,15 +79,6 @@ function regionsOf({ form }: Manifest, { constituencies = [], by_track = [] }: R
 const isPooled = ({ common }: Region) => common !== undefined && common.constituencies.length > 1;
 
 const isAborted = ({ local }: Region) => local?.outcome === "aborted";
-
-/** Without accents, spaces or punctuation, as people type a name. */
-const plain = (text: string) => text.normalize("NFD").replace(/[^\p{L}\p{N}]/gu, "");
-
-/** It takes "ø" for "o", and ignores case. */
-const LOOSELY = new Intl.Collator("en", { sensitivity: "base" });
-
-const contains = (name: string, wanted: string) =>
-  name.split("").some((_, at) => LOOSELY.compare(name.slice(at, at + wanted.length), wanted) === 0);
 
 /** Its counts are drawn only when it is opened. */
 function row(manifest: Manifest, decided: Decided, all: Region[], region: Region): HTMLElement {
@@ -145,7 +135,7 @@ function counts(manifest: Manifest, decided: Decided, all: Region[], region: Reg
         h("p", {}, h("strong", {}, t("result.regions.common"))),
         isPooled(region) && note("calm", t("result.regions.pooled", { names })),
         charts(t, form.questions, common.tally),
-        !local && headlineOf(common.inputs, common.anonymity),
+        local?.outcome !== "published" && headlineOf(common.inputs, common.anonymity),
       ],
   ];
 }

@@ -11,7 +11,7 @@ use std::{
 
 use icu_normalizer::DecomposingNormalizerBorrowed;
 use parmix_crypto::Digest;
-use parmix_protocol::ballot::Form;
+use parmix_protocol::{ballot::Form, text::is_invisible};
 use regex::{Regex, RegexBuilder};
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -161,30 +161,59 @@ impl Pattern {
     }
 }
 
-/// Takes `text` literally, but for its case, the spaces round it, accents and curly quotes.
+/// Takes `text` literally, but for its case, its spacing, and all that [`plain`] leaves out.
 pub(super) fn pattern(text: &str) -> Option<Pattern> {
-    let literal = regex::escape(&plain(text.trim()));
-    RegexBuilder::new(&literal).case_insensitive(true).build().ok().map(Pattern)
+    let mut source = String::new();
+    let (mut last, mut has_space) = (None::<char>, false);
+    for character in plain(text).chars() {
+        if character.is_whitespace() {
+            has_space = true;
+            continue;
+        }
+        // Words must be apart in both texts. Whether a space goes beside a sign depends on the language and the writer.
+        source += match last {
+            Some(last) if !(last.is_alphanumeric() && character.is_alphanumeric()) => r"\s*",
+            Some(_) if has_space => r"\s+",
+            _ => "",
+        };
+        source += &regex::escape(character.encode_utf8(&mut [0; 4]));
+        (last, has_space) = (Some(character), false);
+    }
+    RegexBuilder::new(&source).case_insensitive(true).build().ok().map(Pattern)
 }
 
-/// The text as someone would type it who has no accents or curly quotes.
+/// The text as someone would type it who has no accents, ligatures or typographer's signs.
 fn plain(text: &str) -> Cow<'_, str> {
     if text.is_ascii() {
         return text.into();
     }
-    let parts = DecomposingNormalizerBorrowed::new_nfd().normalize_iter(text.chars());
-    let typed = parts.filter_map(|part| match part {
-        '\u{300}'..='\u{36f}' => None,
-        // Unicode does not take these apart.
-        'ł' | 'Ł' => Some('l'),
-        'ø' | 'Ø' => Some('o'),
-        'đ' | 'Đ' => Some('d'),
-        'ı' => Some('i'),
-        '‘' | '’' => Some('\''),
-        '“' | '”' => Some('"'),
-        other => Some(other),
-    });
-    typed.collect()
+    // An accent that stands for an apostrophe would decompose into a space.
+    let characters = text.chars().map(|character| if character == '´' { '\'' } else { character });
+    let mut typed = String::with_capacity(text.len());
+    for part in DecomposingNormalizerBorrowed::new_nfkd().normalize_iter(characters) {
+        match part {
+            // Accents, and the vowel marks of Hebrew and Arabic, which most writers leave out.
+            '\u{300}'..='\u{36f}' | '\u{591}'..='\u{5bd}' | '\u{5c1}' | '\u{5c2}' => {}
+            '\u{640}' | '\u{64b}'..='\u{65f}' | '\u{670}' => {}
+            _ if is_invisible(part) => {}
+            // Unicode does not take these apart. `web/src/public/search.ts` has the same letters.
+            'æ' | 'Æ' => typed += "ae",
+            'œ' | 'Œ' => typed += "oe",
+            'ß' | 'ẞ' => typed += "ss",
+            'þ' | 'Þ' => typed += "th",
+            'đ' | 'Đ' | 'ð' | 'Ð' => typed.push('d'),
+            'ħ' | 'Ħ' => typed.push('h'),
+            'ı' => typed.push('i'),
+            'ł' | 'Ł' => typed.push('l'),
+            'ø' | 'Ø' => typed.push('o'),
+            '‘' | '’' | '‚' | '‛' | '‹' | '›' | 'ʼ' | '′' => typed.push('\''),
+            '“' | '”' | '„' | '‟' | '«' | '»' => typed.push('"'),
+            '‐'..='―' | '−' => typed.push('-'),
+            '⁄' => typed.push('/'),
+            other => typed.push(other),
+        }
+    }
+    typed.into()
 }
 
 #[cfg(test)]
@@ -229,6 +258,45 @@ mod tests {
             ("lodz", "Łódź"),
         ] {
             assert!(pattern(typed).unwrap().is_match(written), "{typed}");
+        }
+    }
+
+    #[test]
+    fn a_search_finds_what_a_plain_keyboard_cannot_type_and_the_other_way_round() {
+        for (plain, fine) in [
+            ("coeur", "Cœur"),
+            ("strasse", "Straße"),
+            ("faergen", "FÆRGEN"),
+            ("thing", "Þing"),
+            ("oui !", "oui\u{202f}!"),
+            ("4%", "4\u{a0}%"),
+            ("part-time", "part\u{2011}time"),
+            ("2026-27", "2026–27"),
+            ("pay...", "pay…"),
+            ("more pay now", "more\r\npay  now"),
+            ("\"non\"", "«\u{a0}non\u{a0}»"),
+            ("don't", "don´t"),
+            ("office", "o\u{fb03}ce"),
+            ("Betriebsrat", "Betriebs\u{ad}rat"),
+            ("1/2 day", "½ day"),
+            ("pay", "ｐａｙ"),
+            ("οδος", "ΟΔΌΣ"),
+            ("שלום", "שָׁלוֹם"),
+            ("❤!", "❤\u{fe0f}!"),
+        ] {
+            assert!(pattern(plain).unwrap().is_match(fine), "{plain} does not find {fine}");
+            assert!(pattern(fine).unwrap().is_match(plain), "{fine} does not find {plain}");
+        }
+        for (typed, written) in [("a part", "apart"), ("apart", "a part"), ("4%", "4 5%")] {
+            assert!(!pattern(typed).unwrap().is_match(written), "{typed} finds {written}");
+        }
+    }
+
+    #[test]
+    fn the_longest_search_can_be_made() {
+        for text in ["!", "a ", "\u{fdfa}"] {
+            let longest = text.repeat(MAX_QUERY_BYTES / text.len());
+            assert!(pattern(&longest).unwrap().is_match(&longest));
         }
     }
 
