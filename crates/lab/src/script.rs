@@ -116,7 +116,7 @@ impl Survey {
 /// The plaintext of the ballot that `action` names. If that has no `local`, its local answers are blank.
 fn plaintext(form: &Form, round: &workload::Round, action: &Action) -> Result<Vec<u8>> {
     let (constituency, ballot) = completed(form, round, action)?;
-    Ok(form.encode_in(constituency, &ballot)?)
+    Ok(form.encode_even_if_empty(constituency, &ballot)?)
 }
 
 fn completed(
@@ -135,7 +135,7 @@ fn completed(
 
 /// Times a sample under a stand-in key, since the real one comes only once the open time is fixed.
 fn encryption_time(form: &Form, requests: usize) -> Result<Duration> {
-    let key = PublicKey::from_bytes(&RISTRETTO_BASEPOINT_COMPRESSED.0.repeat(form.width()))?;
+    let key = PublicKey::stand_in(form.width())?;
     key.prepare();
     let author = Author {
         round: RoundId(Digest::default()),
@@ -258,7 +258,7 @@ impl Author<'_> {
         let (bytes, valid) = match action {
             &Action::Submit { member, .. } => {
                 let (constituency, vote) = completed(self.form, round, action)?;
-                let plaintext = self.form.encode_in(constituency, &vote)?;
+                let plaintext = self.form.encode_even_if_empty(constituency, &vote)?;
                 let body = self.encrypt(self.round, id, member, &plaintext)?;
                 (self.sign(member, &body), valid(member, Some(&vote)))
             }

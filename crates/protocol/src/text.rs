@@ -19,6 +19,24 @@ pub enum Text {
     Translated(IndexMap<String, String>),
 }
 
+/// Whether a character takes no room and shows nothing, as a soft hyphen or a mark of direction does.
+pub fn is_invisible(character: char) -> bool {
+    // Unicode's Default_Ignorable_Code_Point.
+    matches!(
+        character,
+        '\u{ad}' | '\u{34f}' | '\u{61c}' | '\u{115f}' | '\u{1160}' | '\u{17b4}' | '\u{17b5}'
+            | '\u{180b}'..='\u{180f}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}'
+            | '\u{2060}'..='\u{206f}' | '\u{3164}' | '\u{fe00}'..='\u{fe0f}' | '\u{feff}' | '\u{ffa0}'
+            | '\u{fff0}'..='\u{fff8}' | '\u{1bca0}'..='\u{1bca3}' | '\u{1d173}'..='\u{1d17a}'
+            | '\u{e0000}'..='\u{e0fff}'
+    )
+}
+
+/// Whether a reader would see nothing of `text`.
+pub fn is_blank(text: &str) -> bool {
+    text.chars().all(|part| part.is_whitespace() || part.is_control() || is_invisible(part))
+}
+
 /// Whether a text may have more than one line.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lines {

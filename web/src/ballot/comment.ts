@@ -6,18 +6,31 @@ import { type Form, allQuestions } from "../protocol/api.ts";
 import type { Ballot } from "../protocol/form.ts";
 import { type Child, fill, h, note } from "../ui/dom.ts";
 
-export const fits = (form: Form, comment: string) => utf8(comment).length <= form.comment_bytes;
+const fits = (form: Form, comment: string) => utf8(comment).length <= form.comment_bytes;
+
+const VISIBLE = /[^\s\p{Cc}\p{DI}]/u;
+
+/** Whether the member may go on. If not, it takes them to the field, which says why. */
+export function checkComment(form: Form, comment: string): boolean {
+  // An empty message would use up the member's only one.
+  const isEmpty = allQuestions(form).length === 0 && !VISIBLE.test(comment);
+  if (!isEmpty && fits(form, comment)) return true;
+  if (isEmpty) fill(document.getElementById("comment-alert")!, t("comment.empty"));
+  document.getElementById("comment")!.focus();
+  return false;
+}
 
 export function commentField(form: Form, draft: Ballot, crowd: Child): HTMLElement {
   const counter = h("p", { id: "comment-count", class: "count" });
   // The count changes with every key, so only crossing the limit is read out.
-  const alert = h("p", { class: "count over", role: "alert" });
+  const alert = h("p", { id: "comment-alert", class: "count over", role: "alert" });
   const input = () => {
     draft.comment = text.value;
     const isOver = !fits(form, draft.comment);
     text.setAttribute("aria-invalid", String(isOver));
     fill(counter, room(draft.comment, form.comment_bytes));
-    if (isOver !== alert.hasChildNodes()) fill(alert, isOver && t("comment.tooLong"));
+    const problem = isOver ? t("comment.tooLong") : "";
+    if (problem !== alert.textContent) alert.textContent = problem;
   };
   // Some browsers send text to their maker in order to check its spelling.
   const unsent = { spellcheck: "false", autocomplete: "off" };

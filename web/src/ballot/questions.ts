@@ -15,7 +15,7 @@ import { type Child, actions, fill, h } from "../ui/dom.ts";
 import { majorityOf, reservedOf } from "../ui/outcome.ts";
 import { optionTitle, prose, spoken, words } from "../ui/wording.ts";
 import { t } from "../member/text.ts";
-import { commentField, fits } from "./comment.ts";
+import { checkComment, commentField } from "./comment.ts";
 import { commentCrowd, commonIntro, localIntro } from "./crowd.ts";
 import type { Notices } from "./notices.ts";
 import { inShownOrder } from "./order.ts";
@@ -34,8 +34,7 @@ export function ballotForm(
 ): HTMLElement {
   const submit = (event: Event) => {
     event.preventDefault();
-    if (fits(form, draft.comment)) done();
-    else document.getElementById("comment")?.focus();
+    if (checkComment(form, draft.comment)) done();
   };
   const own = form.constituencies?.[constituency];
   const ask = (questions: Question[], prefix: string, answers: number[][] = []) =>

@@ -44,6 +44,12 @@ async function read(page: Page, title: string): Promise<void> {
 test("the pages and the terminal speak of messages, and never of ballots or votes", async (t) => {
   const [credential, manifest] = [cluster.credential(), "--manifest manifest.json"];
   const page = await visit(t, cluster.link(credential));
+  for (const nothing of ["", " \n\u200b"]) {
+    await page.getByLabel("Your message").fill(nothing);
+    await press(page, "Review my message");
+    await page.getByRole("alert").getByText("Write your message first").waitFor();
+  }
+  await inspect(page, "message-empty");
   await page.getByLabel("Your message").fill(MESSAGE);
   await read(page, "Speak up");
   const warning = page.getByText("can see who has sent a message");
@@ -62,8 +68,10 @@ test("the pages and the terminal speak of messages, and never of ballots or vote
   await press(checker, "Look it up");
   await read(checker, "This message is in the box");
 
+  const link = cluster.link();
+  assert.throws(() => cluster.parmix(`submit ${manifest} --message=`, link), { stderr: /empty/ });
   const said = [
-    cluster.parmix(`submit ${manifest} --message Hello`, cluster.link()),
+    cluster.parmix(`submit ${manifest} --message Hello`, link),
     cluster.parmix(`check-receipt receipt.bin ${manifest}`),
     cluster.parmix(`status ${manifest}`),
     cluster.parmix(`status ${manifest} --nodes`),

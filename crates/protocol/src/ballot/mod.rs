@@ -26,7 +26,7 @@ pub use self::{
     choice::Choice,
     track::{Comments, Track},
 };
-use crate::text::Text;
+use crate::text::{Text, is_blank};
 
 const FILL: u8 = 0xFF;
 
@@ -114,7 +114,7 @@ pub struct Ballot {
     /// The same for the questions of the member's constituency.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub local: Vec<Vec<u16>>,
-    /// Free text, possibly empty.
+    /// Free text. It may be empty only beside questions.
     pub comment: String,
 }
 
@@ -158,6 +158,10 @@ pub enum BallotError {
     Unsorted { question: usize },
     #[error("the text takes {bytes} bytes; shorten it to {limit}")]
     Comment { bytes: usize, limit: u16 },
+    #[error(
+        "the message is empty, and would use up the only one that you can send; write something"
+    )]
+    EmptyMessage,
     #[error("among the local questions, {0}")]
     Local(Box<BallotError>),
     #[error(
@@ -204,8 +208,19 @@ impl Form {
         self.encode_in(ConstituencyId(0), ballot)
     }
 
-    /// The one plaintext of a ballot of `constituency`.
+    /// The one plaintext of a ballot of `constituency`. In a round with no questions, it refuses a message that shows nothing.
     pub fn encode_in(
+        &self,
+        constituency: ConstituencyId,
+        ballot: &Ballot,
+    ) -> Result<Vec<u8>, BallotError> {
+        let plaintext = self.encode_even_if_empty(constituency, ballot)?;
+        let says_nothing = !self.has_questions() && is_blank(&ballot.comment);
+        if says_nothing { Err(BallotError::EmptyMessage) } else { Ok(plaintext) }
+    }
+
+    /// [`encode_in`](Self::encode_in), for a sender who means an empty message, as cover for others. It is counted as empty, and not as spoiled.
+    pub fn encode_even_if_empty(
         &self,
         constituency: ConstituencyId,
         ballot: &Ballot,
@@ -251,7 +266,7 @@ impl Form {
             answers.extend(part.choices);
             ballot.comment += &part.comment;
         }
-        (self.encode_in(constituency, &ballot).ok()? == plaintext).then_some(ballot)
+        (self.encode_even_if_empty(constituency, &ballot).ok()? == plaintext).then_some(ballot)
     }
 
     /// The plaintext for a form of one part.

@@ -124,7 +124,7 @@ proptest! {
     #[test]
     fn a_ballot_survives_its_encoding((form, ballot) in any_filled_form()) {
         form.check()?;
-        let plaintext = form.encode(&ballot)?;
+        let plaintext = form.encode_even_if_empty(ConstituencyId(0), &ballot)?;
         prop_assert_eq!(plaintext.len(), 30 * form.width());
         prop_assert_eq!(form.decode(&plaintext), Some(ballot));
         prop_assert_eq!(form.decode(&form.spoiled()), None);
@@ -136,7 +136,7 @@ proptest! {
         at: prop::sample::Index,
         change in 1..=u8::MAX,
     ) {
-        let mut plaintext = form.encode(&ballot)?;
+        let mut plaintext = form.encode_even_if_empty(ConstituencyId(0), &ballot)?;
         prop_assert_eq!(form.decode(&plaintext[..at.index(plaintext.len())]), None);
         *at.get_mut(&mut plaintext) ^= change;
         prop_assert_ne!(form.decode(&plaintext), Some(ballot));
@@ -161,4 +161,17 @@ fn with_comments_apart_each_track_has_whole_points_and_is_spoiled_alone() {
     for lacking in [Form { comment_bytes: 0, ..form.clone() }, Form { questions: vec![], ..form }] {
         assert_eq!(lacking.check(), Err(FormError::NothingApart));
     }
+}
+
+#[test]
+fn a_message_that_shows_nothing_is_refused_and_one_that_was_sent_is_not_spoiled() {
+    let board = Form { questions: Vec::new(), ..main_form() };
+    for nothing in ["", " ", "\r\n\t", "\u{a0}\u{3000}", "\u{200b}\u{feff}", "\0"] {
+        let message = ballot(&[], nothing);
+        assert_eq!(board.encode(&message), Err(BallotError::EmptyMessage), "{nothing:?}");
+        let sent = board.encode_even_if_empty(ConstituencyId(0), &message).unwrap();
+        assert_eq!(board.decode(&sent), Some(message));
+        assert!(main_form().encode(&ballot(&[&[], &[]], nothing)).is_ok(), "a blank ballot is one");
+    }
+    assert!(board.encode(&ballot(&[], " ?")).is_ok());
 }
