@@ -536,7 +536,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [623](bug-623-paper-marked-in-the-wrong-vote.md), fixed: a copy of a desk marked paper in the wrong vote
 - [624](bug-624-the-desk-took-the-wrong-vote.md), fixed: the desk and the reminders took the wrong vote
 - [625](bug-625-the-checker-denied-a-counted-ballot.md), fixed: the checker denied a ballot that counted, and called that final
-- [626](bug-626-a-void-ballot-seemed-to-stand.md), open: after an abort the page said that the ballot stood
+- [626](bug-626-a-void-ballot-seemed-to-stand.md), fixed: after an abort the page said that the ballot stood
 - [627](bug-627-an-early-member-read-that-voting-was-over.md), fixed: a member who was early for the next vote read "Voting is over"
 - [628](bug-628-submit-took-the-old-vote.md), fixed: `submit --url` took the old vote after a change of bodies
 - [636](bug-636-a-waiting-page-stood-still.md), fixed: a waiting page never said that it was cut off, and kept an old date
@@ -811,6 +811,12 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [884](bug-884-a-false-alarm-for-a-later-meeting.md), open: a server that was once restored raises an alarm for each later meeting
 - [885](bug-885-told-to-pass-the-roll-on.md), fixed: a restored node's operator was told to approve a successor that had never run
 - [886](bug-886-one-wording-of-a-translation.md), open: an organiser's translation has one wording for votes and for messages
+- [900](bug-900-a-key-with-one-point-twice.md), fixed: the library took a key with one point twice
+- [901 to 903](between-two-votes.md), fixed: between two votes, a page missed a rerun, promised a vote that was called off, or trusted a void code
+- [904](bug-904-an-empty-message.md), fixed: an empty message used up a member's only one
+- [905](bug-905-a-tie-by-an-earlier-stage.md), fixed: a Scottish tie for a seat was told falsely
+- [906](bug-906-the-printed-report.md), fixed: the printed report lost columns, and the terminal overstated the crowd
+- [907](bug-907-a-search-that-denied.md), fixed: the search denied comments that were there
 - [887](bug-887-a-false-help-text.md), fixed: the help of `submit` offered a way that is refused
 - [864](bug-864-a-backup-held-a-vote-again.md), fixed: after a change of bodies, a backup gave a vote a second result
 - [865](bug-865-any-id-to-replace.md), fixed: with the old board gone, `--replaces` took any id

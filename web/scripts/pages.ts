@@ -5,6 +5,7 @@ import { readFileSync, readdirSync } from "node:fs";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 import { type BuildOptions, buildSync } from "esbuild";
+import { minify_sync } from "terser";
 import LANGUAGES from "../src/strings/languages.json";
 
 export const WEB = fileURLToPath(new URL("..", import.meta.url));
@@ -110,7 +111,13 @@ function scriptOf(root: string, name: Name): string {
     return withoutErrorTexts(bundle(root, entry, define));
   const mangleProps = new RegExp(`^(${privateNames(bundle(root, entry, define)).join("|")})$`);
   const script = withoutErrorTexts(bundle(root, entry, define, { mangleProps }));
-  return withNumberedKeys(withoutEnsuredTexts(root, script), keys);
+  return shortened(withNumberedKeys(withoutEnsuredTexts(root, script), keys));
+}
+
+/** Terser drops what is left of errors' messages, and picks names that compress better than esbuild's. */
+function shortened(code: string): string {
+  const unused = code.replace(/new (Type|Range)?Error\((?!\))/g, "$&0&&");
+  return minify_sync(unused, { module: true, ecma: 2020, compress: { passes: 2 } }).code!;
 }
 
 /** A tab keeps these across a reload, which may bring another build. */

@@ -67,7 +67,7 @@ pub struct Item {
     pub opened_at: Option<u32>,
     /// A round and all its corrections have the same. A vote that was first proposed later has a higher one.
     pub vote: Option<u16>,
-    /// The date of a round's opening, while the board holds its file.
+    /// The date of a round's opening, if this node has its file.
     pub open_ms: Option<u64>,
     /// The end of a round's embargo, while the board holds its file.
     pub reveal_ms: Option<u64>,

@@ -1,6 +1,7 @@
 // Telling a member that an issuer has replaced or revoked their credential, or voided it for paper.
 
 import { whatIsAhead } from "../member/ahead.ts";
+import type { Void } from "../member/following.ts";
 import { actions, reloadQuietly, show } from "../member/screen.ts";
 import { t } from "../member/text.ts";
 import { Servers } from "../net/servers.ts";
@@ -9,22 +10,27 @@ import type { Round } from "../protocol/round.ts";
 import { type Child, button, h, note } from "../ui/dom.ts";
 import { keepOnlyLinkOf } from "./storage.ts";
 
-/** A member who comes early must not wait for the opening with a code that no longer works. */
-export async function showIfVoid(coming: Round, credential: Credential, opened: AbortSignal) {
-  const servers = new Servers(coming, credential.member);
+/** Whether the code no longer works in a round that takes no ballots now. */
+export async function checkCode(round: Round, credential: Credential): Promise<Void | undefined> {
+  const servers = new Servers(round, credential.member);
   const options = { credential, withinMs: servers.timing.patienceMs };
   const known = await servers.lookUp(credential.member, "early", options);
-  if (known.is === "void" && known.changed !== "on-paper" && !opened.aborted)
-    showChanged(coming, known.changed);
+  if (known.is !== "void" || known.changed === "on-paper") return undefined;
+  const { what, issuer, offer } = describe(round, known.changed);
+  return {
+    show: () => showChanged(round, known.changed),
+    note: () =>
+      note(
+        "bad",
+        h("strong", {}, t(`${what}.title`)),
+        ". ",
+        t(`${what}.advice`, { issuer }),
+        offer(),
+      ),
+  };
 }
 
-/** `isUsed` says that the newer credential has been used already. A member on paper still gets the `news` of the result. */
-export function showChanged(
-  { manifest }: Round,
-  changed: Changed,
-  isUsed = false,
-  news?: () => Child,
-): void {
+function describe({ manifest }: Round, changed: Changed) {
   const { issuers } = manifest.issuing;
   const by = changed === "replaced-first" ? 0 : changed === "replaced-second" ? 1 : undefined;
   const named = issuers.filter((_, issuer) => by === undefined || issuer === by);
@@ -34,6 +40,18 @@ export function showChanged(
     keepOnlyLinkOf(by === undefined ? undefined : 1 - by);
     reloadQuietly();
   };
+  const offer = () => actions(button("primary", t("replaced.enter"), enterAnother));
+  return { what, issuer, offer } as const;
+}
+
+/** `isUsed` says that the newer credential has been used already. A member on paper still gets the `news` of the result. */
+export function showChanged(
+  round: Round,
+  changed: Changed,
+  isUsed = false,
+  news?: () => Child,
+): void {
+  const { what, issuer, offer } = describe(round, changed);
   show(() => ({
     standing: "void",
     // A mark for paper is for one vote only.
@@ -44,7 +62,7 @@ export function showChanged(
       isUsed && note("warn", t("replaced.used")),
       h("p", {}, t(`${what}.advice`, { issuer })),
       what === "paper" && news?.(),
-      !isUsed && what !== "paper" && actions(button("primary", t("replaced.enter"), enterAnother)),
+      !isUsed && what !== "paper" && offer(),
     ],
   }));
 }

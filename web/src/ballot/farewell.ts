@@ -4,12 +4,13 @@ import { fromHex, toHex } from "../crypto/bytes.ts";
 import { askNews } from "../member/news.ts";
 import { titleOf } from "../member/picker.ts";
 import { t } from "../member/text.ts";
-import type { Servers } from "../net/servers.ts";
+import type { RegisterServers } from "../net/register.ts";
+import { Servers } from "../net/servers.ts";
 import type { Credential } from "../protocol/credential.ts";
 import type { Round } from "../protocol/round.ts";
 import { type Child, note } from "../ui/dom.ts";
 import { words } from "../ui/wording.ts";
-import { hasSentInOtherRound, memberStorage } from "./storage.ts";
+import { lastRoundSentIn, memberStorage, storedReceipt } from "./storage.ts";
 import type { Visit } from "./vote.ts";
 
 /** The words for a blank ballot, or if the new round `isOver` already, for the screen that says so. */
@@ -20,20 +21,23 @@ export function farewell(
   last: Visit | undefined,
   next: Round,
   { round: line, member }: Credential,
+  register: RegisterServers,
 ): Farewell {
-  const calledOff: Farewell = (isOver) => !isOver && note("warn", t("before.aborted"));
   // A round that took ballots can be corrected only once it is aborted.
   const { follows } = next.manifest;
   if (follows && memberStorage({ round: fromHex(follows), member }).submission.read())
     return calledOff;
-  // A meeting's second call, or a rerun that was itself corrected, does not name the aborted round.
-  if (!last)
-    return (isOver) =>
-      !isOver && hasSentInOtherRound(line, member, next) && note("calm", t("before.other"));
+  if (!last) return afterReload(lastRoundSentIn(line, member, next), next, member, register);
 
   const { fate, servers } = last;
   if (follows === toHex(servers.round.id)) servers.end(true);
   if (fate !== "uncast" && servers.isAborted === undefined) void learnEnd(servers);
+  return about(servers, fate);
+}
+
+const calledOff: Farewell = (isOver) => !isOver && note("warn", t("before.aborted"));
+
+function about(servers: Servers, fate: Visit["fate"]): Farewell {
   return (isOver) => {
     const title = words(servers.round.manifest.title);
     if (fate !== "uncast" && servers.isAborted)
@@ -43,8 +47,30 @@ export function farewell(
   };
 }
 
+/** Until the page knows how the round in which it `sent` a ballot ended, it says only what is true either way. */
+function afterReload(
+  sent: Uint8Array | undefined,
+  next: Round,
+  member: number,
+  register: RegisterServers,
+): Farewell {
+  let known: Farewell | undefined;
+  const learn = async (id: Uint8Array) => {
+    const round = await register.round(id, AbortSignal.timeout(register.timing.patienceMs));
+    if (!round) return;
+    const servers = new Servers(round, member);
+    await learnEnd(servers);
+    known = about(servers, storedReceipt(round, member) ? "cast" : "unconfirmed");
+  };
+  // A meeting's second call does not name the aborted round. Elsewhere, asking would cost every returning member connections.
+  if (sent && next.manifest.series) void learn(sent);
+  return (isOver) => !isOver && sent && (known?.() ?? note("calm", t("before.other")));
+}
+
 /** A page that was hidden or at rest has missed the end of its round. The next ballot does not wait for this. */
 async function learnEnd(servers: Servers, pauseMs = servers.timing.silenceMs): Promise<void> {
   const { news } = await askNews(servers);
-  if (news === "unclear") setTimeout(() => void learnEnd(servers, 2 * pauseMs), pauseMs);
+  if (news !== "unclear") return;
+  await new Promise((again) => setTimeout(again, pauseMs));
+  await learnEnd(servers, 2 * pauseMs);
 }

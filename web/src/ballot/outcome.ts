@@ -1,6 +1,6 @@
 // The last screen of a round, which says what became of the member's ballot.
 
-import { whatIsAhead } from "../member/ahead.ts";
+import { voteAgain, whatIsAhead } from "../member/ahead.ts";
 import { type Screen, show } from "../member/screen.ts";
 import { t } from "../member/text.ts";
 import type { Servers } from "../net/servers.ts";
@@ -12,7 +12,7 @@ export function showOutcome(servers: Servers, draw: () => Screen, foot?: () => C
   const calledOff = (): Screen => ({
     standing: "aborted",
     title: t("aborted.title"),
-    body: h("p", { class: "lead" }, t("aborted.text")),
+    body: h("p", { class: "lead" }, t("aborted.text"), " ", voteAgain),
   });
   show(() => {
     const screen = servers.isAborted ? calledOff() : draw();

@@ -52,8 +52,11 @@ function roundsSentIn(line: Uint8Array, member: number) {
   return { list, rounds: attempt(() => chunks(list.read()!, line.length)) ?? [] };
 }
 
-export const hasSentInOtherRound = (line: Uint8Array, member: number, round: Round) =>
-  roundsSentIn(line, member).rounds.some((other) => !equalBytes(other, round.id));
+/** The last of those, `besides` this one. */
+export const lastRoundSentIn = (line: Uint8Array, member: number, besides: Round) =>
+  roundsSentIn(line, member)
+    .rounds.filter((other) => !equalBytes(other, besides.id))
+    .pop();
 
 export function noteRound(line: Uint8Array, { round, member }: Half): void {
   const { list, rounds } = roundsSentIn(line, member);

@@ -39,10 +39,11 @@ const doubt = h("div", { role: "status" });
 async function findLatest(): Promise<Servers | undefined> {
   if (!rounds) return latest;
   const agenda = await rounds.agenda();
-  const listed = agenda && (agenda.opened.at(-1) ?? agenda.coming[0]);
+  const listed = agenda && (agenda.opened.at(-1) ?? agenda.coming[0] ?? agenda.calledOff.at(-1));
   const round = listed && (await rounds.listed(listed));
   if (round && round !== latest?.round) latest = new Servers(round, anyone);
-  if (round && isAborted(listed)) latest!.end(true);
+  const isCalledOff = listed && (isAborted(listed) || agenda.calledOff.includes(listed));
+  if (round && isCalledOff) latest!.end(true);
   hasMoved ||= !!agenda?.hasMoved;
   hasOpened = listed ? round && listed.has_opened : agenda && false;
   return latest;
@@ -102,7 +103,7 @@ async function lookUp(member: number): Promise<Verdict> {
   if (chosen) return checkNumber(chosen, member);
   const servers = (await findLatest())!;
   if (hasOpened === undefined) return problem("noAnswer");
-  const verdict = hasOpened ? await checkNumber(servers, member) : notOpen;
+  const verdict = hasOpened || servers.isAborted ? await checkNumber(servers, member) : notOpen;
   return () => ({ ...verdict(), above: moved() });
 }
 

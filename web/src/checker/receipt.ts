@@ -56,9 +56,10 @@ const mayBeEarlier: Verdict = () => ({
 });
 
 function calledOff(servers: Servers): Verdict {
+  servers.end(true);
   return about(servers, () => ({
     title: t("aborted.title"),
-    body: note("warn", t("aborted.text")),
+    body: note("warn", t("aborted.text"), " ", t("aborted.again")),
   }));
 }
 

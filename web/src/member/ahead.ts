@@ -14,9 +14,15 @@ export interface Situation {
   prospects: Prospects | undefined;
   /** Whether the page would miss an opening now. */
   isCutOff: boolean;
+  /** Whether T+1 servers say that the meeting is over. */
+  hasAdjourned: boolean;
+  /** Says that the member's code no longer works, if that is so. */
+  voidNote: (() => Child) | undefined;
 }
 
 const notice = h("div", { role: "status", class: "ahead" });
+/** Tells a member whose vote was called off to vote again, unless their code cannot. */
+export const voteAgain = h("span");
 let situation: Situation | undefined;
 
 /** The one element that has those words. Each call brings it into line with the `latest` situation, and the language. */
@@ -25,15 +31,29 @@ export function whatIsAhead(latest = situation): HTMLElement {
   const drawn = h("div", {}, latest && inWords(latest));
   // A screen reader reads it out at every change.
   if (drawn.textContent !== notice.textContent) fill(notice, [...drawn.childNodes]);
+  const again = latest?.voidNote ? "" : t("aborted.again");
+  if (again !== voteAgain.textContent) voteAgain.textContent = again;
   return notice;
+}
+
+/** Why no vote is to come, if the members were told of one. It is the key of a heading. */
+export function whyNoVote({ prospects, hasAdjourned }: Situation) {
+  const { agenda, coming = [] } = prospects ?? {};
+  if (coming.length > 0 || agenda?.hasMoved) return undefined;
+  if (hasAdjourned) return "next.over";
+  return agenda?.calledOff.length && !agenda.isSitting ? "aborted.title" : undefined;
 }
 
 export const unreachable = () =>
   note("warn", t(navigator.onLine ? "wait.unreachable" : "wait.offline"));
 
-function inWords({ shown, prospects, isCutOff }: Situation): Child {
+function inWords(known: Situation): Child {
+  const { shown, prospects, isCutOff, hasAdjourned, voidNote } = known;
   const { agenda, coming = [] } = prospects ?? {};
   if (agenda?.hasMoved) return note("warn", t("next.moved"));
+  const calledOff = agenda?.calledOff.map(
+    ({ title }) => title && note("warn", t("next.calledOff", { title })),
+  );
   const promise = (said: Child) => (isCutOff ? unreachable() : said);
   const opens = ({ manifest }: Round) => t("early.note", { open: moment(manifest.times.open_ms) });
   if (!shown) {
@@ -45,12 +65,18 @@ function inWords({ shown, prospects, isCutOff }: Situation): Child {
         h("p", {}, opens(round)),
       ),
     );
-    return [promise(h("p", { class: "lead" }, t("next.text"))), cards];
+    if (whyNoVote(known)) return [calledOff, h("p", {}, t("next.none"))];
+    return [calledOff, promise(h("p", { class: "lead" }, t("next.text"))), cards];
   }
   const notes = coming.map(({ round, isRerun }) => {
-    const named = t(isRerun ? "next.rerun" : "next.coming", { title: words(round.manifest.title) });
+    const named = t(isRerun && !voidNote ? "next.rerun" : "next.coming", {
+      title: words(round.manifest.title),
+    });
     return note("warn", h("strong", {}, named), " ", opens(round));
   });
   const isSitting = agenda?.isSitting ?? !!shown.manifest.series;
-  return [notes, isSitting && promise(note("calm", t("next.stay")))];
+  const meeting = hasAdjourned
+    ? shown.manifest.series && note("calm", t("next.over"))
+    : isSitting && promise(note("calm", t("next.stay")));
+  return [voidNote?.(), calledOff, notes, meeting];
 }

@@ -7,8 +7,8 @@ import type { Servers } from "../net/servers.ts";
 import { Watch } from "../net/watch.ts";
 import { isAborted } from "../protocol/agenda.ts";
 import type { Round } from "../protocol/round.ts";
-import { h, note } from "../ui/dom.ts";
-import { unreachable, whatIsAhead } from "./ahead.ts";
+import { type Child, h, note } from "../ui/dom.ts";
+import { unreachable, whatIsAhead, whyNoVote } from "./ahead.ts";
 import { askNews } from "./news.ts";
 import { amend, show, showWaiting, working } from "./screen.ts";
 import { t } from "./text.ts";
@@ -16,10 +16,11 @@ import { t } from "./text.ts";
 const TICK_MS = 1_000;
 /** A page that comes back into view has heard the servers within this long. */
 const USUAL_MS = 3_000;
-/** Outside a series, only an abort can bring news before the cutoff. So the page looks only about this often. */
-const REST_MS = 600_000;
-/** A last screen must not outlast a rerun, so it looks as often as the servers could bear from a whole roll. */
-const [SHORTEST_REST_MS, REST_PER_MEMBER_MS] = [60_000, 1];
+/**
+ * Outside a series, only an abort can bring news before the cutoff. So a page rests for as long as the servers
+ * need if the whole roll looks, and up to as long again. `parmix propose` allows no rerun that could fit into that.
+ */
+const [SHORTEST_REST_MS, REST_PER_MEMBER_MS, LONGEST_REST_MS] = [60_000, 1, 600_000];
 /** Pages spread their first requests after such a cutoff over this long, since the servers are busiest then. */
 const SPREAD_MS = 20_000;
 
@@ -32,11 +33,17 @@ export interface Shown {
   leave(): Promise<void> | void;
 }
 
-/** Calls `present` with the latest round that has opened, and then with each later one. Until then it `expect`s the first to come. */
+/** How a member is told that their code no longer works: on a screen of its own, or above another. */
+export interface Void {
+  show: () => void;
+  note: () => Child;
+}
+
+/** Calls `present` with the latest round that has opened, and then with each later one. Between them, it has the member's code checked. */
 export function follow(
   register: RegisterServers,
   present: (round: Round, first: number) => Shown,
-  expect: (round: Round, opened: AbortSignal) => unknown,
+  checkCode: (round: Round) => Promise<Void | undefined>,
 ): void {
   const watch = new Watch(register, () => void update());
   const spread = Math.random();
@@ -49,6 +56,9 @@ export function follow(
   let isRumoured = false;
   /** For how long the page has been asking without the word of T+1 servers. */
   let unheardMs = 0;
+  let voided: Void | undefined;
+  /** What the page has said while no round has opened. */
+  let heading: Parameters<typeof showNoVote>[0] | undefined;
 
   async function update() {
     const { latest } = watch;
@@ -57,6 +67,7 @@ export function follow(
     if (latest.stage !== stage) {
       stage = latest.stage;
       fetching.abort();
+      voided = undefined;
       const { signal } = (fetching = new AbortController());
       prospects = latest.round ? undefined : new Prospects(register, signal);
       if (!latest.round) return lookAhead();
@@ -78,28 +89,34 @@ export function follow(
   }
 
   function tellAhead(round = shown?.servers.round): void {
-    amend(() => whatIsAhead({ shown: round, prospects, isCutOff: unheardMs > USUAL_MS }));
+    const [{ hasAdjourned }, isCutOff] = [watch, unheardMs > USUAL_MS];
+    const situation = { shown: round, prospects, isCutOff, hasAdjourned, voidNote: voided?.note };
+    amend(() => whatIsAhead(situation));
+    if (stage !== 0 || voided || !(heading || prospects?.agenda)) return;
+    const latest = prospects?.agenda ? (whyNoVote(situation) ?? "next.title") : "loading.title";
+    if (latest !== heading) showNoVote((heading = latest));
   }
 
   /** While a round takes ballots, the servers have no time for this, and the member no need. */
   async function lookAhead(): Promise<void> {
-    const hadAgenda = prospects?.agenda;
     if ((shown && !isOver(shown)) || !(await prospects?.refresh())) return;
-    const { agenda } = prospects!;
+    const [{ agenda, coming }, { signal }, servers] = [prospects!, fetching, shown?.servers];
+    if (stage === 0 && !agenda && !heading) showNoVote((heading = "loading.title"));
     tellAhead();
-    if (shown) {
-      const id = toHex(shown.servers.round.id);
-      if (agenda?.opened.some((it) => it.id === id && isAborted(it))) shown.servers.end(true);
-    } else if (!hadAgenda) {
-      showNoVote(!!agenda);
-      const [next] = prospects!.coming;
-      if (next) expect(next.round, fetching.signal);
-    }
+    const id = servers && toHex(servers.round.id);
+    if (agenda?.opened.some((it) => it.id === id && isAborted(it))) servers!.end(true);
+    // A member must not wait for a vote, or be told to vote again, with a code that no longer works.
+    const round = coming[0]?.round ?? (servers?.isAborted && servers.round);
+    const found = round && !voided && (await checkCode(round));
+    if (!found || signal.aborted) return;
+    voided = found;
+    if (stage === 0) found.show();
+    else tellAhead();
   }
 
-  /** A page at rest hears no further server, so one liar could keep an aborted round's receipt on the screen. */
+  /** A page at rest hears no further server, so one liar could keep an aborted round's ballot or receipt on the screen. */
   function checkRumour(): void {
-    if (!isRumoured || !shown || !whatIsAhead().isConnected) return;
+    if (!isRumoured || !shown) return;
     isRumoured = false;
     void askNews(shown.servers);
   }
@@ -110,11 +127,8 @@ export function follow(
 
   function isResting(): boolean {
     if (!shown || shown.servers.round.manifest.series) return false;
-    const shareMs = Math.max(
-      SHORTEST_REST_MS,
-      shown.servers.round.manifest.members * REST_PER_MEMBER_MS,
-    );
-    const restMs = whatIsAhead().isConnected ? Math.min(shareMs, REST_MS) : REST_MS;
+    const shareMs = shown.servers.round.manifest.members * REST_PER_MEMBER_MS;
+    const restMs = Math.min(Math.max(SHORTEST_REST_MS, shareMs), LONGEST_REST_MS);
     // This clock, unlike the page's own, goes on while the device sleeps.
     return !isOver(shown) && Math.abs(Date.now() - lookedAtMs) < restMs * (1 + spread);
   }
@@ -148,9 +162,9 @@ function showUnheard(): void {
 }
 
 /** Any web server says 404, long after its node is gone. Only a node has an agenda too. */
-function showNoVote(hasAgenda: boolean): void {
+function showNoVote(heading: "loading.title" | "next.title" | "next.over" | "aborted.title"): void {
   show(() => ({
-    title: t(hasAgenda ? "next.title" : "loading.title"),
-    body: hasAgenda ? whatIsAhead() : note("warn", t("news.unclear")),
+    title: t(heading),
+    body: heading === "loading.title" ? note("warn", t("news.unclear")) : whatIsAhead(),
   }));
 }

@@ -78,6 +78,7 @@ export class RegisterServers implements Panel {
         ...agenda,
         opened: agenda.opened.map((it) => [it.id, it.title, it.standing === "open", isAborted(it)]),
         coming: agenda.coming.map((it) => [it.id, isRerun(agenda, it)]),
+        calledOff: agenda.calledOff.map((it) => [it.id, it.title]),
       });
     };
     const { agreed } = await survey(this, "/v1/status", gist, this.timing.lookUpMs);

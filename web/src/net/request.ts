@@ -19,6 +19,8 @@ export interface Answer {
   retryMs?: number;
   /** Its `Date`, which is rounded down to a second. */
   dateMs?: number;
+  /** Whether it says that the register's meeting is over. */
+  hasAdjourned?: boolean;
 }
 
 export const OK = 200;
@@ -118,7 +120,8 @@ async function send(
     const retryMs = 1000 * Number(response.headers.get("retry-after"));
     const dateMs = Date.parse(response.headers.get("date") ?? "");
     const told = { ...(retryMs > 0 && { retryMs }), ...(dateMs > 0 && { dateMs }) };
-    return { status: response.status, bytes: concat(...parts), ...told };
+    const meeting = response.headers.get("parmix-meeting") === "over" && { hasAdjourned: true };
+    return { status: response.status, bytes: concat(...parts), ...told, ...meeting };
   } finally {
     if (mayBePacked && !dropped.signal.aborted) unfinished.count--;
     clearTimeout(timer);

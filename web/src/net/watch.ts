@@ -43,6 +43,8 @@ export class Watch {
   readonly #unreached = new Set<number>();
   /** The servers that were of no use: until when each is left alone, and how long that pause is. */
   readonly #pauses = new Map<number, { untilMs: number; lengthMs: number }>();
+  /** The servers whose last answer said that the meeting is over. */
+  readonly #adjournedBy = new Set<number>();
   readonly #sleepers = new Set<() => void>();
   #changing: unknown;
   #startedMs = 0;
@@ -69,6 +71,10 @@ export class Watch {
 
   get isDecided(): boolean {
     return this.latest.decidedBy.size >= this.servers.threshold;
+  }
+
+  get hasAdjourned(): boolean {
+    return this.#adjournedBy.size >= this.servers.threshold;
   }
 
   start(): void {
@@ -161,6 +167,7 @@ export class Watch {
       waitMs = Math.min(answer.retryMs ?? 0, LONGEST_WAIT_MS);
       this.aheadMs = Math.max(this.aheadMs, (answer.dateMs ?? 0) + DATE_STEP_MS - Date.now());
       const said = this.#take(server, answer);
+      this.#adjournedBy[answer.hasAdjourned ? "add" : "delete"](server);
       const isNew = said.stage > stage || (said.stage === stage && said.news > news);
       isOfUse =
         !mayWait || isNew || performance.now() - startMs >= Math.min(holdMs, timing.lookUpMs);

@@ -121,6 +121,8 @@ export function linkOfCode(round: Uint8Array, typed: string): string {
 
 /** A typed voter number, or NaN. `Number` alone would read a space as 0, and "1e3" as a thousand. */
 export function readVoterNumber(typed: string): number {
-  const digits = plainDigits(typed.normalize("NFKC")).trim();
+  const digits = plainDigits(typed.normalize("NFKC"))
+    .trim()
+    .replace(/^(#|n[o°]\.?) ?/i, "");
   return /^(\d+|\d{1,3}( \d{3})+)$/.test(digits) ? Number(digits.replaceAll(" ", "")) : NaN;
 }

@@ -5,12 +5,11 @@ import { type TestContext, after, before, test } from "node:test";
 import type { Browser } from "playwright-core";
 import { concat, toBase64Url, toHex } from "../../src/crypto/bytes.ts";
 import { tagged } from "../../src/crypto/hash.ts";
-import { mostChoices } from "../../src/protocol/api.ts";
+import { type RegisterStatus, mostChoices } from "../../src/protocol/api.ts";
 import type { Round } from "../../src/protocol/round.ts";
 import { builtPage } from "../support/built.ts";
 import { PHONE, device, heading, inspect, launch, press, read } from "../support/browser.ts";
 import { until } from "../support/cluster.ts";
-import { knownIssue } from "../support/known.ts";
 import { cast, code, fillIn, lookUp, review, standing, submissions } from "../support/member.ts";
 import { FORM, keyBytes, manifest, statement } from "../support/pretend.ts";
 import {
@@ -37,8 +36,14 @@ let browser: Browser;
 before(async () => void (browser = await launch()));
 after(() => browser?.close());
 
-/** A member at the first motion. The servers answer a ballot only while `takesBallots`, and other paths by `says`. */
-async function visit(t: TestContext, rounds = ROUNDS, name: "ballot" | "checker" = "ballot") {
+/** A member at the first motion. The servers answer a ballot only while `takesBallots`, and other paths by `says`.
+ * With an `unopened` status, no round has opened. */
+async function visit(
+  t: TestContext,
+  rounds = ROUNDS,
+  name: "ballot" | "checker" = "ballot",
+  unopened?: RegisterStatus,
+) {
   const { page, sent } = await device(
     t,
     browser,
@@ -46,12 +51,13 @@ async function visit(t: TestContext, rounds = ROUNDS, name: "ballot" | "checker"
     PHONE,
   );
   const board = {
-    latest: 0,
+    latest: unopened ? -1 : 0,
+    sayAdjourned: [] as string[],
     takesBallots: true,
     shown: new Set<string>(),
     sayEnded: [] as string[],
     lookedUp: {},
-    says: {} as Record<string, object>,
+    says: (unopened ? { status: unopened } : {}) as Record<string, object>,
     /** By host. A look-up's answer always bears out the device's clock. */
     dateOf: (_host: string) => new Date(),
   };
@@ -65,6 +71,7 @@ async function visit(t: TestContext, rounds = ROUNDS, name: "ballot" | "checker"
       "access-control-allow-origin": "*",
       "access-control-expose-headers": "*",
       date: board.dateOf(host).toUTCString(),
+      ...(board.sayAdjourned.includes(host) && { "parmix-meeting": "over" }),
     };
     const give = (bytes: Uint8Array) => route.fulfill({ body: Buffer.from(bytes), headers });
     const [what, id] = pathname.split("/v1/")[1]!.split("/");
@@ -79,6 +86,7 @@ async function visit(t: TestContext, rounds = ROUNDS, name: "ballot" | "checker"
     }
     if (board.says[what!]) return route.fulfill({ json: board.says[what!], headers });
     if (what !== "opening") return route.fulfill({ status: 503, headers });
+    if (board.latest < 0) return route.fulfill({ status: 404, json: {}, headers });
     if (board.latest > 0) board.shown.add(host);
     const news = board.sayEnded.includes(host) ? 2 : 0;
     return route.fulfill({ json: { ...openings[board.latest], news }, headers });
@@ -86,7 +94,7 @@ async function visit(t: TestContext, rounds = ROUNDS, name: "ballot" | "checker"
   const named = concat(register.line, new Uint8Array(17));
   const check = tagged("parmix v3 credential check", named).subarray(0, 5);
   await page.goto(`${PAGE}/#${toBase64Url(concat(named, check))}`);
-  await heading(page, name === "ballot" ? "First motion" : "Check a ballot");
+  if (!unopened) await heading(page, name === "ballot" ? "First motion" : "Check a ballot");
   return { page, sent, board };
 }
 
@@ -233,7 +241,7 @@ test("a slow device hurries at the close, though its look-ups have heard only a 
   await until("every server has had the ballot in half a period", async () => asked().size === 9);
 });
 
-test("known_issue_626: a receipt that is left open hears of no rerun for minutes", async (t) => {
+test("on the largest roll, an open receipt sees a rerun within half of its least length", async (t) => {
   const { page, board } = await visit(t, HELD_AGAIN);
   await review(page, BALLOT);
   await cast(page);
@@ -242,10 +250,108 @@ test("known_issue_626: a receipt that is left open hears of no rerun for minutes
   await press(page, "Yes, carry on");
   await page.getByText("Cast and confirmed").waitFor();
   board.latest = 1;
-  await page.clock.fastForward(300_000);
-  await page.clock.runFor(2_000);
-  await press(page, "Look for the result");
-  knownIssue(626, "an open receipt shows a rerun of five minutes", board.shown.size > 0);
+  await page.clock.setFixedTime(Date.now() + 1_201_000);
+  await heading(page, "Second motion");
+});
+
+test("a ballot that is left uncast shows a rerun within two minutes, if the roll is not large", async (t) => {
+  const aborted = roundCalled("First motion", { members: 30 });
+  const rerun = roundCalled("Second motion", { members: 30, follows: toHex(aborted.id) });
+  const { page, board } = await visit(t, [aborted, rerun]);
+  await fillIn(page, BALLOT);
+  board.latest = 1;
+  await page.evaluate("Date.now = ((now) => () => now() + 121_000)(Date.now); 0");
+  await heading(page, "Second motion");
+});
+
+const HOSTS = manifest.servers.map(({ url }) => new URL(url).host);
+
+test("a vote that is called off before it opens is said to be so, on the ballot page and in the checker", async (t) => {
+  const { page, board } = await visit(
+    t,
+    HELD_AGAIN,
+    "ballot",
+    status([listed(ABORTED, 0, "approved")]),
+  );
+  await heading(page, "Voting has not opened yet");
+  board.says.status = status([listed(ABORTED, 0, "aborted")]);
+  await heading(page, "This vote was called off");
+  await page.getByText("“First motion” was called off before it opened").waitFor();
+  assert.doesNotMatch(await page.innerText("main"), /appears by itself/);
+  await inspect(page, "called-off-unopened");
+  board.latest = 1;
+  await heading(page, "Second motion");
+
+  const checker = await visit(t, HELD_AGAIN, "checker", board.says.status as RegisterStatus);
+  await checker.page.getByText("“First motion (called off)”").waitFor();
+  await lookUp(checker.page, 7);
+  await heading(checker.page, "This vote was called off");
+});
+
+test("a later vote that is called off unopened is mentioned above the earlier one's receipt", async (t) => {
+  const later = roundCalled("Second motion");
+  const { page, board } = await visit(t, [ABORTED, later]);
+  await review(page, BALLOT);
+  await cast(page);
+  const rounds = [listed(ABORTED, 0, "retired", 1), listed(later, 1, "aborted")];
+  [board.says, board.sayEnded] = [{ status: status(rounds) }, HOSTS];
+  await page.reload();
+  await press(page, "Yes, carry on");
+  await page.getByText("“Second motion” was called off before it opened").waitFor();
+  assert.equal(await standing(page), "Cast and confirmed");
+});
+
+test("a page learns that its meeting is over, after a vote or before any, but not from T servers", async (t) => {
+  const { page, board } = await visit(t);
+  await review(page, BALLOT);
+  await cast(page);
+  board.sayAdjourned = HOSTS.slice(0, 3);
+  board.latest = 1;
+  await heading(page, "Second motion");
+  await review(page, BALLOT);
+  await cast(page);
+  await page.getByText("Keep this page open").waitFor();
+  board.sayAdjourned = HOSTS;
+  await page.getByText("The meeting is over").waitFor();
+  assert.doesNotMatch(await page.innerText("main"), /Keep this page open/);
+  await inspect(page, "meeting-over");
+
+  const early = await visit(t, ROUNDS, "ballot", status([]));
+  early.board.sayAdjourned = HOSTS;
+  await heading(early.page, "The meeting is over");
+});
+
+for (const [half, said] of [
+  [{ version: 1 }, "Your code has been replaced"],
+  [{ version: 0, revoked: true }, "Your code has been revoked"],
+] as const) {
+  test(`between two votes, a member is told "${said}", and not to vote again`, async (t) => {
+    for (const rerun of [[], [listed(HELD_AGAIN[1]!, 0, "approved")]]) {
+      const { page, board } = await visit(t, HELD_AGAIN);
+      const rounds = [listed(ABORTED, 0, "aborted", 1), ...rerun];
+      board.says = { overview: SAYS_ABORTED, status: status(rounds) };
+      [board.sayEnded, board.lookedUp] = [HOSTS, { voting: "closed", halves: [half] }];
+      page.on("dialog", (dialog) => void dialog.accept());
+      await page.reload();
+      await press(page, "Yes, carry on");
+      await heading(page, "This vote was called off");
+      await page.getByText(said).waitFor();
+      assert.doesNotMatch(await page.innerText("main"), /vote again/);
+      await inspect(page, `void-between-votes-${half.version}-${rerun.length}`);
+    }
+  });
+}
+
+test("after a reload in a meeting, a ballot of the vote before still stands", async (t) => {
+  const { page, board } = await visit(t);
+  await review(page, BALLOT);
+  await cast(page);
+  [board.says, board.latest] = [{ overview: { caught_up: true, phase: "mixing" } }, 1];
+  await heading(page, "Second motion");
+  page.on("dialog", (dialog) => void dialog.accept());
+  await page.reload();
+  await press(page, "Yes, carry on");
+  await page.getByText("“First motion”, your ballot was cast and confirmed").waitFor();
 });
 
 test("one server cannot hide an abort from a member who comes back to their receipt", async (t) => {
@@ -269,7 +375,7 @@ test("a page that missed an abort learns of it above the next ballot", async (t)
   page.on("dialog", (dialog) => void dialog.accept());
   await page.reload();
   await press(page, "Yes, carry on");
-  await page.getByText("earlier does not count in it, so you must vote again").waitFor();
+  await page.getByText("This is a new vote, so you must vote again").waitFor();
 });
 
 test("the checker looks in the vote that opened last, names it, and never falls back on another", async (t) => {

@@ -105,3 +105,29 @@ test("a page that gets no agreed agenda asks again", async (t) => {
   await prospects.refresh();
   assert.deepEqual(prospects.agenda, agendaOf(status([])));
 });
+
+test("a vote that never opened is called off until another takes its place, or a later one opens", () => {
+  const next = roundCalled("Next", { times: { ...manifest.times, open_ms: 5e12 } });
+  const aborted = listed(ANNUAL, 0, "aborted");
+  const cases: [ListedRound[], string[]][] = [
+    [[aborted], ["Annual"]],
+    [[aborted, listed(URGENT, 0, "proposed")], ["Annual"]],
+    [[aborted, listed(URGENT, 0, "withdrawn")], ["Annual"]],
+    [[aborted, listed(URGENT, 0, "approved")], []],
+    [[aborted, listed(URGENT, 0, "aborted")], ["Urgent"]],
+    [[aborted, listed(next, 1, "approved")], ["Annual"]],
+    [[aborted, listed(next, 1, "open", 1)], []],
+    [[listed(next, 0, "aborted"), listed(URGENT, 1, "retired", 1)], ["Next"]],
+    [[listed(ANNUAL, 0, "aborted", 1)], []],
+    [[listed(ANNUAL, 0, "withdrawn")], ["Annual"]],
+    [[listed(ANNUAL, 0, "withdrawn"), listed(URGENT, 0, "proposed")], []],
+  ];
+  for (const [at, [rounds, titles]] of cases.entries()) {
+    const { calledOff } = agendaOf(status(rounds));
+    assert.deepEqual(
+      calledOff.map(({ title }) => title),
+      titles,
+      `case ${at}`,
+    );
+  }
+});

@@ -59,8 +59,8 @@ test("links and codes are read as mail programs and keyboards leave them", () =>
 });
 
 test("only digits are a voter number", () => {
-  const good = ["0", " 54 ", "0054", "５４", "1 234 567", "1\u202f234"];
-  assert.deepEqual(good.map(readVoterNumber), [0, 54, 54, 54, 1_234_567, 1_234]);
+  const good = ["0", " 54 ", "0054", "５４", "1 234 567", "1\u202f234", "#1", "No. 7"];
+  assert.deepEqual(good.map(readVoterNumber), [0, 54, 54, 54, 1_234_567, 1_234, 1, 7]);
   for (const text of ["", " ", "\u00a0", "-1", "+1", "1e3", "0x10", "1.0", "1,000", "5 4", "5a"]) {
     assert.equal(readVoterNumber(text), NaN, text);
   }

@@ -58,8 +58,16 @@ fn a_mark_follows_a_member_who_is_revoked_and_added_before_the_rerun() {
     let again = issuer(&organiser, 0, "add 3 --constituency Isles");
 
     organiser.follow("set-aside");
+    let plan = organiser.read("round.toml");
+    let mut short: toml::Table = plan.parse().unwrap();
+    short.extend(toml::toml! { open = "in 10m" close = "in 13m" });
+    organiser.write("round.toml", &short.to_string());
+    assert!(propose(&mut organiser, 1, "").contains("at least 4 minutes after open"));
+    organiser.write("round.toml", &plan);
     propose(&mut organiser, 0, "");
     start(&mut federation, &organiser);
+    let front = r#"curl -f "${AT%/rounds/*}/" | grep -F "</a> called off""#;
+    federation.bodies.iter().for_each(|body| body.wait_for(front));
     open(&federation);
     assert!(!votes(&organiser, &[link(&again)]), "a member with a paper votes online");
 }

@@ -28,6 +28,7 @@ mod office;
 mod other_votes;
 pub mod pages;
 pub mod propose;
+mod rerun;
 pub mod totals;
 pub mod votes;
 pub mod watch;

@@ -26,7 +26,7 @@ use super::{
     explain::{self, Explanation},
     line::{self, Line},
     office::{OfVote, Office, Proposed},
-    other_votes, pages,
+    other_votes, pages, rerun,
 };
 use crate::{
     Folder, Refusal,
@@ -269,6 +269,9 @@ fn check_earlier(office: &Office, vote: &[OfVote], new: &Draft) -> Result<Vec<(B
         let board = Board::of(&office.register(on.register)?)?;
         board.check_candidates(id, &new.manifest().form)?;
         let is_round = office.proposed(id)?.terms.kind == Kind::Round;
+        if matches!(new.document, Document::Round(_)) {
+            rerun::check_window(&board, id, new.manifest())?;
+        }
         let is_same_register = on.register == new.register.id();
         if is_same_register && is_round && new.manifest().follows.is_some() {
             refuse_if_held(id, board.standing(id)?.agreed().flatten())?;

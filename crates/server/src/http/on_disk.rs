@@ -6,7 +6,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use parmix_protocol::Round;
+use parmix_protocol::{Round, register::RegisterId};
 use tokio::sync::Notify;
 
 use crate::folder::{RoundFolder, RoundState};
@@ -15,6 +15,7 @@ pub(crate) struct OnDisk {
     pub(super) folder: RoundFolder,
     pub(super) title: String,
     pub(super) open_ms: u64,
+    pub(super) register: Option<RegisterId>,
     pub(super) longest_body: usize,
     is_owed: AtomicBool,
     last_read: Mutex<Option<Instant>>,
@@ -32,6 +33,7 @@ impl OnDisk {
             folder,
             title: round.manifest().title.to_string(),
             open_ms: round.manifest().times.open_ms,
+            register: round.manifest().register,
             longest_body,
             is_owed: is_owed.into(),
             last_read: Mutex::default(),

@@ -37,6 +37,8 @@ const LONGEST_WAIT: Duration = Duration::from_secs(20);
 const RECEIPT_WAIT: Duration = Duration::from_secs(2);
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const NO_STORE: [(header::HeaderName, &str); 1] = [(header::CACHE_CONTROL, "no-store")];
+/// A header, since a meeting can end before its first vote, when the answer is a 404.
+const MEETING_OVER: [(&str, &str); 1] = [("parmix-meeting", "over")];
 
 /// Makes the news of each round that opens, until the next one does.
 pub(super) async fn follow(api: Arc<RegisterApi>, site: Arc<Site>) -> Result<(), Error> {
@@ -152,6 +154,8 @@ pub(super) struct Known {
 }
 
 /// The latest opening. If the reader knows all that it says, the answer waits up to 20 seconds for news.
+///
+/// Once a meeting has ended, and no other is approved, the answer has the header `Parmix-Meeting: over`.
 #[utoipa::path(get, path = "/v1/opening", tag = "member", params(Known), responses(
     (status = OK, body = Opening),
     (status = NOT_FOUND, description = "No round has opened.", body = Problem),
@@ -179,7 +183,8 @@ pub(super) async fn opening(
             api.port.accounts.credit_news(origin, Instant::now());
         }
     }
-    Ok(match &*news.borrow() {
+    let meeting = api.node.has_adjourned().then_some(MEETING_OVER);
+    let answer = match &*news.borrow() {
         Some(news) if Some(news.reached.0) > known.after => {
             (JSON, NO_STORE, news.with_receipt.clone()).into_response()
         }
@@ -187,5 +192,6 @@ pub(super) async fn opening(
         None => {
             (NO_STORE, problem(StatusCode::NOT_FOUND, "no round has opened yet")).into_response()
         }
-    })
+    };
+    Ok((meeting, answer).into_response())
 }

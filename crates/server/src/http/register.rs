@@ -53,8 +53,15 @@ pub(super) struct RegisterApi {
     /// What [`proposed_on_roll`] gave in this second.
     proposed: Kept<u64, Vec<Digest>>,
     files: Mutex<Vec<(Digest, Arc<File>)>>,
-    /// The title of each round and series, and the round that it follows.
-    titles: Mutex<BTreeMap<Digest, (String, Option<RoundId>)>>,
+    titles: Mutex<BTreeMap<Digest, Titled>>,
+}
+
+/// What a round's or a series' file says of it. The board's state forgets that once it has ended.
+#[derive(Clone)]
+struct Titled {
+    title: String,
+    follows: Option<RoundId>,
+    open_ms: Option<u64>,
 }
 
 pub(super) type Shared = State<Arc<RegisterApi>>;
@@ -116,7 +123,7 @@ impl RegisterApi {
         self.node.caught_up().then_some(&self.node).ok_or(CATCHING_UP)
     }
 
-    async fn title(&self, listed: &Listed) -> Option<(String, Option<RoundId>)> {
+    async fn title(&self, listed: &Listed) -> Option<Titled> {
         if let Some(known) = self.titles.lock().get(&listed.id) {
             return Some(known.clone());
         }
@@ -126,7 +133,9 @@ impl RegisterApi {
         } else {
             Round::parse(&file).ok()?.manifest().clone()
         };
-        let title = (manifest.title.to_string(), manifest.follows);
+        let open_ms = (!listed.is_series).then_some(manifest.times.open_ms);
+        let title =
+            Titled { title: manifest.title.to_string(), follows: manifest.follows, open_ms };
         Some(self.titles.lock().entry(listed.id).or_insert(title).clone())
     }
 }
@@ -148,7 +157,7 @@ pub(super) async fn register_status(State(api): Shared) -> Json<RegisterStatus> 
     let (node, caught_up) = (&api.node, api.node.caught_up());
     let (state, mut rounds, mut series) = (node.core.state(), Vec::new(), Vec::new());
     for listed in state.listed() {
-        let (title, follows) = api.title(listed).await.unzip();
+        let titled = api.title(listed).await;
         let times = state.round(RoundId(listed.id)).map(|round| &round.manifest().times);
         let ends_ms = match state.series(listed.id) {
             Some(series) => series.file().hours.iter().map(|&[_, to_ms]| to_ms).max(),
@@ -158,13 +167,13 @@ pub(super) async fn register_status(State(api): Shared) -> Json<RegisterStatus> 
             id: listed.id,
             standing: listed.standing,
             name: listed.name(),
-            title,
-            follows: follows.flatten(),
+            title: titled.as_ref().map(|titled| titled.title.clone()),
+            follows: titled.as_ref().and_then(|titled| titled.follows),
             ends_ms,
             has_opened: listed.has_opened,
             opened_at: listed.opened_at.map(|place| place.get().into()),
             vote: Some(listed.vote),
-            open_ms: times.map(|times| times.open_ms),
+            open_ms: times.map(|times| times.open_ms).or(titled.and_then(|titled| titled.open_ms)),
             reveal_ms: times.map(|times| times.reveal_ms).filter(|&reveal_ms| reveal_ms > 0),
             approvals: state.approvals(listed.id).into_iter().collect(),
             next_call: state.next_call(listed.id),

@@ -18,7 +18,7 @@ use parking_lot::RwLock;
 use parmix_api::{Problem, bundle, standing};
 use parmix_crypto::RoundId;
 use parmix_protocol::{
-    Round, Submission,
+    Round, Stage, Submission,
     federation::{Document, round_name},
     register::{RegisterId, Standing},
 };
@@ -300,9 +300,21 @@ impl Site {
     pub(super) fn rounds(&self) -> Vec<Entry> {
         let mut entries = BTreeMap::new();
         let on_disk = self.on_disk.read().clone();
+        let [aborted, retired] =
+            [Standing::Aborted, Standing::Retired].map(|end| self.standing_as(&[end]));
+        let in_public =
+            |stage| if stage == Stage::Aborted { "called off" } else { standing(stage) };
         for (name, round) in on_disk.into_iter().filter(|(_, round)| !round.is_removed()) {
             let (id, title, open_ms) = (round.folder.id(), round.title.clone(), round.open_ms);
-            entries.insert(id, Entry { id, name, title, open_ms, standing: "ended" });
+            // Only its board says how a round ended, and that may no longer run here.
+            let is_among =
+                |ids: &[_]| round.register.is_some_and(|board| ids.contains(&(id, board)));
+            let standing = match (is_among(&aborted), is_among(&retired)) {
+                (true, _) => in_public(Stage::Aborted),
+                (_, true) => in_public(Stage::Published),
+                _ => "archived",
+            };
+            entries.insert(id, Entry { id, name, title, open_ms, standing });
         }
         for served in self.running() {
             let (id, manifest, node) = (served.round.id(), served.round.manifest(), &served.node);
@@ -312,7 +324,7 @@ impl Site {
                 name: round_name(manifest.nonce),
                 title: manifest.title.to_string(),
                 open_ms: manifest.times.open_ms,
-                standing: stage.map_or("waiting for the other nodes", standing),
+                standing: stage.map_or("waiting for the other nodes", in_public),
             };
             entries.insert(id, entry);
         }

@@ -88,6 +88,25 @@ impl RegisterNode {
         hours.any(|&[from_ms, to_ms]| now_ms + GATHERING_MS >= from_ms && now_ms <= to_ms)
     }
 
+    /// Whether the register has had a meeting, and no chair can call a vote any more.
+    pub(crate) fn has_adjourned(&self) -> bool {
+        let (state, now_ms) = (self.core.state(), self.clock.now_ms());
+        let has_hours_left = |series: &Arc<parmix_protocol::register::Series>| {
+            series.file().hours.iter().any(|&[_, to_ms]| now_ms <= to_ms)
+        };
+        let mut has_met = false;
+        for listed in state.listed().iter().filter(|listed| listed.is_series) {
+            match listed.standing {
+                Standing::Approved if state.series(listed.id).is_some_and(has_hours_left) => {
+                    return false;
+                }
+                Standing::Approved | Standing::Ended => has_met = true,
+                _ => {}
+            }
+        }
+        has_met
+    }
+
     pub(crate) fn server(&self) -> Option<ServerId> {
         self.register.as_server(self.me)
     }
