@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use parmix_server::Options;
+use parmix_server::{LogWriter, Options};
 use tracing_subscriber::EnvFilter;
 
 use super::place::NodeDir;
@@ -46,11 +46,14 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let filter = EnvFilter::try_new(&args.log).context("--log takes a filter, such as info")?;
-    // A log line that cannot be written would otherwise be reported to the same place, with a panic.
+    let log =
+        LogWriter::start(io::stderr()).context("cannot start the thread that writes the log")?;
+    let writer = log.clone();
+    // A line that cannot be formatted would otherwise be reported straight to standard error, which may block.
     let logs = tracing_subscriber::fmt()
         .log_internal_errors(false)
         .with_env_filter(filter)
-        .with_writer(io::stderr);
+        .with_writer(move || writer.clone());
     if args.json {
         logs.json().flatten_event(true).init();
     } else {
@@ -62,6 +65,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
     let Args { node, events, clock_offset_file, stop_on_failure, .. } = args;
     let dir = node.folder().path().into();
-    parmix_server::serve(&Options { dir, events, clock_offset_file, stop_on_failure })?;
+    let served = parmix_server::serve(&Options { dir, events, clock_offset_file, stop_on_failure });
+    log.finish();
+    served?;
     Ok(ExitCode::SUCCESS)
 }
