@@ -779,6 +779,11 @@ fn a_language_without_the_pages_words_draws_a_warning_and_only_a_whole_translati
         let complaint = with_words(file).unwrap_err();
         assert!(complaint.contains(why), "{complaint}");
     }
+    // A file from release 0.5.0 has one wording, and none of the later strings.
+    let mut old: serde_json::Map<_, _> = serde_json::from_str(&words).unwrap();
+    old.retain(|name, _| !name.contains(':') && name != "next.over");
+    desk.write("nb.json", &serde_json::to_string(&old).unwrap());
+    with_words("nb.json").unwrap();
     desk.write("nb.json", &words.replace("Try again", "Prøv igjen"));
     with_words("nb.json").unwrap();
 

@@ -14,5 +14,6 @@ pub use basis::Basis;
 pub use hosts::{BadHost, Hosts};
 pub use page::{Extras, Page, sha256};
 pub use translation::{
-    BadTranslation, Translations, Words, check_translation, english, untranslated,
+    BadTranslation, Translations, Words, english, inherited_translation, lacking, take_translation,
+    untranslated,
 };

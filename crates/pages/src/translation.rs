@@ -15,6 +15,13 @@ pub type Translations = BTreeMap<String, Words>;
 const BUILT_IN: &str = include_str!("../../../web/src/strings/languages.json");
 const ENGLISH: &str = include_str!("../../../web/src/strings/member.en.json");
 const FOR_MESSAGES: &str = include_str!("../../../web/src/strings/member.messages.en.json");
+/// The names that a translation made for release 0.5.0 has. It need have no others, and may keep those that are gone.
+const NAMES_OF_0_5_0: &str = include_str!("strings-0.5.0.txt");
+
+/// A register may hold both votes and rounds of messages. These begin the name of a string for the other kind of round
+/// than the one at hand. The pages themselves take plain names for votes.
+const MESSAGES: &str = "messages:";
+const VOTES: &str = "votes:";
 
 /// Why a translation cannot be used.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -30,40 +37,94 @@ pub enum BadTranslation {
     Placeholders(String),
 }
 
-/// What the ballot page and the checker say in English, in this round.
+/// What the members' pages say in English: in this round, and then where the other kind of round needs other words.
 pub fn english(basis: &Basis) -> Words {
-    // A test below fails if one of these files cannot be read.
-    let read = |json| serde_json::from_str::<Words>(json).unwrap_or_default();
-    let mut words = read(ENGLISH);
+    let mut words = all_english();
     if basis.is_for_messages() {
-        words.extend(read(FOR_MESSAGES));
+        for name in read(FOR_MESSAGES).into_keys() {
+            rename(&mut words, &name, &format!("{VOTES}{name}"));
+            rename(&mut words, &format!("{MESSAGES}{name}"), &name);
+        }
     }
     words
 }
 
-/// Succeeds if `words` say all that the pages do, in one of the round's languages.
-pub fn check_translation(
+/// The same, by the names that the pages use.
+fn all_english() -> Words {
+    let for_messages = read(FOR_MESSAGES).into_iter();
+    let mut words = read(ENGLISH);
+    words.extend(for_messages.map(|(name, text)| (format!("{MESSAGES}{name}"), text)));
+    words
+}
+
+fn read(json: &str) -> Words {
+    // A test below fails if one of these files cannot be read.
+    serde_json::from_str(json).unwrap_or_default()
+}
+
+fn rename(words: &mut Words, from: &str, to: &str) {
+    let moved = words.remove(from).map(|text| (to.to_owned(), text));
+    words.extend(moved);
+}
+
+/// The `words` by the names that the pages use. If they have only one wording, it is taken to be for `basis`.
+fn by_the_pages_names(basis: &Basis, mut words: Words) -> Words {
+    let has = |prefix| words.keys().any(|name| name.starts_with(prefix));
+    if !has(MESSAGES) && (has(VOTES) || basis.is_for_messages()) {
+        for name in read(FOR_MESSAGES).into_keys() {
+            rename(&mut words, &name, &format!("{MESSAGES}{name}"));
+            rename(&mut words, &format!("{VOTES}{name}"), &name);
+        }
+    }
+    words
+}
+
+/// Takes a translation for the pages, if it is into one of the round's languages and says all that they do in this
+/// round. The pages show English for [what it lacks](lacking) besides.
+pub fn take_translation(
     basis: &Basis,
     language: &str,
-    words: &Words,
-) -> Result<(), BadTranslation> {
+    words: Words,
+) -> Result<Words, BadTranslation> {
     if !basis.manifest().languages.iter().any(|listed| listed == language) {
         return Err(BadTranslation::OtherLanguage(language.into()));
     }
-    let english = english(basis);
-    if let Some(name) = words.keys().find(|name| !english.contains_key(*name)) {
-        return Err(BadTranslation::Unknown(name.clone()));
-    }
-    for (name, original) in english {
-        match words.get(&name).filter(|text| !text.trim().is_empty()) {
-            None => return Err(BadTranslation::Missing(name)),
-            Some(text) if placeholders(text) != placeholders(&original) => {
-                return Err(BadTranslation::Placeholders(name));
-            }
-            Some(_) => {}
+    let (english, old_names) = (all_english(), BTreeSet::from_iter(NAMES_OF_0_5_0.lines()));
+    let plain = |name: &str| name.trim_start_matches(MESSAGES).to_owned();
+    let mut words = by_the_pages_names(basis, words);
+    words.retain(|name, text| {
+        let is_gone = !english.contains_key(name) && old_names.contains(&*plain(name));
+        !is_gone && !text.trim().is_empty()
+    });
+    for (name, text) in &words {
+        let original = english.get(name).ok_or_else(|| BadTranslation::Unknown(name.clone()))?;
+        if placeholders(text) != placeholders(original) {
+            return Err(BadTranslation::Placeholders(plain(name)));
         }
     }
-    Ok(())
+    for name in old_names.into_iter().filter(|&name| english.contains_key(name)) {
+        let twin = format!("{MESSAGES}{name}");
+        let shown =
+            if basis.is_for_messages() && english.contains_key(&twin) { &twin } else { name };
+        if !words.contains_key(shown) {
+            return Err(BadTranslation::Missing(name.into()));
+        }
+    }
+    Ok(words)
+}
+
+/// What still fits of a translation that the pages for an `earlier` round had.
+pub fn inherited_translation(earlier: &Basis, words: Words) -> Words {
+    let (english, mut words) = (all_english(), by_the_pages_names(earlier, words));
+    words.retain(|name, text| {
+        english.get(name).is_some_and(|original| placeholders(original) == placeholders(text))
+    });
+    words
+}
+
+/// How many of the pages' strings a translation that was taken lacks.
+pub fn lacking(words: &Words) -> usize {
+    all_english().keys().filter(|name| !words.contains_key(*name)).count()
 }
 
 /// The round's languages in which the pages would have no words of their own.

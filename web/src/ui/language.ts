@@ -62,8 +62,10 @@ function baseOf(tag: string) {
  */
 export function translator<Key extends string>(usual: Strings, forMessages: Strings) {
   return (key: Key, values: Record<string, string | number> = {}): string => {
-    const own = (isForMessages && forMessages[language]?.[key]) || usual[language]?.[key];
-    const text = supplied[language]?.[key] ?? own!;
+    const hasTwin = isForMessages && forMessages.en?.[key];
+    const [own, name] = hasTwin ? [forMessages, `messages:${key}`] : [usual, key];
+    // What an organiser's translation lacks is at least true in English.
+    const text = supplied[language]?.[name] ?? (own[language] ?? own.en!)[key]!;
     return text.replace(/\{(\w+)\}/g, (_, name: string) => {
       const value = values[name] ?? "";
       return typeof value === "number" ? number(value) : value;

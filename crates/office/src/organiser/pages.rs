@@ -6,7 +6,8 @@ use anyhow::{Context, Result, ensure};
 use parmix_client::printable;
 use parmix_crypto::RoundId;
 use parmix_pages::{
-    Basis, Extras, Hosts, Page, Translations, check_translation, english, sha256, untranslated,
+    Basis, Extras, Hosts, Page, Translations, inherited_translation, lacking, sha256,
+    take_translation, untranslated,
 };
 use parmix_protocol::{Round, manifest::Manifest, register::Series};
 use parmix_server::{durable::create_dir_durably, gzip};
@@ -126,7 +127,7 @@ pub fn read_translations(plan: &Plan, basis: &Basis) -> Result<Translations> {
         let cannot_use = || format!("cannot use {}", path.display());
         let language = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
         let words = serde_json::from_str(&files::read_text(path)?).with_context(cannot_use)?;
-        check_translation(basis, &language, &words).with_context(cannot_use)?;
+        let words = take_translation(basis, &language, words).with_context(cannot_use)?;
         translations.insert(language, words);
     }
     if basis.manifest().line.is_some() {
@@ -140,19 +141,15 @@ pub fn read_translations(plan: &Plan, basis: &Basis) -> Result<Translations> {
 fn add_earlier_words(plan: &Plan, basis: &Basis, translations: &mut Translations) {
     let text = files::read_text(&plan.home().join(FOLDER).join(LISTING)).unwrap_or_default();
     let Ok(earlier) = serde_json::from_str::<Listing>(&text) else { return };
-    for (language, mut own) in earlier.extras.translations {
-        // What the pages of an earlier release did not say stays in English.
-        let mut words = english(basis);
-        for (name, text) in &mut words {
-            own.remove(name).into_iter().for_each(|translated| *text = translated);
-        }
-        if check_translation(basis, &language, &words).is_ok() {
-            translations.entry(language).or_insert(words);
+    for (language, words) in earlier.extras.translations {
+        if basis.manifest().languages.contains(&language) {
+            let inherited = || inherited_translation(&earlier.basis, words);
+            translations.entry(language).or_insert_with(inherited);
         }
     }
 }
 
-/// A line for each language into which only the questions are translated.
+/// A line for each language into which the pages' own words are not translated, or only in part.
 pub fn warnings(translations: &Translations, manifest: &Manifest) -> String {
     let mut lines = String::new();
     for language in untranslated(manifest, translations) {
@@ -160,6 +157,15 @@ pub fn warnings(translations: &Translations, manifest: &Manifest) -> String {
             "\nWARNING: the pages have no buttons or warnings in {language}. Once the round is proposed, translate \
              what `parmix pages --show-words` prints, and add words = [\"{language}.json\"] to round.toml.\n"
         );
+    }
+    for (language, words) in translations {
+        if let strings @ 1.. = lacking(words) {
+            lines += &format!(
+                "\nWARNING: the words in {} lack {strings} of the pages' strings, which members would read in English. \
+                 They are new, or for later rounds of the other kind. `parmix pages --show-words` prints all.\n",
+                printable(language)
+            );
+        }
     }
     lines
 }
