@@ -810,13 +810,15 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [881](bug-881-ready-before-rejoining-the-old-board.md), fixed: in a change of bodies, a restored node was ready before it had rejoined the old board
 - [884](bug-884-a-false-alarm-for-a-later-meeting.md), open: a server that was once restored raises an alarm for each later meeting
 - [885](bug-885-told-to-pass-the-roll-on.md), fixed: a restored node's operator was told to approve a successor that had never run
-- [886](bug-886-one-wording-of-a-translation.md), open: an organiser's translation has one wording for votes and for messages
+- [886](bug-886-one-wording-of-a-translation.md), fixed: an organiser's translation had one wording for votes and for messages
 - [900](bug-900-a-key-with-one-point-twice.md), fixed: the library took a key with one point twice
 - [901 to 903](between-two-votes.md), fixed: between two votes, a page missed a rerun, promised a vote that was called off, or trusted a void code
 - [904](bug-904-an-empty-message.md), fixed: an empty message used up a member's only one
 - [905](bug-905-a-tie-by-an-earlier-stage.md), fixed: a Scottish tie for a seat was told falsely
 - [906](bug-906-the-printed-report.md), fixed: the printed report lost columns, and the terminal overstated the crowd
 - [907](bug-907-a-search-that-denied.md), fixed: the search denied comments that were there
+- [914](bug-914-a-log-that-nobody-reads.md), fixed: a log that nobody read stopped a node
+- [918](bug-918-small-falsehoods-of-the-pages.md), fixed in part: small falsehoods and dead ends of the pages
 - [887](bug-887-a-false-help-text.md), fixed: the help of `submit` offered a way that is refused
 - [864](bug-864-a-backup-held-a-vote-again.md), fixed: after a change of bodies, a backup gave a vote a second result
 - [865](bug-865-any-id-to-replace.md), fixed: with the old board gone, `--replaces` took any id

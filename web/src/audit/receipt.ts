@@ -31,7 +31,11 @@ export function receiptCard(workers: Workers): HTMLElement {
   };
   const change = () => file.files?.[0] && void tell(ofFile(workers, file.files[0]));
   const file = h("input", { id: "receipt", type: "file", change });
-  const lookUp = (member: number) => void tell(ofNumber(workers, member));
+  const lookUp = (member: number) => {
+    // Or choosing the same receipt again would be no change, and do nothing.
+    file.value = "";
+    void tell(ofNumber(workers, member));
+  };
   return h(
     "section",
     { class: "card" },

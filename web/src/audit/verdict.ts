@@ -25,11 +25,13 @@ type Wrong = Extract<Verdict, { verdict: "wrong" }>;
 
 export function showVerdict(ending: Ending): void {
   const { workers, verdict, restart } = ending;
+  let winners: Count[] | undefined;
+  void ending.winners.then((counted) => (winners = counted));
   show(() => {
     const { title, body } = screenOf(ending);
     const report = { round: toHex(workers.round.id), ...verdict };
     const save = () => {
-      const href = URL.createObjectURL(new Blob([JSON.stringify(report, null, 2)]));
+      const href = URL.createObjectURL(new Blob([JSON.stringify({ ...report, winners }, null, 2)]));
       h("a", { href, download: `parmix-${report.round.slice(0, 8)}-audit.json` }).click();
     };
     const isWrong = verdict.verdict === "wrong";

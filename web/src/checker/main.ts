@@ -60,9 +60,10 @@ function choose(round: Round, isCalledOff: boolean): void {
 }
 
 async function begin(): Promise<void> {
-  const before = latest;
+  const [before, wasAborted] = [latest, latest?.isAborted];
   showStart();
-  if ((await findLatest()) !== before && lead.isConnected) showStart();
+  const hasChanged = (await findLatest()) !== before || (latest?.isAborted && !wasAborted);
+  if (hasChanged && lead.isConnected) showStart();
   fill(doubt, moved() || (hasOpened === undefined && !chosen && note("warn", t("others.unsure"))));
 }
 

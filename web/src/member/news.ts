@@ -96,8 +96,7 @@ export function newsCard(
       isCounted =
         hasReceipt &&
         news === "verified" &&
-        !!summary &&
-        !isOwnAborted(round.manifest, summary, member);
+        (summary ? !isOwnAborted(round.manifest, summary, member) : isComplete);
       // Drawing the same again would close what the reader has opened.
       if (gist ? gist !== drawn : !drawn) fill(counts, draw());
       drawn = gist || drawn;
@@ -154,7 +153,8 @@ async function agreedCounts(
 ): Promise<{ gist: string; isComplete: boolean; draw: () => Child; summary?: Published }> {
   const { manifest } = servers.round;
   const questions = allQuestions(manifest.form);
-  if (questions.length === 0) return { gist: "", isComplete: true, draw: () => undefined };
+  if (questions.length === 0)
+    return { gist: "", isComplete: true, draw: () => h("p", {}, t("news.where")) };
   // These come uncompressed, and grow with the constituencies, so a slow phone needs time for them.
   const { timeoutMs } = servers.timing;
   const [{ agreed: summary }, winners] = await Promise.all([

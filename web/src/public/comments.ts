@@ -10,6 +10,8 @@ import { t } from "./text.ts";
 const PAGE = 8;
 /** The most that a node gives at once. */
 const LONGEST_PAGE = 200;
+/** A comment must not push the others off the screen with nothing. */
+const BLANK_LINES = /\n\s*\n/g;
 const WITHHELD = 403;
 /** The longest search that a node takes. */
 const MAX_QUERY_BYTES = 200;
@@ -50,7 +52,9 @@ export function comments(count: number): HTMLElement {
       return load(q, 0, Math.min(offset + PAGE, LONGEST_PAGE));
     [query, edition, hasLoaded] = [q, page.edition, true];
     const { total, hidden } = page;
-    const items = page.comments.map((text) => h("li", { class: "comment", dir: "auto" }, text));
+    const items = page.comments.map((text) =>
+      h("li", { class: "comment", dir: "auto" }, text.replace(BLANK_LINES, "\n\n")),
+    );
     fill(list, [...list.children].slice(0, offset), items);
     const shown = list.children.length;
     fill(notice, hidden > 0 && note("calm", t("comments.hidden", { hidden })));

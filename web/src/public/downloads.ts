@@ -2,29 +2,41 @@
 
 import {
   type Manifest,
+  type Question,
   type Result,
   allQuestions,
   awaitsComments,
-  byKind,
+  isRanked,
 } from "../protocol/api.ts";
-import { type Child, h } from "../ui/dom.ts";
+import { localQuestions } from "../protocol/form.ts";
+import { type Child, foreign, h } from "../ui/dom.ts";
 import { words } from "../ui/wording.ts";
 import { apiUrl } from "./node.ts";
 import { fold } from "./parts.ts";
 import { t } from "./text.ts";
 
 export function downloads({ form }: Manifest, round: string, result: Result) {
-  const link = (path: string, label: string, name = path) =>
+  const link = (path: string, label: Child, name = path) =>
     h("li", {}, h("a", { href: apiUrl(path), download: name }, label));
-  const rankings = form.questions.map(
-    (question, n) =>
-      byKind(question, { one: false, up_to: false, ranked: true }) &&
-      link(
-        `result/${n}.blt`,
-        t("files.blt", { title: words(question.title) }),
-        `question-${n + 1}.blt`,
-      ),
-  );
+  const ranking = (question: Question, n: number, region?: number) => {
+    if (!isRanked(question)) return undefined;
+    const title = words(question.title);
+    if (region === undefined)
+      return link(`result/${n}.blt`, t("files.blt", { title }), `question-${n + 1}.blt`);
+    const place = words(form.constituencies![region]!.name);
+    const label = [foreign(place), " – ", t("files.blt", { title })];
+    return link(`result/${n}.blt?constituency=${region}`, label, `${place}-question-${n + 1}.blt`);
+  };
+  const tracks = result.outcome === "published" ? (result.by_track ?? []) : [];
+  const regions = tracks
+    .filter(({ track, outcome }) => track === "local" && outcome === "published")
+    .map(({ constituencies }) => constituencies[0]!);
+  const rankings = [
+    form.questions.map((question, n) => ranking(question, n)),
+    regions.map((region) =>
+      localQuestions(form, region).map((question, n) => ranking(question, n, region)),
+    ),
+  ];
   const hasCounts = result.outcome === "published" && allQuestions(form).length > 0;
   const exports = hasCounts && [link("result.csv", t("files.csv")), rankings];
   const whole = !awaitsComments(result);

@@ -14,7 +14,7 @@ import { masthead } from "../ui/masthead.ts";
 import { words } from "../ui/wording.ts";
 import { ask, nodeNowMs } from "./node.ts";
 import { currencyOf } from "./overview.ts";
-import { type Heard, Pace, holdsForMs } from "./pace.ts";
+import { type Heard, Pace, holdsForMs, untilPlannedMs } from "./pace.ts";
 import { type Page, page } from "./page.ts";
 import { Live } from "./parts.ts";
 import { roundList } from "./rounds.ts";
@@ -104,7 +104,8 @@ async function follow() {
   for (;;) {
     const heard = await (isRegister ? pollRegister() : poll());
     const dueMs = heard === "failure" ? Infinity : holdsForMs(manifest, status?.phase) / 2;
-    const wait = Math.min(pace.next(heard, status?.phase), dueMs);
+    const plannedMs = untilPlannedMs(manifest, status?.phase, nodeNowMs());
+    const wait = Math.min(pace.next(heard, status?.phase, plannedMs), dueMs);
     tellPhase();
     await new Promise((resolve) => setTimeout(resolve, wait));
     // A hidden tab gets no frames, and so asks nothing.

@@ -82,7 +82,10 @@ export function stages(manifest: Manifest, status: Status, currency: Currency): 
   const stage = (name: (typeof STAGES)[number], index: number) =>
     h(
       "li",
-      { class: index < now && "past", "aria-current": index === now && "step" },
+      {
+        class: index < now && "past",
+        "aria-current": index === now && phase !== "ready" && "step",
+      },
       t(`stage.${name}`),
     );
   return [sentence, h("ol", { class: "stages" }, STAGES.map(stage))];

@@ -29,13 +29,25 @@ export function holdsForMs(manifest: Manifest | undefined, phase: Phase | undefi
   return manifest.series.notice_ms + manifest.times.cutoff_ms - closeOf(manifest);
 }
 
+/** The longest wait that does not sleep through the opening or the end of the embargo. If one is overdue, the waits grow again. */
+export function untilPlannedMs(
+  manifest: Manifest | undefined,
+  phase: Phase | undefined,
+  nowMs: number,
+): number {
+  const { open_ms, reveal_ms } = manifest?.times ?? {};
+  const plannedMs = phase === "ready" ? open_ms : phase === "embargoed" ? reveal_ms : undefined;
+  if (!plannedMs) return Infinity;
+  return nowMs < plannedMs ? plannedMs - nowMs : (nowMs - plannedMs) / 2;
+}
+
 /** What came of asking. */
 export type Heard = "news" | "no-news" | "settled" | "failure";
 
 export class Pace {
   #waitMs = 0;
 
-  next(heard: Heard, phase: Phase = "ready"): number {
+  next(heard: Heard, phase: Phase = "ready", plannedMs = Infinity): number {
     const [lastMs, usualMs] = [this.#waitMs, USUAL_MS[phase]];
     const grown = (factor: number, leastMs: number, mostMs: number) =>
       Math.min(Math.max(lastMs * factor, leastMs), mostMs);
@@ -47,6 +59,9 @@ export class Pace {
       failure: grown(2, RETRY_MS, LONGEST_RETRY_MS),
     }[heard];
     // Jitter, since all pages see the same news at once.
-    return this.#waitMs * (0.75 + Math.random() / 2);
+    const waitMs = this.#waitMs * (0.75 + Math.random() / 2);
+    if (heard === "failure" || waitMs < plannedMs) return waitMs;
+    this.#waitMs = 0;
+    return plannedMs + RETRY_MS * (0.5 + Math.random());
   }
 }

@@ -84,6 +84,10 @@ test("the pages and the terminal speak of messages, and never of ballots or vote
   for (const text of said) assert.doesNotMatch(text, OF_VOTES);
   assert.match(said.at(-1)!, /Messages 2/);
 
+  await press(page, "Check now");
+  await page.getByText("Your message is published.").waitFor();
+  await page.getByText("To read the messages").waitFor();
+
   cluster.parmix("comments 0 --show");
   const onlooker = await visit(t, `${cluster.urls[0]}/`);
   await onlooker.getByText(MESSAGE).waitFor();

@@ -10,7 +10,13 @@ import { Cluster } from "../support/cluster.ts";
 /** A4 less the report's margins, in CSS pixels. */
 const PRINTED_WIDTH = 642;
 const LONG = "Arbeitszeitflexibilisierungsvereinbarung";
-const OPTIONS = [LONG, "Entgeltfortzahlungsregelung", "Betriebsrentenanpassung", "Urlaub", "Nichts"];
+const OPTIONS = [
+  LONG,
+  "Entgeltfortzahlungsregelung",
+  "Betriebsrentenanpassung",
+  "Urlaub",
+  "Nichts",
+];
 const WORDING = `title = "${LONG.repeat(2)}"
   constituency_column = "region"
   results_by_constituency = true

@@ -167,7 +167,7 @@ test("the public page's record verifies, and holds exactly the ballots that were
   const exported = async (name: string) => readFileSync(await save(name), "utf8");
   assert.equal(await exported("(JSON)"), readFileSync(cluster.path("record/result.json"), "utf8"));
   assert.equal(await exported("The counts (CSV)"), cluster.parmix("result record --csv"));
-  assert.equal(await exported("these comments (CSV)"), comments);
+  assert.equal(await exported("all the comments (CSV)"), comments);
   assert.equal(await exported("(BLT)"), cluster.parmix("result record --blt 2"));
 });
 

@@ -1,0 +1,21 @@
+# Bug 918: small falsehoods and dead ends of the pages
+
+2027-01-10. In force. Fixed in part.
+
+| what a reader met | now |
+|---|---|
+| A sender was never told "Your message is published", nor where to read it | They are told both. The page names the organiser and no server, since a server's page could ask for the code, and shows messages only if its operator allows it |
+| The public page was up to 50 s late for the opening and for the end of an embargo | It asks 1.5 to 4.5 s after either. If nothing has happened, each wait is half the delay so far. It does not do so at the cutoff, when the nodes are busiest |
+| A local ranked question pointed to a file that was not linked | It is linked |
+| A region whose local questions were called off gave no crowd | It gives that of its common answers |
+| "Download these comments" gave all of them | It says "all" |
+| One batch was "dealt into new batches" | The sentence has its condition |
+| Before the opening, "Voting" was the current step, and no close was given | No step is, and the close is given |
+| Forty line breaks filled a phone's screen | Blank lines are shown as one. The exports are as written |
+| The audit page called a damaged archive no record, and hid that a file of one's own spoils a folder | It says both |
+| It ignored a receipt that was chosen again, and saved no ranked winners | Mended |
+| The checker took "#1" for nobody, and marked a title as called off only at times | Mended |
+
+**Tests.** The first is in `messages.test.ts`, the second in `pace.test.ts`, the third in `meeting.test.ts`, and the last in `policy.test.ts` and `following.test.ts`. The others have none of their own. `round.test.ts` follows the link's new name.
+
+**Not mended.** The audit page announces another register's record under its own vote's title before it fails it, since it judges any record with a bad manifest as a bad copy. It does not number a motion that was put twice. A change of language clears the public page's searches. A Cast just after an abort says "closed" for up to 4 s. At 200% in French the bar takes a third of a phone's screen.
