@@ -100,7 +100,8 @@ test("the result waits for the embargo, and the paper then changes the outcome",
   await page.locator(".outcome").getByText("Carried online").waitFor();
   await page.getByText("Members who vote on paper: 1.").waitFor();
   await page.locator(".region", { hasText: "North" }).getByText("Elected online: Bo").waitFor();
-  const blt = await fetch(`${cluster.urls[0]}/v1/result/0.blt?constituency=1`);
+  const link = await page.locator("a", { hasText: /North.+BLT/ }).getAttribute("href");
+  const blt = await fetch(new URL(link!, page.url()));
   assert.match(await blt.text(), /^3 1\n2 1 0\n/);
 
   const totals = '[[totals]]\nfrom = "paper"\nquestion = 1\nballots = 1\nvotes = { Reject = 1 }';
