@@ -46,7 +46,7 @@ It adds about 6 s to a build of the pages.
 
 ## Tests
 
-Seven in `following.test.ts`, one in `agenda.test.ts`, and the short rerun and the front page in `guides/reruns.rs`.
+Eight in `following.test.ts`, one in `agenda.test.ts`, two cases `bug_902_…` on real nodes, and the short rerun and the front page in `guides/reruns.rs`.
 
 | old test | successor |
 |---|---|

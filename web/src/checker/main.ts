@@ -83,7 +83,8 @@ function showStart(): void {
   const { round } = servers;
   speakFor(round.manifest);
   // The letter sends members here for the result, so it comes first once there may be one.
-  const isOver = servers !== latest || servers.clock.nowMs() > servers.cutoff.atMs;
+  const isOver =
+    servers !== latest || servers.isAborted || servers.clock.nowMs() > servers.cutoff.atMs;
   show(() => ({
     title: t("checker.title"),
     body: [

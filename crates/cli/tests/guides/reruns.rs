@@ -60,9 +60,11 @@ fn a_mark_follows_a_member_who_is_revoked_and_added_before_the_rerun() {
     organiser.follow("set-aside");
     let plan = organiser.read("round.toml");
     let mut short: toml::Table = plan.parse().unwrap();
+    short.remove("cutoff");
     short.extend(toml::toml! { open = "in 10m" close = "in 13m" });
     organiser.write("round.toml", &short.to_string());
-    assert!(propose(&mut organiser, 1, "").contains("at least 4 minutes after open"));
+    let said = propose(&mut organiser, 1, "");
+    assert!(said.contains("at least 4 minutes after open"), "{said}");
     organiser.write("round.toml", &plan);
     propose(&mut organiser, 0, "");
     start(&mut federation, &organiser);
