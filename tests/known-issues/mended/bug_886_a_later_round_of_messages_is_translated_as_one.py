@@ -17,4 +17,5 @@ with Hall() as hall:
     hall.close("vote")
     hall.plan("later", title="Tell us", close="in 3h", more='languages = ["en", "de"]\ncomment_bytes = 40', questions="")
     print(said := hall.phone(links["1"], locale="en-GB" if CONTROL else "de-DE").sees("Characters left").text())
-    promise(f"{'' if CONTROL else 'DE '}Review my message" in said and "your answers" not in said, "a round of messages speaks of a ballot, an optional comment and answers")
+    review = "Review my message" if CONTROL else "DE Review my message"
+    promise(review in said and "your answers" not in said, "a round of messages speaks of a ballot, an optional comment and answers")
