@@ -1,6 +1,6 @@
 # Bug 865: with the old board gone, `--replaces` took any id
 
-2027-01-09. In force.
+2027-01-09. Replaced by [changing bodies in the office](changing-bodies-in-the-office.md).
 
 **Found** by a tester of the repairs. An id with one wrong digit was "held again", with no warning, and a member with a paper ballot voted online too.
 

@@ -27,7 +27,7 @@ use super::{
     line::{self, Line},
     office::{OfVote, Office, Proposed},
     other_votes::{self, Precedents},
-    pages,
+    pages, rerun,
 };
 use crate::{
     Folder, Refusal,
@@ -255,6 +255,9 @@ fn check_earlier(office: &Office, vote: &[OfVote], new: &Draft) -> Result<Vec<(B
         let board = Board::of(&office.register(on.register)?)?;
         board.check_candidates(id, &new.manifest().form)?;
         let is_round = office.proposed(id)?.terms.kind == Kind::Round;
+        if matches!(new.document, Document::Round(_)) {
+            rerun::check_window(&board, id, new.manifest())?;
+        }
         let is_same_register = on.register == new.register.id();
         if !is_same_register && board.0.register().line() == new.register.line() {
             // Its nodes stop that register before the new one starts, and leave a round open only if they have given it up.
