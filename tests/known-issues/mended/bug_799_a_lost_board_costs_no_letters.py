@@ -32,4 +32,4 @@ with Bodies() as cluster:
     promise(counted == [True, False, False, True], f"the roll has changed: {counted}")
     cluster.close("again", 5.1 * 3600)
     cluster.ok("finish", cwd="again")
-    promise(within(60, lambda: all(cluster.get(name, "/readyz") for name in cluster.names)), f"the lost board leaves a node unready: {cluster.ask('n0', '/readyz')}")
+    promise(within(60, lambda: all(cluster.get(name, "/readyz") for name in cluster.names)), f"a node stays unready: {cluster.ask('n0', '/readyz')}")

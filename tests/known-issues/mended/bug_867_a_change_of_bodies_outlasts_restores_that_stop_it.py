@@ -32,4 +32,4 @@ with Bodies() as cluster:
     cluster.skip(4400)
     cluster.await_opening("autumn")
     promise(cluster.counts("autumn", links["1"]) and not cluster.counts("autumn", links["5"]), "the roll has changed")
-    promise(within(60, lambda: all(cluster.get(name, "/readyz") for name in names)), f"a node stays unready: {[cluster.ask(name, '/readyz') for name in names]}")
+    promise(within(60, lambda: all(cluster.get(name, "/readyz") for name in names)), f"unready: {[cluster.ask(name, '/readyz') for name in names]}")
