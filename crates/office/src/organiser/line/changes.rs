@@ -13,7 +13,7 @@ use parmix_protocol::{
     register::{Knowledge, Lineage, Register, parse_changes},
 };
 
-use super::{addresses, kept::Kept};
+use super::addresses;
 use crate::{
     Folder,
     blocking::block_on,
@@ -71,14 +71,14 @@ impl Survey {
         Ok(Self { parent, changes, unfinished: unfinished.into_keys().next() })
     }
 
-    /// Whether the old nodes can still sign an `attempt` that was proposed before this survey.
-    pub fn still_fits(&self, lineage: &Lineage, attempt: &Register, kept: &Kept) -> Result<bool> {
+    /// Whether the old nodes can still sign an `attempt` that was proposed with this `list` before the survey.
+    pub fn still_fits(&self, lineage: &Lineage, attempt: &Register, list: &[u8]) -> Result<bool> {
         let due = lineage.next(self.parent.id(), &[]).attempts;
         let is_named = |&id| id == attempt.id() || attempt.predecessors().any(|named| named == id);
         if attempt.parent() != Some(self.parent.id()) || !due.iter().all(is_named) {
             return Ok(false);
         }
-        Ok(count_omitted(&parse_changes(&self.changes)?, &kept.changes(attempt)?)? == 0)
+        Ok(count_omitted(&parse_changes(&self.changes)?, list)? == 0)
     }
 }
 

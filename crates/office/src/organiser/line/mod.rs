@@ -79,7 +79,7 @@ impl Line {
 
         let survey = Survey::take(home, &lineage)?;
         if let Some(attempt) = waiting
-            && survey.still_fits(&lineage, attempt, &kept)?
+            && survey.still_fits(&lineage, attempt, &kept.changes(attempt)?)?
             && !office.is_refused_for_good(attempt)?
         {
             return Ok(Self { register: attempt.clone(), founding: None, lineage, kept });
