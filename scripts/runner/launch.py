@@ -16,6 +16,14 @@ from .job import TARGET, Job, Outcome
 PATH = f"{Path.home()}/.cargo/bin:{TARGET}/tools/node/bin:{os.environ['PATH']}:{TARGET}/tools/bin:/usr/sbin:/sbin"
 AS_ROOT = [] if os.geteuid() == 0 else ["--map-root-user"]
 ISOLATED = ["unshare", *AS_ROOT, "--net", "--mount", "--pid", "--mount-proc", "--kill-child", "sh", "-c", 'ip link set lo up && "$@"; exit', "sh"]
+# With only loopback, a browser tells its pages that they are offline. This link leads nowhere, and has no IPv6 address,
+# whose late arrival would make Chromium drop its connections.
+ONLINE = ["sh", "-ec", """
+    ip link add here type veth peer name there
+    ip address add 192.0.2.1/32 dev here
+    for end in here there; do ip link set $end addrgenmode none up; done
+    exec "$@"
+""", "sh"]
 # Linux shares the cores among sessions before it looks at priorities. So these jobs stay in one session, and each timed job has its own.
 OWN_GROUP = [sys.executable, "-c", "import os, sys; os.setpgid(0, 0); os.execvp(sys.argv[1], sys.argv[1:])"]
 YIELDING = [*OWN_GROUP, "nice", "-n", "19"]

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from . import cases
 from .job import CORES, ROOT, TARGET, Inputs, Job, Stage
-from .launch import ISOLATED, is_allowed
+from .launch import ISOLATED, ONLINE, is_allowed
 from .passes import output_of
 
 # A test's own waits have deadlines. This one ends a test that hangs anywhere else.
@@ -98,10 +98,11 @@ def node_tests(*files: Path) -> list[str | Path]:
 
 def browser_tests(folder: str) -> list[Job]:
     """A job for each file. Ports are reserved too, so they also run where no namespaces can be made."""
+    is_isolated = is_allowed(*ISOLATED, *ONLINE)
     return [
         Job(
-            file.name.removesuffix(".test.ts"), node_tests(file), cores=2, is_timed=True, limit_s=LIMIT_S,
-            is_isolated=is_allowed(*ISOLATED), folder=ROOT / "web",
+            file.name.removesuffix(".test.ts"), [*(ONLINE if is_isolated else []), *node_tests(file)], cores=2, is_timed=True, limit_s=LIMIT_S,
+            is_isolated=is_isolated, folder=ROOT / "web",
         )
         for file in sorted(ROOT.glob(f"web/test/{folder}/*.test.ts"))
     ]
