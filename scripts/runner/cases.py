@@ -19,7 +19,7 @@ MIN_CORES = 0.4
 # Many cases that all saw every core would use up the kernel's process ids.
 VISIBLE_CORES = 4
 # A case that plays a rehearsal or a crowd, races a deadline, or measures memory, reserves this much and sees every core.
-DEMANDING_CORES = 2.5
+DEMANDING_CORES = 1.5
 DEMANDING = re.compile(r"parmix-lab|rig\.(strangers|stress|eviction)\b|ru_maxrss|VmHWM")
 DEMANDING_BUGS = {27, 54, 147, 270, 290, 680, 681, 682, 683, 684, 710, 778, 790, 812, 858}
 

@@ -78,7 +78,7 @@ def clusters() -> list[Job]:
     for job in rust_tests("clusters", cores=1.5):
         job = replace(job, is_timed=True, seconds=12, limit_s=LIMIT_S)
         if PLAYS_A_WORKLOAD.match(job.name):
-            job = replace(job, cores=8 if NEEDS_A_LOST_BLOB.match(job.name) else 2.5, seconds=35)
+            job = replace(job, cores=5 if NEEDS_A_LOST_BLOB.match(job.name) else 2, seconds=35)
         jobs.append(job)
     return jobs
 
@@ -133,7 +133,7 @@ def python_tests(project: str, timed: re.Pattern[str]) -> list[Job]:
     for file in sorted(ROOT.glob(f"{project}/tests/test_*.py")):
         is_timed = bool(timed.search(file.read_text()))
         command = ["./python", "-m", "unittest", f"tests.{file.stem}"]
-        jobs.append(Job(file.stem, command, 2, is_timed, visible_cores=8 if is_timed else None, folder=ROOT / project))
+        jobs.append(Job(file.stem, command, 2, is_timed, 240 if is_timed else 60, visible_cores=8 if is_timed else None, folder=ROOT / project))
     return jobs
 
 
@@ -182,7 +182,7 @@ def all_stages(tools: list[str], builds_tests: bool) -> list[Stage]:
         Stage("clusters", clusters, upgrades,
               ["nextest", "curl", "nginx", "pebble", "exim"], part(0.375)),
         Stage("verifier", lambda: python_tests("verifier", re.compile("parmix-lab")), upgrades, max_at_once=part(0.125)),
-        Stage("promises", lambda: python_tests("checker", re.compile("")), upgrades, max_at_once=1),
+        Stage("promises", lambda: python_tests("checker", re.compile("PARMIX")), upgrades, max_at_once=part(0.0625)),
         Stage("web", web_logic, ["build", "packages"]),
         Stage("browsers", lambda: browser_tests("browser"), [*upgrades, "packages"], [*BROWSERS, "namespaces"], part(0.125)),
         Stage("console", lambda: browser_tests("console"), [*upgrades, "packages"], [*BROWSERS, "nginx", "namespaces"], part(0.0625)),
