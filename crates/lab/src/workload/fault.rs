@@ -372,6 +372,13 @@ mod tests {
     }
 
     #[test]
+    fn a_disk_is_a_failure_only_if_it_is_slower_than_a_cheap_one() {
+        let (after, at_ms, server, for_ms) = (Moment::Open, 0, 0, None);
+        let slow = |by_ms| Fault { after, at_ms, server, harm: Harm::SlowDisk { by_ms }, for_ms };
+        assert!(!slow(20).is_failure() && slow(21).is_failure());
+    }
+
+    #[test]
     fn a_mistake_in_a_fault_is_named() {
         for (line, named) in [
             (r#"{"after": "step", "server": 4, "do": "pause"}"#, "\"step\" is no moment"),

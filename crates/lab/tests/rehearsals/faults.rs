@@ -263,13 +263,21 @@ fn two_rounds_on_the_same_processes_both_outlast_a_lost_disk_and_a_liar() {
     );
 }
 
-/// A ballot needs a block and two votes on the disks of a quorum, one after another.
+/// A new ballot's receipt needs a sync that begins after it was sent, on a quorum of the nodes.
 #[test]
-fn slow_disks_on_every_node_delay_each_receipt_by_its_syncs_and_lose_no_ballot() {
-    let shape = Shape { servers: 4, tolerate: 1, batches: None, ..small() };
-    let played =
-        rehearse(&shape, each(0..5, "open", -500, &json!({"do": "slow-disk", "by_ms": 20})));
-    let played = played.published();
-    assert!(played.summary.requests.answers_owed);
-    assert!(played.summary.receipt_ms.is_some_and(|waits| waits.p50 >= 60.0), "{}", played.summary);
+fn no_receipt_comes_sooner_than_a_sync_while_every_disk_is_slow() {
+    let shape = Shape { servers: 4, tolerate: 1, batches: None, window_s: 12.0, ..small() };
+    let slow = json!({"do": "slow-disk", "by_ms": 1000, "for_ms": 3000});
+    let played = rehearse(&shape, each(0..5, "open", 0, &slow)).published();
+    let began_ms = played.summary.faults.iter().filter_map(|fault| fault.applied_ms).max();
+    let history = played.lines("history.jsonl");
+    let mut waits_ms = Vec::new();
+    for line in history.iter().filter(|line| line["outcome"] == "receipt") {
+        let [sent_ms, done_ms] = ["sent_ms", "done_ms"].map(|field| line[field].as_f64().unwrap());
+        let copies = history.iter().filter(|other| other["submission"] == line["submission"]);
+        if copies.count() == 1 && (began_ms.unwrap() as f64 + 500.0..2000.0).contains(&sent_ms) {
+            waits_ms.push(done_ms - sent_ms);
+        }
+    }
+    assert!(!waits_ms.is_empty() && waits_ms.iter().all(|&ms| ms >= 1000.0), "{waits_ms:?}");
 }
