@@ -32,12 +32,17 @@ fn next_step(refusal: &Refusal) -> &'static str {
         | Refusal::Sent
         | Refusal::NotOnFile
         | Refusal::HalfMoved { .. }
-        | Refusal::LaterNamesake { .. }
+        | Refusal::Withheld { .. }
         | Refusal::OnPaper { .. }
         | Refusal::RevokedHere { .. }
         | Refusal::NoVote { .. }
         | Refusal::CodeForgotten { .. }
         | Refusal::MailDeferred { .. } => "",
+        Refusal::StaleCopy => {
+            ". Work in that copy, or run `parmix issuer merge` here with its folder. If it is lost, run `parmix issuer \
+             take-over`"
+        }
+        Refusal::ListChanged => ". Run `parmix issuer import`, which shows the differences",
         Refusal::NoFederation => "; if there is none yet, `parmix federation` makes it",
 
         Refusal::FixedByLetters { .. } => {

@@ -4,15 +4,31 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use parmix_api::roll::CHANGES_PER_PAGE;
-use parmix_protocol::SignedChange;
+use parmix_protocol::{IssuerId, SignedChange, register::Serial};
 
 use crate::{
     Error, NodeError, RegisterClient,
-    http::SMALL,
+    http::{Endpoint, SMALL},
     slots::{AGREED, ask_servers, unconfirmed},
 };
 
 impl RegisterClient {
+    /// An issuer's latest serial, once all but T servers give the same, and never fewer than T + 1.
+    pub async fn serial(&self, issuer: IssuerId) -> Result<Serial, Error> {
+        let needed = self.register.approvals_needed().max(self.register.threshold());
+        let mut latest = BTreeMap::new();
+        let judge = |server, bytes: Bytes| {
+            let serials: Vec<Serial> = borsh::from_slice(&bytes).map_err(NodeError::lie)?;
+            let serial = serials.get(issuer.index()).copied().unwrap_or_default();
+            latest.insert(server, serial);
+            let alike = latest.values().filter(|&&other| other == serial).count();
+            (alike >= needed).then_some(serial).ok_or_else(unconfirmed)
+        };
+        let ask = |server| Endpoint::get(server, "/v1/serials", SMALL);
+        let serial = ask_servers(self.servers(), &self.options, ask, judge).await;
+        serial.map_err(|failures| failures.of(AGREED))
+    }
+
     /// Every change to the register, in board order. T + 1 servers list each, and M − T know of no later one.
     pub async fn changes(&self) -> Result<Vec<SignedChange>, Error> {
         self.changes_after(0).await

@@ -28,6 +28,12 @@ fn next_step(refusal: &Refusal) -> Option<&'static str> {
         NoRoom { .. } => "Give it less time, or call it afterwards.",
         VoteUnderWay { .. } => "Close it first.",
         NothingToForget | NoLetters => "Go to Pages, and make the codes first.",
+        StaleCopy => {
+            "Whoever runs this machine must run `parmix issuer merge` or `take-over` in this vote's folder."
+        }
+        ListChanged => {
+            "Whoever runs this machine must run `parmix issuer import` in this vote's folder."
+        }
         TooEarly { .. } => "Try again then.",
         _ => return None,
     })

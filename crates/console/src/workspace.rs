@@ -40,7 +40,7 @@ pub struct Vote {
     /// It is in no file, so an officer gives it again after each start.
     pub mail_password: Arc<Mutex<Option<String>>>,
     /// With the version of the list that it was read from.
-    directory: Mutex<Option<(String, Arc<Directory>)>>,
+    directory: Mutex<Option<Arc<Directory>>>,
     editing: Mutex<()>,
 }
 
@@ -224,7 +224,7 @@ impl Vote {
         Ok(edited.write(&self.dir)?)
     }
 
-    /// The members, for the help desk. Addresses are mended in their list, so it is read again once it has changed.
+    /// The members, for the help desk.
     pub fn directory(&self) -> Result<Arc<Directory>, Problem> {
         let mut kept = self.directory.lock();
         if !has_desk(&self.folder())? {
@@ -233,11 +233,14 @@ impl Vote {
                 "This vote has no help desk. It opens once the codes are made, and ends with its secrets.",
             ));
         }
-        let version = Settings::read(&self.dir)?.list_version(&self.dir);
-        kept.take_if(|(own, _)| *own != version);
-        match &*kept {
-            Some((_, directory)) => Ok(directory.clone()),
-            None => Ok(kept.insert((version, Directory::load(&self.folder())?.into())).1.clone()),
+        match kept.take() {
+            Some(directory) if !directory.is_outdated(&self.folder())? => {
+                Ok(kept.insert(directory).clone())
+            }
+            outdated => {
+                drop(outdated);
+                Ok(kept.insert(Directory::load(&self.folder())?.into()).clone())
+            }
         }
     }
 }

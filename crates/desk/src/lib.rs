@@ -3,8 +3,8 @@
 //! A [`Desk`] holds the issuer's secrets. For each [`Request`] it makes a [`Job`], which says what to ask the servers
 //! and what to send them, one [`Step`] at a time, and ends as [`Done`] or with a [`Refusal`].
 //!
-//! A request's id follows from its words, and a new code from that id. The board takes one change for each id. So any
-//! number of desks can work at once, and a request can be repeated at any of them, with the same answer.
+//! A request's id follows from its words, and a new code from that id. The board takes one change for each id. So a
+//! request that was cut short can be made again, with the same answer.
 
 pub mod id_key;
 pub mod ids;

@@ -10,10 +10,7 @@ use parmix_api::{
 use parmix_crypto::MemberId;
 use parmix_protocol::{IssuerId, SignedChange, Stamp};
 
-use crate::{
-    Ask, DamagedMap, Desk, Done, Placing, Refusal, Request,
-    pseudonyms::{Namesake, Person},
-};
+use crate::{Ask, DamagedMap, Desk, Done, Placing, Refusal, Request, pseudonyms::Person};
 
 /// What the register's facts call for.
 pub(crate) enum Plan {
@@ -47,12 +44,6 @@ impl Desk {
         })
     }
 
-    /// What to ask for, to replace the code that a member has now and no later one.
-    pub fn replacement(&self, request: &Request, facts: &Facts) -> Result<Ask, Refusal> {
-        let (slot, version) = self.replaceable(&self.subject(request, facts)?)?;
-        Ok(Ask::Replace { slot, version })
-    }
-
     /// The slot whose code this issuer sends a member. Until the other issuer has made a move too, that is the old one.
     pub fn slot_for_letter(&self, request: &Request, facts: &Facts) -> Result<MemberId, Refusal> {
         let person = self.subject(request, facts)?;
@@ -66,31 +57,19 @@ impl Desk {
         }
     }
 
-    /// Whether carrying out a request would now take a change.
-    pub fn needs_change(&self, request: &Request, facts: &Facts) -> bool {
-        matches!(self.plan(request, facts), Ok(Plan::Send(_)))
-    }
-
-    /// Whether an addition is for a member who has a slot from the start, or by another request.
-    pub fn has_slot_already(&self, request: &Request, facts: &Facts) -> bool {
-        matches!(self.plan(request, facts), Err(Refusal::HasSlot(_)))
-    }
-
-    /// Whether an addition would be the first time that this issuer gives that id a vote.
-    pub fn is_newcomer(&self, request: &Request, facts: &Facts) -> bool {
-        let had_key = |slot: &SlotState| self.has_key(slot, self.own(&slot.halves));
-        match self.subject(request, facts) {
-            Ok(person) => !person.slots().any(had_key),
-            Err(refusal) => refusal == Refusal::LateNamesake,
+    /// How a request ends, unless that takes a change or a question to a round.
+    pub fn outcome(&self, request: &Request, facts: &Facts) -> Option<Result<Done, Refusal>> {
+        match self.plan(request, facts) {
+            Ok(Plan::Send(_) | Plan::AskRound(_)) => None,
+            Ok(Plan::Done(done)) => Some(Ok(done)),
+            Err(refusal) => Some(Err(refusal)),
         }
     }
 
-    /// Whether one addition, by one issuer alone, is all that the board holds about a member. Nobody may have seen its code.
-    pub fn is_only_added(&self, request: &Request, facts: &Facts) -> bool {
-        let Ok(Person { on_roll: None, late: [slot], .. }) = self.person(&request.id, facts) else {
-            return false;
-        };
-        matches!(slot.halves[..], [HalfState { version: 1, revoked: false, .. }])
+    /// Whether this issuer has never given the member a vote.
+    pub fn is_newcomer(&self, request: &Request, facts: &Facts) -> bool {
+        let had_key = |slot: &SlotState| self.has_key(slot, self.own(&slot.halves));
+        self.person(&request.id, facts).is_ok_and(|person| !person.slots().any(had_key))
     }
 
     pub(crate) fn plan(&self, request: &Request, facts: &Facts) -> Result<Plan, Refusal> {
@@ -112,12 +91,7 @@ impl Desk {
                 let (slot, version) = held?;
                 self.issuer.revoke(self.line, stamp, slot, version)
             }
-            (Ask::Replace { slot, version }, None)
-                if self.replaceable(&person)? != (slot, version) =>
-            {
-                return Err(Refusal::Overtaken);
-            }
-            (Ask::Reissue | Ask::Replace { .. }, None) => {
+            (Ask::Reissue, None) => {
                 let (slot, version) = self.replaceable(&person)?;
                 self.issuer.issue(self.line, stamp, slot, version).1
             }
@@ -146,12 +120,9 @@ impl Desk {
     fn subject<'a>(&self, request: &Request, facts: &'a Facts) -> Result<Person<'a>, Refusal> {
         let person = self.person(&request.id, facts)?;
         if person.slots().next().is_none() {
-            match (request.ask, &person.namesake) {
+            match (request.ask, &person.other_spelling) {
                 (Ask::Add(Placing { other_person: true, .. }), _) | (Ask::Add(_), None) => {}
-                (_, Some(Namesake::Spelt(other))) => {
-                    return Err(Refusal::OtherSpelling(other.clone()));
-                }
-                (Ask::Add(_), Some(Namesake::Unknown)) => return Err(Refusal::LateNamesake),
+                (_, Some(other)) => return Err(Refusal::OtherSpelling(other.clone())),
                 _ => return Err(Refusal::Stranger),
             }
         }

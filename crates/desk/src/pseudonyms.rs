@@ -6,9 +6,10 @@ use parmix_crypto::{Digest, MemberId};
 use parmix_protocol::{Pseudonym, RequestId};
 use zeroize::ZeroizeOnDrop;
 
-use crate::{Ask, DamagedMap, Desk, Placing, Request, id_key, ids};
+use crate::{Ask, DamagedMap, Desk, Request, id_key, ids};
 
-/// So many bytes of a request's id do not depend on the person's name. They need only tell one person's requests apart.
+/// Release 0.5.0 made the later bytes of an addition's request id from the person's name. So many are enough to tell one
+/// person's requests apart.
 const NAMELESS: usize = 5;
 
 /// The key under which ids are hashed. Two issuers share it, so that each gives a person the same slot.
@@ -41,15 +42,8 @@ pub(crate) struct Person<'a> {
     pub on_roll: Option<&'a SlotState>,
     /// Oldest first.
     pub late: &'a [SlotState],
-    /// Only someone who has never had a slot has one.
-    pub namesake: Option<Namesake>,
-}
-
-/// A member with another spelling of an id, who was on the list or was added first.
-pub(crate) enum Namesake {
-    Spelt(Vec<u8>),
-    /// The board shows that a late member has the same letters and digits, but not with which signs.
-    Unknown,
+    /// A member's id that is the same number, spelt otherwise. Only someone who has never had a slot has one.
+    pub other_spelling: Option<Vec<u8>>,
 }
 
 impl<'a> Person<'a> {
@@ -72,14 +66,14 @@ impl Desk {
             .map(|spelling| self.key.hash("parmix v4 pseudonym", (self.line, spelling)))
     }
 
-    /// The first spelling to be added takes the shared pseudonym, so the board refuses a second one that another desk
-    /// adds at the same moment. The roll and that first addition never change, so neither does anybody's pseudonym.
+    /// The first spelling to be added takes the shared pseudonym, and any later one its own.
+    /// The roll and that first addition never change, so neither does anybody's pseudonym.
     pub(crate) fn person<'a>(&self, id: &[u8], facts: &'a Facts) -> Result<Person<'a>, DamagedMap> {
         let ([shared, exact, old], [under_shared, under_exact, under_old]) =
             (self.pseudonyms(id), facts.late_slots());
         let on_roll = facts.on_roll.as_ref();
-        let person = |pseudonym, late: &'a [SlotState], namesake| {
-            Ok(Person { pseudonym, on_roll, late, namesake })
+        let person = |pseudonym, late: &'a [SlotState], other_spelling| {
+            Ok(Person { pseudonym, on_roll, late, other_spelling })
         };
         if on_roll.is_some() || !under_exact.is_empty() {
             return person(exact, under_exact, None);
@@ -92,20 +86,14 @@ impl Desk {
         for other in ids::spellings(id) {
             let is_late = [under_shared, under_old].iter().any(|it| self.was_added_as(it, &other));
             if is_late || self.people.slot(&self.key, &other)?.is_some() {
-                return person(exact, under_exact, Some(Namesake::Spelt(other)));
+                return person(exact, under_exact, Some(other));
             }
         }
         if under_shared.is_empty() && under_old.is_empty() {
             person(shared, under_shared, None)
         } else {
-            person(exact, under_exact, Some(Namesake::Unknown))
+            person(exact, under_exact, None)
         }
-    }
-
-    /// Whether the late member who has the shared pseudonym in these facts has exactly this id.
-    pub fn holds_shared_pseudonym(&self, id: &[u8], facts: &Facts) -> bool {
-        let [shared, ..] = facts.late_slots();
-        self.was_added_as(shared, id)
     }
 
     fn was_added_as(&self, late: &[SlotState], id: &[u8]) -> bool {
@@ -113,26 +101,19 @@ impl Desk {
     }
 
     /// The first half names the request. The second lets a desk test whom it was about, and looks random to others.
-    pub(crate) fn request_id(&self, request: &Request) -> RequestId {
+    pub fn request_id(&self, request: &Request) -> RequestId {
         let (kind, home) = match &request.ask {
             Ask::LookUp { .. } | Ask::Paper { .. } => (0u8, 0),
-            Ask::Reissue | Ask::Replace { .. } => (1, 0),
+            Ask::Reissue => (1, 0),
             Ask::Revoke => (2, 0),
             // So an addition after a move is a repeat of it, and gives its code.
             Ask::Add(placing) | Ask::Move(placing) => (3, placing.home.0),
         };
         let words = (self.line, self.issuer.id(), kind, home, &request.id, &request.name);
-        let mut first: [u8; 8] = self.key.hash("parmix v4 request", words);
-        if let Ask::Add(Placing { name: Some(name), .. }) = request.ask
-            && self.is_first()
-        {
-            let named: [u8; 8] = self.key.hash("parmix v4 request's name", (first, name));
-            first[NAMELESS..].copy_from_slice(&named[NAMELESS..]);
-        }
-        self.completed(first, &request.id)
+        self.completed(self.key.hash("parmix v4 request", words), &request.id)
     }
 
-    /// The slot that this request has given the person under any name or none, and its id then.
+    /// The slot that this request has given the person, and the id that it had then.
     pub(crate) fn placed_by(
         &self,
         request: &Request,
@@ -142,18 +123,6 @@ impl Desk {
         let mut additions =
             person.late.iter().filter_map(|slot| Some((slot.member, slot.added_by?.0)));
         additions.find(|(_, by)| by[..NAMELESS] == own[..NAMELESS])
-    }
-
-    /// Whether an addition was carried out for a row with another name, so that this one may be a newcomer's.
-    pub fn was_for_another_name(&self, request: &Request, facts: &Facts) -> bool {
-        let Ask::Add(placing @ Placing { name: Some(_), .. }) = request.ask else { return false };
-        let nameless =
-            Request { ask: Ask::Add(Placing { name: None, ..placing }), ..request.clone() };
-        let placed =
-            self.person(&request.id, facts).ok().and_then(|it| self.placed_by(request, &it));
-        placed.is_some_and(|(_, by)| {
-            by != self.request_id(request) && by != self.request_id(&nameless)
-        })
     }
 
     /// Whether a request was about the member with this very id.

@@ -1,10 +1,10 @@
 //! What a clerk can ask for, and what can come of it.
 
 use parmix_client::Credential;
-use parmix_crypto::{Digest, MemberId, RoundId};
+use parmix_crypto::{MemberId, RoundId};
 use parmix_protocol::{Reason, Stub, constituency::ConstituencyId};
 
-/// One thing to do for one person. Two that are equal are one request, whichever desk makes them, and whenever.
+/// One thing to do for one person. Two that are equal are one request, whenever they are made.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Request {
     /// The member's id, normalised.
@@ -25,13 +25,6 @@ pub enum Ask {
     },
     /// A new code, in place of the one that they have.
     Reissue,
-    /// A new code, in place of just this one. If they no longer have it, nothing is changed.
-    Replace {
-        /// The code's slot.
-        slot: MemberId,
-        /// The code's version.
-        version: u8,
-    },
     /// No more vote.
     Revoke,
     /// A vote for someone who has none.
@@ -56,9 +49,6 @@ pub struct Placing {
     pub number: Option<MemberId>,
     /// The clerk has checked that a member whose id is the same number is someone else.
     pub other_person: bool,
-    /// A hash of the person's name, if their row has one. A request that differs only in this is a repeat, but
-    /// [a desk can tell](crate::Desk::was_for_another_name).
-    pub name: Option<Digest>,
 }
 
 /// A request that has been carried out.
@@ -68,7 +58,7 @@ pub enum Done {
     Code {
         /// The code.
         credential: Credential,
-        /// Whether an earlier run or another desk made it, so that it may have been seen.
+        /// Whether an earlier run made it, so that it may have been seen.
         is_repeat: bool,
     },
     /// This issuer gives the member no vote.
@@ -120,10 +110,14 @@ pub enum Refusal {
     Stranger,
     /// A member has this id, which is another spelling of the one that was given.
     OtherSpelling(Vec<u8>),
-    /// A late member has an id with the same letters and digits, in a spelling that this desk does not know.
-    LateNamesake,
-    /// This id has a late slot, and another spelling of it was added first. The desk does not know that they are two people.
-    AddedAfter(Vec<u8>),
+    /// A member with a vote has the same name and address. This is their row.
+    SameAsRow(String),
+    /// So many late members have a vote and no row in the store, so the newcomer may be one of them.
+    Incomparable(usize),
+    /// The id is on file under this other name.
+    OtherName(String),
+    /// The store cannot vouch for the member's row, for this reason.
+    Withheld(String),
     /// No member has an id of this shape, so it may be a slip, or a member's id in another form.
     UnusualId,
     /// The member has been revoked, and the list that would add them may be an old one that is being run again.
@@ -141,8 +135,6 @@ pub enum Refusal {
     OnPaper(Option<Stub>),
     /// The request was carried out, by this job or an earlier one, and a later one has undone it. Doing it again takes a new name.
     Superseded,
-    /// The code that was to be replaced has been voided by another request.
-    Overtaken,
     /// The constituency has no late slot left.
     Full,
     /// The other issuer has not added the member, or not as the request says.

@@ -87,7 +87,7 @@ pub struct Summary {
     pub without_row: u64,
     /// Late members who may have a code under another spelling of their id.
     #[serde(skip)]
-    pub later_namesakes: u64,
+    pub withheld: u64,
 }
 
 impl Summary {

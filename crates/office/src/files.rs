@@ -30,7 +30,7 @@ pub const NOT_MAILED: &str = "not-mailed.csv";
 /// The same for the last reminder, so none of them had voted.
 pub const NOT_REMINDED: &str = "not-reminded.csv";
 
-/// The folder of the help desk's requests that wait for a second person.
+/// The folder in which release 0.5.0 kept the requests that waited for a second person.
 pub const REQUESTS: &str = "requests";
 /// Whose letters each day's folder for the post holds.
 pub const TO_POST: &str = "to-post.json";

@@ -112,6 +112,12 @@ impl Subject {
     pub fn member(id: &str) -> Self {
         Self { id: id.to_owned(), details: String::new() }
     }
+
+    /// With some cells of their row, each after its heading.
+    pub fn with_cells<'a>(id: &str, cells: impl Iterator<Item = (&'a str, &'a str)>) -> Self {
+        let cells = Vec::from_iter(cells.map(|(heading, cell)| format!("{heading}: {cell}")));
+        Self { id: id.to_owned(), details: cells.join("; ") }
+    }
 }
 
 impl Entry {

@@ -87,8 +87,14 @@ pub enum Refusal {
          it then. Meanwhile their old codes work"
     )]
     HalfMoved { id: String },
-    #[error("nothing was sent, since {id:?} was {why}")]
-    LaterNamesake { id: String, why: String },
+    #[error("nothing was sent to {id:?}, since {why}")]
+    Withheld { id: String, why: String },
+    #[error(
+        "another copy of this desk has made changes that this one lacks, so this one changes and sends nothing"
+    )]
+    StaleCopy,
+    #[error("the members' list has changed since its rows were filed, so no code was sent")]
+    ListChanged,
     #[error("the first codes are forgotten, so {id:?} needs a reissue; nothing was sent")]
     CodeForgotten { id: String },
     #[error(

@@ -10,7 +10,7 @@ use parmix_crypto::{
 };
 
 use crate::{
-    Mark, Reason, Round,
+    IssuerId, Mark, Reason, Round,
     encode::encode,
     outcome::Candidate,
     register_id::RegisterId,
@@ -53,6 +53,15 @@ pub enum Fact {
     Marked(Mark),
 }
 
+/// The latest write to an issuer's store. A copy of the store that does not know its token is out of date.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Serial {
+    /// How many writes the issuer has noted on this register.
+    pub number: u32,
+    /// Drawn at random for the write, so that two copies never take each other's number for their own.
+    pub token: [u8; 16],
+}
+
 /// What can be done on a register. An `id` is a round's or a series'.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs, reason = "each variant explains its fields")]
@@ -80,6 +89,8 @@ pub enum Act {
     Fact { round: RoundId, fact: Fact },
     /// The organiser says that a candidate has withdrawn. The round's chain repeats this entry.
     WithdrawCandidate { round: RoundId, candidate: Candidate },
+    /// An issuer notes a write to its desk's store.
+    Serial { issuer: IssuerId, serial: Serial },
 }
 
 /// An act, with what claims to be its author's signature, if it is of a kind that has an author.

@@ -39,8 +39,8 @@ pub struct ChangeArgs {
     #[command(flatten)]
     pub members: Args,
     /// Any name that is new for these members, such as a ticket's number, to do again what was done for them before.
-    /// With the same name, or none, a command is carried out once, however often and wherever it is run. Only a
-    /// reissue with no name is new each time, unless the last one in this folder did not finish
+    /// With the same name, or none, a command is carried out once, however often it is run. Only a reissue with no name
+    /// is new each time
     #[arg(long, value_name = "NAME", default_value = "", hide_default_value = true)]
     pub request: String,
 }

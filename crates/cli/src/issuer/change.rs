@@ -3,21 +3,26 @@
 use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::{Context, Result};
+use parmix_client::Purpose;
 use parmix_office::issuer::{
     add::Destination,
-    change::{Change, Order, carry_out},
+    change::{Change, Order, Unfinished, carry_out},
     desk::Counter,
     paper::Pad,
-    unfinished::Note,
 };
 use parmix_office::log::Authors;
 
 use super::{
     args::{Args, ChangeArgs},
     report::{Reporter, news},
+    rows::StoreArgs,
 };
 
-use crate::terminal::{here, user};
+use crate::{
+    exit::Exit,
+    output::Output,
+    terminal::{here, user},
+};
 
 #[derive(clap::Args)]
 pub struct IssueArgs {
@@ -47,9 +52,9 @@ pub struct AddArgs {
     /// The constituency in which they are to vote, if the roll has them. A list has it in the same column as the members' list
     #[arg(long, visible_alias = "to", value_name = "NAME", conflicts_with = "list")]
     constituency: Option<String>,
-    // Admits a member whose id differs from another's only in spelling. Off, since that is usually one person, who would get
+    // Admits a member whose id or row is like another's. Off, since that is usually one person, who would get
     // two votes. Use it once you have checked that they are two. See journal/bug-180-an-id-without-its-zeros.md.
-    /// Add them though another member's id has the same letters and digits, as 01041 and 1,041 have. You have checked that they are two people
+    /// Add them though a member has the same name and address, or an id with the same letters and digits, as 01041 and 1,041 have. You have checked that they are two people
     #[arg(long)]
     other_person: bool,
     // Admits the first id of a new kind. Off, since such an id is usually a slip, or a member's id with something added.
@@ -57,11 +62,15 @@ pub struct AddArgs {
     /// Add them though no member has an id of that shape, such as M0315 among plain numbers. You have checked the id
     #[arg(long)]
     unusual_id: bool,
-    // Mends a late member's name, or brings back an earlier address. Off, since such a row is usually a newcomer's with a
-    // number that is taken, or comes from an old list. See journal/bug-725-an-old-list-brought-a-mailbox-back.md.
-    /// File a late member's row though it has another name, or a cell that was replaced before. You have checked that it is theirs, and up to date
-    #[arg(long, requires = "list", conflicts_with = "other_person")]
-    overwrite: bool,
+}
+
+#[derive(clap::Args)]
+pub struct ResumeArgs {
+    /// Write letters to a new folder of this name, and do not print the links and codes
+    #[arg(long, value_name = "FOLDER")]
+    out: Option<PathBuf>,
+    #[command(flatten)]
+    store: StoreArgs,
 }
 
 #[derive(clap::Args)]
@@ -88,10 +97,10 @@ pub async fn revoke(RevokeArgs { change, to }: RevokeArgs) -> Result<ExitCode> {
 
 /// `change` is an addition or a move.
 pub async fn place(args: AddArgs, change: fn(Destination) -> Change) -> Result<ExitCode> {
-    let AddArgs { issue, number, constituency, other_person, unusual_id, overwrite } = args;
+    let AddArgs { issue, number, constituency, other_person, unusual_id } = args;
     run(
         issue.change,
-        change(Destination { constituency, number, other_person, unusual_id, overwrite }),
+        change(Destination { constituency, number, other_person, unusual_id }),
         issue.out,
     )
     .await
@@ -107,14 +116,46 @@ async fn run(
     change: Change,
     out: Option<PathBuf>,
 ) -> Result<ExitCode> {
+    let order =
+        Order { change, name: request, out, authors: Authors::alone(&user()), is_ticket: false };
+    let counter = Counter::open_to_change(&here(), &members.visit(), order.purpose()).await?;
+    carry_out_and_report(counter, order, members.output).await
+}
+
+pub async fn resume(ResumeArgs { out, store }: ResumeArgs) -> Result<ExitCode> {
+    let mut counter = Counter::for_no_round(&here(), &store.visit())?;
+    counter.catch_up().await?;
+    if out.is_some() {
+        counter =
+            Counter::open_to_change(&here(), &store.visit(), Some(Purpose::Invitation)).await?;
+    }
+    let Some(unfinished) = Unfinished::take_up(&mut counter)? else {
+        eprintln!("Nothing is unfinished.");
+        return Ok(ExitCode::SUCCESS);
+    };
+    let (waiting, change) = (unfinished.waiting, Change::Resume(unfinished));
     let order = Order {
         change,
-        name: request,
+        name: String::new(),
         out,
         authors: Authors::alone(&user()),
-        sign_of_sending: None,
+        is_ticket: false,
     };
-    let mut counter = Counter::open_to_change(&here(), &members.visit(), order.purpose()).await?;
+    let exit = carry_out_and_report(counter, order, store.output).await?;
+    if waiting == 0 {
+        return Ok(exit);
+    }
+    eprintln!(
+        "Some of these members have a later request that is unfinished too, so run this again."
+    );
+    Ok(Exit::Unavailable.into())
+}
+
+async fn carry_out_and_report(
+    mut counter: Counter,
+    order: Order,
+    output: Output,
+) -> Result<ExitCode> {
     let carried = carry_out(&mut counter, &order).await?;
     let news = match order.change {
         Change::Reissue => "has a new credential, and the old one no longer works",
@@ -123,16 +164,17 @@ async fn run(
         Change::Revoke { .. } => {
             &format!("{}; `parmix issuer add` there gives the new code", news(&counter, "is moved"))
         }
+        Change::Resume(_) => "has a new credential, and any old one no longer works",
         Change::Paper(_) => "",
     };
     if matches!(order.change, Change::Paper(_)) && carried.outcomes.iter().any(Result::is_err) {
         eprintln!("Hand out paper only where a line below says HAND OUT.");
     }
     let reporter = Reporter { news, hosts: carried.hosts.as_ref(), ..Reporter::of(&counter) };
-    let exit = reporter.show(members.output, carried.outcomes)?;
+    let exit = reporter.show(output, carried.outcomes)?;
     carried.letters.context(
-        "the changes are made, but their letters are not written. Mend this, and run the same command again",
+        "the changes are made, but their letters are not written. Mend this, and run `parmix issuer resume`",
     )?;
-    carried.note.map(Note::finish).transpose()?;
+    carried.answered.finish(&counter)?;
     Ok(exit)
 }

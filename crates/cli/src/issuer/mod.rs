@@ -3,6 +3,7 @@
 mod args;
 mod change;
 mod report;
+mod rows;
 mod second;
 
 use std::process::ExitCode;
@@ -37,6 +38,16 @@ pub enum Later {
     Add(change::AddArgs),
     /// Move members who have not voted to another constituency, with a new credential
     Move(change::AddArgs),
+    /// Finish the changes that were cut short or had no certain answer, and give their codes
+    Resume(change::ResumeArgs),
+    /// Show how a later export of the members differs from the rows on file, and file it
+    Import(rows::ImportArgs),
+    /// Change a member's name or address. Their code stays valid
+    Amend(rows::AmendArgs),
+    /// Take the late members and changed rows of another copy of this folder, and list any conflicts
+    Merge(rows::MergeArgs),
+    /// Put this copy of the folder in charge, after the one with later changes is lost
+    TakeOver(rows::StoreArgs),
     /// As the second issuer: check the first's members against your own list, and make the roll
     Second(Output),
 }
@@ -50,6 +61,11 @@ impl Command {
             Self::Issuer(Later::Paper(args)) => block_on(change::paper(args)),
             Self::Issuer(Later::Add(args)) => block_on(change::place(args, Change::Add)),
             Self::Issuer(Later::Move(args)) => block_on(change::place(args, Change::Move)),
+            Self::Issuer(Later::Resume(args)) => block_on(change::resume(args)),
+            Self::Issuer(Later::Import(args)) => block_on(rows::import(args)),
+            Self::Issuer(Later::Amend(args)) => block_on(rows::amend(args)),
+            Self::Issuer(Later::Merge(args)) => block_on(rows::merge(args)),
+            Self::Issuer(Later::TakeOver(args)) => block_on(rows::take_over(args)),
             Self::Issuer(Later::Second(output)) => second::run(output),
         }
     }

@@ -91,12 +91,12 @@ impl<'a> Reporter<'a> {
                 if is_repeat {
                     words = format!(
                         "keeps THE SAME code, and NOTHING WAS VOIDED. If it is lost too, or someone else may have seen it, \
-                         run `parmix issuer reissue` with --request and a new name. This was done BEFORE: the member {words}"
+                         run `parmix issuer reissue`. This was done BEFORE: the member {words}"
                     );
                     fields.insert("left_over".into(), json!(true));
                 } else if credential.version() > 1 + u8::from(slot.0 >= self.desk.people().count())
                 {
-                    words += ". The old one was itself a replacement, from this desk or another";
+                    words += ". The old one was itself a replacement";
                 }
                 if let Some(hosts) = self.hosts {
                     let [link, code, ..] = merge::cells(&credential, hosts);
@@ -174,11 +174,11 @@ impl<'a> Reporter<'a> {
             }
             Setback::Refused(refusal) => ("refused", "FAILED", self.refusal(refusal, fields)),
             Setback::Unknown(failures) => {
-                let why = "the servers gave no certain answer, and a change may yet be made; run this again";
+                let why = "the servers gave no certain answer, and a change may yet be made; run this again, or `parmix issuer resume`";
                 ("unknown", "is UNCERTAIN", format!("{why}{failures}"))
             }
             Setback::Unwritten => {
-                let why = "the new code is in no letter, and any old one is void; run this again";
+                let why = "the new code is in no letter, and any old one is void; run `parmix issuer resume`";
                 ("unwritten", "has NO letter yet", why.into())
             }
         }
@@ -188,20 +188,27 @@ impl<'a> Reporter<'a> {
         let Terms { ballot, cast, number, .. } = self.terms;
         match refusal {
             Refusal::Stranger => "there is no such member; check the id, or use `parmix issuer add`".into(),
-            Refusal::LateNamesake => "there is a late member with the same letters and digits, who may be the same person, and \
-                 must not get two votes. Ask the other desks. Only if they are two people, add this one with --other-person"
-                .into(),
             Refusal::OtherSpelling(other) => format!(
                 "there is a member {}, who may be the same person, and must not get two votes. If so, use that id. \
                  Only if they are two people, add this one with --other-person",
                 printable(&String::from_utf8_lossy(&other))
             ),
-            Refusal::AddedAfter(other) => format!(
-                "this id was added after {}, who may be the same person, and must not get two votes. If so, revoke this \
-                 id, and use that one. Only if they are two people, go to the desk that added this one, or revoke them \
-                 and add them with --other-person and a new --request",
-                printable(&String::from_utf8_lossy(&other))
+            Refusal::SameAsRow(row) => format!(
+                "a member has the same name and address, and must not get two votes: {row}. If so, use that id. Only if \
+                 they are two people, add this one with --other-person"
             ),
+            Refusal::Incomparable(unknown) => format!(
+                "another copy of the desk has added {} whose rows are not on file here, and this may be the same person. \
+                 Run `parmix issuer merge` with that copy, or file their rows with `parmix issuer import`. Only if this is \
+                 someone else, add them with --other-person",
+                parmix_office::output::count(unknown, "member")
+            ),
+            Refusal::OtherName(name) => format!(
+                "that id is on file as {:?}, so the row may be a newcomer's, who needs another id. To mend a name, use \
+                 `parmix issuer amend`",
+                printable(&name)
+            ),
+            Refusal::Withheld(why) => why,
             Refusal::UnusualId => "nobody in the members' list has an id of this shape, so it may be a slip, or a \
                                    member's id in another form. For a file, use --list. If the id is right, add \
                                    --unusual-id"
@@ -232,9 +239,6 @@ impl<'a> Reporter<'a> {
             Refusal::Superseded => {
                 "this was carried out, and a later change has undone it. To do it again, add --request and a new name".into()
             }
-            Refusal::Overtaken => "the code that this was to void has been replaced meanwhile, so nothing more was voided. \
-                 If the replacement is lost too, run this again for this member"
-                .into(),
             Refusal::DamagedMap => parmix_desk::DamagedMap.to_string(),
             Refusal::Full => "there is no place left for a late member here".into(),
             Refusal::AwaitsOtherIssuer => format!(

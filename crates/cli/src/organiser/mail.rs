@@ -60,9 +60,9 @@ pub fn run(
         should_stop: &|| false,
         round: round.map_or(Which::Meant, Which::Id),
     };
-    let summary @ Summary { sent, sent_before, for_post, deferred, without_row, later_namesakes } =
+    let summary @ Summary { sent, sent_before, for_post, deferred, without_row, withheld } =
         mail::send(&terminal::here(), &request)?;
-    let left_out = without_row + later_namesakes;
+    let left_out = without_row + withheld;
     let mut words = format!("The mail server took {}.", count(sent, "mail"));
     if sent_before > 0 {
         words += &format!(" It had taken {sent_before} before.");

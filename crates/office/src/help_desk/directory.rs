@@ -4,7 +4,7 @@
 //! cores. That needs no index, and finds any part of a word.
 
 use std::{
-    collections::HashSet,
+    collections::{BTreeMap, HashSet},
     hash::{BuildHasher, RandomState},
 };
 
@@ -18,10 +18,11 @@ use serde::Serialize;
 use crate::{
     Folder,
     issuer::{
-        amendments::{Amendment, Amendments},
         list::{Chunks, List},
         map::Map,
         members::{self, Members},
+        roll,
+        store::Store,
     },
     names::normalised,
     plan::Plan,
@@ -37,8 +38,13 @@ const MAX_QUERY_BYTES: usize = 256;
 /// No cell can hold it.
 const CELL_BREAK: char = '\0';
 
-/// The members' list, as it was when this was loaded. Each search reads the amendments anew.
+/// After so many changed rows, loading all anew is quicker than reading those for each search.
+const MAX_CHANGED_ROWS: usize = 20_000;
+
+/// The rows on file, as they were when this was loaded. Each search reads those that have changed since.
 pub struct Directory {
+    /// The store's. Until there are letters there is none, and the rows are the list's.
+    version: Option<u64>,
     headings: Vec<String>,
     id_column: usize,
     blocks: Vec<Block>,
@@ -85,17 +91,20 @@ struct Query {
 impl Directory {
     pub fn load(folder: &Folder) -> Result<Self> {
         let plan = Plan::read(folder)?;
-        // Before a proposal there is no map, and the folder can only be the first issuer's.
-        let issuer = folder
-            .register()
-            .and_then(|register| Map::open(folder, &register))
-            .map_or(IssuerId(0), |map| map.id());
-        ensure!(members::rough_bytes(&plan, issuer)? <= MAX_LIST_BYTES, TOO_LARGE);
-        let members = Members::of_issuer(&plan, issuer)?;
+        if let Some(store) = store_of(&plan)? {
+            return Self::of(&store, store.columns().id, Some(store.version()?));
+        }
+        ensure!(members::rough_bytes(&plan, IssuerId(0))? <= MAX_LIST_BYTES, TOO_LARGE);
+        let members = Members::for_new_roll(&plan, IssuerId(0))?;
+        Self::of(&members, members.head().column(&plan.id_column)?, None)
+    }
+
+    fn of(members: &impl Chunks, id_column: usize, version: Option<u64>) -> Result<Self> {
         ensure!(members.row_count() <= MAX_MEMBERS, TOO_LARGE);
         let mut directory = Self {
             headings: members.head().headings().to_vec(),
-            id_column: members.head().column(&plan.id_column)?,
+            version,
+            id_column,
             blocks: Vec::new(),
             ids: Vec::with_capacity(members.row_count()),
             hasher: RandomState::new(),
@@ -127,10 +136,30 @@ impl Directory {
         &self.headings
     }
 
+    /// Whether it should be loaded again.
+    pub fn is_outdated(&self, folder: &Folder) -> Result<bool> {
+        let (Some(store), Some(version)) = (store_of(&Plan::read(folder)?)?, self.version) else {
+            return Ok(true);
+        };
+        Ok(store.head().headings() != self.headings
+            || store.version()? < version
+            || store.changed_since(version)?.row_count() > MAX_CHANGED_ROWS)
+    }
+
+    /// The rows that have changed since it was loaded, by normalised id.
+    fn changed(&self, folder: &Folder) -> Result<BTreeMap<String, Found>> {
+        let Some((store, version)) = store_of(&Plan::read(folder)?)?.zip(self.version) else {
+            return Ok(BTreeMap::new());
+        };
+        let changed = store.changed_since(version)?;
+        let found =
+            changed.table().rows().map(|row| self.found(row.cells().take(self.headings.len())));
+        Ok(found.map(|found| (normalised(&found.id), found)).collect())
+    }
+
     /// The row that is on file for this very id.
     pub fn member(&self, folder: &Folder, id: &str) -> Result<Option<Found>> {
-        let id = normalised(id);
-        Ok(self.on_file(&id, Amendments::read(folder)?.0.get(&id)))
+        Ok(self.on_file(&normalised(id), &self.changed(folder)?))
     }
 
     /// Up to `most` members whose rows have all the `words`, whatever their accents, case or punctuation. The member
@@ -140,14 +169,10 @@ impl Directory {
             words.len() <= MAX_QUERY_BYTES,
             "search for fewer words, such as a name and a town"
         );
-        let (amendments, query, id) =
-            (Amendments::read(folder)?.0, Query::new(words), normalised(words));
-        let outdated =
-            HashSet::<_>::from_iter(amendments.keys().filter_map(|id| self.place_of(id)));
-        let amended = Vec::from_iter(
-            amendments.iter().filter_map(|(id, cells)| self.on_file(id, Some(cells))),
-        );
-        let amended = Block::of(amended.iter().map(|found| found.cells.iter().map(String::as_str)));
+        let (changed, query, id) = (self.changed(folder)?, Query::new(words), normalised(words));
+        let outdated = HashSet::<_>::from_iter(changed.keys().filter_map(|id| self.place_of(id)));
+        let amended =
+            Block::of(changed.values().map(|found| found.cells.iter().map(String::as_str)));
 
         let blocks = self.blocks.par_iter().chain([&amended]).enumerate();
         let best_of = |(number, block): (usize, &Block)| {
@@ -159,7 +184,7 @@ impl Directory {
         let mut hits: Vec<_> = blocks.flat_map_iter(best_of).collect();
         hits.sort_unstable();
 
-        let exact = self.on_file(&id, amendments.get(&id));
+        let exact = self.on_file(&id, &changed);
         let others = hits.into_iter().map(|(_, (block, row))| {
             self.found(self.blocks.get(block as usize).unwrap_or(&amended).cells(row as usize))
         });
@@ -171,18 +196,11 @@ impl Directory {
             .collect())
     }
 
-    fn on_file(&self, id: &str, amendment: Option<&Amendment>) -> Option<Found> {
-        let listed = self.place_of(id).and_then(|(block, row)| {
-            Some(Vec::from_iter(self.blocks.get(block as usize)?.cells(row as usize)))
-        });
-        let bare = || {
-            (0..self.headings.len()).map(|at| if at == self.id_column { id } else { "" }).collect()
-        };
-        let is_listed = listed.is_some();
-        let cells = listed.or_else(|| amendment.map(|_| bare()))?;
-        let none = Amendment::default();
-        let cells = amendment.unwrap_or(&none).of_row(&self.headings, cells.into_iter(), is_listed);
-        Some(self.found(cells.into_iter()))
+    fn on_file(&self, id: &str, changed: &BTreeMap<String, Found>) -> Option<Found> {
+        changed.get(id).cloned().or_else(|| {
+            let (block, row) = self.place_of(id)?;
+            Some(self.found(self.blocks.get(block as usize)?.cells(row as usize)))
+        })
     }
 
     fn place_of(&self, id: &str) -> Option<Place> {
@@ -205,6 +223,12 @@ impl Directory {
         let cells = Vec::from_iter(cells.map(|cell| cell.trim().to_owned()));
         Found { id: cells.get(self.id_column).cloned().unwrap_or_default(), cells }
     }
+}
+
+fn store_of(plan: &Plan) -> Result<Option<Store>> {
+    let folder = &plan.folder;
+    let open = || Store::open(plan, &Map::open(folder, &folder.register()?)?);
+    roll::has_given_letters(folder)?.then(open).transpose()
 }
 
 impl Block {

@@ -15,7 +15,7 @@ use serde::Serialize;
 
 pub use self::{
     directory::{Directory, Found},
-    requests::{Change, Ticket, confirm, decline, pending, request},
+    requests::{Cells, Change, Ticket, confirm, decline, pending, request},
 };
 use crate::{
     Folder,
@@ -138,7 +138,7 @@ fn look_up_in_each(folder: &Folder, id: &str, Several(rounds): Several) -> Resul
 /// Sends a member the code that is in force, at the address on file. `password` is the mail server's.
 pub fn resend(folder: &Folder, by: &str, id: &str, password: Option<&str>) -> Result<Outcome> {
     use crate::Refusal::{
-        CodeForgotten, HalfMoved, LaterNamesake, MailDeferred, NoVote, OnPaper, RevokedHere,
+        CodeForgotten, HalfMoved, MailDeferred, NoVote, OnPaper, RevokedHere, Withheld,
     };
     let kind = mail::Kind::Again { ids: vec![id.to_owned()], by: by.to_owned() };
     let error = match mail::send(
@@ -159,7 +159,7 @@ pub fn resend(folder: &Folder, by: &str, id: &str, password: Option<&str>) -> Re
         Some(HalfMoved { .. }) => {
             "their new code works only once the other issuer has made the same change, so send it then"
         }
-        Some(LaterNamesake { why, .. }) => &format!("this id was {why}"),
+        Some(Withheld { why, .. }) => why,
         Some(CodeForgotten { .. }) => {
             "the first codes are destroyed, so this member needs a new one"
         }
@@ -189,7 +189,7 @@ fn key(folder: &Folder) -> Result<PseudonymKey> {
 }
 
 fn visit(id: &str) -> Visit {
-    Visit { members: Named::Ids(vec![id.to_owned()]), round: Which::Meant, patience: PATIENCE }
+    Visit::of(Named::Ids(vec![id.to_owned()]), PATIENCE)
 }
 
 impl Outcome {
@@ -225,19 +225,21 @@ impl From<Turnout> for Standing {
 fn in_words(refusal: Refusal) -> String {
     match refusal {
         Refusal::Stranger => "there is no such member".into(),
-        Refusal::LateNamesake => {
-            "there is a late member with the same letters and digits, who may be the same person"
-                .into()
-        }
         Refusal::OtherSpelling(other) => format!(
             "there is a member {}, who may be the same person",
             String::from_utf8_lossy(&other)
         ),
-        Refusal::AddedAfter(other) => format!(
-            "this id was added after {}, who may be the same person. If so, revoke this id. If not, go to the desk that \
-             added it",
-            String::from_utf8_lossy(&other)
+        Refusal::SameAsRow(row) => format!(
+            "a member has the same name and address: {row}. Only if they are two people, ask again and tick the box that \
+             says so"
         ),
+        Refusal::Incomparable(_) => {
+            "another copy of the desk has added members whose rows are not on file here, so this \
+             may be one of them. An officer must merge that copy, or import their rows"
+                .into()
+        }
+        Refusal::OtherName(name) => format!("that id is on file as {name}"),
+        Refusal::Withheld(why) => why,
         Refusal::UnusualId => {
             "no member has an id of this shape. If it is right, and they are no member under \
                                another, ask again and tick the box that says so"
@@ -257,7 +259,6 @@ fn in_words(refusal: Refusal) -> String {
             "this member votes on paper, so nothing can be changed until the vote closes".into()
         }
         Refusal::Superseded => "this was carried out, and a later change has undone it".into(),
-        Refusal::Overtaken => "this member's code has been replaced meanwhile".into(),
         Refusal::DamagedMap => {
             format!("{} is damaged; an officer must put back a backup of it", map::PEOPLE_FILE)
         }

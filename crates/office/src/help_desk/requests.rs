@@ -1,44 +1,43 @@
 //! Acts that take two people: one asks, and another confirms.
 //!
-//! Each request is a file in `requests/` until it is settled. Its ticket names its change on the board, so confirming
-//! it again after a crash carries it out once. An empty file beside it says that the change has been sent.
+//! Each request is a ticket in the store until it is settled. The ticket names its change on the board, so confirming
+//! it again after a crash carries it out once.
 
-use std::{
-    fs::{self, File},
-    io::ErrorKind,
-    path::{Path, PathBuf},
-};
+use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use parmix_crypto::Digest;
 use parmix_desk::{Done, Turnout};
-use parmix_server::{
-    durable::{create_dir_durably, write_secret},
-    unix_ms,
-};
+use parmix_server::unix_ms;
 use serde::{Deserialize, Serialize};
 
 use super::{Outcome, directory::Directory, key, visit};
 use crate::{
     Folder, Refusal,
     blocking::block_on,
-    files::{self, REQUESTS},
+    files,
     issuer::{
         add::Destination,
-        amendments::{Amendments, Cells},
         change::{self, Order},
         desk::{Counter, Setback},
-        list::List,
+        import::Amendment,
+        list::{Chunks, List},
+        lookalikes,
         map::Map,
-        members, post,
+        record,
+        store::{self, Store},
     },
     log::{self, Act, Authors, Entry, Step, Subject},
     names,
     plan::Plan,
-    table::is_blank,
 };
 
-const MAX_CELL_BYTES: usize = 1000;
+/// Clerks who confirm at once take turns by this, so that only one of them settles a ticket.
+const LOCK: &str = ".tickets.lock";
+const MAX_SHOWN_ALIKE: usize = 5;
+
+/// A row's cells, by their headings.
+pub type Cells = BTreeMap<String, String>;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(tag = "kind", rename_all = "kebab-case", deny_unknown_fields)]
@@ -50,7 +49,7 @@ pub enum Change {
         /// Their row, by the list's headings. It must give the constituency, if the roll has them.
         #[schema(value_type = std::collections::BTreeMap<String, String>)]
         cells: Cells,
-        /// A member whose id is the same number has been checked to be someone else.
+        /// Any member with a like id, or the same name and address, has been checked to be someone else.
         #[serde(default)]
         other_person: bool,
     },
@@ -79,6 +78,10 @@ pub struct Ticket {
     /// The member's row when this was asked, for the second person to compare.
     #[schema(value_type = std::collections::BTreeMap<String, String>)]
     pub before: Cells,
+    /// For an addition, the rows on file that may be the same person's.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<std::collections::BTreeMap<String, String>>)]
+    pub alike: Vec<Cells>,
     /// It was confirmed and sent, and how that ended is not known. It can only be confirmed again.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_sent: bool,
@@ -93,149 +96,148 @@ impl Change {
         id.trim()
     }
 
-    fn cells(&self) -> Option<&Cells> {
-        if let Self::Add { cells, .. } | Self::Address { cells, .. } = self {
+    fn cells(&self) -> impl Iterator<Item = (&str, &str)> {
+        let cells = if let Self::Add { cells, .. } | Self::Address { cells, .. } = self {
             Some(cells)
         } else {
             None
+        };
+        cells.into_iter().flatten().map(|(heading, cell)| (heading.as_str(), cell.as_str()))
+    }
+
+    fn amendment(&self, authors: Authors, ticket: Option<(String, bool)>) -> Amendment<'_> {
+        Amendment { id: self.id(), cells: self.cells().collect(), authors, ticket }
+    }
+
+    /// An addition as a list of one row, with the store's headings.
+    fn as_list(&self, plan: &Plan, store: &Store) -> Result<List> {
+        let (mut row, head) = (store.bare(self.id()).record, store.head());
+        for (heading, cell) in self.cells() {
+            let column = head.column(heading)?;
+            record::check_typed(heading, cell)?;
+            ensure!(
+                column != store.columns().id
+                    || names::normalised(cell) == names::normalised(self.id()),
+                "give the same {heading} in the row"
+            );
+            row.put(column, cell);
         }
+        let mut table = head.without_rows();
+        table.push_cells((0, 1), row.cells.iter().map(String::as_str))?;
+        List::chunk(table, &plan.id_column, 0)
     }
 }
 
-/// Notes a request, and changes nothing else.
+fn open(folder: &Folder) -> Result<(Plan, Map, Store)> {
+    let (plan, map) = (Plan::read(folder)?, Map::open(folder, &folder.register()?)?);
+    let store = Store::open(&plan, &map)?;
+    Ok((plan, map, store))
+}
+
+/// Notes a request, and changes nothing else. If the very same one waits already, it returns that.
 pub fn request(folder: &Folder, directory: &Directory, by: &str, change: Change) -> Result<Ticket> {
-    let on_file = directory.member(folder, change.id())?;
-    ensure!(on_file.is_some() || !matches!(change, Change::Address { .. }), Refusal::NotOnFile);
-    check(folder, directory, &change)?;
-    let before = directory
-        .headings()
-        .iter()
-        .cloned()
-        .zip(on_file.into_iter().flat_map(|it| it.cells))
-        .collect();
+    let ((plan, map, store), on_file) = (open(folder)?, directory.member(folder, change.id())?);
+    record::check_typed(&plan.id_column, change.id())?;
+    List::of_ids([change.id()], &plan.id_column)?;
+    let by_heading =
+        |cells: Vec<String>| Cells::from_iter(store.head().headings().iter().cloned().zip(cells));
+    let mut alike = Vec::new();
+    match &change {
+        Change::Address { .. } => {
+            ensure!(on_file.is_some(), Refusal::NotOnFile);
+            change.amendment(Authors::alone(by), None).given(&store)?;
+        }
+        Change::Add { .. } => {
+            let list = change.as_list(&plan, &store)?;
+            if let Some(column) = &plan.constituency_column {
+                let home = list.column(column)?.and_then(|mut names| names.pop());
+                let is_known = home.is_some_and(|name| map.constituency(&name).is_some());
+                ensure!(is_known, "give their {column}, spelled as in the members' list");
+            }
+            let rows =
+                Vec::from_iter(list.table().rows().map(|row| record::Record::of(row.cells())));
+            let found = lookalikes::compare(&store, &plan, store.columns(), &rows)?;
+            let others = found.into_iter().flat_map(|likeness| likeness.others);
+            alike.extend(others.take(MAX_SHOWN_ALIKE).map(|other| by_heading(other.record.cells)));
+        }
+        Change::Revoke { .. } | Change::Reissue { .. } => {}
+    }
+    // Confirming a second reissue would void the code that the first has just sent.
+    if let Some(waiting) = tickets(&store)?.into_iter().find(|waiting| waiting.change == change) {
+        return Ok(waiting);
+    }
     let ticket = Ticket {
         ticket: files::random_digest()?,
         by: by.to_owned(),
         at_ms: unix_ms(),
         change,
-        before,
+        before: on_file.map(|found| by_heading(found.cells)).unwrap_or_default(),
+        alike,
         is_sent: false,
     };
     log::append(folder, &[ticket.entry(folder, None, Step::Requested)?])?;
-    let dir = folder.path(REQUESTS);
-    let bytes = serde_json::to_vec_pretty(&ticket)?;
-    let written = create_dir_durably(&dir)
-        .and_then(|()| write_secret(&dir.join(ticket.ticket.to_string()), &bytes));
-    written.with_context(|| files::cannot_write(&dir)).map(|()| ticket)
-}
-
-fn check(folder: &Folder, directory: &Directory, change: &Change) -> Result<()> {
-    let plan = Plan::read(folder)?;
-    ensure!(change.id().len() <= MAX_CELL_BYTES, "that id is too long");
-    List::of_ids([change.id()], &plan.id_column)?;
-    let Some(cells) = change.cells() else { return Ok(()) };
-    let mut home = None;
-    for (heading, cell) in cells {
-        ensure!(
-            directory.headings().contains(heading),
-            "the members' list has no column {heading:?}"
-        );
-        ensure!(
-            cell.len() <= MAX_CELL_BYTES
-                && !cell.contains(|it: char| it.is_control() && it != '\n'),
-            "the {heading} is too long, or has a control character; type it again"
-        );
-        ensure!(
-            !names::same(heading, &plan.id_column)
-                || names::normalised(cell) == names::normalised(change.id()),
-            "a member's {heading} cannot be changed; revoke the old one, and add the new"
-        );
-        if plan.constituency_column.as_ref().is_some_and(|column| names::same(heading, column)) {
-            home = Some(cell);
-        }
-    }
-    if let Change::Address { .. } = change {
-        ensure!(!cells.is_empty(), "give the new address");
-        ensure!(
-            home.is_none(),
-            "a change of address leaves a member in their constituency; to move them, run `parmix issuer move`"
-        );
-    } else if let Some(column) = &plan.constituency_column {
-        let map = Map::open(folder, &folder.register()?)?;
-        ensure!(
-            home.is_some_and(|name| map.constituency(name).is_some()),
-            "give their {column}, spelled as in the members' list"
-        );
-    }
-    Ok(())
+    store.write(|tables| tables.add_ticket(&ticket.ticket.to_string(), &ticket)).map(|()| ticket)
 }
 
 /// The requests that wait, oldest first.
 pub fn pending(folder: &Folder) -> Result<Vec<Ticket>> {
-    let mut tickets = Vec::new();
-    if folder.has(REQUESTS)? {
-        for entry in fs::read_dir(folder.path(REQUESTS))? {
-            let entry = entry?;
-            if entry.file_name().to_string_lossy().parse::<Digest>().is_ok() {
-                tickets.extend(read(&entry.path())?);
-            }
-        }
-    }
-    tickets.sort_by_key(|ticket| ticket.at_ms);
-    Ok(tickets)
+    tickets(&open(folder)?.2)
+}
+
+fn tickets(store: &Store) -> Result<Vec<Ticket>> {
+    let tickets = store.read(|tables| tables.tickets())?;
+    Ok(tickets.into_iter().map(|(ticket, is_sent)| Ticket { is_sent, ..ticket }).collect())
+}
+
+/// Waits until nobody else is settling a request, and keeps the next one waiting.
+fn take(folder: &Folder, store: &Store, wanted: Digest) -> Result<(std::fs::File, Ticket)> {
+    let turn = store::wait_for_lock(folder, LOCK)?;
+    let ticket = tickets(store)?.into_iter().find(|ticket| ticket.ticket == wanted);
+    Ok((turn, ticket.ok_or(Refusal::Settled)?))
 }
 
 /// Carries out someone else's request. After an uncertain outcome or an error it still waits, to be confirmed again.
 /// A new code is not returned: [`resend`](super::resend) sends it.
 pub fn confirm(folder: &Folder, by: &str, ticket: Digest) -> Result<Outcome> {
-    let path = folder.path(REQUESTS).join(ticket.to_string());
-    let (_turn, ticket) = take(&path)?;
+    let (plan, _, store) = open(folder)?;
+    let ((_turn, ticket), name) = (take(folder, &store, ticket)?, ticket.to_string());
     ensure!(!names::same(by, &ticket.by), Refusal::SamePerson);
-    let change = match &ticket.change {
-        Change::Revoke { .. } => change::Change::Revoke { to: None },
-        Change::Reissue { .. } => change::Change::Reissue,
-        Change::Add { cells, other_person, .. } => {
-            let column = Plan::read(folder)?.constituency_column;
-            let home = column
-                .and_then(|column| cells.iter().find(|(heading, _)| names::same(heading, &column)));
-            change::Change::Add(Destination {
-                constituency: home.map(|(_, name)| name.clone()),
-                number: None,
-                other_person: *other_person,
-                unusual_id: false,
-                overwrite: false,
-            })
+    let (visit, authors) = (visit(ticket.change.id()), ticket.authors(Some(by)));
+    let change = match ticket.change {
+        Change::Revoke { .. } => Some(change::Change::Revoke { to: None }),
+        Change::Reissue { .. } => Some(change::Change::Reissue),
+        Change::Add { other_person, .. } => {
+            Some(change::Change::Add(Destination { other_person, ..Destination::default() }))
         }
-        Change::Address { cells, .. } => {
-            let begun = ticket.entry(folder, Some(by), Step::Begun)?;
-            log::append(folder, std::slice::from_ref(&begun))?;
-            amend(folder, &path, &ticket.change, cells)?;
-            log::append_outcomes(folder, &[begun.then(Step::Done)]);
-            return settle(&path).map(|()| Outcome::Done);
-        }
-    };
-    let order = Order {
-        change,
-        name: ticket.ticket.to_string(),
-        out: None,
-        authors: ticket.authors(Some(by)),
-        sign_of_sending: Some(sign_of_sending(&path)),
+        Change::Address { .. } => None,
     };
     let outcome = block_on(async {
-        let mut counter =
-            Counter::open_to_change(folder, &visit(ticket.change.id()), order.purpose()).await?;
+        let Some(change) = change else {
+            let amendment = ticket.change.amendment(authors, Some((name.clone(), ticket.is_sent)));
+            return match amendment.apply(&Counter::for_no_round(folder, &visit)?).await {
+                Err(error)
+                    if matches!(
+                        error.downcast_ref(),
+                        Some(parmix_client::Error::Unavailable { .. })
+                    ) =>
+                {
+                    Ok(Outcome::Uncertain)
+                }
+                applied => applied.map(|()| Outcome::Done),
+            };
+        };
+        let order = Order { change, name: name.clone(), out: None, authors, is_ticket: true };
+        let mut counter = Counter::open_to_change(folder, &visit, order.purpose()).await?;
+        if let Change::Add { .. } = ticket.change {
+            counter.list = ticket.change.as_list(&plan, &store)?;
+        }
         let mut carried = change::carry_out(&mut counter, &order).await?;
         carried.letters?;
+        carried.answered.finish(&counter)?;
         Ok(in_effect(&counter, carried.outcomes.pop().context("a request had no outcome")?).await)
     })?;
-    if let (Outcome::Done | Outcome::HalfAdded, Some(cells)) = (&outcome, ticket.change.cells()) {
-        // The form begins empty, so a member who is added again keeps the cells that were left so.
-        let mut given = cells.clone();
-        given.retain(|_, cell| !is_blank(cell));
-        amend(folder, &path, &ticket.change, &given)?;
-    }
-    if !matches!(outcome, Outcome::Uncertain) {
-        settle(&path)?;
+    if outcome != Outcome::Uncertain {
+        store.write(|tables| tables.end_ticket(&name))?;
     }
     Ok(outcome)
 }
@@ -257,66 +259,14 @@ async fn in_effect(counter: &Counter, outcome: Result<Done, Setback>) -> Outcome
     Outcome::of(outcome)
 }
 
-fn amend(folder: &Folder, request: &Path, change: &Change, cells: &Cells) -> Result<()> {
-    let id = change.id();
-    let (plan, issuer) = (Plan::read(folder)?, Map::open(folder, &folder.register()?)?.id());
-    let listed = members::listed_cells(&plan, issuer, &List::of_ids([id], &plan.id_column)?)?;
-    let listed = listed.first().context("a member has no row")?;
-    // Whatever can be found wrong is found first, while the request can still be declined.
-    Amendments::read(folder)?;
-    files::replace(&sign_of_sending(request), b"")?;
-    Amendments::update(folder, |amendments| {
-        let amendment = amendments.of(id);
-        if let Change::Add { .. } = change {
-            amendment.pass_to(cells, &plan.id_column, listed);
-        }
-        cells.iter().for_each(|(heading, cell)| amendment.set(heading, cell, listed));
-    })?;
-    block_on(post::follow(folder, [id]))
-}
-
 /// Drops a request that has not been sent. Whoever asked may do that too.
 pub fn decline(folder: &Folder, by: &str, ticket: Digest) -> Result<()> {
-    let path = folder.path(REQUESTS).join(ticket.to_string());
-    let (_turn, ticket) = take(&path)?;
+    let (_, _, store) = open(folder)?;
+    let (_turn, ticket) = take(folder, &store, ticket)?;
     // A server may hold the signed change, and nothing can call it back.
     ensure!(!ticket.is_sent, Refusal::Sent);
     log::append(folder, &[ticket.entry(folder, Some(by), Step::Declined)?])?;
-    files::destroy(&path)
-}
-
-fn sign_of_sending(request: &Path) -> PathBuf {
-    request.with_extension("sent")
-}
-
-/// The sign goes last, so that no request that was sent is ever without it.
-fn settle(request: &Path) -> Result<()> {
-    files::destroy(request)?;
-    fs::remove_file(sign_of_sending(request)).ok();
-    Ok(())
-}
-
-/// Waits until nobody else is settling the request, and keeps the next one waiting.
-fn take(path: &Path) -> Result<(File, Ticket)> {
-    // NFS locks only a file that is open for writing.
-    let file = match File::options().write(true).open(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Err(Refusal::Settled.into()),
-        file => file?,
-    };
-    file.lock()?;
-    Ok((file, read(path)?.ok_or(Refusal::Settled)?))
-}
-
-/// `None` once it is settled. Its file is overwritten with zeros before it goes.
-fn read(path: &Path) -> Result<Option<Ticket>> {
-    let bytes = match fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-        bytes => bytes?,
-    };
-    let ticket = (!bytes.contains(&0)).then(|| serde_json::from_slice(&bytes));
-    let damaged = || format!("{} is damaged; remove it, and ask again", path.display());
-    let is_sent = files::exists(&sign_of_sending(path))?;
-    Ok(ticket.transpose().with_context(damaged)?.map(|ticket| Ticket { is_sent, ..ticket }))
+    store.write(|tables| tables.end_ticket(&ticket.ticket.to_string()))
 }
 
 impl Ticket {
@@ -331,14 +281,7 @@ impl Ticket {
             Change::Reissue { .. } => Act::Reissue,
             Change::Address { .. } => Act::Address,
         };
-        let cells = self
-            .change
-            .cells()
-            .into_iter()
-            .flatten()
-            .map(|(heading, cell)| format!("{heading}: {cell}"));
-        let subject =
-            Subject { id: self.change.id().to_owned(), details: Vec::from_iter(cells).join("; ") };
+        let subject = Subject::with_cells(self.change.id(), self.change.cells());
         Entry::new(&key(folder)?, &self.authors(second), act, step, &subject)
     }
 }
@@ -346,19 +289,10 @@ impl Ticket {
 #[test]
 fn the_files_that_a_desk_locks_are_open_for_writing_as_nfs_demands() {
     let dir = tempfile::tempdir().unwrap();
-    let (folder, change) = (Folder::silent(dir.path()), Change::Revoke { id: "3".into() });
-    let ticket = Ticket {
-        ticket: Digest::of(b""),
-        by: "Ann".into(),
-        at_ms: 0,
-        change,
-        before: Cells::new(),
-        is_sent: false,
-    };
-    fs::write(folder.path("request"), serde_json::to_vec(&ticket).unwrap()).unwrap();
-    fs::write(folder.path(crate::issuer::map::FILE), "").unwrap();
+    let folder = Folder::silent(dir.path());
+    std::fs::write(folder.path(crate::issuer::map::FILE), "").unwrap();
     let of_letters = crate::issuer::letters::lock(&folder).unwrap().unwrap();
-    for locked in [take(&folder.path("request")).unwrap().0, of_letters] {
+    for locked in [store::wait_for_lock(&folder, LOCK).unwrap(), of_letters] {
         assert!(locked.set_len(0).is_ok());
     }
 }

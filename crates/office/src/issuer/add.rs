@@ -5,7 +5,7 @@ use parmix_crypto::MemberId;
 use parmix_desk::Placing;
 use parmix_protocol::constituency::ConstituencyId;
 
-use super::{amendment, amendments::cells_of, desk::Counter};
+use super::desk::Counter;
 
 /// The column in which the second issuer's list may have the voter numbers that the first gave.
 pub(super) const NUMBER_COLUMN: &str = "late_number";
@@ -20,24 +20,14 @@ pub struct Destination {
     pub other_person: bool,
     /// Someone has checked their id, though no member has one of its shape.
     pub unusual_id: bool,
-    /// Someone has checked that each row is its member's, and is newer than all that is on file.
-    pub overwrite: bool,
 }
 
 impl Destination {
     pub(super) fn placings(&self, counter: &Counter) -> Result<Vec<Placing>> {
         let asked = self.constituencies(counter)?.into_iter().zip(self.numbers(counter)?);
         let other_person = self.other_person;
-        let table = counter.list.table();
-        let names = table.rows().map(|row| amendment::name_in(&cells_of(table, row)));
         Ok(asked
-            .zip(names)
-            .map(|((home, number), name)| Placing {
-                home,
-                number: number.map(MemberId),
-                other_person,
-                name,
-            })
+            .map(|(home, number)| Placing { home, number: number.map(MemberId), other_person })
             .collect())
     }
 

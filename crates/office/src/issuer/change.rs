@@ -1,33 +1,35 @@
 //! Changing the roll for some members, and writing the letters with their new codes.
 
 use std::{
-    iter::{once, repeat_n, zip},
+    collections::HashSet,
+    iter::{repeat_n, zip},
     path::PathBuf,
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use parmix_client::Purpose;
+use parmix_crypto::Digest;
 use parmix_desk::{Ask, Desk, Done, Placing, Refusal, Request};
 use parmix_pages::Hosts;
-use parmix_protocol::Reason;
+use parmix_protocol::{Reason, RequestId};
 
 use super::{
-    add::Destination,
+    add::{Destination, NUMBER_COLUMN},
+    admission::{self, Item},
     desk::{Counter, Setback, each},
     desk_list,
-    filing::{file_moves, file_rows, refuse_other_headings, take_rows_on_file},
-    later_namesakes,
-    newcomers::Newcomers,
+    list::List,
     out::{self, Out},
     paper::Pad,
     post,
-    unfinished::{self, Note},
+    store::{self, Fitted, Pending, Store},
 };
 use crate::{
+    files,
     log::{self, Act, Authors, Entry, Step, Subject},
-    names::normalised,
+    names::{normalised, same},
     output::count,
-    table::Table,
+    table::{Problems, Table, is_blank},
 };
 
 pub enum Change {
@@ -39,30 +41,26 @@ pub enum Change {
     Add(Destination),
     Move(Destination),
     Paper(Pad),
+    Resume(Unfinished),
 }
 
-impl Change {
-    /// Whether it gives a code or a paper to whoever has a slot, with no clerk's word that they are no other member.
-    fn uses_a_slot_unasked(&self) -> bool {
-        match self {
-            Self::Reissue | Self::Paper(_) | Self::Revoke { to: Some(_) } => true,
-            Self::Move(destination) => !destination.other_person,
-            Self::Add(_) | Self::Revoke { to: None } => false,
-        }
-    }
+/// Requests that were cut short, or had no certain answer.
+pub struct Unfinished {
+    requests: Vec<Pending>,
+    /// How many more wait behind an earlier one for the same member.
+    pub waiting: usize,
 }
 
 /// One change, for each member at a [`Counter`].
 pub struct Order {
     pub change: Change,
-    /// An order with the same name is carried out once, however often and wherever it is given. A reissue with no name
-    /// is a new one, unless the last for these members was left [`unfinished`].
+    /// An order with the same name is carried out once, however often it is given. A reissue with no name is always new.
     pub name: String,
     /// A new folder for letters with the new codes.
     pub out: Option<PathBuf>,
     pub authors: Authors,
-    /// A file to make before any change is sent, for a front that must know after a crash whether one may be under way.
-    pub sign_of_sending: Option<PathBuf>,
+    /// Whether the name is that of a clerk's ticket, which can be declined until the order is written.
+    pub is_ticket: bool,
 }
 
 pub struct Carried {
@@ -70,10 +68,42 @@ pub struct Carried {
     pub outcomes: Vec<Result<Done, Setback>>,
     /// Where the codes' links lead, if they are in no letter and the front is to show them.
     pub hosts: Option<Hosts>,
-    /// If this is an error, the changes stand, and the same order writes the letters.
+    /// If this is an error, the changes stand, and resuming them writes the letters.
     pub letters: Result<()>,
-    /// To be finished once the front has handed the codes over.
-    pub note: Option<Note>,
+    pub answered: Answered,
+}
+
+/// The requests that have a certain answer. They can be resumed until the front has handed that over.
+#[must_use]
+#[derive(Default)]
+pub struct Answered(Vec<RequestId>);
+
+impl Answered {
+    pub fn finish(self, counter: &Counter) -> Result<()> {
+        if self.0.is_empty() {
+            return Ok(());
+        }
+        counter
+            .store()?
+            .write(|tables| self.0.iter().try_for_each(|&request| tables.end_request(request)))
+    }
+}
+
+impl Unfinished {
+    /// Makes them the counter's list. None if the store has none.
+    pub fn take_up(counter: &mut Counter) -> Result<Option<Self>> {
+        let mut requests = counter.store()?.read(|tables| tables.pending())?;
+        let (all, mut ids) = (requests.len(), HashSet::new());
+        requests.retain(|pending| ids.insert(normalised(&pending.id)));
+        let heading = &counter.plan.id_column;
+        let table = Table::of_column(
+            "the unfinished requests",
+            heading,
+            requests.iter().map(|pending| &pending.id),
+        )?;
+        counter.list = List::chunk(table, heading, 0)?;
+        Ok((all > 0).then(|| Self { waiting: all - requests.len(), requests }))
+    }
 }
 
 impl Order {
@@ -89,182 +119,307 @@ impl Order {
 /// Fails before anything is changed, if the letters could not be written afterwards.
 pub async fn carry_out(counter: &mut Counter, order: &Order) -> Result<Carried> {
     desk_list::refuse_doubts(&counter.list)?;
+    let without_letters = |outcomes| Carried {
+        outcomes,
+        hosts: None,
+        letters: Ok(()),
+        answered: Answered::default(),
+    };
     if let Some(outcomes) = counter.all_in_doubt() {
-        return Ok(Carried { outcomes, hosts: None, letters: Ok(()), note: None });
+        return Ok(without_letters(outcomes));
     }
-    let requests = counter.requests(&order.name, asks(counter, &order.change)?);
-    if matches!(order.change, Change::Revoke { .. } | Change::Move(_))
-        && !fits_allowance(counter, &requests).await?
-    {
-        let refused = |_| Err(Setback::Refused(Refusal::Board(Reason::TooManyRevocations)));
-        return Ok(Carried {
-            outcomes: requests.iter().map(refused).collect(),
-            hosts: None,
-            letters: Ok(()),
-            note: None,
-        });
+    let requests = requests(counter, order)?;
+    // A mark writes nothing to the store and sends no code, so any copy can make one.
+    if let Change::Paper(_) = order.change {
+        return mark(counter, order, requests).await.map(without_letters);
     }
-    let addition = match &order.change {
-        Change::Add(to) => {
-            Some((counter.list.table().amended(|_| None), to.overwrite, requests.clone()))
-        }
-        _ => None,
-    };
     let (mut hosts, mut out) = (None, None);
-    if matches!(order.change, Change::Reissue | Change::Add(_) | Change::Move(_)) {
-        let links = counter.plan.hosts_in_use(&out::undated(counter)?.manifest)?;
-        if let Some(name) = &order.out {
-            take_rows_on_file(counter, addition.is_some()).await?;
-            out = Some((Out::try_out(name, counter, &links).await?, links));
-        } else {
-            hosts = Some(links);
+    let made = async {
+        if !matches!(order.change, Change::Revoke { .. }) {
+            let links = counter.plan.hosts_in_use(&out::undated(counter)?.manifest)?;
+            match &order.out {
+                Some(name) => out = Some((try_letters(counter, order, name, &links).await?, links)),
+                None => hosts = Some(links),
+            }
         }
-    }
-
-    let (note, mut requests) =
-        if matches!(order.change, Change::Reissue) && order.name.trim().is_empty() {
-            let (note, named) = unfinished::name(counter, requests).await?;
-            (Some(note), named)
-        } else if let Some((given, ..)) = addition.as_ref().filter(|_| requests.len() > 1) {
-            (None, without_returns_by_old_list(counter, given, requests).await)
-        } else {
-            (None, requests.into_iter().map(Ok).collect())
-        };
-    if order.change.uses_a_slot_unasked() {
-        later_namesakes::refuse(counter, &mut requests).await;
-    }
-    let mut newcomers = match &order.change {
-        Change::Add(to) => Newcomers::of(&counter.plan, &counter.map, &counter.list, to)?,
-        _ => Newcomers::default(),
+        make(counter, order, requests).await
     };
-    let mut outcomes = match newcomers.compare_with_board(counter, &counter.list).await {
-        Ok(_) => send(counter, order, &newcomers, requests.into_iter().enumerate()).await?,
+    let items = match made.await {
+        Ok(items) => items,
         Err(error) => {
-            requests.iter().map(|_| Err(Setback::Unknown(format!(" ({error})")))).collect()
+            let why = unanswered(error)?;
+            let unknown = |_| Err(Setback::Unknown(why.clone()));
+            return Ok(without_letters(counter.list.members().iter().map(unknown).collect()));
         }
     };
-    take_back_namesakes(counter, order, newcomers, &mut outcomes).await?;
-    if let Some((given, overwrites, requests)) = addition {
-        file_rows(counter, (&given, overwrites), &requests, &mut outcomes).await?;
-    } else if matches!(order.change, Change::Move(_) | Change::Revoke { to: Some(_) }) {
-        file_moves(counter, &order.name, &outcomes)?;
-    }
-    let credential = |row: usize| match outcomes.get(row)? {
-        Ok(Done::Code { credential, .. }) => Some(credential.clone()),
-        _ => None,
+
+    let is_answered = |item: &&Item| {
+        !item.is_held_back && matches!(item.outcome, Some(Ok(_) | Err(Setback::Refused(_))))
     };
-    let mut letters = Ok(());
-    if !matches!(order.change, Change::Paper(_)) {
-        let changed = outcomes.iter().enumerate().filter(|(_, outcome)| outcome.is_ok());
-        let ids = changed.map(|(row, _)| counter.list.given_id(row));
-        letters =
-            post::follow_before(out.as_ref().map(|(out, _)| out), &counter.plan.folder, ids).await;
-    }
-    // This folder comes last, since the command cannot be run again once it exists.
-    if let Some((out, links)) =
-        out.filter(|_| (0..outcomes.len()).any(|row| credential(row).is_some()))
-    {
-        if letters.is_ok() {
-            letters = out.write(counter, &links, credential).await;
-        }
-        if letters.is_err() {
-            outcomes = outcomes.into_iter().map(|it| it.and(Err(Setback::Unwritten))).collect();
+    let answered =
+        items.iter().filter(is_answered).map(|item| counter.desk().request_id(&item.request));
+    let mut answered = Answered(answered.collect());
+    let mut outcomes = outcomes_of(items);
+    let has_letters =
+        out.is_some() && outcomes.iter().any(|outcome| matches!(outcome, Ok(Done::Code { .. })));
+    let letters = write_letters(counter, &outcomes, out, has_letters).await;
+    if letters.is_err() {
+        answered.0.clear();
+        if has_letters {
+            outcomes =
+                outcomes.into_iter().map(|outcome| outcome.and(Err(Setback::Unwritten))).collect();
         }
     }
-    let note = note.filter(|_| letters.is_ok() && !unfinished::calls_for_a_repeat(&outcomes));
-    Ok(Carried { outcomes, hosts, letters, note })
+    Ok(Carried { outcomes, hosts, letters, answered })
 }
 
-/// The board cannot tell that `2024-315` is `2024-0315`, so two desks can add them at once. The later addition is revoked, before
-/// anybody has seen its code.
-async fn take_back_namesakes(
+/// What the servers said instead of an answer. Any other error is passed on.
+fn unanswered(error: anyhow::Error) -> Result<String> {
+    match error.downcast_ref() {
+        Some(parmix_client::Error::Unavailable { .. }) => Ok(format!(" ({error})")),
+        _ => Err(error),
+    }
+}
+
+fn outcomes_of(items: Vec<Item>) -> Vec<Result<Done, Setback>> {
+    items
+        .into_iter()
+        .map(|item| item.outcome.unwrap_or(Err(Setback::Unknown(String::new()))))
+        .collect()
+}
+
+fn requests(counter: &Counter, order: &Order) -> Result<Vec<Request>> {
+    let for_all = |ask| Vec::from_iter(repeat_n(ask, counter.list.members().len()));
+    let asks = match &order.change {
+        Change::Resume(unfinished) => {
+            return Ok(unfinished.requests.iter().map(Pending::request).collect());
+        }
+        Change::Reissue if order.name.trim().is_empty() => {
+            let name = Digest::of(&*files::random_seed()?).to_string();
+            return Ok(counter.requests(&name, for_all(Ask::Reissue)));
+        }
+        Change::Reissue => for_all(Ask::Reissue),
+        Change::Revoke { to: None } => for_all(Ask::Revoke),
+        Change::Revoke { to: Some(name) } => {
+            let home = counter.constituency_called(name)?;
+            for_all(Ask::Move(Placing { home, number: None, other_person: false }))
+        }
+        Change::Add(destination) => {
+            destination.placings(counter)?.into_iter().map(Ask::Add).collect()
+        }
+        Change::Move(destination) => {
+            destination.placings(counter)?.into_iter().map(Ask::Move).collect()
+        }
+        Change::Paper(pad) => pad.asks(counter)?,
+    };
+    Ok(counter.requests(&order.name, asks))
+}
+
+/// Asks the register about each request. Returns also how many more revocations the issuer may make.
+async fn inquire(counter: &Counter, requests: Vec<Request>) -> (Vec<Item>, u32) {
+    let desk = counter.desk();
+    let found = each(requests, async |request| {
+        let findings = counter.findings(&request).await;
+        let left = findings.as_ref().map_or(u32::MAX, |findings| findings.revocations_left);
+        let (outcome, facts) = match findings {
+            Ok(findings) => {
+                let outcome = desk.outcome(&request, &findings.facts);
+                (outcome.map(|outcome| outcome.map_err(Setback::Refused)), Some(findings.facts))
+            }
+            Err(setback) => (Some(Err(setback)), None),
+        };
+        let is_held_back = facts.is_none();
+        (Item { request, facts, outcome, is_held_back, given: Vec::new(), filed: None }, left)
+    });
+    let (items, left): (_, Vec<_>) = found.await.into_iter().unzip();
+    (items, left.into_iter().min().unwrap_or(u32::MAX))
+}
+
+async fn mark(
     counter: &Counter,
     order: &Order,
-    mut newcomers: Newcomers,
-    outcomes: &mut [Result<Done, Setback>],
-) -> Result<()> {
-    let is_new = |outcome: &Result<Done, Setback>| {
-        matches!(outcome, Ok(Done::Code { is_repeat: false, .. }))
-    };
-    if !outcomes.iter().any(is_new) {
-        return Ok(());
-    }
-    let say = |words| counter.plan.folder.say(words);
-    // The repeat compares them, before it shows a code.
-    let namesakes =
-        newcomers.compare_with_board(counter, &counter.list).await.unwrap_or_else(|error| {
-            for outcome in outcomes.iter_mut().filter(|it| is_new(it)) {
-                *outcome = Err(Setback::Unknown(format!(" ({error})")));
+    requests: Vec<Request>,
+) -> Result<Vec<Result<Done, Setback>>> {
+    let (mut items, _) = inquire(counter, requests).await;
+    admission::withhold(counter, &mut items)?;
+    let begun = log_beginnings(counter, order, &items)?;
+    let ends = send(counter, &mut items, begun).await;
+    log::append_outcomes(&counter.plan.folder, &ends);
+    Ok(outcomes_of(items))
+}
+
+/// Judges each request, writes it to the store, puts that write on the board, and only then signs its change.
+async fn make(counter: &mut Counter, order: &Order, requests: Vec<Request>) -> Result<Vec<Item>> {
+    // Making the store of an earlier release takes a turn of its own.
+    counter.store()?;
+    let _turn = Store::take_turn(&counter.plan.folder)?;
+    counter.reload_store()?;
+    counter.catch_up().await?;
+    let (mut items, revocations_left) = inquire(counter, requests).await;
+    let fitted = judge(counter, order, &mut items, revocations_left).await?;
+    let begun = log_beginnings(counter, order, &items)?;
+
+    let (store, desk) = (counter.store()?, counter.desk());
+    let has_changes = items.iter().any(|item| item.outcome.is_none());
+    let is_resumed = matches!(order.change, Change::Resume(_));
+    if (has_changes && !is_resumed) || items.iter().any(|item| item.filed.is_some()) {
+        store.write(|tables| {
+            if order.is_ticket {
+                tables.send_ticket(&order.name)?;
             }
-            Vec::new()
-        });
-    for (row, other) in namesakes {
-        let Some(outcome) = outcomes.get_mut(row).filter(|it| is_new(it)) else { continue };
-        let id = counter.list.given_id(row);
-        let request = Request {
-            id: normalised(id).into(),
-            name: format!("namesake {}", order.name),
-            ask: Ask::Revoke,
-        };
-        let revoked = send(counter, order, &Newcomers::default(), once((row, Ok(request)))).await?;
-        if revoked.iter().any(Result::is_err) {
-            say(format!(
-                "Warning: {id:?} was added at the same moment as a namesake, and could not be revoked. Revoke them."
-            ));
+            tables.begin_write()?;
+            tables.set_headings(&fitted.headings)?;
+            for (row, item) in items.iter_mut().enumerate() {
+                item.filed.iter().try_for_each(|filed| tables.put(filed))?;
+                let given = (std::mem::take(&mut item.given), &fitted.columns);
+                let pending =
+                    Pending::new(counter.list.given_id(row), &item.request, given, &order.authors);
+                if let Some(pending) = pending.filter(|_| item.outcome.is_none()) {
+                    tables.begin_request(desk.request_id(&item.request), &pending)?;
+                }
+            }
+            Ok(())
+        })?;
+        if let Err(error) = counter.require_in_charge().await {
+            let why = unanswered(error)?;
+            for item in
+                items.iter_mut().filter(|item| item.outcome.is_none() || item.filed.is_some())
+            {
+                item.outcome = Some(Err(Setback::Unknown(why.clone())));
+            }
         }
-        *outcome = Err(Setback::Refused(Refusal::OtherSpelling(other)));
     }
-    Ok(())
+    let ends = send(counter, &mut items, begun).await;
+    log::append_outcomes(&counter.plan.folder, &ends);
+    counter.reload_store()?;
+    // A change of bodies may have only the store's copy to go by, so nothing is done until that has it.
+    if items.iter().any(|item| matches!(item.outcome, Some(Ok(_)))) {
+        let copied = counter.copy_changes().await;
+        let copied = copied.context("the changes may be made, but are not on file. Mend this, and run `parmix issuer resume`");
+        let why = copied.err().map(unanswered).transpose()?;
+        for item in items.iter_mut().filter(|item| matches!(item.outcome, Some(Ok(_)))) {
+            let request = counter.desk().request_id(&item.request);
+            let is_unfiled = matches!(item.outcome, Some(Ok(Done::Code { .. })))
+                && counter.store()?.read(|tables| tables.is_awaiting_board(request))?;
+            if is_unfiled || why.is_some() {
+                item.outcome = Some(Err(Setback::Unknown(why.clone().unwrap_or_default())));
+            }
+        }
+    }
+    Ok(items)
+}
+
+/// Gives each item that must not be sent its outcome. Returns the store's columns, with any that an addition brings.
+async fn judge(
+    counter: &Counter,
+    order: &Order,
+    items: &mut [Item],
+    revocations_left: u32,
+) -> Result<Fitted> {
+    let store = counter.store()?;
+    let ids = List::chunk(
+        Table::of_column("", &counter.plan.id_column, [""; 0])?,
+        &counter.plan.id_column,
+        0,
+    )?;
+    let fitted = store
+        .fit(&counter.plan, if let Change::Add(_) = order.change { &counter.list } else { &ids })?;
+    match &order.change {
+        Change::Add(destination) => {
+            zip(items.iter_mut(), counter.list.table().rows())
+                .for_each(|(item, row)| item.given = fitted.given(row));
+            admission::place(counter, &fitted, items)?;
+            admission::admit(counter, (&fitted, destination, order.is_ticket), items).await?;
+        }
+        Change::Reissue => admission::withhold(counter, items)?,
+        Change::Revoke { to: None } => require_allowance(counter, items, revocations_left),
+        Change::Move(_) | Change::Revoke { .. } => {
+            admission::withhold(counter, items)?;
+            require_allowance(counter, items, revocations_left);
+            admission::place(counter, &fitted, items)?;
+            items
+                .iter_mut()
+                .filter(|item| item.outcome.is_some())
+                .for_each(|item| item.filed = None);
+        }
+        Change::Resume(_) => {
+            let pending = store.read(|tables| tables.pending())?;
+            let open = HashSet::<_>::from_iter(
+                pending.iter().map(|pending| counter.desk().request_id(&pending.request())),
+            );
+            // Another command has taken its place meanwhile.
+            for item in items
+                .iter_mut()
+                .filter(|item| !open.contains(&counter.desk().request_id(&item.request)))
+            {
+                item.hold_back(Setback::Refused(Refusal::Superseded));
+            }
+        }
+        Change::Paper(_) => {}
+    }
+    Ok(fitted)
+}
+
+/// A whole list is refused unless all its revocations fit. Two issuers would spend what is left on different members,
+/// and so revoke none.
+fn require_allowance(counter: &Counter, items: &mut [Item], left: u32) {
+    let unknown = items.iter().filter(|item| item.facts.is_none()).count();
+    let wanted = items.iter().filter(|item| item.outcome.is_none()).count();
+    if items.len() == 1 || wanted + unknown <= left as usize {
+        return;
+    }
+    counter.plan.folder.say(format!(
+        "You have {} left, which is too few, so nobody was revoked or moved. Name fewer members, the same as any other \
+         issuer does.",
+        count(left as usize, "revocation")
+    ));
+    for item in items {
+        item.hold_back(Setback::Refused(Refusal::Board(Reason::TooManyRevocations)));
+    }
 }
 
 /// No change is sent before the log has it.
-async fn send(
-    counter: &Counter,
-    Order { authors, sign_of_sending, .. }: &Order,
-    newcomers: &Newcomers,
-    requests: impl Iterator<Item = (usize, Result<Request, Setback>)>,
-) -> Result<Vec<Result<Done, Setback>>> {
-    let (folder, desk, mut jobs) = (&counter.plan.folder, counter.desk(), Vec::new());
-    for (row, request) in requests {
-        jobs.push(match request {
-            Ok(request) => {
-                Ok((beginning(desk, authors, counter.list.given_id(row), &request)?, request))
+fn log_beginnings(counter: &Counter, order: &Order, items: &[Item]) -> Result<Vec<Entry>> {
+    let mut begun = Vec::new();
+    for (row, item) in items.iter().enumerate() {
+        let authors = match &order.change {
+            Change::Resume(unfinished) => {
+                unfinished.requests.get(row).map(|pending| &pending.authors)
             }
-            Err(setback) => Err(setback),
-        });
+            _ => None,
+        };
+        let authors = authors.unwrap_or(&order.authors);
+        begun.push(beginning(counter.desk(), authors, counter.list.given_id(row), &item.request)?);
     }
-    log::append(folder, &Vec::from_iter(jobs.iter().flatten().map(|(begun, _)| begun.clone())))?;
-    let work = each(jobs.into_iter().enumerate(), async |(row, job)| {
-        let (begun, request) = match job {
-            Ok(job) => job,
-            Err(setback) => return (Err(setback), None),
-        };
+    log::append(&counter.plan.folder, &begun).map(|()| begun)
+}
+
+/// Gives each item that has no outcome yet the board's. Returns how each has ended, for the log.
+async fn send(counter: &Counter, items: &mut [Item], begun: Vec<Entry>) -> Vec<Entry> {
+    let work = each(zip(items, begun), async |(item, begun)| {
         let mut has_receipt = false;
-        let outcome = newcomers
-            .carry(counter, row, request, sign_of_sending.as_deref(), &mut has_receipt)
-            .await;
-        let step = match outcome {
+        if item.outcome.is_none() {
+            item.outcome = Some(counter.carry(item.request.clone(), &mut has_receipt).await);
+        }
+        let mut end = begun.then(match item.outcome {
             _ if has_receipt => Step::Done,
-            Ok(_) => Step::Repeated,
-            Err(Setback::Refused(_)) => Step::Refused,
-            Err(_) => Step::Uncertain,
-        };
-        let mut end = begun.then(step);
-        if let Ok(Done::HandOut { slot, .. }) = outcome {
+            Some(Ok(_)) => Step::Repeated,
+            Some(Err(Setback::Refused(_))) => Step::Refused,
+            _ => Step::Uncertain,
+        });
+        if let Some(Ok(Done::HandOut { slot, .. })) = item.outcome {
             end.marked = Some(slot.0);
         }
-        (outcome, Some(end))
+        end
     });
-    let (outcomes, ends): (Vec<_>, Vec<_>) = work.await.into_iter().unzip();
-    log::append_outcomes(folder, &Vec::from_iter(ends.into_iter().flatten()));
-    Ok(outcomes)
+    work.await
 }
 
 fn beginning(desk: &Desk, authors: &Authors, id: &str, request: &Request) -> Result<Entry> {
-    let name = log::name_of_request(desk.inquiry(request)?.request.0);
+    let name = log::name_of_request(desk.request_id(request));
     let (act, name) = match request.ask {
         Ask::LookUp { .. } => (Act::LookUp, name),
-        Ask::Reissue | Ask::Replace { .. } => (Act::Reissue, name),
+        Ask::Reissue => (Act::Reissue, name),
         Ask::Revoke => (Act::Revoke, name),
         Ask::Add(_) => (Act::Add, name),
         Ask::Move(_) => (Act::Move, name),
@@ -275,79 +430,87 @@ fn beginning(desk: &Desk, authors: &Authors, id: &str, request: &Request) -> Res
     Ok(entry)
 }
 
-fn asks(counter: &Counter, change: &Change) -> Result<Vec<Ask>> {
-    let for_all = |ask| repeat_n(ask, counter.list.members().len()).collect();
-    Ok(match change {
-        Change::Reissue => for_all(Ask::Reissue),
-        Change::Revoke { to: None } => for_all(Ask::Revoke),
-        Change::Revoke { to: Some(name) } => {
-            let home = counter.constituency_called(name)?;
-            for_all(Ask::Move(Placing { home, number: None, other_person: false, name: None }))
+/// Makes sure that the letters can be written, to the addresses on file. Only an addition can bring one of its own.
+async fn try_letters(
+    counter: &mut Counter,
+    order: &Order,
+    name: &PathBuf,
+    links: &Hosts,
+) -> Result<Out> {
+    counter.require_current().await?;
+    let is_addition = matches!(order.change, Change::Add(_) | Change::Resume(_));
+    if is_addition && counter.list.table().headings().len() > 1 {
+        return Out::try_out(name, counter, links).await;
+    }
+    let on_file = counter.store()?.rows_of(&counter.list)?;
+    refuse_other_cells(counter, &on_file)?;
+    for (at, id) in on_file.ids().into_iter().enumerate() {
+        if !is_addition && store::lacks_row(&on_file, at) {
+            // Whoever is no member is refused by themselves, and holds up no other row.
+            ensure!(
+                matches!(counter.standing(id).await, Err(Setback::Refused(_))),
+                "nothing is on file for {:?}; nothing was changed, since a new code goes only to the address on file. \
+                 File their row with `parmix issuer import`",
+                on_file.given_id(at)
+            );
         }
-        Change::Add(destination) => {
-            refuse_other_headings(counter)?;
-            destination.placings(counter)?.into_iter().map(Ask::Add).collect()
-        }
-        Change::Move(destination) => {
-            destination.placings(counter)?.into_iter().map(Ask::Move).collect()
-        }
-        Change::Paper(pad) => pad.asks(counter)?,
-    })
+    }
+    let given = std::mem::replace(&mut counter.list, on_file);
+    let tried = Out::try_out(name, counter, links).await;
+    counter.list = given;
+    tried
 }
 
-/// A whole list is refused unless all its revocations fit. Two issuers would spend what is left on different members,
-/// and so revoke none.
-async fn fits_allowance(counter: &Counter, requests: &[Request]) -> Result<bool> {
-    if requests.len() == 1 {
-        return Ok(true);
+/// Refuses a list that would have a letter go elsewhere than the same members' rows `on_file` do.
+fn refuse_other_cells(counter: &Counter, on_file: &List) -> Result<()> {
+    let (plan, table, mut problems) = (&counter.plan, counter.list.table(), Problems::default());
+    let not_of_address = [
+        &plan.id_column,
+        "name",
+        NUMBER_COLUMN,
+        plan.constituency_column.as_deref().unwrap_or(""),
+        "",
+    ];
+    for (column, heading) in table.headings().iter().enumerate() {
+        if not_of_address.iter().any(|other| same(other, heading)) {
+            continue;
+        }
+        let Some(kept) = on_file.table().headings().iter().position(|other| same(other, heading))
+        else {
+            plan.folder.say(format!(
+                "The letters go to the address on file, and leave out the column {heading:?}."
+            ));
+            continue;
+        };
+        for (at, (row, filed)) in table.rows().zip(on_file.table().rows()).enumerate() {
+            let (cell, kept) = (row.cell(column), filed.cell(kept));
+            if !is_blank(cell) && !same(cell, kept) {
+                let what = format!(
+                    "its {heading} is {cell:?}, and {kept:?} is on file. A code goes only to the address on file, so \
+                     change that first, or leave this column out"
+                );
+                problems.add(|| table.problem(at, what));
+            }
+        }
     }
-    let desk = counter.desk();
-    let found = each(requests, async |request| {
-        anyhow::Ok(counter.register.inquire(&desk.inquiry(request)?, 0).await?)
-    })
-    .await;
-    let (mut wanted, mut left) = (0, u32::MAX);
-    for (request, findings) in requests.iter().zip(found) {
-        let findings = findings?;
-        wanted += u32::from(desk.needs_change(request, &findings.facts));
-        left = left.min(findings.revocations_left);
-    }
-    if wanted <= left {
-        return Ok(true);
-    }
-    counter.plan.folder.say(format!(
-        "You have {} left, which is too few, so nobody was revoked or moved. Name fewer members, the same as any other \
-         issuer does.",
-        count(left as usize, "revocation")
-    ));
-    Ok(false)
+    problems.refuse(table.name())
 }
 
-/// A list that names a member who has a vote by another request is being run again, as to mend a row. So may one that has
-/// only late members' rows, even if all of them are revoked. Neither undoes a revocation.
-async fn without_returns_by_old_list(
-    counter: &Counter,
-    given: &Table,
-    requests: Vec<Request>,
-) -> Vec<Result<Request, Setback>> {
-    let (desk, found) = (counter.desk(), each(&requests, async |it| counter.facts(it).await).await);
-    let is_uncertain = found.iter().any(|facts| matches!(facts, Err(Setback::Unknown(_))));
-    let has_only_late_rows =
-        given.headings().len() > 1 && !requests.iter().any(|request| counter.map.has(&request.id));
-    let is_old = has_only_late_rows
-        || zip(&requests, &found).any(|(request, facts)| {
-            facts.as_ref().is_ok_and(|facts| desk.has_slot_already(request, facts))
-        });
-    let judged = zip(requests, found).map(|(request, facts)| {
-        let facts = facts?;
-        let is_return = desk.needs_change(&request, &facts) && !desk.is_newcomer(&request, &facts);
-        if is_return && is_old {
-            Err(Setback::Refused(Refusal::InOldList))
-        } else if is_return && is_uncertain {
-            Err(Setback::Unknown(" (about others in the list)".into()))
-        } else {
-            Ok(request)
-        }
-    });
-    judged.collect()
+async fn write_letters(
+    counter: &mut Counter,
+    outcomes: &[Result<Done, Setback>],
+    out: Option<(Out, Hosts)>,
+    has_letters: bool,
+) -> Result<()> {
+    let changed = outcomes.iter().enumerate().filter(|(_, outcome)| outcome.is_ok());
+    let ids = changed.map(|(row, _)| counter.list.given_id(row));
+    post::follow_before(out.as_ref().map(|(out, _)| out), &counter.plan.folder, ids).await?;
+    // This folder comes last, since the command cannot be run again once it exists.
+    let Some((out, links)) = out.filter(|_| has_letters) else { return Ok(()) };
+    counter.list = counter.store()?.rows_of(&counter.list)?;
+    let credential = |row: usize| match outcomes.get(row)? {
+        Ok(Done::Code { credential, .. }) => Some(credential.clone()),
+        _ => None,
+    };
+    out.write(counter, &links, credential).await
 }

@@ -110,14 +110,9 @@ impl<'a> Codes<'a> {
         self.slots_of(id).len() > 1
     }
 
-    /// Whether this issuer has given anybody a late slot.
-    pub(super) fn has_late_members(&self) -> bool {
-        self.last_keys.keys().any(|slot| slot.0 >= self.desk.people().count())
-    }
-
-    /// As [`Desk::is_only_added`].
-    pub(super) fn is_only_added(&self, id: &[u8]) -> bool {
-        self.facts(id).is_ok_and(|(request, facts)| self.desk.is_only_added(&request, &facts))
+    /// Whether a member can vote, or can once the other issuer has added them too.
+    pub fn has_vote(&self, id: &[u8]) -> bool {
+        matches!(self.slot_of(id), Ok(_) | Err(Refusal::HalfRevoked))
     }
 
     /// Every slot that a member has had.

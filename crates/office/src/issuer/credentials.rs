@@ -17,23 +17,27 @@ use parmix_protocol::{Action, register::Register};
 use rayon::prelude::*;
 
 use super::{
-    amendments::{Amendments, OnFile},
     letters::{self, Occasion},
     list::{Chunks, List, Member},
     map::Map,
     members::Members,
     order,
     roll::{self, ROLL_FILE},
+    store::Store,
 };
 use crate::{Folder, blocking::block_on, files, plan::Plan, table::Problems};
 
 /// Letters can be written again while the nodes are out of reach, so they are not waited for long.
 const PATIENCE: Duration = Duration::from_secs(5);
 
+/// Stands for the first slot of a late member, who has none.
+const NO_SLOT: MemberId = MemberId(u32::MAX);
+
 /// A list that holds the roll's members, and a secret that gives the roll's keys.
 pub struct Credentials {
     register: Arc<Register>,
-    list: Members,
+    list: Store,
+    /// Of each row that has a first code.
     slots: Vec<MemberId>,
     issuer: Issuer,
 }
@@ -41,14 +45,26 @@ pub struct Credentials {
 impl Credentials {
     pub fn checked(plan: &Plan, register: &Arc<Register>, map: &Map) -> Result<Self> {
         let folder = &plan.folder;
-        let list = Members::of_issuer(plan, map.id())?;
-        let slots = slots(map, &list, plan)?;
-        Ok(Self {
-            register: register.clone(),
-            list,
-            slots,
-            issuer: checked_issuer(folder, register, map)?,
-        })
+        let issuer = checked_issuer(folder, register, map)?;
+        let mut row_slots = Vec::new();
+        let list = if roll::has_given_letters(folder)? {
+            let store = Store::open(plan, map)?;
+            store.for_each_chunk("Comparing the list with the roll", |chunk| {
+                let slots = chunk
+                    .members()
+                    .par_iter()
+                    .map(|member| map.0.people().slot(map.0.key(), &member.id));
+                let slots = slots.collect::<Result<Vec<_>, _>>()?;
+                row_slots.extend(slots.into_iter().map(|slot| slot.unwrap_or(NO_SLOT)));
+                Ok(())
+            })?;
+            store
+        } else {
+            let list = Members::of_issuer(plan, map.id())?;
+            row_slots = slots(map, &list, plan)?;
+            Store::freeze(plan, map, &list)?
+        };
+        Ok(Self { register: register.clone(), list, slots: row_slots, issuer })
     }
 
     /// Writes the folder of letters, in place of any earlier one. Returns the ids that get none, since the code is void.
@@ -68,7 +84,8 @@ impl Credentials {
         let line = self.register.line().as_round();
         roll::note_letters_for(folder, line)?;
         let credential = |row: usize| {
-            let slot = *self.slots.get(row).filter(|slot| !void.contains(slot))?;
+            let slot =
+                *self.slots.get(row).filter(|&&slot| slot != NO_SLOT && !void.contains(&slot))?;
             Some(self.issuer.credential(line, slot))
         };
         letters::write(
@@ -76,7 +93,7 @@ impl Credentials {
             plan,
             occasion,
             hosts,
-            &OnFile(&Amendments::read(folder)?, &self.list),
+            &self.list,
             credential,
             |_| false,
         )?;

@@ -1,14 +1,14 @@
 //! What the help desk's commands share: the folder's files, and carrying a [`Job`]'s steps to the servers.
 
 use std::{
-    path::{Path, PathBuf},
-    sync::Arc,
+    path::PathBuf,
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
-use parmix_api::{Voting, roll::Facts};
+use parmix_api::{Voting, roll::Findings};
 use parmix_client::{Client, Error, Options, Outcome, Purpose, RegisterClient, Slot, printable};
 use parmix_crypto::MemberId;
 use parmix_desk::{Ask, Desk, Done, Heard, InRound, Job, Request, Step};
@@ -16,11 +16,10 @@ use parmix_protocol::{Stage, constituency::ConstituencyId};
 use parmix_server::unix_ms;
 use tokio::time::{Instant, sleep};
 
-use super::{list::List, map::Map, which::Which};
+use super::{list::List, map::Map, store::Store, which::Which};
 use crate::{
     Folder, Refusal,
     board::{Board, Said},
-    files,
     files::MANIFEST,
     plan::Plan,
     table::Table,
@@ -72,10 +71,16 @@ pub struct Counter {
     /// Why the servers could not tell which round that is. Every request is then uncertain.
     doubt: Option<anyhow::Error>,
     terms: Terms,
-    patience: Duration,
+    pub(super) patience: Duration,
+    store: OnceLock<Store>,
 }
 
 impl Visit {
+    /// For the round that the board shows to be meant.
+    pub fn of(members: Named, patience: Duration) -> Self {
+        Self { members, round: Which::Meant, patience }
+    }
+
     pub fn list(&self, plan: &Plan) -> Result<List> {
         match &self.members {
             Named::InFile(path) => super::desk_list::read(plan, path),
@@ -117,11 +122,7 @@ impl Counter {
         visit: &Visit,
         purpose: Option<Purpose>,
     ) -> Result<Self> {
-        ensure!(
-            !is_of_version_3(folder)?,
-            "parmix 0.3.0 proposed this round, so change its roll with that version; nothing was changed"
-        );
-        let mut counter = Self::read(folder, visit)?;
+        let mut counter = Self::for_no_round(folder, visit)?;
         // Until then a new list founds a new register, which would lack the change.
         ensure!(super::roll::has_given_letters(folder)?, Refusal::NoLetters);
         let from_ms = counter.register.register().file().begin_by_ms;
@@ -161,7 +162,30 @@ impl Counter {
             doubt: None,
             terms,
             patience: visit.patience,
+            store: OnceLock::new(),
         })
+    }
+
+    /// For work on the store alone.
+    pub fn for_no_round(folder: &Folder, visit: &Visit) -> Result<Self> {
+        ensure!(
+            !is_of_version_3(folder)?,
+            "parmix 0.3.0 proposed this round, so change its roll with that version; nothing was changed"
+        );
+        Self::read(folder, visit)
+    }
+
+    /// It is opened when it is first needed, since a look-up needs none.
+    pub fn store(&self) -> Result<&Store> {
+        if let Some(store) = self.store.get() {
+            return Ok(store);
+        }
+        let store = Store::open(&self.plan, &self.map)?;
+        Ok(self.store.get_or_init(|| store))
+    }
+
+    pub(super) fn reload_store(&mut self) -> Result<()> {
+        self.store.get_mut().map_or(Ok(()), |store| store.reload(&self.plan))
     }
 
     async fn find_round(&mut self, visit: &Visit, purpose: Option<Purpose>) -> Result<()> {
@@ -230,16 +254,18 @@ impl Counter {
     }
 
     /// What the register holds about a request and its member.
-    pub(super) async fn facts(&self, request: &Request) -> Result<Facts, Setback> {
+    pub(super) async fn findings(&self, request: &Request) -> Result<Findings, Setback> {
         let inquiry =
             self.desk().inquiry(request).map_err(|damage| Setback::Refused(damage.into()))?;
-        let findings = self.register.inquire(&inquiry, 0).await;
-        Ok(findings.map_err(|error| Setback::Unknown(format!(" ({error})")))?.facts)
+        self.register
+            .inquire(&inquiry, 0)
+            .await
+            .map_err(|error| Setback::Unknown(format!(" ({error})")))
     }
 
     /// For look-ups. Changes go through [`change::carry_out`](super::change::carry_out), which logs them.
     pub(crate) async fn carry_out(&self, request: Request) -> Result<Done, Setback> {
-        self.carry(request, None, &mut false).await
+        self.carry(request, &mut false).await
     }
 
     /// What the register alone says of the member with this normalised id.
@@ -248,12 +274,10 @@ impl Counter {
         self.carry_out(Request { id: id.to_vec(), name: String::new(), ask }).await
     }
 
-    /// Sets `has_receipt` once this very call has had a change put on the board. No change leaves before the file
-    /// `sign_of_sending` is on the disk.
+    /// Sets `has_receipt` once this very call has had a change put on the board.
     pub(super) async fn carry(
         &self,
         request: Request,
-        sign_of_sending: Option<&Path>,
         has_receipt: &mut bool,
     ) -> Result<Done, Setback> {
         let (give_up, (mut job, mut step)) =
@@ -274,8 +298,6 @@ impl Counter {
                     Heard::Slot(in_round(round()?.look_up_mark(slot).await.map_err(unknown)?))
                 }
                 Step::Send(change) => {
-                    let noted = sign_of_sending.map_or(Ok(()), |path| files::replace(path, b""));
-                    noted.map_err(|error| Setback::Unknown(format!(" ({error:#})")))?;
                     let outcome = match change.stage() {
                         Some(_) => self.register.change(&change).await,
                         None => round()?.change(&change).await,

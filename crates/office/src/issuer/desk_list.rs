@@ -12,10 +12,10 @@ use anyhow::Result;
 use parmix_protocol::IssuerId;
 
 use super::{
-    amendments::Amendments,
     list::List,
     map::Map,
     members,
+    store::Store,
     strays::{self, MAX_FOOTER_ROWS},
 };
 use crate::{names, plan::Plan, table::is_blank};
@@ -84,12 +84,14 @@ fn judged(plan: &Plan, map: Option<&Map>, path: &Path) -> Result<List> {
     if is_their_list {
         list.retain_doubts(|_, id| map.is_some_and(|map| !map.has(id)));
     } else {
-        let amendments = Amendments::read(folder).unwrap_or_default();
+        let store = map.and_then(|map| Store::open(plan, map).ok());
         let shared = Shared::of(&list);
-        let on_file = compare(plan, issuer, &amendments, &list, &shared);
+        let on_file = compare(plan, issuer, store.as_ref(), &list, &shared);
         let is_member = |id: &[u8]| {
             map.is_some_and(|map| map.has(id))
-                || amendments.0.contains_key(&*String::from_utf8_lossy(id))
+                || store
+                    .as_ref()
+                    .is_some_and(|store| store.find([id]).is_ok_and(|found| !found.is_empty()))
         };
         list.add_doubts(summaries(&list, &on_file, &shared));
         // Only a number can be a member's id by chance.
@@ -112,7 +114,7 @@ pub fn refuse_doubts(list: &List) -> Result<()> {
 fn compare(
     plan: &Plan,
     issuer: IssuerId,
-    amendments: &Amendments,
+    store: Option<&Store>,
     list: &List,
     shared: &Shared,
 ) -> Vec<OnFile> {
@@ -129,8 +131,8 @@ fn compare(
     }
     let mut rows = HashMap::<_, _>::from_iter(list.ids().into_iter().zip(0..));
     // A desk may lack the members' list. Its rows are then judged by their numbers alone.
-    _ = members::scan(plan, issuer, |chunk| {
-        let (chunk, headings) = (amendments.apply(chunk)?, chunk.table().headings());
+    let visit = |chunk: &List| {
+        let headings = chunk.table().headings();
         let columns = Vec::from_iter(personal.iter().filter_map(|&(own, heading)| {
             Some((own, headings.iter().position(|it| names::same(it, heading))?))
         }));
@@ -152,7 +154,11 @@ fn compare(
             };
         }
         Ok(!rows.is_empty() && !columns.is_empty())
-    });
+    };
+    _ = match store {
+        Some(store) => store.scan(visit),
+        None => members::scan(plan, issuer, visit),
+    };
     on_file
 }
 

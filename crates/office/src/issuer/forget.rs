@@ -29,10 +29,10 @@ use parmix_server::unix_ms;
 use serde::Serialize;
 
 use super::{
-    amendments,
     desk::is_of_version_3,
     letters, map,
     roll::{self, HANDOVER_FILE, LETTERS_SECRET},
+    store,
 };
 use crate::{Folder, Refusal, blocking::block_on, board::Board, files};
 
@@ -103,7 +103,9 @@ pub fn prepare(folder: &Folder, files: &[PathBuf], everything: bool) -> Result<F
         roll::LETTERS_NOTE,
         files::NOT_MAILED,
         files::NOT_REMINDED,
-        amendments::FILE,
+        store::FILE,
+        store::JOURNAL,
+        store::AMENDMENTS,
         files::REQUESTS,
         files::TO_POST,
     ]

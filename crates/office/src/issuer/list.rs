@@ -252,16 +252,6 @@ impl List {
         self.doubtful.iter().map(doubt).collect()
     }
 
-    /// These members, with the rows that `known` has for them. One whom it lacks has only an id.
-    pub(super) fn with_rows_of(&self, known: &Self) -> Result<Self> {
-        let rows = HashMap::<_, _>::from_iter(known.members.iter().map(|it| &it.id).zip(0..));
-        let picks = self.members.iter().enumerate();
-        let picks =
-            picks.map(|(at, member)| rows.get(&member.id).copied().ok_or(self.given_id(at)));
-        let heading = known.table.headings().get(known.id_column).map_or("", String::as_str);
-        Self::chunk(known.table.select(known.id_column, picks)?, heading, 0)
-    }
-
     /// Each member's cell under a heading, if the list has that heading.
     pub fn column(&self, name: &str) -> Result<Option<Vec<String>>> {
         let cells = |at| Vec::from_iter(self.table.rows().map(|row| row.cell(at).to_owned()));

@@ -4,10 +4,7 @@
 #[cfg(test)]
 pub(super) mod tests;
 
-use std::{
-    collections::{HashMap, HashSet},
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
@@ -15,12 +12,10 @@ use parmix_crypto::Digest;
 use parmix_protocol::{IssuerId, constituency::ConstituencyId};
 
 use super::{
-    amendments::{Amendments, Cells, cells_of},
     census::Census,
     list::{self, Chunks, List, STATE_THE_COUNT, Twins},
     map::Map,
     repeats::Repeats,
-    spelling,
     strays::Pattern,
 };
 use crate::{
@@ -252,61 +247,6 @@ struct Place {
     in_list: usize,
 }
 
-/// The `wanted` members, with their rows from the issuer's list and its amendments. One whom both lack has only an id.
-pub fn with_rows(plan: &Plan, issuer: IssuerId, wanted: &List) -> Result<List> {
-    Amendments::read(&plan.folder)?.apply(&as_listed(plan, issuer, wanted)?)
-}
-
-/// The same without the amendments. It checks nobody else's row, and stops once it has them all.
-pub fn as_listed(plan: &Plan, issuer: IssuerId, wanted: &List) -> Result<List> {
-    let ids = HashSet::<_>::from_iter(wanted.ids());
-    let (mut missing, mut found) = (ids.clone(), None);
-    scan(plan, issuer, |chunk| {
-        let found = found.get_or_insert_with(|| chunk.table().without_rows());
-        found.admit(chunk.table())?;
-        for (id, row) in chunk.ids().into_iter().zip(chunk.table().rows()) {
-            if ids.contains(id) {
-                missing.remove(id);
-                found.push(row);
-            }
-        }
-        Ok(!missing.is_empty())
-    })?;
-    let found = found.context("the members' list is empty")?;
-    let roll = Map::of_folder(&plan.folder);
-    if let Some(roll) = &roll {
-        missing.retain(|id| roll.has(id));
-        refuse_respelt(plan, roll, &missing)?;
-    }
-    // Of two rows with one id, either may have the address that is meant.
-    let found = List::checked(found, &plan.id_column, None, roll.as_ref(), plan.folder.dir())?;
-    Amendments::read(&plan.folder).unwrap_or_default().warn_of_strangers(&plan.folder, &found);
-    wanted.with_rows_of(&found)
-}
-
-/// Refuses a list that has one of these `missing` members in another spelling, as when a spreadsheet has saved it without
-/// its zeros. That row may also be a late member's, so no code goes to its address.
-fn refuse_respelt(plan: &Plan, roll: &Map, missing: &HashSet<&[u8]>) -> Result<()> {
-    let by_key = HashMap::<_, _>::from_iter(missing.iter().map(|&id| (spelling::key(id), id)));
-    if by_key.is_empty() {
-        return Ok(());
-    }
-    scan(plan, roll.id(), |chunk| {
-        for (at, id) in chunk.ids().into_iter().enumerate() {
-            if let Some(wanted) = by_key.get(&spelling::key(id)).filter(|_| !roll.has(id)) {
-                bail!(
-                    "on {}, the members' list has {:?} where the roll has {:?}; put the ids back as they were, with \
-                     that column as text",
-                    chunk.table().place(at),
-                    chunk.given_id(at),
-                    String::from_utf8_lossy(wanted)
-                );
-            }
-        }
-        Ok(true)
-    })
-}
-
 /// Gives `visit` the list's rows unchecked, for as long as it returns true.
 pub(crate) fn scan(
     plan: &Plan,
@@ -334,15 +274,15 @@ pub(crate) fn scan(
     Ok(())
 }
 
-/// The `wanted` members' cells as the list itself has them, by normalised headings.
-pub fn listed_cells(plan: &Plan, issuer: IssuerId, wanted: &List) -> Result<Vec<Cells>> {
-    let list = as_listed(plan, issuer, wanted)?;
-    Ok(list.table().rows().map(|row| cells_of(list.table(), row)).collect())
-}
-
 /// About how large the list's files are. It reads none of them.
 pub fn rough_bytes(plan: &Plan, issuer: IssuerId) -> Result<u64> {
     sources(plan, issuer, None)?.iter().map(Source::rough_bytes).sum()
+}
+
+/// The list's files, which may not be there. A list that is named by its size has none.
+pub(crate) fn paths(plan: &Plan, issuer: IssuerId) -> Result<Vec<PathBuf>> {
+    let files = sources(plan, issuer, None)?.into_iter().filter(Source::is_file);
+    Ok(files.map(|source| source.name().to_owned()).collect())
 }
 
 /// Whether this is one of the list's files.

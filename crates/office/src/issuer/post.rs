@@ -16,12 +16,11 @@ use parmix_crypto::MemberId;
 use parmix_server::durable::write_secret;
 
 use super::{
-    amendments::Amendments,
     codes::Codes,
     desk::{Counter, Named, Visit},
     letters::{self, Occasion},
     list::{self, List},
-    members, out,
+    out, store,
     which::Which,
 };
 use crate::{
@@ -67,7 +66,7 @@ impl<'a> Post<'a> {
 
     /// Writes all of a folder's letters anew.
     pub async fn write(&self, name: &str, occasion: &Occasion) -> Result<()> {
-        let Counter { plan, map, .. } = self.counter;
+        let (plan, store) = (&self.counter.plan, self.counter.store()?);
         // The ids go first. A change is then either read below, or its desk finds its member here and follows it.
         let path = plan.folder.path(TO_POST);
         write_secret(&path, &serde_json::to_vec_pretty(&self.waiting)?)
@@ -77,17 +76,18 @@ impl<'a> Post<'a> {
             &plan.id_column,
             self.waiting.get(name).into_iter().flatten(),
         )?;
-        let list = members::with_rows(plan, map.id(), &List::chunk(ids, &plan.id_column, 0)?)?;
+        let list = store.rows_of(&List::chunk(ids, &plan.id_column, 0)?)?;
         let (codes, mut held) = (Codes::fetch(self.counter).await?, Vec::new());
-        let (amendments, earlier) =
-            (Amendments::read(&plan.folder)?, LazyCell::new(|| first_codes(&plan.folder, name)));
+        let (withheld, earlier) =
+            (store.withheld()?, LazyCell::new(|| first_codes(&plan.folder, name)));
         for (row, member) in list.members().iter().enumerate() {
             let mut code = codes
                 .of(&member.id)?
                 .and_then(|held| held.code.or_else(|| earlier.get(&held.slot).cloned()));
-            if code.take_if(|_| amendments.lack_row(&list, row)).is_some() {
+            code.take_if(|_| withheld.contains_key(&member.id));
+            if code.take_if(|_| store::lacks_row(&list, row)).is_some() {
                 plan.folder.say(format!(
-                    "Warning: {name}/ has no letter for {:?}, whose row has left the members' list. Put it back, and send \
+                    "Warning: {name}/ has no letter for {:?}, for whom no row is on file. Import one, and send \
                      their code again.",
                     list.given_id(row)
                 ));

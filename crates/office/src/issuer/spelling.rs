@@ -2,8 +2,6 @@
 //!
 //! Nothing that is stored depends on these rules, unlike those of [`parmix_desk::ids`] and [`key`], which they include.
 
-use std::collections::BTreeSet;
-
 use icu_properties::{CodePointMapData, props::Script};
 pub use parmix_desk::id_key::key;
 use parmix_desk::id_key::{folded, is_letter_or_digit};
@@ -48,64 +46,6 @@ pub fn with_zeros_for_letters(id: &[u8]) -> Option<Vec<u8>> {
         leads_number = byte.is_ascii_digit();
     }
     (mended != id && !id.contains(&b'@')).then_some(mended)
-}
-
-/// The usual ways to write an id: with its numbers at any width, with other signs or none, and with or without letters in front.
-/// They are for ids that can only be tested, and some may be other people's.
-pub fn guesses(id: &[u8]) -> BTreeSet<Vec<u8>> {
-    const SIGNS: [&str; 6] = ["", "-", "/", ".", " ", "_"];
-    const MAX_WIDTH: usize = 10;
-    let (folded, key) = (folded(id), key(id));
-    let (own_signs, runs): (Vec<_>, Vec<_>) = runs(&folded).unzip();
-    let at_any_width = |run: &str| {
-        let widths = (1..=MAX_WIDTH).filter(|_| is_number(run));
-        BTreeSet::from_iter(widths.map(|width| format!("{:0>width$}", without_zeros(run))))
-    };
-
-    // One number has any width, and the others have their own, or all the same.
-    let alike = |width| {
-        let pad = |run: &&str| {
-            format!("{:0>1$}", without_zeros(run), if is_number(run) { width } else { 0 })
-        };
-        Vec::from_iter(runs.iter().map(pad))
-    };
-    let mut padded = BTreeSet::from_iter((1..=4).map(alike));
-    padded.insert(runs.iter().map(|run| run.to_string()).collect());
-    for others in padded.clone() {
-        for (at, run) in runs.iter().enumerate() {
-            padded.extend(at_any_width(run).into_iter().map(|run| {
-                let mut all = others.clone();
-                all.splice(at..=at, [run]);
-                all
-            }));
-        }
-    }
-
-    let mut all = BTreeSet::new();
-    for runs in &padded {
-        let with = |sign: Option<&str>| {
-            let signs =
-                own_signs.iter().map(|&own| sign.filter(|_| !own.is_empty()).unwrap_or(own));
-            String::from_iter(signs.zip(runs).flat_map(|(sign, run)| [sign, run]))
-        };
-        all.insert(with(None));
-        all.extend(SIGNS.into_iter().flat_map(|sign| [runs.join(sign), with(Some(sign))]));
-    }
-    for joined in [runs.concat(), key.clone()] {
-        for (head, tail) in joined.char_indices().map(|(at, _)| joined.split_at(at)) {
-            all.extend(SIGNS.map(|sign| format!("{head}{sign}{tail}")));
-        }
-    }
-    let digits = key.replace(|it: char| !it.is_ascii_digit(), "");
-    for number in at_any_width(&digits) {
-        let letters = ('a'..='z').filter(|_| digits == key);
-        all.extend(letters.flat_map(|it| [format!("{it}{number}"), format!("{it}-{number}")]));
-        all.insert(number);
-    }
-    all.into_iter()
-        .map(String::into_bytes)
-        .chain(parmix_desk::ids::spellings(key.as_bytes()))
-        .collect()
 }
 
 /// Whether two ids have the same signs between other numbers, as branch 1's member 23 and branch 12's member 3 do.
@@ -158,7 +98,7 @@ impl Shape {
 }
 
 /// Where an id has its letters, digits and signs: `aa-9999` for `ab-0315`.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(PartialEq, Eq, Hash)]
 pub struct Layout(String);
 
 impl Layout {
@@ -169,20 +109,6 @@ impl Layout {
             _ => character,
         };
         Self(String::from_utf8_lossy(id).chars().map(place).collect())
-    }
-
-    /// The id that has this layout and this [`key`], if there is one.
-    pub fn spell(&self, wanted: &str) -> Option<Vec<u8>> {
-        let (mut backwards, mut rest) = (Vec::new(), wanted.chars().rev().peekable());
-        for place in self.0.chars().rev() {
-            backwards.push(match place {
-                '9' => rest.next_if(char::is_ascii_digit).unwrap_or('0'),
-                'a' => rest.next_if(|it| !it.is_ascii_digit())?,
-                sign => sign,
-            });
-        }
-        let id = String::from_iter(backwards.into_iter().rev()).into_bytes();
-        (key(&id) == wanted).then_some(id)
     }
 }
 

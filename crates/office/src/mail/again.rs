@@ -10,10 +10,9 @@ use super::{Mailing, OUTBOX_FILE, SETTINGS_FILE, present::Present};
 use crate::{
     Refusal,
     issuer::{
-        amendments::Amendments,
         desk::Counter,
-        later_namesakes, members,
         post::{self, Post},
+        store,
     },
     log::{self, Act, Authors, Entry, Step, Subject},
     names::normalised,
@@ -23,12 +22,10 @@ use crate::{
 impl Mailing<'_> {
     pub(super) fn again(&self, by: &str) -> Result<Summary> {
         let Counter { plan, map, list, .. } = self.counter;
-        let (folder, list) = (&plan.folder, members::as_listed(plan, map.id(), list)?);
+        let present =
+            Mutex::new(self.runtime.block_on(Present::fetch(self.counter, &self.values))?);
+        let (folder, list) = (&plan.folder, self.counter.store()?.rows_of(list)?);
         self.tried_out(&list)?;
-        let present = Present::fetch(self.counter, &self.values, list.table());
-        let (present, amendments) = (self.runtime.block_on(present)?, Amendments::read(folder)?);
-        let later = later_namesakes::among(self.counter, &present.codes, &amendments, list.ids());
-        let (later, present) = (self.runtime.block_on(later)?, Mutex::new(present));
         let letter_of = |row| {
             let id = list.given_id(row);
             // Whoever asks after a move means the new code, and would take the old one for it.
@@ -46,15 +43,15 @@ impl Mailing<'_> {
         // One id that is wrong stops all before any is sent.
         let mut has_address = false;
         for (row, member) in list.members().iter().enumerate() {
-            if let Some(why) = later.get(&member.id) {
-                bail!(Refusal::LaterNamesake { id: list.given_id(row).into(), why: why.clone() });
+            let why = present.lock().withheld.get(&member.id).cloned();
+            if let Some(why) = why.filter(|_| present.lock().codes.has_vote(&member.id)) {
+                bail!(Refusal::Withheld { id: list.given_id(row).into(), why });
             }
             has_address |= !is_blank(&letter_of(row)?.address);
             self.refuse_if_on_paper(list.given_id(row))?;
             ensure!(
-                !amendments.lack_row(&list, row),
-                "nothing is on file for {:?}, so nothing was sent. Mend the members' list, or use the desk that has a \
-                 late member's row",
+                !store::lacks_row(&list, row),
+                "nothing is on file for {:?}, so nothing was sent. File their row with `parmix issuer import`",
                 list.given_id(row)
             );
         }
@@ -98,8 +95,8 @@ impl Mailing<'_> {
     }
 
     fn open_mail(&self) -> Result<(Mailer, Outbox)> {
-        let (Counter { plan, map, .. }, mailer) = (self.counter, self.mailer()?);
-        members::scan(plan, map.id(), |chunk| self.name_witnesses(&mailer, chunk).map(|()| false))?;
+        let (Counter { plan, .. }, mailer) = (self.counter, self.mailer()?);
+        self.counter.store()?.scan(|chunk| self.name_witnesses(&mailer, chunk).map(|()| false))?;
         Ok((mailer, Outbox::beside_any_run(&plan.folder.path(OUTBOX_FILE))?))
     }
 

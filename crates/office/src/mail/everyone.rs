@@ -1,7 +1,5 @@
 //! A mailing to the whole list, a chunk at a time, and the papers for those whom it does not reach.
 
-use std::collections::{BTreeSet, HashMap};
-
 use anyhow::Result;
 use parking_lot::Mutex;
 use parmix_client::printable;
@@ -13,13 +11,10 @@ use super::{Kind, Mailing, OUTBOX_FILE, POST_FOLDER, present::Present};
 use crate::{
     csv_file::Writer,
     issuer::{
-        amendments::Amendments,
         attendance::Attendance,
         codes::Codes,
         desk::{Counter, place},
-        later_namesakes,
         list::{Chunks, List},
-        members::{self, Members},
         post::Post,
     },
     names::normalised,
@@ -34,8 +29,6 @@ struct Run<'a> {
     outbox: Outbox,
     /// The run is for those who had a code when it began.
     at_start: Codes<'a>,
-    /// Why each of these gets no mail, by normalised id.
-    later_namesakes: HashMap<Vec<u8>, String>,
     present: Mutex<Present<'a>>,
 }
 
@@ -87,34 +80,20 @@ impl Addressee for Member<'_, '_> {
 
 impl Mailing<'_> {
     pub(super) fn to_everyone(&self) -> Result<Summary> {
-        let counter @ Counter { plan, map, .. } = self.counter;
+        let counter @ Counter { plan, .. } = self.counter;
         self.require_first_codes()?;
         let mailer = self.mailer()?;
         let outbox = Outbox::open(&plan.folder.path(OUTBOX_FILE))?;
         let at_start = self.runtime.block_on(Codes::fetch(counter))?;
         at_start.check(counter)?;
-        let (list, amendments) =
-            (Members::of_issuer(plan, map.id())?, Amendments::read(&plan.folder)?);
-        self.warn_of_hidden_columns(&list);
-        let mut present =
-            self.runtime.block_on(Present::fetch(counter, &self.values, list.head()))?;
+        let list = counter.store()?;
+        self.warn_of_hidden_columns(list);
+        let mut present = self.runtime.block_on(Present::fetch(counter, &self.values))?;
         if let (Kind::Reminder(_), Some(round)) = (self.kind, &counter.round) {
             let attendance = Attendance::fetch(&plan.folder, &counter.register, round);
             present.attendance = Some(self.runtime.block_on(attendance)?);
         }
-        let later_namesakes = self.runtime.block_on(later_namesakes::in_members_list(
-            counter,
-            &at_start,
-            &amendments,
-        ))?;
-        let run = Run {
-            mailing: self,
-            mailer,
-            outbox,
-            at_start,
-            later_namesakes,
-            present: present.into(),
-        };
+        let run = Run { mailing: self, mailer, outbox, at_start, present: present.into() };
         let mut tally = Tally {
             summary: Summary::default(),
             holders: 0,
@@ -129,20 +108,10 @@ impl Mailing<'_> {
         };
         tally.unreached.row([&*plan.id_column, "name", &*plan.email_column, "next", "why"])?;
 
-        let added = amendments.0.iter().filter(|(_, amendment)| amendment.is_of_addition());
-        let mut late = BTreeSet::from_iter(added.map(|(id, _)| id.as_str()));
         list.for_each_chunk("Going through the list", |chunk| {
-            for member in chunk.members() {
-                late.remove(str::from_utf8(&member.id)?);
-            }
             self.name_witnesses(&run.mailer, chunk)?;
-            amendments.yield_to(&plan.folder, chunk)?;
             run.send(chunk, &mut tally)
         })?;
-        if !late.is_empty() {
-            let late = members::as_listed(plan, map.id(), &List::of_ids(late, &plan.id_column)?)?;
-            run.send(&late, &mut tally)?;
-        }
         run.write_papers(tally)
     }
 }
@@ -176,9 +145,9 @@ impl Run<'_> {
             if self.present.lock().due(&member.id)?.is_none() {
                 continue;
             }
-            if let Some(why) = self.later_namesakes.get(&member.id) {
-                tally.unreached.row([chunk.given_id(row), "", "", "ask the other desks", why])?;
-                tally.summary.later_namesakes += 1;
+            if let Some(why) = self.present.lock().withheld.get(&member.id) {
+                tally.unreached.row([chunk.given_id(row), "", "", "settle their row", why])?;
+                tally.summary.withheld += 1;
             } else {
                 members.push(Member { run: self, chunk, row, written_to: Default::default() });
             }
@@ -236,7 +205,7 @@ impl Run<'_> {
         if tally.summary.without_row > 0 {
             folder.say(format!(
                 "Warning: there is no row on file for {} with a code, so no mail went to them. {file} has the numbers that \
-                 their letters bear. Put their rows in the members' list, or revoke them.",
+                 their letters bear. File their rows with `parmix issuer import`, or revoke them.",
                 count(tally.summary.without_row, "member")
             ));
         }
@@ -246,10 +215,10 @@ impl Run<'_> {
                 count(tally.half_revoked, "member")
             ));
         }
-        if tally.summary.later_namesakes > 0 {
+        if tally.summary.withheld > 0 {
             folder.say(format!(
-                "Warning: no mail went to {} who may have a code under another spelling of their id. {file} names them.",
-                count(tally.summary.later_namesakes, "late member")
+                "Warning: no mail went to {} whose row is in doubt. {file} says why.",
+                count(tally.summary.withheld, "member")
             ));
         }
         if !tally.half_moved.is_empty() {

@@ -26,7 +26,6 @@ use crate::{
         desk::{Counter, Named, Visit},
         letters::Occasion,
         list::{Chunks, List},
-        members::Members,
         out, roll,
         values::Values,
         which::Which,
@@ -95,6 +94,7 @@ pub fn send(
     let purpose = if let Kind::Reminder(_) = kind { Purpose::Ballots } else { Purpose::Invitation };
     let counter = runtime.block_on(Counter::open(folder, &visit, purpose))?;
     ensure!(roll::has_given_letters(folder)?, Refusal::NoLetters);
+    runtime.block_on(counter.require_current())?;
     let occasion = runtime.block_on(occasion(&counter, &visit, kind))?;
     let hosts = counter.plan.hosts_in_use(&occasion.manifest)?;
     let values = Values::new(&counter.plan, &occasion, &hosts)?;
@@ -246,9 +246,12 @@ impl Mailing<'_> {
             held.code.is_some() || matches!(self.kind, Kind::Reminder(_)),
             Refusal::CodeForgotten { id: id.into() }
         );
-        let amended = present.amended(list, row)?;
-        let (list, row) = amended.as_ref().map_or((list, row), |alone| (alone, 0));
         let id = normalised(id);
+        present.read_store()?;
+        if present.withheld.contains_key(id.as_bytes()) {
+            return Ok(None);
+        }
+        let (list, row) = present.changed_row(id.as_bytes()).unwrap_or((list, row));
         let had_other_slot = || {
             present.codes.has_had_other_slot(id.as_bytes())
                 && !present.codes.is_half_moved(id.as_bytes())
@@ -315,17 +318,14 @@ impl Mailing<'_> {
 
     fn sample(&self, to: &str) -> Result<Summary> {
         let (mailer, mut first) = (self.mailer()?, None);
-        Members::of_issuer(&self.counter.plan, self.counter.map.id())?.for_each_chunk(
-            "Reading the list",
-            |chunk| {
-                if first.is_none() && chunk.row_count() > 0 {
-                    self.email_column(chunk)?;
-                    self.warn_of_hidden_columns(chunk);
-                    first = Some(self.tried_out(chunk)?);
-                }
-                Ok(())
-            },
-        )?;
+        self.counter.store()?.for_each_chunk("Reading the list", |chunk| {
+            if first.is_none() && chunk.row_count() > 0 {
+                self.email_column(chunk)?;
+                self.warn_of_hidden_columns(chunk);
+                first = Some(self.tried_out(chunk)?);
+            }
+            Ok(())
+        })?;
         let letter = Letter { address: to.into(), ..first.context("the list has no member")? };
         match mailer.send_one(&self.template, &letter, None)? {
             Fate::Sent | Fate::SentBefore => Ok(Summary { sent: 1, ..Summary::default() }),

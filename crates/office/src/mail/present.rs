@@ -1,6 +1,7 @@
 //! What holds now: the codes, the rows on file and the vote's state. A mailing takes hours, and the desks work meanwhile.
 
 use std::{
+    collections::HashMap,
     fs::{self, File},
     os::unix::fs::MetadataExt,
     path::PathBuf,
@@ -17,16 +18,14 @@ use crate::{
     Folder,
     board::{Board, Said},
     issuer::{
-        amendments::{self, Amendments},
         attendance::Attendance,
         codes::{Codes, Held},
         desk::Counter,
         letters::Occasion,
         list::List,
-        out,
+        members, out,
         values::Values,
     },
-    table::Table,
 };
 
 /// The least time between two questions about the round.
@@ -40,7 +39,12 @@ pub struct Present<'a> {
     pub codes: Codes<'a>,
     /// The codes have every change that was confirmed before this.
     asked_at: Instant,
-    amendments: (Watched, Amendments),
+    /// The store's version when the mailing began to read its rows, and when it last looked.
+    versions: (u64, u64),
+    /// The rows that have changed in between, and where each is by its normalised id.
+    changed: Option<(List, HashMap<Vec<u8>, usize>)>,
+    /// Why each of these gets no mail, by normalised id.
+    pub withheld: HashMap<Vec<u8>, String>,
     lists: Vec<Watched>,
     /// The template's values, with the close that is in force.
     pub of_round: Value,
@@ -50,16 +54,22 @@ pub struct Present<'a> {
 }
 
 impl<'a> Present<'a> {
-    /// `list` is any part of the members' list, and names its files.
-    pub async fn fetch(counter: &'a Counter, values: &Values<'a>, list: &Table) -> Result<Self> {
-        let asked_at = Instant::now();
+    /// Rows must be read after this.
+    pub async fn fetch(counter: &'a Counter, values: &Values<'a>) -> Result<Self> {
+        let (asked_at, store) = (Instant::now(), counter.store()?);
+        let version = store.version()?;
         Ok(Self {
             counter,
             hosts: values.hosts,
-            lists: list.files().iter().cloned().map(Watched::new).collect(),
+            lists: members::paths(&counter.plan, counter.map.id())?
+                .into_iter()
+                .map(Watched::new)
+                .collect(),
             codes: Codes::fetch(counter).await?,
             asked_at,
-            amendments: read_amendments(&counter.plan.folder)?,
+            versions: (version, version),
+            changed: None,
+            withheld: store.withheld()?,
             of_round: values.of_round(),
             attendance: None,
             round_due_at: asked_at + ROUND_PAUSE,
@@ -81,8 +91,9 @@ impl<'a> Present<'a> {
         }
         if self.asked_at <= moment {
             let asked_at = Instant::now();
-            let caught_up = self.codes.catch_up(self.counter).await;
-            caught_up.context(
+            let (caught_up, in_charge) =
+                futures::join!(self.codes.catch_up(self.counter), self.counter.require_in_charge());
+            caught_up.and(in_charge).context(
                 "no more mail went, since the codes in force are not known. Send again to go on",
             )?;
             self.asked_at = asked_at;
@@ -133,18 +144,24 @@ impl<'a> Present<'a> {
         }
     }
 
-    /// One row of a list as it is on file, unless the list has it so.
-    pub fn amended(&mut self, list: &List, row: usize) -> Result<Option<List>> {
-        if self.amendments.0.has_changed() {
-            self.amendments = read_amendments(&self.counter.plan.folder)?;
+    /// Learns of the rows that the desk has changed meanwhile.
+    pub fn read_store(&mut self) -> Result<()> {
+        let store = self.counter.store()?;
+        let version = store.version()?;
+        if version != self.versions.1 {
+            let changed = store.changed_since(self.versions.0)?;
+            let rows = changed.members().iter().map(|member| member.id.clone()).zip(0..).collect();
+            (self.changed, self.withheld) = (Some((changed, rows)), store.withheld()?);
+            self.versions.1 = version;
         }
-        self.amendments.1.apply_to_row(list, row)
+        Ok(())
     }
-}
 
-fn read_amendments(folder: &Folder) -> Result<(Watched, Amendments)> {
-    // In this order, a change in between is read twice and never missed.
-    Ok((Watched::new(folder.path(amendments::FILE)), Amendments::read(folder)?))
+    /// A member's row, if it has changed since the mailing began.
+    pub fn changed_row(&self, id: &[u8]) -> Option<(&List, usize)> {
+        let (list, rows) = self.changed.as_ref()?;
+        Some((list, *rows.get(id)?))
+    }
 }
 
 /// A file that may be made, written or replaced.

@@ -5,6 +5,7 @@ mod number_format;
 mod outline;
 mod problems;
 mod source;
+pub mod stored;
 mod text;
 mod workbook;
 
@@ -288,37 +289,6 @@ impl Table {
             self.headings
         );
         Ok(columns)
-    }
-
-    /// A table with these headings, and a row for each of `picks`: one of this table's, or else one that is empty but
-    /// for a cell in `column`.
-    pub fn select<'a>(
-        &self,
-        column: usize,
-        picks: impl Iterator<Item = Result<usize, &'a str>>,
-    ) -> Result<Self> {
-        let mut rows = Rows::default();
-        for pick in picks {
-            let lone = |at| pick.err().filter(|_| at == column).unwrap_or_default();
-            match pick.ok().and_then(|at| self.row(at)) {
-                Some(row) => rows.push(row.line, row.cells())?,
-                None => rows.push(0, (0..self.headings.len()).map(lone))?,
-            }
-        }
-        let dialect =
-            Dialect { is_marked: self.dialect.is_marked || !rows.text.is_ascii(), ..self.dialect };
-        Ok(Self { rows, files: vec![self.name().into()], dialect, ..self.without_rows() })
-    }
-
-    /// This table, with the cells that `amendment` gives for a row, by their headings.
-    pub fn amended<'a>(&'a self, amendment: impl Fn(usize) -> Option<Vec<&'a str>>) -> Self {
-        let mut table = self.without_rows();
-        for (at, row) in self.rows().enumerate() {
-            let text = amendment(at).map(|cells| cells.join(&CELL_BREAK.to_string()));
-            table.dialect.is_marked |= text.as_ref().is_some_and(|text| !text.is_ascii());
-            table.push(Row { text: text.as_deref().unwrap_or(row.text), ..row });
-        }
-        table
     }
 
     pub fn headings(&self) -> &[String] {

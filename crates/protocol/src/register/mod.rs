@@ -13,7 +13,7 @@ mod state;
 
 pub(crate) use crate::act::TAG as ACT_TAG;
 pub use crate::act::{
-    Act, Fact, SignedAct, Subject, TEXT_PART_BYTES, propose_round, propose_series,
+    Act, Fact, Serial, SignedAct, Subject, TEXT_PART_BYTES, propose_round, propose_series,
 };
 pub use crate::register_file::{Previous, Register, RegisterError, RegisterFile, Seats};
 pub use crate::series::{

@@ -158,3 +158,11 @@ pub(super) async fn register_changes(
         Vec::from_iter(state.changes_after(from as usize).take(CHANGES_PER_PAGE).cloned());
     Ok([&(entries.len() as u32).to_le_bytes(), &entries.concat()[..]].concat())
 }
+
+/// Each issuer's latest serial: the number of issuers as a `u32`, and then for each a `u32` and a token of 16 bytes.
+#[utoipa::path(get, path = "/v1/serials", tag = "issuer",
+    responses((status = OK, content_type = "application/octet-stream", body = Binary), Unavailable),
+)]
+pub(super) async fn serials(State(api): register::Shared) -> Result<Vec<u8>, Unavailable> {
+    borsh::to_vec(with_roll(&api)?.serials()).or(Err(BUSY))
+}

@@ -37,4 +37,5 @@ pub(super) fn routes() -> OpenApiRouter<Arc<RegisterApi>> {
         .routes(routes!(register::act))
         .routes(routes!(changes::register_change, changes::register_changes))
         .routes(routes!(changes::look_up))
+        .routes(routes!(changes::serials))
 }

@@ -91,7 +91,6 @@ impl World {
             home: ConstituencyId(self.dice.below(2) as u16),
             number: None,
             other_person: false,
-            name: None,
         };
         let ask = match (self.dice.below(12), round) {
             (0..3, _) => Ask::Add(placing),

@@ -347,16 +347,13 @@ impl Model {
                 held(seats, issuer).is_some_and(|at| seats[at].slot == *slot)
             }
             Err(Refusal::OtherSpelling(other)) => !seats.is_empty() && *other != asked.request.id,
-            Err(Refusal::UnusualId | Refusal::InOldList | Refusal::AddedAfter(_)) => false,
+            // Only a desk's store gives these.
+            Err(Refusal::UnusualId | Refusal::InOldList | Refusal::SameAsRow(_) | Refusal::Incomparable(_) | Refusal::OtherName(_) | Refusal::Withheld(_)) => false,
             Err(Refusal::Voted) => person.votes.values().any(|vote| *vote == Vote::Ballot),
             Err(Refusal::OnPaper(_)) => person.votes.values().any(|vote| *vote != Vote::Ballot),
             Err(Refusal::Superseded) => {
                 self.on_board.iter().any(|entry| essence(&self.sent[entry]) == essence(asked))
             }
-            // These clerks name no code to replace.
-            Err(Refusal::Overtaken) => false,
-            // Its ids are numbers, whose spellings every desk can name.
-            Err(Refusal::LateNamesake) => false,
             Err(Refusal::Full | Refusal::AwaitsOtherIssuer | Refusal::Board(_)) => true,
         }
         };
@@ -447,7 +444,13 @@ fn describe(outcome: &Result<Done, Refusal>) -> &'static str {
         Ok(Done::HandOut { .. }) => "hand out",
         Ok(Done::Found { .. }) => "found",
         Err(Refusal::Stranger) => "stranger",
-        Err(Refusal::OtherSpelling(_) | Refusal::AddedAfter(_)) => "other spelling",
+        Err(Refusal::OtherSpelling(_)) => "other spelling",
+        Err(
+            Refusal::SameAsRow(_)
+            | Refusal::Incomparable(_)
+            | Refusal::OtherName(_)
+            | Refusal::Withheld(_),
+        ) => "by the store",
         Err(Refusal::UnusualId) => "unusual id",
         Err(Refusal::InOldList) => "in an old list",
         Err(Refusal::HasSlot(_)) => "has a slot",
@@ -456,9 +459,7 @@ fn describe(outcome: &Result<Done, Refusal>) -> &'static str {
         Err(Refusal::Voted) => "has voted",
         Err(Refusal::OnPaper(_)) => "is on paper",
         Err(Refusal::Superseded) => "superseded",
-        Err(Refusal::Overtaken) => "overtaken",
         Err(Refusal::Full) => "full",
-        Err(Refusal::LateNamesake) => "late namesake",
         Err(Refusal::AwaitsOtherIssuer) => "awaits the other issuer",
         Err(Refusal::Board(_)) => "spent or closed",
     }

@@ -299,15 +299,6 @@ fn a_list_past_a_limit_is_refused_before_its_end_is_read() {
 }
 
 #[test]
-fn a_desk_reads_the_list_only_as_far_as_its_member_and_takes_neither_of_two_rows() {
-    let text = format!("{HEADINGS}7,Bo,North\n7,Cy,South\n{}\0", rows(1000..1200));
-    let (_dir, plan) = vote("", &[(MEMBERS_FILE, text.as_bytes())]);
-    let find = |id| with_rows(&plan, IssuerId(0), &List::of_ids([id], "id")?)?.column("region");
-    assert_eq!(find("1100").unwrap().unwrap(), ["Ward 1"]);
-    assert!(find("7").unwrap_err().to_string().contains("line 3: it has the same id as line 2"));
-}
-
-#[test]
 fn a_roll_is_made_again_the_same_from_whatever_a_kill_left() {
     use crate::issuer::roll::{self, ROLL_FILE, SUMMARY_FILE};
 

@@ -9,6 +9,7 @@ mod copies;
 mod handover;
 mod listing;
 mod proposals;
+mod serials;
 mod voters;
 mod withdrawals;
 
@@ -29,10 +30,10 @@ pub use proposals::MAX_WAITING;
 use proposals::Partial;
 use rpds::{QueueSync, RedBlackTreeMapSync, VectorSync};
 
-use super::{ACT_TAG, Act, Fact, Register, RegisterId, Series, Shortlists, SignedAct};
+use super::{ACT_TAG, Act, Fact, Register, RegisterId, Serial, Series, Shortlists, SignedAct};
 use crate::{
     BadBlock, Change, Credentials, Invalid, Place, Reason, Round, SignedChange, chain::Block,
-    outcome::Candidate,
+    manifest::MAX_ISSUERS, outcome::Candidate,
 };
 
 /// The places of so many of the latest acts are kept, so that whoever sends one again gets its receipt.
@@ -49,6 +50,7 @@ pub struct RegisterState {
     opening: Option<(u32, RoundId)>,
     credentials: Credentials,
     origins: Origins,
+    serials: [Serial; MAX_ISSUERS],
     changes: VectorSync<Bytes>,
     changes_digest: Digest,
     has_roll: bool,
@@ -101,6 +103,7 @@ impl RegisterState {
                 &register.file().issuing,
             ),
             origins: Origins::new_sync(),
+            serials: Default::default(),
             changes: VectorSync::new_sync(),
             changes_digest: Digest::default(),
             has_roll: register.file().previous.is_none(),
@@ -241,6 +244,10 @@ impl RegisterState {
                 let manifest = self.round(*round).ok_or(self.absent(round.0))?.manifest();
                 manifest.withdrawals.ok_or(Reason::BadSignature)?
             }
+            Act::Serial { issuer, .. } => {
+                let issuers = &self.register.file().issuing.issuers;
+                issuers.get(issuer.index()).ok_or(Reason::BadSignature)?.key
+            }
         }))
     }
 
@@ -307,6 +314,7 @@ impl RegisterState {
             Act::WithdrawCandidate { round, candidate } => {
                 self.withdraw_candidate(*round, *candidate)
             }
+            Act::Serial { issuer, serial } => self.raise_serial(*issuer, *serial),
         }?;
         self.recent.enqueue_mut((act.digest(), self.next));
         if self.recent.len() > RECENT_ACTS {

@@ -1,0 +1,270 @@
+//! What becomes of each request of an order, before anything is written or signed.
+
+use std::collections::HashMap;
+
+use anyhow::Result;
+use parmix_api::roll::Facts;
+use parmix_client::printable;
+use parmix_desk::{Ask, Done, Refusal, Request, Turnout};
+
+use super::{
+    add::Destination,
+    codes::Codes,
+    desk::{Counter, Setback},
+    lookalikes::{self, Other, Source},
+    record::{Doubt, Given, Record},
+    store::{Filed, Fitted},
+};
+use crate::names::normalised;
+
+/// One member's part of an order.
+pub(super) struct Item {
+    pub request: Request,
+    /// None if the servers gave none.
+    pub facts: Option<Facts>,
+    /// None while its change is to be sent.
+    pub outcome: Option<Result<Done, Setback>>,
+    /// Whether the outcome is the desk's own objection, and says nothing of an earlier try of the same request.
+    pub is_held_back: bool,
+    /// What to file once its change is on the board.
+    pub given: Given,
+    /// A record to write now.
+    pub filed: Option<Filed>,
+}
+
+impl Item {
+    pub fn hold_back(&mut self, setback: Setback) {
+        (self.outcome, self.is_held_back, self.filed) = (Some(Err(setback)), true, None);
+    }
+
+    fn refuse(&mut self, refusal: Refusal) {
+        self.hold_back(Setback::Refused(refusal));
+    }
+
+    fn gives_a_code(&self) -> bool {
+        matches!(self.outcome, None | Some(Ok(Done::Code { .. })))
+    }
+
+    fn has_slot_already(&self) -> bool {
+        matches!(self.outcome, Some(Err(Setback::Refused(Refusal::HasSlot(_)))))
+    }
+
+    fn is_newcomer(&self, counter: &Counter) -> bool {
+        self.facts.as_ref().is_some_and(|facts| counter.desk().is_newcomer(&self.request, facts))
+    }
+}
+
+/// Refuses a code or a paper for a member whose row the store cannot vouch for.
+pub(super) fn withhold(counter: &Counter, items: &mut [Item]) -> Result<()> {
+    let mut withheld = None;
+    for item in items.iter_mut().filter(|item| item.gives_a_code()) {
+        let (id, is_paper) = (&item.request.id, matches!(item.request.ask, Ask::Paper { .. }));
+        let is_on_roll = counter.map.has(id);
+        // A paper goes to no address.
+        if is_paper && is_on_roll {
+            continue;
+        }
+        let store = counter.store()?;
+        let doubt = store.read(|tables| tables.filed(id))?.map(|filed| filed.record.doubt);
+        if !is_on_roll && matches!(doubt, None | Some(Some(Doubt::NotAddedHere))) {
+            if !item.is_newcomer(counter) {
+                item.refuse(Refusal::Withheld(Doubt::NotAddedHere.to_string()));
+            }
+        } else if !is_paper {
+            let all = match &mut withheld {
+                Some(all) => all,
+                None => withheld.insert(store.withheld()?),
+            };
+            if let Some(why) = all.get(id) {
+                item.refuse(Refusal::Withheld(why.clone()));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Notes each member's new constituency, and the record that is to take it.
+pub(super) fn place(counter: &Counter, fitted: &Fitted, items: &mut [Item]) -> Result<()> {
+    let (store, parts) = (counter.store()?, counter.desk().people().parts());
+    let (on_roll, late): (Vec<_>, Vec<_>) =
+        items.iter().map(|item| &item.request.id[..]).partition(|id| counter.map.has(id));
+    let mut filed = store.find(on_roll)?;
+    store.read(|tables| {
+        for id in late {
+            filed.extend(tables.filed(id)?.map(|found| (id.to_vec(), found)));
+        }
+        Ok(())
+    })?;
+    for item in items.iter_mut().filter(|item| !item.is_held_back) {
+        let (Ask::Add(placing) | Ask::Move(placing)) = item.request.ask else { continue };
+        item.given.retain(|(column, _)| fitted.columns.is_free(*column));
+        let home = parts.get(placing.home.index()).map(|(name, _)| name.clone());
+        item.given.extend(fitted.columns.home.zip(home));
+        item.filed = filed.remove(&item.request.id);
+    }
+    Ok(())
+}
+
+/// Judges the [placed](place) rows of an addition. With `is_ticket` they are a clerk's, which mend no earlier row.
+pub(super) async fn admit(
+    counter: &Counter,
+    (fitted, destination, is_ticket): (&Fitted, &Destination, bool),
+    items: &mut [Item],
+) -> Result<()> {
+    if items.len() > 1 {
+        refuse_returns_by_old_list(counter, items);
+    }
+    for (row, item) in items.iter_mut().enumerate() {
+        if item.outcome.is_some() && !item.is_held_back {
+            compare_with_own_row(counter, (fitted, is_ticket), counter.list.given_id(row), item)
+                .await?;
+        }
+    }
+    if !destination.other_person {
+        refuse_lookalikes(counter, fitted, destination, items).await?;
+    }
+    Ok(())
+}
+
+/// A list that names a member who has a vote by another request is being run again, as to mend a row. So may one that has
+/// only late members' rows, even if all of them are revoked. Neither undoes a revocation.
+fn refuse_returns_by_old_list(counter: &Counter, items: &mut [Item]) {
+    let is_uncertain = items.iter().any(|item| item.facts.is_none());
+    let has_only_late_rows = counter.list.table().headings().len() > 1
+        && !items.iter().any(|item| counter.map.has(&item.request.id));
+    let is_old = has_only_late_rows || items.iter().any(Item::has_slot_already);
+    for item in items.iter_mut().filter(|item| item.outcome.is_none() && !item.is_newcomer(counter))
+    {
+        if is_old {
+            item.refuse(Refusal::InOldList);
+        } else if is_uncertain {
+            item.hold_back(Setback::Unknown(" (about others in the list)".into()));
+        }
+    }
+}
+
+/// The member was added before. A row for them mends their record, unless it may be someone else's.
+async fn compare_with_own_row(
+    counter: &Counter,
+    (fitted, is_ticket): (&Fitted, bool),
+    id: &str,
+    item: &mut Item,
+) -> Result<()> {
+    let (filed, is_repeat) = (item.filed.take(), item.gives_a_code());
+    let is_on_roll = counter.map.has(&item.request.id);
+    let is_known =
+        filed.as_ref().is_some_and(|filed| filed.record.doubt != Some(Doubt::NotAddedHere));
+    if is_repeat && !is_known && (is_ticket || is_on_roll) {
+        // Only this very ticket can have added them, though an earlier release did not get as far as filing the row.
+        let mut filed = filed.unwrap_or(counter.store()?.bare(id));
+        filed.record.admit(&fitted.columns, &item.given);
+        item.filed = is_ticket.then_some(filed);
+        return Ok(());
+    }
+    let Some(mut filed) = filed.filter(|_| is_known) else {
+        if is_repeat {
+            item.refuse(Refusal::Withheld(Doubt::NotAddedHere.to_string()));
+        }
+        return Ok(());
+    };
+    if let Some(doubt) = filed.record.doubt.as_ref().filter(|_| is_repeat) {
+        item.refuse(Refusal::Withheld(doubt.to_string()));
+        return Ok(());
+    }
+    // A late row with the id of a member of the first list is more likely someone else's, with a slip in it.
+    let is_superseded = matches!(item.outcome, Some(Err(Setback::Refused(Refusal::Superseded))));
+    if is_ticket || !(is_repeat || (!is_on_roll && (is_superseded || item.has_slot_already()))) {
+        return Ok(());
+    }
+    let revision = filed.record.revision(&fitted.columns, &item.given);
+    if revision.renames {
+        item.refuse(Refusal::OtherName(filed.record.name(&fitted.columns)));
+        return Ok(());
+    }
+    for (column, _) in &revision.outdated {
+        let [id, heading, kept] =
+            [id, fitted.heading(*column), filed.record.cell(*column)].map(printable);
+        counter.plan.folder.say(format!(
+            "Warning: the {heading} of {id} stays {kept:?}, as a later change has it. If that is wrong, use `parmix \
+             issuer amend`."
+        ));
+    }
+    if revision.changes.is_empty() {
+        return Ok(());
+    }
+    if !is_repeat {
+        let Ask::Add(placing) = item.request.ask else { return Ok(()) };
+        match counter.standing(&item.request.id).await {
+            Ok(found @ Done::Found { slot, turnout: Turnout::Entitled | Turnout::HalfAdded })
+                if !placing.other_person
+                    && counter.desk().constituency_of(slot) == Some(placing.home) =>
+            {
+                item.outcome = Some(Ok(found));
+            }
+            Ok(_) => return Ok(()),
+            Err(setback) => {
+                item.hold_back(setback);
+                return Ok(());
+            }
+        }
+    }
+    revision.changes.iter().for_each(|(column, cell)| filed.record.set(*column, cell));
+    item.filed = Some(filed);
+    Ok(())
+}
+
+/// Refuses each addition that could give a member a second vote.
+async fn refuse_lookalikes(
+    counter: &Counter,
+    fitted: &Fitted,
+    destination: &Destination,
+    items: &mut [Item],
+) -> Result<()> {
+    let store = counter.store()?;
+    let mut open =
+        Vec::from_iter(items.iter_mut().enumerate().filter(|(_, item)| item.outcome.is_none()));
+    let candidates = Vec::from_iter(open.iter().map(|(row, item)| {
+        let mut record =
+            item.filed.clone().unwrap_or_else(|| store.bare(counter.list.given_id(*row))).record;
+        record.admit(&fitted.columns, &item.given);
+        record
+    }));
+    let found = lookalikes::compare(store, &counter.plan, &fitted.columns, &candidates)?;
+    let has_others = found.iter().any(|likeness| !likeness.others.is_empty());
+    let codes = if has_others { Some(Codes::fetch(counter).await?) } else { None };
+    let unknown = if open.is_empty() { 0 } else { lookalikes::unknown_late_members(counter)? };
+
+    let mut is_admitted = HashMap::new();
+    for (at, ((_, item), likeness)) in open.iter_mut().zip(found).enumerate() {
+        let (id, is_newcomer) = (&item.request.id, item.is_newcomer(counter));
+        let is_in_the_way = |other: &&Other| match (other.source, &codes) {
+            // The list itself has said that two members of the roll are two people.
+            _ if counter.map.has(id) && counter.map.has(&other.id) => false,
+            (Source::Candidate(earlier), _) => is_admitted.get(&earlier) == Some(&true),
+            // A revoked member may come back, so another spelling of their id stays taken.
+            (Source::OnFile, Some(codes)) if is_newcomer && other.has_alike_id => {
+                !codes.slots_of(&other.id).is_empty()
+            }
+            (Source::OnFile, Some(codes)) => codes.has_vote(&other.id),
+            _ => true,
+        };
+        match likeness.others.iter().filter(is_in_the_way).max_by_key(|other| other.has_alike_id) {
+            Some(other) if other.has_alike_id => {
+                item.refuse(Refusal::OtherSpelling(other.id.clone()))
+            }
+            Some(other) => item.refuse(Refusal::SameAsRow(in_one_line(&other.record))),
+            None if is_newcomer && likeness.is_unusual && !destination.unusual_id => {
+                item.refuse(Refusal::UnusualId)
+            }
+            None if unknown > 0 && is_newcomer => item.refuse(Refusal::Incomparable(unknown)),
+            None => {}
+        }
+        is_admitted.insert(at, item.outcome.is_none());
+    }
+    Ok(())
+}
+
+pub(super) fn in_one_line(record: &Record) -> String {
+    let cells = record.cells.iter().filter(|cell| !normalised(cell).is_empty());
+    printable(&Vec::from_iter(cells.map(|cell| cell.replace('\n', ", "))).join(", "))
+}

@@ -1,0 +1,157 @@
+//! Keeping a desk's store and the register's board in step.
+//!
+//! Each write to the store has a random token, which goes on the board before the write is reported or its changes are
+//! signed. A copy of the folder that does not know the board's token has missed a write. It may neither change anything
+//! nor send a code, until it is merged or told to take over.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use parmix_client::{Failures, Outcome, printable};
+use parmix_desk::{Ask, Request};
+use parmix_protocol::{
+    Change, Reason, SignedChange, Stamp,
+    register::{Act, Serial},
+};
+use tokio::time::{Instant, sleep};
+
+use super::{
+    desk::{Counter, Named, Visit},
+    import,
+    map::Map,
+    store::Store,
+};
+use crate::{Folder, Refusal, output::count, plan::Plan};
+
+/// Most servers show an entry within moments of its receipt.
+const PAUSE: Duration = Duration::from_millis(20);
+
+/// The register's changes as the folder's store last saw them, and then any of its own that it has yet to make there
+/// again. It needs no board. Every change that this desk has reported as done is among them.
+pub fn changes(folder: &Folder) -> Result<Vec<SignedChange>> {
+    let store = Store::open(&Plan::read(folder)?, &Map::open(folder, &folder.register()?)?)?;
+    store.read(|tables| Ok([tables.changes()?, tables.owed()?].concat()))
+}
+
+/// [`Counter::catch_up`], with the folder's latest register.
+pub async fn catch_up(folder: &Folder, patience: Duration) -> Result<()> {
+    Counter::for_no_round(folder, &Visit::of(Named::Nobody, patience))?.catch_up().await
+}
+
+impl Counter {
+    /// Fails in a stale copy. Otherwise the board has the store's latest write when this returns.
+    pub async fn require_in_charge(&self) -> Result<()> {
+        let (store, issuer, give_up) =
+            (self.store()?, self.map.id(), Instant::now() + self.patience);
+        let own_write = store.read(|tables| tables.last_write())?.map(|(position, _)| position);
+        loop {
+            // In this order, a write that another process makes meanwhile is never taken for another copy's.
+            let on_board = self.register.serial(issuer).await?;
+            let (known, last) = store.read(|tables| {
+                Ok((tables.position_of_write(&on_board.token)?, tables.last_write()?))
+            })?;
+            ensure!(known.is_some() || on_board.number == 0, Refusal::StaleCopy);
+            let Some((_, token)) = last.filter(|_| known < own_write) else { return Ok(()) };
+
+            let serial = Serial { number: on_board.number.saturating_add(1), token };
+            let act = Act::Serial { issuer, serial }
+                .sign(self.register.register().id(), &self.desk().issuer().key());
+            let failures = match self.register.post(&act).await {
+                Outcome::Receipt(_) | Outcome::Refused(Reason::AlreadyDone) => None,
+                Outcome::Refused(reason) => {
+                    bail!("the board does not take the desk's serial number: {reason}")
+                }
+                Outcome::Unknown(failures) => Some(failures),
+            };
+            if let Some(failures) = failures.or((Instant::now() > give_up).then(Failures::default))
+            {
+                return Err(failures.of("a receipt for the desk's serial number").into());
+            }
+            sleep(PAUSE).await;
+        }
+    }
+
+    /// The same. The store then has all the register's changes, and the register all that an earlier one took from this desk.
+    pub async fn catch_up(&self) -> Result<()> {
+        self.require_in_charge().await?;
+        self.copy_changes().await?;
+        let owed = self.store()?.read(|tables| tables.owed())?;
+        if !owed.is_empty() {
+            self.plan
+                .folder
+                .say(format!("Making {} again, on the new register.", count(owed.len(), "change")));
+            for change in owed {
+                self.replay(&change).await?;
+            }
+            self.copy_changes().await?;
+        }
+        Ok(())
+    }
+
+    /// The same, before any code is sent. It also fails if the members' list has news that the store lacks.
+    pub async fn require_current(&self) -> Result<()> {
+        self.catch_up().await?;
+        import::require_imported(self).await
+    }
+
+    /// Puts this copy in charge, with the rows that it has. Every other copy is then stale.
+    pub async fn take_over(&self) -> Result<()> {
+        let (store, _turn) = (self.store()?, Store::take_turn(&self.plan.folder)?);
+        let on_board = self.register.serial(self.map.id()).await?;
+        store.write(|tables| {
+            if on_board.number > 0 {
+                tables.adopt_token(&on_board.token)?;
+            }
+            tables.begin_write()
+        })?;
+        self.catch_up().await
+    }
+
+    /// Brings the store's copy of the changes up to date, which files the row of each request that they carry out.
+    pub(super) async fn copy_changes(&self) -> Result<()> {
+        let (store, register) = (self.store()?, self.register.register().id());
+        let (known, is_new) = store.read(|tables| {
+            Ok((tables.changes_known(register)?, tables.fact("register")? != Some(register)))
+        })?;
+        let changes = self.register.changes_after(known).await?;
+        if is_new || !changes.is_empty() {
+            for id in store
+                .write(|tables| tables.take_changes((register, self.map.id()), known, &changes))?
+            {
+                let id = printable(&id);
+                self.plan.folder.say(format!(
+                    "Warning: {id} was on file under another name, so nothing of that row is kept."
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Signs a change again for the register's present stage. Its request stays the same, and so does its code.
+    async fn replay(&self, change: &SignedChange) -> Result<()> {
+        let (desk, line) = (self.desk(), self.register.register().line().as_round());
+        let anybody =
+            Request { id: Vec::new(), name: String::new(), ask: Ask::LookUp { in_round: false } };
+        let give_up = Instant::now() + self.patience;
+        loop {
+            let stage = self.register.inquire(&desk.inquiry(&anybody)?, 0).await?.facts.stage;
+            let stamp = change.body.stamp.map(|stamp| Stamp { stage, ..stamp });
+            let again = Change { stamp, ..change.body }.sign(line, &desk.issuer().key());
+            let failures = match self.register.change(&again).await {
+                Outcome::Receipt(_) | Outcome::Refused(Reason::RequestUsed) => return Ok(()),
+                Outcome::Refused(Reason::OtherStage) if Instant::now() < give_up => continue,
+                Outcome::Refused(Reason::OtherStage) => Failures::default(),
+                Outcome::Refused(reason) => {
+                    self.plan.folder.say(format!(
+                        "Warning: the new register refuses a change to voter number {} that the old one took: {reason}. \
+                         Look that member up, and make the change again if it is still needed.",
+                        change.body.member
+                    ));
+                    return self.store()?.write(|tables| tables.drop_owed(change));
+                }
+                Outcome::Unknown(failures) => failures,
+            };
+            return Err(failures.of("a receipt for a change that the old register took").into());
+        }
+    }
+}

@@ -1,0 +1,291 @@
+//! Whether someone who is to get a vote may have one already: under another spelling of their id, or under another id.
+
+use std::collections::{HashMap, HashSet};
+
+use anyhow::Result;
+use parmix_protocol::Action;
+use rayon::prelude::*;
+
+use super::{
+    address::Address,
+    desk::Counter,
+    list::Chunks,
+    record::{Columns, Doubt, Record, is_respelt, words_of},
+    spelling::{self, Layout, Shape},
+    store::{Kind, Store},
+};
+use crate::{
+    names::{are_a_slip_apart, normalised, same, skeleton},
+    plan::Plan,
+    table::is_blank,
+};
+
+/// What the store has that is like one candidate.
+#[derive(Default)]
+pub(crate) struct Likeness {
+    pub others: Vec<Other>,
+    /// Whether no id on file has the same kinds of character.
+    pub is_unusual: bool,
+}
+
+#[derive(Clone)]
+pub(crate) struct Other {
+    /// Normalised.
+    pub id: Vec<u8>,
+    pub record: Record,
+    /// Otherwise it is the name and the address that are alike.
+    pub has_alike_id: bool,
+    pub source: Source,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Source {
+    /// Only the board says whether such a member has a vote.
+    OnFile,
+    /// An addition that may yet reach the board.
+    Unfinished,
+    /// The earlier candidate at this position.
+    Candidate(usize),
+}
+
+/// What two rows that may be one person's have in common.
+#[derive(PartialEq, Eq, Hash)]
+enum Mark {
+    Key(String),
+    /// Fixed letters come and go with a spreadsheet's format, so 315 may be M0315. K0315 is someone else.
+    Number {
+        digits: String,
+        has_letters: bool,
+    },
+    Text(String),
+}
+
+struct Comparison<'a> {
+    columns: &'a Columns,
+    /// The columns of the postal address.
+    postal: Vec<usize>,
+    candidates: &'a [Record],
+    ids: Vec<Vec<u8>>,
+    by_mark: HashMap<Mark, Vec<usize>>,
+}
+
+/// Compares each of the `candidates` with every row on file, each unfinished addition, and each earlier candidate.
+pub(crate) fn compare(
+    store: &Store,
+    plan: &Plan,
+    columns: &Columns,
+    candidates: &[Record],
+) -> Result<Vec<Likeness>> {
+    let mut found = Vec::from_iter(candidates.iter().map(|_| Likeness::default()));
+    if candidates.is_empty() {
+        return Ok(found);
+    }
+    let comparison = Comparison::new(store, plan, columns, candidates);
+    let mut note = |others: Vec<(usize, Other)>| {
+        for (at, other) in others {
+            found.get_mut(at).into_iter().for_each(|likeness| likeness.others.push(other.clone()));
+        }
+    };
+    let mut unseen_shapes = HashSet::<_>::from_iter(comparison.ids.iter().map(|id| Shape::of(id)));
+    let mut unseen_layouts =
+        HashSet::<_>::from_iter(comparison.ids.iter().map(|id| Layout::of(id)));
+    let unconfirmed = store.withheld()?;
+    store.scan(|chunk| {
+        let rows = chunk.members().par_iter().zip(chunk.table().par_rows());
+        let alike = rows.flat_map_iter(|(member, row)| {
+            comparison.like(&member.id, &Record::of(row.cells()), Source::OnFile)
+        });
+        note(alike.collect());
+        let ids = chunk
+            .members()
+            .par_iter()
+            .map(|member| &member.id)
+            .filter(|id| !unconfirmed.contains_key(*id));
+        unseen_shapes.retain(|shape| !ids.clone().any(|id| Shape::of(id) == *shape));
+        if !unseen_layouts.is_empty() {
+            let seen: HashSet<_> = ids
+                .map(|id| Layout::of(id))
+                .filter(|layout| unseen_layouts.contains(layout))
+                .collect();
+            unseen_layouts.retain(|layout| !seen.contains(layout));
+        }
+        Ok(true)
+    })?;
+    for pending in store.read(|tables| tables.pending())? {
+        if pending.kind == Kind::Add && !pending.is_on_board {
+            let mut record = store.bare(&pending.id).record;
+            record.admit(columns, &pending.given);
+            note(comparison.like(normalised(&pending.id).as_bytes(), &record, Source::Unfinished));
+        }
+    }
+    for (earlier, (id, record)) in comparison.ids.iter().zip(candidates).enumerate() {
+        let mut others = comparison.like(id, record, Source::Candidate(earlier));
+        others.retain(|(at, _)| *at > earlier);
+        note(others);
+    }
+
+    for ((likeness, id), record) in found.iter_mut().zip(&comparison.ids).zip(candidates) {
+        likeness.is_unusual = unseen_shapes.contains(&Shape::of(id));
+        // A sign in a place where no member has one is more likely a slip than another branch.
+        if !unseen_layouts.contains(&Layout::of(id)) {
+            likeness.others.retain_mut(|other| {
+                other.has_alike_id &= !spelling::are_apart(&other.id, id);
+                other.has_alike_id || comparison.is_one_person(record, &other.record)
+            });
+        }
+    }
+    Ok(found)
+}
+
+impl<'a> Comparison<'a> {
+    fn new(store: &Store, plan: &Plan, columns: &'a Columns, candidates: &'a [Record]) -> Self {
+        let address = Address::of(plan, store.head(), "").ok();
+        let is_postal = |&column: &usize| {
+            columns.is_free(column) && address.as_ref().is_some_and(|address| address.has(column))
+        };
+        let mut this = Self {
+            columns,
+            postal: (0..store.head().headings().len()).filter(is_postal).collect(),
+            candidates,
+            ids: candidates
+                .iter()
+                .map(|record| normalised(record.cell(columns.id)).into_bytes())
+                .collect(),
+            by_mark: HashMap::new(),
+        };
+        let mut by_mark = HashMap::<_, Vec<_>>::new();
+        for (at, (id, record)) in this.ids.iter().zip(candidates).enumerate() {
+            for mark in marks_of_id(id, true).into_iter().chain(this.marks_of_row(record)) {
+                by_mark.entry(mark).or_default().push(at);
+            }
+        }
+        this.by_mark = by_mark;
+        this
+    }
+
+    /// The candidates that are like this member.
+    fn like(&self, id: &[u8], record: &Record, source: Source) -> Vec<(usize, Other)> {
+        let sharing = |marks: Vec<Mark>| {
+            Vec::from_iter(
+                marks.iter().filter_map(|mark| self.by_mark.get(mark)).flatten().copied(),
+            )
+        };
+        let (by_id, mut all) =
+            (sharing(marks_of_id(id, false)), sharing(self.marks_of_row(record)));
+        all.retain(|&at| {
+            self.candidates.get(at).is_some_and(|candidate| self.is_one_person(candidate, record))
+        });
+        all.extend(&by_id);
+        all.sort_unstable();
+        all.dedup();
+        all.retain(|&at| self.ids.get(at).is_some_and(|own| own != id));
+        let other = |at| Other {
+            id: id.to_vec(),
+            record: record.clone(),
+            has_alike_id: by_id.contains(&at),
+            source,
+        };
+        all.into_iter().map(|at| (at, other(at))).collect()
+    }
+
+    /// Rows that are [one person's](Self::is_one_person) share one of these.
+    fn marks_of_row(&self, record: &Record) -> Vec<Mark> {
+        let mut texts = vec![Vec::from_iter(words_of(&record.name(self.columns))).join(" ")];
+        texts.extend(self.postal.first().map(|&column| skeleton(record.cell(column))));
+        let details = self.details(record).map(|column| record.cell(column));
+        texts.extend(details.clone().filter(|cell| cell.contains('@')).map(normalised));
+        if self.columns.names.is_empty() {
+            texts.push(details.map(skeleton).collect());
+        }
+        texts.into_iter().filter(|text| !text.is_empty()).map(Mark::Text).collect()
+    }
+
+    /// The columns in which a record says anything but its id, its name and its constituency.
+    fn details<'b>(&'b self, record: &'b Record) -> impl Iterator<Item = usize> + Clone + 'b {
+        (0..record.cells.len()).filter(|column| {
+            self.columns.is_free(*column)
+                && !self.columns.names.contains(column)
+                && !is_blank(record.cell(*column))
+        })
+    }
+
+    /// A household shares an address, and strangers share a name. So it takes both, or a name and nothing against it.
+    fn is_one_person(&self, one: &Record, other: &Record) -> bool {
+        let both =
+            Vec::from_iter(self.details(one).filter(|&column| !is_blank(other.cell(column))));
+        let agrees = |column: &usize| is_respelt(one.cell(*column), other.cell(*column));
+        let has_one_mailbox = both.iter().any(|&column| {
+            one.cell(column).contains('@') && same(one.cell(column), other.cell(column))
+        });
+        let has_one_street = self.postal.first().is_some_and(|column| both.contains(column))
+            && self.postal.iter().filter(|column| both.contains(column)).all(agrees);
+        let (has_one_address, nothing_differs) =
+            (has_one_mailbox || has_one_street, both.iter().all(agrees));
+
+        let names = [one, other].map(|record| record.name(self.columns));
+        let [own, theirs] = names.each_ref().map(|name| words_of(name));
+        if own.is_empty() || theirs.is_empty() {
+            // The name may be under a heading in another language.
+            let phrases = both.iter().filter(|&&column| one.cell(column).contains(' ')).count();
+            return nothing_differs && (has_one_address || phrases > 1);
+        }
+        let [own_letters, their_letters] = names.each_ref().map(|name| skeleton(name));
+        let is_near = own_letters == their_letters
+            || are_a_slip_apart(&own_letters, &their_letters)
+            || (own.len().min(theirs.len()) > 1
+                && (own.is_subset(&theirs) || theirs.is_subset(&own)));
+        (own == theirs && nothing_differs) || ((own == theirs || is_near) && has_one_address)
+    }
+}
+
+/// An id's own marks, or those that it would have in `another_spelling`.
+fn marks_of_id(id: &[u8], another_spelling: bool) -> Vec<Mark> {
+    let mut keys = spelling::keys(id);
+    keys.extend(
+        spelling::with_zeros_for_letters(id).iter().flat_map(|mended| spelling::keys(mended)),
+    );
+    let number = keys.first().and_then(|key| {
+        let digits = String::from_iter(key.matches(|sign: char| sign.is_ascii_digit()));
+        let has_letters = (digits != *key) != another_spelling;
+        (!digits.is_empty()).then_some(Mark::Number { digits, has_letters })
+    });
+    keys.into_iter().map(Mark::Key).chain(number).collect()
+}
+
+/// How many late members have a code of this issuer's, and no row in the store. Another copy has added them.
+pub(super) fn unknown_late_members(counter: &Counter) -> Result<usize> {
+    let (desk, store) = (counter.desk(), counter.store()?);
+    let (mut newcomers, mut revoked) = (HashMap::new(), HashSet::new());
+    for change in store.read(|tables| tables.changes())?.iter().map(|change| change.body) {
+        let Some(stamp) = change.stamp.filter(|_| change.issuer == counter.map.id()) else {
+            continue;
+        };
+        revoked.extend(
+            change.parts().filter(|part| part.action == Action::Revoke).map(|part| part.member),
+        );
+        // Whoever first arrives from another slot was on the roll.
+        if let Some((slot, pseudonym)) = change.arrival()
+            && (change.origin().is_none() || newcomers.contains_key(&pseudonym))
+        {
+            newcomers.insert(pseudonym, (slot, stamp.request));
+        }
+    }
+    newcomers.retain(|_, (slot, _)| !revoked.contains(slot));
+    if !newcomers.is_empty() {
+        for record in store.read(|tables| tables.written())? {
+            let id = normalised(record.cell(store.columns().id)).into_bytes();
+            for pseudonym in
+                desk.pseudonyms(&id).iter().filter(|_| record.doubt != Some(Doubt::NotAddedHere))
+            {
+                if newcomers.get(pseudonym).is_some_and(|&(_, request)| desk.is_about(request, &id))
+                {
+                    newcomers.remove(pseudonym);
+                }
+            }
+        }
+    }
+    Ok(newcomers.len())
+}
+
+#[cfg(test)]
+mod tests;

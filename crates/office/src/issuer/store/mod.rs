@@ -1,0 +1,368 @@
+//! `desk.sqlite`: all that an issuer's desk knows. The commands and the console share it.
+//!
+//! | table | holds |
+//! |---|---|
+//! | `pages` | the members' list as `parmix invite` froze it. It never changes |
+//! | `members` | each member who has been added or changed since, whose [`Record`](super::record::Record) replaces any frozen row |
+//! | `requests` | each change to the roll, from before it is signed until its answer is handed over |
+//! | `tickets` | clerks' requests that wait for a second person |
+//! | `writes` | the token of each write, by which the [ledger](super::ledger) tells a stale copy |
+//! | `changes`, `owed` | the register's changes in order, and this issuer's that a new register still lacks |
+//! | `facts` | the list's headings, and other single values |
+
+mod amendments;
+mod requests;
+mod rows;
+pub(super) mod upgrade;
+
+use std::{
+    fs::File,
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use parmix_crypto::Digest;
+use parmix_server::durable::{UNFINISHED, move_durably};
+use rusqlite::{Connection, OpenFlags, OptionalExtension, TransactionBehavior};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+pub use self::rows::lacks_row;
+pub(crate) use self::{
+    requests::{Kind, Pending},
+    rows::{Filed, Fitted},
+};
+use super::{list::Chunks, map::Map, members, record::Columns, roll};
+use crate::{
+    Folder, Refusal, files,
+    plan::Plan,
+    table::{Table, stored::Head},
+};
+
+pub const FILE: &str = "desk.sqlite";
+/// It is kept between transactions, so that `parmix forget` can overwrite what it has held.
+pub const JOURNAL: &str = "desk.sqlite-journal";
+pub use amendments::FILE as AMENDMENTS;
+
+const FORMAT: u32 = 1;
+const WRITERS_LOCK: &str = ".desk.lock";
+/// An import of millions of rows is one transaction.
+const LONGEST_WAIT: Duration = Duration::from_secs(300);
+const SCHEMA: &str = "
+    CREATE TABLE facts (name TEXT PRIMARY KEY, value TEXT NOT NULL) STRICT;
+    CREATE TABLE pages (first INTEGER PRIMARY KEY, places BLOB NOT NULL, text TEXT NOT NULL) STRICT;
+    CREATE TABLE members (
+        position INTEGER PRIMARY KEY, id TEXT NOT NULL UNIQUE, version INTEGER NOT NULL, has_doubt INTEGER NOT NULL,
+        record TEXT NOT NULL
+    ) STRICT;
+    CREATE INDEX members_by_version ON members (version);
+    CREATE INDEX members_in_doubt ON members (id) WHERE has_doubt;
+    CREATE TABLE requests (
+        request BLOB NOT NULL UNIQUE, id TEXT NOT NULL, is_on_board INTEGER NOT NULL, pending TEXT NOT NULL
+    ) STRICT;
+    CREATE INDEX requests_by_id ON requests (id);
+    CREATE TABLE tickets (name TEXT PRIMARY KEY, is_sent INTEGER NOT NULL, ticket TEXT NOT NULL) STRICT;
+    CREATE TABLE writes (token BLOB NOT NULL UNIQUE) STRICT;
+    CREATE TABLE changes (position INTEGER PRIMARY KEY, entry BLOB NOT NULL) STRICT;
+    CREATE TABLE owed (entry BLOB NOT NULL UNIQUE) STRICT;
+";
+
+/// An open store. It holds no lock between calls, and its headings are those that it had when it was opened.
+pub struct Store {
+    folder: Folder,
+    path: PathBuf,
+    connection: Mutex<Connection>,
+    shape: Shape,
+    head: Table,
+    columns: Columns,
+}
+
+/// The store's columns, and the size of the frozen list.
+#[derive(Clone, Serialize, Deserialize)]
+struct Shape {
+    head: Head,
+    id_column: usize,
+    frozen_columns: usize,
+    frozen_rows: usize,
+}
+
+impl Shape {
+    fn columns(&self, plan: &Plan) -> Columns {
+        Columns { id: self.id_column, ..Columns::of(plan, &self.head.headings) }
+    }
+}
+
+/// One transaction.
+pub(crate) struct Tables<'a> {
+    sql: &'a Connection,
+    store: &'a Store,
+}
+
+impl Store {
+    /// The store of a folder that has made its letters. If an earlier release made them, its files become the store.
+    pub fn open(plan: &Plan, map: &Map) -> Result<Self> {
+        let folder = &plan.folder;
+        ensure!(roll::has_given_letters(folder)?, Refusal::NoLetters);
+        if !folder.has(FILE)? {
+            upgrade::in_place(plan, map)?;
+        }
+        let store = Self::at(plan, &folder.path(FILE))?;
+        let people = store.read(|tables| tables.fact::<Digest>("people"))?;
+        ensure!(
+            people == Some(map.0.people().digest()),
+            "{} is another roll's; put back this desk's backup of it",
+            store.path.display()
+        );
+        upgrade::clear_away(&store)?;
+        Ok(store)
+    }
+
+    /// Makes the store from the `list` of the roll's members, in place of any from before there were letters.
+    pub fn freeze(plan: &Plan, map: &Map, list: &impl Chunks) -> Result<Self> {
+        let draft = Draft::new(plan, map, list.head())?;
+        draft.store.write(|tables| {
+            tables.set_fact("list", &list_digest(plan, map)?)?;
+            tables.freeze(|page| {
+                list.for_each_chunk("Filing the members", |chunk| page(chunk.table()))
+            })
+        })?;
+        draft.publish()?;
+        Self::at(plan, &plan.folder.path(FILE))
+    }
+
+    pub(super) fn at(plan: &Plan, path: &Path) -> Result<Self> {
+        let open = || {
+            let sql = connect(path)?;
+            let format: u32 = sql.pragma_query_value(None, "user_version", |row| row.get(0))?;
+            ensure!(format <= FORMAT, "a later parmix wrote it; use that one");
+            let shape = fact(&sql, "shape")?.context("it has no headings")?;
+            anyhow::Ok(Self::of(plan, path, sql, shape))
+        };
+        open().map_err(|error| explained(error, path, files::cannot_read))
+    }
+
+    fn of(plan: &Plan, path: &Path, sql: Connection, shape: Shape) -> Self {
+        Self {
+            folder: plan.folder.clone(),
+            path: path.to_owned(),
+            connection: sql.into(),
+            head: shape.head.table(),
+            columns: shape.columns(plan),
+            shape,
+        }
+    }
+
+    /// Takes up any headings that have been written since it was opened.
+    pub(crate) fn reload(&mut self, plan: &Plan) -> Result<()> {
+        self.shape = self.read(|tables| tables.shape())?;
+        (self.head, self.columns) = (self.shape.head.table(), self.shape.columns(plan));
+        Ok(())
+    }
+
+    pub fn columns(&self) -> &Columns {
+        &self.columns
+    }
+
+    /// It rises whenever a row or a code changes.
+    pub fn version(&self) -> Result<u64> {
+        self.read(|tables| tables.version())
+    }
+
+    /// Waits until no other command or clerk is changing the roll or the rows, and keeps the next one waiting.
+    pub(crate) fn take_turn(folder: &Folder) -> Result<File> {
+        wait_for_lock(folder, WRITERS_LOCK)
+    }
+
+    pub(crate) fn read<T>(&self, work: impl FnOnce(&Tables<'_>) -> Result<T>) -> Result<T> {
+        let done = self.transaction(TransactionBehavior::Deferred, work);
+        done.map_err(|error| explained(error, &self.path, files::cannot_read))
+    }
+
+    /// All of the `work` is on the disk when this returns, or none of it.
+    pub(crate) fn write<T>(&self, work: impl FnOnce(&Tables<'_>) -> Result<T>) -> Result<T> {
+        let done = self.transaction(TransactionBehavior::Immediate, work);
+        done.map_err(|error| explained(error, &self.path, files::cannot_write))
+    }
+
+    fn transaction<T>(
+        &self,
+        behavior: TransactionBehavior,
+        work: impl FnOnce(&Tables<'_>) -> Result<T>,
+    ) -> Result<T> {
+        let mut connection = self.connection.lock();
+        let transaction = connection.transaction_with_behavior(behavior)?;
+        let value = work(&Tables { sql: &transaction, store: self })?;
+        transaction.commit()?;
+        Ok(value)
+    }
+}
+
+impl Tables<'_> {
+    pub fn fact<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
+        fact(self.sql, name)
+    }
+
+    pub fn set_fact(&self, name: &str, value: &impl Serialize) -> Result<()> {
+        let value = serde_json::to_string(value)?;
+        self.run("REPLACE INTO facts VALUES (?, ?)", (name, value)).map(drop)
+    }
+
+    fn version(&self) -> Result<u64> {
+        Ok(self.fact("version")?.unwrap_or(0))
+    }
+
+    fn raise_version(&self) -> Result<()> {
+        self.set_fact("version", &(self.version()? + 1))
+    }
+
+    /// Begins a write that no other copy of the store has. The [ledger](super::ledger) then puts its token on the board.
+    pub fn begin_write(&self) -> Result<()> {
+        self.raise_version()?;
+        self.adopt_token(files::random_seed()?.first_chunk().context("a seed is too short")?)
+    }
+
+    pub fn adopt_token(&self, token: &[u8; 16]) -> Result<()> {
+        self.run("INSERT OR IGNORE INTO writes VALUES (?)", [token]).map(drop)
+    }
+
+    /// Oldest first.
+    pub fn tokens(&self) -> Result<Vec<[u8; 16]>> {
+        self.all("SELECT token FROM writes ORDER BY rowid", (), |row| Ok(row.get(0)?))
+    }
+
+    /// The latest write's position among the writes, and its token.
+    pub fn last_write(&self) -> Result<Option<(i64, [u8; 16])>> {
+        let query = "SELECT rowid, token FROM writes ORDER BY rowid DESC LIMIT 1";
+        Ok(self.all(query, (), |row| Ok((row.get(0)?, row.get(1)?)))?.pop())
+    }
+
+    pub fn position_of_write(&self, token: &[u8; 16]) -> Result<Option<i64>> {
+        Ok(self
+            .all("SELECT rowid FROM writes WHERE token = ?", [token], |row| Ok(row.get(0)?))?
+            .pop())
+    }
+
+    /// Returns how many rows it has changed.
+    fn run(&self, statement: &str, values: impl rusqlite::Params) -> Result<usize> {
+        Ok(self.sql.prepare_cached(statement)?.execute(values)?)
+    }
+
+    fn all<T>(
+        &self,
+        query: &str,
+        values: impl rusqlite::Params,
+        read: impl FnMut(&rusqlite::Row<'_>) -> Result<T>,
+    ) -> Result<Vec<T>> {
+        self.sql.prepare_cached(query)?.query_and_then(values, read)?.collect()
+    }
+}
+
+/// A store that is being made, under a name that `parmix forget` destroys. It is destroyed unless it is published.
+pub(super) struct Draft {
+    pub store: Store,
+}
+
+impl Draft {
+    /// One with these headings and no rows, in the plan's folder. The caller must be the only one to make any there.
+    fn new(plan: &Plan, map: &Map, head: &Table) -> Result<Self> {
+        let path = plan.folder.path(format!("{UNFINISHED}{FILE}"));
+        let id_column = head.column(&plan.id_column)?;
+        files::destroy(&path)?;
+        let create = || {
+            File::options().write(true).create_new(true).mode(0o600).open(&path)?;
+            let sql = connect(&path)?;
+            // A draft that is cut short is begun again, so it needs no journal.
+            sql.execute_batch(
+                "PRAGMA page_size = 16384; PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF",
+            )?;
+            sql.execute_batch(SCHEMA)?;
+            sql.pragma_update(None, "user_version", FORMAT)?;
+            anyhow::Ok(sql)
+        };
+        let sql = create().with_context(|| files::cannot_write(&path))?;
+        let frozen_columns = head.headings().len();
+        let shape = Shape { head: Head::of(head), id_column, frozen_columns, frozen_rows: 0 };
+        let draft = Self { store: Store::of(plan, &path, sql, shape) };
+        draft.store.write(|tables| {
+            tables.set_fact("shape", &draft.store.shape)?;
+            tables.set_fact("people", &map.0.people().digest())
+        })?;
+        Ok(draft)
+    }
+
+    fn publish(self) -> Result<()> {
+        let (folder, draft) = (&self.store.folder, &self.store.path);
+        // The journal of an earlier store would be played back into this one.
+        files::destroy(&folder.path(JOURNAL))?;
+        files::destroy(&folder.path(FILE))?;
+        let path = &folder.path(FILE);
+        let moved = File::open(draft)
+            .and_then(|file| file.sync_all())
+            .and_then(|()| move_durably(draft, path));
+        moved.with_context(|| files::cannot_write(path))
+    }
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        let _ = files::destroy(&self.store.path);
+    }
+}
+
+fn connect(path: &Path) -> Result<Connection> {
+    // SQLite would take a name that begins with "file:" for an address.
+    let path = std::path::absolute(path)?;
+    let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+    let sql = Connection::open_with_flags(path, flags)?;
+    sql.busy_timeout(LONGEST_WAIT)?;
+    // Members' data must stay in the two files that `parmix forget` overwrites.
+    sql.execute_batch(
+        "PRAGMA journal_mode = PERSIST; PRAGMA synchronous = FULL; PRAGMA temp_store = MEMORY;
+         PRAGMA secure_delete = ON; PRAGMA trusted_schema = OFF",
+    )?;
+    Ok(sql)
+}
+
+fn fact<T: DeserializeOwned>(sql: &Connection, name: &str) -> Result<Option<T>> {
+    let mut query = sql.prepare_cached("SELECT value FROM facts WHERE name = ?")?;
+    let value: Option<String> = query.query_row([name], |row| row.get(0)).optional()?;
+    Ok(value.map(|value| serde_json::from_str(&value)).transpose()?)
+}
+
+/// Names the file in an error that is the store's own.
+fn explained(error: anyhow::Error, path: &Path, failure: fn(&Path) -> String) -> anyhow::Error {
+    use rusqlite::ErrorCode::{DatabaseCorrupt, NotADatabase};
+    let code = error.downcast_ref().and_then(rusqlite::Error::sqlite_error_code);
+    if matches!(code, Some(DatabaseCorrupt | NotADatabase)) || error.is::<serde_json::Error>() {
+        error.context(format!("{} is damaged; put back its newest backup", path.display()))
+    } else if Refusal::of(&error).is_some() {
+        error
+    } else {
+        error.context(failure(path))
+    }
+}
+
+pub(crate) fn wait_for_lock(folder: &Folder, name: &str) -> Result<File> {
+    let path = &folder.path(name);
+    let locked = File::create(path).and_then(|file| {
+        if file.try_lock().is_err() {
+            folder.say("Waiting for another parmix command, which is using the desk.");
+            file.lock()?;
+        }
+        Ok(file)
+    });
+    locked.with_context(|| files::cannot_write(path))
+}
+
+/// A hash of the files of the members' list, if the folder has any.
+pub(super) fn list_digest(plan: &Plan, map: &Map) -> Result<Option<Digest>> {
+    let mut hasher = None;
+    for path in members::paths(plan, map.id())?.iter().filter(|path| path.is_file()) {
+        let hasher = hasher.get_or_insert_with(blake3::Hasher::new);
+        let read = File::open(path).and_then(|file| hasher.update_reader(file).map(drop));
+        read.with_context(|| files::cannot_read(path))?;
+    }
+    Ok(hasher.map(|hasher| Digest(hasher.finalize().into())))
+}

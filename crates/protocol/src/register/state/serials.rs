@@ -1,0 +1,24 @@
+//! The serial numbers by which a stale copy of an issuer's desk finds out that it is stale (spec 5.3).
+
+use super::{RegisterState, in_turn};
+use crate::{Invalid, IssuerId, Reason, register::Serial};
+
+/// Bounds the disk that an issuer can fill with them.
+const MAX_SERIAL: u32 = 1 << 20;
+
+impl RegisterState {
+    /// Each issuer's latest serial. Its number is 0 until the issuer has noted a write.
+    pub fn serials(&self) -> &[Serial] {
+        self.serials.get(..self.register.file().issuing.issuers.len()).unwrap_or_default()
+    }
+
+    pub(super) fn raise_serial(&mut self, issuer: IssuerId, serial: Serial) -> Result<(), Invalid> {
+        let latest = self.serials.get_mut(issuer.index()).ok_or(Reason::BadSignature)?;
+        if serial.number > MAX_SERIAL {
+            return Err(Reason::RegisterFull.into());
+        }
+        in_turn(serial.number, latest.number + 1)?;
+        *latest = serial;
+        Ok(())
+    }
+}
