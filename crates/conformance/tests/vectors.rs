@@ -496,6 +496,9 @@ fn vectors_of_registers() {
         .map(|(act, key)| act.sign(register.id(), key)),
     );
     acts.push(Fact::Sealed.about(round));
+    let serial = parmix_protocol::register::Serial { number: 1, token: [7; 16] };
+    let serial = Act::Serial { issuer: parmix_protocol::IssuerId(0), serial };
+    acts.push(serial.sign(register.id(), &Parties::issuer_key(0)));
 
     let text = |bytes| String::from_utf8(bytes).unwrap();
     pin(

@@ -42,32 +42,31 @@ fn a_desk_is_told_to_wait_while_the_board_could_begin_again() {
 }
 
 #[test]
-fn a_named_reissue_is_carried_out_once_at_any_desk_and_a_desk_is_told_of_another_s() {
+fn a_named_reissue_is_carried_out_once_and_a_later_one_says_that_it_voids_a_replacement() {
     let (federation, organiser) = invited_vote(toml::toml! { reissues = 3 });
-    organiser.expect(0, "cp -r . ../other");
-    let other = |command: &str| organiser.expect(0, &format!("cd ../other && {command}"));
+    let run = |command: &str| organiser.expect(0, command);
     let (kept, lost) = (
         issuer(&organiser, 0, "reissue 1 --request a"),
         issuer(&organiser, 0, "reissue 2 --request a"),
     );
     let again = block("step=reissue-again").replace("0315", "2");
-    assert!(other(&again).contains("was itself a replacement"));
+    assert!(run(&again).contains("was itself a replacement"));
     // The opening begins a new stage, and the three reissues are spent.
     open(&federation);
-    let said = other("parmix issuer reissue 1 --request a");
+    let said = run("parmix issuer reissue 1 --request a");
     assert!(said.contains(link(&kept)) && said.contains("THE SAME"), "{said}");
-    assert!(other(&again).contains("THE SAME"));
+    assert!(run(&again).contains("THE SAME"));
     let undone = issuer(&organiser, 3, "reissue 2 --request a");
     assert!(undone["state"] == "superseded" && undone["link"].is_null(), "{undone}");
     assert!(votes(&organiser, &[link(&kept)]) && !votes(&organiser, &[link(&lost)]));
 }
 
 #[test]
-fn adding_a_member_again_gives_the_same_code_at_any_desk_and_says_so() {
+fn adding_a_member_again_gives_the_same_code_and_says_so_and_writes_nothing() {
     let (federation, organiser) = invited_vote(toml::Table::new());
-    organiser.expect(0, "cp -r . ../other");
     let added = issuer(&organiser, 0, "add eve --unusual-id --constituency North");
     assert!(added["left_over"].is_null());
+    organiser.expect(0, "cp -r . ../other");
     for folder in [".", "../other"] {
         let said = organiser.expect(
             0,
@@ -265,11 +264,12 @@ fn a_new_letter_has_the_row_on_file_or_no_code_is_voided() {
     assert!(organiser.expect(1, "parmix issuer add --list late.csv").contains("Full name"));
 
     let (list, reissue) = (organiser.read("members.csv"), "parmix issuer reissue 2 --out second");
-    for (id, words) in [("02", "where the roll has"), ("99", "nothing is on file")] {
+    for id in ["02", "99"] {
         organiser.write("members.csv", &list.replace("\n2,", &format!("\n{id},")));
-        assert!(organiser.expect(1, reissue).contains(words));
+        assert!(organiser.expect(1, reissue).contains("parmix issuer import"));
     }
-    organiser.expect(1, &format!("rm members.csv; {reissue}"));
+    organiser.expect(0, "rm members.csv; parmix issuer reissue 3 --out third");
+    assert!(organiser.read("third/credentials.csv").contains("Member 3,North"));
     open(&federation);
     assert!(votes(&organiser, &[&links(&organiser, "letters")["2"]]));
 }

@@ -83,11 +83,22 @@ fn a_change_takes_two_people_and_the_report_holds_the_log_against_the_board() {
     let twice = help_desk::confirm(folder, "Bo", add("1", "Isles").unwrap()).unwrap();
     assert!(matches!(twice, Outcome::Refused { .. }));
     let eve = add("86753091", "Isles").unwrap();
-    // A crash before the request's file goes leaves it to be confirmed again.
-    organiser.expect(0, "cp -r requests ../requests");
-    assert_eq!(help_desk::confirm(folder, "Bo", eve).unwrap(), Outcome::Done);
-    organiser.expect(0, "cp ../requests/* requests");
+    // An error after the change leaves the request to be confirmed again.
+    organiser.expect(0, "echo damaged > to-post.json");
+    assert!(
+        help_desk::confirm(folder, "Bo", eve).is_err() && stands("86753091", Standing::NotVoted)
+    );
+    assert_eq!(refusal(help_desk::decline(folder, "Bo", eve)), Refusal::Sent);
+    organiser.expect(0, "rm to-post.json");
     assert_eq!(help_desk::confirm(folder, "Cy", eve).unwrap(), Outcome::Done);
+    let copy = add("86753092", "North").unwrap();
+    assert_eq!(add("86753092", "North").unwrap(), copy, "a second press makes a second request");
+    assert_eq!(help_desk::pending(folder).unwrap()[0].alike[0]["id"], "86753091");
+    let refused = help_desk::confirm(folder, "Bo", copy).unwrap();
+    assert!(
+        matches!(&refused, Outcome::Refused { why } if why.contains("86753091, Évelyne")),
+        "{refused:?}"
+    );
     let found = |words| {
         Vec::from_iter(directory.search(folder, words, 9).unwrap().into_iter().map(|it| it.id))
     };
@@ -151,52 +162,42 @@ fn no_change_is_made_that_the_log_cannot_take() {
 }
 
 #[test]
-fn a_second_loss_voids_the_first_replacement_and_an_unfinished_reissue_voids_nothing_more() {
-    let (mut federation, organiser) = invited_vote(toml::toml! { reissues = 6 });
+fn a_second_loss_voids_the_first_replacement_and_resuming_a_reissue_voids_nothing_more() {
+    let (mut federation, organiser) = invited_vote(toml::toml! { reissues = 5 });
     stall(&mut federation);
     issuer(&organiser, 4, "reissue 1 --patience 2");
     resume(&mut federation);
-    organiser.expect(1, "parmix issuer reissue 1 --patience 500 > /dev/full");
-    let [first, second] = [(); 2].map(|()| issuer(&organiser, 0, "reissue 1"));
+    organiser.expect(1, "parmix issuer resume --patience 500 > /dev/full");
+    let [first, second] = ["resume", "reissue 1"].map(|command| issuer(&organiser, 0, command));
     assert!(first["left_over"] == true && second["left_over"].is_null());
-    // A list that stays unfinished has no say in a later loss of one of its letters.
-    organiser.expect(3, "parmix issuer reissue 2 nobody --out list");
-    let alone = issuer(&organiser, 0, "reissue 2");
-    organiser.expect(1, "parmix issuer reissue 3 > /dev/full");
-    organiser.expect(0, "touch -d yesterday .unfinished-reissue-*");
-    assert!(issuer(&organiser, 0, "reissue 3")["left_over"].is_null());
+    // A new reissue takes the place of one that is unfinished, which would otherwise void its code.
+    stall(&mut federation);
+    issuer(&organiser, 4, "reissue 2 --patience 2");
+    resume(&mut federation);
+    let anew = issuer(&organiser, 0, "reissue 2 --patience 500");
+    assert!(
+        anew["left_over"].is_null()
+            && organiser.expect(0, "parmix issuer resume").contains("Nothing is")
+    );
 
     open(&federation);
     assert!(!votes(&organiser, &[link(&first)]) && votes(&organiser, &[link(&second)]));
-    assert!(
-        !votes(&organiser, &[&links(&organiser, "list")["2"]])
-            && votes(&organiser, &[link(&alone)])
-    );
+    assert!(votes(&organiser, &[link(&anew)]));
 }
 
 #[test]
-fn an_unfinished_reissue_never_gives_a_code_that_another_desk_has_handed_over() {
-    a_copy_does_not_finish_a_reissue("true");
-}
-
-/// That release's note lacks the last 16 bytes, which tell it from its copies.
-#[test]
-fn an_unfinished_reissue_never_gives_that_code_with_a_note_of_0_4_0() {
-    a_copy_does_not_finish_a_reissue(
-        "ls .unfinished-reissue-* && truncate -s -16 .unfinished-reissue-*",
-    );
-}
-
-fn a_copy_does_not_finish_a_reissue(change_the_note: &str) {
+fn a_backup_of_an_unfinished_reissue_never_gives_a_lost_code_for_a_new_one() {
     let (federation, organiser) = invited_vote(toml::toml! { reissues = 6 });
     organiser.expect(1, "parmix issuer reissue 1 --patience 500 > /dev/full");
-    organiser.expect(0, change_the_note);
-    let elsewhere =
-        "cp -r . ../other && cd ../other && parmix issuer reissue 1 --json --patience 500";
-    let lost: serde_json::Value =
-        organiser.expect(0, &format!("{elsewhere} 2> /dev/null")).parse().unwrap();
-    assert!(issuer(&organiser, 3, "reissue 1")["link"].is_null());
+    organiser.expect(0, "cp -a . ../backup");
+    let lost = issuer(&organiser, 0, "resume");
+    organiser.expect(0, "cp -aT ../backup .");
+    let lost_too = issuer(&organiser, 0, "reissue 1");
+    organiser.expect(1, "cp -aT ../backup . && parmix issuer resume");
+    organiser.answer(0, "take-over", "yes");
+    assert!(issuer(&organiser, 3, "resume")["link"].is_null());
     let new = issuer(&organiser, 0, "reissue 1");
     open(&federation);
-    assert!(!votes(&organiser, &[link(&lost)]) && votes(&organiser, &[link(&new)]));
+    assert!(!votes(&organiser, &[link(&lost)]) && !votes(&organiser, &[link(&lost_too)]));
+    assert!(votes(&organiser, &[link(&new)]));
 }

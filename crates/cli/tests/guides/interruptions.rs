@@ -17,7 +17,7 @@ use crate::{
 fn a_reissue_whose_codes_were_not_delivered_gives_them_again_and_spends_no_more() {
     let (federation, organiser) = invited_vote(toml::toml! { reissues = 3 });
     organiser.expect(1, "parmix issuer reissue 1 2 > /dev/full");
-    organiser.expect(0, "parmix issuer reissue 1 2 --out again");
+    organiser.expect(0, "parmix issuer resume --out again");
     await_all_servers(&federation);
     let again = links(&organiser, "again");
     let newest = issuer(&organiser, 0, "reissue 1 --request second");
@@ -210,20 +210,16 @@ fn forget_destroys_the_drafts_that_a_killed_command_left() {
 }
 
 #[test]
-fn a_list_that_failed_for_some_is_run_again_and_voids_no_letter_of_the_others() {
+fn a_list_that_failed_for_some_is_finished_and_its_next_reissue_gives_new_codes() {
     let (federation, organiser) = invited_vote(toml::toml! { reissues = 4 });
     organiser.expect(3, "parmix issuer reissue 1 2 eve --out first");
-    issuer(&organiser, 0, "add eve --unusual-id --constituency North");
-    await_all_servers(&federation);
-    assert!(organiser.expect(0, "parmix issuer reissue eve 2 1 --out second").contains("THE SAME"));
-    let mut second = links(&organiser, "second");
-    assert!(second.remove("eve").is_some() && second == links(&organiser, "first"));
-    await_all_servers(&federation);
-    let newest = issuer(&organiser, 0, "reissue 2 --request second");
+    assert!(organiser.expect(0, "parmix issuer resume").contains("Nothing is unfinished"));
+    organiser.expect(3, "parmix issuer reissue 2 eve --out second");
+    organiser.expect(3, "parmix issuer reissue 2 eve --out third");
     open(&federation);
-    let first = links(&organiser, "first");
+    let [first, second, third] = ["first", "second", "third"].map(|name| links(&organiser, name));
     assert!(votes(&organiser, &[&first["1"]]) && !votes(&organiser, &[&first["2"]]));
-    assert!(votes(&organiser, &[newest["link"].as_str().unwrap()]));
+    assert!(!votes(&organiser, &[&second["2"]]) && votes(&organiser, &[&third["2"]]));
 }
 
 #[test]

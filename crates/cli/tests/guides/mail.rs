@@ -84,6 +84,7 @@ fn codes_and_reminders_reach_just_those_who_need_them_and_void_no_letter() {
         organiser.read("not-mailed.csv").contains("10,Member 10,'=A1,post,not an email address")
     );
     organiser.write("members.csv", &organiser.read("members.csv").replace("gone@", "9@"));
+    organiser.answer(0, "import", "yes");
     organiser.expect(0, "parmix mail");
     assert!(collect(&exim).keys().eq(["9"]));
 
@@ -155,6 +156,7 @@ fn a_second_issuer_mails_its_own_half_and_a_late_member_gets_theirs() {
     let (exim, (federation, first, mut second)) =
         (Exim::start(&[]), invited_vote_with_two_issuers(toml::Table::new()));
     set_up(&mut second, &exim);
+    second.answer(0, "import", "yes");
     for desk in [&first, &second] {
         desk.write("late.csv", "id,name,region,email\n11,Member 11,North,late@members.test\n");
         desk.expect(0, "parmix issuer add --list late.csv --out late");
@@ -193,6 +195,7 @@ fn mail_follows_the_latest_mend_of_an_added_member_s_address() {
     add("mended");
     goes_to("mended");
     organiser.expect(0, "echo 11,Eve,North,listed@members.test >> members.csv");
+    organiser.answer(0, "import", "yes");
     add("mended");
     goes_to("listed");
     add("latest");

@@ -7,6 +7,7 @@ mod casting;
 mod changes;
 mod clerks;
 mod corrections;
+mod desk_faults;
 mod desks;
 mod ending;
 mod extending;
@@ -292,6 +293,7 @@ fn every_command_in_the_guides_is_followed_here_unless_it_needs_root() {
     let this_file = [
         include_str!("main.rs"),
         include_str!("changes.rs"),
+        include_str!("desks.rs"),
         include_str!("federation.rs"),
         include_str!("issuers.rs"),
         include_str!("mail.rs"),

@@ -52,7 +52,7 @@ fn each_person_has_one_vote_after_random_commands_of_two_issuers() {
     seeds().for_each(|seed| Game::new(seed, 2).play());
 }
 
-fn seeds() -> std::ops::Range<u64> {
+pub fn seeds() -> std::ops::Range<u64> {
     let setting = |name| std::env::var(name).ok().map(|value| value.parse().unwrap());
     setting("PARMIX_SEED").map_or(0..setting("PARMIX_SEEDS").unwrap_or(2), |seed| seed..seed + 1)
 }

@@ -1,8 +1,9 @@
 // Loaded into a command, this prints each sync, and whether the folder `again` was there by then.
-// With FAILING_SYNC=n, the nth sync fails.
+// With FAILING_SYNC=n, the nth sync fails. With KILLING_SYNC=n, the command is killed there.
 
 #define _GNU_SOURCE
 #include <errno.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <sys/syscall.h>
@@ -10,7 +11,10 @@
 
 int fsync(int file) {
     static _Atomic int count;
-    const char *failing = getenv("FAILING_SYNC");
+    const char *failing = getenv("FAILING_SYNC"), *killing = getenv("KILLING_SYNC");
+    if (killing && ++count == atoi(killing)) {
+        kill(getpid(), SIGKILL);
+    }
     if (failing && ++count == atoi(failing)) {
         errno = EIO;
         return -1;

@@ -18,6 +18,7 @@ mod marks;
 mod net;
 mod officers;
 mod seeded;
+mod serials;
 mod sharing;
 mod successors;
 #[path = "../support/mod.rs"]

@@ -15,7 +15,7 @@ use super::{
     store::{Kind, Store},
 };
 use crate::{
-    names::{are_a_slip_apart, normalised, same, skeleton},
+    names::{are_a_slip_apart, normalised, skeleton},
     plan::Plan,
     table::is_blank,
 };
@@ -83,7 +83,12 @@ pub(crate) fn compare(
     let comparison = Comparison::new(store, plan, columns, candidates);
     let mut note = |others: Vec<(usize, Other)>| {
         for (at, other) in others {
-            found.get_mut(at).into_iter().for_each(|likeness| likeness.others.push(other.clone()));
+            found.get_mut(at).into_iter().for_each(|likeness| {
+                likeness
+                    .others
+                    .retain(|earlier| (&earlier.id, earlier.source) != (&other.id, other.source));
+                likeness.others.push(other.clone());
+            });
         }
     };
     let mut unseen_shapes = HashSet::<_>::from_iter(comparison.ids.iter().map(|id| Shape::of(id)));
@@ -111,6 +116,16 @@ pub(crate) fn compare(
         }
         Ok(true)
     })?;
+    // An old list has a member at the address that they have left.
+    for record in
+        store.read(|tables| tables.written())?.iter().filter(|record| !record.former.is_empty())
+    {
+        note(comparison.like(
+            normalised(record.cell(columns.id)).as_bytes(),
+            record,
+            Source::OnFile,
+        ));
+    }
     for pending in store.read(|tables| tables.pending())? {
         if pending.kind == Kind::Add && !pending.is_on_board {
             let mut record = store.bare(&pending.id).record;
@@ -213,10 +228,12 @@ impl<'a> Comparison<'a> {
     fn is_one_person(&self, one: &Record, other: &Record) -> bool {
         let both =
             Vec::from_iter(self.details(one).filter(|&column| !is_blank(other.cell(column))));
-        let agrees = |column: &usize| is_respelt(one.cell(*column), other.cell(*column));
-        let has_one_mailbox = both.iter().any(|&column| {
-            one.cell(column).contains('@') && same(one.cell(column), other.cell(column))
-        });
+        let agrees = |&column: &usize| {
+            is_respelt(one.cell(column), other.cell(column))
+                || other.was_replaced(column, one.cell(column))
+        };
+        let has_one_mailbox =
+            both.iter().any(|column| one.cell(*column).contains('@') && agrees(column));
         let has_one_street = self.postal.first().is_some_and(|column| both.contains(column))
             && self.postal.iter().filter(|column| both.contains(column)).all(agrees);
         let (has_one_address, nothing_differs) =

@@ -157,7 +157,8 @@ impl Record {
         place.map(|place| std::mem::replace(place, cell.trim().to_owned())).unwrap_or_default()
     }
 
-    fn was_replaced(&self, column: usize, cell: &str) -> bool {
+    /// Whether the record has had this cell, and has another now.
+    pub fn was_replaced(&self, column: usize, cell: &str) -> bool {
         !same(cell, self.cell(column))
             && self.former.iter().any(|(own, former)| *own == column && is_respelt(cell, former))
     }

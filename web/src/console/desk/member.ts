@@ -81,12 +81,16 @@ export function lateMember(desk: Desk): Child {
     .filter(Boolean)
     .map((heading) => ({ heading, control: input("", { required: isNeeded(heading) }) }));
   const other = checkbox();
-  const add = () => {
+  const add = async () => {
     const cells = Object.fromEntries(
       inputs.map(({ heading, control }) => [heading, control.value]),
     );
     const id = inputs.find(({ heading }) => isColumn(heading, id_column))?.control.value ?? "";
-    return request(desk, { kind: "add", id, cells, other_person: other.checked });
+    const said = await request(desk, { kind: "add", id, cells, other_person: other.checked });
+    // The next person must get neither this one's street nor the tick.
+    for (const { control } of inputs) control.value = "";
+    other.checked = false;
+    return said;
   };
   const fields = [
     row(inputs.map(({ heading, control }) => field(heading, control))),

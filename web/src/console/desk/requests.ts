@@ -9,11 +9,13 @@ import { ACTS, type Desk, tell } from "./words.ts";
 const SENT =
   "This was confirmed and sent, with no certain answer. It may take effect at any time, and cannot be taken back. " +
   "A second person must confirm it again. If it was a mistake, then undo it with a new request.";
+const ALIKE =
+  "Someone with a like id, or with the same name and address, is on file already. One person must not get two votes.";
 
 /** The card goes once the request is settled, so `settled` shows the outcome elsewhere. */
 export function requestCard(
   desk: Desk,
-  { ticket, by, change, before, is_sent }: Ticket,
+  { ticket, by, change, before, alike = [], is_sent }: Ticket,
   settled: (words: Child) => void,
 ): Child {
   const path = `${desk.path}/requests/${ticket}`;
@@ -49,8 +51,13 @@ export function requestCard(
     table(
       `Member ${change.id}`,
       ["Row", ...headings],
-      [...line("On file", before), ...line("New", after)],
+      [
+        ...line("On file", before),
+        ...line("New", after),
+        ...alike.flatMap((row) => line("Already on file", row)),
+      ],
     ),
+    alike.length > 0 && note("warn", ALIKE),
     change.kind === "add" &&
       change.other_person &&
       note("warn", "It says that they are no member under a similar or another id."),

@@ -13,6 +13,8 @@
 mod amendments;
 mod requests;
 mod rows;
+#[cfg(test)]
+pub(super) mod tests;
 pub(super) mod upgrade;
 
 use std::{

@@ -1,0 +1,190 @@
+#![allow(clippy::unwrap_used, clippy::indexing_slicing, reason = "these are tests")]
+
+use std::fs;
+
+use parmix_desk::{Ask, Placing, Request};
+use parmix_protocol::{IssuerId, Stamp, constituency::ConstituencyId, register::RegisterId};
+use tempfile::TempDir;
+
+use super::*;
+use crate::{
+    issuer::{
+        list::{self, List},
+        members::tests::with_roll,
+        record::Doubt,
+    },
+    log::Authors,
+    plan::MEMBERS_FILE,
+};
+
+const HEADINGS: &str = "id,name,email,region\n";
+
+fn members(count: u32) -> String {
+    HEADINGS.to_owned()
+        + &String::from_iter(
+            (1..=count).map(|id| format!("{id},Member {id},m{id}@members.test,North\n")),
+        )
+}
+
+/// A vote whose roll has every row of this list, and whose letters are made.
+pub fn frozen(list: &str) -> (TempDir, Plan, Map, Store) {
+    let (dir, plan, map) = invited(list);
+    let table = Table::read(&plan.folder, Path::new(MEMBERS_FILE), list::key("id")).unwrap();
+    let store = Store::freeze(&plan, &map, &List::chunk(table, "id", 0).unwrap()).unwrap();
+    (dir, plan, map, store)
+}
+
+/// The same as an earlier release left it, with no store.
+fn invited(list: &str) -> (TempDir, Plan, Map) {
+    let (dir, plan, map) = with_roll(list);
+    fs::write(plan.folder.path(roll::LETTERS_NOTE), "").unwrap();
+    (dir, plan, map)
+}
+
+fn lines(store: &Store) -> Vec<String> {
+    let mut lines = Vec::new();
+    let read = store.for_each_chunk("", |chunk| {
+        assert_eq!(chunk.first_row(), lines.len());
+        lines.extend(chunk.table().rows().map(|row| Vec::from_iter(row.cells()).join(",")));
+        Ok(())
+    });
+    read.map(|()| lines).unwrap()
+}
+
+fn line_of(store: &Store, id: &str) -> String {
+    lines(store).into_iter().find(|line| line.starts_with(&format!("{id},"))).unwrap()
+}
+
+#[test]
+fn every_reader_has_each_row_once_as_it_is_now() {
+    let (_dir, plan, map) = invited(&members(200));
+    let mut store = Store::open(&plan, &map).unwrap();
+    let (before, mut expected) = (store.version().unwrap(), lines(&store));
+    assert_eq!(HEADINGS.to_owned() + &expected.join("\n") + "\n", members(200));
+
+    let mut filed = Vec::from_iter(store.find([&b"1"[..], b"77", b"200"]).unwrap().into_values());
+    filed.extend((201..209).map(|id| store.bare(&id.to_string())));
+    expected.extend((201..209).map(|id| format!("{id},,,")));
+    expected.iter_mut().for_each(|line| line.push(','));
+    let written = store.write(|tables| {
+        tables.begin_write()?;
+        tables.set_headings(&[store.head().headings(), &["town".into()]].concat())?;
+        for filed in &mut filed {
+            filed.record.set(4, "Malmö");
+            expected[filed.record.cell(0).parse::<usize>()? - 1] += "Malmö";
+            tables.put(filed)?;
+        }
+        Ok(())
+    });
+    written.and(store.reload(&plan)).unwrap();
+    assert!(
+        lines(&store) == expected && store.row_count() == 208 && store.head().dialect().is_marked
+    );
+    assert_eq!(store.changed_since(before).unwrap().row_count(), 11);
+    let rows = store.rows_of(&List::of_ids(["205", "nobody", "150"], "id").unwrap()).unwrap();
+    assert_eq!([0, 1, 2].map(|at| lacks_row(&rows, at)), [false, true, false]);
+    assert_eq!(rows.column("email").unwrap().unwrap(), ["", "", "m150@members.test"]);
+    assert!(store.write(|tables| tables.put(&store.bare("205"))).is_err(), "one id has two rows");
+}
+
+#[test]
+fn a_row_is_filed_with_its_change_and_a_new_register_is_owed_what_it_lacks() {
+    let (_dir, _, map, store) = frozen(&members(3));
+    let (desk, [first, second]) =
+        (&map.0, [1, 2].map(|byte| (RegisterId(Digest([byte; 32])), IssuerId(0))));
+    let ask = Ask::Add(Placing { home: ConstituencyId(0), number: None, other_person: false });
+    let request = Request { id: b"3".into(), name: String::new(), ask };
+    let (id, given) = (desk.request_id(&request), vec![(1, "Bob".into())]);
+    let pending =
+        Pending::new("3", &request, (given, store.columns()), &Authors::alone("Ann")).unwrap();
+    let filed = store.find([&b"3"[..]]).unwrap().into_values().next().unwrap();
+    store.write(|tables| tables.put(&filed).and(tables.begin_request(id, &pending))).unwrap();
+    assert!(
+        store.withheld().unwrap().contains_key(&b"3"[..])
+            && line_of(&store, "3").contains("Member 3")
+    );
+
+    let signed = |request| {
+        let line = parmix_crypto::RoundId(Digest([1; 32]));
+        desk.issuer().issue(line, Stamp { stage: 0, request }, parmix_crypto::MemberId(0), 0).1
+    };
+    let changes = [signed([9; 16]), signed(id)];
+    assert_eq!(store.write(|tables| tables.take_changes(first, 0, &changes)).unwrap(), ["3"]);
+    assert!(store.withheld().unwrap().is_empty() && line_of(&store, "3") == "3,Bob,,North");
+
+    store.write(|tables| tables.take_changes(second, 0, &changes[..1])).unwrap();
+    assert_eq!(store.read(|tables| tables.owed()).unwrap(), changes[1..]);
+    store.write(|tables| tables.take_changes(second, 1, &changes[1..])).unwrap();
+    assert!(
+        store.read(|tables| Ok(tables.owed()?.is_empty() && tables.changes()? == changes)).unwrap()
+    );
+}
+
+#[test]
+fn a_file_of_0_4_0_is_kept_whole_and_then_destroyed() {
+    let (_dir, plan, map) = invited(&members(10));
+    fs::write(plan.folder.path(AMENDMENTS), include_str!("amendments-0.4.0.json")).unwrap();
+    let store = Store::open(&plan, &map).unwrap();
+    assert_eq!(line_of(&store, "3"), "3,Member 3,desk@members.test,North,");
+    assert_eq!(lines(&store)[10..], ["11,Ann,ann@members.test,,1 Low Road", "12,Bo,,,", "13,,,,"]);
+    assert!(
+        store.withheld().unwrap().is_empty()
+            && store.read(|tables| tables.last_write()).unwrap().is_some()
+    );
+    let record = store.find([&b"3"[..]]).unwrap().into_values().next().unwrap().record;
+    assert!(
+        record.revision(store.columns(), &vec![(2, "m3@members.test".into())]).changes.is_empty()
+    );
+    assert_eq!(plan.folder.read(AMENDMENTS).unwrap(), amendments::TOMBSTONE.as_bytes());
+
+    fs::write(plan.folder.path(AMENDMENTS), "{}").unwrap();
+    assert!(Store::open(&plan, &map).err().unwrap().to_string().contains("parmix issuer merge"));
+}
+
+#[test]
+fn an_upgrade_takes_the_later_of_a_lists_cell_and_an_amendment_and_never_a_strangers_row() {
+    let cell = |cell: &str, listed: &str| serde_json::json!({"cell": cell, "listed": listed, "former": []});
+    let changed = serde_json::json!({"cells": {"email": cell("desk@", "old@")}, "rows": []});
+    let added = serde_json::json!({
+        "cells": {"name": cell("Ann Lee", ""), "email": cell("ann@", "")},
+        "rows": [{"slot": 9, "request": "", "overwrites": false, "cells": {"name": "Ann Lee", "email": "ann@"}}],
+    });
+    for (amendment, heading, row, on_file) in [
+        (&changed, "email", "1,Al,old@", "1,Al,desk@"),
+        (&changed, "email", "1,Al,OLD@", "1,Al,desk@"),
+        (&changed, "E-mail", "1,Al,old@", "1,Al,desk@"),
+        (&changed, "courriel", "1,Al,old@", "1,Al,desk@"),
+        (&changed, "email", "1,Al,new@", "1,Al,new@"),
+        (&changed, "email", "1,Al,", "1,Al,"),
+        (&added, "email", "21,Bob Lee,list@", "21,Ann Lee,ann@"),
+        (&added, "email", "21,LEE Ann Mary,list@", "21,LEE Ann Mary,list@"),
+    ] {
+        let (_dir, plan, map) = invited(&members(1));
+        let id = row.split(',').next().unwrap();
+        fs::write(plan.folder.path(MEMBERS_FILE), format!("id,name,{heading},region\n{row},\n"))
+            .unwrap();
+        let file = serde_json::json!({"version": 2, "members": {id: amendment}});
+        fs::write(plan.folder.path(AMENDMENTS), file.to_string()).unwrap();
+        assert_eq!(lines(&Store::open(&plan, &map).unwrap()), [format!("{on_file},")], "{row}");
+    }
+}
+
+#[test]
+fn an_upgrade_sends_no_code_to_either_of_two_rows_nor_to_a_row_that_no_desk_has_added() {
+    let (_dir, plan, map) = invited(&members(100));
+    fs::write(plan.folder.path(MEMBERS_FILE), members(101) + "7,Cy,cy@members.test,North\n")
+        .unwrap();
+    let withheld = Store::open(&plan, &map).unwrap().withheld().unwrap();
+    assert!(withheld.len() == 2 && withheld.contains_key(&b"7"[..]));
+    assert_eq!(withheld[&b"101"[..]], Doubt::NotAddedHere.to_string());
+}
+
+#[test]
+fn a_store_that_is_damaged_or_from_a_later_release_says_so() {
+    let (_dir, plan, map, store) = frozen(&members(3));
+    store.connection.lock().pragma_update(None, "user_version", FORMAT + 1).unwrap();
+    let why = || format!("{:#}", Store::open(&plan, &map).err().unwrap());
+    assert!(why().contains("a later parmix wrote it"));
+    fs::write(plan.folder.path(FILE), [7; 4096]).unwrap();
+    assert!(why().contains("desk.sqlite is damaged"), "{}", why());
+}
