@@ -8,7 +8,7 @@ use std::{collections::HashMap, path::Path};
 use anyhow::Result;
 use parmix_protocol::IssuerId;
 
-use super::{list::List, map::Map, members};
+use super::{list::List, map::Map, members, store::Store};
 use crate::{
     names,
     plan::Plan,
@@ -47,7 +47,7 @@ fn judged(
     match (expected, effect) {
         (Some(count), _) if count == rows => {}
         (Some(count), _) => {
-            let unmatched = unmatched(plan, issuer, &list).filter(|found| found.total < rows);
+            let unmatched = unmatched(plan, map, &list).filter(|found| found.total < rows);
             let hints = unmatched.unwrap_or_else(|| list.doubts(|_| false));
             Stated { count, by: "--expect", of: "members" }.confirm(rows, &file, hints)?;
         }
@@ -57,7 +57,7 @@ fn judged(
                 format!("take out each row that is no member. If all are, {STATE_THE_COUNT}");
             refuse(&list, list.doubts(|id| map.is_some_and(|map| map.has(id))), advice)?;
         }
-        (None, Effect::TakesVotes) => match unmatched(plan, issuer, &list) {
+        (None, Effect::TakesVotes) => match unmatched(plan, map, &list) {
             Some(found) => {
                 let advice = format!(
                     "mend these rows, or take them out. If all are right, {STATE_THE_COUNT}"
@@ -88,7 +88,7 @@ fn refuse(list: &List, mut problems: Problems, advice: String) -> Result<()> {
 }
 
 /// The rows that nothing on file shows to be their members'. There is no answer if no column can be compared.
-fn unmatched(plan: &Plan, issuer: IssuerId, list: &List) -> Option<Problems> {
+fn unmatched(plan: &Plan, map: Option<&Map>, list: &List) -> Option<Problems> {
     let table = list.table();
     let is_personal = |&(at, heading): &(usize, &String)| {
         // A subtotal names its constituency too, and a move names a new one.
@@ -96,7 +96,8 @@ fn unmatched(plan: &Plan, issuer: IssuerId, list: &List) -> Option<Problems> {
         at != list.id_column() && !is_blank(heading) && !is_constituency
     };
     let personal = Vec::from_iter(table.headings().iter().enumerate().filter(is_personal));
-    let on_file = (!personal.is_empty()).then(|| members::with_rows(plan, issuer, list).ok())??;
+    let store = Store::open(plan, map.filter(|_| !personal.is_empty())?).ok()?;
+    let on_file = store.rows_of(list).ok()?;
     let (mut verdicts, mut is_compared) = (vec![Verdict::default(); list.members().len()], false);
     for (column, heading) in personal {
         let Ok(Some(filed)) = on_file.column(heading) else { continue };
