@@ -5,7 +5,7 @@ import time
 
 from rig import edit, promises, until
 from rig.cluster import Cluster
-from rig.console import change, members, set_up_mail
+from rig.console import change, import_list, members, set_up_mail
 from rig.smtp import Smtp
 
 # A mailing asks about the round every second, or less often if the nodes are slow.
@@ -18,6 +18,7 @@ with Cluster() as cluster:
     acts = {"m1@members.test": lambda: edit(cluster.dir / "annual/members.csv", "m5@", "n5@")}
     smtp = Smtp(on_taken=lambda mail: acts.pop(mail.to, lambda: None)())
     print(cluster.run("mail", cwd="annual"))
+    import_list(cluster, "annual")
     cluster.ok("mail", cwd="annual")
     invited = [mail.to.split("@")[0] for mail in smtp.mails]
 

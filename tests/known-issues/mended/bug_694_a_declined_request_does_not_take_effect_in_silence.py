@@ -36,4 +36,4 @@ with Hall() as hall:
         (unsent_status == 200, "a request that was never sent cannot be taken back"),
     )
     until("a certain answer", lambda: officer.ok("POST", sent, {}) == {"kind": "done"})
-    promise(hall.vote("vote", links["1"]).code == 3 and not any((hall.dir / "vote/requests").iterdir()), "a second confirmation does not settle it")
+    promise(hall.vote("vote", links["1"]).code == 3 and not officer.ok("GET", "votes/vote/desk")["pending"], "a second confirmation does not settle it")

@@ -11,6 +11,7 @@ with Cluster() as cluster:
     set_up_mail(cluster, "annual")
     number = rows(folder / "letters/credentials.csv")[0]["voter_number"]
     edit(folder / "members.csv", "1,Member 1,m1@members.test,1 High Street\n", "")
+    (folder / "desk.sqlite").unlink()  # The store is then made from this list, as at an upgrade.
     print(mailed := cluster.run("mail", cwd="annual"))
     reasons = rows(folder / "not-mailed.csv")
     cluster.cast("annual", [links["2"]])

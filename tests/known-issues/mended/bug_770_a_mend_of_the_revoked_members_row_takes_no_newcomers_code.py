@@ -3,7 +3,7 @@ row. It is then exported again, with every address in lower case. In the control
 
 from rig import CONTROL, edit, promise
 from rig.cluster import Cluster
-from rig.console import change, members, set_up_mail
+from rig.console import change, import_list, members, set_up_mail
 from rig.smtp import Smtp
 
 with Cluster() as cluster:
@@ -15,7 +15,8 @@ with Cluster() as cluster:
     print(change(cluster, "annual", "add", "--list", "late.csv").err)
     if not CONTROL:
         edit(folder / "members.csv", ",M5@", ",m5@")
-    print(cluster.run("mail", cwd="annual"))
+    import_list(cluster, "annual")
+    print(cluster.ok("mail", cwd="annual"))
     stray = [it for it in smtp.mails if it.to.lower() == "m5@members.test"]
     print([it.data.split(b"To: ")[1][:50] for it in stray], "to Zed:", len(smtp.to("zed@members.test")))
     promise(all(cluster.vote("annual", it.link).code for it in stray), "the revoked member is mailed Zed's code, and votes")

@@ -2,7 +2,7 @@
 
 from rig import CONTROL, promise
 from rig.cluster import Cluster
-from rig.console import change, members, set_up_mail
+from rig.console import change, import_list, members, set_up_mail
 from rig.smtp import Smtp
 
 with Cluster() as cluster:
@@ -14,7 +14,8 @@ with Cluster() as cluster:
     cluster.ok("mail", cwd="annual")
     anns = smtp.to("ann@members.test")[0].link
     (folder / "members.csv").write_text(members(20) + f"{22 if CONTROL else 21},Bob,bob@members.test,2 Mill Lane\n")
-    print(cluster.run("mail", cwd="annual"))
+    import_list(cluster, "annual")
+    print(cluster.ok("mail", cwd="annual"))
     bobs = [mail.link for mail in smtp.to("bob@members.test")]
     for link in bobs:
         print("Bob votes:", cluster.vote("annual", link).code)

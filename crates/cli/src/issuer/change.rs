@@ -7,7 +7,7 @@ use parmix_client::Purpose;
 use parmix_office::issuer::{
     add::Destination,
     change::{Change, Order, Unfinished, carry_out},
-    desk::Counter,
+    desk::{Counter, Effect},
     paper::Pad,
 };
 use parmix_office::log::Authors;
@@ -116,9 +116,11 @@ async fn run(
     change: Change,
     out: Option<PathBuf>,
 ) -> Result<ExitCode> {
+    let effect =
+        if matches!(change, Change::Add(_)) { Effect::GivesVotes } else { Effect::TakesVotes };
     let order =
         Order { change, name: request, out, authors: Authors::alone(&user()), is_ticket: false };
-    let counter = Counter::open_to_change(&here(), &members.visit(), order.purpose()).await?;
+    let counter = Counter::open_to_change(&here(), &members.visit(effect), order.purpose()).await?;
     carry_out_and_report(counter, order, members.output).await
 }
 

@@ -17,7 +17,6 @@ use super::{
     add::{Destination, NUMBER_COLUMN},
     admission::{self, Item},
     desk::{Counter, Setback, each},
-    desk_list,
     list::List,
     out::{self, Out},
     paper::Pad,
@@ -118,7 +117,6 @@ impl Order {
 
 /// Fails before anything is changed, if the letters could not be written afterwards.
 pub async fn carry_out(counter: &mut Counter, order: &Order) -> Result<Carried> {
-    desk_list::refuse_doubts(&counter.list)?;
     let without_letters = |outcomes| Carried {
         outcomes,
         hosts: None,
