@@ -50,7 +50,7 @@ fn at_once(federation: &mut Federation, desks: [&Desk; 2], commands: [&str; 2]) 
     };
     stall(federation);
     for desk in 0..2 {
-        run(desk, "--patience 3 || test $? -ge 3");
+        run(desk, "--patience 3 && exit 9 || true");
     }
     resume(federation);
     [0, 1].map(|desk| run(desk, "--patience 500 2> /dev/null || true").parse().unwrap_or_default())

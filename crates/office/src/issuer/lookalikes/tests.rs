@@ -43,7 +43,8 @@ proptest! {
 
         prop_assume!(!spelling::are_apart(listed_id.as_bytes(), late_id.as_bytes()));
         let both = format!("{HEADINGS}\"{listed}\",Ann,North\n\"{late}\",Ann,North\n");
-        let (_dir, plan, map) = with_roll(&both);
+        let (_dir, mut plan, map) = with_roll(&both);
+        plan.member_count = Some(2);
         prop_assert!(Members::for_new_roll(&plan, map.id()).is_err());
     }
 }
@@ -105,8 +106,9 @@ fn every_other_spelling_is_found_and_not_only_the_first() {
 fn ids_of_a_branch_and_a_number_are_compared_number_by_number() {
     let all = (0..15).flat_map(|branch| (0..40).map(move |number| format!("s{branch}-{number}")));
     let rows = String::from_iter(all.map(|id| id + ",Ann,North\n"));
-    let (_dir, plan, map) = with_roll(&format!("{HEADINGS}{rows}"));
-    assert_eq!(Members::of_issuer(&plan, map.id()).unwrap().count(), 600);
+    let (_dir, mut plan, map) = with_roll(&format!("{HEADINGS}{rows}"));
+    plan.member_count = Some(600);
+    assert_eq!(Members::for_new_roll(&plan, map.id()).unwrap().count(), 600);
     let late = judged(&["s2-9", "s1-23", "s14-5"], &["s0-29", "s12-3", "s02-09", "s12/3"]);
     assert_eq!(
         Vec::from_iter(late.iter().map(|likeness| !likeness.others.is_empty())),
