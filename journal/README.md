@@ -160,6 +160,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [one-office-two-fronts](one-office-two-fronts.md): the organiser's work as a library, with typed refusals, and every problem of a plan at once
 - [pages-that-say-less](pages-that-say-less.md): what was cut, what stayed, and where the bytes came from
 - [passing-the-roll-on](passing-the-roll-on.md): servers agree to a successor by approving it, and peers carry the proof
+- [changing-bodies-in-the-office](changing-bodies-in-the-office.md): the steps by which issuers and old nodes found a successor with no board, and each old test with its successor
 - [sending-mail](sending-mail.md): whose fault a refusal is, an outbox of hashes, and reminders that void no letter
 - [signed-results](signed-results.md): T + 1 servers sign the result, off the board
 - [the-chair-picks-from-a-list](the-chair-picks-from-a-list.md): the chair picks a rule from the series' list
@@ -536,7 +537,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [623](bug-623-paper-marked-in-the-wrong-vote.md), fixed: a copy of a desk marked paper in the wrong vote
 - [624](bug-624-the-desk-took-the-wrong-vote.md), fixed: the desk and the reminders took the wrong vote
 - [625](bug-625-the-checker-denied-a-counted-ballot.md), fixed: the checker denied a ballot that counted, and called that final
-- [626](bug-626-a-void-ballot-seemed-to-stand.md), open: after an abort the page said that the ballot stood
+- [626](bug-626-a-void-ballot-seemed-to-stand.md), fixed: after an abort the page said that the ballot stood
 - [627](bug-627-an-early-member-read-that-voting-was-over.md), fixed: a member who was early for the next vote read "Voting is over"
 - [628](bug-628-submit-took-the-old-vote.md), fixed: `submit --url` took the old vote after a change of bodies
 - [636](bug-636-a-waiting-page-stood-still.md), fixed: a waiting page never said that it was cut off, and kept an old date
@@ -662,7 +663,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [727](bug-727-a-refutation-was-forgotten.md), fixed: a restarted node served a result that it had refuted
 - [728](bug-728-a-dead-round-keeps-its-files.md), open: a removed round that can never end keeps its files
 - [730](bug-730-a-leaver-signed-at-once.md), fixed: a body that left could pass the roll to a board that never started
-- [731](bug-731-a-newcomer-that-stays-away.md), open: a newcomer that says it is ready, and stays away
+- [731](bug-731-a-newcomer-that-stays-away.md), fixed: a newcomer that says it is ready, and stays away
 - [732](bug-732-a-restore-without-authenticated-time.md), fixed: a restored node voted without authenticated time
 - [733](bug-733-a-withdrawal-from-the-wrong-round.md), fixed: a candidate could not withdraw while a correction waited
 - [734](bug-734-an-unsigned-word-that-a-vote-is-dead.md), fixed: a vote moved to a new register on unsigned word
@@ -730,7 +731,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [796](bug-796-extend-without-the-manifest.md), fixed: `extend` failed with 1 on a node without the manifest
 - [797](bug-797-a-late-auditor-timed-out.md), fixed: a late auditor timed out on dropped early work
 - [798](bug-798-a-successors-pages-lost-their-words.md), fixed: a successor's pages lost the organiser's translations
-- [799](bug-799-a-lost-board-cannot-abort.md), open: a round whose board is lost cannot be aborted
+- [799](bug-799-a-lost-board-cannot-abort.md), a limit: a round whose board is lost cannot be aborted
 - [800](bug-800-copies-when-a-key-is-retired.md), open: how many copies there are when a key is retired
 - [witnesses-keep-the-record](witnesses-keep-the-record.md): a key is retired on the word of all nodes but T
 - [bug-893-nothing-is-deleted-unread](bug-893-nothing-is-deleted-unread.md): stray files, and unknown errors
@@ -783,7 +784,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [832](bug-832-three-nodes-cut-off.md), open: receipts take over a second with three nodes cut off
 - [846](bug-846-a-missed-correction.md), open: a node that missed a corrected list keeps the replaced round
 - [847](bug-847-a-look-up-with-two-pseudonyms.md), fixed: a look-up by the specification of 0.4.0 was refused
-- [848](bug-848-all-restored-after-approve-by.md), open: a round never opens if every node is restored after `approve_by`
+- [848](bug-848-all-restored-after-approve-by.md), fixed: a round never opens if every node is restored after `approve_by`
 - [849](bug-849-forget-after-a-failed-invite.md), fixed: `forget` destroyed the codes after an `invite` that had written none
 - [850](bug-850-an-aborted-vote-looked-closed.md), fixed: the console's turnout called an aborted vote closed
 - [851](bug-851-a-panic-at-a-stop.md), fixed: a node could panic as it stopped
@@ -814,7 +815,15 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [881](bug-881-ready-before-rejoining-the-old-board.md), fixed: in a change of bodies, a restored node was ready before it had rejoined the old board
 - [884](bug-884-a-false-alarm-for-a-later-meeting.md), open: a server that was once restored raises an alarm for each later meeting
 - [885](bug-885-told-to-pass-the-roll-on.md), fixed: a restored node's operator was told to approve a successor that had never run
-- [886](bug-886-one-wording-of-a-translation.md), open: an organiser's translation has one wording for votes and for messages
+- [886](bug-886-one-wording-of-a-translation.md), fixed: an organiser's translation had one wording for votes and for messages
+- [900](bug-900-a-key-with-one-point-twice.md), fixed: the library took a key with one point twice
+- [901 to 903](between-two-votes.md), fixed: between two votes, a page missed a rerun, promised a vote that was called off, or trusted a void code
+- [904](bug-904-an-empty-message.md), fixed: an empty message used up a member's only one
+- [905](bug-905-a-tie-by-an-earlier-stage.md), fixed: a Scottish tie for a seat was told falsely
+- [906](bug-906-the-printed-report.md), fixed: the printed report lost columns, and the terminal overstated the crowd
+- [907](bug-907-a-search-that-denied.md), fixed: the search denied comments that were there
+- [914](bug-914-a-log-that-nobody-reads.md), fixed: a log that nobody read stopped a node
+- [918](bug-918-small-falsehoods-of-the-pages.md), fixed in part: small falsehoods and dead ends of the pages
 - [887](bug-887-a-false-help-text.md), fixed: the help of `submit` offered a way that is refused
 - [864](bug-864-a-backup-held-a-vote-again.md), fixed: after a change of bodies, a backup gave a vote a second result
 - [865](bug-865-any-id-to-replace.md), fixed: with the old board gone, `--replaces` took any id
@@ -825,5 +834,5 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [888](bug-888-a-mailing-to-a-later-namesake.md), fixed: a mailing sends the code of a later namesake's slot
 - [889](bug-889-a-roll-that-went-elsewhere.md), fixed: a restored node waited for a roll that had gone to another register
 - [890](bug-890-unready-in-a-third-federation.md), fixed: a restored node turned unready when it joined a third federation
-- [891](bug-891-a-vote-far-ahead.md), open: a vote that lay far ahead turns off the guard of bug 881
+- [891](bug-891-a-vote-far-ahead.md), fixed: a vote that lay far ahead turns off the guard of bug 881
 - [892](bug-892-a-revoked-slip-hides-a-namesake.md), open: a revoked slip hides a live namesake

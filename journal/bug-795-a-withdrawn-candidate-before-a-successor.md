@@ -1,6 +1,6 @@
 # Bug 795: a withdrawn candidate passed before a successor started
 
-2027-01-09. In force.
+2027-01-09. Replaced by [changing bodies in the office](changing-bodies-in-the-office.md).
 
 **How it showed.** A tester of the second fixes corrected a rerun on a successor, and put a withdrawn name back. `propose` and `approve` took it, and the board would throw it out only after the roll had passed.
 

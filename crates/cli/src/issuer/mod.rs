@@ -2,6 +2,7 @@
 
 mod args;
 mod change;
+mod hand_over;
 mod report;
 mod rows;
 mod second;
@@ -51,6 +52,8 @@ pub enum Later {
     TakeOver(rows::StoreArgs),
     /// As the second issuer: check the first's members against your own list, and make the roll
     Second(Output),
+    /// As the second issuer: sign that the register in successor.json has every change to the roll
+    HandOver(Output),
 }
 
 impl Command {
@@ -68,6 +71,7 @@ impl Command {
             Self::Issuer(Later::Merge(args)) => block_on(rows::merge(args)),
             Self::Issuer(Later::TakeOver(args)) => block_on(rows::take_over(args)),
             Self::Issuer(Later::Second(output)) => second::run(output),
+            Self::Issuer(Later::HandOver(output)) => hand_over::run(output),
         }
     }
 }

@@ -18,7 +18,7 @@ use parking_lot::RwLock;
 use parmix_api::{Problem, bundle, standing};
 use parmix_crypto::RoundId;
 use parmix_protocol::{
-    Round, Submission,
+    Round, Stage, Submission,
     federation::{Document, round_name},
     register::{RegisterId, Standing},
 };
@@ -83,6 +83,7 @@ pub(crate) struct Site {
     pub(super) survey: Kept<u64, Survey>,
     /// What the operator has approved. Anyone may ask, so the folder is not read each time.
     pub(super) approved: Kept<u64, Vec<parmix_crypto::Digest>>,
+    pub(super) line_readers: crate::net::Quota<Origin>,
     pub(super) findings: super::findings::Findings,
 }
 
@@ -203,6 +204,10 @@ impl Site {
             listed: Notify::new(),
             survey: Kept::default(),
             approved: Kept::default(),
+            line_readers: crate::net::Quota::new(
+                super::lines::PERMITS,
+                super::lines::PERMITS_PER_ADDRESS,
+            ),
             findings: Default::default(),
         }
     }
@@ -300,9 +305,21 @@ impl Site {
     pub(super) fn rounds(&self) -> Vec<Entry> {
         let mut entries = BTreeMap::new();
         let on_disk = self.on_disk.read().clone();
+        let [aborted, retired] =
+            [Standing::Aborted, Standing::Retired].map(|end| self.standing_as(&[end]));
+        let in_public =
+            |stage| if stage == Stage::Aborted { "called off" } else { standing(stage) };
         for (name, round) in on_disk.into_iter().filter(|(_, round)| !round.is_removed()) {
             let (id, title, open_ms) = (round.folder.id(), round.title.clone(), round.open_ms);
-            entries.insert(id, Entry { id, name, title, open_ms, standing: "ended" });
+            // Only its board says how a round ended, and that may no longer run here.
+            let is_among =
+                |ids: &[_]| round.register.is_some_and(|board| ids.contains(&(id, board)));
+            let standing = match (is_among(&aborted), is_among(&retired)) {
+                (true, _) => in_public(Stage::Aborted),
+                (_, true) => in_public(Stage::Published),
+                _ => "archived",
+            };
+            entries.insert(id, Entry { id, name, title, open_ms, standing });
         }
         for served in self.running() {
             let (id, manifest, node) = (served.round.id(), served.round.manifest(), &served.node);
@@ -312,7 +329,7 @@ impl Site {
                 name: round_name(manifest.nonce),
                 title: manifest.title.to_string(),
                 open_ms: manifest.times.open_ms,
-                standing: stage.map_or("waiting for the other nodes", standing),
+                standing: stage.map_or("waiting for the other nodes", in_public),
             };
             entries.insert(id, entry);
         }
@@ -443,6 +460,9 @@ impl Site {
                 }
                 // The handler of the organiser's upload checks a pass before it reads any of it.
                 (Scope::Host, &Method::PUT, path) if path.starts_with("/v1/proposals/") => {
+                    route(Lane::Reading, RequestBody::Streamed)
+                }
+                (Scope::Host, &Method::POST, path) if path.starts_with("/v1/lines/") => {
                     route(Lane::Reading, RequestBody::Streamed)
                 }
                 _ => route(Lane::Reading, RequestBody::Ignored(bundle::MOST_BYTES)),
