@@ -142,6 +142,9 @@ pub fn invite(folder: &Folder, unapproved: bool) -> Result<Invited> {
         },
     };
 
+    if register.number() > 0 && !is_out && !unapproved {
+        line::replay_changes(&Folder::silent(plan.home()))?;
+    }
     let write_pages = || pages::write(&plan, propose::basis(&draft), &hosts, found.key_receipt);
     let pages = is_organiser.then(write_pages).transpose()?;
     plan.note_hosts(&hosts)?;

@@ -15,9 +15,14 @@ use parmix_protocol::{
 
 use super::addresses;
 use crate::{
-    Folder,
+    Folder, Refusal,
     blocking::block_on,
-    board::{Board, options},
+    board::{Board, Said, options},
+    issuer::{
+        desk::{Counter, Named, Visit},
+        ledger,
+        roll::has_given_letters,
+    },
 };
 
 /// The second issuer's own list, which it gives the first if the nodes have forgotten some of it.
@@ -34,7 +39,8 @@ pub(super) struct Survey {
 }
 
 impl Survey {
-    pub fn take(home: &Folder, lineage: &Lineage) -> Result<Self> {
+    /// `inherited` is the list that the current register began with, if the folder has it.
+    pub fn take(home: &Folder, lineage: &Lineage, inherited: &[u8]) -> Result<Self> {
         let mut parent = lineage.current().clone();
         let mut known = knowledge_of(&parent)?;
         while let Some(before) = parent.parent().and_then(|id| lineage.get(id))
@@ -51,7 +57,7 @@ impl Survey {
         }
         unfinished.retain(|_, &mut nodes| nodes >= parent.threshold());
 
-        let mut confirmed = vec![held_by_desk(home)?];
+        let mut confirmed = vec![held_by_desk(home, &parent)?, parse_changes(inherited)?];
         if home.has(SECOND_ISSUERS_LIST)? {
             let list = parse_changes(&home.read(SECOND_ISSUERS_LIST)?);
             confirmed.push(list.with_context(|| format!("cannot use {SECOND_ISSUERS_LIST}"))?);
@@ -82,9 +88,23 @@ impl Survey {
     }
 }
 
-/// The changes that the desk in this folder has seen on the board.
-pub(super) fn held_by_desk(_folder: &Folder) -> Result<Vec<SignedChange>> {
-    Ok(Vec::new())
+/// The changes that the desk in this folder has seen on the board. It fails in a stale copy, which could otherwise take
+/// charge on the new register. Only a `parent` that still takes changes can show that, or mend it.
+pub(super) fn held_by_desk(folder: &Folder, parent: &Arc<Register>) -> Result<Vec<SignedChange>> {
+    if !has_given_letters(folder)? {
+        return Ok(Vec::new());
+    }
+    let board = Board::of(parent)?;
+    let mut counter = Counter::for_no_round(folder, &Visit::of(Named::Nobody, options().timeout))?;
+    counter.register = board.0.clone();
+    let caught_up = block_on(async {
+        let is_live = board.ask(|status| status.trouble.is_none() && status.successor.is_none());
+        if is_live.await == Said::Agreed(true) { counter.catch_up().await } else { Ok(()) }
+    });
+    match caught_up {
+        Err(error) if Refusal::of(&error) == Some(&Refusal::StaleCopy) => Err(error),
+        _ => ledger::changes(folder),
+    }
 }
 
 /// How many of the `changes` a `list` lacks. A desk may have signed one again, for a later stage.

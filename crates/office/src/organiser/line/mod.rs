@@ -16,7 +16,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use futures::future::join_all;
 use parmix_client::{
     FederationClient,
@@ -30,7 +30,12 @@ use parmix_protocol::{
 pub use self::signing::{Offer, differences, sign_as_issuer};
 use self::{changes::Survey, kept::Kept};
 use super::office::Office;
-use crate::{Folder, blocking::block_on, board::options};
+use crate::{
+    Folder, Refusal,
+    blocking::block_on,
+    board::options,
+    issuer::{ledger, map::Map, roll::has_given_letters},
+};
 
 const RESTART_TIME: Duration = Duration::from_secs(10);
 
@@ -77,7 +82,8 @@ impl Line {
             return Ok(Self { register: current, founding: None, lineage, kept });
         }
 
-        let survey = Survey::take(home, &lineage)?;
+        signing::issuer_key(home, &current)?;
+        let survey = Survey::take(home, &lineage, &kept.changes(&current).unwrap_or_default())?;
         if let Some(attempt) = waiting
             && survey.still_fits(&lineage, attempt, &kept.changes(attempt)?)?
             && !office.is_refused_for_good(attempt)?
@@ -90,7 +96,6 @@ impl Line {
                  for its result, or have the bodies abort it. If its board is lost, they can run `parmix give-up`"
             );
         }
-        signing::issuer_key(home, &survey.parent)?;
         let previous = lineage.next(survey.parent.id(), &survey.changes);
         let founding = Some(Founding { previous, changes: survey.changes });
         Ok(Self { register: survey.parent, founding, lineage, kept })
@@ -183,6 +188,19 @@ fn addresses<'a>(registers: impl IntoIterator<Item = &'a Arc<Register>>) -> Vec<
     let nodes = registers.into_iter().flat_map(|register| register.file().nodes());
     let urls = BTreeSet::from_iter(nodes.map(|node| node.url.clone()));
     Vec::from_iter(urls)
+}
+
+/// Has the desk make again on its new register any change that only the old one took. That must come before the opening.
+pub(super) fn replay_changes(home: &Folder) -> Result<()> {
+    if Map::of_folder(home).is_none() || !has_given_letters(home)? {
+        return Ok(());
+    }
+    match block_on(ledger::catch_up(home, options().patience)) {
+        // Another copy has taken charge on the new register, and has done this.
+        Err(error) if Refusal::of(&error) == Some(&Refusal::StaleCopy) => Ok(()),
+        done => done
+            .context("nothing was written, since the help desk has yet to reach the new register"),
+    }
 }
 
 /// Whether the folder with the roll knows of a later register than this one.

@@ -113,7 +113,7 @@ pub fn sign_as_issuer(
     );
     let offer = Offer::new(folder.latest_register()?, Lineage::new(&folder.register()?), None);
     let mut offer = offer.with_context(|| format!("cannot use {SUCCESSOR}"))?;
-    let changes = held_by_desk(folder)?;
+    let changes = held_by_desk(folder, &offer.parent)?;
     let lost = count_omitted(&changes, &offer.changes)?;
     // Once the register runs, the desk holds its later changes too.
     if lost > 0 && !offer.lineage.is_founded(offer.successor.id()) {
