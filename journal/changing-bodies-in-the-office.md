@@ -24,7 +24,7 @@ A lost board, a register that does not start, and a change that is called off to
 | How is a change called off? | If no old node has signed, the vote goes back on the old register. Else it founds one with the old bodies | Always founding: simpler, but the usual case would need new pages and the second issuer |
 | Can a register's first vote move? | No. `propose` names `new --after` | Yes: its folder's `register.json` is what every desk and letter goes by |
 
-`propose` refuses while T + 1 old nodes call a round unfinished, so the desk never leaves a live vote.
+`propose` refuses while T + 1 old nodes call a round unfinished, so the desk never leaves a live vote. While the old board runs, both issuers' commands also refuse a stale copy of the desk, since serial numbers begin again on a new register.
 
 ## No vote crosses registers
 
@@ -61,6 +61,7 @@ Most of `left_behind.rs` was about series and corrections on one register, which
 ## Limits
 
 - A desk keeps no refused requests. So a lying old node can put on the list a change that an issuer signed and the board refused, such as a revocation of a member who had just voted.
+- With the old board gone, nothing shows that a copy of the desk is stale, unless it lacks a change that a node knows. Its addresses may be old.
 - A paper ballot of an aborted vote is kept out of the count by people, and no longer by a mark.
 
 ## Tests
@@ -89,6 +90,9 @@ New, in `tests/known-issues/mended`:
 | 708, a round | the same, and then the old bodies hold the vote |
 | 708, a meeting | the bodies remove the series before their turn to sign, since a signature can no longer be taken back |
 | 714 (two), 720 | one more leaver signs, since witnesses count |
+| 668, each remedy | damages `lines/`, which has taken the place of `successions/` |
+| 889 | gets its second successor from `--new-register`, and not from a copy of the desk |
 | 790 | listens in place of a node that stays, which `propose` now calls first |
 | 874 | begins on 0.5.0, since only its successors have that proof |
+| `an_organiser_whose_board_is_lost_before_the_letters_founds_another` | expects the warning of a best effort, where `approve` refused |
 | `guides/successors.rs` | the same story with two issuers. The stale list comes from the second, where it came from a copy of the desk |

@@ -88,7 +88,7 @@ with Everything() as cluster:
     # The node mends these with no help.
     cluster.stop("n0")
     caches = ["registers/*/data/chains/*", "peers-keys.json", "rounds/*/data/*.json"]
-    for kind in "r*/*/proposal.json", "r*/*/roll.*", "registers/*/acts/*", "successions/*", *caches:
+    for kind in "r*/*/proposal.json", "r*/*/roll.*", "registers/*/acts/*", "lines/*", *caches:
         damage(kind)
     cluster.start("n0")
     check("damage to what it can fetch or make again")

@@ -8,6 +8,9 @@ with Bodies() as cluster:
     cluster.await_retirement(first)
     cluster.copy("annual", "backup")
     cluster.ok("issuer", "revoke", "5", cwd="annual")
+    cluster.later("early", "backup", open="in 70m", cutoff="in 5h")
+    said = cluster.run("propose", "--new-register", cwd="early", say="yes\n")
+    promise(said.code == 1 and "another copy of this desk" in said.err, f"a stale copy of the desk founds a register: {said}")
     cluster.stop_all()
     cluster.wipe(["n1", "n2", "n3", "n4"])
     names = [f"n{number}" for number in range(5, 9)]

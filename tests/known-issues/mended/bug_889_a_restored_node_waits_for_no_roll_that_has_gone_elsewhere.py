@@ -7,7 +7,6 @@ from rig.operator import Bodies
 with Bodies() as cluster:
     first, _ = cluster.hold("annual")
     cluster.await_retirement(first)
-    cluster.copy("annual", "desk")
     federation, names = cluster.second_federation()
     for name in names:
         cluster.rejoin(name, "federation-2", federation)
@@ -16,11 +15,10 @@ with Bodies() as cluster:
     cluster.await_readiness(["n5"])
     Life.lose_disk(cluster, "n5", round)
     until("n5 to wait for the roll", lambda: b"only once the roll has passed" in cluster.ask("n5", "/readyz")[1])
-    # A change to the roll makes the next vote found another successor.
-    cluster.ok("issuer", "reissue", "7", cwd="desk", say="yes\n", timeout=100)
     cluster.skip(3 * 3600)
     cluster.later("winter", "annual", "federation-2", open="in 4h", cutoff="in 5h")
-    cluster.approve(cluster.propose("winter"), names)
+    cluster.ok("propose", "--new-register", cwd="winter", say="yes\n")
+    cluster.approve(cluster.round_of("winter"), names)
     assert Life.register(cluster, "winter") != Life.register(cluster, "autumn")
     for name in names:
         until("the successor to start", lambda name=name: cluster.get(name, cluster.path("winter") + "/v1/key"))

@@ -92,7 +92,8 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         for old in &replaced.in_doubt {
             eprintln!(
                 "\nWARNING: {old:.12}, of the same vote, has started on another register, whose board is silent. If that has \
-                 letters, this is A SECOND VOTE."
+                 letters, this is A SECOND VOTE. Remove it if its board is lost, with `parmix retire --round {old:.12} --remove \
+                 --unfinished`."
             );
         }
         for old in &replaced.to_decline {

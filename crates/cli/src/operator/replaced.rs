@@ -85,7 +85,7 @@ impl Replaced {
             } else if !is_late {
                 board.check_candidates(other.digest(), form).context(TELL_THE_ORGANISER)?;
                 has_no_record |= replaced.end(folder, board, &other, standing, on)?;
-                if has_run && standing.is_none() {
+                if has_run && standing.is_none() && other.state() != RoundState::Removed {
                     replaced.in_doubt.push(other.digest());
                 }
             }

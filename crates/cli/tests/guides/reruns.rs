@@ -132,7 +132,8 @@ fn an_organiser_whose_board_is_lost_before_the_letters_founds_another() {
     organiser.write("round.toml", &organiser.read("round.toml").replace("in 10m", "in 11m"));
     assert!(propose(&mut organiser, 0, "").contains("It takes a new register"));
     for body in &federation.bodies {
-        assert!(body.expect(1, "echo yes | parmix approve node").contains("if its board is lost"));
+        let said = body.expect(4, "echo no | parmix approve node");
+        assert!(said.contains("A SECOND VOTE") && said.contains("if its board is lost"), "{said}");
         body.expect(0, "parmix retire node --round $ROUND --remove --unfinished");
     }
     start(&mut federation, &organiser);

@@ -41,6 +41,8 @@ fn two_bodies_are_replaced_and_every_code_and_change_stays_in_force() {
     // The second issuer has not heard of the change, and its new code makes the list out of date.
     let reissued = issuer(&second, 0, "reissue 2");
     home.send("successor.json", &second, "successor.json");
+    assert!(second.answer(1, "issuer-hand-over", "yes").contains("lacks 1 of the changes"));
+    second.send("second-issuer.changes", &home, "second-issuer.changes");
     let (leaver, _) = &leavers[0];
     home.send("successor.json", leaver, "successor.json");
     assert!(leaver.answer(1, "hand-over", "yes").contains("lacks 1 of the changes"));
