@@ -11,9 +11,10 @@ from rig.smtp import Smtp
 
 HEAD = "id,name,email\n"
 MEMBERS = HEAD + "".join(f"2024-000{n},Member {n},m{n}@m.test\n" for n in range(1, 9))
+MORE = AT_ONCE + "late_members = 12\nreissues = 9\n"
 
 with From05() as cluster:
-    first, links = cluster.open_round("vote", members=MEMBERS, more=AT_ONCE + "late_members = 12\nreissues = 9\n")
+    first, links = cluster.open_round("vote", members=MEMBERS, more=MORE)
     set_up_mail(cluster, "vote")
     cluster.copy("vote", "hall")
     cluster.copy("vote", "annex")
@@ -41,7 +42,7 @@ with From05() as cluster:
     cluster.await_readiness()
 
     smtp = Smtp()
-    cluster.later("autumn", "vote", cutoff="in 4h")
+    cluster.later("autumn", "vote", cutoff="in 4h", more=MORE)
     cluster.approve(cluster.propose("autumn"))
     cluster.await_opening("autumn")
     print(hall := cluster.run("issuer", "merge", "../hall", "--json", cwd="vote"))

@@ -3,7 +3,7 @@
 use std::{
     collections::HashSet,
     iter::{repeat_n, zip},
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -432,7 +432,7 @@ fn beginning(desk: &Desk, authors: &Authors, id: &str, request: &Request) -> Res
 async fn try_letters(
     counter: &mut Counter,
     order: &Order,
-    name: &PathBuf,
+    name: &Path,
     links: &Hosts,
 ) -> Result<Out> {
     counter.require_current().await?;

@@ -117,7 +117,7 @@ impl Tables<'_> {
         // Finishing an earlier reissue would void the code that this request gives.
         if pending.kind != Kind::Revoke {
             self.run(
-                "DELETE FROM requests WHERE id = ? AND pending ->> 'kind' = 'reissue'",
+                "DELETE FROM requests WHERE id = ? AND NOT is_on_board AND pending ->> 'kind' = 'reissue'",
                 [&id],
             )?;
         }
@@ -185,11 +185,13 @@ impl Tables<'_> {
         let Some(pending) = self.all(query, [request], read_pending)?.pop() else {
             return Ok(None);
         };
+        let id = normalised(&pending.id);
+        // Any code that an earlier request has not handed over is void now.
+        self.run("DELETE FROM requests WHERE id = ? AND is_on_board", [&id])?;
         self.run("UPDATE requests SET is_on_board = TRUE WHERE request = ?", [request])?;
         if !matches!(pending.kind, Kind::Add | Kind::Move) {
             return Ok(None);
         }
-        let id = normalised(&pending.id);
         // The board can take no rival addition any more.
         self.run(
             "DELETE FROM requests WHERE id = ? AND NOT is_on_board AND pending ->> 'kind' = 'add'",

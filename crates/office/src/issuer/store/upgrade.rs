@@ -52,7 +52,7 @@ pub(in crate::issuer) fn draft(plan: &Plan, old: &Plan, map: &Map) -> Result<Dra
     }
 
     let mut draft = Draft::new(plan, map, &head)?;
-    let (id_column, has_amendments) = (draft.store.columns.id, !amended.is_empty());
+    let id_column = draft.store.columns.id;
     // Only the rows of the roll's members are frozen, and each only once.
     let (mut records, mut has_row) = (Vec::new(), vec![false; map.0.people().count() as usize]);
     let (mut late, mut twice) = (HashSet::new(), Vec::new());
@@ -115,10 +115,8 @@ pub(in crate::issuer) fn draft(plan: &Plan, old: &Plan, map: &Map) -> Result<Dra
         }
         tables.set_headings(&headings)?;
         records.iter().try_for_each(|filed| tables.put(filed))?;
-        // Other copies lack these, and must be shut out.
-        if has_amendments {
-            tables.begin_write()?;
-        }
+        // Another copy may have other amendments or another list, so only one of them may go on unmerged.
+        tables.begin_write()?;
         take_tickets(tables, &old.folder)
     })?;
 
