@@ -1,6 +1,6 @@
 # Bug 470: a server left a board just as it started, and the others could not approve
 
-2027-01-08. In force.
+2027-01-08. Replaced by [changing bodies in the office](changing-bodies-in-the-office.md).
 
 No ballot was lost, but a correction could not be approved, and the message gave no way out.
 

@@ -1,6 +1,6 @@
 # Bug 839: a corrected rerun lost its marks when it went to a third federation
 
-2027-01-09. In force.
+2027-01-09. Replaced by [changing bodies in the office](changing-bodies-in-the-office.md).
 
 **How it showed.** A tester of the repairs proposed a rerun to new bodies, corrected it, and then proposed it to others. A member with a paper ballot voted online too.
 

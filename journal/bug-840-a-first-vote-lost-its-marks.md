@@ -1,6 +1,6 @@
 # Bug 840: a first vote that was held again with other bodies lost its marks
 
-2027-01-09. In force.
+2027-01-09. Replaced by [changing bodies in the office](changing-bodies-in-the-office.md).
 
 **How it showed.** A tester of the repairs aborted a register's first vote, and held it again from a folder of `new --after`. A member with a paper ballot voted online too.
 

@@ -39,10 +39,11 @@ const doubt = h("div", { role: "status" });
 async function findLatest(): Promise<Servers | undefined> {
   if (!rounds) return latest;
   const agenda = await rounds.agenda();
-  const listed = agenda && (agenda.opened.at(-1) ?? agenda.coming[0]);
+  const listed = agenda && (agenda.opened.at(-1) ?? agenda.coming[0] ?? agenda.calledOff.at(-1));
   const round = listed && (await rounds.listed(listed));
   if (round && round !== latest?.round) latest = new Servers(round, anyone);
-  if (round && isAborted(listed)) latest!.end(true);
+  const isCalledOff = listed && (isAborted(listed) || agenda.calledOff.includes(listed));
+  if (round && isCalledOff) latest!.end(true);
   hasMoved ||= !!agenda?.hasMoved;
   hasOpened = listed ? round && listed.has_opened : agenda && false;
   return latest;
@@ -59,9 +60,10 @@ function choose(round: Round, isCalledOff: boolean): void {
 }
 
 async function begin(): Promise<void> {
-  const before = latest;
+  const [before, wasAborted] = [latest, latest?.isAborted];
   showStart();
-  if ((await findLatest()) !== before && lead.isConnected) showStart();
+  const hasChanged = (await findLatest()) !== before || (latest?.isAborted && !wasAborted);
+  if (hasChanged && lead.isConnected) showStart();
   fill(doubt, moved() || (hasOpened === undefined && !chosen && note("warn", t("others.unsure"))));
 }
 
@@ -81,7 +83,8 @@ function showStart(): void {
   const { round } = servers;
   speakFor(round.manifest);
   // The letter sends members here for the result, so it comes first once there may be one.
-  const isOver = servers !== latest || servers.clock.nowMs() > servers.cutoff.atMs;
+  const isOver =
+    servers !== latest || servers.isAborted || servers.clock.nowMs() > servers.cutoff.atMs;
   show(() => ({
     title: t("checker.title"),
     body: [
@@ -102,7 +105,7 @@ async function lookUp(member: number): Promise<Verdict> {
   if (chosen) return checkNumber(chosen, member);
   const servers = (await findLatest())!;
   if (hasOpened === undefined) return problem("noAnswer");
-  const verdict = hasOpened ? await checkNumber(servers, member) : notOpen;
+  const verdict = hasOpened || servers.isAborted ? await checkNumber(servers, member) : notOpen;
   return () => ({ ...verdict(), above: moved() });
 }
 
