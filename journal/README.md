@@ -150,6 +150,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [one-client-policy](one-client-policy.md): one schedule for the page, the library and the lab; the proof of the opening; and whether hurrying at the close lets a backlog drain
 - [reading-lists](reading-lists.md): one reader for text and workbooks, what it refuses, and what it costs at 2.4 million
 - [what-a-page-knows](what-a-page-knows.md): one type with a case for no answer, look-ups that never give up, and no signature without the proof of the opening
+- [one-desk-one-store](one-desk-one-store.md): SQLite for each issuer, a serial on the board that shuts out stale copies, and the merge of those that 0.5.0 left
 - [a-desk-with-no-memory](a-desk-with-no-memory.md): a request's id follows from its words, and the board takes one change for each
 - [founding-a-register](founding-a-register.md): what still travels beside the board, a register's own one-time key, corrections within and across registers, and a series' least crowd
 - [one-page-for-a-register](one-page-for-a-register.md): t + 1 held requests bring each vote, close and result; why `submit` never takes the open round; what it costs a single large vote
@@ -671,7 +672,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [736](bug-736-a-notice-missed-its-own-node.md), fixed: `give-up` missed its own node
 - [737](bug-737-a-zeroed-public-file.md), fixed: a kill could leave a public file full of zeros
 - [738](bug-738-a-registers-acts-among-the-readers.md), fixed: nginx sent a register's acts on the readers' connections
-- [739](bug-739-a-code-to-an-old-address.md), open: a live code could go to an address that had been replaced
+- [739](bug-739-a-code-to-an-old-address.md), fixed: a live code could go to an address that had been replaced
 - [740](bug-740-a-withdrawn-candidate-on-the-ballot.md), fixed: the ballot page offered a candidate who had withdrawn
 - [741](bug-741-reserved-seats-in-a-blt-file.md), fixed: a BLT file was silent on reserved seats
 - [742](bug-742-a-note-dropped-between-two-votes.md), fixed: a page that came back between two votes dropped its note
@@ -689,7 +690,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [754](bug-754-a-replaced-round-was-listed.md), fixed: nodes listed a round that a correction had replaced
 - [755](bug-755-abandoned-proposals-piled-up.md), fixed: abandoned proposals kept out new ones
 - [756](bug-756-secrets-on-stacks.md), fixed: copies of a retired secret may stay on threads' stacks
-- [757](bug-757-a-restored-note.md), open: after a restore, a reissue gave the lost code again
+- [757](bug-757-a-restored-note.md), fixed: after a restore, a reissue gave the lost code again
 - [758](bug-758-restores-after-a-change-of-bodies.md), fixed: restores after a change of bodies lost the earlier records
 - [759](bug-759-ready-with-nothing-fetched.md), fixed: a restored node that had fetched nothing was ready
 - [760](bug-760-no-alert-for-a-round-that-never-began.md), fixed: no alert fired for the secret of an approved round that never began
@@ -835,4 +836,4 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [889](bug-889-a-roll-that-went-elsewhere.md), fixed: a restored node waited for a roll that had gone to another register
 - [890](bug-890-unready-in-a-third-federation.md), fixed: a restored node turned unready when it joined a third federation
 - [891](bug-891-a-vote-far-ahead.md), fixed: a vote that lay far ahead turns off the guard of bug 881
-- [892](bug-892-a-revoked-slip-hides-a-namesake.md), open: a revoked slip hides a live namesake
+- [892](bug-892-a-revoked-slip-hides-a-namesake.md), fixed: a revoked slip hides a live namesake

@@ -1,6 +1,6 @@
 # A desk with no memory
 
-2027-01-08. In force. [Bug 391](bug-391-a-second-loss-voids-nothing.md) has since changed what names a plain reissue.
+2027-01-08. In force. [Bug 391](bug-391-a-second-loss-voids-nothing.md) has since changed what names a plain reissue, and [one desk, one store](one-desk-one-store.md) has ended the work in several copies.
 
 **The problem.** `issuer.secret` was a second database beside the board, with 8 kinds of note and 11 of note about a slot. Each copy of the folder was another replica, and nothing kept them in step.
 A restored copy gave a second vote ([119](bug-119-an-older-secret.md)), one desk voided another's code ([207](bug-207-one-desk-undoes-another.md)), and a move that was cut in half lost its place ([182](bug-182-a-move-keeps-no-place.md)).

@@ -1,6 +1,6 @@
 # Bug 392: an unfinished reissue gave a code that another desk had sent
 
-2027-01-08. In force.
+2027-01-08. Replaced by [one desk, one store](one-desk-one-store.md).
 
 **How it showed.** Desk A's reissue had no certain answer. Desk B reissued for the same member, and sent the code. The member lost it and went back to A, which printed that very code, voided nothing, and exited with 0.
 

@@ -1,6 +1,6 @@
 # Bug 541: a code could go to an address that the list had dropped
 
-2027-01-09. In force.
+2027-01-09. Replaced by [one desk, one store](one-desk-one-store.md).
 
 **How it showed.** We found it by reading [bug 482's fix](bug-482-a-mended-address-was-ignored.md). A desk changes a member's address, and the organisation later empties that cell in its list. The desk's address stayed on file.
 

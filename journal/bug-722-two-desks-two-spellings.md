@@ -1,6 +1,6 @@
 # Bug 722: two desks added one late member in two spellings
 
-2027-01-09. In force.
+2027-01-09. Replaced by [one desk, one store](one-desk-one-store.md).
 
 **Found** while fixing [bug 608](bug-608-an-id-with-punctuation.md). One desk added `K-70`, and another `K70`. A reader of that fix added `12345-678` beside another desk's `1234-5678`.
 

@@ -1,6 +1,6 @@
 # Bug 723: a desk with no row voided a late member's code, and wrote a letter with no address
 
-2027-01-09. In force.
+2027-01-09. Replaced by [one desk, one store](one-desk-one-store.md).
 
 **How it showed.** A tester of bug 616's fix added a member at one desk, and ran `reissue --out` at another.
 

@@ -1,6 +1,6 @@
 # Bug 725: an old list of late members brought a mended mailbox back
 
-2027-01-09. In force.
+2027-01-09. Replaced by [one desk, one store](one-desk-one-store.md).
 
 **How it showed.** Two testers of [bug 648's fix](bug-648-a-mailbox-that-could-not-be-mended.md) mended a wrong mailbox by a list of its own, and ran an older list again. The code went to the stranger, who voted.
 

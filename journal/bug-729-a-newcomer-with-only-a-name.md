@@ -1,6 +1,6 @@
 # Bug 729: a newcomer with only a name got a late member's code
 
-2027-01-09. In force.
+2027-01-09. Replaced by [one desk, one store](one-desk-one-store.md).
 
 **How it showed.** A tester of bug 648's repair added `11,Ann Lee`, and later `11,Bob Berg`. The second was taken for a repeat with a mended name, and Bob's letter had Ann's code. 0.4.0 does the same.
 

@@ -1,6 +1,6 @@
 # Bug 757: after a restore, a reissue gave the lost code again
 
-2027-01-09. In force.
+2027-01-09. Replaced by [one desk, one store](one-desk-one-store.md).
 
 **Found** by reading: [bug 392](bug-392-a-code-that-two-desks-gave.md) left it open. A backup is taken while a reissue is unfinished. The reissue is finished, its letter is lost, and the backup is put back in place. The next reissue voids nothing, and prints the lost code.
 

@@ -1,6 +1,6 @@
 # Bug 769: a newcomer's row took the code of a member who was moved
 
-2027-01-09. In force.
+2027-01-09. Replaced by [one desk, one store](one-desk-one-store.md).
 
 **How it showed.** A tester of the clients moved a member, and then added someone else under that id. The newcomer got the code.
 

@@ -1,6 +1,6 @@
 # Bug 770: a newcomer's code was mailed to the revoked member who had had the id
 
-2027-01-09. In force.
+2027-01-09. Replaced by [one desk, one store](one-desk-one-store.md).
 
 **How it showed.** A tester of the clients gave a revoked member's id to a newcomer with no email, in the console.
 

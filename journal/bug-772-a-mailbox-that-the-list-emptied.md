@@ -1,6 +1,6 @@
 # Bug 772: a late member's mailbox that the list had emptied still got the code
 
-2027-01-09. In force.
+2027-01-09. Replaced by [one desk, one store](one-desk-one-store.md).
 
 **How it showed.** A tester of the clients emptied it in `members.csv`, reissued and mailed.
 

@@ -1,6 +1,6 @@
 # Bug 801: a late member's code went to whoever the list later gave that id
 
-2027-01-09. In force.
+2027-01-09. Replaced by [one desk, one store](one-desk-one-store.md).
 
 **Found** by a tester of the clients. A desk added Ann as 21. The membership system gave 21 to Bob, and the list was exported again. `mail` sent Bob her link, and he voted.
 

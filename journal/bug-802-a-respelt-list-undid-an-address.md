@@ -1,6 +1,6 @@
 # Bug 802: saving the list again undid a desk's change of address
 
-2027-01-09. In force.
+2027-01-09. Replaced by [one desk, one store](one-desk-one-store.md).
 
 **Found** by a tester of the clients. Excel dropped a postcode's zero, an export wrote a mailbox in lower case, and another called its column "E-mail". Each brought the old address back, and a new code went there.
 

@@ -1,6 +1,6 @@
 # Bug 872: filling in a first name wiped the member's row
 
-2027-01-09. In force.
+2027-01-09. Replaced by [one desk, one store](one-desk-one-store.md).
 
 **Found** by a tester of the clients. The list had a surname and no first name, and a clerk filled that in. The member then got no mail, and a reissued code went into no letter.
 

@@ -1,6 +1,6 @@
 # Bug 882: a changed member who left the list got a letter with no address
 
-2027-01-09. In force.
+2027-01-09. Replaced by [one desk, one store](one-desk-one-store.md).
 
 **Found** by a tester of the clients. One member was moved, and another's mailbox was changed. The next export lacked both. `mail` exited with 0, and `reissue --out` voided their codes for letters with no address.
 

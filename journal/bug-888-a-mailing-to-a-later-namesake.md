@@ -1,6 +1,6 @@
 # Bug 888: a mailing sends the code of a later namesake's slot
 
-2027-01-09. In force.
+2027-01-09. Replaced by [one desk, one store](one-desk-one-store.md).
 
 **Found** by reading, while closing [bug 722](bug-722-two-desks-two-spellings.md), and then shown with real processes. Two desks add one person in two spellings, and the later gets no answer. Nobody revokes it.
 If a new export of the members' list has the later spelling, `parmix mail` sent that slot's code, and the person had two.
