@@ -50,6 +50,22 @@ pub struct JobStatus {
     error: Option<String>,
     /// What it gave. The type depends on the task.
     pub outcome: Option<serde_json::Value>,
+    /// The last run before this one that gave anything. A no, or a failure, undoes nothing of what that did.
+    #[serde(default)]
+    earlier: Option<EarlierRun>,
+}
+
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+struct EarlierRun {
+    remarks: Vec<String>,
+    outcome: serde_json::Value,
+}
+
+impl JobStatus {
+    fn into_earlier(self) -> Option<EarlierRun> {
+        let outcome = self.outcome.filter(|outcome| !outcome.is_null());
+        outcome.map(|outcome| EarlierRun { remarks: self.remarks, outcome }).or(self.earlier)
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
@@ -194,6 +210,8 @@ impl Jobs {
         given: serde_json::Value,
         work: impl FnOnce(&Arc<Job>) -> Result<T> + Send + 'static,
     ) -> Result<JobStatus, Problem> {
+        // This reads any run from before a restart. One that cannot be read must not keep the task from running.
+        self.get(task).ok();
         let mut latest = self.latest.lock();
         refuse_if_running(latest.get(task))?;
         let status = JobStatus {
@@ -205,6 +223,7 @@ impl Jobs {
             question: None,
             error: None,
             outcome: None,
+            earlier: latest.get(task).and_then(|job| job.status().into_earlier()),
         };
         let (path, job) = (self.path(task), Job::new(status.clone()));
         create_dir_durably(&self.dir)?;
@@ -269,6 +288,18 @@ mod tests {
         job.reply(&Reply { question, yes: true }).unwrap();
         assert_eq!(wait_for(&jobs, |status| status.outcome), true);
         assert_eq!(restarted().status("task").unwrap().unwrap().state, JobState::Done);
+    }
+
+    #[test]
+    fn a_no_and_a_failure_erase_no_earlier_outcome_even_across_restarts() {
+        let dir = tempfile::tempdir().unwrap();
+        for outcome in [Ok(Some(7)), Ok(None), Err(anyhow!("no server")), Ok(None)] {
+            let jobs = Jobs::new(dir.path().into());
+            jobs.start("task", ().into(), |_| outcome).unwrap();
+            wait_for(&jobs, |status| (status.state != JobState::Running).then_some(()));
+        }
+        let status = Jobs::new(dir.path().into()).status("task").unwrap().unwrap();
+        assert_eq!(status.earlier.unwrap().outcome, 7);
     }
 
     #[test]

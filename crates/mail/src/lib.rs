@@ -4,6 +4,7 @@
 //! password or the template is an [`Error`] instead: it ends the run, and is held against no address.
 //! The [`Outbox`] lets the next run go on where this one ended.
 
+mod connection;
 mod mailer;
 mod outbox;
 mod run;
@@ -86,7 +87,6 @@ pub struct Summary {
     /// Members with a code, for whom no letter could be made since no row is on file.
     pub without_row: u64,
     /// Late members who may have a code under another spelling of their id.
-    #[serde(skip)]
     pub withheld: u64,
 }
 

@@ -42,6 +42,13 @@ pub(crate) enum Answer {
     Unconfirmed(String),
 }
 
+impl Answer {
+    /// A second mail might be a copy, and none might leave the member without a code. A letter is right either way.
+    pub(crate) fn unclear() -> Self {
+        Self::AddressRefused("the server may have taken it, but its answer was neither yes nor no".into())
+    }
+}
+
 /// A sender of mail through one server.
 pub struct Mailer {
     server: Server,
@@ -142,6 +149,10 @@ impl Mailer {
                     self.judge(&mut open, was_used, &to, rebuff, should_stop)?
                 }
                 Reply::NotTheText(why) => Answer::TextRefused(why),
+                Reply::Unclear => {
+                    outbox.map(|outbox| outbox.note_unclear(letter)).transpose()?;
+                    Answer::unclear()
+                }
                 Reply::Unconfirmed(why) => Answer::Unconfirmed(format!(
                     "the server may have taken it, but did not say so ({why})"
                 )),

@@ -19,6 +19,8 @@ use crate::{Error, Letter};
 const MARK_BYTES: usize = 16;
 /// Enough for a mail on each of the most connections that a run can have.
 const RESERVED_BYTES: u64 = MARK_BYTES as u64 * u8::MAX as u64;
+const TAKEN: &str = "parmix mail outbox";
+const UNCLEAR: &str = "parmix mail outbox, unclear";
 type Mark = [u8; MARK_BYTES];
 
 /// A file with a hash for each letter, appended once the server has taken it.
@@ -69,7 +71,12 @@ impl Outbox {
     }
 
     pub(crate) fn has_sent(&self, letter: &Letter) -> bool {
-        let mark = mark(letter);
+        let mark = mark(TAKEN, letter);
+        self.sent.lock().marks.contains(&mark)
+    }
+
+    pub(crate) fn is_unclear(&self, letter: &Letter) -> bool {
+        let mark = mark(UNCLEAR, letter);
         self.sent.lock().marks.contains(&mark)
     }
 
@@ -88,7 +95,16 @@ impl Outbox {
     }
 
     pub(crate) fn note(&self, letter: &Letter) -> Result<(), Error> {
-        let written = (&self.file).write_all(&mark(letter)).and_then(|()| self.file.sync_data());
+        self.append(mark(TAKEN, letter))
+    }
+
+    /// Records a letter whose text the server has answered with neither yes nor no.
+    pub(crate) fn note_unclear(&self, letter: &Letter) -> Result<(), Error> {
+        self.append(mark(UNCLEAR, letter))
+    }
+
+    fn append(&self, mark: Mark) -> Result<(), Error> {
+        let written = (&self.file).write_all(&mark).and_then(|()| self.file.sync_data());
         written.map_err(|error| self.failed(error))
     }
 }
@@ -111,8 +127,8 @@ fn open(path: &Path) -> io::Result<File> {
     Ok(file)
 }
 
-fn mark(letter: &Letter) -> Mark {
-    let mut hasher = blake3::Hasher::new_derive_key("parmix mail outbox");
+fn mark(kind: &str, letter: &Letter) -> Mark {
+    let mut hasher = blake3::Hasher::new_derive_key(kind);
     hasher.update(blake3::hash(letter.key.as_bytes()).as_bytes());
     hasher.update(letter.address.trim().as_bytes());
     let mut mark = Mark::default();

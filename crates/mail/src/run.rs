@@ -116,6 +116,7 @@ impl<A: Addressee, Report: FnMut(&A, &Fate) + Send> Run<'_, A, Report> {
                 self.mailer.note_taken(&draft);
                 Tried::SentBefore
             }
+            Some(draft) if self.outbox.is_unclear(&draft) => Tried::Answered(Answer::unclear()),
             Some(draft) => match recipient(&draft.address) {
                 Ok(_) => self.offer_patiently(session, &mut turn.to)?,
                 Err(answer) => Tried::Answered(answer),

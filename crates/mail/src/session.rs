@@ -1,38 +1,33 @@
-//! One connection to the mail server, by RFC 5321.
+//! One conversation with the mail server, by RFC 5321.
 
 use std::{
-    fs,
-    net::{IpAddr, Ipv4Addr, Ipv6Addr, ToSocketAddrs, UdpSocket},
-    str::Utf8Error,
-    time::Duration,
+    io,
+    net::{IpAddr, ToSocketAddrs},
+    sync::Arc,
 };
 
-use lettre::{
-    Address,
-    transport::smtp::{
-        self,
-        authentication::{Credentials, DEFAULT_MECHANISMS},
-        client::{Certificate, SmtpConnection, TlsParameters},
-        commands::{Data, Mail, Rcpt, Rset},
-        extension::{ClientId, Extension, MailBodyParameter, MailParameter},
-        response::Severity,
-    },
+use base64::{Engine, engine::general_purpose::STANDARD};
+use lettre::Address;
+use rustls::{
+    ClientConfig,
+    pki_types::{CertificateDer, ServerName, pem::PemObject},
 };
+use rustls_platform_verifier::Verifier;
 
-use crate::{Error, Security, Settings, template::header_text};
-
-/// Section 4.5.3.2 asks for no more at any step but the last.
-const TIMEOUT: Duration = Duration::from_secs(5 * 60);
-/// The server may have kept the mail by now, so giving up early sends it twice (section 4.5.3.2.6).
-const TEXT_TIMEOUT: Duration = Duration::from_secs(10 * 60);
+use crate::{
+    Error, Security, Settings,
+    connection::{self, Connection},
+    template::header_text,
+};
 
 /// How to reach the server.
 pub struct Server {
     host: String,
     port: u16,
     security: Security,
-    tls: TlsParameters,
-    credentials: Option<Credentials>,
+    tls: Option<(Arc<ClientConfig>, ServerName<'static>)>,
+    /// The user and the password.
+    credentials: Option<(String, String)>,
 }
 
 /// What the server did with one mail, once it had accepted the sender.
@@ -43,6 +38,8 @@ pub enum Reply {
     NotTheText(String),
     /// The whole text went out, and no answer came. The server may have kept it.
     Unconfirmed(String),
+    /// The whole text went out, and the answer was neither yes nor no. Another try would be answered alike.
+    Unclear,
 }
 
 /// How an address was not taken. That may be no fault of the address.
@@ -52,9 +49,10 @@ pub struct Rebuff {
 }
 
 pub struct Session {
-    connection: SmtpConnection,
+    connection: Connection,
+    /// The lines of the answer to EHLO, in capitals.
+    extensions: Vec<String>,
     is_used: bool,
-    is_broken: bool,
 }
 
 impl Server {
@@ -67,85 +65,119 @@ impl Server {
             );
         }
         let credentials = match (&settings.user, password) {
-            (Some(user), Some(password)) => Some(Credentials::new(user.clone(), password.into())),
+            (Some(user), Some(password)) => Some((user.clone(), password.into())),
             (Some(_), None) => return wrong("there is a user, but no password"),
             (None, _) => None,
         };
-        let mut tls = TlsParameters::builder(settings.server.clone());
-        if let Some(path) = &settings.certificates {
-            let unread = |why| Error::Settings(format!("cannot read {}: {why}", path.display()));
-            let pem = fs::read(path).map_err(|error| unread(error.to_string()))?;
-            let authority = Certificate::from_pem(&pem).map_err(|error| unread(words(&error)))?;
-            tls = tls.add_root_certificate(authority);
-        }
+        let tls = (settings.security != Security::None).then(|| tls(settings));
         Ok(Self {
             host: settings.server.clone(),
             port: settings.port(),
             security: settings.security,
-            tls: tls.build().map_err(|error| Error::Settings(words(&error)))?,
+            tls: tls.transpose().map_err(|why| Error::Settings(header_text(&why.to_string())))?,
             credentials,
         })
     }
 
     pub fn connect(&self) -> Result<Session, Error> {
-        let (place, client) = ((&*self.host, self.port), self.own_name().unwrap_or_default());
-        let tls_at_once = (self.security == Security::Tls).then_some(&self.tls);
-        let connected = SmtpConnection::connect(place, Some(TIMEOUT), &client, tls_at_once, None);
-        let connection = connected.map_err(|error| failure(&error, Error::Refused))?;
-        let mut session = Session { connection, is_used: false, is_broken: false };
-        if self.security == Security::StartTls {
-            let upgraded = session.connection.starttls(&self.tls, &client);
-            upgraded.map_err(|error| failure(&error, Error::Insecure))?;
+        let addresses = (&*self.host, self.port).to_socket_addrs().map_err(lost)?;
+        let connection = Connection::open(&Vec::from_iter(addresses)).map_err(lost)?;
+        let mut session = Session { connection, extensions: Vec::new(), is_used: false };
+        if self.security == Security::Tls {
+            self.encrypt(&mut session)?;
         }
-        if let Some(credentials) = &self.credentials {
-            let signed_in = session.connection.auth(DEFAULT_MECHANISMS, credentials);
-            signed_in.map_err(|error| failure(&error, Error::SignIn))?;
+        expect(2, session.connection.read(), Error::Refused)?;
+        session.greet()?;
+        if self.security == Security::StartTls {
+            if session.extension("STARTTLS").is_none() {
+                return Err(Error::Insecure("it does not offer STARTTLS".into()));
+            }
+            expect(2, session.connection.command("STARTTLS"), Error::Insecure)?;
+            self.encrypt(&mut session)?;
+            session.greet()?;
+        }
+        if let Some((user, password)) = &self.credentials {
+            session.sign_in(user, password)?;
         }
         Ok(session)
     }
 
-    /// This machine's full name, or else its address on the way to the server (section 4.1.4).
-    fn own_name(&self) -> Option<ClientId> {
-        let name = rustix::system::uname().nodename().to_string_lossy().into_owned();
-        if name.contains('.') && Address::new("postmaster", &name).is_ok() {
-            return Some(ClientId::Domain(name));
-        }
-        let server = (&*self.host, self.port).to_socket_addrs().ok()?.next()?;
-        let any: IpAddr = if server.is_ipv4() {
-            Ipv4Addr::UNSPECIFIED.into()
-        } else {
-            Ipv6Addr::UNSPECIFIED.into()
-        };
-        // Connecting such a socket picks a route, and sends nothing.
-        let socket = UdpSocket::bind((any, 0)).ok()?;
-        socket.connect(server).ok()?;
-        Some(match socket.local_addr().ok()?.ip() {
-            IpAddr::V4(own) => ClientId::Ipv4(own),
-            IpAddr::V6(own) => ClientId::Ipv6(own),
-        })
+    fn encrypt(&self, session: &mut Session) -> Result<(), Error> {
+        let (config, name) = self.tls.clone().ok_or(Error::Insecure("TLS is not set up".into()))?;
+        session.connection.encrypt(config, name).map_err(lost)
     }
 }
 
+fn tls(settings: &Settings) -> Result<(Arc<ClientConfig>, ServerName<'static>), Box<dyn std::error::Error>> {
+    let mut authorities = Vec::new();
+    if let Some(path) = &settings.certificates {
+        let read = CertificateDer::pem_file_iter(path).and_then(Iterator::collect);
+        authorities = read.map_err(|why| format!("cannot read {}: {why}", path.display()))?;
+    }
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let verifier = Verifier::new_with_extra_roots(authorities, provider.clone())?;
+    // rustls calls every verifier but its own dangerous. This one checks as that does, with the system's authorities.
+    let config = ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(verifier))
+        .with_no_client_auth();
+    Ok((config.into(), settings.server.clone().try_into()?))
+}
+
 impl Session {
+    fn greet(&mut self) -> Result<(), Error> {
+        // This machine's full name, or else its address (section 4.1.4).
+        let name = rustix::system::uname().nodename().to_string_lossy().into_owned();
+        let own = match self.connection.local_address().map_err(lost)?.ip() {
+            _ if name.contains('.') && Address::new("postmaster", &name).is_ok() => name,
+            IpAddr::V4(address) => format!("[{address}]"),
+            IpAddr::V6(address) => format!("[IPv6:{address}]"),
+        };
+        let reply = expect(2, self.connection.command(&format!("EHLO {own}")), Error::Refused)?;
+        self.extensions = reply.lines.iter().skip(1).map(|line| line.to_uppercase()).collect();
+        Ok(())
+    }
+
+    /// An extension's parameters, if the server offers it.
+    fn extension(&self, name: &str) -> Option<Vec<&str>> {
+        self.extensions.iter().find_map(|line| {
+            let mut words = line.split([' ', '=']);
+            (words.next() == Some(name)).then(|| words.collect())
+        })
+    }
+
+    fn sign_in(&mut self, user: &str, password: &str) -> Result<(), Error> {
+        let offered = self.extension("AUTH").unwrap_or_default();
+        let steps = if offered.contains(&"PLAIN") {
+            vec![(format!("AUTH PLAIN {}", STANDARD.encode(format!("\0{user}\0{password}"))), 2)]
+        } else if offered.contains(&"LOGIN") {
+            vec![("AUTH LOGIN".into(), 3), (STANDARD.encode(user), 3), (STANDARD.encode(password), 2)]
+        } else {
+            return Err(Error::Settings(format!(
+                "the server's ways to sign in are {offered:?}, and parmix knows only a password, by PLAIN or LOGIN. It has \
+                 no OAuth. Use a relay that takes a password, or leave `user` out if the server needs none"
+            )));
+        };
+        for (line, class) in steps {
+            expect(class, self.connection.command(&line), Error::SignIn)?;
+        }
+        Ok(())
+    }
+
     /// Servers limit the mails, the errors and the idle time of a connection. So only what a new one says is final.
     pub fn is_used(&self) -> bool {
         self.is_used
     }
 
     pub fn is_broken(&self) -> bool {
-        self.is_broken
+        self.connection.is_broken
     }
 
     /// Offers one mail.
     pub fn offer(&mut self, from: &Address, to: &Address, text: &[u8]) -> Result<Reply, Error> {
         // Only an address is left beyond ASCII: all else is encoded.
-        let options = match text.is_ascii() {
-            true => Vec::new(),
-            false => vec![
-                MailParameter::SmtpUtfEight,
-                MailParameter::Body(MailBodyParameter::EightBitMime),
-            ],
-        };
+        let options = if text.is_ascii() { "" } else { " SMTPUTF8 BODY=8BITMIME" };
         let reply = match self.begin(from, to, options)? {
             Ok(()) => self.send(text),
             Err(rebuff) => Reply::NotTheAddress(rebuff),
@@ -157,83 +189,61 @@ impl Session {
     }
 
     pub fn takes_any_script(&self) -> bool {
-        self.connection.server_info().supports_feature(Extension::SmtpUtfEight)
+        self.extension("SMTPUTF8").is_some()
     }
 
     /// Asks whether the server would take a mail for an address in ASCII, and sends none.
     pub fn would_take(&mut self, from: &Address, to: &Address) -> Result<bool, Error> {
-        let answer = self.begin(from, to, Vec::new())?;
+        let answer = self.begin(from, to, "")?;
         self.reset();
         Ok(answer.is_ok())
     }
 
-    fn begin(
-        &mut self,
-        from: &Address,
-        to: &Address,
-        options: Vec<MailParameter>,
-    ) -> Result<Result<(), Rebuff>, Error> {
+    fn begin(&mut self, from: &Address, to: &Address, options: &str) -> Result<Result<(), Rebuff>, Error> {
         let was_used = std::mem::replace(&mut self.is_used, true);
-        if let Err(error) = self.connection.command(Mail::new(Some(from.clone()), options)) {
-            self.is_broken = true;
-            return Err(if was_used {
-                Error::Unavailable(words(&error))
-            } else {
-                failure(&error, Error::Refused)
-            });
-        }
-        let Err(error) = self.connection.command(Rcpt::new(to.clone(), vec![])) else {
-            return Ok(Ok(()));
-        };
-        // The library drops the code of an answer that is not UTF-8. A letter by post is right whatever that was.
-        let is_unreadable =
-            std::error::Error::source(&error).is_some_and(|it| it.is::<Utf8Error>());
-        // Section 4.5.3.1.10 has 552 taken for 452. 530 lasts only until the sender signs in (RFC 4954).
-        let may_pass = matches!(error.status().map(u16::from), Some(530 | 552));
-        let is_lasting = is_unreadable || (error.is_permanent() && !may_pass);
-        let why = self.note(&error);
-        let why =
-            if is_unreadable { "the server's answer is not in ASCII or UTF-8".into() } else { why };
-        Ok(Err(Rebuff { why, is_lasting }))
+        let lasting = if was_used { Error::Unavailable } else { Error::Refused };
+        expect(2, self.connection.command(&format!("MAIL FROM:<{from}>{options}")), lasting)
+            .inspect_err(|_| self.connection.is_broken = true)?;
+        Ok(match self.connection.command(&format!("RCPT TO:<{to}>")) {
+            Ok(reply) if reply.class() == Some(2) => Ok(()),
+            Ok(reply) => {
+                // Section 4.5.3.1.10 has 552 taken for 452. 530 lasts only until the sender signs in (RFC 4954).
+                let is_lasting = reply.class() == Some(5) && !matches!(reply.code, Some(530 | 552));
+                Err(Rebuff { why: reply.words(), is_lasting })
+            }
+            Err(error) => Err(Rebuff { why: error.to_string(), is_lasting: false }),
+        })
     }
 
     fn send(&mut self, text: &[u8]) -> Reply {
-        match self.connection.command(Data) {
-            Ok(answer) if answer.code().severity == Severity::PositiveIntermediate => {}
-            // The text would be read as commands.
-            Ok(answer) => {
-                return Reply::NotTheText(format!("it answered DATA with {}", answer.code()));
+        match self.connection.command("DATA") {
+            Ok(reply) if reply.class() == Some(3) => {}
+            Ok(reply) => {
+                // A yes here is the answer to an earlier command.
+                self.connection.is_broken |= reply.class() == Some(2);
+                return Reply::NotTheText(reply.words());
             }
-            Err(error) => return Reply::NotTheText(self.note(&error)),
+            Err(error) => return Reply::NotTheText(error.to_string()),
         }
-        self.connection.set_timeout(Some(TEXT_TIMEOUT)).ok();
-        let answer = self.connection.message(text);
-        self.connection.set_timeout(Some(TIMEOUT)).ok();
-        match answer {
-            Ok(answer) if answer.code().severity == Severity::PositiveCompletion => Reply::Taken,
-            Ok(answer) => {
-                self.is_broken = true;
-                Reply::Unconfirmed(format!("it answered the text with {}", answer.code()))
+        match self.connection.text(text) {
+            Ok(reply) if reply.class() == Some(2) => Reply::Taken,
+            Ok(reply) if matches!(reply.class(), Some(4 | 5)) => Reply::NotTheText(reply.words()),
+            Ok(_) => {
+                self.connection.is_broken = true;
+                Reply::Unclear
             }
-            Err(error) if error.status().is_some() => Reply::NotTheText(self.note(&error)),
-            Err(error) => Reply::Unconfirmed(self.note(&error)),
+            Err(error) => Reply::Unconfirmed(error.to_string()),
         }
-    }
-
-    /// The words for an error. After one with no code, the next answer might be the rest of this one.
-    fn note(&mut self, error: &smtp::Error) -> String {
-        self.is_broken |= error.status().is_none();
-        words(error)
     }
 
     pub fn close(&mut self) {
-        // A server that has hung would not answer the goodbye either.
-        self.connection.set_timeout(Some(Duration::from_secs(1))).ok();
-        self.connection.abort();
+        self.connection.close();
     }
 
     fn reset(&mut self) {
-        self.is_broken = self.is_broken || self.connection.command(Rset).is_err();
+        if !self.is_broken() && expect(2, self.connection.command("RSET"), Error::Refused).is_err() {
+            self.connection.is_broken = true;
+        }
     }
 }
 
@@ -243,19 +253,28 @@ impl Drop for Session {
     }
 }
 
-/// `lasting` makes the error if it is no use to try again.
-fn failure(error: &smtp::Error, lasting: fn(String) -> Error) -> Error {
-    let cause = std::error::Error::source(error).and_then(|it| it.downcast_ref::<std::io::Error>());
-    // rustls reports a bad certificate as invalid data.
-    if error.is_tls() || cause.is_some_and(|it| it.kind() == std::io::ErrorKind::InvalidData) {
-        Error::Insecure(words(error))
-    } else if error.is_permanent() || error.is_client() {
-        lasting(words(error))
-    } else {
-        Error::Unavailable(words(error))
+/// Fails unless the reply is of this `class`. `lasting` makes the error if it is no use to try again.
+fn expect(
+    class: u16,
+    reply: io::Result<connection::Reply>,
+    lasting: fn(String) -> Error,
+) -> Result<connection::Reply, Error> {
+    let reply = reply.map_err(lost)?;
+    match reply.class() {
+        Some(found) if found == class => Ok(reply),
+        Some(5) => Err(lasting(reply.words())),
+        _ => Err(Error::Unavailable(reply.words())),
     }
 }
 
-fn words(error: &smtp::Error) -> String {
-    header_text(&error.to_string())
+fn lost(error: io::Error) -> Error {
+    let why = header_text(&error.to_string());
+    match error.kind() {
+        // rustls reports a bad certificate as invalid data.
+        io::ErrorKind::InvalidData if why.contains("CaUsedAsEndEntity") => {
+            Error::Insecure(format!("{why}; a server's own certificate needs basicConstraints=CA:FALSE"))
+        }
+        io::ErrorKind::InvalidData => Error::Insecure(why),
+        _ => Error::Unavailable(why),
+    }
 }

@@ -29,6 +29,8 @@ pub const RESULT: &str = "result";
 pub const NOT_MAILED: &str = "not-mailed.csv";
 /// The same for the last reminder, so none of them had voted.
 pub const NOT_REMINDED: &str = "not-reminded.csv";
+/// The same for the mail about a rerun.
+pub const NOT_TOLD: &str = "not-told.csv";
 
 /// The folder in which release 0.5.0 kept the requests that waited for a second person.
 pub const REQUESTS: &str = "requests";

@@ -29,6 +29,9 @@ export async function start(path: string, request?: unknown): Promise<void> {
   redraw();
 }
 
+export const warnings = (remarks: string[]): Child =>
+  remarks.filter((line) => /^warning/i.test(line)).map((line) => note("warn", line));
+
 /** The job while it runs, or why it did not end well. */
 export function jobPanel(view: JobView): Child {
   const { status, button } = view;
@@ -39,9 +42,7 @@ export function jobPanel(view: JobView): Child {
       `The console was stopped during this. Press “${button}” to go on from there.`,
     );
   }
-  if (status?.state === "done") {
-    return status.remarks.filter((it) => /^warning/i.test(it)).map((it) => note("warn", it));
-  }
+  if (status?.state === "done") return warnings(status.remarks);
   return status?.state === "running" && running(view, status);
 }
 

@@ -93,8 +93,8 @@ pub fn run(&Args { unapproved, output }: &Args) -> Result<ExitCode> {
                 Letters::SeriesEnded => {
                     words += "The series has ended, so no letters were written.";
                 }
-                Letters::Written { are_printable, left_out } => {
-                    words += &about_letters(&written, *are_printable, left_out)?
+                Letters::Written { are_printable, count, left_out } => {
+                    words += &about_letters(&written, *are_printable, *count, left_out)?
                 }
             }
             output.done(json!({document.kind().noun(): document.id(), "pages": pages}), words)
@@ -114,21 +114,20 @@ fn waiting(deal_by_ms: u64) -> String {
     )
 }
 
-fn about_letters(written: &Written, are_printable: bool, left_out: &[String]) -> Result<String> {
+fn about_letters(written: &Written, are_printable: bool, members: usize, left_out: &[String]) -> Result<String> {
     let round = explain::typical_round(&written.document)?;
     let (dir, merge_file) = (letters::FOLDER, letters::MERGE_FILE);
-    let (members, vote) = (round.manifest().members, Terms::of(round.manifest()).vote);
+    let vote = Terms::of(round.manifest()).vote;
     let mut words = format!(
         "Wrote the codes of {} to {dir}/{merge_file}, for a mail merge. Whoever has them can {vote}.\n",
-        count(members as usize - left_out.len(), "member")
+        count(members, "member")
     );
     if are_printable {
         words += &format!("The same are in {dir}/*.html, as letters to print from a browser.\n");
     }
     if !left_out.is_empty() {
         words += &format!(
-            "These get no letter, since you have revoked, moved, reissued or marked them: {}. Send a member who was \
-             moved or reissued the code that `parmix issuer` gave.\n",
+            "These get no letter, since they have no vote or their row is in doubt: {}.\n",
             some_of(left_out)
         );
     }

@@ -18,7 +18,8 @@ use crate::{
 
 #[derive(clap::Args)]
 #[command(
-    group = clap::ArgGroup::new("kind").args(["sample", "reminder", "again", "show_template"]),
+    group = clap::ArgGroup::new("kind").args(["sample", "reminder", "rerun", "again"]),
+    group = clap::ArgGroup::new("of_a_round").args(["reminder", "rerun"]),
     after_help = "mail.toml names the server. The password goes in the variable PARMIX_MAIL_PASSWORD."
 )]
 pub struct Args {
@@ -28,29 +29,34 @@ pub struct Args {
     /// Remind those who have not voted. The same number goes on with that reminder, and a new one begins another
     #[arg(long, value_name = "NUMBER")]
     reminder: Option<u32>,
-    /// The round that the reminder is about [default: the one that is open]
-    #[arg(long, value_name = "ID", requires = "reminder")]
+    /// Tell every member that the vote is held again, or has been corrected
+    #[arg(long)]
+    rerun: bool,
+    /// The round that the reminder is about, or that is the rerun [default: the one that is open, or next]
+    #[arg(long, value_name = "ID", requires = "of_a_round")]
     round: Option<RoundId>,
     /// Send these members their codes again, at the address on file
     #[arg(long, value_name = "ID", num_args = 1..)]
     again: Option<Vec<String>>,
-    /// Print the usual words. Save them as mail.txt to change them
-    #[arg(long)]
+    /// Print the usual words. Save them as mail.txt to change them, or with --rerun as rerun.txt
+    #[arg(long, conflicts_with_all = ["sample", "reminder", "again"])]
     show_template: bool,
     #[command(flatten)]
     output: Output,
 }
 
 pub fn run(
-    Args { sample, reminder, round, again, show_template, output }: Args,
+    Args { sample, reminder, rerun, round, again, show_template, output }: Args,
 ) -> Result<ExitCode> {
     if show_template {
-        return output.done(json!({"template": mail::TEMPLATE}), mail::TEMPLATE.trim_end());
+        let template = if rerun { mail::RERUN_TEMPLATE } else { mail::TEMPLATE };
+        return output.done(json!({"template": template}), template.trim_end());
     }
     let kind = match (sample, reminder, again) {
         (Some(to), ..) => Kind::Sample { to },
         (_, Some(number), _) => Kind::Reminder(number),
         (.., Some(ids)) => Kind::Again { ids, by: terminal::user() },
+        (None, None, None) if rerun => Kind::Rerun,
         (None, None, None) => Kind::Codes,
     };
     let password = env::var("PARMIX_MAIL_PASSWORD").ok();

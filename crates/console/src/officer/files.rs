@@ -15,8 +15,8 @@ use axum::{
 use futures::TryStreamExt;
 use parmix_office::{
     Folder,
-    files::{NOT_MAILED, NOT_REMINDED, TOTALS},
-    issuer::{letters::MERGE_FILE, roll},
+    files::{NOT_MAILED, NOT_REMINDED, NOT_TOLD, TOTALS},
+    issuer::{letters::{self, MERGE_FILE}, printing, roll},
     mail,
 };
 use parmix_server::durable::{UNFINISHED, remove_durably, sync_parent};
@@ -33,11 +33,12 @@ use crate::{
 
 /// A list of 52 million members with their addresses is about 5 GB.
 const MAX_UPLOAD_GIB: u64 = 8;
-const DOWNLOADS: [&str; 9] = [
+const DOWNLOADS: [&str; 10] = [
     TOTALS,
     "round.toml",
     NOT_MAILED,
     NOT_REMINDED,
+    NOT_TOLD,
     "acts.log",
     "manifest.json",
     "series.json",
@@ -77,6 +78,7 @@ pub struct Replacing {
     list_version: Option<String>,
 }
 
+/// Letters are made again first, unless they still have the codes, the addresses and the times that are in force.
 #[utoipa::path(get, path = "/api/votes/{vote}/files/{name}", tag = "officer", responses((status = OK)))]
 pub async fn download(
     officer: Officer,
@@ -85,6 +87,15 @@ pub async fn download(
     let folder = officer.workspace().vote(&vote)?.folder();
     if !available(&folder)?.contains(&name) {
         return Err(Problem::missing("file"));
+    }
+    let of_letters = |dir: &&str| *dir == letters::FOLDER || dir.starts_with(mail::POST_FOLDER);
+    let Some(dir) = name.split_once('/').map(|(dir, _)| dir).filter(of_letters).map(String::from) else {
+        return send(&folder.path(name)).await;
+    };
+    let own = folder.clone();
+    let _lock = blocking(move || Ok(printing::bring_up_to_date(&own, &dir)?)).await?;
+    if !folder.has(&name)? {
+        return Err(Problem::conflict("Every letter of that file is void by now. Reload the page."));
     }
     send(&folder.path(name)).await
 }

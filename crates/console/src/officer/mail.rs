@@ -104,6 +104,7 @@ pub fn start(vote: &Vote, task: &str, kind: Kind) -> Result<JobStatus, Problem> 
     let question = match kind {
         Kind::Codes => Some("Is the ballot page online, and shall the codes go out now?"),
         Kind::Reminder(_) => Some("Shall this reminder go to every member who has not voted?"),
+        Kind::Rerun => Some("Shall every member be told that this vote replaces the earlier one?"),
         Kind::Again { .. } | Kind::Sample { .. } => None,
     };
     let password = vote.mail_password.clone();

@@ -41,19 +41,21 @@ pub enum Task {
     Sample,
     Mail,
     Remind,
+    Rerun,
     Withdraw,
     Finish,
     Forget,
 }
 
 impl Task {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Check,
         Self::Propose,
         Self::Invite,
         Self::Sample,
         Self::Mail,
         Self::Remind,
+        Self::Rerun,
         Self::Withdraw,
         Self::Finish,
         Self::Forget,
@@ -63,7 +65,7 @@ impl Task {
     pub fn key(self, folder: &Folder) -> String {
         let about = match self {
             Self::Check => Settings::read(folder.dir()).map(|it| it.list_version(folder.dir())),
-            Self::Remind | Self::Withdraw | Self::Finish => {
+            Self::Remind | Self::Rerun | Self::Withdraw | Self::Finish => {
                 folder.read(files::MANIFEST).map(|it| Digest::of(&it).to_string())
             }
             _ => return self.name().to_owned(),
@@ -79,6 +81,7 @@ impl Task {
             Self::Sample => "sample",
             Self::Mail => "mail",
             Self::Remind => "remind",
+            Self::Rerun => "rerun",
             Self::Withdraw => "withdraw",
             Self::Finish => "finish",
             Self::Forget => "forget",
@@ -123,6 +126,7 @@ fn begin(vote: &Arc<Vote>, task: Task, given: Particulars) -> Result<JobStatus, 
         Task::Sample => mail::start(vote, name, Kind::Sample { to: given.to }),
         Task::Mail => mail::start(vote, name, Kind::Codes),
         Task::Remind => mail::start(vote, name, Kind::Reminder(given.reminder)),
+        Task::Rerun => mail::start(vote, name, Kind::Rerun),
         Task::Withdraw => vote.start(name, |folder, job| withdraw(folder, job, given)),
         Task::Finish => {
             let (own, key) = (vote.clone(), name.clone());
@@ -279,7 +283,7 @@ fn invite(folder: &Folder) -> Result<Option<String>> {
             }
             Letters::Written { left_out, .. } => (!left_out.is_empty()).then(|| {
                 format!(
-                    "The help desk has voided the first code of {}, who get no letter.",
+                    "These have no vote, or a row that is in doubt, and so get no letter: {}.",
                     some_of(&left_out)
                 )
             }),

@@ -34,6 +34,8 @@ pub struct VoteFolder {
     list_version: String,
     /// Their text when the vote was proposed, if the console did that.
     as_proposed: Option<String>,
+    /// Whether its round corrects an earlier one, or holds that again.
+    is_rerun: bool,
     /// What can be downloaded.
     files: Vec<String>,
     pages: Vec<HostedPage>,
@@ -87,6 +89,7 @@ pub async fn vote_folder(officer: Officer, Path(name): Path<String>) -> Answer<V
             list_version: settings.list_version(folder.dir()),
             settings,
             as_proposed: as_proposed::text(&folder),
+            is_rerun: folder.round().is_ok_and(|round| round.manifest().follows.is_some()),
             files: files::available(&folder)?,
             pages: hosted_pages(&folder).unwrap_or_default(),
             regions: regions(&folder).unwrap_or_default(),

@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used, clippy::indexing_slicing, clippy::panic)]
 
 mod exim;
+mod replies;
 
 use std::{
     collections::BTreeSet,

@@ -7,7 +7,7 @@ use parmix_api::roll::Facts;
 use parmix_client::{Credential, Issuer};
 use parmix_crypto::{MemberId, RoundId};
 use parmix_desk::{Ask, Desk, Refusal, Request};
-use parmix_protocol::{Action, Change, Credentials, Place};
+use parmix_protocol::{Action, Change, Credentials, Place, SignedChange};
 
 use super::{credentials::checked_issuer, desk::Counter, map, roll};
 
@@ -34,13 +34,25 @@ pub struct Held {
 
 impl<'a> Codes<'a> {
     pub async fn fetch(counter: &'a Counter) -> Result<Self> {
+        let mut codes = Self::before_any_change(counter)?;
+        codes.catch_up(counter).await.map(|()| codes)
+    }
+
+    /// The codes as the store last saw them. It asks no server.
+    pub fn on_file(counter: &'a Counter) -> Result<Self> {
+        let mut codes = Self::before_any_change(counter)?;
+        codes.take(counter, counter.store()?.read(|tables| tables.changes())?);
+        Ok(codes)
+    }
+
+    fn before_any_change(counter: &'a Counter) -> Result<Self> {
         let (folder, desk, register) =
             (&counter.plan.folder, counter.desk(), counter.register.register());
         let mut first = None;
         if !roll::letters_are_forgotten(folder)? {
             first = Some(roll::letters_issuer(folder, counter.map.id(), desk.people().digest())?);
         }
-        let mut codes = Self {
+        Ok(Self {
             desk,
             line: register.line().as_round(),
             first,
@@ -48,13 +60,20 @@ impl<'a> Codes<'a> {
             known: 0,
             last_keys: HashMap::new(),
             holders: desk.people().count().into(),
-        };
-        codes.catch_up(counter).await.map(|()| codes)
+        })
     }
 
     /// Asks the servers for the changes since, and drops the first codes if the folder has forgotten them.
     pub async fn catch_up(&mut self, counter: &Counter) -> Result<()> {
-        for change in counter.register.changes_after(self.known as usize).await? {
+        self.take(counter, counter.register.changes_after(self.known as usize).await?);
+        if roll::letters_are_forgotten(&counter.plan.folder)? {
+            self.first = None;
+        }
+        Ok(())
+    }
+
+    fn take(&mut self, counter: &Counter, changes: Vec<SignedChange>) {
+        for change in changes {
             self.changes.apply(&change, Place { height: 0, index: self.known });
             self.known += 1;
             for part in change.body.parts().filter(|part| part.issuer == counter.map.id()) {
@@ -63,10 +82,6 @@ impl<'a> Codes<'a> {
                 self.last_keys.extend(part.action.key().map(|_| (part.member, part)));
             }
         }
-        if roll::letters_are_forgotten(&counter.plan.folder)? {
-            self.first = None;
-        }
-        Ok(())
     }
 
     /// Checks every first code against the roll, which is worth its time before all members are written to.

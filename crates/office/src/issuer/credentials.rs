@@ -1,149 +1,49 @@
 //! Every member's first credential. The register names the roll, and a credential names the register, so these
 //! come a step after the roll.
 
-use std::{
-    collections::{HashMap, HashSet},
-    fs::File,
-    io::Read,
-    sync::Arc,
-    time::Duration,
-};
+use std::{fs::File, io::Read};
 
 use anyhow::{Context, Result, ensure};
-use parmix_client::{Issuer, Options, RegisterClient, printable};
+use parmix_client::Issuer;
 use parmix_crypto::{Digest, MemberId};
 use parmix_pages::Hosts;
-use parmix_protocol::{Action, register::Register};
+use parmix_protocol::register::Register;
 use rayon::prelude::*;
 
 use super::{
     letters::{self, Occasion},
-    list::{Chunks, List, Member},
+    list::{Chunks, Member},
     map::Map,
     members::Members,
     order,
     roll::{self, ROLL_FILE},
+    stamp::Stamp,
     store::Store,
 };
-use crate::{Folder, blocking::block_on, files, plan::Plan, table::Problems};
+use crate::{Folder, files, plan::Plan, table::Problems};
 
-/// Letters can be written again while the nodes are out of reach, so they are not waited for long.
-const PATIENCE: Duration = Duration::from_secs(5);
-
-/// Stands for the first slot of a late member, who has none.
-const NO_SLOT: MemberId = MemberId(u32::MAX);
-
-/// A list that holds the roll's members, and a secret that gives the roll's keys.
-pub struct Credentials {
-    register: Arc<Register>,
-    list: Store,
-    /// Of each row that has a first code.
-    slots: Vec<MemberId>,
-    issuer: Issuer,
-}
-
-impl Credentials {
-    pub fn checked(plan: &Plan, register: &Arc<Register>, map: &Map) -> Result<Self> {
-        let folder = &plan.folder;
-        let issuer = checked_issuer(folder, register, map)?;
-        let mut row_slots = Vec::new();
-        let list = if roll::has_given_letters(folder)? {
-            let store = Store::open(plan, map)?;
-            store.for_each_chunk("Comparing the list with the roll", |chunk| {
-                let slots = chunk
-                    .members()
-                    .par_iter()
-                    .map(|member| map.0.people().slot(map.0.key(), &member.id));
-                let slots = slots.collect::<Result<Vec<_>, _>>()?;
-                row_slots.extend(slots.into_iter().map(|slot| slot.unwrap_or(NO_SLOT)));
-                Ok(())
-            })?;
-            store
-        } else {
-            let list = Members::of_issuer(plan, map.id())?;
-            row_slots = slots(map, &list, plan)?;
-            Store::freeze(plan, map, &list)?
-        };
-        Ok(Self { register: register.clone(), list, slots: row_slots, issuer })
-    }
-
-    /// Writes the folder of letters, in place of any earlier one. Returns the ids that get none, since the code is void.
-    pub fn write_letters(
-        &self,
-        plan: &Plan,
-        occasion: &Occasion,
-        hosts: &Hosts,
-    ) -> Result<Vec<String>> {
-        let folder = &plan.folder;
-        letters::check_addresses(plan, &self.list)?;
-        let void = if roll::has_given_letters(folder)? {
-            self.void_slots(folder)?
-        } else {
-            HashSet::new()
-        };
-        let line = self.register.line().as_round();
-        roll::note_letters_for(folder, line)?;
-        let credential = |row: usize| {
-            let slot =
-                *self.slots.get(row).filter(|&&slot| slot != NO_SLOT && !void.contains(&slot))?;
-            Some(self.issuer.credential(line, slot))
-        };
-        letters::write(
-            &folder.path(letters::FOLDER),
-            plan,
-            occasion,
-            hosts,
-            &self.list,
-            credential,
-            |_| false,
-        )?;
-        files::remove(&folder.path(letters::UNFINISHED_INVITE))?;
-        let mut left_out = Vec::new();
-        if !void.is_empty() {
-            self.for_each_chunk("Naming those who get no letter", |chunk, slots| {
-                let rows = slots.iter().enumerate().filter(|(_, slot)| void.contains(slot));
-                left_out.extend(rows.map(|(row, _)| printable(chunk.given_id(row))));
-                Ok(())
-            })?;
-        }
-        Ok(left_out)
-    }
-
-    /// Gives `visit` the list a chunk at a time, with each row's slot.
-    pub fn for_each_chunk(
-        &self,
-        task: &str,
-        mut visit: impl FnMut(&List, &[MemberId]) -> Result<()>,
-    ) -> Result<()> {
-        self.list.for_each_chunk(task, |chunk| {
-            let rows = chunk.first_row()..chunk.first_row() + chunk.row_count();
-            visit(chunk, self.slots.get(rows).context("a row has no slot")?)
-        })
-    }
-
-    /// The slots in which this issuer has replaced the first code, or which every issuer has revoked.
-    fn void_slots(&self, folder: &Folder) -> Result<HashSet<MemberId>> {
-        let options = Options { patience: PATIENCE, ..Options::default() };
-        let fetch = async {
-            Ok(RegisterClient::new(self.register.clone(), vec![], options)?.changes().await)
-        };
-        let changes = block_on(fetch)?.unwrap_or_else(|_| {
-            folder.say("Warning: the servers did not answer, so these letters include any that you have reissued or revoked.");
-            Vec::new()
-        });
-        let (mut void, mut revocations) = (HashSet::new(), HashMap::<MemberId, usize>::new());
-        for part in changes.iter().flat_map(|change| change.body.parts()) {
-            let is_void = if part.action == Action::Revoke {
-                let count = revocations.entry(part.member).or_default();
-                *count += 1;
-                *count == self.register.file().issuing.issuers.len()
-            } else {
-                part.issuer == self.issuer.id()
-            };
-            void.extend(is_void.then_some(part.member));
-        }
-        Ok(void)
-    }
+/// Freezes the members' list into the store, and writes their first letters. Returns how many there are.
+pub fn write_first_letters(
+    plan: &Plan,
+    register: &Register,
+    map: &Map,
+    occasion: &Occasion,
+    hosts: &Hosts,
+) -> Result<usize> {
+    let (folder, line) = (&plan.folder, register.line().as_round());
+    let issuer = checked_issuer(folder, register, map)?;
+    let list = Members::of_issuer(plan, map.id())?;
+    let slots = slots(map, &list, plan)?;
+    let store = Store::freeze(plan, map, &list)?;
+    letters::check_addresses(plan, &store)?;
+    let stamp = Stamp::now(plan, &store, occasion, hosts)?;
+    roll::note_letters_for(folder, line)?;
+    let credential =
+        |row: usize, _: &[u8]| Ok(slots.get(row).map(|&slot| issuer.credential(line, slot)));
+    letters::write(&folder.path(letters::FOLDER), plan, occasion, hosts, &store, credential, |_| false)?;
+    stamp.put_on(folder, letters::FOLDER)?;
+    files::remove(&folder.path(letters::UNFINISHED_INVITE))?;
+    Ok(slots.len())
 }
 
 /// Makes this issuer's part of the roll again, and compares every key. That catches letters from the wrong

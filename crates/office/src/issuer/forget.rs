@@ -103,6 +103,7 @@ pub fn prepare(folder: &Folder, files: &[PathBuf], everything: bool) -> Result<F
         roll::LETTERS_NOTE,
         files::NOT_MAILED,
         files::NOT_REMINDED,
+        files::NOT_TOLD,
         store::FILE,
         store::JOURNAL,
         store::AMENDMENTS,

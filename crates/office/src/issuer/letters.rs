@@ -42,6 +42,8 @@ pub const MERGE_FILE: &str = "credentials.csv";
 /// The round's own template, if it has one. `parmix new` writes [`TEMPLATE`] there.
 pub const TEMPLATE_FILE: &str = "letter.html";
 pub const TEMPLATE: &str = include_str!("letter.html");
+/// Says from what a folder's letters were made. It is there only while they are whole.
+pub(super) const STAMP_FILE: &str = ".made-from";
 const FILE_PREFIX: &str = "letters-";
 /// A browser can still print this many pages.
 const LETTERS_PER_FILE: usize = 1000;
@@ -74,14 +76,14 @@ pub fn lock(folder: &Folder) -> Result<Option<File>> {
 }
 
 /// Writes the letters of the rows for which `credential` gives one, in place of any that `dir` holds.
-/// `had_other_slot` is asked about normalised ids.
+/// That is given a row's position and its normalised id, and `had_other_slot` such an id.
 pub fn write(
     dir: &Path,
     plan: &Plan,
     occasion: &Occasion,
     hosts: &Hosts,
     list: &impl Chunks,
-    credential: impl Fn(usize) -> Option<Credential> + Sync,
+    credential: impl Fn(usize, &[u8]) -> Result<Option<Credential>> + Sync,
     had_other_slot: impl Fn(&[u8]) -> bool + Sync,
 ) -> Result<()> {
     let folder = &plan.folder;
@@ -97,9 +99,11 @@ pub fn write(
         MergeFile::begin(dir, list.head()).with_context(|| files::cannot_write(path))?;
     let (mut printed_files, mut bytes) = (0, 0);
     list.for_each_chunk("Writing the letters", |chunk| {
-        let rows = (0..chunk.row_count()).into_par_iter();
-        let rows: Vec<_> =
-            rows.filter_map(|at| Some((at, credential(chunk.first_row() + at)?))).collect();
+        let rows = chunk.members().par_iter().enumerate().filter_map(|(at, member)| {
+            let code = credential(chunk.first_row() + at, &member.id).transpose()?;
+            Some(code.map(|code| (at, code)))
+        });
+        let rows = rows.collect::<Result<Vec<_>>>()?;
         bytes += merged.add(chunk, &rows, &values).with_context(|| files::cannot_write(path))?;
         if let Some(printer) = &printer {
             let print = |(number, rows)| {
@@ -257,6 +261,7 @@ pub fn is_folder_of_letters(dir: &Path) -> bool {
 
 /// Destroys what [`write`] has put in a folder, and nothing else.
 pub fn destroy(dir: &Path) -> Result<()> {
+    files::destroy(&dir.join(STAMP_FILE))?;
     own_files(dir)?.iter().try_for_each(|file| files::destroy(file))
 }
 
@@ -278,6 +283,11 @@ pub fn is_unfinished(file: &Path) -> bool {
     file.file_name().is_some_and(|name| name.to_string_lossy().starts_with(UNFINISHED))
 }
 
+pub(super) fn template(folder: &Folder) -> Result<String> {
+    let own = &folder.path(TEMPLATE_FILE);
+    if own.exists() { files::read_text(own) } else { Ok(TEMPLATE.into()) }
+}
+
 /// The letter's template, and where it finds its cells in a list.
 struct Layout {
     template: String,
@@ -290,8 +300,7 @@ struct Layout {
 impl Layout {
     fn new(plan: &Plan, table: &Table) -> Result<Self> {
         let folder = &plan.folder;
-        let own = &folder.path(TEMPLATE_FILE);
-        let template = if own.exists() { files::read_text(own)? } else { TEMPLATE.into() };
+        let template = template(folder)?;
         ensure!(
             prints_a_way_to_vote(&template),
             "letter.html prints none of letter.code, letter.link and letter.qr, so nobody could vote by it; put one \

@@ -156,7 +156,7 @@ impl Out {
             &self.occasion,
             hosts,
             &counter.list,
-            credential,
+            |row, _| Ok(credential(row)),
             had_other_slot,
         )
     }

@@ -1,7 +1,7 @@
 //! The folders of letters that wait for the post: that of the last mailing, and one for each day's resends.
 //!
 //! `to-post.json` says whom each is for. The letters are made from that, with the rows on file and the codes in force,
-//! and are made again whenever this desk changes one of those members.
+//! and are made again whenever this desk changes one of those members, and when they are [asked for](super::printing).
 
 use std::{
     cell::LazyCell,
@@ -20,7 +20,9 @@ use super::{
     desk::{Counter, Named, Visit},
     letters::{self, Occasion},
     list::{self, List},
-    out, store,
+    out,
+    stamp::Stamp,
+    store,
     which::Which,
 };
 use crate::{
@@ -64,9 +66,22 @@ impl<'a> Post<'a> {
         self.waiting.entry(name.to_owned()).or_default()
     }
 
+    /// A folder that was posted and removed, or forgotten, stays away.
+    pub fn folders(&self) -> Vec<String> {
+        let folder = &self.counter.plan.folder;
+        self.waiting.keys().filter(|name| folder.path(name).is_dir()).cloned().collect()
+    }
+
+    pub fn into_lock(self) -> Option<File> {
+        self._lock
+    }
+
     /// Writes all of a folder's letters anew.
     pub async fn write(&self, name: &str, occasion: &Occasion) -> Result<()> {
         let (plan, store) = (&self.counter.plan, self.counter.store()?);
+        anyhow::ensure!(self.waiting.contains_key(name), "{TO_POST} does not say whom {name}/ is for");
+        let hosts = plan.hosts_in_use(&occasion.manifest)?;
+        let stamp = Stamp::now(plan, store, occasion, &hosts)?;
         // The ids go first. A change is then either read below, or its desk finds its member here and follows it.
         let path = plan.folder.path(TO_POST);
         write_secret(&path, &serde_json::to_vec_pretty(&self.waiting)?)
@@ -94,13 +109,13 @@ impl<'a> Post<'a> {
             }
             held.push(code);
         }
-        let (draft, hosts) =
-            (plan.folder.path(letters::DRAFT), plan.hosts_in_use(&occasion.manifest)?);
-        let credential = |row: usize| held.get(row)?.clone();
+        let draft = plan.folder.path(letters::DRAFT);
+        let credential = |row: usize, _: &[u8]| Ok(held.get(row).cloned().flatten());
         letters::write(&draft, plan, occasion, &hosts, &list, credential, |id| {
             codes.has_had_other_slot(id)
         })?;
-        letters::replace_with_draft(&plan.folder, name)
+        letters::replace_with_draft(&plan.folder, name)?;
+        stamp.put_on(&plan.folder, name)
     }
 }
 
@@ -116,7 +131,9 @@ pub(super) async fn follow_before(
     ids: impl IntoIterator<Item = &str>,
 ) -> Result<()> {
     let changed = HashSet::<_>::from_iter(ids.into_iter().map(normalised));
-    // A folder that was posted and removed, or forgotten, stays away.
+    if !changed.is_empty() && folder.has(letters::FOLDER)? {
+        folder.say(format!("{}/ is now out of date. If it is still to be printed, run `parmix invite` first.", letters::FOLDER));
+    }
     let outdated = |waiting: &Waiting| {
         let mut names = Vec::new();
         for (name, ids) in waiting {

@@ -246,17 +246,21 @@ fn draft_roll(
 }
 
 /// A roll's keys are the same in every register, so it gives letters for one `line` of them only.
-pub fn note_letters_for(folder: &Folder, line: RoundId) -> Result<()> {
-    let (path, note) = (&folder.path(LETTERS_NOTE), format!("{line}\n"));
+pub fn require_letters_for(folder: &Folder, line: RoundId) -> Result<()> {
     ensure!(
         !has_given_letters(folder)?
-            || (files::exists(path)? && files::read(path)? == note.as_bytes()),
+            || (folder.has(LETTERS_NOTE)? && folder.read(LETTERS_NOTE)? == format!("{line}\n").as_bytes()),
         "this roll has given letters for another register, and their codes would work in this one too; begin again \
          in a new folder"
     );
+    Ok(())
+}
+
+pub fn note_letters_for(folder: &Folder, line: RoundId) -> Result<()> {
+    require_letters_for(folder, line)?;
     // This comes first, since `forget` takes the note alone to mean that the letters were made.
     files::replace(&folder.path(super::letters::UNFINISHED_INVITE), b"")?;
-    files::replace(path, note.as_bytes())
+    files::replace(&folder.path(LETTERS_NOTE), format!("{line}\n").as_bytes())
 }
 
 /// The issuer's seed. It and the letters' secret are drawn only if the folder has none.

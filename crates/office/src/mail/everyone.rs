@@ -89,7 +89,7 @@ impl Mailing<'_> {
         let list = counter.store()?;
         self.warn_of_hidden_columns(list);
         let mut present = self.runtime.block_on(Present::fetch(counter, &self.values))?;
-        if let (Kind::Reminder(_), Some(round)) = (self.kind, &counter.round) {
+        if let Some(round) = counter.round.as_ref().filter(|_| self.kind.is_call_to_vote()) {
             let attendance = Attendance::fetch(&plan.folder, &counter.register, round);
             present.attendance = Some(self.runtime.block_on(attendance)?);
         }

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use minijinja::{Value, context};
 use parking_lot::Mutex;
+use parmix_api::register::RegisterStatus;
 use parmix_client::{Issuer, Purpose, printable};
 use parmix_crypto::{Digest, MemberId};
 use parmix_mail::{Fate, Letter, Mailer, ShouldStop, Template};
@@ -19,7 +20,9 @@ use tokio::runtime::Runtime;
 use self::present::Present;
 pub use crate::issuer::post::{FOLDER as POST_FOLDER, today as todays_post};
 use crate::{
-    Folder, Refusal, files,
+    Folder, Refusal,
+    board::Board,
+    files,
     issuer::{
         address,
         codes::Held,
@@ -38,6 +41,10 @@ pub const SETTINGS_FILE: &str = "mail.toml";
 pub const TEMPLATE_FILE: &str = "mail.txt";
 /// The words of a folder that has no [`TEMPLATE_FILE`].
 pub const TEMPLATE: &str = include_str!("mail.txt");
+
+/// The mail about a rerun has words of its own, since none that were written for the codes would tell of it.
+pub const RERUN_FILE: &str = "rerun.txt";
+pub const RERUN_TEMPLATE: &str = include_str!("rerun.txt");
 
 const OUTBOX_FILE: &str = "mail.sent";
 /// So many addresses of the list show whether a refusal is about one member.
@@ -59,6 +66,8 @@ pub enum Kind {
     Codes,
     /// To each member who has not voted, and has not been sent this round's reminder of this number.
     Reminder(u32),
+    /// To each member who has not voted in the round that corrects an earlier one or holds it again, once.
+    Rerun,
     /// To these members, at the address on file, whatever they were sent before. One whom mail cannot reach
     /// gets a letter in [`todays_post`]. The log has `by` as its author.
     Again { ids: Vec<String>, by: String },
@@ -69,7 +78,16 @@ pub enum Kind {
 impl Kind {
     /// The file that says whom the last such mailing to everyone did not reach, and why.
     pub fn unreached_file(&self) -> &'static str {
-        if let Self::Reminder(_) = self { files::NOT_REMINDED } else { files::NOT_MAILED }
+        match self {
+            Self::Reminder(_) => files::NOT_REMINDED,
+            Self::Rerun => files::NOT_TOLD,
+            _ => files::NOT_MAILED,
+        }
+    }
+
+    /// Whether it is about one round, for those who have yet to vote in that. It is worth sending even without a code.
+    fn is_call_to_vote(&self) -> bool {
+        matches!(self, Self::Reminder(_) | Self::Rerun)
     }
 }
 
@@ -100,7 +118,9 @@ pub fn send(
     let values = Values::new(&counter.plan, &occasion, &hosts)?;
     let mailing = Mailing {
         password,
-        template: template(folder)?,
+        has_one_click_links: folder.has(SETTINGS_FILE)? && settings(folder).is_ok_and(|own| own.one_click_links),
+        template: template(folder, kind)?,
+        was_open: *kind == Kind::Rerun && runtime.block_on(was_open(&counter))?,
         counter: &counter,
         values,
         kind,
@@ -110,23 +130,42 @@ pub fn send(
     match kind {
         Kind::Sample { to } => mailing.sample(to),
         Kind::Again { by, .. } => mailing.again(by),
-        Kind::Codes | Kind::Reminder(_) => mailing.to_everyone(),
+        Kind::Codes | Kind::Reminder(_) | Kind::Rerun => mailing.to_everyone(),
     }
 }
 
-fn template(folder: &Folder) -> Result<Template> {
-    if !folder.has(TEMPLATE_FILE)? {
-        return Ok(Template::parse(TEMPLATE)?);
+fn template(folder: &Folder, kind: &Kind) -> Result<Template> {
+    let (file, usual) =
+        if *kind == Kind::Rerun { (RERUN_FILE, RERUN_TEMPLATE) } else { (TEMPLATE_FILE, TEMPLATE) };
+    if !folder.has(file)? {
+        return Ok(Template::parse(usual)?);
     }
-    let parsed = Template::parse(&files::read_text(&folder.path(TEMPLATE_FILE))?);
-    parsed.with_context(|| format!("cannot use {TEMPLATE_FILE}"))
+    let parsed = Template::parse(&files::read_text(&folder.path(file))?);
+    parsed.with_context(|| format!("cannot use {file}"))
+}
+
+/// Whether an earlier round of this vote had opened, and so may have given receipts. It fails if there is none.
+async fn was_open(counter: &Counter) -> Result<bool> {
+    let round = counter.round.as_ref().context("no vote is to come")?.round();
+    ensure!(
+        round.manifest().follows.is_some(),
+        "nothing was sent, since {:?} replaces no earlier round. A rerun can be told of once the bodies have approved it",
+        printable(&round.manifest().title)
+    );
+    let id = round.id().0;
+    let had_opened = |status: &RegisterStatus| {
+        let vote = status.item(id)?.vote;
+        Some(status.rounds.iter().any(|other| other.vote == vote && other.id != id && other.has_opened))
+    };
+    let said = Board::of(counter.register.register())?.ask(had_opened).await.agreed().flatten();
+    said.context("nothing was sent, since too few servers say what became of the earlier round. Try again")
 }
 
 /// The round with the cutoff in force. A meeting's codes serve all its votes, so they name none.
 async fn occasion(counter: &Counter, visit: &Visit, kind: &Kind) -> Result<Occasion> {
     let folder = &counter.plan.folder;
     // A single vote that is still to be held comes before another folder's meeting.
-    if !matches!(kind, Kind::Reminder(_))
+    if !kind.is_call_to_vote()
         && let Some(meeting) = out::meeting(counter, u64::MAX).await?
         && (folder.is_of_series()? || out::dated(counter).await?.is_meeting)
     {
@@ -163,6 +202,9 @@ async fn occasion(counter: &Counter, visit: &Visit, kind: &Kind) -> Result<Occas
 
 struct Mailing<'a> {
     password: Option<&'a str>,
+    has_one_click_links: bool,
+    /// For a rerun: whether members could vote in an earlier round.
+    was_open: bool,
     template: Template,
     counter: &'a Counter,
     values: Values<'a>,
@@ -243,7 +285,7 @@ impl Mailing<'_> {
         let (mut present, id) = (present.lock(), list.given_id(row));
         let Some(held) = present.due(normalised(id).as_bytes())? else { return Ok(None) };
         ensure!(
-            held.code.is_some() || matches!(self.kind, Kind::Reminder(_)),
+            held.code.is_some() || self.kind.is_call_to_vote(),
             Refusal::CodeForgotten { id: id.into() }
         );
         let id = normalised(id);
@@ -272,9 +314,9 @@ impl Mailing<'_> {
             table.row(row).zip(list.members().get(row)).context("a mail has no row")?;
         let address = table.position(&counter.plan.email_column)?.map_or("", |at| cells.cell(at));
         let name = table.position("name")?.map_or("", |at| cells.cell(at));
-        let reminder = if let Kind::Reminder(number) = self.kind { Some(number) } else { None };
+        let reminder = matches!(self.kind, Kind::Reminder(_));
         let variables = Vec::from_iter(table.headings().iter().map(|it| address::variables(it)));
-        let own = self.values.of_member(
+        let mut own = self.values.of_member(
             (list, row),
             &variables,
             (counter.map.id(), held.slot),
@@ -282,16 +324,25 @@ impl Mailing<'_> {
             had_other_slot,
         )?;
 
+        // This also takes the secret out of the link in a template that was written for an earlier release.
+        if held.code.is_some() && !self.has_one_click_links {
+            own.insert("link".into(), self.values.hosts.ballot().into());
+        }
+
         // The rank is a keyed hash. Once its key is forgotten, the outbox cannot show who was reminded.
         let who = Digest::of(&counter.desk().key().rank(&member.id));
         let version = held.code.as_ref().map_or(0, |code| code.version());
         let round = self.values.occasion.manifest.nonce;
-        let what = reminder.map_or("code".into(), |number| format!("reminder {number} of {round}"));
+        let what = match self.kind {
+            Kind::Reminder(number) => format!("reminder {number} of {round}"),
+            Kind::Rerun => format!("rerun {round}"),
+            _ => "code".into(),
+        };
         Ok(Letter {
             key: format!("{who} {} {version} {what}", held.slot),
             address: visible(address),
             name: name.into(),
-            values: context! { ..context! { reminder => reminder.is_some() }, ..of_round, ..Value::from(own) },
+            values: context! { ..context! { reminder, was_open => self.was_open }, ..of_round, ..Value::from(own) },
         })
     }
 
@@ -309,9 +360,10 @@ impl Mailing<'_> {
         )?;
         let (_, body) = self.template.render(&letter.values)?;
         ensure!(
-            matches!(self.kind, Kind::Reminder(_))
+            self.kind.is_call_to_vote()
                 || secrets.iter().any(|secret| body.contains(secret.as_str())),
-            "{TEMPLATE_FILE} prints neither {{{{ link }}}} nor {{{{ code }}}}, so nobody could vote by it"
+            "{TEMPLATE_FILE} does not print {{{{ code }}}}, so nobody could vote by it. {{{{ link }}}} holds the code only with \
+             one_click_links = true in {SETTINGS_FILE}"
         );
         Ok(letter)
     }

@@ -48,7 +48,7 @@ pub struct Present<'a> {
     lists: Vec<Watched>,
     /// The template's values, with the close that is in force.
     pub of_round: Value,
-    /// Only a reminder asks who has voted.
+    /// Only a reminder and the mail about a rerun ask who has voted.
     pub attendance: Option<Attendance>,
     round_due_at: Instant,
 }

@@ -1,6 +1,6 @@
 //! The pages and the letters of an approved round.
 //!
-//! Both follow from the folder's files alone, so a second run writes the same pages and the same codes.
+//! A second run writes the same pages, and letters with the rows on file and the codes in force.
 
 use std::{
     path::PathBuf,
@@ -29,7 +29,7 @@ use crate::{
     Folder, Refusal,
     blocking::block_on,
     board::Board,
-    issuer::{credentials::Credentials, letters::Occasion, map::Map, roll},
+    issuer::{credentials, letters::Occasion, map::Map, printing::{self, Printed}, roll},
     plan::Plan,
 };
 
@@ -84,7 +84,8 @@ pub enum Letters {
     SeriesEnded,
     Written {
         are_printable: bool,
-        /// The ids that get none, since a change has voided their first code.
+        count: usize,
+        /// The ids on file that get none, since they have no vote or their row is in doubt.
         left_out: Vec<String>,
     },
 }
@@ -155,9 +156,13 @@ pub fn invite(folder: &Folder, unapproved: bool) -> Result<Invited> {
         (Some(_), _) if roll::letters_are_forgotten(folder)? => Letters::Forgotten,
         (Some(_), Err(over)) => over,
         (Some(map), Ok(occasion)) => {
-            let credentials = Credentials::checked(&plan, register, map)?;
-            let left_out = credentials.write_letters(&plan, &occasion, &hosts)?;
-            Letters::Written { are_printable: plan.printed_letters, left_out }
+            let Printed { letters: count, left_out } = if has_given_letters {
+                printing::write_again(folder, &occasion, &hosts)?
+            } else {
+                let letters = credentials::write_first_letters(&plan, register, map, &occasion, &hosts)?;
+                Printed { letters, left_out: Vec::new() }
+            };
+            Letters::Written { are_printable: plan.printed_letters, count, left_out }
         }
     };
     let changes_from_ms = register.file().begin_by_ms;

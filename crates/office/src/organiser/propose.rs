@@ -339,7 +339,8 @@ fn review(
         let what = draft.document.kind().noun();
         notes += &format!("\nThis replaces {what} {id:.12}. Every body must approve again.\n");
         notes += if on.register == draft.register.id() || plan.register.is_some() {
-            "Any letters stay valid, and so does every change to the roll.\n"
+            "Any letters stay valid, and so does every change to the roll. Those that are out have the old title and times, \
+             so once this is approved, tell the members, and make again any that are still to be printed.\n"
         } else {
             "It takes a new register. If any copy of this folder has made letters, they stop working: say no.\n"
         };

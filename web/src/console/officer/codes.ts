@@ -2,7 +2,6 @@
 
 import { type Child, button, h, note } from "../../ui/dom.ts";
 import { actions, card, hint } from "../forms.ts";
-import type { Mailed } from "../schema.ts";
 import { forgetCard } from "./forget.ts";
 import { mailSetup, settingsCard } from "./mail.ts";
 import type { StepScreen, Vote } from "./vote.ts";
@@ -14,7 +13,7 @@ const MERGE_FILE = "letters/credentials.csv";
 const FEW_FILES = 4;
 
 export function haveBeenSent(vote: Vote): boolean {
-  const mailed = vote.outcome<Mailed>("mail");
+  const mailed = vote.mailed("mail");
   const areDestroyed =
     vote.folder.listed.has_letters && !!vote.outcome("forget") && !vote.has(MERGE_FILE);
   return areDestroyed || mailed?.deferred === 0;
@@ -62,7 +61,9 @@ function byPost(vote: Vote): Child {
   const links = actions(printable.map((file) => vote.download(file, file.replace("letters/", ""))));
   return card(
     "By post",
-    hint("Give the list to your printer, or open the letters in a browser and print them."),
+    hint(
+      "Give the list to your printer, or open the letters in a browser and print them. Each download has the codes, addresses and times of that moment.",
+    ),
     actions(vote.download(MERGE_FILE, "Download the list with the codes")),
     printable.length > 0 &&
       h(

@@ -16,8 +16,26 @@ import {
 import { redraw } from "../screen.ts";
 import type { StepScreen, Vote } from "./vote.ts";
 
-const ZONED_TIME = /^(\d{4}-\d\d-\d\d)[ T](\d\d:\d\d)\[(.+)\]$/;
+const ZONED_TIME = /^(\d{4}-\d\d-\d\d)[ T](\d\d:\d\d)(?:[+-]\d\d:\d\d)?\[(.+)\]$/;
 const COMMENT_BYTES = 140;
+
+const DAY_MS = 86_400_000;
+
+/**
+ * The zone's offset when its clocks show `local`, by this browser's rules. The console refuses it if its own differ.
+ * There is none for a time that the clocks skip or repeat, or in a zone that the browser does not know.
+ */
+function offsetAt(local: string, timeZone: string): string {
+  try {
+    const format = new Intl.DateTimeFormat("en", { timeZone, timeZoneName: "longOffset" });
+    const at = (ms: number) => /[+-]\d\d:\d\d$/.exec(format.format(ms))?.[0] ?? "+00:00";
+    const around = [-DAY_MS, DAY_MS].map((shift) => at(Date.parse(`${local}Z`) + shift));
+    const fitting = [...new Set(around)].filter((own) => at(Date.parse(local + own)) === own);
+    return fitting.length === 1 ? fitting[0]! : "";
+  } catch {
+    return "";
+  }
+}
 
 export function details(vote: Vote, next: () => void): StepScreen {
   const { plan } = vote;
@@ -49,7 +67,11 @@ export function details(vote: Vote, next: () => void): StepScreen {
       type: "datetime-local",
       required: true,
     });
-    readers.set(name, () => `${control.value.replace("T", " ")}[${zone.value}]`);
+    readers.set(name, () =>
+      parts && control.value === control.defaultValue && zone.value === ownZone
+        ? plan[name]
+        : `${control.value.replace("T", " ")}${offsetAt(control.value, zone.value)}[${zone.value}]`,
+    );
     return field(label, control);
   }
 

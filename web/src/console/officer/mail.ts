@@ -6,6 +6,7 @@ import { ask, get } from "../api.ts";
 import {
   action,
   card,
+  checkbox,
   count,
   field,
   figures,
@@ -15,8 +16,9 @@ import {
   row,
   select,
   textarea,
+  ticked,
 } from "../forms.ts";
-import { isRunning, jobPanel, jobWithButton, start } from "../job.ts";
+import { type JobView, isRunning, jobPanel, jobWithButton, start, warnings } from "../job.ts";
 import type { MailSetup, Mailed } from "../schema.ts";
 import { redraw } from "../screen.ts";
 import type { Vote } from "./vote.ts";
@@ -41,6 +43,7 @@ export function settingsCard(vote: Vote, setup: MailSetup): Child {
   const password = input("", { type: "password", autocomplete: "new-password" });
   const from = input(settings?.from, { required: true });
   const rate = input(settings?.per_minute ?? "", { type: "number", min: 1 });
+  const oneClick = checkbox(settings?.one_click_links);
   const template = textarea(setup.template, 14, { class: "source", required: true });
   const save = async () => {
     const edited = {
@@ -51,6 +54,7 @@ export function settingsCard(vote: Vote, setup: MailSetup): Child {
       user: user.value || null,
       from: from.value,
       per_minute: rate.valueAsNumber || null,
+      one_click_links: oneClick.checked,
     };
     await ask("PUT", `${vote.path}/mail`, {
       settings: edited,
@@ -75,6 +79,10 @@ export function settingsCard(vote: Vote, setup: MailSetup): Child {
       field("Mails a minute", rate, "300, unless you say."),
     ),
     field("From", from, "Such as Returning Officer <vote@example.org>."),
+    ticked(oneClick, "Put the code in the link, so that one click opens the ballot"),
+    hint(
+      "Such a link stays in the browser's history. On a shared computer, the next user can vote with it, in later votes too.",
+    ),
     h(
       "details",
       {},
@@ -103,6 +111,7 @@ export function settingsCard(vote: Vote, setup: MailSetup): Child {
       h("details", {}, h("summary", {}, "The server and the wording"), editor),
     ),
     card("By mail", sending(vote)),
+    rerun(vote),
   ];
 }
 
@@ -120,29 +129,36 @@ function sample(vote: Vote): Child {
 
 function sending(vote: Vote): Child {
   const job = { ...vote.job("mail", "Send the codes", "Sending the codes"), canStop: true };
-  const mailed = vote.outcome<Mailed>("mail");
+  const mailed = vote.mailed("mail");
   return [
     mailed
-      ? summary(mailed, job.button)
+      ? summary(mailed, job)
       : hint("Send every member their code. You are asked first."),
     mailed &&
-      mailed.deferred + mailed.without_row > 0 &&
+      mailed.deferred + leftOut(mailed) > 0 &&
       vote.download("not-mailed.csv", "Who has no mail yet"),
     jobWithButton(job, mailed ? "plain" : "primary"),
   ];
 }
 
-function summary(mailed: Mailed, button: string): Child {
-  // An outcome that 0.4.0 stored lacks the last.
-  const { sent, sent_before, for_post, deferred, without_row } = mailed;
+/** An outcome that an earlier release stored lacks these. */
+const leftOut = ({ without_row, withheld }: Mailed) => (without_row || 0) + (withheld || 0);
+const unreached = (mailed: Mailed) => mailed.for_post + mailed.deferred + leftOut(mailed);
+
+function summary(mailed: Mailed, { status, button }: JobView): Child {
+  const { sent, sent_before, for_post, deferred } = mailed;
   const again = `Press “${button}” to send the rest.`;
+  // The job's own panel has the warnings of its latest run.
+  const earlier = status?.outcome ? undefined : status?.earlier;
   return [
     figures({
       Sent: number(sent + sent_before),
-      "Not reached": number(for_post + (without_row || 0)),
+      "Not reached": number(for_post + leftOut(mailed)),
     }),
+    earlier && hint("These figures are of the last run that went through the whole list."),
     sent_before > 0 && hint(`Of those sent, ${number(sent_before)} had gone in an earlier run.`),
     deferred > 0 && note("warn", `The mail server put off ${count(deferred, "mail")}. ${again}`),
+    earlier && warnings(earlier.remarks),
   ];
 }
 
@@ -151,21 +167,35 @@ export async function reminders(vote: Vote): Promise<Child> {
   if (!isReady(await mailSetup(vote)))
     return card("Reminders", hint("To send one, set up mail under Codes."));
   const job = { ...vote.job("remind", "Send a reminder", "Sending the reminders"), canStop: true };
-  const mailed = vote.outcome<Mailed>("remind");
+  const mailed = vote.mailed("remind");
   const which = select(
     ["first", "second", "third"].map((word, at) => [`${at + 1}`, `The ${word}`]),
     JSON.stringify(job.status?.given),
   );
   const fields = field("Which reminder?", which, "Nobody gets the same one twice.");
+  return [
+    rerun(vote),
+    card(
+      "Reminders",
+      hint("A reminder goes only to members who have not voted. Their codes stay the same."),
+      mailed && summary(mailed, job),
+      mailed && unreached(mailed) > 0 && vote.download("not-reminded.csv", "Who got no reminder"),
+      jobPanel(job),
+      !isRunning(job.status) &&
+        form(fields, job.button, () => start(job.path, { reminder: Number(which.value) })),
+    ),
+  ];
+}
+
+function rerun(vote: Vote): Child {
+  if (!vote.folder.is_rerun) return;
+  const job = { ...vote.job("rerun", "Tell the members", "Telling the members"), canStop: true };
+  const mailed = vote.mailed("rerun");
   return card(
-    "Reminders",
-    hint("A reminder goes only to members who have not voted. Their codes stay the same."),
-    mailed && summary(mailed, job.button),
-    mailed &&
-      mailed.for_post + mailed.deferred + mailed.without_row > 0 &&
-      vote.download("not-reminded.csv", "Who got no reminder"),
-    jobPanel(job),
-    !isRunning(job.status) &&
-      form(fields, job.button, () => start(job.path, { reminder: Number(which.value) })),
+    "This vote replaces an earlier one",
+    hint("Mail every member its times, and tell them if they must vote again. Codes stay the same."),
+    mailed && summary(mailed, job),
+    mailed && unreached(mailed) > 0 && vote.download("not-told.csv", "Who was not told"),
+    jobWithButton(job, mailed ? "plain" : "primary"),
   );
 }

@@ -19,7 +19,7 @@ export function pages(vote: Vote, next: () => void): StepScreen {
   const label = isMade ? "Make them again" : "Make the pages and codes";
   const job = vote.job("invite", label, "Making the pages and the codes");
   const about = isMade
-    ? "Making them again gives the same codes."
+    ? "Making them again voids no code."
     : "After this, only the help desk can change who may vote.";
   const warning = vote.outcome<string>("invite");
   const isWhole = isMade && (job.status?.state ?? "done") === "done";

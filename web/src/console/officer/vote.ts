@@ -5,7 +5,7 @@ import { ask, get, linkTo, votePath } from "../api.ts";
 import { linkButton } from "../forms.ts";
 import type { JobView } from "../job.ts";
 import type { Asked } from "../question.ts";
-import type { Settings, Task, VoteFolder } from "../schema.ts";
+import type { Mailed, Settings, Task, VoteFolder } from "../schema.ts";
 
 /** The settings of round.toml. An organiser may have written any others by hand. */
 export interface Plan extends Record<string, unknown> {
@@ -55,6 +55,11 @@ export class Vote {
   /** What the task gave, if its latest run ended well. */
   outcome<T>(task: Task): T | undefined {
     return (this.folder.jobs[task]?.outcome ?? undefined) as T | undefined;
+  }
+
+  /** What the last mailing that ended came to. A no, or a run that fails, takes back none of its mails. */
+  mailed(task: Task): Mailed | undefined {
+    return (this.outcome(task) ?? this.folder.jobs[task]?.earlier?.outcome) as Mailed | undefined;
   }
 
   /** Fails if somebody else has changed the settings since they were loaded. A null removes one. */
