@@ -97,6 +97,12 @@ impl Desk {
         self.0.path().join(file).exists()
     }
 
+    /// Makes letters as if there had been none, so that the list is read again.
+    fn invite_afresh(&self) -> Result<String, String> {
+        _ = fs::remove_file(self.0.path().join("letters.for"));
+        self.run(INVITE)
+    }
+
     /// The columns that `parmix invite` adds to `list`, by each row's name.
     fn letters(&self, list: &str) -> Result<BTreeMap<String, Vec<String>>, String> {
         self.write("members.csv", list);
@@ -459,6 +465,7 @@ fn the_letters_secret_outlasts_an_invite_that_failed() {
 fn a_member_gets_the_same_link_however_the_list_is_sorted() {
     let desk = Desk::with_manifest();
     let letters = desk.letters(LIST).unwrap();
+    fs::remove_file(desk.0.path().join("letters.for")).unwrap();
     assert_eq!(desk.letters("id,name\n3,Ada\n5,Bo\n12,Chen\n7,Dara\n").unwrap(), letters);
 
     let mut numbers = vec![];
@@ -578,7 +585,7 @@ fn a_list_with_semicolons_is_read_and_the_mail_merge_file_keeps_them() {
     assert!(desk.read("letters/credentials.csv").contains("5;;Berg,'=C3;"));
 
     desk.write("members.csv", list);
-    desk.run(INVITE).unwrap();
+    desk.invite_afresh().unwrap();
     assert!(desk.read("letters/credentials.csv").contains("5;;Berg, Bo;https://vote.example/#"));
     assert!(desk.read("letters/letters-00001.html").contains("<address>Berg, Bo"));
 }

@@ -30,11 +30,13 @@ pub async fn send(path: &Path) -> Result<Response, Problem> {
     };
     // Letters that are made again are first overwritten with zeros. A download of those must fail, and not seem whole.
     let unchanged = move |bytes| {
-        let is_same = watched.metadata().and_then(|now| Ok(now.modified()? == at_first.modified()?));
+        let is_same =
+            watched.metadata().and_then(|now| Ok(now.modified()? == at_first.modified()?));
         std::future::ready(match is_same {
             Ok(true) => Ok(bytes),
             _ => Err(io::Error::other("the file has changed meanwhile")),
         })
     };
-    Ok(response.body(Body::from_stream(ReaderStream::with_capacity(file, 1 << 18).and_then(unchanged)))?)
+    Ok(response
+        .body(Body::from_stream(ReaderStream::with_capacity(file, 1 << 18).and_then(unchanged)))?)
 }

@@ -130,7 +130,12 @@ impl Connection {
     pub fn close(&mut self) {
         // A server that has hung would not answer the goodbye either.
         let patience = Some(Duration::from_secs(1));
-        if self.socket.set_read_timeout(patience).and(self.socket.set_write_timeout(patience)).is_ok() {
+        if self
+            .socket
+            .set_read_timeout(patience)
+            .and(self.socket.set_write_timeout(patience))
+            .is_ok()
+        {
             self.command("QUIT").ok();
         }
         self.socket.shutdown(std::net::Shutdown::Both).ok();
@@ -140,7 +145,8 @@ impl Connection {
 
 /// As much of a reply as came, and whether that was all of it.
 fn read_reply(stream: &mut impl BufRead) -> (Reply, io::Result<()>) {
-    let (mut stream, mut reply) = (stream.take(MAX_REPLY_BYTES), Reply { code: None, lines: Vec::new() });
+    let (mut stream, mut reply) =
+        (stream.take(MAX_REPLY_BYTES), Reply { code: None, lines: Vec::new() });
     loop {
         let mut bytes = Vec::new();
         let read = stream.read_until(b'\n', &mut bytes);
@@ -169,6 +175,7 @@ fn read_reply(stream: &mut impl BufRead) -> (Reply, io::Result<()>) {
 
 fn split_code(line: &str) -> Option<(u16, &str)> {
     let (code, rest) = line.split_at_checked(3)?;
-    let is_code = code.bytes().all(|byte| byte.is_ascii_digit()) && !rest.starts_with(char::is_numeric);
+    let is_code =
+        code.bytes().all(|byte| byte.is_ascii_digit()) && !rest.starts_with(char::is_numeric);
     Some((code.parse().ok().filter(|_| is_code)?, rest))
 }

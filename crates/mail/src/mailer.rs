@@ -45,7 +45,9 @@ pub(crate) enum Answer {
 impl Answer {
     /// A second mail might be a copy, and none might leave the member without a code. A letter is right either way.
     pub(crate) fn unclear() -> Self {
-        Self::AddressRefused("the server may have taken it, but its answer was neither yes nor no".into())
+        Self::AddressRefused(
+            "the server may have taken it, but its answer was neither yes nor no".into(),
+        )
     }
 }
 

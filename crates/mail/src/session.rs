@@ -108,7 +108,9 @@ impl Server {
     }
 }
 
-fn tls(settings: &Settings) -> Result<(Arc<ClientConfig>, ServerName<'static>), Box<dyn std::error::Error>> {
+fn tls(
+    settings: &Settings,
+) -> Result<(Arc<ClientConfig>, ServerName<'static>), Box<dyn std::error::Error>> {
     let mut authorities = Vec::new();
     if let Some(path) = &settings.certificates {
         let read = CertificateDer::pem_file_iter(path).and_then(Iterator::collect);
@@ -152,7 +154,11 @@ impl Session {
         let steps = if offered.contains(&"PLAIN") {
             vec![(format!("AUTH PLAIN {}", STANDARD.encode(format!("\0{user}\0{password}"))), 2)]
         } else if offered.contains(&"LOGIN") {
-            vec![("AUTH LOGIN".into(), 3), (STANDARD.encode(user), 3), (STANDARD.encode(password), 2)]
+            vec![
+                ("AUTH LOGIN".into(), 3),
+                (STANDARD.encode(user), 3),
+                (STANDARD.encode(password), 2),
+            ]
         } else {
             return Err(Error::Settings(format!(
                 "the server's ways to sign in are {offered:?}, and parmix knows only a password, by PLAIN or LOGIN. It has \
@@ -199,7 +205,12 @@ impl Session {
         Ok(answer.is_ok())
     }
 
-    fn begin(&mut self, from: &Address, to: &Address, options: &str) -> Result<Result<(), Rebuff>, Error> {
+    fn begin(
+        &mut self,
+        from: &Address,
+        to: &Address,
+        options: &str,
+    ) -> Result<Result<(), Rebuff>, Error> {
         let was_used = std::mem::replace(&mut self.is_used, true);
         let lasting = if was_used { Error::Unavailable } else { Error::Refused };
         expect(2, self.connection.command(&format!("MAIL FROM:<{from}>{options}")), lasting)
@@ -241,7 +252,8 @@ impl Session {
     }
 
     fn reset(&mut self) {
-        if !self.is_broken() && expect(2, self.connection.command("RSET"), Error::Refused).is_err() {
+        if !self.is_broken() && expect(2, self.connection.command("RSET"), Error::Refused).is_err()
+        {
             self.connection.is_broken = true;
         }
     }
@@ -271,9 +283,9 @@ fn lost(error: io::Error) -> Error {
     let why = header_text(&error.to_string());
     match error.kind() {
         // rustls reports a bad certificate as invalid data.
-        io::ErrorKind::InvalidData if why.contains("CaUsedAsEndEntity") => {
-            Error::Insecure(format!("{why}; a server's own certificate needs basicConstraints=CA:FALSE"))
-        }
+        io::ErrorKind::InvalidData if why.contains("CaUsedAsEndEntity") => Error::Insecure(
+            format!("{why}; a server's own certificate needs basicConstraints=CA:FALSE"),
+        ),
         io::ErrorKind::InvalidData => Error::Insecure(why),
         _ => Error::Unavailable(why),
     }

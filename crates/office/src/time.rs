@@ -98,7 +98,12 @@ fn in_zone(text: &str, local: DateTime, zone: &TimeZone, all: &[TimeZone]) -> Re
 
 fn with_minutes(offset: &Offset) -> String {
     let minutes = offset.seconds().abs() / 60;
-    format!("{}{:02}:{:02}", if offset.is_negative() { '-' } else { '+' }, minutes / 60, minutes % 60)
+    format!(
+        "{}{:02}:{:02}",
+        if offset.is_negative() { '-' } else { '+' },
+        minutes / 60,
+        minutes % 60
+    )
 }
 
 /// A length of time with its unit, in milliseconds.

@@ -31,6 +31,8 @@ def set_up_mail(cluster, folder, sender="vote@union.test", connections=2, per_mi
     (cluster.dir / folder / "mail.toml").write_text(
         f'server = "127.0.0.1"\nport = {MAIL_PORT}\nsecurity = "none"\nfrom = "Returning Officer <{sender}>"\n'
         f"connections = {connections}\nper_minute = {per_minute}\n"
+        # The cases compare these links with those of the letters. Earlier releases always send them.
+        + ("" if "/parmix-0." in cluster.parmix else "one_click_links = true\n")
     )
 
 

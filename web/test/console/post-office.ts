@@ -5,7 +5,7 @@ import { type Socket, createServer } from "node:net";
 import { createInterface } from "node:readline";
 import { reservePorts } from "../support/ports.ts";
 
-const LINK = /http\S+#[\w-]+/;
+export const CODE = /\b(?:[0-9A-Z]{4}-){7}[0-9A-Z]{4}\b/;
 
 export class PostOffice {
   readonly mails: { to: string; text: string }[] = [];
@@ -13,8 +13,8 @@ export class PostOffice {
   /** A sender who names this address gets no answer. */
   stallsAt: string | undefined;
   hasStalled = false;
-  /** As a filter for spam may, it quotes each mail's link and hangs up. */
-  blocksLinks = false;
+  /** As a filter for spam may, it quotes each mail's code and hangs up. */
+  blocksCodes = false;
 
   async start(): Promise<this> {
     this.port = await reservePorts(1);
@@ -23,9 +23,9 @@ export class PostOffice {
     return this;
   }
 
-  /** The link in each mail to this address. */
-  links = (address: string) =>
-    this.mails.filter(({ to }) => to === address).map(({ text }) => LINK.exec(text)?.[0]);
+  /** The code in each mail to this address. */
+  codes = (address: string) =>
+    this.mails.filter(({ to }) => to === address).map(({ text }) => CODE.exec(text)?.[0]);
 
   #talk(socket: Socket): void {
     let [to, text] = ["", undefined as string | undefined];
@@ -36,8 +36,8 @@ export class PostOffice {
         text += line.endsWith("=") ? line.slice(0, -1) : `${line}\n`;
         return;
       }
-      if (text !== undefined && this.blocksLinks) {
-        socket.end(`554 Blocked: ${LINK.exec(text)?.[0]}\r\n`);
+      if (text !== undefined && this.blocksCodes) {
+        socket.end(`554 Blocked: ${CODE.exec(text)?.[0]}\r\n`);
         return;
       }
       if (text !== undefined) this.mails.push({ to, text });

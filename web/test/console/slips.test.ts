@@ -8,7 +8,7 @@ import type { Page } from "playwright-core";
 import type { Asked } from "../../src/console/question.ts";
 import type { Ticket, VoteFolder } from "../../src/console/schema.ts";
 import { DESKTOP, device, inspect, launch } from "../support/browser.ts";
-import { PostOffice } from "./post-office.ts";
+import { CODE, PostOffice } from "./post-office.ts";
 import {
   Bodies,
   Caller,
@@ -169,7 +169,7 @@ test("an officer's slips and second thoughts", async (t) => {
 
   const post = await new PostOffice().start();
   const server = { server: "127.0.0.1", port: post.port, security: "none", from: "v@office.test" };
-  const template = "Subject: Vote\n\n{{ link }}";
+  const template = "Subject: Vote\n\n{{ code }}";
   await officer.ok("PUT", `${PATH}/mail`, { settings: server, template });
 
   await t.test("the letters for those whom mail missed stay on offer", async () => {
@@ -191,10 +191,10 @@ test("an officer's slips and second thoughts", async (t) => {
     const change = { kind: "address", id: "12", cells: { name: "bo@members.test" } };
     const { ticket } = await clerk.ok<Ticket>("POST", `${PATH}/desk/requests`, change);
     await officer.ok("POST", `${PATH}/desk/requests/${ticket}`);
-    post.blocksLinks = true;
+    post.blocksCodes = true;
     const said = await (await clerk.send("POST", `${PATH}/desk/resend`, { id: "12" })).text();
     assert.match(said, /mail server/);
-    assert.doesNotMatch(said, LINK);
+    assert.doesNotMatch(said, CODE);
   });
 
   await t.test("a candidate withdraws from one of two elections", async () => {

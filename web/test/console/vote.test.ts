@@ -88,11 +88,11 @@ test("an officer holds a vote with no commands, and a clerk helps its members", 
   await propose(officer);
   await hostPages(officer);
   await sendCodes(officer);
-  await vote(member, post.links("m101@members.test")[0]!, "Yes");
+  await vote(member, post.codes("m101@members.test")[0]!, "Yes");
   await helpDesk(officer, clerk);
-  await vote(member, post.links("new@members.test")[0]!, "Yes");
-  await vote(member, post.links("late@members.test")[0]!, "Yes");
-  await vote(member, post.links("m105@members.test")[0]!, "No");
+  await vote(member, post.codes("new@members.test")[0]!, "Yes");
+  await vote(member, post.codes("late@members.test")[0]!, "Yes");
+  await vote(member, post.codes("m105@members.test")[0]!, "No");
   await followTurnout(officer);
   await finish(officer);
 });
@@ -227,7 +227,7 @@ async function sendCodes(page: Page): Promise<void> {
   await fillIn(page, { "First send a test to": "olga@office.test" });
   await click(page, "Send a test");
   await sees(page, "The test was sent.");
-  assert.equal(post.links("olga@office.test").length, 1);
+  assert.equal(post.codes("olga@office.test").length, 1);
 
   post.stallsAt = "m104@members.test";
   await click(page, "Send the codes");
@@ -250,20 +250,24 @@ async function sendCodes(page: Page): Promise<void> {
   assert.match(forPost, /Hugo Falk/);
   const letters = readFileSync(await download(page, "Download the list with the codes"), "utf8");
   for (let id = 101; id <= 107; id++) {
-    const [link] = post.links(`m${id}@members.test`);
+    const [code] = post.codes(`m${id}@members.test`);
     assert.ok(
       letters
         .split("\n")
         .find((line) => line.includes(`m${id}@`))!
-        .includes(link!),
+        .includes(code!),
     );
   }
   await inspect(page, "console-codes");
 }
 
-async function vote(page: Page, link: string, answer: string): Promise<void> {
+/** By the one link of the mails, which holds no secret. */
+async function vote(page: Page, code: string, answer: string): Promise<void> {
+  assert.doesNotMatch(post.mails.map(({ text }) => text).join(), /http\S*#/);
   const tab = await page.context().newPage();
-  await tab.goto(link);
+  await tab.goto(/http\S+/.exec(post.mails[0]!.text)![0]);
+  await tab.getByLabel("Your code or link").fill(code);
+  await press(tab, "Continue");
   for (const option of [answer, "Jon"]) await tab.getByText(option, { exact: true }).click();
   await press(tab, "Review my ballot");
   await cast(tab);

@@ -114,7 +114,12 @@ fn waiting(deal_by_ms: u64) -> String {
     )
 }
 
-fn about_letters(written: &Written, are_printable: bool, members: usize, left_out: &[String]) -> Result<String> {
+fn about_letters(
+    written: &Written,
+    are_printable: bool,
+    members: usize,
+    left_out: &[String],
+) -> Result<String> {
     let round = explain::typical_round(&written.document)?;
     let (dir, merge_file) = (letters::FOLDER, letters::MERGE_FILE);
     let vote = Terms::of(round.manifest()).vote;

@@ -244,13 +244,16 @@ fn nobody_is_revoked_or_loses_a_code_unless_the_allowance_is_enough_for_all() {
 #[test]
 fn invite_writes_no_letter_whose_code_it_has_made_void() {
     let (_federation, organiser) = invited_vote(toml::Table::new());
-    organiser.expect(0, "parmix issuer revoke 1 2 && parmix issuer add 2 --constituency Isles");
-    organiser.expect(0, "parmix issuer reissue 3 && parmix issuer paper 4");
+    organiser.expect(0, "parmix issuer revoke 1 2 && parmix issuer paper 4");
+    let added = issuer(&organiser, 0, "add 2 --constituency Isles");
+    let reissued = issuer(&organiser, 0, "reissue 3");
     let said = organiser.follow("invite");
-    assert!(said.contains("codes of 7 members") && said.contains("them: 1, 2, 3."), "{said}");
-    let ids = Vec::from_iter(links(&organiser, "letters").into_keys());
+    assert!(said.contains("codes of 9 members") && said.contains("in doubt: 1."), "{said}");
+    let letters = links(&organiser, "letters");
+    assert!([&letters["2"], &letters["3"]] == [link(&added), link(&reissued)]);
+    let ids = Vec::from_iter(letters.into_keys());
     // A mark voids a code for one round only.
-    assert_eq!(ids, ["10", "4", "5", "6", "7", "8", "9"]);
+    assert_eq!(ids, ["10", "2", "3", "4", "5", "6", "7", "8", "9"]);
 }
 
 #[test]

@@ -7,9 +7,7 @@ mod exim;
 use std::{collections::BTreeMap, fs};
 
 use exim::{Exim, PASSWORD};
-use parmix_office::{
-    Folder,
-    help_desk::{self, Change, Directory, Outcome},
+use parmix_office::{abort, await_all_servers, correct, invited_vote_with_two_issuers, issuer, links, list_of, merged, new_vote, open, propose, start, started_vote, usual_members, votes},
 };
 
 use crate::{
@@ -34,6 +32,18 @@ fn collect(exim: &Exim) -> BTreeMap<String, String> {
     }
     fs::remove_dir_all(exim.path("delivered")).ok();
     bodies
+}
+
+fn codes(desk: &Desk, folder: &str) -> BTreeMap<String, String> {
+    merged(desk, folder, "code")
+}
+
+fn code(said: &serde_json::Value) -> &str {
+    said["code"].as_str().unwrap()
+}
+
+fn votes_by(desk: &Desk, code: &str) -> bool {
+    votes(desk, &[&format!("{code} --manifest manifest.json")])
 }
 
 fn write_settings(organiser: &Desk, exim: &Exim) {
@@ -71,14 +81,15 @@ fn codes_and_reminders_reach_just_those_who_need_them_and_void_no_letter() {
     organiser.expect(0, "parmix mail --show-template > mail.txt");
 
     organiser.follow("mail");
-    let (mails, letters) = (collect(&exim), links(&organiser, "letters"));
+    let (mails, letters) = (collect(&exim), codes(&organiser, "letters"));
     assert!(mails.keys().eq(["1", "2", "3", "4", "5", "6", "7", "8", "you"]));
     for (to, body) in &mails {
-        assert!(letters.iter().all(|(id, link)| body.contains(link) == (id == to)), "{body}");
+        assert!(letters.iter().all(|(id, code)| body.contains(code) == (id == to)), "{body}");
+        assert!(body.contains("https://vote.example.org/ ") && !body.contains('#'), "{body}");
     }
-    let by_post = links(&organiser, "letters-by-post");
+    let by_post = codes(&organiser, "letters-by-post");
     assert!(
-        by_post.keys().eq(["10", "9"]) && by_post.iter().all(|(id, link)| letters[id] == *link)
+        by_post.keys().eq(["10", "9"]) && by_post.iter().all(|(id, code)| letters[id] == *code)
     );
     assert!(
         organiser.read("not-mailed.csv").contains("10,Member 10,'=A1,post,not an email address")
@@ -88,7 +99,7 @@ fn codes_and_reminders_reach_just_those_who_need_them_and_void_no_letter() {
     assert!(collect(&exim).keys().eq(["9"]));
 
     open(&federation);
-    assert!(votes(&organiser, &[&letters["1"]]));
+    assert!(votes_by(&organiser, &letters["1"]));
     issuer(&organiser, 0, "revoke 2");
     issuer(&organiser, 0, "paper 3");
     let reissued = issuer(&organiser, 0, "reissue 4");
@@ -98,10 +109,10 @@ fn codes_and_reminders_reach_just_those_who_need_them_and_void_no_letter() {
     organiser.follow("remind");
     let reminders = collect(&exim);
     assert!(reminders.keys().eq(["4", "5", "6", "7", "8", "9"]));
-    for (id, link) in [("4", link(&reissued)), ("5", link(&moved)), ("6", &letters["6"])] {
-        assert!(reminders[id].contains(link), "{}", reminders[id]);
+    for (id, code) in [("4", code(&reissued)), ("5", code(&moved)), ("6", &letters["6"])] {
+        assert!(reminders[id].contains(code), "{}", reminders[id]);
     }
-    assert!(votes(&organiser, &[&letters["6"]]));
+    assert!(votes_by(&organiser, &letters["6"]));
 
     assert!(organiser.expect(1, "parmix mail --again 7 2").contains("has no vote"));
     assert!(!organiser.expect(0, "parmix mail --again 7").contains(&letters["7"]));
@@ -112,7 +123,7 @@ fn codes_and_reminders_reach_just_those_who_need_them_and_void_no_letter() {
     let reminders = collect(&exim);
     assert!(reminders.keys().eq(["4", "5", "7", "8", "9"]));
     assert!(
-        reminders["4"].contains(link(&reissued)) && reminders["7"].contains("sent you earlier")
+        reminders["4"].contains(code(&reissued)) && reminders["7"].contains("sent you earlier")
     );
 }
 
@@ -125,7 +136,7 @@ fn a_clerk_resends_the_code_in_force_only_to_the_address_on_file() {
     start(&mut federation, &organiser);
     organiser.follow("invite");
     write_settings(&organiser, &exim);
-    let (folder, letters) = (&Folder::silent(&organiser.dir), links(&organiser, "letters"));
+    let (folder, letters) = (&Folder::silent(&organiser.dir), codes(&organiser, "letters"));
     let directory = Directory::load(folder).unwrap();
     let resend = |id| help_desk::resend(folder, "Ann", id, Some(PASSWORD)).unwrap();
 
@@ -139,12 +150,12 @@ fn a_clerk_resends_the_code_in_force_only_to_the_address_on_file() {
     issuer(&organiser, 0, "revoke 4");
     await_all_servers(&federation);
     assert_eq!(resend("1"), Outcome::Done);
-    assert!(collect(&exim)["new"].contains(link(&reissued)));
+    assert!(collect(&exim)["new"].contains(code(&reissued)));
 
     assert_eq!(["2", "3"].map(resend), [Outcome::ForPost, Outcome::ForPost]);
     assert!(matches!(resend("4"), Outcome::Refused { .. }));
     let post = organiser.expect(0, "cat letters-by-post-*/credentials.csv");
-    assert!(letters.iter().all(|(id, link)| post.contains(link) == (id == "2" || id == "3")));
+    assert!(letters.iter().all(|(id, code)| post.contains(code) == (id == "2" || id == "3")));
     assert_eq!(organiser.read("acts.log").matches(r#""resend","step":"done""#).count(), 4);
     organiser.answer(0, "forget", "yes");
     organiser.expect(2, "ls -d letters-by-post-*");
@@ -165,10 +176,10 @@ fn a_second_issuer_mails_its_own_half_and_a_late_member_gets_theirs() {
     let mails = collect(&exim);
     assert!(mails.keys().eq(["1", "3", "4", "5", "6", "7", "8", "late"]));
     assert!(
-        mails["late"].contains(&links(&second, "late")["11"])
+        mails["late"].contains(&codes(&second, "late")["11"])
             && !mails["late"].contains("replaces")
     );
-    assert!(mails["1"].contains(&links(&second, "letters")["1"]));
+    assert!(mails["1"].contains(&codes(&second, "letters")["1"]));
     assert!(
         mails["1"].contains("The scrutineers invites")
             && mails["1"].contains("You also need the code")
@@ -209,6 +220,71 @@ fn a_meetings_codes_go_out_before_any_vote_is_called() {
     convene(&federation, &organiser, block("file=meeting.toml").parse().unwrap());
     organiser.follow("invite");
     organiser.expect(0, "parmix mail");
-    assert!(collect(&exim)["1"].contains(&links(&organiser, "letters")["1"]));
+    assert!(collect(&exim)["1"].contains(&codes(&organiser, "letters")["1"]));
     assert!(organiser.expect(1, "parmix mail --reminder 1").contains("no vote has been called"));
+}
+
+#[test]
+fn only_the_organisers_choice_puts_a_secret_in_a_link_whatever_the_template() {
+    let (exim, (_federation, mut organiser)) = (Exim::start(&[]), started_vote(toml::Table::new()));
+    set_up(&mut organiser, &exim);
+    organiser.follow("invite");
+    organiser.write("mail.txt", "Subject: Vote\n\n{{ link }}");
+    assert!(organiser.expect(1, "parmix mail --again 1").contains("one_click_links"));
+    organiser.write("mail.txt", "Subject: Vote\n\n{{ link }} or {{ code }}");
+    organiser.expect(0, "parmix mail --again 1");
+    assert!(collect(&exim)["1"].starts_with("https://vote.example.org/ or "));
+    organiser.expect(0, "rm mail.txt; echo 'one_click_links = true' >> mail.toml; parmix mail --again 1");
+    let (mail, letters) = (&collect(&exim)["1"], links(&organiser, "letters"));
+    assert!(mail.contains(&letters["1"]) && mail.contains(&codes(&organiser, "letters")["1"]));
+}
+
+#[test]
+fn letters_and_mails_follow_the_desk_a_correction_and_a_rerun() {
+    let (exim, (mut federation, mut organiser)) = (Exim::start(&[]), started_vote(toml::Table::new()));
+    set_up(&mut organiser, &exim);
+    organiser.follow("invite");
+    organiser.expect(0, "parmix mail");
+    assert!(organiser.expect(1, block("step=tell-of-rerun")).contains("replaces no earlier round"));
+    collect(&exim);
+    let folder = Folder::silent(&organiser.dir);
+    let download = |organiser: &Desk, name: &str| {
+        printing::bring_up_to_date(&folder, name).unwrap();
+        organiser.read(&format!("{name}/letters-00001.html"))
+    };
+
+    let (first, reissued) = (codes(&organiser, "letters"), issuer(&organiser, 0, "reissue 1"));
+    issuer(&organiser, 0, "revoke 2");
+    let added = issuer(&organiser, 0, "add 11 --constituency North");
+    organiser.expect(0, "parmix issuer amend 3 --set name=Mended");
+    await_all_servers(&federation);
+    let printed = download(&organiser, "letters");
+    assert!(!printed.contains(&first["1"]) && !printed.contains(&first["2"]));
+    for part in [code(&reissued), code(&added), &first["3"], "Mended"] {
+        assert!(printed.contains(part), "{part}");
+    }
+
+    correct(&organiser);
+    propose(&mut organiser, 0, "");
+    start(&mut federation, &organiser);
+    assert!(download(&organiser, "letters").contains("Annual,"));
+    assert!(!organiser.read("letters-by-post/letters-00001.html").contains("Annual,"));
+    organiser.follow("invite");
+    assert!(organiser.read("letters-by-post/letters-00001.html").contains("Annual,"));
+    organiser.follow("tell-of-rerun");
+    assert!(collect(&exim)["3"].contains("has been corrected"));
+
+    open(&federation);
+    assert!(votes_by(&organiser, &first["3"]));
+    abort(&federation, &organiser);
+    correct(&organiser);
+    propose(&mut organiser, 0, "");
+    start(&mut federation, &organiser);
+    assert!(download(&organiser, "letters-by-post").contains("Annual,,"));
+    organiser.follow("tell-of-rerun");
+    organiser.follow("tell-of-rerun");
+    let told = collect(&exim);
+    assert!(told.keys().eq(["1", "3", "4", "5", "6", "7", "8"]));
+    assert!(told["3"].contains("even if it was confirmed") && told["3"].contains(&first["3"]));
+    assert!(organiser.read("not-told.csv").contains("Member 9"));
 }

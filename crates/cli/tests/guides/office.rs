@@ -90,12 +90,17 @@ pub fn await_all_servers(federation: &Federation) {
 
 /// The links in a folder of letters, by id.
 pub fn links(desk: &Desk, folder: &str) -> BTreeMap<String, String> {
+    merged(desk, folder, "link")
+}
+
+/// One column of a folder's mail merge, by id.
+pub fn merged(desk: &Desk, folder: &str, heading: &str) -> BTreeMap<String, String> {
     let letters = desk.read(&format!("{folder}/credentials.csv"));
     let rows = csv::Reader::from_reader(letters.as_bytes()).into_deserialize();
-    let link = |mut row: BTreeMap<String, String>| {
-        (row.remove("id").unwrap(), row.remove("link").unwrap())
+    let cell = |mut row: BTreeMap<String, String>| {
+        (row.remove("id").unwrap(), row.remove(heading).unwrap())
     };
-    rows.map(|row| link(row.unwrap())).collect()
+    rows.map(|row| cell(row.unwrap())).collect()
 }
 
 /// Moves the nodes' clocks past the opening, and waits for it.

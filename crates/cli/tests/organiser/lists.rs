@@ -37,7 +37,7 @@ fn a_list_gives_the_same_letters_however_it_was_saved() {
     let desk = desk();
     desk.write("members.csv", CLEAN);
     desk.propose(PLAN).unwrap();
-    let letters = || desk.run(INVITE).map(|_| desk.read("letters/letters-00001.html")).unwrap();
+    let letters = || desk.invite_afresh().map(|_| desk.read("letters/letters-00001.html")).unwrap();
     let clean = letters();
     assert!(clean.contains("<address>Åse Müller\n1 High St</address>"));
     let saved = [
@@ -58,7 +58,7 @@ fn a_list_gives_the_same_letters_however_it_was_saved() {
     assert!(desk.read("letters/credentials.csv").starts_with("\u{feff}id,name,address,link,"));
 
     save(&desk, "members.xlsx", TWO_SHEETS);
-    assert!(desk.run(INVITE).unwrap_err().contains("the sheets \"North\" and \"South\""));
+    assert!(desk.invite_afresh().unwrap_err().contains("the sheets \"North\" and \"South\""));
 }
 
 #[test]
@@ -214,7 +214,7 @@ fn a_letter_has_the_whole_address_and_never_one_of_two() {
     );
     let address = |settings: &str| {
         desk.write("round.toml", &format!("{PLAN}{settings}"));
-        desk.run(INVITE)?;
+        desk.invite_afresh()?;
         let letters = desk.read("letters/letters-00001.html");
         Ok::<_, String>(letters.split("address>").nth(1).unwrap().trim_end_matches("</").to_owned())
     };

@@ -16,7 +16,10 @@ use futures::TryStreamExt;
 use parmix_office::{
     Folder,
     files::{NOT_MAILED, NOT_REMINDED, NOT_TOLD, TOTALS},
-    issuer::{letters::{self, MERGE_FILE}, printing, roll},
+    issuer::{
+        letters::{self, MERGE_FILE},
+        printing, roll,
+    },
     mail,
 };
 use parmix_server::durable::{UNFINISHED, remove_durably, sync_parent};
@@ -89,13 +92,16 @@ pub async fn download(
         return Err(Problem::missing("file"));
     }
     let of_letters = |dir: &&str| *dir == letters::FOLDER || dir.starts_with(mail::POST_FOLDER);
-    let Some(dir) = name.split_once('/').map(|(dir, _)| dir).filter(of_letters).map(String::from) else {
+    let Some(dir) = name.split_once('/').map(|(dir, _)| dir).filter(of_letters).map(String::from)
+    else {
         return send(&folder.path(name)).await;
     };
     let own = folder.clone();
     let _lock = blocking(move || Ok(printing::bring_up_to_date(&own, &dir)?)).await?;
     if !folder.has(&name)? {
-        return Err(Problem::conflict("Every letter of that file is void by now. Reload the page."));
+        return Err(Problem::conflict(
+            "Every letter of that file is void by now. Reload the page.",
+        ));
     }
     send(&folder.path(name)).await
 }

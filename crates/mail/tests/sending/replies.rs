@@ -41,7 +41,8 @@ impl Scripted {
 fn two_runs(at_each_step: &'static [u8], after_the_text: &[u8]) -> (usize, Summary) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let (port, folder) = (listener.local_addr().unwrap().port(), tempfile::tempdir().unwrap());
-    let server = Arc::new(Scripted { at_each_step, after_the_text: after_the_text.into(), kept: 0.into() });
+    let server =
+        Arc::new(Scripted { at_each_step, after_the_text: after_the_text.into(), kept: 0.into() });
     let serving = server.clone();
     thread::spawn(move || {
         for stream in listener.incoming().flatten() {
@@ -49,7 +50,12 @@ fn two_runs(at_each_step: &'static [u8], after_the_text: &[u8]) -> (usize, Summa
             thread::spawn(move || server.talk(&stream));
         }
     });
-    let plain = Settings { server: "127.0.0.1".into(), security: Security::None, user: None, ..settings_at(port, folder.path()) };
+    let plain = Settings {
+        server: "127.0.0.1".into(),
+        security: Security::None,
+        user: None,
+        ..settings_at(port, folder.path())
+    };
     let run = || {
         let outbox = Outbox::open(&folder.path().join("outbox")).unwrap();
         mailer(&plain).send_all(&template(), &outbox, members(3), &|| false, |_, _| ()).unwrap()
@@ -82,7 +88,13 @@ fn a_yes_counts_whatever_bytes_follow_its_code() {
 
 #[test]
 fn an_answer_that_is_neither_yes_nor_no_gives_a_letter_by_post_and_no_second_mail() {
-    for reply in [&b"Queued\r\n"[..], b"\xff\xfe2\x005\x000\x00\n", b"354 More\r\n", b"250-Yes\r\n550 No\r\n", b"25"] {
+    for reply in [
+        &b"Queued\r\n"[..],
+        b"\xff\xfe2\x005\x000\x00\n",
+        b"354 More\r\n",
+        b"250-Yes\r\n550 No\r\n",
+        b"25",
+    ] {
         let expected = (3, Summary { for_post: 3, ..Summary::default() });
         assert_eq!(two_runs(b" OK\r\n", reply), expected, "{}", reply.escape_ascii());
     }

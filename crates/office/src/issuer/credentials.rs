@@ -40,7 +40,15 @@ pub fn write_first_letters(
     roll::note_letters_for(folder, line)?;
     let credential =
         |row: usize, _: &[u8]| Ok(slots.get(row).map(|&slot| issuer.credential(line, slot)));
-    letters::write(&folder.path(letters::FOLDER), plan, occasion, hosts, &store, credential, |_| false)?;
+    letters::write(
+        &folder.path(letters::FOLDER),
+        plan,
+        occasion,
+        hosts,
+        &store,
+        credential,
+        |_| false,
+    )?;
     stamp.put_on(folder, letters::FOLDER)?;
     files::remove(&folder.path(letters::UNFINISHED_INVITE))?;
     Ok(slots.len())

@@ -79,7 +79,10 @@ impl<'a> Post<'a> {
     /// Writes all of a folder's letters anew.
     pub async fn write(&self, name: &str, occasion: &Occasion) -> Result<()> {
         let (plan, store) = (&self.counter.plan, self.counter.store()?);
-        anyhow::ensure!(self.waiting.contains_key(name), "{TO_POST} does not say whom {name}/ is for");
+        anyhow::ensure!(
+            self.waiting.contains_key(name),
+            "{TO_POST} does not say whom {name}/ is for"
+        );
         let hosts = plan.hosts_in_use(&occasion.manifest)?;
         let stamp = Stamp::now(plan, store, occasion, &hosts)?;
         // The ids go first. A change is then either read below, or its desk finds its member here and follows it.
@@ -132,7 +135,10 @@ pub(super) async fn follow_before(
 ) -> Result<()> {
     let changed = HashSet::<_>::from_iter(ids.into_iter().map(normalised));
     if !changed.is_empty() && folder.has(letters::FOLDER)? {
-        folder.say(format!("{}/ is now out of date. If it is still to be printed, run `parmix invite` first.", letters::FOLDER));
+        folder.say(format!(
+            "{}/ is now out of date. If it is still to be printed, run `parmix invite` first.",
+            letters::FOLDER
+        ));
     }
     let outdated = |waiting: &Waiting| {
         let mut names = Vec::new();

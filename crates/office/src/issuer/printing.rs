@@ -52,7 +52,8 @@ pub fn write_again(folder: &Folder, occasion: &Occasion, hosts: &Hosts) -> Resul
             if is_current {
                 post.write(&name, occasion).await?;
             } else {
-                folder.say(format!("Warning: {name}/ was not made again, so it may be out of date."));
+                folder
+                    .say(format!("Warning: {name}/ was not made again, so it may be out of date."));
             }
         }
         Ok(printed)
@@ -62,7 +63,8 @@ pub fn write_again(folder: &Folder, occasion: &Occasion, hosts: &Hosts) -> Resul
 /// The board may not run yet, and the store knows every change that was made from it.
 async fn go_on_without_servers(counter: &Counter, silence: anyhow::Error) -> Result<()> {
     let is_unaware = counter.store()?.read(|tables| {
-        Ok(tables.fact::<Digest>("amendments")?.is_some() && tables.fact::<Digest>("register")?.is_none())
+        Ok(tables.fact::<Digest>("amendments")?.is_some()
+            && tables.fact::<Digest>("register")?.is_none())
     })?;
     if is_unaware {
         return Err(silence.context("no letters were written, since only the servers know which codes an earlier release has voided"));
@@ -92,13 +94,17 @@ pub fn bring_up_to_date(folder: &Folder, name: &str) -> Result<Option<File>> {
         }
         Ok(post.into_lock())
     };
-    block_on(work).context("the letters cannot be brought up to date, and an old one may hold a void code")
+    block_on(work)
+        .context("the letters cannot be brought up to date, and an old one may hold a void code")
 }
 
 /// The caller holds the letters' lock.
 fn write_all(counter: &Counter, occasion: &Occasion, hosts: &Hosts) -> Result<Printed> {
     let (plan, folder, store) = (&counter.plan, &counter.plan.folder, counter.store()?);
-    ensure!(!roll::letters_are_forgotten(folder)?, "the first codes are forgotten, so their letters cannot be made again");
+    ensure!(
+        !roll::letters_are_forgotten(folder)?,
+        "the first codes are forgotten, so their letters cannot be made again"
+    );
     let stamp = Stamp::now(plan, store, occasion, hosts)?;
     let (codes, withheld) = (Codes::on_file(counter)?, store.withheld()?);
     codes.check(counter)?;
@@ -114,10 +120,21 @@ fn write_all(counter: &Counter, occasion: &Occasion, hosts: &Hosts) -> Result<Pr
     };
     let had_other_slot = |id: &[u8]| codes.has_had_other_slot(id) && !codes.is_half_moved(id);
     files::replace(&folder.path(letters::UNFINISHED_INVITE), b"")?;
-    letters::write(&folder.path(letters::FOLDER), plan, occasion, hosts, store, credential, had_other_slot)?;
+    letters::write(
+        &folder.path(letters::FOLDER),
+        plan,
+        occasion,
+        hosts,
+        store,
+        credential,
+        had_other_slot,
+    )?;
     stamp.put_on(folder, letters::FOLDER)?;
     files::remove(&folder.path(letters::UNFINISHED_INVITE))?;
     let mut left_out = left_out.into_inner();
     left_out.sort();
-    Ok(Printed { letters: count.into_inner(), left_out: left_out.into_iter().map(|(_, id)| id).collect() })
+    Ok(Printed {
+        letters: count.into_inner(),
+        left_out: left_out.into_iter().map(|(_, id)| id).collect(),
+    })
 }

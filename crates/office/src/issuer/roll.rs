@@ -249,7 +249,8 @@ fn draft_roll(
 pub fn require_letters_for(folder: &Folder, line: RoundId) -> Result<()> {
     ensure!(
         !has_given_letters(folder)?
-            || (folder.has(LETTERS_NOTE)? && folder.read(LETTERS_NOTE)? == format!("{line}\n").as_bytes()),
+            || (folder.has(LETTERS_NOTE)?
+                && folder.read(LETTERS_NOTE)? == format!("{line}\n").as_bytes()),
         "this roll has given letters for another register, and their codes would work in this one too; begin again \
          in a new folder"
     );

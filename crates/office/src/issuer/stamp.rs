@@ -27,7 +27,10 @@ impl Stamp {
     }
 
     pub fn is_on(&self, folder: &Folder, name: &str) -> bool {
-        folder.within(name).read(STAMP_FILE).is_ok_and(|found| found == self.0.to_string().as_bytes())
+        folder
+            .within(name)
+            .read(STAMP_FILE)
+            .is_ok_and(|found| found == self.0.to_string().as_bytes())
     }
 
     pub fn put_on(&self, folder: &Folder, name: &str) -> Result<()> {

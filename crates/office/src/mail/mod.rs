@@ -118,7 +118,8 @@ pub fn send(
     let values = Values::new(&counter.plan, &occasion, &hosts)?;
     let mailing = Mailing {
         password,
-        has_one_click_links: folder.has(SETTINGS_FILE)? && settings(folder).is_ok_and(|own| own.one_click_links),
+        has_one_click_links: folder.has(SETTINGS_FILE)?
+            && settings(folder).is_ok_and(|own| own.one_click_links),
         template: template(folder, kind)?,
         was_open: *kind == Kind::Rerun && runtime.block_on(was_open(&counter))?,
         counter: &counter,
@@ -155,10 +156,17 @@ async fn was_open(counter: &Counter) -> Result<bool> {
     let id = round.id().0;
     let had_opened = |status: &RegisterStatus| {
         let vote = status.item(id)?.vote;
-        Some(status.rounds.iter().any(|other| other.vote == vote && other.id != id && other.has_opened))
+        Some(
+            status
+                .rounds
+                .iter()
+                .any(|other| other.vote == vote && other.id != id && other.has_opened),
+        )
     };
     let said = Board::of(counter.register.register())?.ask(had_opened).await.agreed().flatten();
-    said.context("nothing was sent, since too few servers say what became of the earlier round. Try again")
+    said.context(
+        "nothing was sent, since too few servers say what became of the earlier round. Try again",
+    )
 }
 
 /// The round with the cutoff in force. A meeting's codes serve all its votes, so they name none.

@@ -29,7 +29,13 @@ use crate::{
     Folder, Refusal,
     blocking::block_on,
     board::Board,
-    issuer::{credentials, letters::Occasion, map::Map, printing::{self, Printed}, roll},
+    issuer::{
+        credentials,
+        letters::Occasion,
+        map::Map,
+        printing::{self, Printed},
+        roll,
+    },
     plan::Plan,
 };
 
@@ -159,7 +165,8 @@ pub fn invite(folder: &Folder, unapproved: bool) -> Result<Invited> {
             let Printed { letters: count, left_out } = if has_given_letters {
                 printing::write_again(folder, &occasion, &hosts)?
             } else {
-                let letters = credentials::write_first_letters(&plan, register, map, &occasion, &hosts)?;
+                let letters =
+                    credentials::write_first_letters(&plan, register, map, &occasion, &hosts)?;
                 Printed { letters, left_out: Vec::new() }
             };
             Letters::Written { are_printable: plan.printed_letters, count, left_out }
