@@ -7,15 +7,18 @@ mod exim;
 use std::{collections::BTreeMap, fs};
 
 use exim::{Exim, PASSWORD};
-use parmix_office::{abort, await_all_servers, correct, invited_vote_with_two_issuers, issuer, links, list_of, merged, new_vote, open, propose, start, started_vote, usual_members, votes},
+use parmix_office::{
+    Folder,
+    help_desk::{self, Change, Directory, Outcome},
+    issuer::printing,
 };
 
 use crate::{
     federation::Federation,
     guide::{Desk, block},
     office::{
-        await_all_servers, invited_vote_with_two_issuers, issuer, link, links, list_of, new_vote,
-        open, propose, start, started_vote, usual_members, votes,
+        abort, await_all_servers, correct, invited_vote_with_two_issuers, issuer, links, list_of,
+        merged, new_vote, open, propose, start, started_vote, usual_members, votes,
     },
     series::convene,
 };
@@ -234,14 +237,18 @@ fn only_the_organisers_choice_puts_a_secret_in_a_link_whatever_the_template() {
     organiser.write("mail.txt", "Subject: Vote\n\n{{ link }} or {{ code }}");
     organiser.expect(0, "parmix mail --again 1");
     assert!(collect(&exim)["1"].starts_with("https://vote.example.org/ or "));
-    organiser.expect(0, "rm mail.txt; echo 'one_click_links = true' >> mail.toml; parmix mail --again 1");
+    organiser.expect(
+        0,
+        "rm mail.txt; echo 'one_click_links = true' >> mail.toml; parmix mail --again 1",
+    );
     let (mail, letters) = (&collect(&exim)["1"], links(&organiser, "letters"));
     assert!(mail.contains(&letters["1"]) && mail.contains(&codes(&organiser, "letters")["1"]));
 }
 
 #[test]
 fn letters_and_mails_follow_the_desk_a_correction_and_a_rerun() {
-    let (exim, (mut federation, mut organiser)) = (Exim::start(&[]), started_vote(toml::Table::new()));
+    let (exim, (mut federation, mut organiser)) =
+        (Exim::start(&[]), started_vote(toml::Table::new()));
     set_up(&mut organiser, &exim);
     organiser.follow("invite");
     organiser.expect(0, "parmix mail");
