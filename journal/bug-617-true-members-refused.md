@@ -1,6 +1,6 @@
 # Bug 617: `member_count` did not vouch for every true member
 
-2027-01-09. In force.
+2027-01-09. Replaced by [a second fact for every list](a-second-fact-for-every-list.md).
 
 **Found** by a tester of the returning officer's work. `david` was refused under the lone heading `id`, since it ends with that heading. `suma` was refused as a total, with no way out.
 

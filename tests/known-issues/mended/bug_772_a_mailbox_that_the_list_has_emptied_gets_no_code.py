@@ -2,7 +2,7 @@
 
 from rig import CONTROL, promise
 from rig.cluster import Cluster
-from rig.console import change, set_up_mail
+from rig.console import change, import_list, set_up_mail
 from rig.smtp import Smtp
 
 HEAD = "id,name,email,address,region\n"
@@ -23,6 +23,7 @@ with Cluster() as cluster:
     cluster.ok("mail", cwd="annual")
     id, wrong = ("101", "m101@m.test") if CONTROL else ("501", "wrong@m.test")
     (folder / "members.csv").write_text((MEMBERS + eve).replace(wrong, ""))
+    import_list(cluster, "annual")
     change(cluster, "annual", "reissue", id)
     print(cluster.ok("mail", cwd="annual"))
     later = smtp.to(wrong)[1:]

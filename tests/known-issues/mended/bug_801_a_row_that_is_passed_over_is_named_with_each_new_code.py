@@ -2,7 +2,7 @@
 so it is reissued. In the control the list has the desk's spelling of his name."""
 
 from rig import CONTROL, promise
-from rig.console import change, members, set_up_mail
+from rig.console import change, import_list, members, set_up_mail
 from rig.office import merge_rows
 from rig.operator import AT_ONCE, Bodies
 from rig.smtp import Smtp
@@ -14,7 +14,10 @@ with Bodies() as cluster:
     (folder / "late.csv").write_text("id,name,email,address\n21,Jon Smith,jon@wrong.test,1 Wrong Road\n")
     change(cluster, "annual", "add", "--list", "late.csv")
     (folder / "members.csv").write_text(members(20) + f"21,{'Jon' if CONTROL else 'John'} Smith,john@right.test,9 Right Road\n")
-    print(post := cluster.ok("issuer", "reissue", "21", "--out", "new", cwd="annual"))
-    print(mail := cluster.ok("mail", "--again", "21", cwd="annual"))
+    refused = [cluster.run(*command, cwd="annual").code for command in (("issuer", "reissue", "21", "--out", "new"), ("mail", "--again", "21"))]
+    promise(refused == [1, 1] and not smtp.mails, "a code is sent before the officer has seen the export's row")
+    print(imported := import_list(cluster, "annual"))
+    cluster.ok("issuer", "reissue", "21", "--out", "new", cwd="annual")
+    cluster.ok("mail", "--again", "21", cwd="annual")
     to = [merge_rows(folder / "new")[0]["address"], *(it.to for it in smtp.mails)]
-    promise(to == ["9 Right Road", "john@right.test"] or all("Warning" in it.text for it in (post, mail)), f"the new code goes to {to}, with no warning")
+    promise(to == ["9 Right Road", "john@right.test"] or "21: it has another name" in imported.text, f"the new code goes to {to}, with no warning")

@@ -2,7 +2,7 @@
 who has only a surname. He must not get her code. In the control her surname is in its own column."""
 
 from rig import CONTROL, promise
-from rig.console import change, set_up_mail
+from rig.console import change, import_list, set_up_mail
 from rig.operator import AT_ONCE, Bodies
 from rig.smtp import Smtp
 
@@ -15,6 +15,7 @@ with Bodies() as cluster:
     (cluster.dir / "annual/late.csv").write_text(f"{HEAD}11,{'Ann,Lee' if CONTROL else 'Ann Lee,'},ann@members.test,1 Oak Road\n")
     change(cluster, "annual", "add", "--list", "late.csv")
     (cluster.dir / "annual/members.csv").write_text(HEAD + rows + "11,,Stone Farms,stone@members.test,9 Elm Road\n")
-    print(cluster.run("mail", cwd="annual"))
+    import_list(cluster, "annual")
+    print(cluster.ok("mail", cwd="annual"))
     stolen = [mail.link for mail in smtp.to("stone@members.test") if mail.link]
     promise(not stolen, f"a stranger is mailed a late member's code, and votes: {stolen and cluster.vote('annual', stolen[-1])}")

@@ -43,6 +43,11 @@ def change(cluster, folder, *args):
     return last[-1]
 
 
+def import_list(cluster, folder):
+    """Files the members' list as it is now."""
+    return cluster.ok("issuer", "import", cwd=folder, say="yes\n")
+
+
 def in_background(cluster, folder, *args):
     command = [cluster.parmix, *args]
     return subprocess.Popen(command, cwd=cluster.dir / folder, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)

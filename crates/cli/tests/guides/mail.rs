@@ -10,7 +10,6 @@ use exim::{Exim, PASSWORD};
 use parmix_office::{
     Folder,
     help_desk::{self, Change, Directory, Outcome},
-    issuer::printing,
 };
 
 use crate::{
@@ -98,6 +97,7 @@ fn codes_and_reminders_reach_just_those_who_need_them_and_void_no_letter() {
         organiser.read("not-mailed.csv").contains("10,Member 10,'=A1,post,not an email address")
     );
     organiser.write("members.csv", &organiser.read("members.csv").replace("gone@", "9@"));
+    organiser.answer(0, "import", "yes");
     organiser.expect(0, "parmix mail");
     assert!(collect(&exim).keys().eq(["9"]));
 
@@ -169,6 +169,7 @@ fn a_second_issuer_mails_its_own_half_and_a_late_member_gets_theirs() {
     let (exim, (federation, first, mut second)) =
         (Exim::start(&[]), invited_vote_with_two_issuers(toml::Table::new()));
     set_up(&mut second, &exim);
+    second.answer(0, "import", "yes");
     for desk in [&first, &second] {
         desk.write("late.csv", "id,name,region,email\n11,Member 11,North,late@members.test\n");
         desk.expect(0, "parmix issuer add --list late.csv --out late");
@@ -207,6 +208,7 @@ fn mail_follows_the_latest_mend_of_an_added_member_s_address() {
     add("mended");
     goes_to("mended");
     organiser.expect(0, "echo 11,Eve,North,listed@members.test >> members.csv");
+    organiser.answer(0, "import", "yes");
     add("mended");
     goes_to("listed");
     add("latest");
@@ -254,9 +256,8 @@ fn letters_and_mails_follow_the_desk_a_correction_and_a_rerun() {
     organiser.expect(0, "parmix mail");
     assert!(organiser.expect(1, block("step=tell-of-rerun")).contains("replaces no earlier round"));
     collect(&exim);
-    let folder = Folder::silent(&organiser.dir);
-    let download = |organiser: &Desk, name: &str| {
-        printing::bring_up_to_date(&folder, name).unwrap();
+    let print = |organiser: &Desk, name: &str| {
+        organiser.follow("invite");
         organiser.read(&format!("{name}/letters-00001.html"))
     };
 
@@ -265,7 +266,7 @@ fn letters_and_mails_follow_the_desk_a_correction_and_a_rerun() {
     let added = issuer(&organiser, 0, "add 11 --constituency North");
     organiser.expect(0, "parmix issuer amend 3 --set name=Mended");
     await_all_servers(&federation);
-    let printed = download(&organiser, "letters");
+    let printed = print(&organiser, "letters");
     assert!(!printed.contains(&first["1"]) && !printed.contains(&first["2"]));
     for part in [code(&reissued), code(&added), &first["3"], "Mended"] {
         assert!(printed.contains(part), "{part}");
@@ -274,9 +275,7 @@ fn letters_and_mails_follow_the_desk_a_correction_and_a_rerun() {
     correct(&organiser);
     propose(&mut organiser, 0, "");
     start(&mut federation, &organiser);
-    assert!(download(&organiser, "letters").contains("Annual,"));
-    assert!(!organiser.read("letters-by-post/letters-00001.html").contains("Annual,"));
-    organiser.follow("invite");
+    assert!(print(&organiser, "letters").contains("Annual,"));
     assert!(organiser.read("letters-by-post/letters-00001.html").contains("Annual,"));
     organiser.follow("tell-of-rerun");
     assert!(collect(&exim)["3"].contains("has been corrected"));
@@ -287,7 +286,7 @@ fn letters_and_mails_follow_the_desk_a_correction_and_a_rerun() {
     correct(&organiser);
     propose(&mut organiser, 0, "");
     start(&mut federation, &organiser);
-    assert!(download(&organiser, "letters-by-post").contains("Annual,,"));
+    assert!(print(&organiser, "letters-by-post").contains("Annual,,"));
     organiser.follow("tell-of-rerun");
     organiser.follow("tell-of-rerun");
     let told = collect(&exim);

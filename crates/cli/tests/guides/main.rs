@@ -9,6 +9,7 @@ mod clerks;
 mod corrections;
 #[path = "../support/counts.rs"]
 mod counts;
+mod desk_faults;
 mod desks;
 mod ending;
 mod extending;
@@ -294,6 +295,7 @@ fn every_command_in_the_guides_is_followed_here_unless_it_needs_root() {
     let this_file = [
         include_str!("main.rs"),
         include_str!("changes.rs"),
+        include_str!("desks.rs"),
         include_str!("federation.rs"),
         include_str!("issuers.rs"),
         include_str!("mail.rs"),

@@ -131,9 +131,7 @@ function sending(vote: Vote): Child {
   const job = { ...vote.job("mail", "Send the codes", "Sending the codes"), canStop: true };
   const mailed = vote.mailed("mail");
   return [
-    mailed
-      ? summary(mailed, job)
-      : hint("Send every member their code. You are asked first."),
+    mailed ? summary(mailed, job) : hint("Send every member their code. You are asked first."),
     mailed &&
       mailed.deferred + leftOut(mailed) > 0 &&
       vote.download("not-mailed.csv", "Who has no mail yet"),
@@ -193,7 +191,9 @@ function rerun(vote: Vote): Child {
   const mailed = vote.mailed("rerun");
   return card(
     "This vote replaces an earlier one",
-    hint("Mail every member its times, and tell them if they must vote again. Codes stay the same."),
+    hint(
+      "Mail every member its times, and tell them if they must vote again. Codes stay the same.",
+    ),
     mailed && summary(mailed, job),
     mailed && unreached(mailed) > 0 && vote.download("not-told.csv", "Who was not told"),
     jobWithButton(job, mailed ? "plain" : "primary"),
