@@ -258,7 +258,7 @@ fn letters_and_mails_follow_the_desk_a_correction_and_a_rerun() {
     collect(&exim);
     let print = |organiser: &Desk, name: &str| {
         organiser.follow("invite");
-        organiser.read(&format!("{name}/letters-00001.html"))
+        organiser.expect(0, &format!("grep -h -e '<address>' -e '<h1>' -e '<code>' {name}/*.html"))
     };
 
     let (first, reissued) = (codes(&organiser, "letters"), issuer(&organiser, 0, "reissue 1"));
