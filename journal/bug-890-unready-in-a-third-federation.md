@@ -1,6 +1,6 @@
 # Bug 890: a restored node turned unready when it joined a third federation
 
-2027-01-09. In force.
+2027-01-09. Replaced by [changing bodies in the office](changing-bodies-in-the-office.md).
 
 **How it showed.** A tester of the fixes found it by reading, and wrote a script. The second federation goes on with new letters, and a node that is restored there can never rejoin the first one's board. It was ready until the next `join`, and then unready until that federation's first vote was approved.
 

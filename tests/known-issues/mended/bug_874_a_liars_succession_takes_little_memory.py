@@ -1,4 +1,4 @@
-"""One server lies in a change of bodies. A node that has approved the successor asks it for the succession, and gets 96 MiB of
+"""One server lies in a change of bodies that 0.5.0 began. A node that has approved the successor asks it for the succession, and gets 96 MiB of
 well-formed votes with no receipt and no signature. The node must stay within its 1 GiB."""
 
 import re
@@ -9,7 +9,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from rig import promise, until
 from rig.cluster import FIRST_PORT
-from rig.operator import Bodies
+from rig.operator import From05
 
 VOTE = struct.pack("<I", 1) + bytes(32) + b"\0" + struct.pack("<I", 0)  # One round, no shortlists, no marks (spec 5.8).
 # No predecessor, no receipts, and a handover with no changes. A node takes up to 256 MiB.
@@ -30,7 +30,7 @@ class Liar(BaseHTTPRequestHandler):
         pass
 
 
-with Bodies() as cluster:
+with From05() as cluster:
     def peak_mib():
         return int(re.search(r"VmHWM:\s*(\d+)", open(f"/proc/{cluster.running['n0'].pid}/status").read())[1]) >> 10
 
@@ -42,6 +42,7 @@ with Bodies() as cluster:
     cluster.await_readiness(names)
     cluster.later("autumn", "annual", "federation-2", open="in 70m", cutoff="in 5h")
     cluster.approve(cluster.propose("autumn"), ["n0"])
+    cluster.upgrade()
     before = peak_mib()
     # The others would ask too.
     for name in "n1", "n2", "n4", "n5":
