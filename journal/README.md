@@ -306,7 +306,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [55](bug-55-floods-from-shared-addresses.md), fixed while the allowance lasts: a flood from addresses that members share costs ballots
 - [56](bug-56-forged-time.md), fixed: forged time seals the board early, and no node warns
 - [57](bug-57-the-tolerance-is-not-shown.md), fixed: bodies approved a tolerance that they were not shown
-- [58](bug-58-link-in-history.md), open: an unused link survives "Start afresh" in the browser's history
+- [58](bug-58-link-in-history.md), replaced: an unused link survives "Start afresh" in the browser's history
 - [59](bug-59-liars-delay-relays.md), fixed: liars delay relays, or fill thin links in the drain
 - [60](bug-60-all-but-one-of-a-track.md), open: whoever casts all but one of a track's ballots reads that one
 - [61](bug-61-aborted-record.md), fixed: an aborted round's record could become unverifiable
@@ -317,7 +317,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [64](bug-64-correction-undoes-changes.md), fixed: a correction undoes every revocation, paper mark and addition
 - [65](bug-65-confirmed-letters-vanish.md), fixed: `reissue --out` confirms codes whose file a power cut then takes
 - [66](bug-66-two-commands-one-folder.md), fixed: of two commands with one `--out`, the second destroys the first one's letters
-- [67](bug-67-a-list-with-two-votes.md), partly fixed: a list gave one member two codes
+- [67](bug-67-a-list-with-two-votes.md), fixed: a list gave one member two codes
 - [68](bug-68-many-candidates.md), fixed: one ballot for candidate 257 left every ranked election uncounted
 - [69](bug-69-winners-cut-short.md), fixed: outcomes were cut at 500 characters
 - [70](bug-70-namesakes.md), fixed: equal titles sent votes to the wrong place
@@ -830,7 +830,15 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [872](bug-872-a-filled-in-name.md), fixed: filling in a first name wiped the member's row
 - [873](bug-873-a-board-that-has-handed-over.md), fixed: once the leavers had stopped, the old board counted as silent
 - [882](bug-882-an-amendment-is-no-row.md), fixed: a changed member who left the list got a letter with no address
-- [883](bug-883-a-footer-among-cells-that-differ.md), open: a page's footer revokes member 1, if the list's other cells all differ
+- [a-second-fact-for-every-list](a-second-fact-for-every-list.md): required counts and `--expect`, in place of guesses about totals
+- [letters-are-printouts](letters-are-printouts.md): letters and downloads follow the store, a No erases nothing, and mail tells of a rerun
+- [58, again](bug-58-a-link-without-a-secret.md), fixed: a mail's link holds no secret
+- [894](bug-894-settings-that-cannot-hold.md), fixed: a later vote ignored its list of members
+- [898](bug-898-a-question-is-named-by-its-title.md), fixed: paper votes could go to the wrong question
+- [899](bug-899-old-rules-for-a-zone.md), fixed: old rules for a zone moved the close
+- [908](bug-908-a-reply-in-latin-1.md), fixed: a reply in Latin-1 sent every mail twice
+- [920](bug-920-roles-by-title.md), fixed: a refusal's example reversed the motion
+- [883](bug-883-a-footer-among-cells-that-differ.md), fixed: a page's footer revokes member 1, if the list's other cells all differ
 - [888](bug-888-a-mailing-to-a-later-namesake.md), fixed: a mailing sends the code of a later namesake's slot
 - [889](bug-889-a-roll-that-went-elsewhere.md), fixed: a restored node waited for a roll that had gone to another register
 - [890](bug-890-unready-in-a-third-federation.md), fixed: a restored node turned unready when it joined a third federation

@@ -1,6 +1,6 @@
 # Bug 281: a count got a code, and a member could not
 
-2027-01-08. In force. Fixed.
+2027-01-08. Replaced by [a second fact for every list](a-second-fact-for-every-list.md). Fixed.
 
 **How it showed.** Under six members, the rows `6,members` (a `COUNT` formula), `6,Total members` and `Printed,8 January by Sam` each became a member. So did a subtotal `2,,N Count` in the middle.
 `01041,Ann Berg,2020-01-01` and `1041,Ann Berg,1/1/2020` were two members, since one cell differed. And true members were refused, with no way out but another id: `Flat 5` among numbers,

@@ -1,6 +1,6 @@
 # Bug 606: a row of totals in a desk's list took a member's vote away
 
-2027-01-09. In force.
+2027-01-09. Replaced by [a second fact for every list](a-second-fact-for-every-list.md).
 
 **Found** by a tester of the returning officer's work. A list of three leavers ended with `3,Total`, and `issuer revoke --list` revoked member 3 too. So did `reissue` and `paper`.
 

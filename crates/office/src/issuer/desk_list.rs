@@ -152,6 +152,9 @@ mod tests {
         let (dir, plan, map) = with_roll(&format!(
             "id,name,region,town,street\n{members}Flat 5,Bo,North,Ayr,\n301,Bo,North,Ayr,\n"
         ));
+        let listed = members::Members::checked(&plan, map.id(), Some(&map)).unwrap();
+        Store::freeze(&plan, &map, &listed).unwrap();
+        std::fs::write(dir.path().join(crate::issuer::roll::LETTERS_NOTE), "").unwrap();
         let line = |row: &str| match row.strip_suffix('*') {
             Some(id) => format!("{id},Member {id}\n"),
             None => format!("{row}\n"),
