@@ -1,6 +1,6 @@
 # Bug 195: a row of totals became a member
 
-2027-01-08. In force. Fixed.
+2027-01-08. Replaced by [a second fact for every list](a-second-fact-for-every-list.md). Fixed.
 
 **How it showed.** Four members and a last row `Total,4,` made a roll of five. Two votes then lost a motion that needed half of the roll.
 

@@ -62,7 +62,7 @@ impl Members {
     }
 
     /// Whoever is on the `roll` is a member, however their row looks. Without one, the plan must say how many there are.
-    fn checked(plan: &Plan, issuer: IssuerId, roll: Option<&Map>) -> Result<Self> {
+    pub(super) fn checked(plan: &Plan, issuer: IssuerId, roll: Option<&Map>) -> Result<Self> {
         let is_on_roll = |id: &[u8]| roll.is_some_and(|roll| roll.has(id));
         let stated = roll.is_none().then(|| plan.stated_members()).transpose()?;
         let (mut members, mut problems) = Self::survey(plan, sources(plan, issuer, roll)?)?;
