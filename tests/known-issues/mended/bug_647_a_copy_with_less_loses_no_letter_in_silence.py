@@ -20,8 +20,9 @@ with Cluster() as cluster:
     edit(folder / "members.csv", "2,Member 2,,2 High Street\n", "")
     print(said := change(cluster, "annual", "reissue", "3"))
     letters = {row["id"]: row["link"] for row in rows(folder / "letters-by-post/credentials.csv")}
+    merged = (folder / "letters-by-post/credentials.csv").read_text()
     promises(
         (letters.get("1") == links["1"], "a first code's letter is gone"),
-        (letters.get("2") == links["2"] and "2 High Street" in (folder / "letters-by-post/credentials.csv").read_text(), "a member whose row has left the list lost their letter or its address"),
+        (letters.get("2") == links["2"] and "2 High Street" in merged, "a member whose row has left the list lost their letter or its address"),
         (letters["3"].startswith(page), "the new code links to a page that was only saved"),
     )

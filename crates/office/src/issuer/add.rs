@@ -5,10 +5,7 @@ use parmix_crypto::MemberId;
 use parmix_desk::Placing;
 use parmix_protocol::constituency::ConstituencyId;
 
-use super::desk::Counter;
-
-/// The column in which the second issuer's list may have the voter numbers that the first gave.
-pub(super) const NUMBER_COLUMN: &str = "late_number";
+use super::{desk::Counter, list::NUMBER_COLUMN};
 
 #[derive(Default)]
 pub struct Destination {

@@ -14,10 +14,10 @@ use parmix_pages::Hosts;
 use parmix_protocol::{Reason, RequestId};
 
 use super::{
-    add::{Destination, NUMBER_COLUMN},
+    add::Destination,
     admission::{self, Item},
     desk::{Counter, Setback, each},
-    list::List,
+    list::{List, NUMBER_COLUMN},
     out::{self, Out},
     paper::Pad,
     post,

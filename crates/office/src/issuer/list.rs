@@ -14,6 +14,8 @@ use crate::{
     table::{Key, Problems, Row, Source, Table},
 };
 
+/// The column in which the second issuer's list may have the voter numbers that the first gave.
+pub(super) const NUMBER_COLUMN: &str = "late_number";
 /// The columns that the mail-merge file adds.
 pub const ADDED_COLUMNS: [&str; 5] = ["link", "code", "voter_number", "checker", "audit"];
 

@@ -8,8 +8,7 @@ use rayon::prelude::*;
 use super::{Kind, Shape, Store, Tables};
 use crate::{
     issuer::{
-        add::NUMBER_COLUMN,
-        list::{Chunks, List},
+        list::{Chunks, List, NUMBER_COLUMN},
         record::{Columns, Given, Record},
     },
     names::{normalised, same, skeleton},

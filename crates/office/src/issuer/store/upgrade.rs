@@ -9,10 +9,8 @@ use rayon::prelude::*;
 use super::{Draft, FILE, Filed, Store, Tables, amendments, list_digest};
 use crate::{
     Folder, files,
-    help_desk::Ticket,
     issuer::{
-        add::NUMBER_COLUMN,
-        list::{ADDED_COLUMNS, List},
+        list::{ADDED_COLUMNS, List, NUMBER_COLUMN},
         map::Map,
         members,
         record::{Doubt, Record},
@@ -146,22 +144,25 @@ fn take_tickets(tables: &Tables<'_>, old: &Folder) -> Result<()> {
     let mut tickets = Vec::new();
     for entry in fs::read_dir(old.path(files::REQUESTS))? {
         let path = entry?.path();
-        if path.file_name().is_some_and(|name| name.to_string_lossy().parse::<Digest>().is_ok()) {
+        let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        if name.parse::<Digest>().is_ok() {
             let bytes = files::read(&path)?;
             // A request that was settled was overwritten with zeros before its file went.
             if !bytes.contains(&0) {
                 let damaged = || format!("{} is damaged; remove it, and ask again", path.display());
-                let ticket: Ticket = serde_json::from_slice(&bytes).ok().with_context(damaged)?;
-                tickets.push((ticket, files::exists(&path.with_extension("sent"))?));
+                let ticket: serde_json::Value =
+                    serde_json::from_slice(&bytes).ok().with_context(damaged)?;
+                let at_ms =
+                    ticket.get("at_ms").and_then(|at_ms| at_ms.as_u64()).with_context(damaged)?;
+                tickets.push((at_ms, name, ticket, files::exists(&path.with_extension("sent"))?));
             }
         }
     }
-    tickets.sort_by_key(|(ticket, _)| ticket.at_ms);
-    for (ticket, is_sent) in tickets {
-        let name = &ticket.ticket.to_string();
-        tables.add_ticket(name, &ticket)?;
+    tickets.sort_by_key(|(at_ms, ..)| *at_ms);
+    for (_, name, ticket, is_sent) in tickets {
+        tables.add_ticket(&name, &ticket)?;
         if is_sent {
-            tables.send_ticket(name)?;
+            tables.send_ticket(&name)?;
         }
     }
     tables.set_fact("took requests", &true)
