@@ -71,7 +71,7 @@ with Cluster() as cluster:
     explained = {row["id"] for row in rows(folder / "not-mailed.csv") if "Unknown here" in row["why"]}
     mailed = {id: smtp.to(address)[-1].link for id, address in on_file.items() if smtp.to(address)}
     sent = len(smtp.mails) - before
-    counts = {"sent": sent, "sent_before": len(mailed) - sent, "for_post": len(posted), "deferred": 0, "without_row": 0}
+    counts = {"sent": sent, "sent_before": len(mailed) - sent, "for_post": len(posted), "deferred": 0, "without_row": 0, "withheld": 0}
     promises(
         (all(it.code != 0 for it in stopped) and not blamed, "the quota was held against members"),
         (not astray, f"a void code, or one for a replaced address, went to {astray}"),
