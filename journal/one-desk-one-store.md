@@ -116,4 +116,5 @@ The case `bug_892_the_desks_of_0_5_0_are_merged` makes three copies with 0.5.0 i
 | the cases 647 (`a_mailing_ends`), 659, 770, 772, 801, 802, 872, and three tests of `guides/mail.rs` | the same, with an import after the edit |
 | the cases 647 (`a_copy_with_less`) and 882 | a member whose row has left the list now keeps it, and gets their letter |
 | the cases 648 (`a_repeated_addition`), 694 and 744 | the same promise, with a fault that the store can have. The case of 648 now fails before the change is signed, and `store/tests.rs` has the later failure |
+| `guides/model.rs`, in which a second `invite` gave the first codes | it must give the codes in force, and none to a member with no vote |
 | the mutation `two-desks-give-one-code` | gone with the notes. Four are new |

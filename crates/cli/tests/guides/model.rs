@@ -240,7 +240,12 @@ impl Game {
         for (at, desk) in self.desks.iter().enumerate() {
             desk.follow("invite");
             for (id, link) in links(desk, "letters") {
-                assert_eq!(self.codes[&id][0][at], link, "the letter of {id} has changed");
+                let in_force = self.codes[&id].last().filter(|_| self.rights.contains_key(&id));
+                assert_eq!(
+                    in_force.map(|links| &links[at]),
+                    Some(&link),
+                    "the letter of {id} is void"
+                );
             }
         }
     }
