@@ -9,12 +9,7 @@ from rig.operator import Bodies
 with Bodies() as cluster:
     first, links = cluster.hold("annual")
     cluster.await_retirement(first)
-    cluster.make_node("n5", 5)
-    cluster.make_node("n6", 6)
-    names = ["n0", "n1", "n5", "n6", "n4"]
-    federation = cluster.make_federation("federation-2", names[:4], names[4:])
-    for name in names:
-        cluster.rejoin(name, "federation-2", federation)
+    names = cluster.replace_two_servers()
     cluster.later("autumn", "annual", "federation-2", open="in 70m", cutoff="in 5h")
     cluster.propose("autumn")
 

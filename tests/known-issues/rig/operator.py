@@ -97,6 +97,16 @@ class Bodies(Cluster):
         self.make_node("n5", 5)
         return self.make_federation("federation-2", ["n0", "n1", "n2", "n5"], ["n4"]), ["n0", "n1", "n2", "n5", "n4"]
 
+    def replace_two_servers(self):
+        """Has n5 and n6 join the second federation in place of n2 and n3, which go on running. Returns its nodes."""
+        self.make_node("n5", 5)
+        self.make_node("n6", 6)
+        names = ["n0", "n1", "n5", "n6", "n4"]
+        federation = self.make_federation("federation-2", names[:4], names[4:])
+        for name in names:
+            self.rejoin(name, "federation-2", federation)
+        return names
+
     def change_bodies(self, folder, after, **plan):
         """Replaces n3 with n5 as docs/changing-bodies.md says, with a vote that opens in 70 minutes. Returns its id."""
         federation, names = self.second_federation()

@@ -57,7 +57,8 @@ impl Survey {
         }
         unfinished.retain(|_, &mut nodes| nodes >= parent.threshold());
 
-        let mut confirmed = vec![held_by_desk(home, &parent)?, parse_changes(inherited)?];
+        let own = held_by_desk(home, &parent)?;
+        let mut confirmed = vec![own.clone(), parse_changes(inherited)?];
         if home.has(SECOND_ISSUERS_LIST)? {
             let list = parse_changes(&home.read(SECOND_ISSUERS_LIST)?);
             confirmed.push(list.with_context(|| format!("cannot use {SECOND_ISSUERS_LIST}"))?);
@@ -68,7 +69,7 @@ impl Survey {
             known.extend(std::iter::repeat_n(knowledge, parent.threshold()));
         }
         let changes = Knowledge::gather(&parent, &known);
-        let lost = count_omitted(&confirmed[0], &changes)?;
+        let lost = count_omitted(&own, &changes)?;
         ensure!(
             lost == 0,
             "nothing was sent. {lost} of the changes that this desk has made do not fit those that the nodes know. Work in \
