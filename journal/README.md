@@ -40,6 +40,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [forks](forks.md): how witnesses could read a ballot, and what strict secrecy needs besides seven signatures
 - [a-board-with-a-change-never-begins-again](a-board-with-a-change-never-begins-again.md): the fix that bug 61 was said not to have
 - [formats-of-version-4](formats-of-version-4.md): chains of sections, the early seal and static records, decided on paper
+- [founding-a-successor](founding-a-successor.md): signatures beside the file, attempts, and a stop that is the signature itself
 - [rejoining-and-successors](rejoining-and-successors.md): rejoining between rounds, and founding a successor
 - [rounds-on-one-board](rounds-on-one-board.md): sections, copies and facts, and what the draft and the first code had wrong
 

@@ -1,6 +1,6 @@
 # Rejoining between rounds, and founding a successor
 
-2027-01-08. In force.
+2027-01-08. In force for rejoining. [A later entry](founding-a-successor.md) replaces what it says of successors.
 
 A register outlives its rounds. Two rules of version 3 assumed that a board ends with its one round, so both were modelled before they were built.
 

@@ -147,6 +147,31 @@ fn a_lineage_takes_no_false_signature_and_no_register_that_an_issuer_has_not_sig
     assert!(fresh.insert(&Register::new(other_roll).unwrap()).is_err());
 }
 
+/// A node that could not read its own lineage again would forget that it has stopped.
+#[test]
+fn an_issuer_cannot_make_a_lineage_that_fits_and_cannot_be_read() {
+    let mut line = Line::new(FIVE);
+    let (first, issuer) = (line.first.id(), Parties::issuer_key(0));
+    let sound = line.lineage.next(first, &[]);
+    let unsigned = line.draft(Previous { number: 9, ..sound.clone() }, 20);
+    let (reader, backwards) =
+        (line.draft(sound.clone(), 40), Previous { register: unsigned.id(), ..sound });
+    line.lineage.insert(&unsigned).unwrap();
+    let early = Endorsement::sign(Role::Successor, unsigned.id(), &Parties::node_key(NodeId(20)));
+    assert!(line.lineage.endorse(unsigned.id(), early).is_err());
+    for number in 1..=256 {
+        let successor = line.draft(Previous { number, ..backwards.clone() }, 30);
+        line.lineage.insert(&successor).unwrap();
+        line.lineage
+            .endorse(successor.id(), Endorsement::sign(Role::Issuer, successor.id(), &issuer))
+            .unwrap();
+        if number >= 255 {
+            let is_read = Lineage::new(&reader).merge(&line.lineage).is_ok();
+            assert_eq!((line.lineage.fits(), is_read), (number == 255, number == 255));
+        }
+    }
+}
+
 #[test]
 fn a_successor_of_an_unfounded_register_is_not_founded_by_that_ones_nodes() {
     let mut line = Line::new(FIVE);

@@ -109,7 +109,8 @@ pub(crate) struct Exchange {
     asked: parking_lot::Mutex<BTreeSet<NodeId>>,
     lines: lines::Lines,
     /// By the asker's key, since it may be of another federation.
-    sending_lines: Quota<[u8; 32]>,
+    lines_for_peers: Quota<[u8; 32]>,
+    lines_for_others: Quota<[u8; 32]>,
     /// Why each proposal that the log has told of was refused. Peers offer it again with every news.
     refusals: parking_lot::Mutex<BTreeMap<Digest, String>>,
 }
@@ -164,7 +165,8 @@ impl Exchange {
             asked: Default::default(),
             tried: Default::default(),
             lines: Default::default(),
-            sending_lines: Quota::new(32, 2),
+            lines_for_peers: Quota::new(usize::MAX, 3),
+            lines_for_others: Quota::new(32, 3),
             refusals,
         }
     }

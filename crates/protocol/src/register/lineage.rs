@@ -1,7 +1,6 @@
 //! The registers of one line, and the signatures that found each successor (spec 5.8).
 
 use std::{
-    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     fmt,
     sync::Arc,
@@ -147,15 +146,14 @@ impl Lineage {
 
     /// Adds a register that the caller trusts. It fails unless that has this line's roll and issuers.
     pub fn insert(&mut self, register: &Register) -> Result<(), RegisterError> {
-        let is_full = self.registers.len() >= MAX_REGISTERS && self.get(register.id()).is_none();
-        if !register.shares_roll_with(&self.own) || is_full {
+        if !register.shares_roll_with(&self.own) {
             return Err(RegisterError::Successor);
         }
         self.registers.entry(register.id()).or_insert_with(|| Arc::new(register.clone()));
         Ok(())
     }
 
-    /// Checks a signature on the successor `id`, and adds it.
+    /// Checks a signature on the successor `id`, and adds it. The first must be an issuer's.
     pub fn endorse(
         &mut self,
         id: RegisterId,
@@ -165,7 +163,9 @@ impl Lineage {
         if self.has_signed(id, role, key) {
             return Ok(());
         }
-        if !self.may_sign(id, role, key)
+        let is_early = role != Role::Issuer && !self.has_any(id, Role::Issuer);
+        if is_early
+            || !self.may_sign(id, role, key)
             || key.verify(&signed_digest(role, id).0, &signature).is_err()
         {
             return Err(RegisterError::Endorsement);
@@ -203,16 +203,26 @@ impl Lineage {
         self.endorsements(id).any(|endorsement| endorsement.role == role)
     }
 
-    /// As JSON. It holds the successors that an issuer has signed and the registers that they name, so nobody else can fill it.
-    pub fn to_bytes(&self) -> Vec<u8> {
+    /// The successors that an issuer has signed and the registers that they name, so that nobody else can fill a lineage.
+    fn to_write(&self) -> BTreeSet<RegisterId> {
         let signed = self.registers().filter(|register| self.has_any(register.id(), Role::Issuer));
-        let ids: BTreeSet<_> =
-            signed.flat_map(|register| register.predecessors().chain([register.id()])).collect();
+        let ids = signed.flat_map(|register| register.predecessors().chain([register.id()]));
+        ids.filter(|&id| self.get(id).is_some()).collect()
+    }
+
+    /// Whether its JSON is within the limits, and so can be read again by whoever holds any register of the line.
+    pub fn fits(&self) -> bool {
+        self.to_write().len() <= MAX_REGISTERS && self.to_bytes().len() <= Self::MAX_BYTES
+    }
+
+    /// As JSON.
+    pub fn to_bytes(&self) -> Vec<u8> {
         let write = |register: &Arc<Register>| Written {
             register: RegisterFile { constituencies: Vec::new(), ..register.file().clone() },
             endorsements: self.endorsements(register.id()).collect(),
         };
-        let written: Vec<_> = ids.into_iter().filter_map(|id| self.get(id)).map(write).collect();
+        let written: Vec<_> =
+            self.to_write().into_iter().filter_map(|id| self.get(id)).map(write).collect();
         serde_json::to_vec(&written).expect("a lineage has only string keys")
     }
 
@@ -223,23 +233,28 @@ impl Lineage {
 
     /// The same for bytes that anyone may have sent. After an error, what was sound up to there has been added.
     pub fn merge_json(&mut self, bytes: &[u8]) -> Result<(), RegisterError> {
-        let mut written: Vec<Written> = serde_json::from_slice(bytes)
+        let written: Vec<Written> = serde_json::from_slice(bytes)
             .map_err(|error| RegisterError::Syntax(error.to_string()))?;
         if bytes.len() > Self::MAX_BYTES || written.len() > MAX_REGISTERS {
             return Err(RegisterError::Successor);
         }
-        // A register comes after those that name it.
-        written.sort_by_key(|entry| Reverse(entry.register.previous.as_ref().map(|p| p.number)));
-        let mut endorsed = Vec::new();
-        for Written { register, endorsements } in written {
+        let (mut endorsed, mut others) = (Vec::new(), Vec::new());
+        for Written { register, mut endorsements } in written {
             let constituencies = self.own.file().constituencies.clone();
             let register = Register::new(RegisterFile { constituencies, ..register })?;
-            let id = register.id();
-            if !self.is_named(id) && !endorsements.iter().any(|one| self.is_issuers(id, one)) {
+            endorsements.sort_by_key(|endorsement| endorsement.role);
+            match endorsements.first() {
+                Some(first) if self.is_issuers(register.id(), first) => self.insert(&register)?,
+                Some(_) => return Err(RegisterError::Endorsement),
+                None => others.push(register.clone()),
+            }
+            endorsed.push((register.id(), endorsements));
+        }
+        for register in others {
+            if !self.is_named(register.id()) {
                 return Err(RegisterError::Endorsement);
             }
             self.insert(&register)?;
-            endorsed.push((id, endorsements));
         }
         for (id, endorsements) in endorsed {
             endorsements.into_iter().try_for_each(|endorsement| self.endorse(id, endorsement))?;

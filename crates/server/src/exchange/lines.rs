@@ -50,6 +50,8 @@ const SIGN_AGAIN_AFTER: Duration = Duration::from_secs(2);
 pub(super) struct Lines {
     /// The peers whose lineage it has stored.
     heard: Mutex<BTreeSet<(RegisterId, VerifyingKey)>>,
+    /// The lines with a board that has had no quorum since they were last asked about.
+    stalled: Mutex<BTreeSet<RegisterId>>,
     /// Why it does not sign an approved successor, and since when.
     refusals: Mutex<BTreeMap<RegisterId, (String, Instant)>>,
 }
@@ -75,6 +77,11 @@ impl Exchange {
         let keys = register.committee().keys().iter();
         let told = keys.filter(|&&key| key == own || heard.contains(&(register.line(), key)));
         told.count() >= register.committee().quorum()
+    }
+
+    /// Has the node ask about a line whose board has no quorum. The others may have gone on while this one was down.
+    pub(crate) fn note_stalled(&self, line: RegisterId) {
+        self.lines.stalled.lock().insert(line);
     }
 
     /// What an approved successor waits for, in words for the operator.
@@ -168,7 +175,8 @@ impl Exchange {
 
         let current = lineage.current().number();
         let mut is_urgent = false;
-        let mut is_open = lineage.registers().any(|register| register.number() > current);
+        let mut is_open = lineage.registers().any(|register| register.number() > current)
+            || self.lines.stalled.lock().contains(&line);
         for (register, is_approved) in held {
             let awaits_proof = register.number() > 0 && !lineage.is_founded(register.id());
             is_open |= awaits_proof && register.number() > current;
@@ -189,6 +197,7 @@ impl Exchange {
             return Ok(None);
         }
         cache.asked_at.insert(line, Instant::now());
+        self.lines.stalled.lock().remove(&line);
 
         // It calls only addresses that are its federation's, or that its operator has agreed to.
         let approved = held.iter().filter(|(_, is_approved)| *is_approved);
@@ -302,7 +311,10 @@ pub(super) async fn send(
         Some((key, Digest(FromHex::from_hex(headers.get(NONCE_HEADER)?).ok()?)))
     };
     let (asker, nonce) = read_pass().ok_or(StatusCode::FORBIDDEN)?;
-    let permit = exchange.sending_lines.take(asker.0).ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
+    // Anyone can make a key, and must not be able to keep out a restored peer that way.
+    let is_peer = exchange.membership.federation.number_of(asker).is_some();
+    let quota = if is_peer { &exchange.lines_for_peers } else { &exchange.lines_for_others };
+    let permit = quota.take(asker.0).ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
     let answer = exchange.blocking(move |exchange| {
         let _held = permit;
         exchange.lineage_for(line, asker, nonce)

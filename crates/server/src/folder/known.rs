@@ -19,7 +19,7 @@ use parmix_protocol::{
 };
 
 use super::{
-    RegisterFolder, RoundFolder,
+    RegisterFolder, RoundFolder, RoundState,
     error::{At, FolderError},
     files::{read_if_there, write_json},
     item::{CHANGES, KEY_RETIRED, RECORDED},
@@ -161,7 +161,7 @@ impl RegisterFolder {
         let (summary, _) = Summary::read(&log, |more| changes.extend(more));
         if summary.height.is_none() {
             // A board that has run under an earlier release writes the log when it next starts.
-            if self.is_approved() && Stored::exists(&self.data_dir()) {
+            if self.state() == RoundState::Approved && Stored::exists(&self.data_dir()) {
                 return Err(FolderError::Unread(self.digest()));
             }
             changes = parse_changes(&self.change_list()?).unwrap_or_default();

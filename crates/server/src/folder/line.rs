@@ -89,7 +89,7 @@ impl Folder {
         let before = lineage.to_bytes();
         change(&mut lineage)?;
         let after = lineage.to_bytes();
-        if after.len() > Lineage::MAX_BYTES {
+        if !lineage.fits() {
             return Err(RegisterError::Successor.into());
         }
         if after != before {
@@ -133,10 +133,17 @@ impl Folder {
             return Ok(());
         }
         let mut known = BTreeMap::new();
-        for (folder, register) in self.registers_of(lineage.line())? {
+        let held = self.registers_of(lineage.line())?;
+        for (folder, register) in &held {
             if folder.was_approved()? {
-                lineage.insert(&register)?;
+                lineage.insert(register)?;
                 known.insert(register.id(), folder.knowledge()?);
+            }
+        }
+        // A restored node may have the proof of a handover, and not the block that holds it.
+        for (_, heir) in held.iter().filter(|(heir, _)| self.succession_file(heir.id()).exists()) {
+            if let Some(parent) = heir.parent().and_then(|parent| known.get_mut(&parent)) {
+                parent.handed_over = Some(heir.id());
             }
         }
         Ok(lineage.vet(id, list, &known)?)

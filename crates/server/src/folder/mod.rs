@@ -13,7 +13,7 @@
 //! | `backups/` | encrypted backups, for the operator to copy elsewhere | `parmix backup` |
 //! | `acme/` | the TLS certificate, and the account that ordered it | ordered again |
 //! | `registers/ID/` | a [`RegisterFolder`] | see there |
-//! | `lines/ID.json` | the signatures on the successors of the line ID. This node's own stop it backing earlier registers | it asks its peers before it backs a change or an opening |
+//! | `lines/ID.json` | the signatures on the successors of the line ID. This node's own stop it backing earlier registers | never delete it. If it is damaged, the node asks its peers before it backs a change or an opening |
 //! | `successions/ID` | the proof that register ID, of version 4, has inherited a roll, with that roll's changes | fetched again |
 //! | `series/ID/` | an [`ItemFolder`] | see there |
 //! | `rounds/ID/` | a [`RoundFolder`] | see there |

@@ -99,10 +99,10 @@ pub(super) async fn offer_prekeys(node: Arc<RegisterNode>) -> Result<(), Error> 
         while !node.caught_up() && node.successor().is_none() {
             sleep(LOOK_EVERY / 10).await;
         }
-        let state = node.core.state();
+        let (state, successor) = (node.core.state(), node.successor());
         let is_running = |it: &Listed| it.is_series && it.standing == Standing::Approved;
         let offered = block_in_place(|| {
-            if !state.listed().iter().any(is_running) || node.successor().is_some() {
+            if !state.listed().iter().any(is_running) || successor.is_some() {
                 node.core.note_held_prekeys(Some(Vec::new()));
                 return node.folder.destroy_prekeys();
             }
@@ -111,7 +111,12 @@ pub(super) async fn offer_prekeys(node: Arc<RegisterNode>) -> Result<(), Error> 
             Ok(())
         });
         match offered {
-            Ok(()) => node.section_after(state.height()).await,
+            Ok(()) => {
+                // No section tells of a successor.
+                while timeout(LOOK_EVERY, node.section_after(state.height())).await.is_err()
+                    && node.successor() == successor
+                {}
+            }
             Err(error) => {
                 node.core.note_held_prekeys(None);
                 tracing::warn!(%error, "cannot renew this server's prekeys");

@@ -87,6 +87,9 @@ pub(super) async fn keep_watching(
     loop {
         let looked = block_in_place(|| {
             *node.founded_successor.lock() = backing.refresh(&node.core)?.successor;
+            if node.successor().is_none() && node.trouble().is_some() {
+                backing.exchange.note_stalled(node.register.line());
+            }
             for round in node.core.rounds() {
                 if let Some(oldest) = round.given_up(node.clock.now_ms()) {
                     node.host_folder.round(round.ledger().round().id()).note_given_up(&oldest)?;
