@@ -1,6 +1,6 @@
 # Bug 864: after a change of bodies, a backup gave a vote a second result
 
-2027-01-09. In force.
+2027-01-09. In force. Since [version 5](changing-bodies-in-the-office.md), no vote crosses registers.
 
 **Found** by a tester of the core. A later vote was corrected and held. The bodies changed, and the vote's folder came from a backup of before the correction. `propose` and every `approve` took it as a rerun, and it was counted.
 
