@@ -23,7 +23,7 @@ Now a successor names a number and a list of changes, and is founded by signatur
 | | Always the register numbered one lower | No. A proposal that nobody accepted could never be passed, and two with one number could split the old nodes for good |
 | | The parent, and each attempt that an old node has signed | Taken |
 | How many of an attempt's nodes? | Eight | No. In 731 a bare eight approve and one stays away, so the same body would block the start and the replacement |
-| | Seven | Taken. Seven leave no quorum. Two sevens may share only liars, but every pair of successors also meets in some parent's eight. With six, the model fails |
+| | Seven | Taken. Seven leave no quorum. Two sevens may share only liars, but every pair of successors also meets in some parent's eight. With one fewer, the model fails |
 | What does a node know? | Its final changes | No. A change is final once eight have voted, and all the honest ones among the signers may lag (`Line.without-backed-changes`) |
 | | Also those that it has voted for | Taken. It costs one sync for each block with a change or an opening, and none for ballots. That was not timed |
 | Where does it keep that? | In the running board's state | No. `hand-over` must work on a stopped node, and a board that has just started is behind its own disk |
