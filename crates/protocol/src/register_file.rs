@@ -6,13 +6,11 @@ use parmix_crypto::{BoxKey, Digest, ServerId, sign::VerifyingKey};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    Roll,
     chain::{Committee, NodeId, quorum_for},
     constituency::MAX_CONSTITUENCIES,
     encode::canonical_json,
     manifest::round_name,
     manifest::{Issuing, MAX_ISSUERS, Manifest, ManifestError, NodeInfo, check_board},
-    register::ChangeList,
     register_id::RegisterId,
     version::WITH_LINEAGE,
     version::WITH_REGISTERS,
@@ -86,6 +84,26 @@ pub struct Previous {
     /// The registers since its parent that may have been founded, and have never run, by ascending id.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub attempts: Vec<RegisterId>,
+}
+
+/// Names a list of changes, which is their entries one after another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ChangeList {
+    /// Its plain hash.
+    pub digest: Digest,
+    /// Its length.
+    pub bytes: u32,
+}
+
+impl ChangeList {
+    /// No list is longer. The allowances of the largest roll take under 48 MiB.
+    pub const MAX_BYTES: u32 = 256 << 20;
+
+    /// Names this list.
+    pub fn of(list: &[u8]) -> Self {
+        Self { digest: Digest::of(list), bytes: u32::try_from(list.len()).unwrap_or(u32::MAX) }
+    }
 }
 
 fn is_unnumbered(number: &u16) -> bool {
@@ -264,12 +282,6 @@ impl Register {
     /// The list of changes that it starts with.
     pub fn change_list(&self) -> Option<ChangeList> {
         self.file.previous.as_ref()?.changes
-    }
-
-    /// The length of the roll and of that list, which travel behind its file.
-    pub fn attached_bytes(&self) -> u64 {
-        let roll = Roll::len_for(self.file.members, self.file.issuing.issuers.len());
-        roll + self.change_list().map_or(0, |list| u64::from(list.bytes))
     }
 
     /// Whether it has the line, the roll and the issuers of `other`.

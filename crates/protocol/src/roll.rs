@@ -36,6 +36,14 @@ impl RollStore for NoKeys {
     }
 }
 
+impl Register {
+    /// The length of its roll and of any list of changes, which travel behind its file.
+    pub fn attached_bytes(&self) -> u64 {
+        let roll = Roll::len_for(self.file().members, self.file().issuing.issuers.len());
+        roll + self.change_list().map_or(0, |list| u64::from(list.bytes))
+    }
+}
+
 impl Roll {
     /// The length of a round's `roll.bin`.
     pub fn file_len(round: &Round) -> u64 {

@@ -6,7 +6,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicI64, Ordering},
     },
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
@@ -16,6 +16,7 @@ use crate::{
     Error,
     folder::Settings,
     time_source::{TimeFault, check_time},
+    unix_ms,
 };
 
 /// A longer gap between readings means that the node itself was stopped.
@@ -139,9 +140,4 @@ impl RoundClock {
         let steady_ms = self.host.steady_ms() - self.started_ms;
         Now::from_ms(self.host.now_ms(), steady_ms, self.host.uptime_ms())
     }
-}
-
-/// Milliseconds since 1970, by this machine's clock.
-pub fn unix_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }

@@ -36,8 +36,8 @@ mod peers;
 mod threads;
 mod time_source;
 mod transfer;
+mod wall_clock;
 
-pub use clock::unix_ms;
 pub use error::Error;
 pub use host::{MOST_IO_THREADS, Options, Wiring, WorkerParts, serve, serve_with};
 pub use http::{gzip, static_page};
@@ -49,3 +49,4 @@ pub use parmix_board::can_be_called;
 pub use parmix_board::listen;
 pub use time_source::{TimeFault, check_time, is_real, is_trial};
 pub use transfer::PASS_HEADER;
+pub use wall_clock::unix_ms;

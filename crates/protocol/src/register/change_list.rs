@@ -10,30 +10,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use indexmap::IndexMap;
 use parmix_crypto::{Digest, RoundId};
 use rayon::prelude::*;
-use serde::{Deserialize, Serialize};
 
-use super::{Register, RegisterError, RegisterId, RegisterState};
+use super::{ChangeList, Register, RegisterError, RegisterId, RegisterState};
 use crate::{Action, Change, SignedChange, Stamp, encode::encode};
-
-/// Names a list of changes, which is their entries one after another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct ChangeList {
-    /// Its plain hash.
-    pub digest: Digest,
-    /// Its length.
-    pub bytes: u32,
-}
-
-impl ChangeList {
-    /// No list is longer. The allowances of the largest roll take under 48 MiB.
-    pub const MAX_BYTES: u32 = 256 << 20;
-
-    /// Names this list.
-    pub fn of(list: &[u8]) -> Self {
-        Self { digest: Digest::of(list), bytes: u32::try_from(list.len()).unwrap_or(u32::MAX) }
-    }
-}
 
 /// Reads a list of changes, and checks their shape only.
 pub fn parse_changes(mut list: &[u8]) -> Result<Vec<SignedChange>, RegisterError> {

@@ -19,13 +19,15 @@ pub(crate) use crate::act::TAG as ACT_TAG;
 pub use crate::act::{
     Act, Fact, SignedAct, Subject, TEXT_PART_BYTES, propose_round, propose_series,
 };
-pub use crate::register_file::{Previous, Register, RegisterError, RegisterFile, Seats};
+pub use crate::register_file::{
+    ChangeList, Previous, Register, RegisterError, RegisterFile, Seats,
+};
 pub use crate::series::{
     Call, LEAST_ANNOUNCE_MS, LEAST_LENGTH_MS, MAX_WORDING_BYTES, Series, SeriesFile, Sort, Wording,
 };
 pub use crate::{manifest::InSeries, register_id::RegisterId};
 pub use candidates::{NotShortlisted, Shortlists};
-pub use change_list::{ChangeList, Knowledge, parse_changes};
+pub use change_list::{Knowledge, parse_changes};
 pub use kind::Kind;
 pub use lineage::{Endorsement, Lineage, Missing, Role};
 pub use state::{

@@ -16,7 +16,11 @@ use parmix_protocol::{Refusal, Signed, SignedChange, register::RegisterState};
 use serde::Deserialize;
 use tokio::{sync::watch, time::timeout};
 
-use super::{Api, BUSY, Origin, Shared, Unavailable, openapi::Binary, register};
+use super::{
+    Api, BUSY, Origin, Shared, Unavailable,
+    openapi::Binary,
+    register::{self, HANDED_OVER},
+};
 
 pub(super) const MOST_AT_ONCE: usize = 512;
 pub(super) const MAX_PER_ADDRESS: usize = 256;
@@ -24,8 +28,6 @@ const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 const UNDECIDED: Unavailable =
     Unavailable("the board has not decided yet; send the same bytes again");
-
-pub(super) const HANDED_OVER: Unavailable = Unavailable(parmix_api::register::HANDED_OVER);
 
 /// Takes an issuer's mark for paper, and answers with its receipt once it is final. The same bytes may be sent again.
 #[utoipa::path(post, path = "/v1/changes", tag = "issuer",

@@ -34,6 +34,7 @@ use super::{
     approvals::Awaited,
     monitoring::OPEN_METRICS,
     openapi::{Binary, JSON},
+    problem,
     site::{Entry, Served, Site, Survey},
 };
 use crate::{exchange::NotStored, folder::FolderError, net::Service, node::RegisterNode, unix_ms};
@@ -144,10 +145,6 @@ impl Site {
     fn live_rounds(&self) -> Vec<Arc<Served>> {
         self.running().into_iter().filter(|served| !served.node.is_finished()).collect()
     }
-}
-
-pub(super) fn problem(status: StatusCode, error: impl ToString) -> Response {
-    (status, Json(Problem { error: error.to_string() })).into_response()
 }
 
 /// The rounds that this node serves, the latest first, but for those that were withdrawn.

@@ -17,16 +17,14 @@ use tokio::{task::spawn_blocking, time::timeout};
 
 use super::{
     BUSY, Origin, Unavailable,
-    host::problem,
     openapi::{Binary, JSON},
-    site::Site,
+    problem,
+    site::{LINE_PERMITS_PER_ADDRESS, Site},
 };
 use crate::folder::{Folder, FolderError};
 
 /// Each request takes a permit, and one more for each of these that it holds in memory.
 const BYTES_PER_PERMIT: u64 = 4 << 20;
-pub(super) const PERMITS: usize = 128;
-pub(super) const PERMITS_PER_ADDRESS: usize = 32;
 const UPLOAD_PATIENCE: Duration = Duration::from_secs(20);
 
 /// Does `work` with a register that this node holds of the `line`.
@@ -116,7 +114,7 @@ pub(super) async fn knowledge(
 ) -> Response {
     let register = site.folder.register(id);
     let needed =
-        (1 + (register.known_bytes() / BYTES_PER_PERMIT) as usize).min(PERMITS_PER_ADDRESS);
+        (1 + (register.known_bytes() / BYTES_PER_PERMIT) as usize).min(LINE_PERMITS_PER_ADDRESS);
     let Some(permits) = site.line_readers.take_many(origin, needed) else {
         return BUSY.into_response();
     };

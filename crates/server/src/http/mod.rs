@@ -370,7 +370,17 @@ async fn statement(State(api): Shared, body: Bytes) -> StatusCode {
     ),
 )]
 async fn give_up(State(api): Shared, Json(notice): Json<Signed<GiveUp>>) -> StatusCode {
-    accepted_if_valid(&api, Event::GiveUp(notice))
+    let status = accepted_if_valid(&api, Event::GiveUp(notice));
+    // The bodies may go on to a successor as soon as they have this answer. After a failure the register tries again.
+    if let Some(oldest) = api.node.core.given_up(api.node.clock.now_ms()) {
+        let folder = api.node.folder.clone();
+        let _ = tokio::task::spawn_blocking(move || folder.note_given_up(&oldest)).await;
+    }
+    status
+}
+
+fn problem(status: StatusCode, error: impl ToString) -> Response {
+    (status, Json(Problem { error: error.to_string() })).into_response()
 }
 
 fn accepted_if_valid(api: &Api, event: Event) -> StatusCode {

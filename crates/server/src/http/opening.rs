@@ -22,8 +22,8 @@ use tokio::time::{sleep, timeout};
 
 use super::{
     BUSY, Origin, Site, Unavailable,
-    host::problem,
     openapi::JSON,
+    problem,
     register::{News, RegisterApi, Shared},
 };
 use crate::{

@@ -26,9 +26,9 @@ use super::{
     BUSY, CATCHING_UP, Origin, PortLimits, Quota, Unavailable,
     cached::{File, Kept, Lifetime, Reader},
     certified::Certifier,
-    host::problem,
     intake::{LONGEST_WAIT, UNDECIDED},
     openapi::Binary,
+    problem,
 };
 use crate::{memory::Budget, node::RegisterNode};
 
@@ -36,6 +36,8 @@ use crate::{memory::Budget, node::RegisterNode};
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// A whole meeting asks for the same manifest at once, and few ask for any other.
 const CACHED_FILES: usize = 4;
+
+pub(super) const HANDED_OVER: Unavailable = Unavailable(parmix_api::register::HANDED_OVER);
 
 const NOT_YET: Unavailable =
     Unavailable("the board cannot take that act now, by this node's blocks and clock; retry");
@@ -277,7 +279,7 @@ async fn decide(
             return Ok(decision);
         }
         Admission::Retry(Retry::Early) if node.core.is_stopped() => {
-            return Err(super::changes::HANDED_OVER);
+            return Err(HANDED_OVER);
         }
         Admission::Retry(Retry::Early) => return Err(NOT_YET),
         Admission::Retry(retry) => return Err(retry.into()),

@@ -59,6 +59,10 @@ const LATE_MS: u64 = 2 * 3_600_000;
 /// Room for one server's consent to an extension, in JSON.
 const CONSENT_BYTES: usize = 256;
 
+/// They bound the memory of requests about a line of registers.
+const LINE_PERMITS: usize = 128;
+pub(super) const LINE_PERMITS_PER_ADDRESS: usize = 32;
+
 /// A request waits this long for a round to come into memory, and asks for it this often.
 const LOAD_PATIENCE: Duration = Duration::from_secs(5);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
@@ -204,10 +208,7 @@ impl Site {
             listed: Notify::new(),
             survey: Kept::default(),
             approved: Kept::default(),
-            line_readers: crate::net::Quota::new(
-                super::lines::PERMITS,
-                super::lines::PERMITS_PER_ADDRESS,
-            ),
+            line_readers: crate::net::Quota::new(LINE_PERMITS, LINE_PERMITS_PER_ADDRESS),
             findings: Default::default(),
         }
     }
