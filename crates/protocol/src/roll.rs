@@ -36,7 +36,7 @@ impl RollStore for NoKeys {
     }
 }
 
-impl Register {
+impl crate::register::Register {
     /// The length of its roll and of any list of changes, which travel behind its file.
     pub fn attached_bytes(&self) -> u64 {
         let roll = Roll::len_for(self.file().members, self.file().issuing.issuers.len());
