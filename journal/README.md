@@ -40,6 +40,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [forks](forks.md): how witnesses could read a ballot, and what strict secrecy needs besides seven signatures
 - [a-board-with-a-change-never-begins-again](a-board-with-a-change-never-begins-again.md): the fix that bug 61 was said not to have
 - [formats-of-version-4](formats-of-version-4.md): chains of sections, the early seal and static records, decided on paper
+- [founding-a-successor](founding-a-successor.md): signatures beside the file, attempts, and a stop that is the signature itself
 - [rejoining-and-successors](rejoining-and-successors.md): rejoining between rounds, and founding a successor
 - [rounds-on-one-board](rounds-on-one-board.md): sections, copies and facts, and what the draft and the first code had wrong
 
@@ -150,6 +151,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [one-client-policy](one-client-policy.md): one schedule for the page, the library and the lab; the proof of the opening; and whether hurrying at the close lets a backlog drain
 - [reading-lists](reading-lists.md): one reader for text and workbooks, what it refuses, and what it costs at 2.4 million
 - [what-a-page-knows](what-a-page-knows.md): one type with a case for no answer, look-ups that never give up, and no signature without the proof of the opening
+- [one-desk-one-store](one-desk-one-store.md): SQLite for each issuer, a serial on the board that shuts out stale copies, and the merge of those that 0.5.0 left
 - [a-desk-with-no-memory](a-desk-with-no-memory.md): a request's id follows from its words, and the board takes one change for each
 - [founding-a-register](founding-a-register.md): what still travels beside the board, a register's own one-time key, corrections within and across registers, and a series' least crowd
 - [one-page-for-a-register](one-page-for-a-register.md): t + 1 held requests bring each vote, close and result; why `submit` never takes the open round; what it costs a single large vote
@@ -306,7 +308,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [55](bug-55-floods-from-shared-addresses.md), fixed while the allowance lasts: a flood from addresses that members share costs ballots
 - [56](bug-56-forged-time.md), fixed: forged time seals the board early, and no node warns
 - [57](bug-57-the-tolerance-is-not-shown.md), fixed: bodies approved a tolerance that they were not shown
-- [58](bug-58-link-in-history.md), open: an unused link survives "Start afresh" in the browser's history
+- [58](bug-58-link-in-history.md), replaced: an unused link survives "Start afresh" in the browser's history
 - [59](bug-59-liars-delay-relays.md), fixed: liars delay relays, or fill thin links in the drain
 - [60](bug-60-all-but-one-of-a-track.md), open: whoever casts all but one of a track's ballots reads that one
 - [61](bug-61-aborted-record.md), fixed: an aborted round's record could become unverifiable
@@ -317,7 +319,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [64](bug-64-correction-undoes-changes.md), fixed: a correction undoes every revocation, paper mark and addition
 - [65](bug-65-confirmed-letters-vanish.md), fixed: `reissue --out` confirms codes whose file a power cut then takes
 - [66](bug-66-two-commands-one-folder.md), fixed: of two commands with one `--out`, the second destroys the first one's letters
-- [67](bug-67-a-list-with-two-votes.md), partly fixed: a list gave one member two codes
+- [67](bug-67-a-list-with-two-votes.md), fixed: a list gave one member two codes
 - [68](bug-68-many-candidates.md), fixed: one ballot for candidate 257 left every ranked election uncounted
 - [69](bug-69-winners-cut-short.md), fixed: outcomes were cut at 500 characters
 - [70](bug-70-namesakes.md), fixed: equal titles sent votes to the wrong place
@@ -671,7 +673,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [736](bug-736-a-notice-missed-its-own-node.md), fixed: `give-up` missed its own node
 - [737](bug-737-a-zeroed-public-file.md), fixed: a kill could leave a public file full of zeros
 - [738](bug-738-a-registers-acts-among-the-readers.md), fixed: nginx sent a register's acts on the readers' connections
-- [739](bug-739-a-code-to-an-old-address.md), open: a live code could go to an address that had been replaced
+- [739](bug-739-a-code-to-an-old-address.md), fixed: a live code could go to an address that had been replaced
 - [740](bug-740-a-withdrawn-candidate-on-the-ballot.md), fixed: the ballot page offered a candidate who had withdrawn
 - [741](bug-741-reserved-seats-in-a-blt-file.md), fixed: a BLT file was silent on reserved seats
 - [742](bug-742-a-note-dropped-between-two-votes.md), fixed: a page that came back between two votes dropped its note
@@ -689,7 +691,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [754](bug-754-a-replaced-round-was-listed.md), fixed: nodes listed a round that a correction had replaced
 - [755](bug-755-abandoned-proposals-piled-up.md), fixed: abandoned proposals kept out new ones
 - [756](bug-756-secrets-on-stacks.md), fixed: copies of a retired secret may stay on threads' stacks
-- [757](bug-757-a-restored-note.md), open: after a restore, a reissue gave the lost code again
+- [757](bug-757-a-restored-note.md), fixed: after a restore, a reissue gave the lost code again
 - [758](bug-758-restores-after-a-change-of-bodies.md), fixed: restores after a change of bodies lost the earlier records
 - [759](bug-759-ready-with-nothing-fetched.md), fixed: a restored node that had fetched nothing was ready
 - [760](bug-760-no-alert-for-a-round-that-never-began.md), fixed: no alert fired for the secret of an approved round that never began
@@ -830,9 +832,17 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [872](bug-872-a-filled-in-name.md), fixed: filling in a first name wiped the member's row
 - [873](bug-873-a-board-that-has-handed-over.md), fixed: once the leavers had stopped, the old board counted as silent
 - [882](bug-882-an-amendment-is-no-row.md), fixed: a changed member who left the list got a letter with no address
-- [883](bug-883-a-footer-among-cells-that-differ.md), open: a page's footer revokes member 1, if the list's other cells all differ
+- [a-second-fact-for-every-list](a-second-fact-for-every-list.md): required counts and `--expect`, in place of guesses about totals
+- [letters-are-printouts](letters-are-printouts.md): letters and downloads follow the store, a No erases nothing, and mail tells of a rerun
+- [58, again](bug-58-a-link-without-a-secret.md), fixed: a mail's link holds no secret
+- [894](bug-894-settings-that-cannot-hold.md), fixed: a later vote ignored its list of members
+- [898](bug-898-a-question-is-named-by-its-title.md), fixed: paper votes could go to the wrong question
+- [899](bug-899-old-rules-for-a-zone.md), fixed: old rules for a zone moved the close
+- [908](bug-908-a-reply-in-latin-1.md), fixed: a reply in Latin-1 sent every mail twice
+- [920](bug-920-roles-by-title.md), fixed: a refusal's example reversed the motion
+- [883](bug-883-a-footer-among-cells-that-differ.md), fixed: a page's footer revokes member 1, if the list's other cells all differ
 - [888](bug-888-a-mailing-to-a-later-namesake.md), fixed: a mailing sends the code of a later namesake's slot
 - [889](bug-889-a-roll-that-went-elsewhere.md), fixed: a restored node waited for a roll that had gone to another register
 - [890](bug-890-unready-in-a-third-federation.md), fixed: a restored node turned unready when it joined a third federation
 - [891](bug-891-a-vote-far-ahead.md), fixed: a vote that lay far ahead turns off the guard of bug 881
-- [892](bug-892-a-revoked-slip-hides-a-namesake.md), open: a revoked slip hides a live namesake
+- [892](bug-892-a-revoked-slip-hides-a-namesake.md), fixed: a revoked slip hides a live namesake

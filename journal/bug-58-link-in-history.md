@@ -1,6 +1,6 @@
 # Bug 58: an unused link survives "Start afresh" in the browser's history
 
-2027-01-06. In force. Open.
+2027-01-06. Replaced by [a link without a secret](bug-58-a-link-without-a-secret.md).
 
 A reviewer of the pages opened a link, pressed "Not you? Start afresh", and found the whole link in Firefox's address bar and in Chromium's history. "Reopen closed tab" brought
 it back too, one press from voting.

@@ -1,5 +1,5 @@
-"""Member 3 has left and is revoked. Bob takes over the number, by a list under a new --request. The desk's disk refuses the row, so the command says
-"do the same again", which the officer does. In the control the disk works."""
+"""Member 3 has left and is revoked. Bob takes over the number, by a list under a new --request. The desk's disk refuses the row, and the officer runs
+the command again. In the control the disk works."""
 
 import subprocess
 
@@ -16,7 +16,7 @@ with Cluster() as cluster:
     change(cluster, "annual", "add", "--list", "late.csv")
     change(cluster, "annual", "revoke", "3")
     (folder / "late.csv").write_text("id,name,email,address\n3,Bob,bob@members.test,2 New Road\n")
-    add, file = ("issuer", "add", "--list", "late.csv", "--request", "bob"), folder / "amendments.json"
+    add, file = ("issuer", "add", "--list", "late.csv", "--request", "bob"), folder / "desk.sqlite"
     CONTROL or subprocess.run(["mount", "--bind", "-o", "ro", file, file], check=True)
     print(cluster.run(*add, cwd="annual"))
     CONTROL or subprocess.run(["umount", file], check=True)

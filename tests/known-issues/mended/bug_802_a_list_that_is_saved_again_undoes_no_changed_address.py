@@ -2,7 +2,7 @@
 
 from rig import CONTROL, promises
 from rig.cluster import Cluster
-from rig.console import Console, change, set_up_mail
+from rig.console import Console, change, import_list, set_up_mail
 from rig.office import addresses
 from rig.smtp import Smtp
 
@@ -21,6 +21,7 @@ with Cluster() as cluster:
 
     def save(old, new):
         (folder / "members.csv").write_text(LIST if CONTROL else LIST.replace(old, new))
+        import_list(cluster, "annual")
 
     def new_code_goes_to():
         change(cluster, "annual", "reissue", "3")
@@ -37,11 +38,11 @@ with Cluster() as cluster:
     if not CONTROL:
         cluster.edit("annual", "reissues", 'email_column = "E-mail"\nreissues')  # As `parmix mail` then advises.
     to = new_code_goes_to()
-    found.append((set(to) <= {"three@new.test"}, f"after the heading became E-mail, the new code went to the replaced mailbox {to}"))
+    found.append((set(to) == {"three@new.test"}, f"after the heading became E-mail, the new code went to the replaced mailbox {to}"))
     if not CONTROL:
         cluster.edit("annual", 'email_column = "E-mail"\n', "")
 
     save("@Old.test", "@old.test")
     to = new_code_goes_to()
-    found.append((set(to) <= {"three@new.test"}, f"after an export with domains in lower case, the new code went to the replaced mailbox {to}"))
+    found.append((set(to) == {"three@new.test"}, f"after an export with domains in lower case, the new code went to the replaced mailbox {to}"))
     promises(*found)

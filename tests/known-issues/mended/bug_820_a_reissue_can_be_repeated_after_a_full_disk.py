@@ -19,7 +19,7 @@ with Cluster() as cluster:
     reissue = "issuer", "reissue", "10", "--out", "new"
     print(said := cluster.run(*reissue, cwd="annual"))
     disk.free()
-    if "run the same command again" in said.text:
-        print(said := cluster.run(*reissue, cwd="annual"))
+    if "parmix issuer resume" in said.text:
+        print(said := cluster.run("issuer", "resume", "--out", "new", cwd="annual"))
     waiting, new = (next(row["code"] for row in rows(folder / it / "credentials.csv") if row["id"] == "10") for it in ["letters-by-post", "new"])
     promise(said.code == 0 and waiting == new, "the advised repeat is refused, and a void code waits for the post")

@@ -1,11 +1,11 @@
 """A new export lacks the rows of two members: one whom the desk has moved, and one whose mailbox a clerk has changed.
 
-In the control the desk has done nothing for them, and both commands refuse as the guides say.
+In the control the desk has done nothing for them. Both keep the rows on file.
 """
 
 from rig import CONTROL, promises
 from rig.cluster import Cluster
-from rig.console import Console, change, set_up_mail
+from rig.console import Console, change, import_list, set_up_mail
 from rig.office import addresses
 from rig.smtp import Smtp
 
@@ -25,9 +25,12 @@ with Cluster() as cluster:
         assert console.settle(console.add("clerk"), "annual", kind="address", id="5", cells={"email": "new@members.test"}) == {"kind": "done"}
         console.process.kill()
     (folder / "members.csv").write_text(members(5, 6))
-    print(mailed := cluster.run("mail", cwd="annual"), addresses(folder / "letters-by-post"))
-    print(reissued := cluster.run("issuer", "reissue", "5", "6", "--out", "again", cwd="annual"), addresses(folder / "again"))
+    refused = cluster.run("mail", cwd="annual")
+    imported = import_list(cluster, "annual")
+    cluster.ok("mail", cwd="annual")
+    cluster.ok("issuer", "reissue", "5", "6", "--out", "again", cwd="annual")
     promises(
-        (mailed.code == 3, "`mail` does not exit with 3 for members with no row, and writes them letters with no address"),
-        (reissued.code != 0, "`reissue --out` voids their codes, and writes letters with no address"),
+        (refused.code == 1 and "Not in the list" in imported.text, "nothing says that the export lacks two members"),
+        (len(smtp.mails) == 10 and not addresses(folder / "letters-by-post"), "a member with no row in the export gets no mail"),
+        (all("High Street" in address for address in addresses(folder / "again")), "`reissue --out` writes letters with no address"),
     )

@@ -14,6 +14,8 @@ use crate::{
     table::{Key, Problems, Row, Source, Table},
 };
 
+/// The column in which the second issuer's list may have the voter numbers that the first gave.
+pub(super) const NUMBER_COLUMN: &str = "late_number";
 /// The columns that the mail-merge file adds.
 pub const ADDED_COLUMNS: [&str; 5] = ["link", "code", "voter_number", "checker", "audit"];
 
@@ -233,16 +235,6 @@ impl List {
             }
         }
         doubts
-    }
-
-    /// These members, with the rows that `known` has for them. One whom it lacks has only an id.
-    pub(super) fn with_rows_of(&self, known: &Self) -> Result<Self> {
-        let rows = HashMap::<_, _>::from_iter(known.members.iter().map(|it| &it.id).zip(0..));
-        let picks = self.members.iter().enumerate();
-        let picks =
-            picks.map(|(at, member)| rows.get(&member.id).copied().ok_or(self.given_id(at)));
-        let heading = known.table.headings().get(known.id_column).map_or("", String::as_str);
-        Self::chunk(known.table.select(known.id_column, picks)?, heading, 0)
     }
 
     /// Each member's cell under a heading, if the list has that heading.
