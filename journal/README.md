@@ -190,6 +190,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [the-main-job-with-a-closing-period](the-main-job-with-a-closing-period.md): 200,000 with crashes and liars, and a meeting, in turn with 0.3.0
 - [tests-of-the-closing-period](tests-of-the-closing-period.md): each test of the drain, and its successor
 - [tests-that-the-merge-broke](tests-that-the-merge-broke.md): four tests that failed once registers and the faster mix met
+- [a-short-ci](a-short-ci.md): one graph of jobs, measured fractions of a core, skipping by hashes, and a cheaper demo
 - [tests-that-failed-by-chance](tests-that-failed-by-chance.md): five causes, found by repeating the Rust suites on a crowded host
 - [a-test-for-shared-nonces](a-test-for-shared-nonces.md): a test that notices shared nonces
 - [bringing-in-the-open-cases](bringing-in-the-open-cases.md): bringing in a case for every open bug
@@ -222,6 +223,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [checking-constituencies](checking-constituencies.md): pools, outcomes, embargoes and paper under faults, and remixes that wait in turn
 - [loosened-limits](loosened-limits.md): what became of each limit that had been loosened, and of each failure with no known cause
 - [hearing-the-judge](hearing-the-judge.md): overload excuses no lost ballot, and how tests judge that on crowded cores
+- [faults-for-intake](faults-for-intake.md): cutting members off, lost packets and slow disks without root, and timing the parts of a view
 - [the-lab](the-lab.md): keeping the test rig out of `parmix`, and one judge for rehearsals and simulations
 - [tidying](tidying.md): a reading of all the Rust as a newcomer, and the licence check
 - [a-federations-first-year](a-federations-first-year.md): the package and its guides, tried independently over four rounds

@@ -1,6 +1,6 @@
 # All the tests in ten minutes
 
-2027-01-05. In force.
+2027-01-05. Replaced by [a-short-ci](a-short-ci.md).
 
 **The problem.** `make test` took 19 minutes from a fresh clone on 32 cores, against an aim of 12. `cargo test` runs one test program after another, and the Makefile ran its stages in turn.
 Most of that time the cores waited for clusters that waited for their cutoffs.
