@@ -1,7 +1,7 @@
 //! Whether an entry comes from whom it names. Members' keys are on the roll, or in changes on the board.
 
 use parmix_crypto::{
-    RoundId,
+    Digest, MemberId, RoundId,
     sign::{self, Signature, VerifyingKey},
     submission as encrypted,
 };
@@ -10,10 +10,10 @@ use rayon::prelude::*;
 use crate::{Entry, Invalid, IssuerId, Progress, Reason, Roll, Submission};
 
 /// A check of many together has a fixed cost of four to ten checks, depending on the processor.
-const FEWEST_TOGETHER: usize = 8;
+pub(crate) const FEWEST_TOGETHER: usize = 8;
 
 /// A key, the digest that it should have signed, and the signature.
-type Signing = (VerifyingKey, [u8; 32], Signature);
+pub(crate) type Signing = (VerifyingKey, [u8; 32], Signature);
 
 impl Entry {
     /// Checks that it comes from whom it names, and a submission's proof.
@@ -104,15 +104,24 @@ impl Submission {
         round: RoundId,
         signings: &mut Vec<Signing>,
     ) -> Result<(), Invalid> {
-        board.credentials().knows(self)?;
-        let (digest, signatures) = self.signed(round);
-        let halves = (0..).map(IssuerId).zip(board.credentials().halves(self.member()));
-        let signed = self.versions().iter().zip(signatures);
-        for ((issuer, half), (&version, &signature)) in halves.zip(signed) {
-            let key =
-                if version == 0 { roll.key(issuer, self.member())? } else { half.key(version) };
-            signings.push((key.ok_or(Reason::NotOnRoll)?, digest.0, Signature(signature)));
-        }
-        Ok(())
+        push_signings(self.member(), self.versions(), self.signed(round), roll, board, signings)
     }
+}
+
+/// Pairs each half's signature of a digest with the key of the version that it names.
+pub(crate) fn push_signings(
+    member: MemberId,
+    versions: &[u8],
+    (digest, signatures): (Digest, &[[u8; 64]]),
+    roll: &Roll,
+    board: &Progress,
+    signings: &mut Vec<Signing>,
+) -> Result<(), Invalid> {
+    board.credentials().knows(member, versions)?;
+    let halves = (0..).map(IssuerId).zip(board.credentials().halves(member));
+    for ((issuer, half), (&version, &signature)) in halves.zip(versions.iter().zip(signatures)) {
+        let key = if version == 0 { roll.key(issuer, member)? } else { half.key(version) };
+        signings.push((key.ok_or(Reason::NotOnRoll)?, digest.0, Signature(signature)));
+    }
+    Ok(())
 }

@@ -31,15 +31,15 @@ impl Signable for Consent {
     const TAG: &'static str = "parmix v3 extension";
 }
 
-/// A server's word that it was well all through the closing period of one cutoff.
+/// A server's word that every ballot which was cast by the close has had its chance to reach it, and is decided.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Word {
-    /// That cutoff.
+    /// The cutoff that belongs to that close. Waiting does not change it.
     pub cutoff_ms: u64,
 }
 
 impl Signable for Word {
-    const TAG: &'static str = "parmix v4 well";
+    const TAG: &'static str = "parmix v5 well";
 }
 
 /// The consents of a majority of the servers to one cutoff.

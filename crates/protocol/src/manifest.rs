@@ -41,7 +41,7 @@ const LEAST_SLOTS_FOR_EARLY_SEAL: u32 = 70_000;
 pub const DEFAULT_TOLERANCE_MS: u64 = 1000;
 
 /// The most for [`Times::auto_extend_ms`]. Liars who flood two honest servers can use it all.
-pub const MAX_AUTO_EXTEND_MS: u64 = 3_600_000;
+pub const MAX_AUTO_EXTEND_MS: u64 = 7_200_000;
 /// The longest embargo, from the cutoff. The servers' key shares live until it ends.
 pub const MAX_EMBARGO_MS: u64 = 90 * 24 * 3_600_000;
 
@@ -250,6 +250,25 @@ impl Times {
         is_cut_short.then_some(self.cutoff_ms + lost_ms)
     }
 
+    /// Whether servers chose this cutoff to wait for members. Such a cutoff moves neither the close nor the last moment.
+    /// Its odd millisecond, counted from the manifest's cutoff, keeps it apart from all others.
+    pub fn is_waiting(&self, cutoff_ms: u64) -> bool {
+        cutoff_ms % 1000 == (self.cutoff_ms + 1) % 1000
+    }
+
+    /// The time to sign so as to move the close: `cutoff_ms`, or a millisecond less if that would pass for waiting.
+    pub fn not_waiting(&self, cutoff_ms: u64) -> u64 {
+        cutoff_ms - u64::from(self.is_waiting(cutoff_ms))
+    }
+
+    /// The latest cutoff to which servers may wait, after a close whose cutoff was `base_cutoff_ms`. With no allowance
+    /// it is that cutoff.
+    pub fn last_moment_ms(&self, base_cutoff_ms: u64) -> u64 {
+        let end_ms = self.latest_cutoff_ms.min(base_cutoff_ms + self.auto_extend_ms);
+        let odd_ms = (end_ms + 1000 - (self.cutoff_ms + 1) % 1000) % 1000;
+        end_ms.saturating_sub(odd_ms).max(base_cutoff_ms)
+    }
+
     /// The length of the closing period, which ends at the cutoff, also at an extended one. In version 3 it is 0.
     pub fn closing_ms(&self) -> u64 {
         if self.close_ms == 0 { 0 } else { self.cutoff_ms.saturating_sub(self.close_ms) }
@@ -304,7 +323,7 @@ pub enum ManifestError {
         "the times must run deal_by <= open <= close < cutoff <= latest_cutoff, with at most a minute of tolerance"
     )]
     Times,
-    #[error("auto_extend may be an hour at most, and may not reach past latest_cutoff")]
+    #[error("auto_extend may be two hours at most, and may not reach past latest_cutoff")]
     AutoExtend,
     #[error("an embargo must end after the cutoff, and within 90 days of it")]
     Embargo,

@@ -125,7 +125,7 @@ fn the_automatic_extension_is_an_hour_at_most_and_within_the_latest_cutoff() {
     assert_eq!(refusal(past_latest), Some(ManifestError::AutoExtend));
     let over_an_hour = |m: &mut Manifest| {
         m.times.latest_cutoff_ms += 7_200_000;
-        m.times.auto_extend_ms = 3_600_001;
+        m.times.auto_extend_ms = 7_200_001;
     };
     assert_eq!(refusal(over_an_hour), Some(ManifestError::AutoExtend));
 }

@@ -4,6 +4,7 @@
 //! [`closing`](crate::closing) explains what it does around the cutoff.
 
 mod admission;
+mod attending;
 mod changes;
 mod early;
 mod extending;

@@ -23,7 +23,7 @@ use notices::Notices;
 use parking_lot::{Mutex, MutexGuard};
 use parmix_crypto::sign::SigningKey;
 use parmix_protocol::{
-    BadBlock, Consent, Entry, Roll, Signed, State, Submission,
+    BadBlock, Consent, Entry, Presence, Reason, Roll, Signed, State, Submission,
     chain::{Block, NodeId, Proposal, Verdict, Work},
 };
 pub use unsaved::Unsaved;
@@ -156,6 +156,15 @@ impl Core {
         arrived_ms: u64,
     ) -> Vec<Option<Admission>> {
         self.ledger.admit_together(submissions, arrived_ms)
+    }
+
+    /// Checks a presence that a member's page has sent to this server, and takes note of it. Returns whether it was
+    /// news. The check takes 0.05 ms, and runs on the caller's thread.
+    ///
+    /// # Errors
+    /// If it is forged.
+    pub fn attend(&self, presence: &Presence, now: Now) -> Result<bool, Reason> {
+        self.ledger.attend(presence, now)
     }
 
     /// Takes an operator's consents to later cutoffs, and says how far the extension to `cutoff_ms` has come.

@@ -303,16 +303,15 @@ impl Credentials {
 
     /// Whether a submission names a version that its slot may yet reach. It cannot be checked until then.
     pub fn is_early(&self, submission: &Submission) -> bool {
-        self.knows(submission) == Err(Invalid::Early)
+        self.knows(submission.member(), submission.versions()) == Err(Invalid::Early)
     }
 
-    /// Succeeds if each version that a submission names has a key.
-    pub(crate) fn knows(&self, submission: &Submission) -> Result<(), Invalid> {
-        let member = submission.member();
-        if submission.versions().iter().any(|&version| !self.can_have_key(member, version)) {
+    /// Succeeds if each version of a member's credential has a key.
+    pub(crate) fn knows(&self, member: MemberId, versions: &[u8]) -> Result<(), Invalid> {
+        if versions.iter().any(|&version| !self.can_have_key(member, version)) {
             return Err(Reason::NotOnRoll.into());
         }
-        let mut halves = self.halves(member).zip(submission.versions());
+        let mut halves = self.halves(member).zip(versions);
         if halves.any(|(half, &named)| named > half.version()) {
             Err(Invalid::Early)
         } else {
@@ -322,13 +321,18 @@ impl Credentials {
 
     /// Succeeds if a submission names the credential that its slot has now.
     pub(super) fn admits(&self, submission: &Submission) -> Result<(), Invalid> {
-        self.knows(submission)?;
-        let halves = self.halves(submission.member());
-        if self.is_on_paper(submission.member()) {
+        self.admits_versions(submission.member(), submission.versions())
+    }
+
+    /// The same for anything that is signed with these versions of a member's credential.
+    pub(crate) fn admits_versions(&self, member: MemberId, versions: &[u8]) -> Result<(), Invalid> {
+        self.knows(member, versions)?;
+        let halves = self.halves(member);
+        if self.is_on_paper(member) {
             Err(Reason::OnPaper.into())
         } else if halves.clone().all(Half::is_revoked) {
             Err(Reason::Revoked.into())
-        } else if halves.zip(submission.versions()).any(|(half, &named)| named < half.version()) {
+        } else if halves.zip(versions).any(|(half, &named)| named < half.version()) {
             Err(Reason::Replaced.into())
         } else {
             Ok(())

@@ -244,6 +244,18 @@ impl Progress {
         self.extensions.last().map_or(self.times.cutoff_ms, |it| it.cutoff_ms)
     }
 
+    /// The cutoff that belongs to the close: as [`Self::cutoff_ms`], but without the servers' waiting.
+    pub fn base_cutoff_ms(&self) -> u64 {
+        let times = self.round.manifest().times;
+        let mut cutoffs_ms = self.extensions.iter().map(|extension| extension.cutoff_ms);
+        cutoffs_ms.rfind(|&ms| !times.is_waiting(ms)).unwrap_or(self.times.cutoff_ms)
+    }
+
+    /// The latest cutoff to which the servers may wait by themselves.
+    pub fn last_moment_ms(&self) -> u64 {
+        self.round.manifest().times.last_moment_ms(self.base_cutoff_ms())
+    }
+
     /// The extensions of the cutoff, in order.
     pub fn extensions(&self) -> &[Extension] {
         &self.extensions
