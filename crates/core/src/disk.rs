@@ -19,12 +19,14 @@ pub enum Note {
     Extensions,
     /// The flaw that it has found in the record.
     Refutation,
+    /// The members who are about to vote. This one may be forgotten, at the risk of missing an outage.
+    Presence,
 }
 
 impl Note {
     /// Every note.
-    pub const ALL: [Self; 4] =
-        [Self::Confirmations, Self::Fork, Self::Extensions, Self::Refutation];
+    pub const ALL: [Self; 5] =
+        [Self::Confirmations, Self::Fork, Self::Extensions, Self::Refutation, Self::Presence];
 
     /// The name of its file.
     pub fn name(self) -> &'static str {
@@ -33,6 +35,7 @@ impl Note {
             Self::Fork => "fork",
             Self::Extensions => "extensions",
             Self::Refutation => "refutation",
+            Self::Presence => "presence",
         }
     }
 

@@ -45,6 +45,10 @@ pub enum Gossip {
     Statements(Vec<Signed<Statement>>),
     /// An act that the sender, a server, accepted for its register.
     Act(Box<SignedAct>),
+    /// Presences that the sender, a server, had from members. They are concatenated.
+    Presences(Vec<u8>),
+    /// The sender, a server, misses this many members.
+    Missing(u32),
 }
 
 /// A message as it travels on a register's board: the id of its chain comes first.
@@ -71,6 +75,8 @@ impl Gossip {
     const CONSENTS_TAG: u8 = 3;
     const FORK_TAG: u8 = 5;
     const CHANGES_TAG: u8 = 6;
+    /// The first byte of an encoded [`Gossip::Presences`].
+    pub const PRESENCES_TAG: u8 = 12;
 
     /// The message as it is sent.
     pub fn to_bytes(&self) -> Bytes {
@@ -119,7 +125,8 @@ impl Cost {
                 | Gossip::STATEMENTS_TAG
                 | Gossip::CONSENTS_TAG
                 | Gossip::FORK_TAG
-                | Gossip::CHANGES_TAG),
+                | Gossip::CHANGES_TAG
+| Gossip::PRESENCES_TAG),
             ) => Self::Slow,
             _ => Self::Quick,
         }

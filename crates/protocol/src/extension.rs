@@ -39,7 +39,7 @@ pub struct Word {
 }
 
 impl Signable for Word {
-    const TAG: &'static str = "parmix v5 well";
+    const TAG: &'static str = crate::version::WORD_TAG;
 }
 
 /// The consents of a majority of the servers to one cutoff.

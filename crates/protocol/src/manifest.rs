@@ -37,7 +37,7 @@ const LEAST_SLOTS_FOR_EARLY_SEAL: u32 = 70_000;
 /// The default for [`Times::tolerance_ms`].
 pub const DEFAULT_TOLERANCE_MS: u64 = 1000;
 
-/// The most for [`Times::auto_extend_ms`]. Liars who flood two honest servers can use it all.
+/// The most for [`Times::auto_extend_ms`]. Liars who flood two honest servers can use it all. Before version 5 it was half.
 pub const MAX_AUTO_EXTEND_MS: u64 = 7_200_000;
 /// The longest embargo, from the cutoff. The servers' key shares live until it ends.
 pub const MAX_EMBARGO_MS: u64 = 90 * 24 * 3_600_000;
@@ -238,13 +238,14 @@ pub(crate) fn is_zero<N: Default + PartialEq>(number: &N) -> bool {
 }
 
 impl Times {
-    /// The cutoff that makes up for waiting behind another round, which takes ballots during `other_ms`. There is none
-    /// for a wait of under a tenth of the window, since members have been told the close.
-    pub fn cutoff_behind(self, other_ms: std::ops::Range<u64>) -> Option<u64> {
-        let lost_ms = other_ms.end.saturating_sub(other_ms.start.max(self.open_ms));
-        let is_cut_short = other_ms.start < self.cutoff_ms
-            && lost_ms >= (self.cutoff_ms - self.open_ms).div_ceil(10);
-        is_cut_short.then_some(self.cutoff_ms + lost_ms)
+    /// The cutoff that gives members the whole window if the round opens at `opened_ms`, as far as the latest cutoff
+    /// allows. There is none if `base_cutoff_ms` loses under a tenth of the window, since members have been told the close.
+    pub fn cutoff_if_opened_at(self, opened_ms: u64, base_cutoff_ms: u64) -> Option<u64> {
+        let window_ms = self.cutoff_ms - self.open_ms;
+        let whole_ms = opened_ms.saturating_add(window_ms);
+        let cutoff_ms = self.not_waiting(whole_ms.min(self.latest_cutoff_ms));
+        let is_cut_short = whole_ms >= base_cutoff_ms + window_ms.div_ceil(10);
+        (is_cut_short && cutoff_ms > base_cutoff_ms).then_some(cutoff_ms)
     }
 
     /// Whether servers chose this cutoff to wait for members. Such a cutoff moves neither the close nor the last moment.
@@ -255,7 +256,7 @@ impl Times {
 
     /// The time to sign so as to move the close: `cutoff_ms`, or a millisecond less if that would pass for waiting.
     pub fn not_waiting(&self, cutoff_ms: u64) -> u64 {
-        cutoff_ms - u64::from(self.is_waiting(cutoff_ms))
+        cutoff_ms.saturating_sub(self.is_waiting(cutoff_ms).into())
     }
 
     /// The latest cutoff to which servers may wait, after a close whose cutoff was `base_cutoff_ms`. With no allowance
@@ -526,7 +527,8 @@ impl Manifest {
         if !in_order || !exact_in_javascript || times.tolerance_ms > 60_000 {
             return Err(ManifestError::Times);
         }
-        if times.auto_extend_ms > MAX_AUTO_EXTEND_MS.min(times.latest_cutoff_ms - times.cutoff_ms) {
+        let longest_ms = if self.version < 5 { MAX_AUTO_EXTEND_MS / 2 } else { MAX_AUTO_EXTEND_MS };
+        if times.auto_extend_ms > longest_ms.min(times.latest_cutoff_ms - times.cutoff_ms) {
             return Err(ManifestError::AutoExtend);
         }
         let embargoes = times.cutoff_ms + 1..=times.cutoff_ms + MAX_EMBARGO_MS;

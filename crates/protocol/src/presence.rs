@@ -8,14 +8,14 @@ use parmix_crypto::{
     sign::{self, SigningKey},
 };
 
-use crate::{Invalid, Progress, Reason, Roll, Round, authentic::Signing};
+use crate::{Invalid, Progress, Reason, Roll, Round, authentic::Signing, version::PRESENCE_TAG};
 
 /// A page renews its presence this often.
 pub const RENEW_MS: u64 = 5000;
 /// A page that has not been heard for this long is silent. It has had time to try two more servers.
 pub const LAPSE_MS: u64 = 9000;
 /// A server ignores a presence that says "here" and is dated further than this from its clock, so none can be replayed.
-pub const FRESH_MS: u64 = 10_000;
+pub const FRESH_MS: u64 = 15_000;
 /// Presence matters from this long before the close. No allowance is longer.
 pub const LEAD_MS: u64 = crate::manifest::MAX_AUTO_EXTEND_MS;
 /// With at most this many slots, a page is present from when it shows the ballot, and tells T + 1 servers. With more it
@@ -28,7 +28,7 @@ const SIGNATURE_LEN: usize = 64;
 /// What a presence says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Attendance {
-    /// The member may cast a ballot, or has cast one that has no receipt yet.
+    /// The member may be about to cast a ballot.
     Here = 0,
     /// The member has cast nothing, and need not be waited for.
     Left = 1,
@@ -151,5 +151,5 @@ impl Presence {
 }
 
 fn signed_digest(round: RoundId, unsigned: &[u8]) -> Digest {
-    Digest::tagged("parmix v5 presence", &[&round.0.0, unsigned])
+    Digest::tagged(PRESENCE_TAG, &[&round.0.0, unsigned])
 }

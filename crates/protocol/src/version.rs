@@ -10,3 +10,8 @@ pub const VERSION: u32 = 5;
 pub const OLDEST_VERSION: u32 = 3;
 /// The versions that a register or a series can have. A register holds rounds of its own version, and of later ones.
 pub const WITH_REGISTERS: RangeInclusive<u32> = 4..=VERSION;
+
+/// What a member's page signs to say that it is there, or has left.
+pub const PRESENCE_TAG: &str = "parmix v5 presence";
+/// A server's word that it was well. It names a close, whatever waiting has made of the cutoff.
+pub const WORD_TAG: &str = "parmix v5 well";

@@ -51,8 +51,8 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     super::place::announce(&folder);
     let (round, me, key) = folder.signer()?;
     let server = round.as_server(me).context("only a server can extend, not a witness")?;
-    let consent = Consent { cutoff_ms: time::absolute(&args.until)? };
     let times = round.manifest().times;
+    let consent = Consent { cutoff_ms: times.not_waiting(time::absolute(&args.until)?) };
     if let Err(why @ (BadExtension::NotLater | BadExtension::PastLimit)) = consent.check(&round) {
         let (first, last) = (utc(times.cutoff_ms), utc(times.latest_cutoff_ms));
         bail!("{why}: it must be after {first}, and no later than {last}");
@@ -117,6 +117,11 @@ pub async fn run(args: Args) -> Result<ExitCode> {
                     "{until} is NOT the cutoff: this vote has a later one ({later}). To give members more time, \
                      name a time after that.\nIf a majority agrees to yours, the chair can set no earlier cutoff."
                 )
+            } else if later_ms.is_some_and(|ms| times.is_waiting(ms)) {
+                format!(
+                    "{until} is NOT the cutoff: the servers already wait until {later}, for ballots that were held up.\n\
+                     To give members more time, name a time well after that."
+                )
             } else {
                 format!(
                     "{until} is NOT the cutoff: a majority has agreed to a later one ({later}).\n\
@@ -162,7 +167,7 @@ fn what_to_announce(close_ms: u64, now_ms: u64) -> String {
     )
 }
 
-/// A line for each later round that must now wait for `extended`. Servers make up by themselves only for a short wait.
+/// A line for each later round that must now wait for `extended`. Servers give it that time back, up to its latest cutoff.
 fn kept_shut(node: &Folder, extended: &Round, cutoff_ms: u64) -> String {
     let (own, mut lines) = (extended.manifest(), String::new());
     for folder in node.rounds().unwrap_or_default().iter().filter(|it| !it.is_retired()) {
@@ -170,12 +175,11 @@ fn kept_shut(node: &Folder, extended: &Round, cutoff_ms: u64) -> String {
         let (id, times) = (round.id(), round.manifest().times);
         if round.manifest().register == own.register
             && times.open_ms > own.times.open_ms
-            && let Some(wanted_ms) = times.cutoff_behind(own.times.open_ms..cutoff_ms)
+            && let Some(wanted_ms) = times.cutoff_if_opened_at(cutoff_ms, times.cutoff_ms)
         {
+            let cutoff = utc(wanted_ms);
             lines += &format!(
-                "\nRound {id:.12} CANNOT OPEN until then. To give its members that time back, a majority must run \
-                 `parmix extend --round {id:.12} --until '{}'`.",
-                exact(wanted_ms.min(times.latest_cutoff_ms))
+                "\nRound {id:.12} CANNOT OPEN until then. The servers will move its cutoff to {cutoff}."
             );
         }
     }

@@ -118,16 +118,21 @@ fn version_3_is_read_and_has_no_close() {
 }
 
 #[test]
-fn the_automatic_extension_is_an_hour_at_most_and_within_the_latest_cutoff() {
+fn the_automatic_extension_is_two_hours_at_most_and_within_the_latest_cutoff() {
     let past_latest = |m: &mut Manifest| {
         m.times.auto_extend_ms = m.times.latest_cutoff_ms - m.times.cutoff_ms + 1;
     };
     assert_eq!(refusal(past_latest), Some(ManifestError::AutoExtend));
-    let over_an_hour = |m: &mut Manifest| {
-        m.times.latest_cutoff_ms += 7_200_000;
-        m.times.auto_extend_ms = 7_200_001;
+    let with = |version, auto_extend_ms| {
+        refusal(|m: &mut Manifest| {
+            m.times.latest_cutoff_ms += 7_200_000;
+            (m.version, m.times.auto_extend_ms) = (version, auto_extend_ms);
+        })
     };
-    assert_eq!(refusal(over_an_hour), Some(ManifestError::AutoExtend));
+    for (version, longest_ms) in [(4, 3_600_000), (5, 7_200_000)] {
+        assert_eq!(with(version, longest_ms), None);
+        assert_eq!(with(version, longest_ms + 1), Some(ManifestError::AutoExtend));
+    }
 }
 
 #[test]

@@ -9,8 +9,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parmix_crypto::ServerId;
 use parmix_protocol::{Consent, Extension, Round, Signed};
 
-/// The most cutoffs for which one server's consent is kept. An operator may mistype a few.
-const MAX_CONSENTS_PER_SERVER: usize = 8;
+use super::timers::MAX_STEPS;
+
+/// The most cutoffs for which one server's consent is kept. A server signs several steps of waiting at once, and its
+/// operator may mistype a few times.
+const MAX_CONSENTS_PER_SERVER: usize = MAX_STEPS + 8;
 
 /// The extension that a node holds, and the consents that may make another.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -3,38 +3,43 @@
 //! `docs/spec-closing.md` has the rules, and the comments here name its headings. In short:
 //!
 //! 1. From the close on, a client whose ballot has no receipt reaches every server in each half of the period.
-//! 2. At the cutoff, a server that was well and has none of the first half's ballots undecided gives its [`Word`].
+//! 2. A server gives its [`Word`] once it has been well for a whole period since the close, and has none of the first
+//!    half's ballots undecided. It is not well while members are [`Missing`].
 //! 3. The seal needs the words of T + 1 servers. One of them is honest, so every timely ballot is on the board.
-//! 4. A server that lacks those words consents to the next rung of the [`Ladder`], and a majority's consents move the
-//!    cutoff. When no rung is left, the seal needs no words.
+//! 4. A server that lacks those words consents to waiting, and a majority's consents move the cutoff by a short step.
+//!    At the last moment the seal needs no words.
 //!
 //! Nothing here knows of single ballots. The [`ledger`](crate::ledger) keeps those, and refuses late ones.
 
+mod attendance;
 mod extensions;
-mod ladder;
+mod late_opening;
 pub mod timers;
-mod waiting;
 mod wellness;
 mod words;
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
+pub use attendance::Missing;
+pub(crate) use attendance::{Attendees, Seen};
 pub(crate) use extensions::Extensions;
-pub use ladder::Ladder;
 use parmix_crypto::{ServerId, sign::SigningKey};
 pub use parmix_protocol::Word;
 use parmix_protocol::{
     Consent, Progress, Round, Signed,
     manifest::{DEFAULT_CLOSING_MS, Times},
 };
-use timers::{HOLD, PATIENCE, PAUSE, REPEAT_MS, RETURN_MS, SILENT_MS, Timer, WAKING};
+use timers::{
+    BOUGHT_MS, GRACE_MS, HOLD, MAX_STEPS, MISSING_FOR_ALLOWANCE, PATIENCE, PAUSE, REPEAT_MS,
+    SILENT_MS, STEP_MS, Timer, WAKING,
+};
 pub(crate) use wellness::Trouble;
 use wellness::Wellness;
 use words::Words;
 
 use crate::{Now, WallTime, gossip::Gossip};
 
-/// The closing period of one cutoff.
+/// The closing period of one close. Waiting does not move it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Period {
     pub(crate) close_ms: u64,
@@ -43,13 +48,17 @@ pub(crate) struct Period {
 
 impl Period {
     pub(crate) fn until(cutoff_ms: u64, times: Times) -> Self {
-        Self { close_ms: cutoff_ms.saturating_sub(period_ms(times)), cutoff_ms }
+        // A manifest of version 3 names no close.
+        let period_ms = Some(times.closing_ms()).filter(|&ms| ms > 0).unwrap_or(DEFAULT_CLOSING_MS);
+        Self { close_ms: cutoff_ms.saturating_sub(period_ms), cutoff_ms }
     }
 }
 
-/// A manifest of version 3 names no close.
-fn period_ms(times: Times) -> u64 {
-    Some(times.closing_ms()).filter(|&ms| ms > 0).unwrap_or(DEFAULT_CLOSING_MS)
+/// The cutoffs to which servers may wait, from `from_ms` on. They are the same on every server.
+pub fn steps_from(times: Times, from_ms: u64) -> impl Iterator<Item = u64> {
+    let odd_ms = (times.cutoff_ms + 1) % STEP_MS;
+    let first_ms = from_ms.saturating_sub(odd_ms).next_multiple_of(STEP_MS) + odd_ms;
+    (first_ms..).step_by(STEP_MS as usize)
 }
 
 /// How a node is doing. It takes a reading at each tick.
@@ -78,24 +87,25 @@ pub enum SealWait {
     Operators,
 }
 
-/// One node's part in the closing period of the cutoff in force at it.
+/// One node's part in the close.
 pub(crate) struct Closing {
     round: Arc<Round>,
     me: Option<ServerId>,
+    /// The period of the close in force, which the board may not have reached yet.
     period: Period,
+    /// The cutoff in force. It is the period's, or a later one to which the servers wait.
+    cutoff_ms: u64,
+    /// The cutoff of the final board's close.
+    board_base_ms: u64,
     extensions: Extensions,
-    /// The cutoffs to which this server's operator has consented.
-    by_hand: BTreeSet<u64>,
     wellness: Wellness,
     words: Words,
     last: Option<Reading>,
     /// When the node last woke from a pause, by its uptime.
     woke: Option<Duration>,
-    /// While it hears no quorum: its uptime at the last reading that had one.
-    cut_off: Option<Duration>,
-    /// For how long it has had a quorum since the cutoff, without a break.
+    /// For how long it has had a quorum since the close's cutoff, without a break.
     unbroken: Duration,
-    /// The same in all.
+    /// For how long it has had one in all, since the cutoff in force.
     waited: Duration,
     repeat: Timer,
 }
@@ -103,16 +113,17 @@ pub(crate) struct Closing {
 impl Closing {
     pub(crate) fn new(round: Arc<Round>, me: Option<ServerId>) -> Self {
         let times = round.manifest().times;
+        let period = Period::until(times.cutoff_ms, times);
         Self {
             me,
-            period: Period::until(times.cutoff_ms, times),
+            period,
+            cutoff_ms: times.cutoff_ms,
+            board_base_ms: times.cutoff_ms,
             extensions: Extensions::default(),
-            by_hand: BTreeSet::new(),
-            wellness: Wellness::default(),
+            wellness: Wellness::new(period),
             words: Words::new(&round),
             last: None,
             woke: None,
-            cut_off: None,
             unbroken: Duration::ZERO,
             waited: Duration::ZERO,
             repeat: Timer::default(),
@@ -120,31 +131,47 @@ impl Closing {
         }
     }
 
-    /// The period of the cutoff in force, which the board may not have reached yet.
     pub(crate) fn period(&self) -> Period {
         self.period
+    }
+
+    pub(crate) fn cutoff_ms(&self) -> u64 {
+        self.cutoff_ms
+    }
+
+    /// The latest cutoff to which servers may wait.
+    pub(crate) fn last_moment_ms(&self) -> u64 {
+        self.times().last_moment_ms(self.period.cutoff_ms)
     }
 
     pub(crate) fn extensions(&self) -> &Extensions {
         &self.extensions
     }
 
-    /// Changes what is known of extensions. If that moves the cutoff, a new period begins (spec: Extensions).
-    pub(crate) fn update_extensions(&mut self, update: impl FnOnce(&mut Extensions)) {
-        update(&mut self.extensions);
-        let held_ms = self.extensions.complete().map(|extension| extension.cutoff_ms);
-        let Some(cutoff_ms) = held_ms.filter(|&ms| ms > self.period.cutoff_ms) else { return };
-        tracing::info!(cutoff_ms, "a majority of the servers has extended the cutoff");
-        self.begin_period(cutoff_ms);
+    fn times(&self) -> Times {
+        self.round.manifest().times
     }
 
-    fn begin_period(&mut self, cutoff_ms: u64) {
-        self.period = Period::until(cutoff_ms, self.round.manifest().times);
-        self.wellness.restart(self.period);
-        self.words = Words::new(&self.round);
-        (self.unbroken, self.waited) = Default::default();
-        // The extension may be in a race with the seal.
-        self.repeat.expire();
+    /// Changes what is known of extensions, which may move the cutoff and the close (spec: Extensions).
+    pub(crate) fn update_extensions(&mut self, update: impl FnOnce(&mut Extensions)) {
+        update(&mut self.extensions);
+        let held_ms = self.extensions.complete().map_or(0, |extension| extension.cutoff_ms);
+        let cutoff_ms = held_ms.max(self.board_base_ms);
+        if cutoff_ms != self.cutoff_ms {
+            if cutoff_ms > self.cutoff_ms {
+                tracing::info!(cutoff_ms, "a majority of the servers has extended the cutoff");
+            }
+            (self.cutoff_ms, self.waited) = (cutoff_ms, Duration::ZERO);
+            // The extension may be in a race with the seal.
+            self.repeat.expire();
+        }
+        let base_ms = if self.times().is_waiting(held_ms) { self.board_base_ms } else { cutoff_ms };
+        if base_ms != self.period.cutoff_ms {
+            self.period = Period::until(base_ms, self.times());
+            let learnt_ms = self.last.map_or(0, |last| last.now.clock.unix_ms());
+            self.wellness.turn_to(self.period, learnt_ms);
+            (self.words, self.unbroken) = (Words::new(&self.round), Duration::ZERO);
+        }
     }
 
     /// Learns of an extension that is in a block, final or not.
@@ -154,27 +181,18 @@ impl Closing {
         }
     }
 
-    /// Learns of a chair's close that is in a final block. An extension that this node holds overrules it.
-    pub(crate) fn follow_chair(&mut self, board: &Progress) {
-        let held_ms = self.extensions.complete().map_or(0, |extension| extension.cutoff_ms);
-        let cutoff_ms = board.cutoff_ms().max(held_ms);
-        if cutoff_ms < self.period.cutoff_ms {
-            self.begin_period(cutoff_ms);
-            // Until now this server has told members of the later close.
-            let learnt_ms = self.last.map_or(0, |last| last.now.clock.unix_ms());
-            self.note_trouble(Trouble::Absent, 0, learnt_ms);
-        }
+    /// The same of a final block, which may also hold a chair's close. An extension that this node holds overrules that.
+    pub(crate) fn follow_final(&mut self, board: &Progress) {
+        self.board_base_ms = board.base_cutoff_ms();
+        let on_board = board.extensions().last();
+        self.update_extensions(|held| on_board.into_iter().for_each(|last| held.adopt(last)));
     }
 
     /// Notes trouble that lasted from one time to another, by the node's clock.
     pub(crate) fn note_trouble(&mut self, trouble: Trouble, from_ms: u64, until_ms: u64) {
-        let end_ms = match trouble {
-            Trouble::Absent => self.period.cutoff_ms,
-            Trouble::Busy => self.middle_ms(),
-        };
-        let was_well = self.wellness.was_well();
-        self.wellness.note(self.period.close_ms..end_ms, from_ms, until_ms);
-        if was_well && !self.wellness.was_well() && self.me.is_some() {
+        let was_well = self.word_due_ms() == self.period.cutoff_ms;
+        self.wellness.note(trouble, from_ms, until_ms, self.clock_lead_ms());
+        if was_well && self.word_due_ms() > self.period.cutoff_ms && self.me.is_some() {
             tracing::info!(
                 ?trouble,
                 for_ms = until_ms.saturating_sub(from_ms.max(self.period.close_ms)),
@@ -186,17 +204,34 @@ impl Closing {
         }
     }
 
-    /// When the first half ends, by this node's clock. Clients have until most nodes' clocks show that.
-    pub(crate) fn middle_ms(&self) -> u64 {
-        let Period { close_ms, cutoff_ms } = self.period;
-        let lead_ms = self.last.map_or(0, |last| last.clock_lead_ms);
-        close_ms.midpoint(cutoff_ms).saturating_add(lead_ms).min(cutoff_ms)
+    /// Missing members are trouble, for as long past the close's cutoff as their credentials buy.
+    pub(crate) fn note_missing(&mut self, missing: Missing, clock: WallTime) {
+        let each_ms = BOUGHT_MS.min(self.times().auto_extend_ms / MISSING_FOR_ALLOWANCE);
+        if !clock.has_reached(self.period.cutoff_ms + u64::from(missing.members) * each_ms) {
+            self.note_trouble(Trouble::CutOff, missing.since_ms, clock.unix_ms());
+        }
     }
 
-    /// Accounts for the time since the last reading (spec: The word of a server that was well, rule 1).
+    fn clock_lead_ms(&self) -> u64 {
+        self.last.map_or(0, |last| last.clock_lead_ms)
+    }
+
+    /// When the first half of this server's span ends, by its clock.
+    pub(crate) fn middle_ms(&self) -> u64 {
+        self.wellness.middle_ms(self.clock_lead_ms())
+    }
+
+    /// When this server can give its word at the earliest.
+    pub(crate) fn word_due_ms(&self) -> u64 {
+        self.wellness.end_ms()
+    }
+
+    /// Accounts for the time since the last reading (spec: The word, rule 1).
     pub(crate) fn note_reading(&mut self, reading: Reading) {
         let Now { clock, uptime, .. } = reading.now;
-        let Some(Reading { now: last, .. }) = self.last.replace(reading) else {
+        let Some(Reading { now: last, silence_ms: silence_before_ms, .. }) =
+            self.last.replace(reading)
+        else {
             return self.note_trouble(Trouble::Absent, 0, clock.unix_ms());
         };
         let elapsed = uptime.saturating_sub(last.uptime);
@@ -207,42 +242,34 @@ impl Closing {
         let was_put_back = last.clock.is_beyond(clock, PAUSE);
         let was_stepped = was_put_back || clock.is_beyond(last.clock, PAUSE);
         if was_put_back {
-            self.wellness.note_step_back(self.period, clock);
+            self.wellness.note_step_back(clock);
         }
-        let had_quorum = !was_paused && reading.caught_up && reading.silence_ms <= SILENT_MS;
-        // By a clock that is this fast, the cutoff comes too soon after clients have had their first half.
+        let (from_ms, is_silent) = (last.clock.min(clock).unix_ms(), reading.silence_ms > SILENT_MS);
+        // By a clock that is this fast, the span ends too soon after clients have had their first half.
         let is_fast = reading.clock_lead_ms > (self.period.cutoff_ms - self.period.close_ms) / 4;
-        if !had_quorum || was_stepped || is_fast || reading.lacks_changes {
-            self.note_trouble(Trouble::Absent, last.clock.min(clock).unix_ms(), clock.unix_ms());
-        }
-        // Members may have been cut off too, and need as long again to find this server before the first half ends.
-        if reading.silence_ms > SILENT_MS {
-            // The reading says nothing of how long, if peers are catching up or have never been heard.
-            let noticed_for = uptime.saturating_sub(*self.cut_off.get_or_insert(last.uptime));
-            let back_ms = (noticed_for.as_millis() as u64 + SILENT_MS).min(RETURN_MS);
-            let half_ms = (self.period.cutoff_ms - self.period.close_ms) / 2;
-            let until_ms = clock.unix_ms() + back_ms.saturating_sub(half_ms);
-            self.note_trouble(Trouble::Absent, clock.unix_ms(), until_ms);
-        } else {
-            self.cut_off = None;
-        }
-        // The port is watched only until the cutoff, so a later period must not reach back into this time.
-        if clock.has_reached(self.period.cutoff_ms) {
-            self.note_trouble(Trouble::Absent, self.period.cutoff_ms, clock.unix_ms());
+        if was_paused || is_silent {
+            // Members may have been cut off too. A silence is noticed only once it has lasted for a while.
+            let unnoticed_ms = if is_silent && silence_before_ms <= SILENT_MS { SILENT_MS } else { 0 };
+            self.note_trouble(Trouble::CutOff, from_ms.saturating_sub(unnoticed_ms), clock.unix_ms());
+        } else if !reading.caught_up || was_stepped || is_fast || reading.lacks_changes {
+            self.note_trouble(Trouble::Absent, from_ms, clock.unix_ms());
         }
 
         // A consent cannot be taken back, so a clock that is ahead of most must not start the wait for one.
-        match clock.past(self.period.cutoff_ms.saturating_add(reading.clock_lead_ms)) {
-            None => (self.unbroken, self.waited) = Default::default(),
-            Some(past) if had_quorum => {
-                self.unbroken += elapsed.min(past);
-                self.waited += elapsed.min(past);
-            }
-            Some(_) => self.unbroken = Duration::ZERO,
-        }
+        let past = |cutoff_ms: u64| clock.past(cutoff_ms.saturating_add(reading.clock_lead_ms));
+        let had_quorum = !was_paused && reading.caught_up && !is_silent;
+        self.unbroken = match past(self.period.cutoff_ms) {
+            Some(past) if had_quorum => self.unbroken + elapsed.min(past),
+            _ => Duration::ZERO,
+        };
+        self.waited = match past(self.cutoff_ms) {
+            None => Duration::ZERO,
+            Some(past) if had_quorum => self.waited + elapsed.min(past),
+            Some(_) => self.waited,
+        };
     }
 
-    /// Gives this server's word, if the cutoff has passed and it was well. `is_first_half_decided` answers rule 3.
+    /// Gives this server's word, if it has been well for a whole span. `is_first_half_decided` answers rule 3.
     pub(crate) fn give_word(
         &mut self,
         key: &SigningKey,
@@ -250,9 +277,9 @@ impl Closing {
         is_first_half_decided: impl FnOnce() -> bool,
     ) {
         let Some(me) = self.me.filter(|&me| self.words.lacks(me)) else { return };
-        let cutoff_ms = self.period.cutoff_ms;
-        if clock.has_reached(cutoff_ms) && self.wellness.was_well() && is_first_half_decided() {
-            self.words.add(Signed::new(self.round.id(), me, key, Word { cutoff_ms }));
+        if clock.has_reached(self.word_due_ms()) && is_first_half_decided() {
+            let word = Word { cutoff_ms: self.period.cutoff_ms };
+            self.words.add(Signed::new(self.round.id(), me, key, word));
             self.repeat.expire();
         }
     }
@@ -273,30 +300,67 @@ impl Closing {
         }
     }
 
-    /// Consents to the next rung, if this server has lacked words for long enough (spec: The allowance).
-    pub(crate) fn consent_if_due(&mut self, key: &SigningKey, board: &Progress, clock: WallTime) {
+    /// Consents to waiting, if this server has lacked words for long enough (spec: Waiting). `has_ballots` says whether any
+    /// ballot waits for a block here.
+    pub(crate) fn consent_if_due(
+        &mut self,
+        key: &SigningKey,
+        board: &Progress,
+        has_ballots: bool,
+        clock: WallTime,
+    ) {
         let Some(me) = self.me.filter(|_| self.unbroken >= PATIENCE) else { return };
-        if board.cutoff_ms() < self.period.cutoff_ms || !self.needs_words(board, clock) {
+        if board.cutoff_ms() < self.cutoff_ms || !self.needs_words(board, clock) {
             return;
         }
-        let cutoff_ms = Ladder::of(board).next_rung(self.period.cutoff_ms, clock);
-        if self.extensions.incomplete_of(me).any(|ms| ms == cutoff_ms) {
-            return;
+        let (now_ms, soon_ms) = (clock.unix_ms(), clock.unix_ms() + PATIENCE.as_millis() as u64);
+        let due_ms = if self.words.lacks(me) { self.word_due_ms() } else { 0 };
+        let is_time = if self.cutoff_ms == self.period.cutoff_ms {
+            // After faults in turn the last words follow shortly, and only a ballot has any use for a later cutoff.
+            has_ballots || self.words.all().is_empty() || due_ms.max(now_ms) > self.cutoff_ms + GRACE_MS
+        } else {
+            // A server that cannot give its word in time asks ahead, so that ballots are taken without a break.
+            let is_in_time = due_ms == 0 || (now_ms..=self.cutoff_ms).contains(&due_ms);
+            self.waited >= PATIENCE || (soon_ms >= self.cutoff_ms && !is_in_time)
+        };
+        let steps = || self.steps(soon_ms.max(self.cutoff_ms + 1), due_ms);
+        if is_time && self.consent(key, steps()) && self.cutoff_ms == self.period.cutoff_ms {
+            tracing::warn!(
+                own_word_in_ms = due_ms.saturating_sub(now_ms),
+                words_of = ?Vec::from_iter(self.words.all().iter().map(|word| word.server.0)),
+                "too few servers were well in the closing period, so this one consents to a later cutoff"
+            );
         }
-        tracing::warn!(
-            cutoff_ms,
-            was_well = self.wellness.was_well(),
-            words_of = ?Vec::from_iter(self.words.all().iter().map(|word| word.server.0)),
-            "too few servers were well in the closing period, so this one consents to a later cutoff"
-        );
-        self.consent(me, key, cutoff_ms);
     }
 
-    fn consent(&mut self, me: ServerId, key: &SigningKey, cutoff_ms: u64) {
-        let (round, body) = (self.round.clone(), Consent { cutoff_ms });
-        let consent = Signed::new(round.id(), me, key, body);
-        self.update_extensions(|extensions| extensions.add(&round, &[consent]));
-        self.repeat.expire();
+    /// The cutoffs of waiting from `from_ms` on, up to the first that reaches `wanted_ms`. Each server signs all that
+    /// suit it, so the latest that suits a majority comes into force.
+    fn steps(&self, from_ms: u64, wanted_ms: u64) -> Vec<u64> {
+        let (last_ms, mut steps) = (self.last_moment_ms(), Vec::new());
+        for step_ms in steps_from(self.times(), from_ms).take(MAX_STEPS) {
+            steps.push(step_ms.min(last_ms));
+            if step_ms >= wanted_ms.min(last_ms) {
+                break;
+            }
+        }
+        steps
+    }
+
+    /// Signs those of these cutoffs that are later than the one in force. Returns whether any was new.
+    fn consent(&mut self, key: &SigningKey, cutoffs_ms: impl IntoIterator<Item = u64>) -> bool {
+        let Some(me) = self.me else { return false };
+        let (round, mut consents) = (self.round.clone(), Vec::new());
+        for cutoff_ms in cutoffs_ms {
+            let is_signed = self.extensions.incomplete_of(me).any(|ms| ms == cutoff_ms);
+            if cutoff_ms > self.cutoff_ms && !is_signed {
+                consents.push(Signed::new(round.id(), me, key, Consent { cutoff_ms }));
+            }
+        }
+        if !consents.is_empty() {
+            self.update_extensions(|extensions| extensions.add(&round, &consents));
+            self.repeat.expire();
+        }
+        !consents.is_empty()
     }
 
     /// The consents that `board` lacks and the words, if it is time to send them.
@@ -317,11 +381,11 @@ impl Closing {
 
     /// Why this node would not vote for the seal of `board`, whose cutoff has passed (spec: The seal).
     pub(crate) fn voter_waits_for(&self, board: &Progress, clock: WallTime) -> Option<SealWait> {
-        if board.cutoff_ms() < self.period.cutoff_ms {
+        if board.cutoff_ms() < self.cutoff_ms {
             Some(SealWait::Extension)
         } else if self.needs_words(board, clock) {
             Some(SealWait::Words)
-        } else if self.holds_back(board, clock) {
+        } else if self.holds_back(clock) {
             Some(SealWait::Operators)
         } else {
             None
@@ -337,20 +401,17 @@ impl Closing {
     }
 
     fn needs_words(&self, board: &Progress, clock: WallTime) -> bool {
-        !self.words.are_enough() && Ladder::of(board).has_allowance(self.period.cutoff_ms, clock)
+        // Blocks that are not final yet may have moved the close, and words for an earlier one say nothing of it.
+        let has_words = self.words.are_enough() && board.base_cutoff_ms() == self.period.cutoff_ms;
+        !has_words && board.last_moment_ms() > self.cutoff_ms.max(clock.unix_ms())
     }
 
     /// Whether this server waits for other operators to join its own (spec: Holding back).
-    pub(crate) fn holds_back(&self, board: &Progress, clock: WallTime) -> bool {
+    pub(crate) fn holds_back(&self, clock: WallTime) -> bool {
         let Some(me) = self.me.filter(|_| self.waited < HOLD) else { return false };
-        let is_by_hand = |ms| self.by_hand.contains(&ms) || !Ladder::ever_had_rung(board, ms);
+        let is_by_hand = |ms| !self.times().is_waiting(ms);
         let mut ahead = self.extensions.incomplete_of(me).filter(|&ms| !clock.has_reached(ms));
         self.is_waking(clock) || ahead.any(is_by_hand)
-    }
-
-    /// Notes that this server's consent to `cutoff_ms` is its operator's, even if that time is a rung.
-    pub(crate) fn note_by_hand(&mut self, cutoff_ms: u64) {
-        self.by_hand.insert(cutoff_ms);
     }
 
     /// Whether this server may have a consent of its operator's that it has not read yet. One that starts reads it
@@ -364,6 +425,6 @@ impl Closing {
 
     /// Notes that this node proposes the seal or votes for it. That must be saved before it is sent.
     pub(crate) fn note_seal_vote(&mut self) {
-        self.extensions.note_seal_vote(self.period.cutoff_ms);
+        self.extensions.note_seal_vote(self.cutoff_ms);
     }
 }

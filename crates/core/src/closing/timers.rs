@@ -10,11 +10,30 @@ pub const SILENT_MS: u64 = 1250;
 /// A server consents to an extension once it has lacked words for this long. That covers clocks which differ by the
 /// default tolerance, a last block, and a few lost messages. It is also what an extension gets to reach the board.
 pub const PATIENCE: Duration = Duration::from_secs(2);
-/// The most that members get to connect again after an outage. Linux pauses for up to 64 s between two tries at a
-/// connection, and other systems for less.
-pub const LONGEST_CALM: Duration = Duration::from_secs(64);
-/// The most that a page needs to reach a server that has been silent, since a browser allows it few connections.
-pub const RETURN_MS: u64 = 8000;
+/// The most that members get to connect again after an outage. A page's request fails after this long, and its next
+/// one starts afresh. Chromium can need 16 s to reach a server that has been silent.
+pub const LONGEST_CALM_MS: u64 = 30_000;
+/// While no ballot waits and some servers have given their word, the seal may be this late without an extension. That
+/// covers a server which restarts just before the cutoff of the default closing period.
+pub const GRACE_MS: u64 = 16_000;
+/// The cutoffs to which servers wait are this far apart, so the seal follows the last word within this time.
+pub const STEP_MS: u64 = 5000;
+/// The most of them that a server signs at once. They span a calm and a period, and leave room for an operator's consents.
+pub const MAX_STEPS: usize = 6;
+/// How long past the cutoff each missing member holds the seal.
+pub const BOUGHT_MS: u64 = 60_000;
+/// It is less if the allowance is short, so that no fewer than this many can use all of it.
+pub const MISSING_FOR_ALLOWANCE: u64 = 20;
+/// How often a server looks for missing members.
+pub const REVIEW_MS: u64 = 1000;
+/// How long a peer's count of them stands. It repeats that after each look.
+pub const CLAIM_LIFE: Duration = Duration::from_secs(3);
+/// How often a server relays the presence that members have given it.
+pub const RELAY_PRESENCE_MS: u64 = 100;
+/// How often it saves who is present. Most pages that are at the review stay there for longer.
+pub const SAVE_PRESENCE_MS: u64 = 2000;
+/// An opening that is less late than this moves no close. It is also twice what voters let a leader misdate one by.
+pub const LATE_OPENING_MS: u64 = 60_000;
 /// A server that wakes from a pause has this long to find a consent that its operator gave meanwhile.
 pub const WAKING: Duration = Duration::from_secs(2);
 /// The longest that a server holds back the seal, counted while it has a quorum. Other signers are back by then.

@@ -1,46 +1,94 @@
-//! Whether a server could be reached all through the closing period (spec: The word of a server that was well).
+//! The search for a span of one closing period in which members could reach this server (spec: The word).
 
-use std::ops::Range;
-
-use super::Period;
+use super::{
+    Period,
+    timers::{LONGEST_CALM_MS, PAUSE},
+};
 use crate::WallTime;
 
 /// What kept members from a server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Trouble {
-    /// It was down, behind, without a quorum or overloaded. That counts anywhere in the period.
+    /// It was paused, it heard no quorum, or members were missing. That counts anywhere in the span, and earns a calm
+    /// even if it ended before the close.
+    CutOff,
+    /// It was down, behind or overloaded. That counts anywhere in the span.
     Absent,
     /// It turned a member away or kept one waiting, however briefly. That counts in the first half.
     Busy,
 }
 
 /// A server's memory of its own trouble. None of it is saved, since a restart is trouble too.
-#[derive(Default)]
 pub(super) struct Wellness {
-    /// When the latest trouble of any kind ended.
-    last_trouble_ms: u64,
-    is_spoiled: bool,
+    close_ms: u64,
+    period_ms: u64,
+    /// When the first span begins that no trouble has spoiled so far.
+    start_ms: u64,
+    /// No span that is chosen from now on begins before this.
+    ready_ms: u64,
+    /// The latest run of trouble without a break.
+    spell_from_ms: u64,
+    spell_until_ms: u64,
 }
 
 impl Wellness {
-    /// Notes trouble that lasted from one time to another, by the node's clock. Its kind counts in `counts_ms`.
-    pub(super) fn note(&mut self, counts_ms: Range<u64>, from_ms: u64, until_ms: u64) {
-        self.is_spoiled |= from_ms < counts_ms.end && until_ms >= counts_ms.start;
-        self.last_trouble_ms = self.last_trouble_ms.max(until_ms);
+    pub(super) fn new(period: Period) -> Self {
+        Self {
+            close_ms: period.close_ms,
+            period_ms: period.cutoff_ms - period.close_ms,
+            start_ms: period.close_ms,
+            ready_ms: 0,
+            spell_from_ms: 0,
+            spell_until_ms: 0,
+        }
+    }
+
+    /// Turns to another close. Until `learnt_ms` this server has told members of the old one.
+    pub(super) fn turn_to(&mut self, period: Period, learnt_ms: u64) {
+        self.close_ms = period.close_ms;
+        self.start_ms = period.close_ms.max(self.ready_ms).max(learnt_ms);
+    }
+
+    /// Notes trouble that lasted from one time to another, by the node's clock.
+    pub(super) fn note(&mut self, trouble: Trouble, from_ms: u64, until_ms: u64, lead_ms: u64) {
+        // A port drops a stranger's flood before the close as a matter of course, and that must not delay the seal.
+        let noticed_ms =
+            if trouble == Trouble::CutOff { from_ms } else { from_ms.max(self.close_ms) };
+        let goes_on = from_ms <= self.spell_until_ms + PAUSE.as_millis() as u64;
+        if until_ms >= self.spell_until_ms {
+            self.spell_from_ms =
+                if goes_on { self.spell_from_ms.min(noticed_ms) } else { noticed_ms };
+            self.spell_until_ms = until_ms;
+        }
+        // TCP doubles its pauses, so members may need as long as the trouble lasted to connect again.
+        let calm_ms = until_ms.saturating_sub(self.spell_from_ms).min(LONGEST_CALM_MS);
+        let ready_ms = until_ms + 1 + calm_ms.saturating_sub(self.period_ms / 2);
+        self.ready_ms = self.ready_ms.max(ready_ms);
+
+        let counts_until_ms = match trouble {
+            Trouble::CutOff | Trouble::Absent => self.end_ms(),
+            Trouble::Busy => self.middle_ms(lead_ms),
+        };
+        if from_ms < counts_until_ms && ready_ms > self.start_ms {
+            self.start_ms = self.ready_ms;
+        }
     }
 
     /// Forgets the trouble that a fast clock dated in the future, or the mended clock would meet it again.
-    pub(super) fn note_step_back(&mut self, period: Period, clock: WallTime) {
-        self.last_trouble_ms = clock.unix_ms();
-        self.is_spoiled &= clock.has_reached(period.close_ms);
+    pub(super) fn note_step_back(&mut self, clock: WallTime) {
+        let now_ms = clock.unix_ms();
+        (self.ready_ms, self.spell_from_ms, self.spell_until_ms) = (now_ms, now_ms, now_ms);
+        self.start_ms = self.close_ms.max(now_ms);
     }
 
-    /// Turns to the period of a later cutoff, which may have begun already.
-    pub(super) fn restart(&mut self, period: Period) {
-        self.is_spoiled = self.last_trouble_ms >= period.close_ms;
+    /// When the span's first half ends. Clients have until most nodes' clocks show that, which this node's leads by
+    /// `lead_ms`.
+    pub(super) fn middle_ms(&self, lead_ms: u64) -> u64 {
+        (self.start_ms + self.period_ms / 2).saturating_add(lead_ms).min(self.end_ms())
     }
 
-    pub(super) fn was_well(&self) -> bool {
-        !self.is_spoiled
+    /// When the span ends, if no more trouble comes.
+    pub(super) fn end_ms(&self) -> u64 {
+        self.start_ms + self.period_ms
     }
 }

@@ -1,9 +1,9 @@
-//! Servers' signed word that they were well (spec: The word of a server that was well).
+//! Servers' signed word that they were well (spec: The word).
 
 use parmix_crypto::ServerId;
 use parmix_protocol::{Round, Signed, Word};
 
-/// The authentic words that a node has for the cutoff in force. It keeps T + 1 at most, since no rule asks for more.
+/// The authentic words that a node has for the close in force. It keeps T + 1 at most, since no rule asks for more.
 pub(super) struct Words {
     needed: usize,
     kept: Vec<Signed<Word>>,

@@ -1,15 +1,172 @@
-//! What a node does with members' presence.
+//! What a server does with members' presence: it checks, relays and saves it (spec: Presence).
 
-use parmix_protocol::{Invalid, Presence, Reason};
+use std::{collections::BTreeMap, io, time::Duration};
+
+use bytes::Bytes;
+use parmix_crypto::{MemberId, ServerId};
+use parmix_protocol::{Invalid, Presence, Progress, Reason, State, chain::NodeId};
 
 use super::Ledger;
-use crate::Now;
+use crate::{
+    Now,
+    closing::{
+        Attendees, Missing, Period, Seen,
+        timers::{CLAIM_LIFE, RELAY_PRESENCE_MS, REVIEW_MS, Timer},
+    },
+    disk::{Disk, Note},
+    gossip::Gossip,
+};
+
+/// The most presences in one message. Those that find no room wait for the next.
+const MAX_RELAYED: usize = 1024;
+
+/// All that a server knows of members' presence, behind one lock.
+#[derive(Default)]
+pub(super) struct Attending {
+    pub(super) attendees: Attendees,
+    to_relay: BTreeMap<MemberId, Bytes>,
+    relay: Timer,
+    review: Timer,
+    /// The node's clock at the last review, and what that found.
+    reviewed_ms: u64,
+    missing: Option<Missing>,
+    /// How many members each other server misses, and when it said so, by the steady clock.
+    claims: BTreeMap<ServerId, (u32, Duration)>,
+}
+
+impl Attending {
+    fn note(&mut self, presence: &Presence, now_ms: u64) -> bool {
+        self.attendees.note(presence.member(), presence.at_ms(), presence.attendance(), now_ms)
+    }
+
+    fn lacks(&self, presence: &Presence, now_ms: u64) -> bool {
+        self.attendees.lacks(presence.member(), presence.at_ms(), presence.attendance(), now_ms)
+    }
+}
 
 impl Ledger {
-    pub(crate) fn attend(&self, presence: &Presence, _now: Now) -> Result<bool, Reason> {
-        match presence.check(&self.roll, &self.snapshot().progress) {
-            Err(Invalid::Refused(reason)) => Err(reason),
-            checked => Ok(checked.is_ok()),
+    /// Only a server gives a word, and only with an allowance does the seal need one.
+    fn heeds_presence(&self, board: &Progress) -> bool {
+        let has_allowance = self.round.manifest().times.auto_extend_ms > 0;
+        has_allowance && !board.closed() && self.round.as_server(self.me).is_some()
+    }
+
+    /// Takes a presence from a member, and returns whether it was news.
+    pub(crate) fn attend(&self, presence: &Presence, now: Now) -> Result<bool, Reason> {
+        let board = self.snapshot().progress;
+        match presence.check(&self.roll, &board) {
+            Ok(()) if self.heeds_presence(&board) && presence.is_in_force(&board) => {}
+            Err(Invalid::Refused(reason)) => return Err(reason),
+            _ => return Ok(false),
         }
+        let mut attending = self.attending.lock();
+        let is_news = attending.note(presence, now.clock.unix_ms());
+        attending.attendees.note_direct(presence.member(), presence.at_ms());
+        if is_news {
+            // It is copied, or it would keep its whole request in memory.
+            attending.to_relay.insert(presence.member(), Bytes::copy_from_slice(presence.bytes()));
+        }
+        Ok(is_news)
+    }
+
+    /// Takes the concatenated presences that a peer relays. Returns whether an honest node could have sent them.
+    pub(crate) fn hear_presences(&self, bytes: Bytes, now: Now) -> bool {
+        let parse = |one| Presence::parse(&self.round, bytes.slice_ref(one)).ok();
+        let parsed = bytes.chunks(Presence::len(&self.round)).map(parse).collect::<Option<Vec<_>>>();
+        let Some(mut presences) = parsed.filter(|all| all.len() <= MAX_RELAYED) else {
+            return false;
+        };
+        let (board, now_ms) = (self.snapshot().progress, now.clock.unix_ms());
+        if !self.heeds_presence(&board) {
+            return true;
+        }
+        {
+            let attending = self.attending.lock();
+            presences.retain(|one| one.is_in_force(&board) && attending.lacks(one, now_ms));
+        }
+        self.roll.prefetch(presences.iter().map(Presence::member));
+        if !Presence::are_authentic(&presences, &self.roll, &board) {
+            // A check that failed on this node's own roll says nothing about the peer.
+            return !self.roll.is_readable();
+        }
+        let mut attending = self.attending.lock();
+        for presence in &presences {
+            attending.note(presence, now_ms);
+        }
+        true
+    }
+
+    /// Takes a peer's count of missing members. Returns whether an honest node could have sent it.
+    pub(crate) fn hear_missing(&self, from: NodeId, members: u32, now: Now) -> bool {
+        let Some(server) = self.round.as_server(from) else { return false };
+        self.attending.lock().claims.insert(server, (members, now.steady));
+        true
+    }
+
+    /// The members whom this server misses, or else T + 1 others do. It may have been down while they were present.
+    pub(crate) fn missing(&self, now: Now) -> Option<Missing> {
+        let attending = self.attending.lock();
+        let recent = attending.claims.values().filter(|&&(_, at)| now.steady <= at + CLAIM_LIFE);
+        let mut claims = Vec::from_iter(recent.map(|&(members, _)| members));
+        claims.sort_unstable();
+        let claimed = claims.iter().rev().nth(self.round.threshold() - 1);
+        let claimed = claimed.map(|&members| Missing { members, since_ms: now.clock.unix_ms() });
+        let (own, since_ms) = (attending.missing, attending.missing.or(claimed)?.since_ms);
+        let members = own.into_iter().chain(claimed).map(|missing| missing.members).max()?;
+        (members > 0).then_some(Missing { members, since_ms })
+    }
+
+    /// Looks for missing members once a second, and before a word that is due at `word_due_ms`. Returns the gossip that
+    /// is due.
+    pub(super) fn tend_presence(
+        &self,
+        state: &State,
+        period: Period,
+        word_due_ms: u64,
+        now: Now,
+    ) -> Vec<Gossip> {
+        let (mut attending, now_ms) = (self.attending.lock(), now.clock.unix_ms());
+        let mut gossip = Vec::new();
+        let precedes_word = attending.reviewed_ms < word_due_ms && word_due_ms <= now_ms;
+        if attending.review.is_due(now.steady, REVIEW_MS) || precedes_word {
+            let has_voted = |member| state.inputs().place_of(member).is_ok_and(|place| place.is_some());
+            let missing =
+                attending.attendees.review(period, self.round.server_count(), now_ms, has_voted);
+            match (attending.missing, missing) {
+                (None, Some(Missing { members, .. })) => {
+                    tracing::warn!(members, "members who were about to vote have fallen silent");
+                }
+                (Some(_), None) => tracing::info!("members get through again"),
+                _ => {}
+            }
+            (attending.reviewed_ms, attending.missing) = (now_ms, missing);
+            gossip.extend(missing.map(|missing| Gossip::Missing(missing.members)));
+        }
+        let relay_ms = self.round.spread_ms(RELAY_PRESENCE_MS);
+        if !attending.to_relay.is_empty() && attending.relay.is_due(now.steady, relay_ms) {
+            let next = std::iter::from_fn(|| attending.to_relay.pop_first()).take(MAX_RELAYED);
+            gossip.push(Gossip::Presences(next.flat_map(|(_, bytes)| bytes).collect()));
+        }
+        gossip
+    }
+
+    /// Takes what [`Ledger::save_presence`] wrote before a restart. If that is damaged, the other servers' counts stand in.
+    pub(crate) fn load_presence(&self, disk: &dyn Disk) {
+        let Some(bytes) = disk.note(Note::Presence) else { return };
+        match borsh::from_slice::<Vec<Seen>>(&bytes) {
+            Ok(saved) => self.attending.lock().attendees = Attendees::from_saved(saved),
+            Err(error) => tracing::warn!(%error, "passing over a damaged note of members' presence"),
+        }
+    }
+
+    /// Writes down who is present, if that has changed. After the seal it is nobody.
+    pub(crate) fn save_presence(&self, disk: &dyn Disk) -> io::Result<()> {
+        let is_closed = self.snapshot().progress.closed();
+        let current = if is_closed { Vec::new() } else { self.attending.lock().attendees.to_save() };
+        let bytes = borsh::to_vec(&current)?;
+        if disk.note(Note::Presence).map_or(current.is_empty(), |saved| saved == bytes) {
+            return Ok(());
+        }
+        disk.write_note(Note::Presence, &bytes)
     }
 }

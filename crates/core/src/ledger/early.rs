@@ -1,7 +1,7 @@
 //! Ballots under codes that this server's board does not have yet.
 //!
 //! Nobody can tell whether one is authentic, so it is no trouble in itself. It is kept until it can be checked, and
-//! then holds up the word like any other (spec: The word of a server that was well, rule 3).
+//! then holds up the word like any other (spec: The word, rule 3).
 
 use parmix_protocol::{Progress, Submission};
 

@@ -37,12 +37,6 @@ impl Ledger {
         are_valid
     }
 
-    /// Takes a consent from the folder of this node's own operator.
-    pub(crate) fn take_operators_consent(&self, consent: Signed<Consent>) {
-        self.intake.lock().closing.note_by_hand(consent.body.cutoff_ms);
-        self.hear_consents(&[consent]);
-    }
-
     /// Brings an extension to the board, if this node is a server and the board lacks it.
     pub(super) fn post_extension(
         &self,
@@ -65,7 +59,7 @@ impl Ledger {
             ExtensionState::OnBoard
         } else if board.closed() {
             ExtensionState::TooLate
-        } else if intake.closing.period().cutoff_ms < cutoff_ms {
+        } else if intake.closing.cutoff_ms() < cutoff_ms {
             ExtensionState::Incomplete
         } else if intake.closing.extensions().has_voted_to_seal(board.cutoff_ms()) {
             ExtensionState::HeldAfterSealVote

@@ -22,6 +22,7 @@ mod voting;
 use std::sync::{Arc, OnceLock, Weak};
 
 pub use admission::{Admission, Retry};
+use attending::Attending;
 pub(crate) use changes::ChangePool;
 use intake::Intake;
 use parking_lot::{Mutex, RwLock};
@@ -72,6 +73,7 @@ pub(crate) struct Ledger {
     /// The extensions as they were last written to the journal.
     saved_extensions: Mutex<Extensions>,
     intake: Mutex<Intake>,
+    attending: Mutex<Attending>,
     snapshot: RwLock<Snapshot>,
 }
 
@@ -85,6 +87,7 @@ impl Ledger {
             statements: Mutex::default(),
             saved_extensions: Mutex::default(),
             intake: Mutex::new(Intake::new(&round, me)),
+            attending: Mutex::default(),
             neighbour: OnceLock::new(),
             in_the_way: Mutex::default(),
             round,
@@ -182,10 +185,10 @@ impl Ledger {
                 intake.pool.drop_refused(change.body.member, &state);
             }
             intake.changes.retain(|change| state.allows(&change.body).is_ok());
-            intake.closing.follow_chair(state.progress());
-            intake.closing.follow(state.progress());
+            intake.closing.follow_final(state.progress());
             if state.progress().closed() {
                 intake.close();
+                *self.attending.lock() = Attending::default();
             }
         }
         let snapshot = snapshot_of(&state);

@@ -52,7 +52,7 @@ impl Ledger {
     ///
     /// All are checked together, which costs less the more there are. In the closing period several servers
     /// relay each submission, and it is checked once.
-    pub(crate) fn hear_submissions(&self, messages: &[(NodeId, Vec<u8>)]) -> BTreeSet<NodeId> {
+    pub(crate) fn hear_submissions(&self, messages: &[(NodeId, Vec<u8>)], now_ms: u64) -> BTreeSet<NodeId> {
         let (mut liars, mut unchecked) = (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
         let mut planned = HashSet::new();
         for (from, bytes) in messages {
@@ -69,7 +69,9 @@ impl Ledger {
             liars.extend(forged.filter(|_| self.roll.is_readable()).map(|(peer, _)| peer));
         }
         let (state, mut intake) = (self.state.read(), self.intake.lock());
+        let attendees = &mut self.attending.lock().attendees;
         for Unchecked { queue_id, submission } in unchecked.values().flatten() {
+            attendees.note_ballot(submission.member(), false, now_ms);
             // A block may have decided it during the check.
             if state.refusal(submission).is_none() {
                 intake.pool.insert(*queue_id, submission);

@@ -183,7 +183,8 @@ impl Ledger {
         }
         // The cutoff is the one that this block's statements leave on the board (spec: Ballots and changes).
         if now_ms < block.draft.progress().cutoff_ms() {
-            if let Some(stage) = register.opening {
+            // Voters check the date of an opening, so it waits for a block that is not dated back.
+            if let Some(stage) = register.opening.filter(|_| time_ms == now_ms) {
                 block.add(&Entry::Opening(stage), &Entry::opening(stage));
             }
             if register.takes_marks {
@@ -208,7 +209,7 @@ fn loses_to_ballot(change: &SignedChange, draft: &Draft, intake: &Intake) -> boo
 }
 
 fn may_gather(waiting: usize, progress: &Progress, now_ms: u64) -> bool {
-    let period = Period::until(progress.cutoff_ms(), progress.round().manifest().times);
+    let period = Period::until(progress.base_cutoff_ms(), progress.round().manifest().times);
     waiting < ENOUGH_SUBMISSIONS && now_ms < period.close_ms
 }
 

@@ -31,7 +31,7 @@ impl Ledger {
     pub(crate) fn pace(&self, now_ms: u64) -> Pace {
         let progress = self.snapshot().progress;
         let min_tick_ms = self.round.spread_ms(SHORT_TICK_MS);
-        let cutoff_ms = self.intake.lock().closing.period().cutoff_ms;
+        let cutoff_ms = self.intake.lock().closing.cutoff_ms();
         let is_near = !progress.closed() && now_ms + TICK_MS >= cutoff_ms;
         let tick_ms = if is_near { min_tick_ms } else { TICK_MS };
         Pace {
@@ -49,7 +49,7 @@ impl Ledger {
     /// Whether this server would refuse the seal, so that other operators can join its own.
     pub(crate) fn holds_back(&self, clock: WallTime) -> bool {
         let board = self.snapshot().progress;
-        !board.closed() && self.intake.lock().closing.holds_back(&board, clock)
+        !board.closed() && self.intake.lock().closing.holds_back(clock)
     }
 
     /// What the seal waits for, if the board's cutoff has passed.
@@ -69,17 +69,25 @@ impl Ledger {
         if state.progress().closed() {
             return self.share_sightings(&state, key, now.clock.unix_ms());
         }
-        let mut intake = self.intake.lock();
-        intake.closing.note_reading(reading);
-        let mut relays = Vec::new();
+        // Members' ballots must not wait for the review, so intake is not locked meanwhile.
+        let (period, word_due_ms) = {
+            let closing = &mut self.intake.lock().closing;
+            closing.note_reading(reading);
+            (closing.period(), closing.word_due_ms())
+        };
+        let of_presence = self.tend_presence(&state, period, word_due_ms, now);
+        let (missing, mut intake) = (self.missing(now), self.intake.lock());
+        if let Some(missing) = missing {
+            intake.closing.note_missing(missing, now.clock);
+        }
+        let mut relays = Vec::from_iter(of_presence.into_iter().map(Outgoing::to_all));
         // A node that is behind the board might sign for a round that was sealed long ago.
         if reading.caught_up {
-            relays = intake.tend_pool(&state, now);
+            relays.extend(intake.tend_pool(&state, now));
             intake.give_word(&state, key, now.clock);
-            intake.closing.consent_if_due(key, state.progress(), now.clock);
-            if let Some(open) = &in_the_way {
-                intake.closing.consent_if_kept_shut(key, state.progress(), open, now.clock);
-            }
+            let (board, has_ballots) = (state.progress(), intake.pool.len() > 0);
+            intake.closing.consent_if_due(key, board, has_ballots, now.clock);
+            intake.closing.consent_if_late(key, board, in_the_way.as_deref(), now.clock);
         }
         // Consents are sent even by a node that has not caught up, since none can while the board is down.
         let Some(mut gossip) = intake.closing.gossip(state.progress(), now.steady) else {
@@ -113,7 +121,7 @@ impl Intake {
             self.pool.retain(|submission| state.refusal(submission).is_none());
         }
         let period = self.closing.period();
-        let is_closing = (period.close_ms..period.cutoff_ms).contains(&now.clock.unix_ms());
+        let is_closing = (period.close_ms..self.closing.cutoff_ms()).contains(&now.clock.unix_ms());
         let again_ms = if is_closing { CLOSING_RELAY_AGAIN_MS } else { RELAY_AGAIN_MS };
         // From the close on, a wait could cost a ballot its place.
         let is_urgent = now.clock.unix_ms() >= period.close_ms;
@@ -124,7 +132,7 @@ impl Intake {
     }
 
     /// Only what members gave this server can hold up its word. A liar could relay a ballot to it and to no leader
-    /// (spec: The word of a server that was well, rule 3).
+    /// (spec: The word, rule 3).
     fn give_word(&mut self, state: &State, key: &SigningKey, clock: WallTime) {
         let middle_ms = self.closing.middle_ms();
         let is_owed = |pooled: &Pooled| {

@@ -79,9 +79,22 @@ impl LedgerView {
         held_ms.max(self.snapshot().progress.times().cutoff_ms)
     }
 
-    /// When the closing period of that cutoff begins.
+    /// The cutoff that belongs to the close in force at this node. Waiting does not move it.
+    pub fn base_cutoff_ms(&self) -> u64 {
+        self.0.intake.lock().closing.period().cutoff_ms
+    }
+
+    /// The close in force at this node.
     pub fn close_ms(&self) -> u64 {
-        crate::closing::Period::until(self.cutoff_ms(), self.round().manifest().times).close_ms
+        self.0.intake.lock().closing.period().close_ms
+    }
+
+    /// Until when a member who is turned away may matter to this server's word: the last moment, or after the seal the
+    /// cutoff.
+    pub fn watch_until_ms(&self) -> u64 {
+        let is_closed = self.snapshot().progress.closed();
+        let last_ms = if is_closed { 0 } else { self.0.intake.lock().closing.last_moment_ms() };
+        last_ms.max(self.cutoff_ms())
     }
 
     /// For each digest, the submission or large statement that waits here for a block, if one does.

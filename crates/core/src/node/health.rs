@@ -4,7 +4,7 @@ use parmix_crypto::{Digest, ServerId};
 use parmix_protocol::{GiveUp, Held, Signed, chain::NodeId};
 
 use super::{Core, Now};
-use crate::{closing::SealWait, fork, mixer::owed, tuning::presence::BOARD_STALLED_MS};
+use crate::{closing::{Missing, SealWait}, fork, mixer::owed, tuning::presence::BOARD_STALLED_MS};
 
 /// What is amiss with a node, and with the others as it sees them.
 #[derive(Debug)]
@@ -29,6 +29,8 @@ pub struct Health {
     pub catching_up: Vec<NodeId>,
     /// What the seal waits for, if the cutoff has passed.
     pub seal_wait: Option<SealWait>,
+    /// The members who were about to vote, and seem to have been cut off.
+    pub missing_members: Option<Missing>,
     /// Whether the seal has been due for as long as a board may stand still. One that waits for it rests, and so is not stalled.
     pub is_seal_overdue: bool,
     /// The servers that have consented to a later cutoff than the board's, which is still ahead.
@@ -65,10 +67,14 @@ impl Core {
         let clock_error_ms = self.clocks.lock().error_ms().filter(|_| is_running);
         let forked_at = fork::evidence(self.disk.as_ref()).map(|evidence| evidence.height());
         let seal_wait = self.ledger.seal_wait(now.clock);
+        let missing_members = self.ledger.missing(now).filter(|_| !progress.closed());
         let is_overdue = now.clock.has_reached(progress.cutoff_ms() + BOARD_STALLED_MS);
         let passed_ms = progress.cutoff_ms().max(now.clock.unix_ms());
         let mut consents = self.ledger.consents();
         consents.retain(|consent| consent.body.cutoff_ms > passed_ms);
+        let mut consenting = Vec::from_iter(consents.iter().map(|consent| consent.server));
+        consenting.sort_unstable();
+        consenting.dedup();
 
         let (peers, steady_ms) = self.peers(now);
         let mut catching_up = peers.presence.catching_up();
@@ -89,8 +95,9 @@ impl Core {
             absent: peers.absent(steady_ms),
             catching_up,
             seal_wait,
+            missing_members,
             is_seal_overdue: is_running && is_overdue && !progress.closed(),
-            consenting: consents.iter().map(|consent| consent.server).collect(),
+            consenting,
             gave_up,
         }
     }

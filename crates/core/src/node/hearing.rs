@@ -38,6 +38,8 @@ impl Core {
                 return self.after(Write::Extensions, effects);
             }
             Ok(Gossip::Consents(_)) => false,
+            Ok(Gossip::Presences(bytes)) => self.ledger.hear_presences(bytes.into(), now),
+            Ok(Gossip::Missing(members)) => self.ledger.hear_missing(from, members, now),
             Ok(Gossip::Heartbeat(heartbeat)) => self.hear_heartbeat(from, heartbeat, now),
             Ok(Gossip::Downloads(announcement)) => {
                 let (mut peers, steady_ms) = self.peers(now);
@@ -106,7 +108,7 @@ impl Core {
                 _ => _ = effects.liars.insert(from),
             }
         }
-        effects.liars.extend(self.ledger.hear_submissions(&decoded));
+        effects.liars.extend(self.ledger.hear_submissions(&decoded, now.clock.unix_ms()));
         self.inbox.lock().penalize(&effects.liars, now);
         Some(effects)
     }

@@ -82,6 +82,7 @@ impl Core {
         let Setup { state, roll, me, key, has_worker, remix_after_ms } = setup;
         let ledger = Ledger::new(state, roll, me);
         ledger.load_extensions(disk.as_ref())?;
+        ledger.load_presence(disk.as_ref());
         let round = ledger.round().clone();
         let mixer = match round.as_server(me) {
             Some(server) if has_worker => {
@@ -118,7 +119,7 @@ impl Core {
                 self.nothing_to_save(Effects::default())
             }
             Event::OwnConsent(consent) => {
-                self.ledger.take_operators_consent(consent);
+                self.ledger.hear_consents(&[consent]);
                 self.after(Write::Extensions, Effects::default())
             }
             Event::Statement(signed) => self.nothing_to_save(self.post(signed)),
@@ -165,6 +166,12 @@ impl Core {
     /// If it is forged.
     pub fn attend(&self, presence: &Presence, now: Now) -> Result<bool, Reason> {
         self.ledger.attend(presence, now)
+    }
+
+    /// Saves who is present, so that a restart in an outage does not hide it. Call it every
+    /// [`SAVE_PRESENCE_MS`](crate::closing::timers::SAVE_PRESENCE_MS), and once after the seal.
+    pub fn save_presence(&self) -> Unsaved<()> {
+        self.after(Write::Presence, ())
     }
 
     /// Takes an operator's consents to later cutoffs, and says how far the extension to `cutoff_ms` has come.

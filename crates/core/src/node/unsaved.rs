@@ -19,6 +19,8 @@ pub struct Unsaved<T> {
 pub(super) enum Write {
     /// The extension that the node holds, and whether it has voted to seal.
     Extensions,
+    /// The members who are present.
+    Presence,
     /// Evidence of a fork, which has been verified.
     Fork(Box<Fork>),
 }
@@ -36,6 +38,7 @@ impl<T> Unsaved<T> {
         match self.write {
             None => {}
             Some((Write::Extensions, ledger)) => ledger.save_extensions(disk)?,
+            Some((Write::Presence, ledger)) => ledger.save_presence(disk)?,
             Some((Write::Fork(evidence), _)) => fork::keep(disk, &evidence)?,
         }
         Ok(self.value)

@@ -248,14 +248,7 @@ impl Board {
         let stands = |id: &RoundId, standing| self.state.standing(id.0) == Some(standing);
         let open = self.cores.iter().find(|(id, _)| stands(id, Standing::Open));
         for (id, core) in &self.cores {
-            // Behind a second waiting round, what it gained could leave it open for a moment. An abort is better.
-            let times = core.chain().round().manifest().times;
-            let has_rival = self.cores.iter().any(|(other, its)| {
-                let is_due = its.chain().round().manifest().times.open_ms
-                    < times.cutoff_ms + times.auto_extend_ms;
-                other != id && is_due && stands(other, Standing::Approved)
-            });
-            let open = open.filter(|_| stands(id, Standing::Approved) && !has_rival);
+            let open = open.filter(|_| stands(id, Standing::Approved));
             core.chain().wait_behind(open.map(|(_, open)| open.chain()));
         }
     }

@@ -1,4 +1,4 @@
-//! When a server gives its word (spec: The word of a server that was well).
+//! When a server gives its word (spec: The word).
 
 use parmix_conformance::Plan;
 use parmix_core::{

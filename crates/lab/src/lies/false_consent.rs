@@ -1,15 +1,13 @@
-//! Consents to the next rungs and to the top with no cause, and hides all words, so that honest servers may join in.
+//! Consents to the next steps of waiting and to the last moment with no cause, and hides all words, so that honest
+//! servers may join in.
 
 use parmix_core::{
-    closing::Ladder,
+    closing::{steps_from, timers::MAX_STEPS},
     gossip::{Gossip, Outgoing},
 };
 use parmix_protocol::{Consent, chain::NodeId};
 
 use super::{Liar, Lie};
-
-/// With the top, these are as many as a node keeps of one server's consents.
-const RUNGS: usize = 7;
 
 pub struct FalseConsent;
 
@@ -18,10 +16,10 @@ impl Lie for FalseConsent {
         if !liar.is_time_to_repeat(|stash| &mut stash.consented_ms) {
             return None;
         }
-        let (ladder, cutoff_ms) = (Ladder::of(&liar.progress()), liar.ledger.cutoff_ms());
-        let rungs = ladder.rungs().filter(|&ms| ms > cutoff_ms).take(RUNGS);
+        let times = liar.round().manifest().times;
+        let steps = steps_from(times, liar.ledger.cutoff_ms() + 1).take(2 * MAX_STEPS);
         let mut consents = Vec::new();
-        for cutoff_ms in rungs.chain([ladder.top_ms()]) {
+        for cutoff_ms in steps.chain([liar.progress().last_moment_ms()]) {
             let consent = Consent { cutoff_ms };
             if consent.check(liar.round()).is_ok() {
                 consents.push(liar.sign(consent));

@@ -16,7 +16,7 @@ impl Lie for FalseWord {
         if !liar.is_time_to_repeat(|stash| &mut stash.worded_ms) {
             return None;
         }
-        let word = liar.sign(Word { cutoff_ms: liar.ledger.cutoff_ms() });
+        let word = liar.sign(Word { cutoff_ms: liar.ledger.base_cutoff_ms() });
         Some(vec![Outgoing::to_all(Gossip::Words(vec![word]))])
     }
 

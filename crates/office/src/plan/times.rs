@@ -11,16 +11,18 @@ use crate::time::{absolute, duration, zoned};
 const HOUR_MS: u64 = 3_600_000;
 /// How far the cutoff may be extended, unless the organiser says otherwise.
 const LONGEST_EXTENSION_MS: u64 = 24 * HOUR_MS;
-/// How far the servers extend it by themselves, unless the organiser says otherwise. No fixed cutoff can count more
-/// ballots than the servers can take before it.
-const AUTO_EXTEND_MS: u64 = HOUR_MS / 2;
+/// How far the servers extend it by themselves, unless the organiser says otherwise. It rides out a provider's
+/// outage, and leaves half an hour of two for the mix.
+const AUTO_EXTEND_MS: u64 = 3 * HOUR_MS / 2;
+/// The same in a meeting, where a hall waits for the result, and the chair can call the vote again.
+const MEETING_AUTO_EXTEND_MS: u64 = 5 * 60_000;
 /// How long key generation waits for an absent server, unless the organiser says otherwise.
 const LONGEST_DEALING_MS: u64 = 72 * HOUR_MS;
 /// Half of the closing period must be enough for a receipt while three nodes are faulty.
 const SHORTEST_CLOSING_MS: u64 = 4000;
 const MEETING_CLOSING_MS: u64 = 5000;
 const USUAL_TERM_MS: u64 = 366 * 24 * HOUR_MS;
-/// With a longer closing period, the longest `auto_extend` would have no room for [`LEAST_PERIODS`].
+/// With a longer closing period, an hour of `auto_extend` would have no room for [`LEAST_PERIODS`].
 const LONGEST_CLOSING_MS: u64 = HOUR_MS / LEAST_PERIODS;
 /// The closing periods that `auto_extend` should last. An outage must end two periods before it runs out.
 pub const LEAST_PERIODS: u64 = 6;
@@ -29,6 +31,8 @@ impl Plan {
     pub fn times(&self, now_ms: u64) -> Result<Times> {
         let open_ms = time(&self.open, now_ms)?;
         let (close_ms, cutoff_ms) = self.close_and_cutoff(open_ms, now_ms)?;
+        // A round that opens late closes as much later, and time that is already past must not count as that.
+        let open_ms = open_ms.max(now_ms.min(close_ms));
         let given = |it: &Option<toml::Value>| it.as_ref().map(|it| time(it, now_ms)).transpose();
         let deal_by_ms = given(&self.approve_by)?.unwrap_or(deal_by(now_ms, open_ms));
         ensure!(deal_by_ms <= open_ms, "approve_by may not be later than the opening");
@@ -41,8 +45,9 @@ impl Plan {
         );
         let tolerance_ms = self.tolerance_ms.unwrap_or(DEFAULT_TOLERANCE_MS);
         let reveal_ms = given(&self.embargo_until)?.unwrap_or(0);
+        let usual_ms = if self.series.is_some() { MEETING_AUTO_EXTEND_MS } else { AUTO_EXTEND_MS };
         let auto_extend_ms = match self.auto_extend.as_deref() {
-            None => auto_extend(close_ms, cutoff_ms, latest_cutoff_ms, reveal_ms),
+            None => auto_extend(usual_ms, close_ms, cutoff_ms, latest_cutoff_ms, reveal_ms),
             Some("off") => 0,
             Some(text) => duration(text).context("auto_extend is a length of time, or \"off\"")?,
         };
@@ -119,9 +124,9 @@ impl Plan {
 
 /// The default stays within the latest cutoff. It leaves half of an embargo for the mix, unless that would leave no
 /// room to ride out an outage: a late result costs less than a lost ballot.
-fn auto_extend(close_ms: u64, cutoff_ms: u64, latest_cutoff_ms: u64, reveal_ms: u64) -> u64 {
+fn auto_extend(usual_ms: u64, close_ms: u64, cutoff_ms: u64, latest_cutoff_ms: u64, reveal_ms: u64) -> u64 {
     let embargo_ms = if reveal_ms == 0 { u64::MAX } else { reveal_ms.saturating_sub(cutoff_ms) };
-    let wanted_ms = AUTO_EXTEND_MS.min(embargo_ms / 2).max(LEAST_PERIODS * (cutoff_ms - close_ms));
+    let wanted_ms = usual_ms.min(embargo_ms / 2).max(LEAST_PERIODS * (cutoff_ms - close_ms));
     wanted_ms.min(latest_cutoff_ms - cutoff_ms)
 }
 
@@ -160,9 +165,9 @@ mod tests {
 
     #[test]
     fn the_time_that_is_given_stays_and_the_other_is_a_closing_period_away() {
-        assert_eq!(ends("close = 'in 100s'").unwrap(), [100, 110, 1800]);
-        assert_eq!(ends("cutoff = 'in 100s'").unwrap(), [90, 100, 1800]);
-        assert_eq!(ends("close = 'in 100s'\nclosing_period = '5s'").unwrap(), [100, 105, 1800]);
+        assert_eq!(ends("close = 'in 100s'").unwrap(), [100, 110, 5400]);
+        assert_eq!(ends("cutoff = 'in 100s'").unwrap(), [90, 100, 5400]);
+        assert_eq!(ends("close = 'in 100s'\nclosing_period = '5s'").unwrap(), [100, 105, 5400]);
         for (settings, why) in [
             ("", "say when the vote ends"),
             ("close = 'in 1h'\ncutoff = 'in 2h'", "leave cutoff out"),
@@ -176,7 +181,7 @@ mod tests {
     #[test]
     fn the_default_allowance_lasts_six_periods_however_short_the_embargo() {
         assert_eq!(ends("close = 'in 100s'\nembargo_until = 'in 120s'").unwrap(), [100, 110, 60]);
-        assert_eq!(ends("close = 'in 100s'\nclosing_period = '10m'").unwrap(), [100, 700, 3600]);
+        assert_eq!(ends("close = 'in 100s'\nclosing_period = '10m'").unwrap(), [100, 700, 5400]);
     }
 
     #[test]

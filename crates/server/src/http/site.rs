@@ -123,7 +123,7 @@ impl Served {
     fn is_closing(&self) -> bool {
         let from_ms = self.node.ledger.close_ms().saturating_sub(BEFORE_CLOSE_MS);
         self.need() == Need::Ballots
-            && (from_ms..=self.node.ledger.cutoff_ms()).contains(&self.node.clock.now_ms())
+            && (from_ms..=self.node.ledger.watch_until_ms()).contains(&self.node.clock.now_ms())
     }
 
     /// A meeting's vote is all rush: a whole hall comes at the chair's word, and the chair may close at any moment.
@@ -541,7 +541,7 @@ impl Site {
     fn note_shed(&self, shed: Shed) {
         for Served { node, round, .. } in self.running.read().values().map(Arc::as_ref) {
             let now_ms = node.clock.now_ms();
-            let window = round.manifest().times.open_ms..node.ledger.cutoff_ms();
+            let window = round.manifest().times.open_ms..node.ledger.watch_until_ms();
             if shed.has_dropped && window.contains(&now_ms) {
                 node.turned_away.note_connections(now_ms, shed.connections, shed.is_overload);
             }

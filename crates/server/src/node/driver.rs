@@ -12,6 +12,7 @@ use bytes::Bytes;
 use parmix_board::Mode;
 use parmix_core::{
     Core, Effects, Event, PENALTY_MS, Vitals,
+    closing::timers::SAVE_PRESENCE_MS,
     gossip::{Cost, Outgoing},
     job::JobError,
     tuning::presence::HEARTBEAT_MS,
@@ -53,6 +54,7 @@ impl Driver {
         tasks.spawn(self.clone().keep_checking_relays(unread.has_relays));
         tasks.spawn(self.clone().keep_ticking());
         tasks.spawn(self.clone().keep_beating());
+        tasks.spawn(self.clone().keep_saving_presence());
     }
 
     /// Gives the core an event, on this thread, and carries out what follows. Returns whether the event's sender
@@ -168,6 +170,27 @@ impl Driver {
             if let Some(more_ms @ 1..) = max_ms.checked_sub(pace.min_tick_ms) {
                 let _ = timeout(Duration::from_millis(more_ms), self.tick_soon.notified()).await;
             }
+        }
+    }
+
+    /// The last write, after the seal, leaves nobody on the disk.
+    async fn keep_saving_presence(self: Arc<Self>) -> Result<(), Error> {
+        let mut has_warned = false;
+        loop {
+            let (is_last, this) = (self.ledger.snapshot().progress.closed(), self.clone());
+            let saved = spawn_blocking(move || this.core.save_presence().save(this.files.as_ref()));
+            // No promise of this node's rests on it, so the node carries on.
+            if let Err(error) = saved.await?
+                && !std::mem::replace(&mut has_warned, true)
+            {
+                tracing::warn!(%error, "cannot save which members are about to vote");
+            }
+            if is_last {
+                return Ok(());
+            }
+            let mut blocks = self.ledger.subscribe();
+            let sealed = blocks.wait_for(|now| now.progress.closed());
+            let _ = timeout(Duration::from_millis(SAVE_PRESENCE_MS), sealed).await;
         }
     }
 

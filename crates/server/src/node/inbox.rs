@@ -51,7 +51,7 @@ impl Inboxes {
 
     pub(crate) fn deliver(&self, from: NodeId, message: Bytes) {
         let kind = match message.first() {
-            Some(&Gossip::SUBMISSIONS_TAG) => Kind::Submissions,
+            Some(&(Gossip::SUBMISSIONS_TAG | Gossip::PRESENCES_TAG)) => Kind::Submissions,
             Some(&(Gossip::STATEMENT_TAG | Gossip::STATEMENTS_TAG | Gossip::WORDS_TAG)) => {
                 Kind::Statements
             }

@@ -1,5 +1,5 @@
 //! Watching a proxy in front of the public port. Whom it turns away does not show at the port, so the node calls its
-//! own public URL all through the closing period, as a member would. It is busy whenever a call fails.
+//! own public URL from the close until the seal, as a member would. It is busy whenever a call fails.
 //!
 //! A node that cannot reach that URL knows nothing of its members, so it is busy too.
 
@@ -27,7 +27,7 @@ impl Node {
         while !self.ledger.snapshot().progress.closed() {
             sleep(PAUSE).await;
             let began_ms = self.clock.now_ms();
-            let is_closing = (self.ledger.close_ms()..=self.ledger.cutoff_ms()).contains(&began_ms);
+            let is_closing = (self.ledger.close_ms()..=self.ledger.watch_until_ms()).contains(&began_ms);
             let may_warn = Instant::now() >= next_warning;
             // The port answers "not now" until the node has caught up, whatever the proxy does.
             if !self.may_answer() || !(is_closing || may_warn) {

@@ -42,6 +42,7 @@ struct Missing {
 enum Need {
     Quorum,
     Deals,
+    Members,
     Words,
     HeldSeal,
     Servers,
@@ -329,6 +330,14 @@ fn waiting(progress: &Progress, missing: &Missing, health: &Health) -> Option<(N
     }
     if let Some(waiting) = waiting_for_quorum(round, missing) {
         return Some((Need::Quorum, waiting));
+    }
+    if let Some(silent) = health.missing_members {
+        let message = format!(
+            "waiting for members: at least {} who were about to vote fell silent together, and few others get \
+             through. Check the way from members to the servers. Each of them can hold the seal for up to a minute",
+            silent.members
+        );
+        return Some((Need::Members, Waiting { nodes: Vec::new(), message, recent: true }));
     }
     let servers = |keep: &dyn Fn(&ServerId) -> bool| -> Vec<NodeId> {
         round.servers().filter(keep).map(NodeId::from).collect()
