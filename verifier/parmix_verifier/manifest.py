@@ -272,7 +272,7 @@ class Manifest:
         if self.early_seal is not None:
             require(self.open < self.early_seal < times.get("close_ms", 0), "its early seal is out of order")
         require(times["tolerance_ms"] <= 60_000, "its tolerance is above a minute")
-        longest = min(7_200_000, self.latest_cutoff - self.cutoff)
+        longest = min(3_600_000 if self.version < 5 else 7_200_000, self.latest_cutoff - self.cutoff)
         if "auto_extend_ms" in times:
             require(1 <= times["auto_extend_ms"] <= longest, "its `auto_extend_ms` is out of range")
         if self.reveal is not None:

@@ -1,44 +1,40 @@
-//! The ladder, and when a server consents to a rung (spec: The allowance).
+//! The last moment, and when a server consents to waiting (spec: Waiting).
 
 use parmix_conformance::TIMES;
 use parmix_core::{
-    closing::{Ladder, timers::PATIENCE},
+    closing::timers::{LONGEST_CALM_MS, PATIENCE, STEP_MS},
     ledger::Admission,
 };
 use parmix_protocol::{chain::Proposal, manifest::Times};
 
-use crate::net::{ALL, ALLOWANCE, C, CLOSE, G, HONEST, LIARS, MIDDLE, Net, TOP};
+use crate::net::{ALL, C, CLOSE, G, HONEST, LIARS, MIDDLE, Net, TOP};
 
 const PATIENCE_MS: u64 = PATIENCE.as_millis() as u64;
-const FIRST_RUNG: u64 = C + 2 * G + 1;
+/// The first step that is a whole period past the cutoff.
+const A_PERIOD_ON: u64 = C + G + 1;
 
-fn rungs(auto_extend_ms: u64, extensions_ms: &[u64]) -> Vec<u64> {
-    let times = Times { auto_extend_ms, latest_cutoff_ms: C + 500_000, ..TIMES };
-    let ladder = Ladder::after(times, extensions_ms.iter().map(|ms| C + ms));
-    ladder.rungs().map(|ms| ms - C).collect()
+fn moves_ms(net: &Net) -> Vec<u64> {
+    let board = net.node(0).snapshot().progress;
+    board.extensions().iter().map(|extension| extension.cutoff_ms - C).collect()
 }
 
 #[test]
-fn the_ladder_is_the_specifications() {
-    let whole = [20_001, 30_001, 40_001, 60_001, 80_001, 120_001, 160_001, 199_999];
-    assert_eq!(rungs(200_000, &[]), whole);
-    assert_eq!(rungs(200_000, &[20_001, 60_001, 199_999]), whole);
-    assert_eq!(rungs(5000, &[]), [4999]);
-    assert!(rungs(0, &[]).is_empty());
-    assert!(rungs(0, &[60_000]).is_empty());
-}
-
-#[test]
-fn the_ladder_starts_afresh_at_an_extension_by_hand_and_ends_before_the_latest_cutoff() {
-    assert_eq!(rungs(35_000, &[20_001, 100_000, 120_001]), [120_001, 130_001, 134_999]);
-    assert_eq!(rungs(35_000, &[475_000]), [495_001, 499_999]);
-    assert!(rungs(35_000, &[500_000]).is_empty());
+fn the_last_moment_is_a_cutoff_of_waiting_within_the_allowance_and_the_latest_cutoff() {
+    let last_ms = |auto_extend_ms, base_ms| {
+        let times = Times { auto_extend_ms, latest_cutoff_ms: C + 500_000, ..TIMES };
+        let last_ms = times.last_moment_ms(C + base_ms);
+        assert_eq!(times.is_waiting(last_ms), last_ms > C + base_ms);
+        last_ms - C
+    };
+    assert_eq!([last_ms(200_000, 0), last_ms(5001, 0), last_ms(0, 0)], [199_001, 5001, 0]);
+    assert_eq!([last_ms(0, 60_000), last_ms(35_000, 100_250)], [60_000, 135_001]);
+    assert_eq!([last_ms(35_000, 475_000), last_ms(35_000, 500_000)], [499_001, 500_000]);
 }
 
 #[test]
 fn a_healthy_round_is_sealed_at_once_whatever_three_liars_sign() {
     let mut net = Net::well_until(C - 100);
-    for (node, cutoff_ms) in HONEST.into_iter().flat_map(|node| [(node, FIRST_RUNG), (node, TOP)]) {
+    for (node, cutoff_ms) in HONEST.into_iter().flat_map(|node| [(node, A_PERIOD_ON), (node, TOP)]) {
         assert!(net.consent(node, LIARS, cutoff_ms));
     }
     net.run_until(C + 3 * PATIENCE_MS, &HONEST);
@@ -52,8 +48,8 @@ fn servers_that_lack_words_consent_after_two_seconds_and_the_same_trouble_counts
     net.lead_until(C + PATIENCE_MS - 100, &ALL);
     assert!(!net.is_sealed() && net.node(0).consents().is_empty());
     net.lead_until(C + PATIENCE_MS + 200, &ALL);
-    assert_eq!(net.cutoff_on_board(), FIRST_RUNG);
-    assert!(net.run_to_seal(&ALL) == 0 && net.now_ms < FIRST_RUNG + 200);
+    assert_eq!(net.cutoff_on_board(), A_PERIOD_ON);
+    assert!(net.run_to_seal(&ALL) == 0 && net.now_ms < A_PERIOD_ON + 200);
 }
 
 /// The ports take every ballot and report no trouble, and blocks keep coming. They only hold too few ballots, as when
@@ -78,7 +74,7 @@ fn a_board_that_is_slower_than_the_members_extends_until_it_has_every_timely_bal
             net.finalize(block);
         }
     }
-    assert!(net.cutoff_on_board() > FIRST_RUNG);
+    assert!(net.cutoff_on_board() > A_PERIOD_ON);
     net.run_to_seal(&ALL);
     assert!(ballots.iter().all(|ballot| net.is_input(ballot)));
 }
@@ -92,26 +88,57 @@ fn trouble_at_five_servers_moves_nothing_since_four_words_suffice() {
 }
 
 #[test]
-fn endless_overload_climbs_to_the_top_and_no_further() {
+fn endless_overload_waits_until_the_last_moment_and_takes_ballots_without_a_break() {
     let mut net = Net::well_until(CLOSE);
     while !net.is_sealed() {
         assert!(net.now_ms < TOP + 1000);
         net.shed(0..9);
         net.lead_until(net.now_ms + 500, &ALL);
+        let is_open = net.now_ms < net.cutoff_on_board();
+        assert!(is_open || !(C + PATIENCE_MS + 500..TOP).contains(&net.now_ms));
     }
-    let board = net.node(0).snapshot().progress;
-    let moved_ms = Vec::from_iter(board.extensions().iter().map(|it| it.cutoff_ms - C));
-    assert_eq!(moved_ms, [2 * G + 1, 4 * G + 1, 6 * G + 1, ALLOWANCE - 1]);
+    assert!(net.cutoff_on_board() == TOP && moves_ms(&net).len() <= 6, "{:?}", moves_ms(&net));
 }
 
 #[test]
-fn a_longer_outage_earns_members_a_longer_calm_in_which_to_connect_again() {
-    for (outage_ms, rung_ms) in [(0, 2 * G + 1), (7000, 3 * G + 1), (16_000, 6 * G + 1)] {
+fn after_an_outage_members_get_as_long_again_up_to_a_calm_and_then_the_seal_follows_at_once() {
+    for outage_ms in [G, G + 7000, 40_000] {
         let mut net = Net::well_until(CLOSE);
-        net.run_until(C + outage_ms, &[]);
-        net.lead_until(C + outage_ms + 500 + PATIENCE_MS, &ALL);
-        assert_eq!(net.cutoff_on_board() - C, rung_ms, "after {outage_ms} ms");
+        net.run_until(CLOSE + outage_ms, &[]);
+        net.lead_until(TOP, &ALL);
+        let due_ms = CLOSE + outage_ms + outage_ms.min(LONGEST_CALM_MS) + G / 2;
+        let is_prompt = (due_ms..due_ms + STEP_MS + 500).contains(&net.now_ms);
+        assert!(net.is_sealed() && is_prompt, "after {outage_ms} ms: {:?}", moves_ms(&net));
     }
+}
+
+/// No four servers are ever well together, and never more than three are down.
+#[test]
+fn faults_in_turn_do_not_add_up_and_move_no_cutoff_while_no_ballot_waits() {
+    for restarted_ms in [CLOSE + 300, MIDDLE, C - 1000] {
+        let mut net = Net::well_until(restarted_ms);
+        (0..3).for_each(|server| net.restart(server));
+        net.run_until(C - 500, &ALL);
+        net.lead_until(TOP, &[0, 1, 2, 6, 7, 8, 9, 10]);
+        assert!(net.is_sealed() && moves_ms(&net).is_empty(), "restarted at {restarted_ms}");
+    }
+}
+
+#[test]
+fn a_word_outlasts_waiting_and_whatever_befalls_its_server_afterwards() {
+    let mut net = Net::well_until(C - 100);
+    net.shed(3..9);
+    net.run_until(C + 100, &ALL);
+    assert_eq!(net.node(3).admit(&net.ballot(0, 0), net.now_ms), Admission::Accepted);
+    while !net.is_sealed() {
+        assert!(net.now_ms < A_PERIOD_ON + 500);
+        net.shed([0, 1, 2, 4, 5, 6, 7, 8]);
+        net.lead_until(net.now_ms + 500, &ALL);
+        if net.now_ms > C + PATIENCE_MS + 500 && !net.is_sealed() {
+            assert!(net.cutoff_on_board() > C);
+        }
+    }
+    assert!(net.is_input(&net.ballot(0, 0)));
 }
 
 #[test]
@@ -138,42 +165,47 @@ fn clocks_that_were_fast_for_a_while_leave_no_consent() {
 }
 
 #[test]
-fn servers_that_return_on_both_sides_of_a_rung_agree_on_the_next() {
+fn servers_that_return_on_both_sides_of_a_step_agree_on_the_next() {
     let mut net = Net::well_until(CLOSE);
     net.shed(0..9);
     // The liars make a quorum for three servers, and do not sign.
     let first = [0, 1, 2, 9, 10];
-    while net.now_ms < FIRST_RUNG - G {
+    while net.now_ms < C + G {
         net.run_until(net.now_ms + 50, &first);
         LIARS.into_iter().for_each(|liar| net.beat_only(liar, &first));
     }
-    assert!(net.node(0).consents().iter().any(|it| it.body.cutoff_ms == FIRST_RUNG));
+    assert!(!net.node(0).consents().is_empty() && net.node(0).cutoff_ms() == C);
     [3, 4, 5].into_iter().for_each(|server| net.restart(server));
     net.lead_until(net.now_ms + PATIENCE_MS + 500, &HONEST);
-    assert_eq!((net.is_sealed(), net.cutoff_on_board()), (false, C + 4 * G + 1));
+    assert!(!net.is_sealed() && net.cutoff_on_board() > net.now_ms);
     assert_eq!(net.node(0).admit(&net.ballot(0, 0), net.now_ms), Admission::Accepted);
 }
 
 #[test]
-fn no_server_climbs_further_while_the_board_lacks_the_extension_that_it_holds() {
+fn no_server_waits_further_while_the_board_lacks_the_extension_that_it_holds() {
     let mut net = Net::well_until(CLOSE);
-    while net.now_ms < FIRST_RUNG + 3 * PATIENCE_MS {
-        net.shed(0..9);
-        net.run_until(net.now_ms + 500, &ALL);
-    }
-    assert!(net.node(0).consents().iter().all(|it| it.body.cutoff_ms == FIRST_RUNG));
+    let overload_until = |net: &mut Net, until_ms| {
+        while net.now_ms < until_ms {
+            net.shed(0..9);
+            net.run_until(net.now_ms + 500, &ALL);
+        }
+    };
+    overload_until(&mut net, C + PATIENCE_MS + 500);
+    let (held_ms, consents) = (net.node(0).cutoff_ms(), net.node(0).consents());
+    overload_until(&mut net, held_ms + 3 * PATIENCE_MS);
+    assert!(held_ms > C && net.node(0).consents() == consents);
     net.lead_until(net.now_ms + 200, &ALL);
-    assert_eq!(net.cutoff_on_board(), C + 6 * G + 1);
+    assert!(net.cutoff_on_board() > net.now_ms);
 }
 
-/// The operators' time is past the first top, and the outage comes at the new cutoff.
+/// The operators' time is past the first last moment, and the outage comes at the new cutoff.
 #[test]
 fn an_outage_after_an_extension_by_hand_still_extends_the_cutoff() {
-    let (mut net, by_hand_ms) = (Net::well_until(CLOSE), C + ALLOWANCE + 5000);
+    let (mut net, by_hand_ms) = (Net::well_until(CLOSE), TOP + 5999);
     assert!(net.consent(0, 0..5, by_hand_ms));
     net.lead_until(CLOSE + 200, &ALL);
     net.run_until(by_hand_ms - G, &ALL);
     net.run_until(by_hand_ms + 2000, &[]);
     net.lead_until(by_hand_ms + 2500 + PATIENCE_MS, &ALL);
-    assert_eq!((net.is_sealed(), net.cutoff_on_board()), (false, by_hand_ms + 2 * G + 1));
+    assert!(!net.is_sealed() && net.cutoff_on_board() > by_hand_ms + G + 2000);
 }

@@ -3,12 +3,12 @@
 use parmix_conformance::TIMES;
 use parmix_core::{
     Event,
-    closing::{Ladder, SealWait, timers::HOLD},
+    closing::{SealWait, timers::HOLD},
     gossip::Gossip,
 };
-use parmix_protocol::{chain::Work, manifest::Times};
+use parmix_protocol::chain::Work;
 
-use crate::net::{ALL, C, G, HONEST, LIARS, Net};
+use crate::net::{ALL, ALLOWANCE, C, G, HONEST, LIARS, Net};
 
 const HOLD_MS: u64 = HOLD.as_millis() as u64;
 const LATER: u64 = TIMES.latest_cutoff_ms;
@@ -48,7 +48,7 @@ fn signers_hold_nothing_up_if_a_quorum_is_willing_or_their_time_has_passed() {
 }
 
 #[test]
-fn a_server_does_not_hold_back_for_a_rung() {
+fn a_server_does_not_hold_back_for_a_step_of_waiting() {
     let mut net = Net::well_until(C - 100);
     [0, 1].into_iter().for_each(|server| assert!(net.consent(server, [server], C + 2 * G + 1)));
     net.lead_until(C + 200, &HONEST);
@@ -56,7 +56,7 @@ fn a_server_does_not_hold_back_for_a_rung() {
 }
 
 #[test]
-fn a_server_does_not_hold_back_for_a_rung_of_an_earlier_ladder() {
+fn a_server_does_not_hold_back_for_a_step_of_waiting_after_an_earlier_close() {
     let (mut net, by_hand_ms) = (Net::well_until(C - G), C + G + 5000);
     [0, 1].into_iter().for_each(|server| assert!(net.consent(server, [server], C + 6 * G + 1)));
     assert!(net.consent(0, 0..5, by_hand_ms));
@@ -69,19 +69,23 @@ fn a_server_does_not_hold_back_for_a_rung_of_an_earlier_ladder() {
 }
 
 #[test]
-fn a_server_holds_back_for_a_rung_that_its_operator_has_signed() {
-    let mut net = with_two_signers(C + 6 * G + 1);
+fn a_server_holds_back_for_an_operator_who_names_a_step_of_waiting() {
+    let mut net = with_two_signers(TIMES.not_waiting(C + 6 * G + 1));
     net.run_until(C + 5000, &HONEST);
     assert_eq!(net.approvals(&[0, 1], &net.block(net.now_ms, vec![])), 0);
 }
 
 #[test]
-fn liars_that_complete_a_rung_of_an_earlier_ladder_do_not_renew_the_allowance() {
-    let times = Times { auto_extend_ms: 10 * G, latest_cutoff_ms: C + 100 * G, ..TIMES };
-    let (by_hand_ms, old_rung_ms) = (C + G + 5000, C + 6 * G + 1);
-    let top_after = |last_ms| Ladder::after(times, [by_hand_ms, last_ms]).top_ms();
-    assert_eq!(top_after(old_rung_ms), by_hand_ms + 10 * G - 1);
-    assert_eq!(top_after(C + 6 * G), C + 16 * G - 1);
+fn liars_that_complete_a_step_of_waiting_move_neither_the_close_nor_the_last_moment() {
+    let (mut net, by_hand_ms) = (Net::well_until(C - G), C + G + 5000);
+    for (cutoff_ms, base_ms) in [(by_hand_ms, by_hand_ms), (C + 6 * G + 1, by_hand_ms)] {
+        assert!(net.consent(0, 0..5, cutoff_ms));
+        net.lead_until(net.now_ms + 200, &HONEST);
+        let board = net.node(0).snapshot().progress;
+        assert_eq!((board.cutoff_ms(), board.base_cutoff_ms()), (cutoff_ms, base_ms));
+        assert_eq!(board.last_moment_ms(), base_ms + ALLOWANCE - 999);
+        assert_eq!(net.node(0).core.ledger().close_ms(), base_ms - G);
+    }
 }
 
 /// Each view that fails lengthens the next one's timeout, and the seal would then come long after the hold.

@@ -6,6 +6,7 @@ mod allowance;
 mod changes;
 mod extensions;
 mod holding_back;
+mod missing;
 mod net;
 mod rations;
 mod seal;

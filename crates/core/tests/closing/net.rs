@@ -24,7 +24,7 @@ pub const G: u64 = C - CLOSE;
 pub const MIDDLE: u64 = CLOSE + G / 2;
 pub const TAU: u64 = TIMES.tolerance_ms;
 pub const ALLOWANCE: u64 = 70_000;
-pub const TOP: u64 = C + ALLOWANCE - 1;
+pub const TOP: u64 = C + ALLOWANCE - 999;
 pub const ALL: [u16; 11] = [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10];
 /// Servers 6, 7 and 8 are the liars.
 pub const HONEST: [u16; 8] = [0, 1, 2, 3, 4, 5, 9, 10];
@@ -101,10 +101,10 @@ impl Net {
         Signed::new(self.play.round().id(), ServerId(server), &key, Word { cutoff_ms })
     }
 
-    /// The liars give `nodes` their word for the cutoff in force there.
+    /// The liars give `nodes` their word for the close in force there.
     pub fn liars_give_words(&self, nodes: &[u16]) {
         for &node in nodes {
-            let words = LIARS.map(|liar| self.word(liar, self.node(node).cutoff_ms()));
+            let words = LIARS.map(|liar| self.word(liar, self.node(node).core.ledger().base_cutoff_ms()));
             self.deliver(LIARS[0], node, Gossip::Words(words.into()));
         }
     }

@@ -14,22 +14,28 @@ use rayon::prelude::*;
 
 use crate::net::{ALL, ALLOWANCE, C, CLOSE, G, MIDDLE, Net, TAU};
 
-/// Whether server 0 gives its word within half a second of its cutoff, or of now. It hears only heartbeats, so that no
-/// other word makes its own needless.
+/// Whether server 0 gives its word as soon as its cutoff has come, or at once if that is past.
 fn gives_word(net: &mut Net) -> bool {
-    let until_ms = net.now_ms.max(net.node(0).cutoff_ms()) + 500;
-    let mut has_given = false;
+    let cutoff_ms = net.node(0).cutoff_ms().saturating_add_signed(-net.skews_ms[0]);
+    word_by(net, net.now_ms.max(cutoff_ms) + 100).is_some()
+}
+
+/// When server 0 gives its word, if it does by `until_ms`. It hears only heartbeats, so that no other word makes its own
+/// needless.
+fn word_by(net: &mut Net, until_ms: u64) -> Option<u64> {
     while net.now_ms < until_ms {
         net.now_ms += 50;
         ALL[1..].iter().for_each(|&peer| net.beat_only(peer, &ALL));
         for outgoing in net.sent_by(0, true) {
             if let Gossip::Words(words) = outgoing.gossip {
                 assert!(words.iter().all(|word| word.body.cutoff_ms <= net.clock_ms(0)));
-                has_given |= words.iter().any(|word| word.server.0 == 0);
+                if words.iter().any(|word| word.server.0 == 0) {
+                    return Some(net.now_ms);
+                }
             }
         }
     }
-    has_given
+    None
 }
 
 /// Requires of each case, by when its trouble begins and ends, that server 0 gives its word or does not.
@@ -334,4 +340,31 @@ fn after_a_long_cut_members_get_eight_seconds_to_return_before_the_first_half_en
         net.run_apart_until(middle_ms - back_ms, &[&ALL[..1], &ALL[1..]]);
         assert_eq!(gives_word(&mut net), is_given, "{for_ms} ms, and back for {back_ms}");
     }
+}
+
+/// The trouble is one moment long, so it earns no calm.
+#[test]
+fn after_trouble_the_word_comes_once_a_whole_period_has_been_clean() {
+    for at_ms in [CLOSE, MIDDLE - 50] {
+        let mut net = Net::well_until(at_ms);
+        net.busy([0], at_ms);
+        assert_eq!(word_by(&mut net, C + 2 * G), Some(at_ms + G + 50));
+    }
+}
+
+/// The ballot comes in the second half of the first period, and in the first half of the clean one.
+#[test]
+fn a_later_period_has_its_own_first_half() {
+    let mut net = Net::well_until(MIDDLE - 50);
+    net.busy([0], net.now_ms);
+    net.run_until(C - 100, &ALL);
+    net.node(0).admit(&net.ballot(0, 0), net.now_ms);
+    assert_eq!(word_by(&mut net, C + 2 * G), None);
+}
+
+#[test]
+fn a_port_that_drops_a_flood_until_just_before_the_close_earns_no_calm() {
+    let mut net = Net::well_until(CLOSE - 100);
+    net.busy([0], CLOSE - 60_000);
+    assert!(gives_word(&mut net));
 }

@@ -30,16 +30,18 @@ fn a_round_that_is_kept_shut_past_its_close_gets_its_whole_window_with_a_server_
     assert_eq!(net.standing(&round), Standing::Open);
     let progress = net.progress(&round);
     assert_eq!(progress.extensions().len(), 1);
-    assert!((21_500..44_000).contains(&(progress.cutoff_ms() - net.now_ms)));
+    assert!((21_500..22_500).contains(&(progress.cutoff_ms() - net.now_ms)));
 }
 
 #[test]
-fn a_wait_never_takes_the_allowance_that_an_outage_would_need() {
+fn a_wait_is_made_up_with_any_allowance_and_uses_none_of_it() {
     for auto_extend_ms in [0, 70_000] {
         let mut net = Net::new(FOUR);
         let [_, round] = behind_a_chairs_vote(&mut net, |it, _| it.auto_extend_ms = auto_extend_ms);
-        net.await_standing(&round, Standing::Aborted);
-        assert_eq!(net.replay(&round).extensions(), []);
+        net.await_standing(&round, Standing::Open);
+        let progress = net.progress(&round);
+        assert!(progress.cutoff_ms() - net.now_ms > 21_000);
+        assert!(progress.last_moment_ms() + 1000 > progress.cutoff_ms() + auto_extend_ms);
     }
 }
 
@@ -55,12 +57,18 @@ fn a_short_wait_moves_no_close() {
 }
 
 #[test]
-fn two_rounds_that_wait_together_are_not_extended() {
+fn two_rounds_that_wait_together_each_get_their_whole_window() {
     let mut net = Net::new(FOUR);
-    let [_, round] = behind_a_chairs_vote(&mut net, |times, _| {
-        (times.open_ms, times.auto_extend_ms) = (times.open_ms + 5000, 200_000);
-    });
-    net.approved("Another", 5000, None);
-    net.await_standing(&round, Standing::Aborted);
-    assert_eq!(net.replay(&round).extensions(), []);
+    let [_, round] = behind_a_chairs_vote(&mut net, |times, _| times.auto_extend_ms = 200_000);
+    let other = net.approved("Another", 5000, None);
+    let mut waiting = vec![round, other];
+    while !waiting.is_empty() {
+        net.run_until(|net| waiting.iter().any(|round| net.standing(round) != Standing::Approved));
+        for round in waiting.extract_if(.., |round| net.standing(round) != Standing::Approved) {
+            assert_eq!(net.standing(&round), Standing::Open);
+            let times = round.manifest().times;
+            let left_ms = net.progress(&round).cutoff_ms() - net.now_ms;
+            assert!(left_ms > (times.cutoff_ms - times.open_ms) * 9 / 10, "{left_ms} ms");
+        }
+    }
 }

@@ -1,0 +1,187 @@
+//! Members who fall silent together hold the seal, and abandoned pages do not (spec: Members who are missing).
+
+use std::ops::Range;
+
+use parmix_conformance::{Parties, Plan};
+use parmix_core::{
+    closing::timers::{LONGEST_CALM_MS, STEP_MS},
+    disk::{Disk, Note},
+    gossip::Gossip,
+};
+use parmix_crypto::MemberId;
+use parmix_protocol::{
+    Attendance::{self, Here, Left},
+    Presence, Reason,
+    chain::NodeId,
+    presence::FRESH_MS,
+};
+
+use crate::net::{ALL, ALLOWANCE, C, CLOSE, G, HONEST, LIARS, Net, TOP};
+
+/// What each missing member buys of this allowance.
+const BOUGHT_MS: u64 = ALLOWANCE / 20;
+/// From the end of a long outage to the seal.
+const AFTERWARDS_MS: u64 = LONGEST_CALM_MS + G / 2 + STEP_MS + 1500;
+
+/// A healthy round, two seconds before the close.
+fn net() -> Net {
+    let mut net = Net::of(Plan { auto_extend_ms: ALLOWANCE, ..Plan::nine(200) });
+    net.run_until(CLOSE - 2000, &ALL);
+    net
+}
+
+fn presence(net: &Net, member: u32, at_ms: u64, attendance: Attendance) -> Presence {
+    let (round, halves) = (net.play.round(), [(0, Parties::member_key(MemberId(member)))]);
+    let bytes = Presence::sign(round.id(), MemberId(member), &halves, at_ms, attendance);
+    Presence::parse(round, bytes).unwrap()
+}
+
+fn give(net: &Net, server: u16, presence: &Presence) -> Result<bool, Reason> {
+    let node = net.node(server);
+    node.core.attend(presence, node.now(net.now_ms))
+}
+
+/// Each of `members` tells one of `servers`, and that relays it.
+fn tell(net: &mut Net, members: Range<u32>, attendance: Attendance, servers: &[u16]) {
+    for (member, &server) in members.zip(servers.iter().cycle()) {
+        assert_eq!(give(net, server, &presence(net, member, net.now_ms, attendance)), Ok(true));
+    }
+    net.run_until(net.now_ms + 150, &ALL);
+}
+
+fn missing(net: &Net, server: u16) -> Option<u32> {
+    let node = net.node(server);
+    node.core.health(true, node.now(net.now_ms)).missing_members.map(|missing| missing.members)
+}
+
+fn seals_at_once(mut net: Net) -> bool {
+    net.run_until(C - 50, &ALL);
+    net.lead_until(C + 200, &ALL);
+    net.is_sealed()
+}
+
+#[test]
+fn a_hall_that_falls_silent_holds_the_seal_until_the_last_moment_whatever_liars_sign() {
+    let mut net = net();
+    tell(&mut net, 0..30, Here, &HONEST[..6]);
+    while net.now_ms < TOP - 1000 {
+        net.lead_until(net.now_ms + 1000, &HONEST);
+        assert!(net.now_ms < net.cutoff_on_board() || !net.liars_can_seal());
+    }
+    assert_eq!((net.is_sealed(), missing(&net, 0)), (false, Some(27)));
+    net.lead_until(TOP + 200, &HONEST);
+    assert!(net.is_sealed() && net.cutoff_on_board() == TOP);
+}
+
+/// A third of the hall has gone home meanwhile.
+#[test]
+fn the_seal_follows_once_most_of_the_hall_is_back() {
+    let mut net = net();
+    tell(&mut net, 0..30, Here, &ALL[..9]);
+    net.lead_until(C + 20_000, &ALL);
+    for member in 0..20 {
+        net.node(member as u16 % 9).admit(&net.ballot(member, 0), net.now_ms);
+    }
+    let back_ms = net.now_ms;
+    net.lead_until(TOP, &ALL);
+    assert!(net.is_sealed() && net.now_ms < back_ms + AFTERWARDS_MS, "{}", net.now_ms - back_ms);
+    assert!((0..20).all(|member| net.is_input(&net.ballot(member, 0))));
+}
+
+#[test]
+fn three_members_hold_nothing_and_each_further_one_a_bounded_time() {
+    let mut net_of_three = net();
+    tell(&mut net_of_three, 0..3, Here, &ALL[..9]);
+    assert!(seals_at_once(net_of_three));
+
+    let mut net = net();
+    tell(&mut net, 0..5, Here, &ALL[..9]);
+    net.lead_until(TOP, &ALL);
+    let bought_ms = C + 2 * BOUGHT_MS;
+    assert!(net.is_sealed() && (bought_ms..bought_ms + AFTERWARDS_MS).contains(&net.now_ms));
+}
+
+#[test]
+fn pages_that_are_abandoned_among_others_that_finish_hold_nothing() {
+    // All are heard for the last time at one moment, and nobody afterwards.
+    let mut net = net();
+    tell(&mut net, 0..200, Here, &ALL[..9]);
+    tell(&mut net, 12..200, Left, &ALL[..9]);
+    assert!(seals_at_once(net));
+}
+
+#[test]
+fn a_silent_group_holds_nothing_if_as_many_get_through_after_it() {
+    for (others, is_sealed) in [(12, true), (3, false)] {
+        let mut net = net();
+        tell(&mut net, 0..15, Here, &ALL[..9]);
+        net.run_until(CLOSE, &ALL);
+        tell(&mut net, 100..100 + others, Left, &ALL[..9]);
+        assert_eq!(seals_at_once(net), is_sealed, "{others} others");
+    }
+}
+
+#[test]
+fn members_who_reach_only_liars_do_not_hide_an_outage() {
+    let mut net = net();
+    tell(&mut net, 0..15, Here, &HONEST[..6]);
+    net.run_until(CLOSE, &ALL);
+    tell(&mut net, 100..200, Left, &LIARS);
+    net.run_until(C + 100, &HONEST);
+    assert!(!net.liars_can_seal());
+}
+
+#[test]
+fn a_restart_of_every_server_does_not_hide_an_outage_and_the_seal_leaves_nobody_on_the_disk() {
+    let mut net = net();
+    tell(&mut net, 0..30, Here, &ALL[..9]);
+    let save = |net: &Net, node: u16| {
+        net.node(node).core.save_presence().save(net.disks[usize::from(node)].as_ref()).unwrap();
+    };
+    for node in ALL {
+        save(&net, node);
+        net.restart(node);
+    }
+    net.lead_until(TOP - 1000, &ALL);
+    assert!(!net.is_sealed());
+    net.lead_until(TOP + 200, &ALL);
+    save(&net, 0);
+    assert_eq!(net.disks[0].note(Note::Presence).unwrap(), [0; 4][..]);
+}
+
+#[test]
+fn a_server_that_has_forgotten_who_was_present_believes_four_others_and_not_three() {
+    for (claimants, members) in [(1..5, Some(30)), (6..9, None)] {
+        let net = net();
+        claimants.for_each(|server| net.deliver(server, 0, Gossip::Missing(30)));
+        assert_eq!(missing(&net, 0), members);
+    }
+    let mut net = net();
+    tell(&mut net, 0..30, Here, &ALL[..9]);
+    net.disks[0].write_note(Note::Presence, b"damaged").unwrap();
+    net.restart(0);
+    net.run_until(C + 100, &HONEST);
+    assert!(!net.liars_can_seal());
+}
+
+#[test]
+fn a_stranger_feigns_no_outage_with_forgeries_or_with_presences_that_it_has_kept() {
+    let net = net();
+    let round = net.play.round().clone();
+    for member in 0..30 {
+        let mut bytes = presence(&net, 199, net.now_ms, Here).bytes().to_vec();
+        bytes[..4].copy_from_slice(&u32::to_le_bytes(member));
+        let forged = Presence::parse(&round, bytes.clone().into()).unwrap();
+        assert_eq!(give(&net, 0, &forged), Err(Reason::BadSignature));
+        assert!(!net.node(1).hear(NodeId(6), Gossip::Presences(bytes), net.now_ms));
+
+        let stale = presence(&net, member, net.now_ms - FRESH_MS - 1, Here);
+        let [earlier, left] =
+            [(1000, Here), (0, Left)].map(|(ago, it)| presence(&net, 100 + member, net.now_ms - ago, it));
+        for server in 0..9 {
+            let news = [&stale, &left, &earlier].map(|presence| give(&net, server, presence));
+            assert_eq!(news, [Ok(false), Ok(true), Ok(false)]);
+        }
+    }
+    assert!(seals_at_once(net));
+}
