@@ -55,7 +55,6 @@ pub fn measure(certificate: Option<Arc<Certificate>>, threads: usize) -> io::Res
             has_room_for: Box::new(|_| true),
             on_shed: Box::new(drop),
             season: Box::new(|| Season::Open),
-            roll_call: Arc::default(),
         };
         Door::open(([127, 0, 0, 1], 0).into(), 64, service)?
     };

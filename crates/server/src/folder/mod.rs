@@ -8,7 +8,6 @@
 //! | `federation.json`, `node.toml` | the nodes and the organiser, and local settings | restore a backup |
 //! | `joined/` | a mark for each federation that it has joined | made again |
 //! | `restored` | marks that its peers have yet to tell it what it has lost | it may call itself ready too soon |
-//! | `outage` | marks that its members have fallen silent | it may let a vote close without them |
 //! | `peers-keys.json` | the one-time keys that other nodes offer | fetched again |
 //! | `backups/` | encrypted backups, for the operator to copy elsewhere | `parmix backup` |
 //! | `acme/` | the TLS certificate, and the account that ordered it | ordered again |
@@ -118,10 +117,6 @@ impl Folder {
     /// The folder itself.
     pub fn path(&self) -> &Path {
         &self.0
-    }
-
-    pub(crate) fn outage_mark(&self) -> PathBuf {
-        self.0.join("outage")
     }
 
     /// The file that the body gives to the organiser.

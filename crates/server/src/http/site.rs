@@ -36,7 +36,7 @@ use crate::{
     folder::{Folder, RoundFolder, RoundState, Settings},
     memory::Budget,
     net::{
-        Access, Accounts, InCredit, Lane, Origin, RequestBody, Rights, RollCall, Route, Season,
+        Access, Accounts, InCredit, Lane, Origin, RequestBody, Rights, Route, Season,
         Service, Shed, Spare, report_stalls,
     },
     node::{Node, RegisterNode},
@@ -469,7 +469,6 @@ impl Site {
             has_room_for: Box::new(move |origin| doorman.has_room_for(origin)),
             on_shed: Box::new(move |shed| site.note_shed(shed)),
             season: Box::new(move || host.season()),
-            roll_call: RollCall::marking(self.folder.outage_mark()).into(),
         }
     }
 
@@ -498,7 +497,6 @@ impl Site {
             has_room_for: Box::new(|_| true),
             on_shed: Box::new(drop),
             season: Box::new(|| Season::Shut),
-            roll_call: Arc::default(),
         }
     }
 
@@ -547,11 +545,6 @@ impl Site {
             }
             if let Some(wait) = shed.long_wait.filter(|_| now_ms >= window.start) {
                 node.turned_away.note_wait(now_ms, wait.as_millis() as u64);
-            }
-            // Members who were gone before a round opened have no ballot for it.
-            let missed_ms = shed.missed_for.map(|missed_for| missed_for.as_millis() as u64);
-            if let Some(missed_ms) = missed_ms.filter(|ms| now_ms >= window.start + ms) {
-                node.turned_away.note_wait(now_ms, missed_ms);
             }
         }
     }

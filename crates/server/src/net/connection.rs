@@ -38,7 +38,6 @@ use super::{
     accounts::{Accounts, Cost, Dropped, Origin, Standing},
     back_line::BackLine,
     queue::LONG,
-    roll_call::{Line, RollCall},
     socket::{Meter, Metered},
     spare::Spare,
     table::{Place, Progress, Table},
@@ -61,7 +60,6 @@ pub(crate) struct Service {
     pub(crate) tls: Option<TlsAcceptor>,
     pub(crate) access: Access,
     pub(crate) accounts: Arc<Accounts>,
-    pub(crate) roll_call: Arc<RollCall>,
     /// The threads that the door runs on.
     pub(crate) intake: Handle,
     /// The threads of [`Lane::Reading`].
@@ -73,14 +71,6 @@ pub(crate) struct Service {
     pub(crate) has_room_for: Box<dyn Fn(Origin) -> bool + Send + Sync>,
     pub(crate) on_shed: Box<dyn Fn(Shed) + Send + Sync>,
     pub(crate) season: Box<dyn Fn() -> Season + Send + Sync>,
-}
-
-impl Service {
-    /// The origin of a call from `peer` to the address `own`, if it may come straight from a member's device.
-    /// A proxy or a gateway answers probes, whatever has become of the members behind it.
-    fn member(&self, peer: IpAddr, own: IpAddr) -> Option<Origin> {
-        Some(self.access.origin(peer)).filter(|origin| peer != own && !origin.is_listed())
-    }
 }
 
 /// What is at stake when an address in debt is turned away.
@@ -105,8 +95,6 @@ pub(crate) struct Shed {
     pub(crate) has_dropped: bool,
     /// The longest wait of a caller, if it is long.
     pub(crate) long_wait: Option<Duration>,
-    /// For how long members have been [missed](super::missed).
-    pub(crate) missed_for: Option<Duration>,
 }
 
 impl Shed {
@@ -201,7 +189,6 @@ pub(super) struct Connection {
     /// The address of this machine that the client called.
     own: IpAddr,
     meter: Arc<Meter>,
-    line: Mutex<Option<Line>>,
     has_had_request: AtomicBool,
     threads: Mutex<Threads>,
     changed_lane: Notify,
@@ -219,8 +206,7 @@ impl Connection {
     ) {
         let Ok(own) = socket.local_addr() else { return };
         let own = own.ip().to_canonical();
-        let line = service.member(peer, own).and_then(|it| service.roll_call.line(&socket, it));
-        let connection = Self::new(service, tables, peer, own, place, line);
+        let connection = Self::new(service, tables, peer, own, place);
         *connection.threads.lock() = turn.threads;
         let this = connection.clone();
         let serving = async move {
@@ -245,7 +231,6 @@ impl Connection {
         peer: IpAddr,
         own: IpAddr,
         place: Place,
-        line: Option<Line>,
     ) -> Arc<Self> {
         let (has_had_request, changed_lane) = Default::default();
         let meter = Meter::new(place);
@@ -255,7 +240,6 @@ impl Connection {
             peer,
             own,
             meter,
-            line: line.into(),
             has_had_request,
             threads: Threads::Intake.into(),
             changed_lane,
@@ -304,7 +288,6 @@ impl Connection {
         head.extensions.insert(sender.origin);
         // In an overload handshakes are scarce and places are not. So a look-up's connection is kept for the ballot.
         let is_spared = head.method == Method::GET && self.tables.is_overloaded.load(Relaxed);
-        self.offer_to_roll_call(route.lane);
         // A download may wait long for its turn, and so could be used to fill the readers' table.
         let (is_watching, asked) = (matches!(route.lane, Lane::Watching { .. }), Instant::now());
         let may_wait = is_watching || route.lane == Lane::Reading;
@@ -356,21 +339,6 @@ impl Connection {
             self.meter.place().waits_for_client(standing, now);
         }
         response
-    }
-
-    /// The roll call hears every request of a member's, but probes only connections that a page has asked to keep.
-    fn offer_to_roll_call(&self, lane: Lane) {
-        if matches!(lane, Lane::Intake { .. } | Lane::Watching { .. })
-            && let Some(origin) = self.service.member(self.peer, self.own)
-        {
-            self.service.roll_call.hear(origin);
-        }
-        let mut line = self.line.lock();
-        *line = line.take().filter(|line| {
-            matches!(lane, Lane::Intake { has_sequel: true } | Lane::Watching { has_sequel: true })
-                && (self.service.season)() != Season::Shut
-                && self.service.roll_call.join(line)
-        });
     }
 
     /// How the connection stands in the table of `lane`.
@@ -504,7 +472,6 @@ mod tests {
             has_room_for: Box::new(|_| true),
             on_shed: Box::new(drop),
             season: Box::new(|| Season::Open),
-            roll_call: Arc::default(),
         };
         let tables = Tables {
             intake: Table::new(1),
@@ -520,7 +487,6 @@ mod tests {
             [10, 0, 0, 1].into(),
             [10, 0, 0, 2].into(),
             place,
-            None,
         )
     }
 

@@ -163,21 +163,11 @@ impl Door {
     }
 
     /// Serves the port on the caller's runtime.
-    pub(crate) async fn run(self) -> Infallible {
-        let service = self.service.clone();
-        let report = |long_wait, missed_for| {
-            (service.on_shed)(Shed { long_wait, missed_for, ..Shed::default() });
-        };
-        tokio::select! {
-            never = service.roll_call.report_outages(report) => never,
-            never = self.let_callers_in() => never,
-        }
-    }
-
+    ///
     /// A handshake needs a turn, and gives it back when the runtime first polls its socket. A runtime polls sockets
     /// when it has run out of other work. So requests under way come first, and the wait in the queue measures how
     /// busy the threads are, whatever keeps them busy.
-    async fn let_callers_in(mut self) -> Infallible {
+    pub(crate) async fn run(mut self) -> Infallible {
         let threads = tokio::runtime::Handle::current().metrics().num_workers();
         let turns = Arc::new(Semaphore::new(TURNS_PER_THREAD * threads));
         loop {
@@ -479,7 +469,6 @@ mod tests {
             has_room_for: Box::new(|_| true),
             on_shed: Box::new(drop),
             season: Box::new(move || season),
-            roll_call: Arc::default(),
         };
         Door::open(([127, 0, 0, 1], 0).into(), 8, service).unwrap()
     }

@@ -12,18 +12,14 @@
 //!
 //! Behind a proxy the handshake is paid for already, and only a signature tells a member from a neighbour who floods.
 //! So while a round is open, a debtor's request is not refused there: it waits in the [`back_line`], and is checked.
-//!
-//! Members who cannot reach the port at all are noticed by the [`roll_call`], and [`missed`] until they are back.
 
 mod access;
 mod accounts;
 mod back_line;
 mod connection;
 mod door;
-mod missed;
 mod queue;
 mod quota;
-mod roll_call;
 mod socket;
 mod spare;
 mod table;
@@ -36,6 +32,5 @@ pub(crate) use accounts::{Accounts, Cost, Origin};
 pub(crate) use connection::{InCredit, Lane, RequestBody, Route, Season, Service, Shed};
 pub(crate) use door::{Door, connection_limit};
 pub(crate) use quota::{Permit, Quota};
-pub(crate) use roll_call::RollCall;
 pub(crate) use spare::Spare;
 pub(crate) use waits::{report_stalls, report_while_waiting};
