@@ -57,7 +57,7 @@ export class Notices {
         open: this.#isClosingEarly()
           ? note("bad", t("left.chair", { close: moment(servers.cutoff.closeMs, "2-digit") }))
           : isShort && note("bad", t("left.hurry")),
-        late: note("bad", t("left.late")),
+        late: note("bad", t(servers.cutoff.isWaiting ? "left.waiting" : "left.late")),
       }[outlook];
     });
   }
@@ -120,7 +120,8 @@ export class Notices {
   /** Both times, to the second, and how far the servers may still move them. */
   smallPrint(): HTMLElement {
     return this.#follow(h("p", { class: "hint" }), () => {
-      const { closeMs, atMs } = this.knowledge.servers.cutoff;
+      const { closeMs, closingMs } = this.knowledge.servers.cutoff;
+      const atMs = closeMs + closingMs;
       const times = { close: moment(closeMs, "2-digit"), cutoff: moment(atMs, "2-digit") };
       const { manifest } = this.knowledge.servers.round;
       const [plannedMs, allowedMs] = [closeOf(manifest), manifest.times.auto_extend_ms ?? 0];

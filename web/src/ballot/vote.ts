@@ -15,6 +15,7 @@ import {
 import { answers, codeCard } from "../member/summary.ts";
 import { t } from "../member/text.ts";
 import type { Manner } from "../net/lookup.ts";
+import { Presence } from "../net/presence.ts";
 import { Servers } from "../net/servers.ts";
 import { TIMING } from "../net/timing.ts";
 import { allQuestions } from "../protocol/api.ts";
@@ -43,6 +44,7 @@ export class Visit implements Shown {
   readonly #knowledge: Knowledge;
   readonly #notices: Notices;
   readonly #casting: Casting;
+  readonly #presence: Presence;
   readonly #constituency: number;
   #draft: Draft;
   #connectedAtMs = -Infinity;
@@ -66,6 +68,7 @@ export class Visit implements Shown {
     this.#knowledge = new Knowledge(this.servers, credential, () => this.#follow());
     this.#notices = new Notices(this.#knowledge);
     this.#casting = new Casting(this.#knowledge, credential, entered.round, this.#notices);
+    this.#presence = new Presence(this.servers, credential, () => !this.#casting.isOutOfHand);
     this.#constituency = constituencyOf(round.manifest, credential.member);
     this.#draft = keptDraft(credential) ?? this.#blankDraft(newOrderSeed());
   }
@@ -182,6 +185,7 @@ export class Visit implements Shown {
   #choose(key: PublicKey): void {
     const { title, description, form } = this.round.manifest;
     this.#hasOffered = true;
+    this.#presence.reach("ballot");
     const keep = () => keepDraft(this.credential, this.#draft);
     const askMore = () => void this.#consult("full").then(() => this.#choose(key));
     // The order must survive a reload even before there is an answer.
@@ -248,7 +252,7 @@ export class Visit implements Shown {
   #connect(): void {
     if (performance.now() - this.#connectedAtMs < this.servers.timing.keepMs) return;
     this.#connectedAtMs = performance.now();
-    void this.#knowledge.ask("keep");
+    void this.#knowledge.ask("keep").then(() => this.#presence.reach("review"));
   }
 
   async #cast(sealed: SealedBallot, change: () => void): Promise<void> {

@@ -49,14 +49,16 @@ export class TroubleNotice {
 
   #update(): void {
     if (performance.now() - this.#startMs < USUAL_MS) return;
-    const { extendedToMs, closeMs } = this.servers.cutoff;
+    const { extendedToMs, closeMs, isWaiting } = this.servers.cutoff;
     const said = h(
       "div",
       {},
       note("warn", t(`wait.${this.#cause()}`)),
       this.#told === "asking" ? working(t("news.asking")) : this.#told && this.#explain(this.#told),
-      extendedToMs !== undefined &&
-        note("calm", t("trouble.extended", { cutoff: moment(closeMs) })),
+      isWaiting
+        ? note("calm", t("trouble.waiting"))
+        : extendedToMs !== undefined &&
+            note("calm", t("trouble.extended", { cutoff: moment(closeMs) })),
     );
     // A screen reader reads it out at every change.
     if (said.textContent !== this.#said.textContent) fill(this.#said, said);

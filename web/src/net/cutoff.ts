@@ -1,24 +1,42 @@
 // The cutoff, as far as the page knows of extensions and of a chair's earlier close.
 
 import { attempt } from "../crypto/bytes.ts";
-import type { Extension } from "../protocol/api.ts";
-import { checkExtension } from "../protocol/extension.ts";
+import type { Extension, Manifest } from "../protocol/api.ts";
+import { checkExtension, isWaiting } from "../protocol/extension.ts";
 import { type Round, closeOf } from "../protocol/round.ts";
 
 export class Cutoff {
-  /** The latest cutoff that a majority has signed, and that T+1 servers hold. */
+  /** The latest cutoff that a majority has signed and T+1 servers hold, apart from waiting. */
   extendedToMs: number | undefined;
   isBroughtForward = false;
+  #waitingUntilMs = 0;
+  /** The manifest as it was hashed. A chair's close replaces the round's own. */
+  readonly #signed: Manifest;
 
-  constructor(private readonly round: Round) {}
-
-  get atMs(): number {
-    return this.extendedToMs ?? this.round.manifest.times.cutoff_ms;
+  constructor(private readonly round: Round) {
+    this.#signed = JSON.parse(new TextDecoder().decode(round.bytes));
   }
 
-  /** The end of the vote as members are told it. */
+  get atMs(): number {
+    return Math.max(this.#baseMs, this.#waitingUntilMs);
+  }
+
+  /** The end of the vote as members are told it. Waiting does not move it, so a ballot goes on hurrying. */
   get closeMs(): number {
-    return closeOf(this.round.manifest, this.atMs);
+    return closeOf(this.round.manifest, this.#baseMs);
+  }
+
+  get closingMs(): number {
+    return this.#baseMs - this.closeMs;
+  }
+
+  /** Whether the servers have put the cutoff off, for ballots that were held up. */
+  get isWaiting(): boolean {
+    return this.#waitingUntilMs > this.#baseMs;
+  }
+
+  get #baseMs(): number {
+    return this.extendedToMs ?? this.round.manifest.times.cutoff_ms;
   }
 
   /** Takes a chair's certified close, and returns whether it is new. Extensions then count from it. */
@@ -49,7 +67,10 @@ export class Cutoff {
   follow(shownMs: number[]): boolean {
     const latestFirst = [...shownMs].sort((a, b) => b - a);
     const heldMs = latestFirst[this.round.threshold - 1] ?? 0;
-    if (heldMs > this.atMs) this.extendedToMs = heldMs;
+    if (heldMs > this.atMs) {
+      if (isWaiting(this.#signed, heldMs)) this.#waitingUntilMs = heldMs;
+      else this.extendedToMs = heldMs;
+    }
     return shownMs.every((ms) => ms <= this.atMs);
   }
 }

@@ -3,6 +3,7 @@
 import { fromHex, toHex } from "../crypto/bytes.ts";
 import { type Agenda, agendaOf, isAborted, isRerun } from "../protocol/agenda.ts";
 import type { ListedRound, RegisterStatus } from "../protocol/api.ts";
+import { presentFrom } from "../protocol/presence.ts";
 import { isCertifiedIn } from "../protocol/receipt.ts";
 import { MOST_MANIFEST_BYTES, type Register, chainOf, roundOf } from "../protocol/register.ts";
 import type { Round } from "../protocol/round.ts";
@@ -19,6 +20,8 @@ export class RegisterServers implements Panel {
   readonly order: number[];
   readonly threshold: number;
   readonly receiptLimit: ReceiptLimit;
+  /** Whether the page will need each of its first T+1 servers again, for its presence. */
+  readonly keepsEachConnection: boolean;
   readonly #rounds = new Map<string, Round>();
 
   /** It needs no request for the round that is `ready`. */
@@ -32,6 +35,7 @@ export class RegisterServers implements Panel {
     this.unfinished = rememberedUnfinished({ ...register, board: register.id }, this.urls.length);
     this.order = orderOf(member, this.urls.length);
     this.receiptLimit = new ReceiptLimit(this.threshold);
+    this.keepsEachConnection = !!ready && presentFrom(ready.manifest) === "ballot";
     if (ready) this.#rounds.set(toHex(ready.id), ready);
   }
 

@@ -10,6 +10,8 @@ export interface Request {
   mostBytes: number;
   /** Hears that the answer was longer than `mostBytes`. */
   onTooLong?: () => void;
+  /** Has the browser send it even if the page is closed meanwhile. */
+  outlivesPage?: boolean;
 }
 
 export interface Answer {
@@ -78,7 +80,7 @@ export async function request(
 
 async function send(
   url: string,
-  { body, mostBytes, onTooLong }: Request,
+  { body, mostBytes, onTooLong, outlivesPage }: Request,
   timeoutMs: number,
   cancelled: AbortSignal | undefined,
   unfinished: Unfinished,
@@ -100,6 +102,7 @@ async function send(
     ensure(unfinished.count < MAX_UNFINISHED, "too many of its answers never ended");
     const fetched = fetchUncompressed(url, {
       ...(body && { method: "POST", body: body.slice() }),
+      ...(outlivesPage && { keepalive: true }),
       signal: dropped.signal,
     });
     const response = await lineTo(url).carry(fetched, dropped.signal);

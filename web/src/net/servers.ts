@@ -7,7 +7,7 @@ import type { Credential } from "../protocol/credential.ts";
 import { constituencyOf } from "../protocol/form.ts";
 import { type Receipt, checkKey, checkReceipt } from "../protocol/receipt.ts";
 import { type Reason, checkRefusal } from "../protocol/refusal.ts";
-import { type Round, closeOf } from "../protocol/round.ts";
+import type { Round } from "../protocol/round.ts";
 import { Clock } from "./clock.ts";
 import { Cutoff } from "./cutoff.ts";
 import { type Errand, deliver } from "./delivery.ts";
@@ -205,16 +205,17 @@ export class Servers {
   survey<T>(path: string, gist: (answer: T) => string, withinMs = this.timing.lookUpMs) {
     const { round, unfinished, timing } = this;
     const urls = round.manifest.servers.map(({ url }) => url);
-    const panel = { urls, unfinished, order: this.#order(), threshold: round.threshold, timing };
+    const panel = { urls, unfinished, order: this.order(), threshold: round.threshold, timing };
     return survey(panel, path, gist, withinMs);
   }
 
-  #order = () => orderOf(this.member, this.round.manifest.servers.length, this.#first);
+  /** The servers as they would be asked now. */
+  order = () => orderOf(this.member, this.round.manifest.servers.length, this.#first);
 
   #schedule(hedgeMs: number): Schedule {
-    const { manifest, threshold } = this.round;
-    const closingMs = manifest.times.cutoff_ms - closeOf(manifest) || DEFAULT_CLOSING_MS;
-    return new Schedule({ order: this.#order(), threshold, closingMs, hedgeMs }, this.timing);
+    const { threshold } = this.round;
+    const closingMs = this.cutoff.closingMs || DEFAULT_CLOSING_MS;
+    return new Schedule({ order: this.order(), threshold, closingMs, hedgeMs }, this.timing);
   }
 
   #sender(path: string, body?: Uint8Array): Errand<unknown>["send"] {

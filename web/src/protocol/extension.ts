@@ -3,7 +3,7 @@
 import { ensure, fromHex, u16, u64 } from "../crypto/bytes.ts";
 import { tagged } from "../crypto/hash.ts";
 import { verify } from "../crypto/signature.ts";
-import type { Extension } from "./api.ts";
+import type { Extension, Manifest } from "./api.ts";
 import type { Round } from "./round.ts";
 
 export const consentDigest = (round: Round, server: number, cutoffMs: number) =>
@@ -25,3 +25,7 @@ export function checkExtension(round: Round, { cutoff_ms, signatures }: Extensio
   }
   return cutoff_ms;
 }
+
+/** Whether servers chose this cutoff to wait for ballots that were held up. Nobody else signs the odd millisecond. */
+export const isWaiting = ({ version, times }: Manifest, cutoffMs: number): boolean =>
+  version >= 5 && (((cutoffMs - times.cutoff_ms) % 1000) + 1000) % 1000 === 1;

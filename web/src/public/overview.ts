@@ -10,6 +10,7 @@ import {
   partsOf,
   standsStill,
 } from "../protocol/api.ts";
+import { isWaiting } from "../protocol/extension.ts";
 import { localQuestions } from "../protocol/form.ts";
 import { closeOf } from "../protocol/round.ts";
 import { bar } from "../ui/counts.ts";
@@ -47,6 +48,7 @@ export function currencyOf(
   const { phase } = status;
   if (phase !== "ready" && phase !== "intake") return "current";
   if (!isHeard || !status.caught_up) return "unknown";
+  if (isWaiting(manifest, status.cutoff_ms)) return "waiting";
   if (nowMs >= closeOf(manifest, status.cutoff_ms)) return "closing";
   return phase === "ready" && nowMs >= manifest.times.open_ms ? "unknown" : "current";
 }
@@ -55,7 +57,7 @@ export function currencyOf(
 export function closeAndCutoff(manifest: Manifest, cutoffMs: number): Child {
   const closeMs = closeOf(manifest, cutoffMs);
   const times = { close: moment(closeMs, "2-digit"), cutoff: moment(cutoffMs, "2-digit") };
-  return closeMs < cutoffMs && t("times", times);
+  return closeMs < cutoffMs && !isWaiting(manifest, cutoffMs) && t("times", times);
 }
 
 export function stages(manifest: Manifest, status: Status, currency: Currency): Child {
@@ -154,8 +156,10 @@ export function troubles(manifest: Manifest, status: Status): Child {
   });
   return [
     going && withdrawals,
-    status.cutoff_ms > planned &&
-      note("calm", t("trouble.extended", { cutoff: moment(closeOf(manifest)) })),
+    isWaiting(manifest, status.cutoff_ms)
+      ? note("calm", t("trouble.waited", { cutoff: moment(status.cutoff_ms, "2-digit") }))
+      : status.cutoff_ms > planned &&
+        note("calm", t("trouble.extended", { cutoff: moment(closeOf(manifest)) })),
     status.clock_error_ms !== null && note("warn", t("trouble.clock")),
     status.lost_secret && note("warn", t("trouble.lostSecret")),
     status.lost_blobs &&

@@ -41,7 +41,7 @@ const NOTICE_AFTER: Duration = Duration::from_secs(10);
 const STILL_TRYING: &str =
     "No answer yet. Still trying: leave this running, or stop it and run it again.";
 /// Only the manifest says how long the vote could be extended. Until the command has it, it assumes the usual allowance.
-const MANIFEST_PATIENCE: Duration = Duration::from_secs(30 * 60);
+const MANIFEST_PATIENCE: Duration = Duration::from_secs(90 * 60);
 /// A node that does not know the round may have just started, or be about to begin it.
 const BEGINNING_PATIENCE: Duration = Duration::from_secs(5);
 

@@ -21,6 +21,7 @@ mod openapi;
 mod opening;
 mod pages;
 mod parts;
+mod presence;
 mod range;
 mod record;
 mod register;
@@ -93,6 +94,7 @@ struct Api {
     submitting: Quota<MemberId>,
     /// The same for those that came in bundles, by the listed address that sent them.
     bundled: Quota<Origin>,
+    payments: presence::Payments,
     port: Arc<PortLimits>,
     /// Issuers' changes that wait for a block.
     changing: Quota<Origin>,
@@ -195,6 +197,7 @@ pub(crate) fn router(node: &Arc<Node>, site: &Site) -> Router {
         opened: OnceCell::new(),
         submitting: Quota::new(submitting, WAITING_PER_MEMBER),
         bundled: Quota::new(bundles::MOST_WAITING, bundles::MOST_WAITING),
+        payments: presence::Payments::new(),
         port: site.limits.clone(),
         changing: Quota::new(changes::MOST_AT_ONCE, changes::MAX_PER_ADDRESS),
         record: record::Downloads::new(node),
@@ -224,6 +227,7 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(intake::key))
         .routes(routes!(intake::submit))
         .routes(routes!(bundles::submit))
+        .routes(routes!(presence::attend))
         .routes(routes!(members::member))
         .routes(routes!(turnout::turnout))
         .routes(routes!(changes::change))

@@ -427,10 +427,10 @@ impl Site {
                     head.extensions.insert(InCredit);
                     route(last, no_body)
                 }
-                // An issuer sends many changes, and a member one ballot.
+                // An issuer sends many changes, and a member one ballot. A page renews its presence until then.
                 (Scope::Round { longest_body, .. }, &Method::POST, path) => {
-                    let lane = Lane::Intake { has_sequel: path == "/v1/changes" };
-                    route(lane, RequestBody::Whole(longest_body))
+                    let has_sequel = path == "/v1/changes" || (path == "/v1/presence" && has_sequel);
+                    route(Lane::Intake { has_sequel }, RequestBody::Whole(longest_body))
                 }
                 // A page asks with `?keep` while its member reviews the ballot, which then needs no handshake.
                 // HEAD runs the same handler, so it must pay the same.

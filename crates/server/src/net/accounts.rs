@@ -238,6 +238,11 @@ impl Accounts {
         self.update(origin, now, |account| account.debt = account.debt.min(0.0) - NEWS_CREDIT);
     }
 
+    /// Pays for a page's presence. Only a member can sign one, so it clears the debt as a ballot does. It earns nothing.
+    pub(crate) fn credit_presence(&self, origin: Origin, now: Instant) {
+        self.update(origin, now, |account| account.debt = account.debt.min(0.0));
+    }
+
     /// Whether `origin` has paid in advance for one more request.
     pub(super) fn has_credit(&self, origin: Origin, now: Instant) -> bool {
         self.read(origin, now).debt <= -Cost::Request.amount()

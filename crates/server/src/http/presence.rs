@@ -1,0 +1,74 @@
+//! A page's signed word that its member may be about to cast. By these a server notices that members are cut off.
+
+use std::{
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    time::Instant,
+};
+
+use axum::{Extension, extract::State, http::StatusCode};
+use bytes::Bytes;
+use parmix_crypto::MemberId;
+use parmix_protocol::Presence;
+
+use super::{Origin, Shared, Unavailable, intake::WITNESS, openapi::Binary};
+use crate::net::Cost;
+
+/// A page repeats itself no more often, unless something fails.
+const PAY_EVERY_MS: u64 = 2000;
+/// Far more than the pages that are open at one server at a time.
+const PAID_SLOTS: usize = 1 << 14;
+
+/// When each member's presence last paid for its request. Members who share a slot take turns.
+///
+/// A hall's pages would otherwise sink its address. A presence can be sent again, so it pays only now and then.
+pub(super) struct Payments(Box<[AtomicU32]>);
+
+impl Payments {
+    pub(super) fn new() -> Self {
+        Self((0..PAID_SLOTS).map(|_| AtomicU32::new(u32::MAX)).collect())
+    }
+
+    fn is_due(&self, member: MemberId, steady_ms: u64) -> bool {
+        let turn = (steady_ms / PAY_EVERY_MS) as u32;
+        let slot = self.0.get(member.index() % PAID_SLOTS);
+        slot.is_some_and(|paid_in| paid_in.swap(turn, Relaxed) != turn)
+    }
+}
+
+/// Takes a page's presence, which the servers pass on to each other. It stays out of the record.
+#[utoipa::path(post, path = "/v1/presence", tag = "member",
+    request_body(content = Binary, content_type = "application/octet-stream"),
+    responses(
+        (status = NO_CONTENT, description = "It is noted, or was stale or needless."),
+        (status = BAD_REQUEST, description = "It is malformed, or not signed with the member's credential."),
+        (status = PAYLOAD_TOO_LARGE),
+        Unavailable,
+    ),
+)]
+pub(super) async fn attend(
+    State(api): Shared,
+    Extension(origin): Extension<Origin>,
+    body: Bytes,
+) -> Result<StatusCode, Unavailable> {
+    let node = api.ready()?;
+    node.server().ok_or(WITNESS)?;
+    // A copy, so that a kept presence does not keep its connection's buffer alive.
+    let presence = Presence::parse(node.round(), Bytes::copy_from_slice(&body));
+    let Some(presence) =
+        presence.ok().filter(|presence| node.core.attend(presence, node.clock.now_ms()).is_ok())
+    else {
+        api.port.accounts.charge(origin, Cost::Refusal, Instant::now());
+        return Ok(StatusCode::BAD_REQUEST);
+    };
+    if api.payments.is_due(presence.member(), node.clock.steady_ms()) {
+        api.port.accounts.credit_presence(origin, Instant::now());
+    }
+    Ok(StatusCode::NO_CONTENT)
+}
+
+#[test]
+fn a_presence_that_is_sent_again_and_again_pays_once_in_two_seconds() {
+    let payments = Payments::new();
+    let paid = |member| (0..10_000).filter(|&ms| payments.is_due(MemberId(member), ms)).count();
+    assert_eq!([7, 8].map(paid), [5, 5]);
+}
