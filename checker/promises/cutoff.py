@@ -1,10 +1,12 @@
 """Promise 7, extensions, and the bounds on the time of the seal and of receipts (docs/spec-closing.md)."""
 
-from math import ceil, inf
+from math import ceil
 
 from .checks import check
 from .intake import ended
+from .outages import RECOVERY_MS
 from .rehearsal import DOCUMENTED_TOLERANCE_MS, is_good
+from .waiting import back_ms, is_waiting
 
 SEAL_MS, SEAL_WITH_FAULTS_MS = 1000, 10_000
 # By then after a cutoff, the servers have agreed on a seal or on an extension.
@@ -13,9 +15,8 @@ RECEIPT_P99_MS, SLOWEST_RECEIPT_MS = 1000, 2000
 # The exit code of `parmix extend` when no seal can come before the new cutoff.
 CERTAIN = 0
 HOLD_MS = 60_000
-# A server consents once it has lacked the words for this long, to a rung whose period begins at least as much later.
+# A server consents once it has lacked the words for this long.
 CONSENT_MS = 2000
-LONGEST_CALM_MS = 64_000
 # Every server notices that it has had no quorum for so long, and that it has itself stood still for so long.
 PLAIN_OUTAGE_MS, PLAIN_STALL_MS = 3000, 1000
 
@@ -35,7 +36,8 @@ def is_owed(run, line):
     # So many wrong clocks can use up the allowance at once.
     has_allowance = not wrong_clocks(run) or len(wrong_clocks(run) | run.lies.keys()) <= run.tolerate
     ended_in_time = run.outages.over_by((run.top_ms if has_allowance else run.cutoff_ms) - 2 * period_ms, run.cutoff_ms)
-    return kept_trying and (ended_in_time or run.outages.tolerable(run.close_ms, run.cutoff_ms))
+    was_waited_for = ended_in_time and cast_ms <= run.base_close_ms
+    return kept_trying and (was_waited_for or run.outages.tolerable(run.close_ms, run.cutoff_ms))
 
 
 @check("7")
@@ -65,20 +67,34 @@ def shortages(run):
                 yield line["node"], spell["from_ms"] - open_ms, spell["until_ms"] - open_ms, spell
 
 
-def was_overloaded(run, start, end):
-    return run.is_flooded(start, end) or any(first < end and start < last for _, first, last, _ in shortages(run))
+def overloads(run):
+    return [*run.floods, *((first, last) for _, first, last, _ in shortages(run))]
 
 
 def may_lack_words(run, base_ms, cutoff_ms):
-    """Whether more went wrong than the round tolerates, from the period before `base_ms` until a seal was due."""
-    start, end = base_ms - run.closing_ms, cutoff_ms + AGREEMENT_MS
-    return len(run.outages.faulty_nodes(start, end)) > run.outages.spare or was_overloaded(run, start, cutoff_ms)
+    """Whether more went wrong than the round tolerates, from the period before `base_ms` until a seal was due.
+
+    Earlier trouble counts if pages were still owed time to come back in the middle of that period."""
+    close_ms, due_ms = base_ms - run.closing_ms, cutoff_ms + AGREEMENT_MS
+
+    def is_felt(start, end, lingers_ms=0):
+        return end + lingers_ms > close_ms or back_ms(start, end) > close_ms + run.closing_ms / 2
+
+    def delays(start, recovered):
+        return start < due_ms and is_felt(start, recovered - RECOVERY_MS, RECOVERY_MS)
+
+    nodes = {spell.node for spell in run.outages.faulty if delays(spell.start, spell.end)}
+    return (
+        len(nodes) > run.outages.spare
+        or any(delays(*cut) for cut in run.outages.member_cuts)
+        or any(start < cutoff_ms and is_felt(start, end) for start, end in overloads(run))
+    )
 
 
 def extensions(run):
-    """Each extension with its time, the cutoff before it, and the base and the rungs that the board had then."""
+    """Each extension with its time, the cutoff before it, and that cutoff without waiting."""
     before = [run.first_cutoff_ms, *run.extended_to_ms]
-    return zip(run.record.extensions if run.record else [], run.extended_to_ms, before, run.ladders)
+    return zip(run.record.extensions if run.record else [], run.extended_to_ms, before, run.bases)
 
 
 @check("7")
@@ -86,11 +102,12 @@ def only_a_majority_moves_the_cutoff_and_in_public(run):
     if not run.record:
         return
     times, listed = run.record.manifest["times"], []
-    for extension, cutoff_ms, before_ms, (base_ms, rungs) in extensions(run):
+    for extension, cutoff_ms, before_ms, base_ms in extensions(run):
         signers = run.record.consenters(extension)
         listed.append({"cutoff_ms": extension.cutoff_ms, "servers": sorted(signers)})
         willing = {line["server"] for line in extend_commands(run) if line["cutoff_ms"] == cutoff_ms}
-        if cutoff_ms in rungs and may_lack_words(run, base_ms, before_ms):
+        is_allowed = is_waiting(run.first_cutoff_ms, cutoff_ms) and cutoff_ms < base_ms + run.allowance_ms
+        if is_allowed and may_lack_words(run, base_ms, before_ms):
             willing = set(range(run.round["servers"]))
         if 2 * len(signers) <= run.round["servers"] or signers - willing - run.lies.keys():
             yield f"servers {sorted(signers)} signed an extension that only {sorted(willing)} had reason to"
@@ -101,15 +118,16 @@ def only_a_majority_moves_the_cutoff_and_in_public(run):
 
 
 @check("7", timed=True)
-def servers_take_the_first_rung_that_leaves_a_whole_period(run):
-    """They have a seal's time, once the last fault has ended, to agree on it."""
-    for _, cutoff_ms, before_ms, (base_ms, rungs) in extensions(run):
-        if cutoff_ms in rungs and not was_overloaded(run, base_ms - run.closing_ms, cutoff_ms):
-            ends = (end for start, end in run.outages.storms if start < cutoff_ms)
-            agreed_ms = max([before_ms, *ends]) + AGREEMENT_MS
-            enough_ms = agreed_ms + min(agreed_ms - before_ms, LONGEST_CALM_MS) + run.closing_ms
-            if any(enough_ms <= rung < cutoff_ms for rung in rungs):
-                yield f"the cutoff moved to {cutoff_ms} ms, and the first rung from {enough_ms:.0f} ms on would have done"
+def waiting_ends_once_pages_have_had_time_to_come_back(run):
+    """The servers need a whole period after that, and a seal's time to agree."""
+    base_ms, troubles = run.bases[-1], []
+    for start, end in sorted([*run.outages.storms, *overloads(run)]):
+        if start < run.cutoff_ms:
+            first, last = troubles.pop() if troubles and start <= troubles[-1][1] else (start, end)
+            troubles.append((first, max(last, end)))
+    enough_ms = max([base_ms, *(back_ms(*trouble) for trouble in troubles)]) + run.closing_ms + AGREEMENT_MS
+    if run.record and run.cutoff_ms > enough_ms:
+        yield f"the servers waited until {run.cutoff_ms} ms, and {enough_ms:.0f} ms would have done"
 
 
 @check("7")
@@ -132,37 +150,52 @@ def a_majority_that_signs_in_time_moves_the_cutoff(run):
             yield f"operators {sorted(signers)} extended the cutoff to {cutoff_ms} ms in time, and it did not move"
 
 
-def in_the_period_ms(run, start, end):
-    return min(end, run.cutoff_ms) - max(start, run.close_ms)
+def overlap_ms(run, close_ms, start, end):
+    """How much of the time between these two lies in a period that begins at `close_ms`."""
+    return min(end, close_ms + run.closing_ms) - max(start, close_ms)
 
 
 def could_still_extend(run):
     """Whether allowance was left at the final cutoff, and the servers could meet well before it ran out."""
-    if not run.record or run.cutoff_ms >= run.top_ms or wrong_clocks(run):
+    if not run.record or run.cutoff_ms + 1000 > run.top_ms or wrong_clocks(run):
         return False
     return run.outages.over_by(run.top_ms - min(2 * run.closing_ms, AGREEMENT_MS), run.cutoff_ms)
 
 
+def periods(run):
+    """When each span may begin on which a word can rest: from the close on, and ending by the seal."""
+    return range(run.base_close_ms, ceil(min(max(run.sealed_ms, run.cutoff_ms), run.top_ms)) - run.closing_ms + 1, 50)
+
+
 @check("7")
-def an_outage_in_the_period_extends_the_cutoff_if_the_manifest_says_so(run):
+def an_outage_in_the_period_puts_the_seal_off_if_the_manifest_says_so(run):
     """Also after an extension by hand, from which the allowance starts afresh."""
-    for start, end in run.outages.stoppages() if could_still_extend(run) else []:
-        if in_the_period_ms(run, start, end) >= PLAIN_OUTAGE_MS:
-            yield f"the board was down from {start:.0f} to {end:.0f} ms, and the cutoff stayed {run.cutoff_ms:.0f} ms"
+    stoppages = run.outages.stoppages()
+
+    def is_spoiled(close_ms):
+        return any(overlap_ms(run, close_ms, *stoppage) >= PLAIN_OUTAGE_MS for stoppage in stoppages)
+
+    if could_still_extend(run) and all(map(is_spoiled, periods(run))):
+        yield f"the board was down during {stoppages} ms, and had no whole period before the seal"
 
 
 def servers_that_were_plainly_unwell(run):
-    """The honest servers that cannot have given their word for the final cutoff."""
-    unwell = set()
-    for spell in run.outages.absences():
-        plain_ms = PLAIN_OUTAGE_MS if spell.fault["do"] == "cut" else PLAIN_STALL_MS
-        if in_the_period_ms(run, spell.start, spell.end) >= plain_ms and not spell.fault.get("one_way"):
-            unwell.add(spell.node)
-    for node, first, last, spell in shortages(run):
-        # A spell does not say when within it each thing happened, so it must lie wholly in the time that counts.
-        if run.close_ms <= first and last <= run.cutoff_ms - (0 if spell["overloaded"] else run.closing_ms / 2):
-            unwell.add(node)
-    return set(range(run.round["servers"])) & unwell - run.lies.keys()
+    """The honest servers that had no span before the seal on which their word could rest."""
+    absences, spells = run.outages.absences(), list(shortages(run))
+
+    def unwell_in(close_ms):
+        unwell = set()
+        for spell in absences:
+            plain_ms = PLAIN_OUTAGE_MS if spell.fault["do"] == "cut" else PLAIN_STALL_MS
+            if overlap_ms(run, close_ms, spell.start, spell.end) >= plain_ms and not spell.fault.get("one_way"):
+                unwell.add(spell.node)
+        for node, first, last, spell in spells:
+            # A spell does not say when within it each thing happened, so it must lie wholly in the time that counts.
+            if close_ms <= first and last <= close_ms + run.closing_ms / (1 if spell["overloaded"] else 2):
+                unwell.add(node)
+        return unwell
+
+    return (set(range(run.round["servers"])) - run.lies.keys()).intersection(*map(unwell_in, periods(run)))
 
 
 @check("7")
@@ -171,18 +204,20 @@ def no_seal_comes_without_t_plus_1_servers_that_were_well(run):
     if could_still_extend(run):
         unwell = servers_that_were_plainly_unwell(run)
         if run.round["servers"] - len(unwell) <= run.tolerate:
-            yield f"servers {sorted(unwell)} were not well in the period, and the cutoff stayed {run.cutoff_ms:.0f} ms"
+            yield f"servers {sorted(unwell)} were not well for a whole period, and the seal came at {run.sealed_ms:.0f} ms"
 
 
 @check("D", timed=True)
 def the_seal_follows_the_cutoff_soon(run):
     start, end = run.cutoff_ms - DOCUMENTED_TOLERANCE_MS, run.cutoff_ms + AGREEMENT_MS
-    seal_s = run.summary.get("close_to_seal_s")
-    sealed_ms = inf if seal_s is None else run.window_ms + 1000 * seal_s
+    sealed_ms = run.sealed_ms
     # A server holds back while a time is ahead that its operator has consented to.
     ahead = [line for line in extend_commands(run) if line["cutoff_ms"] > run.cutoff_ms]
     unwilling = run.outages.faulty_nodes(start, run.cutoff_ms + SEAL_MS) | {line["server"] for line in ahead}
     limit_ms = SEAL_WITH_FAULTS_MS if unwilling else SEAL_MS
+    # Words that are a little late move no cutoff, unless a ballot waits.
+    if run.allowance_ms and run.cutoff_ms == run.bases[-1] and may_lack_words(run, run.cutoff_ms, run.cutoff_ms):
+        limit_ms = max(limit_ms, run.closing_ms + CONSENT_MS + SEAL_MS)
     if ahead and len(unwilling) > run.outages.most_absent:
         limit_ms += min(HOLD_MS, max(line["cutoff_ms"] for line in ahead) - run.cutoff_ms)
     if sealed_ms > run.cutoff_ms + limit_ms and run.outages.tolerable(start, end):
@@ -191,7 +226,7 @@ def the_seal_follows_the_cutoff_soon(run):
 
 def owed_receipts(run):
     """A ballot that comes as the servers agree on an extension must wait for it."""
-    moved = [before_ms for _, cutoff_ms, before_ms, (_, rungs) in extensions(run) if cutoff_ms in rungs]
+    moved = [before_ms for _, cutoff_ms, before_ms, _ in extensions(run) if is_waiting(run.first_cutoff_ms, cutoff_ms)]
     served = (line for line in ended(run, "receipt") if line["sent_ms"] < run.cutoff_ms)
     prompt = (it for it in served if not any(ms < it["done_ms"] and it["sent_ms"] < ms + CONSENT_MS for ms in moved))
     return [line for line in prompt if run.outages.tolerable(line["sent_ms"], line["done_ms"])]

@@ -1,8 +1,8 @@
 """Rounds that attack the opening, the closing period and the start of decryption."""
 
-from .ladder import ladder
 from .rehearsal import moments_of
 from .scenarios import SMALL, Scenario, fault, liar, scenario, twice
+from .waiting import steps
 
 WINDOW_S = 14
 INTAKE_LIES = "censor false-refuse forge equivocate silent slow-leader admit-late last-moment".split()
@@ -27,11 +27,11 @@ def crowd_the_period(*closes_ms):
     return more
 
 
-def crowd_every_rung(clients, base_ms=None):
+def crowd_every_step(clients, base_ms=None):
     """The same at the cutoff and at each time that the servers may move it to."""
     period, base_ms = closing_ms(clients.settings), base_ms or moments_of(clients.settings)["cutoff"]
-    rungs = ladder(base_ms, period, 1000 * clients.settings["auto_extend_s"])
-    crowd_the_period(*(cutoff_ms - period for cutoff_ms in (base_ms, *rungs)))(clients)
+    later_ms = steps(base_ms, 1000 * clients.settings["auto_extend_s"])
+    crowd_the_period(*(cutoff_ms - period for cutoff_ms in (base_ms, *later_ms)))(clients)
 
 
 def around_the_period(faults, **settings):
@@ -239,7 +239,7 @@ def extended_by_hand_and_then_down(random):
         operators.start(range(11))
 
     settings = {"window_s": 10, "closing_s": 5, "auto_extend_s": 30}
-    return Scenario([], settings, 3000, lambda clients: crowd_every_rung(clients, 50_000), operate=operate)
+    return Scenario([], settings, 3000, lambda clients: crowd_every_step(clients, 50_000), operate=operate)
 
 
 @twice
@@ -247,14 +247,14 @@ def auto_extended(random):
     """Every node dies just before, and they come back one by one."""
     order = enumerate(random.sample(range(11), 11))
     faults = [fault("kill", node, "close", -4, 6 + turn) for turn, node in order]
-    return Scenario(faults, {"window_s": 12, "auto_extend_s": 40}, 3000, crowd_every_rung)
+    return Scenario(faults, {"window_s": 12, "auto_extend_s": 40}, 3000, crowd_every_step)
 
 
 @twice
 def shared_trouble(random):
     """Four servers stand still, too briefly for the other five to miss them."""
     faults = [fault("pause", server, "close", -0.45, 0.35) for server in random.sample(range(9), 4)]
-    return Scenario(faults, {"window_s": 12, "auto_extend_s": 20}, 3000, crowd_every_rung)
+    return Scenario(faults, {"window_s": 12, "auto_extend_s": 20}, 3000, crowd_every_step)
 
 
 @twice
@@ -263,14 +263,38 @@ def liars_and_the_first_back(random):
     servers = random.sample(range(9), 9)
     faults = [line for server in servers[:3] for line in liar(server, "false-word", "censor")]
     faults += [fault("kill", server, "close", -2, 13 if turn < 3 else 19) for turn, server in enumerate(servers[3:])]
-    return Scenario(faults, {"window_s": 12, "auto_extend_s": 60}, 3000, crowd_every_rung)
+    return Scenario(faults, {"window_s": 12, "auto_extend_s": 60}, 3000, crowd_every_step)
+
+
+def with_browsers_cut_off(around_s, rate, **settings):
+    """No member reaches a node from so long before the close until as long after it. So many come in a second."""
+    window_s = around_s + 40
+
+    def more(clients):
+        for _ in range(rate * window_s):
+            clients.vote(1000 * clients.random.uniform(0, window_s))
+
+    cut = {"do": "cut-members", "after": "close", "at_ms": -1000 * around_s, "for_ms": 2000 * around_s}
+    members = max(2500, 2 * rate * window_s)
+    usual = {"window_s": window_s, "auto_extend_s": 5400, "clients": "browsers", "members": members, "abandoned_share": 0.02}
+    return Scenario([cut], usual | settings, 0, more)
+
+
+@scenario
+def members_cut_off(_):
+    return with_browsers_cut_off(20, 8)
+
+
+@scenario
+def members_cut_off_for_twenty_minutes(_):
+    return with_browsers_cut_off(600, 6)
 
 
 @scenario
 def small_auto_extended(_):
     """The outage covers the close, and most of the period."""
     faults = [fault("kill", node, "close", -4, 7.5 + node / 2) for node in range(5)]
-    return Scenario(faults, SMALL | {"window_s": 8, "auto_extend_s": 18}, 300, crowd_every_rung)
+    return Scenario(faults, SMALL | {"window_s": 8, "auto_extend_s": 18}, 300, crowd_every_step)
 
 
 @scenario

@@ -1,7 +1,7 @@
 """Rounds that set browsers, floods, a quiet board, extensions and lost disks against each other. Nine cores carry them."""
 
 from .clients import KINDS
-from .deadlines import crowd_every_rung, crowd_the_period
+from .deadlines import crowd_every_step, crowd_the_period
 from .scenarios import Scenario, fault, flood, liar, neighbours, scenario, twice
 
 
@@ -51,7 +51,7 @@ def browsers_in_a_blackout(random):
     def more(clients):
         for _ in range(1500):
             clients.vote(random.uniform(15_000, 85_000))["exact"] = True
-        crowd_every_rung(clients)
+        crowd_every_step(clients)
 
     settings = {"window_s": 15, "auto_extend_s": 60, "clients": "browsers", "think_s": 10, "members": 4000}
     return Scenario(faults, settings, 1000, more)

@@ -24,16 +24,19 @@ def crowded(spells, most):
 
 class Outages:
     def __init__(self, faults, liars, nodes, tolerate, servers=0, confirmers=0, cutoff_ms=-inf):
-        self.spells = [
-            Spell(fault["server"], start, start + (inf if fault.get("for_ms") is None else fault["for_ms"]), fault)
+        struck = [
+            Spell(fault.get("server"), start, start + (inf if fault.get("for_ms") is None else fault["for_ms"]), fault)
             for fault in faults
             if fault["do"] not in ("misbehave", "flood") and (start := fault.get("applied_ms")) is not None
         ]
+        self.spells = [spell for spell in struck if spell.fault["do"] != "cut-members"]
+        # While members cannot reach the nodes, they are owed as much as when too many nodes are faulty.
+        self.member_cuts = [(it.start, it.end + RECOVERY_MS) for it in struck if it.fault["do"] == "cut-members"]
         faulty = [spell._replace(end=spell.end + RECOVERY_MS) for spell in self.spells]
         faulty += [Spell(liar, -inf, inf, {}) for liar in liars]
         spare = min(tolerate, nodes - quorum(nodes))
         self.faulty, self.most_absent = faulty, nodes - quorum(nodes)
-        self.spare, self.storms = spare, crowded(faulty, spare)
+        self.spare, self.storms = spare, sorted(crowded(faulty, spare) + self.member_cuts)
 
         def lasting(*disks):
             return [spell for spell in faulty if spell.end == inf or spell.fault.get("disk") in disks]

@@ -18,9 +18,16 @@ from .scenarios import SCENARIOS
 from .verdict import BROKEN, judge
 
 ROOT = Path(__file__).resolve().parents[2]
+
+
+def is_apart(name: str) -> bool:
+    """The small scenarios are for the checker's own tests, and one that takes so long is played only by its name."""
+    return "small" in name or name.endswith("-minutes")
+
+
 # Each of these names stands for the scenarios of its module.
 GROUPS = {
-    group: [name for name, make in SCENARIOS.items() if make.__module__ == module.__name__ and "small" not in name]
+    group: [name for name, make in SCENARIOS.items() if make.__module__ == module.__name__ and not is_apart(name)]
     for group, module in (("deadlines", deadlines), ("mixtures", mixtures), ("meetings", meetings))
 }
 

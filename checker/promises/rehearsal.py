@@ -7,8 +7,8 @@ from functools import cached_property
 from math import inf
 
 from .board import Invalid, Record, quorum, read_receipt, tagged
-from .ladder import ladders
 from .outages import Outages
+from .waiting import bases
 
 DOCUMENTED_TOLERANCE_MS, DOCUMENTED_CLOSING_S = 1000, 10
 
@@ -120,18 +120,31 @@ class Rehearsal:
 
     @property
     def close_ms(self):
-        """The close of the last period."""
+        """A period before the final cutoff. After waiting, that is later than the close that members were told."""
         return self.cutoff_ms - self.closing_ms
 
     @property
-    def ladders(self):
-        allowance_ms = round(1000 * self.round.get("auto_extend_s", 0))
-        return ladders(self.first_cutoff_ms, self.extended_to_ms, self.closing_ms, allowance_ms)
+    def bases(self):
+        return bases(self.first_cutoff_ms, self.extended_to_ms)
+
+    @property
+    def base_close_ms(self):
+        """The close that members were told, which waiting does not move."""
+        return self.bases[-1] - self.closing_ms
+
+    @property
+    def allowance_ms(self):
+        return round(1000 * self.round.get("auto_extend_s", 0))
 
     @property
     def top_ms(self):
-        """The latest that the servers could have made the cutoff by themselves."""
-        return max([self.cutoff_ms, *self.ladders[-1][1]])
+        """The servers could not have waited past this."""
+        return max(self.cutoff_ms, self.bases[-1] + self.allowance_ms - 1)
+
+    @property
+    def sealed_ms(self):
+        seal_s = self.summary.get("close_to_seal_s")
+        return inf if seal_s is None else self.window_ms + 1000 * seal_s
 
     @property
     def published(self):

@@ -461,28 +461,29 @@ def an_automatic_extension_for_one_dead_server_and_slow_receipts(run):
     run.history = [run.history[0] | {"sent_ms": run.window_ms - 1000, "done_ms": run.cutoff_ms}]
 
 
-@caught_by(cutoff.servers_take_the_first_rung_that_leaves_a_whole_period, "small-auto-extended")
-def a_leap_to_the_top_of_a_long_ladder(run):
+@caught_by(cutoff.waiting_ends_once_pages_have_had_time_to_come_back, "small-auto-extended")
+def waiting_to_the_end_of_a_long_allowance(run):
     run.round["auto_extend_s"], run.statuses = 100, []
-    run.extended_to_ms[-1] = run.first_cutoff_ms + 99_999
+    run.cutoff_ms = run.extended_to_ms[-1] = run.first_cutoff_ms + 99_001
 
 
-@caught_by(cutoff.an_outage_in_the_period_extends_the_cutoff_if_the_manifest_says_so, "small-auto-extended")
+@caught_by(cutoff.an_outage_in_the_period_puts_the_seal_off_if_the_manifest_says_so, "small-auto-extended")
 @caught_by(cutoff.no_seal_comes_without_t_plus_1_servers_that_were_well, "small-auto-extended")
 def a_seal_in_spite_of_an_outage(run):
-    run.cutoff_ms = run.first_cutoff_ms
+    run.cutoff_ms, run.summary["close_to_seal_s"] = run.first_cutoff_ms, run.closing_ms / 1000
 
 
-@caught_by(cutoff.an_outage_in_the_period_extends_the_cutoff_if_the_manifest_says_so, "small-extended")
+@caught_by(cutoff.an_outage_in_the_period_puts_the_seal_off_if_the_manifest_says_so, "small-extended")
 def no_allowance_after_an_extension_by_hand(run):
     run.round["auto_extend_s"] = (run.cutoff_ms - run.first_cutoff_ms) / 1000 - 1
+    run.summary["close_to_seal_s"] = (run.cutoff_ms - run.window_ms) / 1000
     outage = {"do": "pause", "applied_ms": run.close_ms, "for_ms": run.closing_ms}
     run.summary["faults"] += [outage | {"server": node} for node in range(5)]
 
 
 @caught_by(cutoff.no_seal_comes_without_t_plus_1_servers_that_were_well, "small-browsers")
 def a_seal_although_three_of_four_servers_stood_still_in_turn(run):
-    run.round["auto_extend_s"] = 60
+    run.round["auto_extend_s"], run.summary["close_to_seal_s"] = 60, run.closing_ms / 1000
     stall = {"do": "pause", "for_ms": 1000}
     run.summary["faults"] += [stall | {"server": server, "applied_ms": run.close_ms + 1000 * server} for server in range(3)]
 

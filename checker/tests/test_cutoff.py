@@ -1,11 +1,11 @@
-"""The ladder, which ballots are owed a place, when an extension is allowed or owed, and what excuses a delay."""
+"""Waiting, which ballots are owed a place, when an extension is allowed or owed, and what excuses a delay."""
 
 import unittest
 from types import SimpleNamespace
 
 from promises import cutoff
-from promises.ladder import ladder, ladders
 from promises.rehearsal import Rehearsal
+from promises.waiting import bases
 
 CLOSE_MS, CUTOFF_MS = 90_000, 100_000
 
@@ -14,7 +14,7 @@ def fault(do, servers, from_ms, for_ms=None, **more):
     return [{"do": do, "server": server, "applied_ms": from_ms, "for_ms": for_ms, **more} for server in servers]
 
 
-def round_with(faults=(), liars=(), auto_extend_s=60, extended_to_ms=(), **more):
+def round_with(faults=(), liars=(), auto_extend_s=60, extended_to_ms=(), seal_s=10, **more):
     """Nine servers and two witnesses, in a round that opened in 1970."""
     run = Rehearsal.__new__(Rehearsal)
     vars(run).update(
@@ -22,7 +22,7 @@ def round_with(faults=(), liars=(), auto_extend_s=60, extended_to_ms=(), **more)
         window_ms=CLOSE_MS, first_cutoff_ms=CUTOFF_MS, closing_ms=CUTOFF_MS - CLOSE_MS, has_browsers=True,
         extended_to_ms=list(extended_to_ms), cutoff_ms=max([CUTOFF_MS, *extended_to_ms]), lies=dict.fromkeys(liars),
         record=SimpleNamespace(manifest={"times": {"open_ms": 0}}, extensions=list(extended_to_ms)),
-        summary={"faults": list(faults)}, statuses=[], commands=[], history=[],
+        summary={"faults": list(faults), "close_to_seal_s": seal_s}, statuses=[], commands=[], history=[],
     )
     vars(run).update(more)
     return run
@@ -33,15 +33,16 @@ def said_busy(servers, at_ms, overloaded=False):
     return [{"node": server, "turned_away": [spell]} for server in servers]
 
 
-class Ladder(unittest.TestCase):
-    def test_its_rungs_are_whole_periods_and_a_millisecond_and_then_the_top(self):
-        self.assertEqual(ladder(1000, 5000, 60_000), [11_001, 16_001, 21_001, 31_001, 41_001, 60_999])
-        self.assertEqual(ladder(1000, 5000, 3000), [3999])
-        self.assertEqual(ladder(1000, 5000, 0), [])
+class Waiting(unittest.TestCase):
+    def test_only_an_extension_by_hand_starts_the_allowance_afresh(self):
+        self.assertEqual(bases(1000, [11_001, 70_000, 80_001]), [1000, 1000, 70_000, 70_000])
 
-    def test_only_an_extension_by_hand_starts_it_afresh(self):
-        bases = [base for base, _ in ladders(1000, [11_001, 70_000, 80_001], 5000, 60_000)]
-        self.assertEqual(bases, [1000, 1000, 70_000, 70_000])
+    def test_it_must_end_soon_after_the_outage_however_long_that_was(self):
+        def is_too_long(until_ms):
+            run = round_with(fault("kill", range(11), 0, 700_000), auto_extend_s=5400, extended_to_ms=[until_ms])
+            return any(cutoff.waiting_ends_once_pages_have_had_time_to_come_back(run))
+
+        self.assertEqual([is_too_long(755_001), is_too_long(760_001)], [False, True])
 
 
 class OwedBallots(unittest.TestCase):
@@ -63,6 +64,12 @@ class OwedBallots(unittest.TestCase):
         self.assertTrue(self.is_owed(290_000, faults=outage, extended_to_ms=[300_000]))
         self.assertFalse(self.is_owed(290_000, faults=outage, extended_to_ms=[300_000], exact=False))
 
+    def test_a_cut_of_the_members_excuses_as_little_as_an_outage_of_the_nodes(self):
+        def cut(for_ms):
+            return [{"do": "cut-members", "applied_ms": 80_000, "for_ms": for_ms}]
+
+        self.assertEqual([self.is_owed(CLOSE_MS, faults=cut(ms)) for ms in (59_999, 60_000)], [True, False])
+
     def test_a_client_that_gave_up_in_an_outage_is_owed_nothing(self):
         self.assertFalse(self.is_owed(0, "unknown", 60_000, faults=fault("kill", range(11), 0, 70_000)))
         self.assertTrue(self.is_owed(0, "unknown", 60_000, faults=fault("kill", range(3), 0, 70_000)))
@@ -80,6 +87,19 @@ class Extensions(unittest.TestCase):
         self.assertTrue(may(statuses=said_busy([0], CLOSE_MS)))
         self.assertFalse(may(statuses=said_busy([0], CLOSE_MS - 1000)))
         self.assertFalse(may(statuses=said_busy(range(3), CLOSE_MS), liars=range(3)))
+
+    def test_a_long_outage_allows_one_until_30_s_before_the_middle_of_the_period(self):
+        def may(end_ms):
+            return cutoff.may_lack_words(round_with(fault("kill", range(11), 0, end_ms)), CUTOFF_MS, CUTOFF_MS)
+
+        self.assertEqual([may(65_000), may(65_001)], [False, True])
+
+    def test_words_may_rest_on_a_later_span_but_only_on_one_that_ends_by_the_seal(self):
+        def is_too_soon(seal_s):
+            run = round_with(fault("pause", range(6), CLOSE_MS, 5000), seal_s=seal_s)
+            return any(cutoff.no_seal_comes_without_t_plus_1_servers_that_were_well(run))
+
+        self.assertEqual([is_too_soon(14), is_too_soon(15)], [True, False])
 
     def test_one_is_owed_if_no_more_than_t_servers_can_have_been_well(self):
         def is_owed(faults=(), **how):

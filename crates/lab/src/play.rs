@@ -276,6 +276,7 @@ impl Rehearsal {
             round,
             settings,
             lines,
+            issuer: self.seed.issuer(),
             servers,
             cluster,
             waits,

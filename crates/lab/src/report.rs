@@ -137,6 +137,7 @@ impl Rehearsal {
             auditor_rss_mib: played.audit.map(|audit| summary::mib(audit.usage.peak_rss_bytes)),
             close_to_answers_s: played.answers_served.map(after_close_s),
             close_to_seal_s: played.sealed.map(after_close_s),
+            outage_to_receipts_s: self.outage_to_receipts_s(&played),
             verify_s: seconds(verify),
             verify_cpu_s: seconds(verify_cpu),
             record_mib: size(&self.out.record()).ok().map(summary::mib),

@@ -33,6 +33,8 @@ pub struct Summary {
     pub auditor_rss_mib: Option<f64>,
     /// From the close until an honest node said that the inputs were sealed.
     pub close_to_seal_s: Option<f64>,
+    /// From the end of the last outage until everyone who waited in it had an answer.
+    pub outage_to_receipts_s: Option<f64>,
     /// What the nodes used.
     #[serde(flatten)]
     pub costs: Costs,
@@ -249,6 +251,9 @@ impl fmt::Display for Summary {
         }
         if let Some(after) = self.close_to_answers_s {
             writeln!(f, "The answers came first, {after:.1} s after the close.")?;
+        }
+        if let Some(seconds) = self.outage_to_receipts_s.filter(|&it| it != Spread::FOR_EVER) {
+            writeln!(f, "Everyone who waited had an answer {seconds:.1} s after the last outage.")?;
         }
         if let Some(Some(seconds)) = self.call_to_verified_s.last() {
             let number = self.call_to_verified_s.len();

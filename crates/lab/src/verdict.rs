@@ -11,14 +11,33 @@ use crate::{
     Played, Rehearsal,
     clients::{Answer, Outcome},
     events::Sighting,
-    judge::{Breach, Closing, Judge, Outage, Outages, Pace, RoundOutcome, Terms, Valid},
+    judge::{Breach, Closing, Judge, Outage, Outages, Pace, RoundOutcome, Terms, Valid, is_felt},
     script::Line,
-    summary::{Applied, Requests, Spread},
-    workload::{Disk, FaultLine, Harm, Moment},
+    summary::{Applied, Requests, Spread, rounded},
+    workload::{Disk, FaultLine, Harm, Moment, Share},
 };
 
 /// A ballot that this host sent more than this long after the close says nothing about the nodes.
 const HELD_UP_MS: f64 = 1000.0;
+
+/// The outages that each member met. A cut of some members excuses nothing for the others.
+struct Met {
+    /// Of the cuts of members, the largest first. Whoever is in one is in all before it.
+    shares: Vec<Share>,
+    /// For those who are in none of the cuts, in one, and so on.
+    outages: Vec<Outages>,
+}
+
+impl Met {
+    /// Those of the `number`th request.
+    fn by(&self, number: usize) -> &Outages {
+        &self.outages[self.shares.iter().filter(|share| share.includes(number as u64)).count()]
+    }
+
+    fn by_anyone(&self) -> &Outages {
+        &self.outages[self.shares.len()]
+    }
+}
 
 impl Rehearsal {
     /// A judge who has heard the requests, the board's `blocks`, the answers and the nodes' events.
@@ -35,9 +54,10 @@ impl Rehearsal {
             judge.sent(line.id, line.digest, line.valid, answer.sent_ms);
         }
         blocks.for_each(|block| drop(judge.block(&self.round, &block)));
-        let outages = self.outages(played);
-        let closing = self.closing(&judge, &outages);
-        for (line, answer) in requests() {
+        let met = self.outages(played);
+        let closing = self.closing(&judge, met.by_anyone());
+        for (number, (line, answer)) in requests().enumerate() {
+            let closing = Closing { outages: met.by(number), ..closing };
             if is_owed(&closing, &line, &answer) && !is_held_up(played, &closing, &line, &answer) {
                 judge.owes_input(line.digest);
             }
@@ -68,7 +88,8 @@ impl Rehearsal {
         // So many wrong clocks can use up the allowance at once.
         let allowance_ms = if self.clock_error_ms() > 0.0 { 0 } else { times.auto_extend_ms };
         let (period_ms, cutoff_ms) = (times.closing_ms() as f64, judge.cutoff_ms());
-        Closing { period_ms, cutoff_ms, top_ms: judge.base_ms() + allowance_ms as f64, outages }
+        let base_ms = judge.base_ms();
+        Closing { period_ms, cutoff_ms, base_ms, top_ms: base_ms + allowance_ms as f64, outages }
     }
 
     /// The pace of the members' ballots. Resends, and ballots that were refused as second ones, are no work done.
@@ -85,12 +106,12 @@ impl Rehearsal {
 
     /// The breaches of the promise that T faults neither move the cutoff nor hold up the seal.
     pub(crate) fn seal_breaches(&self, played: &Played, judge: &Judge) -> Vec<Breach> {
-        let (outages, times) = (self.outages(played), self.round.manifest().times);
+        let (met, times) = (self.outages(played), self.round.manifest().times);
         let due_ms = |cutoff_ms: f64| {
             let close_ms = cutoff_ms - times.closing_ms() as f64;
             // On other machines, faults may have struck that the workload does not list.
             let is_excused = self.is_attached || self.was_overloaded(played, close_ms, cutoff_ms);
-            outages.seal_due_ms(close_ms, cutoff_ms).filter(|_| !is_excused)
+            met.by_anyone().seal_due_ms(close_ms, cutoff_ms).filter(|_| !is_excused)
         };
         let moved = judge.moved_ms().iter().filter(|&&cutoff_ms| due_ms(cutoff_ms).is_some());
         let moved = moved.map(|cutoff_ms| format!("the cutoff at {cutoff_ms} ms")).collect();
@@ -105,27 +126,41 @@ impl Rehearsal {
         cases.into_iter().filter_map(|(what, cases)| breach(7, what, cases)).collect()
     }
 
-    /// Whether there was a flood between these times, or an honest node says that it was short of room.
-    fn was_overloaded(&self, played: &Played, from_ms: f64, until_ms: f64) -> bool {
+    /// Whether a flood bore on this closing period, or an honest node says that it was short of room then.
+    fn was_overloaded(&self, played: &Played, close_ms: f64, cutoff_ms: f64) -> bool {
         let open_ms = self.round.manifest().times.open_ms as f64;
-        let mut spells = played.statuses.iter().flatten().flat_map(|status| &status.turned_away);
-        is_flooded(played, from_ms, until_ms)
-            || spells.any(|spell| {
-                (spell.overloaded || spell.ballots > 0)
-                    && spell.from_ms as f64 - open_ms < until_ms
-                    && spell.until_ms as f64 - open_ms > from_ms
-            })
+        let spells = played.statuses.iter().flatten().flat_map(|status| &status.turned_away);
+        let shortages = spells
+            .filter(|spell| spell.overloaded || spell.ballots > 0)
+            .map(|spell| [spell.from_ms, spell.until_ms].map(|ms| ms as f64 - open_ms));
+        floods(played).chain(shortages).any(|trouble| is_felt(trouble, close_ms, cutoff_ms))
+    }
+
+    /// From the end of the last outage until every request that was due by then had its answer.
+    pub(crate) fn outage_to_receipts_s(&self, played: &Played) -> Option<f64> {
+        let ended_ms = self.outages(played).by_anyone().last_end_ms()?;
+        let mut longest_ms = 0.0_f64;
+        for (line, answer) in self.sent(played) {
+            if line.at_ms as f64 <= ended_ms {
+                if answer.outcome == Outcome::Unknown {
+                    return Some(Spread::FOR_EVER);
+                }
+                longest_ms = longest_ms.max(answer.done_ms - ended_ms);
+            }
+        }
+        Some(rounded(longest_ms / 1000.0))
     }
 
     /// The breaches of promise 9.
     pub(crate) fn load_breaches(&self, played: &Played, judge: &Judge) -> Vec<Breach> {
-        let (outages, cutoff_ms) = (self.outages(played), judge.cutoff_ms());
-        let (closing, mut kept_out) = (self.closing(judge, &outages), Vec::new());
-        for (line, answer @ Answer { sent_ms, .. }) in self.sent(played) {
+        let (met, cutoff_ms) = (self.outages(played), judge.cutoff_ms());
+        let (closing, mut kept_out) = (self.closing(judge, met.by_anyone()), Vec::new());
+        for (number, (line, answer @ Answer { sent_ms, .. })) in self.sent(played).enumerate() {
+            let closing = Closing { outages: met.by(number), ..closing };
             if line.valid.is_some_and(|it| judge.is_sealed() && !judge.has_input(it.member))
                 && is_owed(&closing, &line, &answer)
                 && !is_held_up(played, &closing, &line, &answer)
-                && is_flooded(played, sent_ms, cutoff_ms)
+                && floods(played).any(|[from_ms, until_ms]| from_ms < cutoff_ms && until_ms > sent_ms)
             {
                 kept_out.push(format!("request {}, sent at {sent_ms:.0} ms", line.id));
             }
@@ -193,7 +228,7 @@ impl Rehearsal {
         let waited_for = played.waited_for.last().cloned();
         match played.outcome() {
             RoundOutcome::Waiting
-                if self.outages(played).owes_result() || self.owes_remix(played) =>
+                if self.outages(played).by_anyone().owes_result() || self.owes_remix(played) =>
             {
                 let case = waited_for.unwrap_or_default();
                 add(4, "the round did not end, with few enough faults to finish", vec![case]);
@@ -210,13 +245,15 @@ impl Rehearsal {
 
     /// Counts how the requests ended.
     pub(crate) fn requests(&self, played: &Played, judge: &Judge) -> Requests {
-        let (outages, cutoff_ms) = (self.outages(played), judge.cutoff_ms());
-        let closing = self.closing(judge, &outages);
+        let (met, cutoff_ms) = (self.outages(played), judge.cutoff_ms());
+        let closing = self.closing(judge, met.by_anyone());
         let patience_ms = parmix_client::Options::default().patience.as_millis() as f64;
         let answers_owed = self.workload.troubled_nodes() <= self.nodes_to_spare()
             && self.workload.member_cuts().next().is_none();
         let mut all = Requests { answers_owed, ..Requests::default() };
-        for (line, answer) in self.sent(played) {
+        for (number, (line, answer)) in self.sent(played).enumerate() {
+            let outages = met.by(number);
+            let closing = Closing { outages, ..closing };
             let is_left_out = line.valid.is_some_and(|it| !judge.has_input(it.member));
             let is_in_time = line.at_ms as f64 <= closing.close_ms();
             let owed_by = |ms: f64| outages.owes_answer(answer.sent_ms, ms);
@@ -249,7 +286,7 @@ impl Rehearsal {
         all
     }
 
-    fn outages(&self, played: &Played) -> Outages {
+    fn outages(&self, played: &Played) -> Met {
         let give_up_ms = self.cutoff_ms() as f64 + self.workload.round.give_up().as_millis() as f64;
         let outage = |Applied { fault, applied_ms }: &Applied| match fault {
             FaultLine::Dishonest(lie) => Some(Outage::throughout(lie.server)),
@@ -267,15 +304,24 @@ impl Rehearsal {
             }),
         };
         let outages: Vec<_> = played.faults.iter().filter_map(outage).collect();
-        let mut outages =
-            Outages::new(&outages, self.nodes_to_spare(), self.workload.round.tolerate);
+        let mut cuts = Vec::new();
         for Applied { fault, applied_ms } in &played.faults {
             if let (FaultLine::CutMembers(cut), &Some(from_ms)) = (fault, applied_ms) {
                 let for_ms = cut.for_ms.map_or(f64::INFINITY, |ms| ms as f64);
-                outages.add_member_cut(from_ms as f64, from_ms as f64 + for_ms);
+                cuts.push((cut.share, from_ms as f64, from_ms as f64 + for_ms));
             }
         }
-        outages
+        cuts.sort_by(|(one, ..), (other, ..)| other.get().total_cmp(&one.get()));
+        let with_first = |count| {
+            let mut met =
+                Outages::new(&outages, self.nodes_to_spare(), self.workload.round.tolerate);
+            for &(_, from_ms, until_ms) in cuts.iter().take(count) {
+                met.add_member_cut(from_ms, until_ms);
+            }
+            met
+        };
+        let shares = cuts.iter().map(|&(share, ..)| share).collect();
+        Met { shares, outages: (0..=cuts.len()).map(with_first).collect() }
     }
 
     /// Whether the round had to end although one server lost its disk, beside as many faults as it can spare.
@@ -345,14 +391,14 @@ fn is_held_up(played: &Played, closing: &Closing<'_>, line: &Line, answer: &Answ
     line.at_ms as f64 + answer.lag_ms > close_ms + HELD_UP_MS || starved_ms > Some(HELD_UP_MS)
 }
 
-/// Whether a flood was under way at some moment between these two.
-fn is_flooded(played: &Played, from_ms: f64, until_ms: f64) -> bool {
-    played.faults.iter().any(|applied| {
+/// When each flood began and ended.
+fn floods(played: &Played) -> impl Iterator<Item = [f64; 2]> {
+    played.faults.iter().filter_map(|applied| {
         let (FaultLine::Flood(flood), Some(began_ms)) = (&applied.fault, applied.applied_ms) else {
-            return false;
+            return None;
         };
         let for_ms = flood.for_ms.map_or(f64::INFINITY, |ms| ms as f64);
-        (began_ms as f64) < until_ms && began_ms as f64 + for_ms > from_ms
+        Some([began_ms as f64, began_ms as f64 + for_ms])
     })
 }
 

@@ -37,7 +37,11 @@ const STAGE_OF: Record<Exclude<Phase, "aborted">, (typeof STAGES)[number]> = {
 const BEFORE_DECRYPTION: Phase[] = ["ready", "intake", "sealed", "mixing", "embargoed"];
 
 /** Whether a status still tells if voting is open. It stops doing so at the next planned change, or if the node is lost. */
-export type Currency = "current" | "closing" | "unknown";
+export type Currency = "current" | "closing" | "waiting" | "unknown";
+
+/** A chair's close, too, may fall on any millisecond. */
+const hasWaited = (manifest: Manifest, { extension, cutoff_ms }: Status): boolean =>
+  extension?.cutoff_ms === cutoff_ms && isWaiting(manifest, cutoff_ms);
 
 export function currencyOf(
   manifest: Manifest,
@@ -48,7 +52,7 @@ export function currencyOf(
   const { phase } = status;
   if (phase !== "ready" && phase !== "intake") return "current";
   if (!isHeard || !status.caught_up) return "unknown";
-  if (isWaiting(manifest, status.cutoff_ms)) return "waiting";
+  if (hasWaited(manifest, status)) return "waiting";
   if (nowMs >= closeOf(manifest, status.cutoff_ms)) return "closing";
   return phase === "ready" && nowMs >= manifest.times.open_ms ? "unknown" : "current";
 }
@@ -156,7 +160,7 @@ export function troubles(manifest: Manifest, status: Status): Child {
   });
   return [
     going && withdrawals,
-    isWaiting(manifest, status.cutoff_ms)
+    hasWaited(manifest, status)
       ? note("calm", t("trouble.waited", { cutoff: moment(status.cutoff_ms, "2-digit") }))
       : status.cutoff_ms > planned &&
         note("calm", t("trouble.extended", { cutoff: moment(closeOf(manifest)) })),

@@ -67,7 +67,7 @@ pub async fn look_up(page: &Page<'_>, occasion: Occasion) -> Option<Voting> {
     let mut cutoffs_ms = Vec::from_iter(cutoffs_ms.into_values());
     cutoffs_ms.sort_unstable();
     if let Some(&shown_ms) = cutoffs_ms.iter().rev().nth(page.site.round.threshold() - 1) {
-        page.cutoff_ms.update(|known_ms| known_ms.max(shown_ms));
+        page.follow_cutoff(shown_ms);
     }
     ending.err()
 }

@@ -2,15 +2,17 @@
 //! its own.
 //!
 //! This file deals the visits out to processes, since one process cannot hold their connections. In each,
-//! `worker` plays the members, `page`, `look_up` and `ballot` do what the page does, `network` does what the
-//! browser does for it, and `link` adds what the `route` does to its bytes.
+//! `worker` plays the members, `page`, `look_up`, `presence` and `ballot` do what the page does, `network` does what
+//! the browser does for it, and `link` adds what the `route` does to its bytes.
 
+mod abandoned;
 mod ballot;
 mod link;
 mod look_up;
 mod network;
 mod opening;
 mod page;
+mod presence;
 mod route;
 mod tickets;
 pub mod worker;
@@ -24,12 +26,16 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
+use parmix_client::{Issuer, named_by_codes};
+use parmix_crypto::MemberId;
 use parmix_protocol::Round;
 use rayon::prelude::*;
 use serde::Serialize;
 
 use self::{
+    abandoned::abandoned,
     network::MAX_OPENING,
+    presence::present_from,
     worker::{Job, LINGER, Report, Visit},
 };
 use crate::{
@@ -63,6 +69,8 @@ pub struct Browsers<'a> {
     pub round: &'a Round,
     pub settings: &'a workload::Round,
     pub lines: &'a [Line],
+    /// Who gave the members their credentials.
+    pub issuer: Issuer,
     /// Where the servers' public ports are, without the proxies that cuts need: a worker plays those itself.
     pub servers: Vec<SocketAddr>,
     pub cluster: Option<&'a Cluster>,
@@ -91,7 +99,8 @@ impl Browsers<'_> {
     pub fn play(&self, mut history: History<'_>) -> Result<(Vec<Answer>, Generator)> {
         let (reported, reports) = mpsc::channel();
         let count = self.workers_needed();
-        let start = |index| self.start_worker(index, count, reported.clone());
+        let extra = self.abandoned_visits();
+        let start = |index| self.start_worker(index, count, &extra, reported.clone());
         let mut workers = (0..count).into_par_iter().map(start).collect::<Result<Vec<_>>>()?;
 
         workers.iter().for_each(|worker| self.waits.include(worker.process.id()));
@@ -191,14 +200,18 @@ impl Browsers<'_> {
         most_within(1000).div_ceil(visits_per_s).clamp(1, cores).max(for_files)
     }
 
-    /// Starts the process that plays every `count`th line, from `index`.
+    /// Starts the process that plays every `count`th line, and `extra` visit, from `index`.
     fn start_worker(
         &self,
         index: usize,
         count: usize,
+        extra: &[Visit],
         reported: mpsc::Sender<serde_json::Result<Report>>,
     ) -> Result<Worker> {
         let lines = self.lines.iter().enumerate().skip(index).step_by(count);
+        let mut visits = Vec::from_iter(lines.map(|(number, line)| self.visit(number, line)));
+        visits.extend(extra.iter().skip(index).step_by(count).cloned());
+        visits.sort_by_key(|visit| visit.at_ms);
         let job = Job {
             manifest: self.round.manifest().to_bytes(),
             servers: self.servers.clone(),
@@ -207,7 +220,7 @@ impl Browsers<'_> {
             think_ms: self.settings.think_ms(),
             last_cutoff_ms: (self.settings.cutoff_ms() + self.settings.auto_extend_ms()) as i64,
             keep_receipts: self.keep_receipts,
-            visits: lines.map(|(number, line)| self.visit(number, line)).collect(),
+            visits,
         };
         let mut command = Command::new(programs::lab()?);
         command.arg("browsers");
@@ -232,7 +245,34 @@ impl Browsers<'_> {
                 address(number, self.settings.shared_addresses, self.settings.shared_share)
             }),
             bytes: line.bytes.to_vec(),
+            credential: line.valid.and_then(|valid| self.credential(valid.member)),
+            is_abandoned: false,
         }
+    }
+
+    /// They are numbered after the lines.
+    fn abandoned_visits(&self) -> Vec<Visit> {
+        let valid = self.lines.iter().filter_map(|line| Some((line, line.valid?.member)));
+        let (lines, visitors): (Vec<_>, Vec<_>) = valid.unzip();
+        let extra = abandoned(&visitors, self.settings.members, self.settings.abandoned_share);
+        let mut visits = Vec::new();
+        for (number, (beside, member)) in (self.lines.len()..).zip(extra) {
+            visits.extend(lines.get(beside).map(|line| Visit {
+                member,
+                bytes: Vec::new(),
+                credential: self.credential(member),
+                is_abandoned: true,
+                ..self.visit(number, line)
+            }));
+        }
+        visits
+    }
+
+    /// What follows the # of a member's link, if their page has a use for it.
+    fn credential(&self, member: u32) -> Option<String> {
+        present_from(self.round)?;
+        let credential = self.issuer.credential(named_by_codes(self.round), MemberId(member));
+        Some(credential.to_text().to_string())
     }
 }
 

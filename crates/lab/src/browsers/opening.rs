@@ -10,7 +10,10 @@ use parmix_api::register::Opening;
 use parmix_crypto::ServerId;
 use tokio::time::timeout;
 
-use super::page::Page;
+use super::{
+    page::Page,
+    presence::{Screen, present_from},
+};
 
 const SILENCE: Duration = Duration::from_secs(1);
 
@@ -18,12 +21,13 @@ const SILENCE: Duration = Duration::from_secs(1);
 pub async fn ask_for_opening(page: &Page<'_>) {
     let Some(register) = page.site.round.manifest().register else { return };
     let (order, threshold) = (page.plan(page.first.get(), 0).order, page.site.round.threshold());
+    let keeps_each = present_from(&page.site.round) == Some(Screen::Ballot);
     let ask = |(place, server): (usize, ServerId), pause: Option<Duration>| async move {
         if let Some(pause) = pause {
             tokio::time::sleep(pause).await;
         }
         let path = format!("/registers/{:.16}/v1/opening", register.0);
-        ((place, server), pause, follow(page, server, &path, place == 0).await.is_some())
+        ((place, server), pause, follow(page, server, &path, keeps_each || place == 0).await.is_some())
     };
     let mut unasked = order.into_iter().enumerate().map(|server| ask(server, None));
     let mut asked = FuturesUnordered::from_iter(unasked.by_ref().take(threshold));

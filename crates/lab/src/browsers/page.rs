@@ -40,6 +40,8 @@ pub struct Page<'a> {
     pub first: Cell<ServerId>,
     /// The manifest's cutoff, or an extension that T+1 servers have shown, in milliseconds since 1970.
     pub cutoff_ms: Cell<u64>,
+    /// The same without the servers' waiting, which does not move the close.
+    base_cutoff_ms: Cell<u64>,
     /// How long the last look-up's last answer took.
     pub answer_took: Cell<Duration>,
     /// The most that a time which a server told was ahead of the device's.
@@ -93,6 +95,7 @@ impl<'a> Page<'a> {
             member,
             first: Cell::new(first),
             cutoff_ms: Cell::new(site.round.manifest().times.cutoff_ms),
+            base_cutoff_ms: Cell::new(site.round.manifest().times.cutoff_ms),
             answer_took: Cell::default(),
             told_ahead: Cell::default(),
             has_proof: Cell::new(false),
@@ -119,9 +122,19 @@ impl<'a> Page<'a> {
     /// By the clock that is furthest ahead.
     pub fn until_close_ms(&self) -> i64 {
         let times = &self.site.round.manifest().times;
-        let close_ms = (self.cutoff_ms.get() - times.closing_ms()).saturating_sub(times.open_ms);
+        let close_ms = (self.base_cutoff_ms.get() - times.closing_ms()).saturating_sub(times.open_ms);
         let now_ms = self.site.clock.now_ms() + 1000.0 * self.told_ahead.get().as_secs_f64();
         (close_ms as f64 - now_ms) as i64
+    }
+
+    /// Takes a cutoff that T+1 servers have shown.
+    pub fn follow_cutoff(&self, shown_ms: u64) {
+        if shown_ms > self.cutoff_ms.get() {
+            self.cutoff_ms.set(shown_ms);
+            if !self.site.round.manifest().times.is_waiting(shown_ms) {
+                self.base_cutoff_ms.set(shown_ms);
+            }
+        }
     }
 
     pub fn cutoff(&self) -> Instant {

@@ -16,10 +16,12 @@ use anyhow::{Context, Result};
 use base64::{Engine, engine::general_purpose::STANDARD};
 use bytes::Bytes;
 use parmix_api::Voting;
+use parmix_client::Credential;
 use parmix_crypto::ServerId;
 use parmix_protocol::Round;
 use serde::{Deserialize, Serialize};
 use tokio::{
+    sync::watch,
     task::{LocalSet, spawn_local},
     time::{Instant, sleep, sleep_until, timeout_at},
 };
@@ -30,6 +32,7 @@ use super::{
     network::{Internet, Network},
     opening::ask_for_opening,
     page::{Page, Site},
+    presence::{Screen, attend, present_from},
     route::Conditions,
 };
 use crate::{
@@ -67,7 +70,7 @@ pub struct Job {
 }
 
 /// One member's visit.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Visit {
     /// Its place among all the rehearsal's requests.
     pub number: u64,
@@ -78,6 +81,11 @@ pub struct Visit {
     pub source: Option<Ipv4Addr>,
     #[serde(with = "hex")]
     pub bytes: Vec<u8>,
+    /// What follows the # of the link. Without it the page signs no presence.
+    pub credential: Option<String>,
+    /// Whether it vanishes where it would press Cast. It then gives no report.
+    #[serde(default)]
+    pub is_abandoned: bool,
 }
 
 /// What became of a visit.
@@ -172,10 +180,16 @@ fn print(reports: &mpsc::Receiver<Report>) -> Result<()> {
 }
 
 impl Worker {
-    async fn play(self: Rc<Self>, Visit { number, at_ms, via, member, source, bytes }: Visit) {
+    async fn play(self: Rc<Self>, visit: Visit) {
+        let Visit { number, at_ms, via, member, source, bytes, credential, is_abandoned } = visit;
+        let credential = credential.and_then(|text| text.parse::<Credential>().ok());
         let (site, clock, bytes) = (&self.site, self.site.clock, Bytes::from(bytes));
         let network = Network::new(self.internet.clone(), number, source);
         let page = Page::open(site, network, member, ServerId(via));
+        if is_abandoned {
+            _ = timeout_at(site.after_open(at_ms), self.prepare(&page, at_ms, credential)).await;
+            return;
+        }
         let mut answer = Answer { sent_ms: at_ms as f64, ..Answer::default() };
         let mut lag_ms = 0.0;
 
@@ -185,8 +199,12 @@ impl Worker {
         };
         let gives_up = site.after_open(stop_ms(at_ms, self.job.last_cutoff_ms));
         let visit = async {
+            let vote = async {
+                self.prepare(&page, at_ms, credential).await;
+                self.cast(&page, &bytes, &mut answer.sent_ms).await
+            };
             tokio::select! {
-                verdict = self.vote(&page, at_ms, &bytes, &mut answer.sent_ms) => Some(verdict),
+                verdict = vote => Some(verdict),
                 () = sleep_until(gives_up) => None,
                 _ = page.watch_for_extension(async || _ = look_up(&page, Occasion::Certainty).await) => None,
             }
@@ -212,20 +230,47 @@ impl Worker {
         sleep(LINGER).await;
     }
 
-    /// From opening the link to the verdict. A page that finds a receipt, or hears that voting has closed,
-    /// would stop there. This goes on, since the workload says that the bytes are sent.
-    async fn vote(&self, page: &Page<'_>, at_ms: i64, bytes: &Bytes, sent_ms: &mut f64) -> Verdict {
+    /// From opening the link until the member presses Cast.
+    async fn prepare(&self, page: &Page<'_>, at_ms: i64, credential: Option<Credential>) {
         let site = &self.site;
         let [review_at, cast_at] =
             [at_ms - REVIEW_MS.min(self.job.think_ms / 2), at_ms].map(|ms| site.after_open(ms));
-        ask_for_opening(page).await;
-        // The member waits for no look-up, and each gives way to the next.
-        for (occasion, until) in [(Occasion::Arrival, review_at), (Occasion::Review, cast_at)] {
-            if Instant::now() < until {
-                _ = timeout_at(until, look_up(page, occasion)).await;
+        let (show, mut shown) = watch::channel(Screen::Loading);
+        let read = async {
+            ask_for_opening(page).await;
+            // The member waits for no look-up, and each gives way to the next.
+            for (occasion, screen, until) in [
+                (Occasion::Arrival, Screen::Ballot, review_at),
+                (Occasion::Review, Screen::Review, cast_at),
+            ] {
+                if Instant::now() < until {
+                    _ = timeout_at(until, look_up(page, occasion)).await;
+                }
+                if Instant::now() < until && page.has_proof.get() {
+                    show.send_replace(screen);
+                }
+                sleep_until(until).await;
             }
-            sleep_until(until).await;
+        };
+        let be_present = async {
+            if let Some((credential, from)) = credential.zip(present_from(&site.round))
+                && shown.wait_for(|&screen| screen >= from).await.is_ok()
+            {
+                attend(page, &credential).await
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            () = read => {}
+            () = be_present => {}
         }
+    }
+
+    /// From Cast to the verdict. A page that finds a receipt, or hears that voting has closed, would not get here.
+    /// This one does, since the workload says that the bytes are sent.
+    async fn cast(&self, page: &Page<'_>, bytes: &Bytes, sent_ms: &mut f64) -> Verdict {
+        let site = &self.site;
         *sent_ms = site.clock.now_ms();
         while !page.has_proof.get() && look_up(page, Occasion::Cast).await == Some(Voting::NotOpen)
         {

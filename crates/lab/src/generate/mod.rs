@@ -125,6 +125,9 @@ pub struct Shape {
     /// The share of the browsers that use those addresses; 1 for a hall
     #[arg(long, default_value_t = workload::default_shared_share(), default_value_if("meeting", "true", "1"))]
     pub shared_share: f64,
+    /// The share of the browsers at the review that vanish there. They are extra
+    #[arg(long, default_value_t = 0.0)]
+    pub abandoned_share: f64,
     /// How long before it casts its ballot a browser opens the link
     #[arg(long, default_value_t = workload::default_think_s(), default_value_if("meeting", "true", "10"))]
     pub think_s: f64,
@@ -242,6 +245,7 @@ impl Shape {
             shared_addresses: self.shared_addresses,
             front_workers: self.front_workers,
             shared_share: self.shared_share,
+            abandoned_share: self.abandoned_share,
             repeat: self.repeat,
             think_s: self.think_s,
             node_round_trip_ms: self.node_round_trip_ms,

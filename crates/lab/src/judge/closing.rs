@@ -3,11 +3,14 @@
 use super::Outages;
 
 /// A round's times after any extensions, on the observer's clock.
+#[derive(Clone, Copy)]
 pub struct Closing<'a> {
     /// The length of the closing period.
     pub period_ms: f64,
     /// The final cutoff.
     pub cutoff_ms: f64,
+    /// The same without the servers' waiting.
+    pub base_ms: f64,
     /// The latest that the servers could have moved it to by themselves. Without an allowance it is the cutoff.
     pub top_ms: f64,
     /// When too many nodes were faulty. Overload and floods are not among these, and so excuse nothing.
@@ -15,18 +18,19 @@ pub struct Closing<'a> {
 }
 
 impl Closing<'_> {
-    /// The final close.
+    /// A period before the final cutoff. After waiting, that is later than the close that members were told.
     pub fn close_ms(&self) -> f64 {
         self.cutoff_ms - self.period_ms
     }
 
     /// Whether a ballot had to be counted that was cast at `cast_ms`, by a client that ran until `stopped_ms`.
     pub fn owes_place(&self, cast_ms: f64, stopped_ms: f64) -> bool {
-        let Self { period_ms, cutoff_ms, top_ms, outages } = *self;
+        let Self { period_ms, cutoff_ms, base_ms, top_ms, outages } = *self;
         // Half a period is enough for a receipt. After an outage a client may need the other half to try again.
         let had_its_chance = outages.was_healthy(cast_ms, cast_ms + period_ms / 2.0);
-        let had_a_later_one = outages.was_healthy(self.close_ms(), cutoff_ms)
-            || outages.had_ended(cutoff_ms, top_ms - 2.0 * period_ms);
+        let was_waited_for =
+            cast_ms <= base_ms - period_ms && outages.had_ended(cutoff_ms, top_ms - 2.0 * period_ms);
+        let had_a_later_one = outages.was_healthy(self.close_ms(), cutoff_ms) || was_waited_for;
         cast_ms <= self.close_ms()
             && (had_its_chance || (had_a_later_one && stopped_ms >= cutoff_ms))
     }
@@ -44,7 +48,7 @@ mod tests {
         let [from_ms, until_ms] = outage;
         let down = [0, 1].map(|node| Outage { node, from_ms, until_ms, disk: Disk::Kept });
         let (outages, top_ms) = (&Outages::new(&down, 1, 1), 30e3 + allowance_ms);
-        let closing = Closing { period_ms: 10e3, cutoff_ms: 30e3, top_ms, outages };
+        let closing = Closing { period_ms: 10e3, cutoff_ms: 30e3, base_ms: 30e3, top_ms, outages };
         closing.owes_place(cast_ms, stopped_ms)
     }
 

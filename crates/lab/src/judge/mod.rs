@@ -22,7 +22,6 @@ use std::collections::BTreeSet;
 use parmix_crypto::{BatchId, Digest, ServerId};
 use parmix_protocol::{
     Entry, Extension, Offer, OfferId, Reason, Remix, Round, Statement, chain::Block,
-    manifest::Times,
 };
 use serde::{Deserialize, Serialize};
 
@@ -32,12 +31,15 @@ pub use self::{
     closing::Closing,
     crowding::Crowding,
     findings::Breach,
-    outages::{Outage, Outages},
+    outages::{Outage, Outages, is_felt},
     pace::Pace,
     shuffles::{Shuffles, Slot, slot},
     terms::{Region, Terms},
     tracks::Expected,
 };
+
+/// Servers that wait move the cutoff by whole seconds and this much. Nobody else signs such a time.
+const WAITING_MARK_MS: u64 = 1;
 
 /// How a round stood when its observer stopped watching.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,7 +75,7 @@ pub struct Judge {
     /// Whether the seal holds too few inputs.
     has_too_few: bool,
     extended_by_ms: u64,
-    /// How far the latest extension by hand had moved the cutoff. The allowance runs from there.
+    /// How far the latest extension that was not for waiting had moved the cutoff. The allowance runs from there.
     by_hand_ms: u64,
     /// The cutoffs, on the observer's clock, that people had set and that the servers then moved by themselves.
     moved_ms: Vec<f64>,
@@ -260,10 +262,14 @@ impl Judge {
         let case = format_args!("to {} ms", extension.cutoff_ms);
         self.found.note_if(!is_valid, 1, "the cutoff was extended against the rules", case);
         if is_valid {
-            if !is_rung(times, times.cutoff_ms + self.by_hand_ms, extension.cutoff_ms) {
+            if by_ms % 1000 != WAITING_MARK_MS {
                 self.by_hand_ms = by_ms;
-            } else if self.extended_by_ms == self.by_hand_ms {
-                self.moved_ms.push(self.terms.cutoff_ms);
+            } else {
+                let is_too_far = by_ms > self.by_hand_ms + times.auto_extend_ms;
+                self.found.note_if(is_too_far, 7, "the servers waited past the allowance", case);
+                if self.extended_by_ms == self.by_hand_ms {
+                    self.moved_ms.push(self.terms.cutoff_ms);
+                }
             }
             self.terms.cutoff_ms += (by_ms - self.extended_by_ms) as f64;
             self.extended_by_ms = by_ms;
@@ -375,14 +381,4 @@ impl Judge {
     fn may_abort(&self) -> bool {
         self.has_too_few || self.majority_asks_to_abort()
     }
-}
-
-/// Whether servers can have chosen `cutoff_ms` by themselves, with an allowance that runs from `base_ms`.
-fn is_rung(times: Times, base_ms: u64, cutoff_ms: u64) -> bool {
-    let top_ms = (base_ms + times.auto_extend_ms).min(times.latest_cutoff_ms) - 1;
-    let mut periods = (0..22).flat_map(|doublings| [2 << doublings, 3 << doublings]);
-    let is_step = periods.any(|it: u64| {
-        cutoff_ms == base_ms + it * times.closing_ms().min(times.auto_extend_ms) + 1
-    });
-    cutoff_ms == top_ms || (is_step && cutoff_ms < top_ms)
 }

@@ -8,6 +8,8 @@ use crate::workload::Disk;
 const RECOVERY_MS: f64 = 5000.0;
 /// What a client may lose on each useless server that it meets, and on each of two blocks.
 const DELAY_MS: f64 = 2000.0;
+/// The most that servers give pages to come back after an outage.
+const LONGEST_RETURN_MS: f64 = 30e3;
 
 /// A stretch of time in which one node failed or lied.
 #[derive(Clone, Copy, Debug)]
@@ -69,6 +71,12 @@ impl Outages {
         self.too_many.insert(self.too_many.partition_point(|other| other.0 < from_ms), span);
     }
 
+    /// When the last outage ended, if there was one and it did. Its nodes may still have been catching up then.
+    pub fn last_end_ms(&self) -> Option<f64> {
+        let ends_ms = self.too_many.iter().map(|&(_, recovered_ms)| recovered_ms - RECOVERY_MS);
+        ends_ms.reduce(f64::max).filter(|ms| ms.is_finite())
+    }
+
     /// Whether the round had to end.
     pub fn owes_result(&self) -> bool {
         self.owes_result
@@ -90,14 +98,19 @@ impl Outages {
         self.owes_result && !self.too_many.iter().any(is_too_long)
     }
 
-    /// When the seal was due, if so few nodes failed from the close until then that they could not delay it, and no
-    /// members were cut off.
+    /// When the seal was due, if so few nodes failed around the closing period that they could not delay it, and no
+    /// members were cut off then.
     pub fn seal_due_ms(&self, close_ms: f64, cutoff_ms: f64) -> Option<f64> {
         let due_ms = cutoff_ms + self.service_ms;
-        let in_span = self.faulty.iter().filter(|it| it.from_ms < due_ms && it.until_ms > close_ms);
+        let delays = |from_ms: f64, recovered_ms: f64| {
+            from_ms < due_ms
+                && (recovered_ms > close_ms
+                    || is_felt([from_ms, recovered_ms - RECOVERY_MS], close_ms, cutoff_ms))
+        };
+        let in_span = self.faulty.iter().filter(|it| delays(it.from_ms, it.until_ms));
         let nodes: BTreeSet<_> = in_span.map(|it| it.node).collect();
-        let overlaps = |&(from_ms, until_ms): &(f64, f64)| from_ms < due_ms && until_ms > close_ms;
-        (nodes.len() <= self.spare && !self.member_cuts.iter().any(overlaps)).then_some(due_ms)
+        let is_cut = self.member_cuts.iter().any(|&(from_ms, until_ms)| delays(from_ms, until_ms));
+        (nodes.len() <= self.spare && !is_cut).then_some(due_ms)
     }
 
     /// Whether the round was healthy for long enough, between these times, to serve a client.
@@ -113,6 +126,13 @@ impl Outages {
         }
         until_ms - from_ms >= self.service_ms
     }
+}
+
+/// Whether trouble between these times may keep a server's word from coming at the cutoff. After trouble, pages get as
+/// long again to come back, and must have had that by the middle of the closing period.
+pub fn is_felt([from_ms, until_ms]: [f64; 2], close_ms: f64, cutoff_ms: f64) -> bool {
+    let back_ms = until_ms + (until_ms - from_ms).min(LONGEST_RETURN_MS);
+    from_ms < cutoff_ms && (until_ms > close_ms || back_ms > close_ms.midpoint(cutoff_ms))
 }
 
 /// The stretches of time in which more than `most` nodes were out, in order.
@@ -153,6 +173,13 @@ mod tests {
         let in_turn = outages(&[(0, 0.0, 1000.0), (1, 12e3, 13e3)], Disk::Kept);
         assert_eq!(in_turn.seal_due_ms(6000.0, 16e3), Some(22e3));
         assert_eq!(in_turn.seal_due_ms(5999.0, 16e3), None);
+    }
+
+    #[test]
+    fn a_long_outage_excuses_a_late_seal_only_until_30_s_before_the_middle_of_the_period() {
+        let both = outages(&[(0, 0.0, 100e3), (1, 0.0, 100e3)], Disk::Kept);
+        assert_eq!(both.seal_due_ms(124_999.0, 134_999.0), None);
+        assert_eq!(both.seal_due_ms(125e3, 135e3), Some(141e3));
     }
 
     #[test]

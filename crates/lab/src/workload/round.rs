@@ -80,6 +80,9 @@ pub struct Round {
     /// The share of the browsers that use those addresses: 1 in a hall.
     #[serde(default = "default_shared_share")]
     pub shared_share: f64,
+    /// Of the browsers that reach the review, those that vanish there without a word. They send no request of the workload.
+    #[serde(default)]
+    pub abandoned_share: f64,
     /// With browsers, each server has nginx in front of it, with this many workers. With 0 it has none.
     #[serde(default)]
     pub front_workers: u8,
@@ -304,6 +307,7 @@ impl Round {
         );
         ensure!((0.0..=90.0).contains(&self.loss_percent), "loss_percent must be from 0 to 90");
         ensure!((0.0..=1.0).contains(&self.shared_share), "shared_share must be from 0 to 1");
+        ensure!((0.0..=0.9).contains(&self.abandoned_share), "abandoned_share must be from 0 to 0.9");
         ensure!((0.0..YEAR_S).contains(&self.give_up_s), "give_up_s must be from 0 to a year");
         ensure!(
             (0.0..=7200.0).contains(&self.auto_extend_s),
