@@ -160,7 +160,8 @@ impl Rehearsal {
             if line.valid.is_some_and(|it| judge.is_sealed() && !judge.has_input(it.member))
                 && is_owed(&closing, &line, &answer)
                 && !is_held_up(played, &closing, &line, &answer)
-                && floods(played).any(|[from_ms, until_ms]| from_ms < cutoff_ms && until_ms > sent_ms)
+                && floods(played)
+                    .any(|[from_ms, until_ms]| from_ms < cutoff_ms && until_ms > sent_ms)
             {
                 kept_out.push(format!("request {}, sent at {sent_ms:.0} ms", line.id));
             }

@@ -142,7 +142,8 @@ export class Watch {
     const [{ stage, closeMs }, mayWait, startMs] = [this.latest, this.isCurrent, performance.now()];
     const news = this.isDecided ? DECIDED : closeMs ? CLOSED_EARLY : OPEN;
     // A page that has just loaded usually has a further question only for its first server.
-    const atOnce = this.servers.keepsEachConnection || server === this.servers.order[0] ? "?keep" : "";
+    const atOnce =
+      this.servers.keepsEachConnection || server === this.servers.order[0] ? "?keep" : "";
     const url = `${urls[server]}/v1/opening${mayWait ? `?after=${stage}&news=${news}&wait_ms=${holdMs}&keep` : atOnce}`;
     let [isOfUse, isTrue, waitMs] = [false, false, 0];
     let answer: Answer | undefined;

@@ -5,7 +5,7 @@ import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
 import { type Socket, connect, createServer } from "node:net";
 import { type TestContext, after, before, beforeEach, test } from "node:test";
-import type { Browser } from "playwright-core";
+import type { Browser, Response } from "playwright-core";
 import { readCredential } from "../../src/protocol/credential.ts";
 import { PHONE, device, heading, inspect, launch, press } from "../support/browser.ts";
 import { Cluster } from "../support/cluster.ts";
@@ -135,4 +135,28 @@ test("a page that was built before the key costs one connection more", async (t)
   await Promise.all([page.waitForEvent("requestfinished"), press(page, "Review my ballot")]);
   await cast(page);
   assert.equal(connections.length, 4);
+});
+
+test("presence on a small roll costs no further connection", async (t) => {
+  const small = new Cluster();
+  t.after(() => small.stop());
+  const round = { servers: SERVERS, witnesses: [], tolerate: 1, members: 16 };
+  await small.start({ ...round, comments: "together", tls: true, autoExtend: "30m" });
+  const rules = await Promise.all(small.urls.map(countAt));
+  const own = await launch([
+    `--host-resolver-rules=${rules.join()}`,
+    "--ignore-certificate-errors",
+  ]);
+  t.after(() => own.close());
+  members++;
+  const { page } = await device(t, own, small.origins, PHONE);
+  await page.clock.install();
+  await page.clock.pauseAt(Date.now() + 1_000);
+  let taken = 0;
+  const isLast = (it: Response) => it.url().includes("/v1/presence") && it.ok() && ++taken === 2;
+  await Promise.all([page.waitForResponse(isLast), page.goto(small.link())]);
+  await fillIn(page, BALLOT);
+  await Promise.all([page.waitForEvent("requestfinished"), press(page, "Review my ballot")]);
+  await cast(page);
+  assert.equal(connections.length, 3);
 });

@@ -23,14 +23,16 @@ const SERVERS = ["North", "South", "East", "West"];
 const BALLOT = { choices: [[0], [], [], []], comment: "" };
 /** Members whose numbers leave this remainder ask the servers in the order 1, 0, 3, 2. */
 const [MODULUS, REMAINDER, FIRST] = [8, 5, 1];
+/** Its pages are present from the review on. */
+const LARGE_ROLL = 2_001;
 /** If a ballot's answer takes longer than this, the page may soon hedge because this host is slow. */
 const PROMPT_MS = 350;
 
 const cluster = new Cluster();
 
 before(() => {
-  const round = { servers: SERVERS, witnesses: [], tolerate: 1, members: 10 * MODULUS };
-  return cluster.start({ ...round, comments: "together", tls: true });
+  const round = { servers: SERVERS, witnesses: [], tolerate: 1, members: LARGE_ROLL };
+  return cluster.start({ ...round, comments: "together", tls: true, autoExtend: "30m" });
 });
 after(() => cluster.stop());
 
@@ -60,8 +62,8 @@ async function openInChromium(t: TestContext, taps: Tap[]) {
 
 async function chromiumVotes(t: TestContext, taps: Tap[]): Promise<void> {
   const page = await openInChromium(t, taps);
-  // A person reads the review for longer than its look-up takes.
-  const lookedUp = page.waitForEvent("requestfinished", (it) => /members.*keep$/.test(it.url()));
+  // A person reads the review for longer than its look-up and its presence take.
+  const lookedUp = page.waitForEvent("requestfinished", (it) => it.url().includes("/v1/presence"));
   await review(page, BALLOT);
   await lookedUp;
   await cast(page);
@@ -71,7 +73,8 @@ async function labVotes(t: TestContext, taps: Tap[], think_ms = 4000): Promise<v
   const { round } = cluster;
   const certificate = await (await fetch(`${cluster.urls[0]}/v1/key`)).arrayBuffer();
   const key = checkKey(round, new Uint8Array(certificate));
-  const credential = readCredential(nextMember());
+  const link = nextMember();
+  const credential = readCredential(link);
   const bytes = toHex(new SealedBallot(round, key, credential, BALLOT).cast());
   const at_ms = Date.now() + think_ms - round.manifest.times.open_ms;
   const job = {
@@ -82,7 +85,7 @@ async function labVotes(t: TestContext, taps: Tap[], think_ms = 4000): Promise<v
     earliest_ms: -PATIENCE_MS,
     last_cutoff_ms: at_ms + PATIENCE_MS,
     keep_receipts: false,
-    visits: [{ number: 0, at_ms, via: FIRST, member: credential.member, bytes }],
+    visits: [{ number: 0, at_ms, via: FIRST, member: credential.member, bytes, credential: link }],
   };
   const lab = spawn(join(PROGRAMS, "parmix-lab"), ["browsers"], {
     stdio: ["pipe", "pipe", "inherit"],
@@ -106,7 +109,7 @@ async function trace(t: TestContext, votes: typeof labVotes, silence?: Silence) 
   const live = taps.filter((_, server) => !silence || server !== FIRST);
   const requests = live.flatMap((it) => it.connections.flatMap(({ requests }) => requests));
   const [ballot] = requests
-    .filter(({ line }) => /^POST/.test(line))
+    .filter(({ line }) => line.endsWith("/submissions"))
     .sort((a, b) => a.atMs - b.atMs);
   const promptUntilMs = ballot!.atMs + PROMPT_MS;
   const isPrompt = (ballot!.answeredAtMs ?? Infinity) < promptUntilMs;

@@ -38,7 +38,11 @@ export const code = (page: Page) => page.locator(".code").innerText();
 
 /** The different submissions that a device has sent, in hexadecimal. */
 export const submissions = (sent: Sent[]) => [
-  ...new Set(sent.flatMap(({ body }) => (body ? [body.toString("hex")] : []))),
+  ...new Set(
+    sent.flatMap(({ url, body }) =>
+      body && !url.includes("/v1/presence") ? [body.toString("hex")] : [],
+    ),
+  ),
 ];
 
 /** Goes from the review to the QR code, and returns its text. */

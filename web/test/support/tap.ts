@@ -78,7 +78,8 @@ function carry(client: TLSSocket, node: TLSSocket, { requests }: Connection, sil
   client.on("data", (bytes: Buffer) => {
     const head = /^([A-Z]+) \S*(\/v1\/\S+) HTTP/.exec(bytes.toString("latin1"));
     if (head) requests.push({ atMs: performance.now(), line: `${head[1]} ${head[2]}` });
-    if (silence !== "at the ballot" || !requests.at(-1)?.line.startsWith("POST")) node.write(bytes);
+    if (silence !== "at the ballot" || !requests.at(-1)?.line.endsWith("/submissions"))
+      node.write(bytes);
   });
   node.on("data", () => (requests.at(-1)!.answeredAtMs ??= performance.now()));
   node.pipe(client);

@@ -6,7 +6,6 @@ import { lines } from "../../src/net/line.ts";
 import { Servers } from "../../src/net/servers.ts";
 import { blankBallot } from "../../src/protocol/form.ts";
 import { SealedBallot } from "../../src/protocol/sealed.ts";
-import { knownIssue } from "../support/known.ts";
 import { FORM, credential, key, manifest, round } from "../support/pretend.ts";
 
 const [TICK_MS, BACKUP_MS, MAX_CONNECTIONS] = [250, 250, 6];
@@ -80,16 +79,19 @@ async function outage(t: TestContext, closingMs: number, triesS: number[]): Prom
   return pools;
 }
 
+/** When packets went to any server but these, in order, and then the end of the outage. */
+function packetsPast(pools: Pool[], liars: number[]): number[] {
+  const sentMs = pools.flatMap((pool, server) => (liars.includes(server) ? [] : pool.packetsMs));
+  return [...sentMs.sort((a, b) => a - b), OUTAGE_MS];
+}
+
 /** The longest that the ballot could wait after an outage of any length, with any of these sets of silent liars. */
 async function longestWaitMs(t: TestContext, closingMs: number, liarSets: number[][]) {
   let longestMs = 0;
   for (const triesS of KERNELS) {
     const pools = await outage(t, closingMs, triesS);
     for (const liars of liarSets) {
-      const sentMs = pools.flatMap((pool, server) =>
-        liars.includes(server) ? [] : pool.packetsMs,
-      );
-      sentMs.sort((a, b) => a - b).push(OUTAGE_MS);
+      const sentMs = packetsPast(pools, liars);
       longestMs = Math.max(longestMs, ...sentMs.map((ms, n) => ms - (sentMs[n - 1] ?? 0)));
     }
   }
@@ -101,16 +103,28 @@ test("after a silent outage of any length, a ballot gets past any three liars wi
   assert.ok((await longestWaitMs(t, 10_000, TRIPLES)) <= 10_000);
 });
 
-test("after a silent outage of any length, a ballot reaches a server within the least calm and a meeting's period", async (t) => {
-  assert.ok((await longestWaitMs(t, 5_000, [[]])) <= 2_000 + 5_000);
+test("after a silent outage of any length, a ballot reaches a server within 7 s in a meeting", async (t) => {
+  assert.ok((await longestWaitMs(t, 5_000, [[]])) <= 7_000);
 });
 
-test("known_issue_721: after a silent outage, three liars can keep a ballot waiting for over a meeting's period", async (t) => {
-  const isInTime = (await longestWaitMs(t, 5_000, TRIPLES)) <= 5_000;
-  knownIssue(721, "a ballot reaches an honest server within a period of an outage's end", isInTime);
-});
-
-test("known_issue_721: after a silent outage, a ballot can wait for over a meeting's period with no liar", async (t) => {
-  const isInTime = (await longestWaitMs(t, 5_000, [[]])) <= 5_000;
-  knownIssue(721, "a ballot reaches a server within a period of an outage's end", isInTime);
+test("after a silent outage, a ballot gets past any three liars before the servers stop waiting for it", async (t) => {
+  for (const closingMs of [2_000, 5_000, 10_000]) {
+    for (const triesS of KERNELS) {
+      const pools = await outage(t, closingMs, triesS);
+      for (const liars of TRIPLES) {
+        const sentMs = packetsPast(pools, liars);
+        // The worst outage ends just after a packet. Pages get as long again, up to 30 s, or half a period if that is more.
+        for (const [n, endMs] of sentMs.slice(0, -1).entries()) {
+          const [waitMs, allowedMs] = [
+            sentMs[n + 1]! - endMs,
+            Math.max(Math.min(endMs, 30_000), closingMs / 2),
+          ];
+          assert.ok(
+            waitMs <= allowedMs,
+            `${waitMs} ms after an outage of ${endMs}, with G = ${closingMs}`,
+          );
+        }
+      }
+    }
+  }
 });

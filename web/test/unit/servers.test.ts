@@ -213,7 +213,7 @@ test("the cutoff moves only to the latest time that a majority signed, within th
 });
 
 test("T servers can neither announce an extension that they alone hold, nor hide one", async (t) => {
-  const later = manifest.times.cutoff_ms + 1;
+  const later = manifest.times.cutoff_ms + 2;
   const extension = pretend.extension(later, [0, 1, 2, 3, 4]);
   let holds = (server: number) => server < 3;
   serve(t, (server) => {

@@ -27,7 +27,11 @@ pub async fn ask_for_opening(page: &Page<'_>) {
             tokio::time::sleep(pause).await;
         }
         let path = format!("/registers/{:.16}/v1/opening", register.0);
-        ((place, server), pause, follow(page, server, &path, keeps_each || place == 0).await.is_some())
+        (
+            (place, server),
+            pause,
+            follow(page, server, &path, keeps_each || place == 0).await.is_some(),
+        )
     };
     let mut unasked = order.into_iter().enumerate().map(|server| ask(server, None));
     let mut asked = FuturesUnordered::from_iter(unasked.by_ref().take(threshold));

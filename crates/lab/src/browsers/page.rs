@@ -122,7 +122,8 @@ impl<'a> Page<'a> {
     /// By the clock that is furthest ahead.
     pub fn until_close_ms(&self) -> i64 {
         let times = &self.site.round.manifest().times;
-        let close_ms = (self.base_cutoff_ms.get() - times.closing_ms()).saturating_sub(times.open_ms);
+        let close_ms =
+            (self.base_cutoff_ms.get() - times.closing_ms()).saturating_sub(times.open_ms);
         let now_ms = self.site.clock.now_ms() + 1000.0 * self.told_ahead.get().as_secs_f64();
         (close_ms as f64 - now_ms) as i64
     }

@@ -28,8 +28,8 @@ impl Closing<'_> {
         let Self { period_ms, cutoff_ms, base_ms, top_ms, outages } = *self;
         // Half a period is enough for a receipt. After an outage a client may need the other half to try again.
         let had_its_chance = outages.was_healthy(cast_ms, cast_ms + period_ms / 2.0);
-        let was_waited_for =
-            cast_ms <= base_ms - period_ms && outages.had_ended(cutoff_ms, top_ms - 2.0 * period_ms);
+        let was_waited_for = cast_ms <= base_ms - period_ms
+            && outages.had_ended(cutoff_ms, top_ms - 2.0 * period_ms);
         let had_a_later_one = outages.was_healthy(self.close_ms(), cutoff_ms) || was_waited_for;
         cast_ms <= self.close_ms()
             && (had_its_chance || (had_a_later_one && stopped_ms >= cutoff_ms))

@@ -307,7 +307,10 @@ impl Round {
         );
         ensure!((0.0..=90.0).contains(&self.loss_percent), "loss_percent must be from 0 to 90");
         ensure!((0.0..=1.0).contains(&self.shared_share), "shared_share must be from 0 to 1");
-        ensure!((0.0..=0.9).contains(&self.abandoned_share), "abandoned_share must be from 0 to 0.9");
+        ensure!(
+            (0.0..=0.9).contains(&self.abandoned_share),
+            "abandoned_share must be from 0 to 0.9"
+        );
         ensure!((0.0..YEAR_S).contains(&self.give_up_s), "give_up_s must be from 0 to a year");
         ensure!(
             (0.0..=7200.0).contains(&self.auto_extend_s),

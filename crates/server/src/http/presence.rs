@@ -54,8 +54,9 @@ pub(super) async fn attend(
     node.server().ok_or(WITNESS)?;
     // A copy, so that a kept presence does not keep its connection's buffer alive.
     let presence = Presence::parse(node.round(), Bytes::copy_from_slice(&body));
-    let Some(presence) =
-        presence.ok().filter(|presence| node.core.attend(presence, node.clock.now_ms()).is_ok())
+    let Some(presence) = presence
+        .ok()
+        .filter(|presence| node.core.attend(presence, node.driver.clock.now()).is_ok())
     else {
         api.port.accounts.charge(origin, Cost::Refusal, Instant::now());
         return Ok(StatusCode::BAD_REQUEST);

@@ -36,8 +36,8 @@ use crate::{
     folder::{Folder, RoundFolder, RoundState, Settings},
     memory::Budget,
     net::{
-        Access, Accounts, InCredit, Lane, Origin, RequestBody, Rights, Route, Season,
-        Service, Shed, Spare, report_stalls,
+        Access, Accounts, InCredit, Lane, Origin, RequestBody, Rights, Route, Season, Service,
+        Shed, Spare, report_stalls,
     },
     node::{Node, RegisterNode},
     threads::PortThreads,
@@ -429,7 +429,8 @@ impl Site {
                 }
                 // An issuer sends many changes, and a member one ballot. A page renews its presence until then.
                 (Scope::Round { longest_body, .. }, &Method::POST, path) => {
-                    let has_sequel = path == "/v1/changes" || (path == "/v1/presence" && has_sequel);
+                    let has_sequel =
+                        path == "/v1/changes" || (path == "/v1/presence" && has_sequel);
                     route(Lane::Intake { has_sequel }, RequestBody::Whole(longest_body))
                 }
                 // A page asks with `?keep` while its member reviews the ballot, which then needs no handshake.

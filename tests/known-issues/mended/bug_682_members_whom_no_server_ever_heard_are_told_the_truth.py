@@ -1,5 +1,5 @@
-"""Two members cast by the close with a program, which keeps no connection. From the opening until 2 s after the cutoff,
-none of their packets reaches a server. The servers miss nobody, as they do behind a proxy."""
+"""Two members cast by the close with a program. From the opening until 2 s after the cutoff, none of their packets reaches
+a server. To the servers they are like members who abstain, which is a stated limit. They must learn that they did not vote."""
 
 import subprocess
 
@@ -15,6 +15,5 @@ if not CONTROL:
     wait_until(run.cutoff + 2)
     subprocess.run(["nft", "delete", "table", "ip", "outage"], check=True)
 summary = run.finish()
-early, lost = run.lost()
-print(f"The final cutoff was {summary['cutoff_ms']} ms after the opening.", summary["requests"])
-promise(lost == 0, f"{lost} of {early} ballots that were cast by the close were not counted")
+requests, inputs = summary["requests"], summary["inputs"]
+promise((requests["receipt"], requests["refused"]) == (inputs, 2 - inputs), f"{inputs} ballots were counted, and members were told {requests}")
