@@ -38,7 +38,7 @@ impl Wellness {
             period_ms: period.cutoff_ms - period.close_ms,
             start_ms: period.close_ms,
             ready_ms: 0,
-            spell_from_ms: 0,
+            spell_from_ms: u64::MAX,
             spell_until_ms: 0,
         }
     }
