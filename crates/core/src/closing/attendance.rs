@@ -11,10 +11,10 @@ use parmix_protocol::presence::{Attendance, FRESH_MS, LAPSE_MS, RENEW_MS};
 
 use super::Period;
 
-/// Pages that are cut off at one moment were last heard within one renewal of each other, and a little delay.
-const TOGETHER_MS: u64 = RENEW_MS + 1000;
-/// A presence that is heard this soon after a group's last may have been on its way already.
+/// What is heard this soon after a presence may have been on its way already.
 const IN_FLIGHT_MS: u64 = 1000;
+/// Pages that are cut off at one moment were last heard within this time before it.
+const TOGETHER_MS: u64 = RENEW_MS + IN_FLIGHT_MS;
 /// Members who were heard within this time get through now. Counted for longer, a trickle would hide an outage.
 const LATELY_MS: u64 = 20_000;
 /// One silent page is put down to abandonment for this many that finish beside it.
@@ -127,13 +127,13 @@ impl Attendees {
         has_voted: impl Fn(MemberId) -> bool,
     ) -> Option<Missing> {
         // Every page speaks up early in the closing period, so one that has not is silent before its presence lapses.
-        let due_ms = if now_ms >= period.cutoff_ms { period.close_ms } else { 0 };
-        let silent_before_ms = now_ms.saturating_sub(LAPSE_MS).max(due_ms);
+        let overdue_ms = if now_ms >= period.cutoff_ms { period.close_ms } else { 0 };
+        let silent_before_ms = now_ms.saturating_sub(LAPSE_MS).max(overdue_ms);
         for seen in self.seen.values_mut() {
             // The clock may have been set back.
             seen.heard_ms = seen.heard_ms.min(now_ms);
             seen.direct_ms = seen.direct_ms.min(now_ms);
-            seen.is_finished |= seen.heard_ms < silent_before_ms && has_voted(seen.member);
+            seen.is_finished = seen.is_finished || has_voted(seen.member);
         }
         let times = |time_of: &dyn Fn(&Seen) -> Option<u64>| {
             let mut times = Vec::from_iter(self.seen.values().filter_map(time_of));
@@ -147,11 +147,14 @@ impl Attendees {
 
         let mut groups = Vec::new();
         for &last_ms in &silent {
-            let together = last_ms.saturating_sub(TOGETHER_MS)..last_ms + 1;
-            let since = (last_ms + IN_FLIGHT_MS).max(now_ms.saturating_sub(LATELY_MS))..u64::MAX;
+            // The network may have worked until the last of them was due to speak again, or until the close.
+            let due_ms = period.close_ms.clamp(last_ms + IN_FLIGHT_MS, last_ms + TOGETHER_MS);
+            let first_ms = last_ms.saturating_sub(TOGETHER_MS);
+            let (together, beside) = (first_ms..last_ms + 1, first_ms..due_ms);
+            let since = due_ms.max(now_ms.saturating_sub(LATELY_MS))..u64::MAX;
             // Liars may be all that members can reach, and then relay their presence and drop their ballots.
             let through = count(&heard, &since).min(2 * servers * count(&direct, &since));
-            let explained = count(&finished, &together) / FINISHED_PER_ABANDONED + through + TOO_FEW;
+            let explained = count(&finished, &beside) / FINISHED_PER_ABANDONED + through + TOO_FEW;
             if let members @ 1.. = count(&silent, &together).saturating_sub(explained) {
                 groups.push(Missing { members: members as u32, since_ms: last_ms });
             }

@@ -44,7 +44,7 @@ fn a_healthy_round_is_sealed_at_once_whatever_three_liars_sign() {
 #[test]
 fn servers_that_lack_words_consent_after_two_seconds_and_the_same_trouble_counts_once() {
     let mut net = Net::well_until(C - 100);
-    net.shed(0..6);
+    net.shed(0..9);
     net.lead_until(C + PATIENCE_MS - 100, &ALL);
     assert!(!net.is_sealed() && net.node(0).consents().is_empty());
     net.lead_until(C + PATIENCE_MS + 200, &ALL);
@@ -105,7 +105,7 @@ fn after_an_outage_members_get_as_long_again_up_to_a_calm_and_then_the_seal_foll
     for outage_ms in [G, G + 7000, 40_000] {
         let mut net = Net::well_until(CLOSE);
         net.run_until(CLOSE + outage_ms, &[]);
-        net.lead_until(TOP, &ALL);
+        net.lead_until(TOP + 500, &ALL);
         let due_ms = CLOSE + outage_ms + outage_ms.min(LONGEST_CALM_MS) + G / 2;
         let is_prompt = (due_ms..due_ms + STEP_MS + 500).contains(&net.now_ms);
         assert!(net.is_sealed() && is_prompt, "after {outage_ms} ms: {:?}", moves_ms(&net));
@@ -131,7 +131,7 @@ fn a_word_outlasts_waiting_and_whatever_befalls_its_server_afterwards() {
     net.run_until(C + 100, &ALL);
     assert_eq!(net.node(3).admit(&net.ballot(0, 0), net.now_ms), Admission::Accepted);
     while !net.is_sealed() {
-        assert!(net.now_ms < A_PERIOD_ON + 500);
+        assert!(net.now_ms < A_PERIOD_ON + STEP_MS + 500);
         net.shed([0, 1, 2, 4, 5, 6, 7, 8]);
         net.lead_until(net.now_ms + 500, &ALL);
         if net.now_ms > C + PATIENCE_MS + 500 && !net.is_sealed() {
@@ -167,10 +167,10 @@ fn clocks_that_were_fast_for_a_while_leave_no_consent() {
 #[test]
 fn servers_that_return_on_both_sides_of_a_step_agree_on_the_next() {
     let mut net = Net::well_until(CLOSE);
-    net.shed(0..9);
     // The liars make a quorum for three servers, and do not sign.
     let first = [0, 1, 2, 9, 10];
     while net.now_ms < C + G {
+        net.shed(0..9);
         net.run_until(net.now_ms + 50, &first);
         LIARS.into_iter().for_each(|liar| net.beat_only(liar, &first));
     }

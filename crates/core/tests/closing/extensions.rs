@@ -111,7 +111,7 @@ fn liars_cannot_bury_a_complete_extension_under_other_consents() {
     assert!(net.consent(0, [0, 1, 6, 7, 8], LATER));
     net.run_until(net.now_ms + 100, &HONEST);
     assert!(HONEST.into_iter().all(|node| net.node(node).cutoff_ms() == LATER));
-    assert_eq!(net.node(1).consents().len(), 5 + 3 * 8);
+    assert_eq!(net.node(1).consents().len(), 5 + 3 * 14);
 }
 
 /// Five operators sign during a blackout. The first eight nodes to return have only three of the consents.

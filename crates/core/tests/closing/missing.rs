@@ -121,6 +121,17 @@ fn a_silent_group_holds_nothing_if_as_many_get_through_after_it() {
     }
 }
 
+/// A meeting's pages renew in step. Most of the hall votes after that, and then the network fails.
+#[test]
+fn those_who_get_through_before_a_group_is_due_do_not_hide_its_silence() {
+    let mut net = Net::of(Plan { auto_extend_ms: ALLOWANCE, ..Plan::nine(200) });
+    net.run_until(CLOSE - 2800, &ALL);
+    tell(&mut net, 0..50, Here, &ALL[..9]);
+    net.run_until(CLOSE - 500, &ALL);
+    tell(&mut net, 10..50, Left, &ALL[..9]);
+    assert!(!seals_at_once(net));
+}
+
 #[test]
 fn members_who_reach_only_liars_do_not_hide_an_outage() {
     let mut net = net();

@@ -71,6 +71,8 @@ fn three_liars_both_witnesses_and_the_first_three_servers_back_from_an_outage_ca
     let first = [0, 1, 2, 6, 7, 8, 9, 10];
     net.run_until(C + 1000, &[9, 10]);
     [0, 1, 2].into_iter().for_each(|server| net.restart(server));
+    // Its page has been trying since the close.
+    (0..3).for_each(|server| _ = net.node(server).admit(&net.ballot(0, 0), net.now_ms));
     while net.now_ms < TOP - 2 * G {
         net.run_until(net.now_ms + 500, &[0, 1, 2, 9, 10]);
         LIARS.into_iter().for_each(|liar| net.beat_only(liar, &first));
@@ -82,7 +84,7 @@ fn three_liars_both_witnesses_and_the_first_three_servers_back_from_an_outage_ca
 
 #[test]
 fn only_authentic_words_of_different_servers_for_the_cutoff_in_force_count() {
-    let mut net = Net::well_until(CLOSE);
+    let mut net = Net::well_until(MIDDLE);
     net.shed(0..9);
     net.run_until(C + 100, &HONEST);
     let forged = Signed { server: ServerId(1), ..net.word(6, C) };
@@ -103,7 +105,7 @@ fn only_authentic_words_of_different_servers_for_the_cutoff_in_force_count() {
 }
 
 #[test]
-fn words_for_one_cutoff_do_not_seal_the_next() {
+fn words_for_one_close_do_not_seal_the_next() {
     let mut net = Net::well_until(C + 50);
     assert!(net.consent(0, 0..5, C + 3000));
     net.lead_until(C + 200, &HONEST);
@@ -114,7 +116,7 @@ fn words_for_one_cutoff_do_not_seal_the_next() {
 
 #[test]
 fn words_that_liars_show_to_the_leader_alone_spoil_no_block() {
-    let mut net = Net::well_until(CLOSE);
+    let mut net = Net::well_until(MIDDLE);
     net.shed(1..9);
     net.run_until(C + 50, &HONEST);
     net.liars_give_words(&[9]);

@@ -66,7 +66,7 @@ fn a_block_that_was_approved_in_time_can_be_built_on_long_after_the_tolerance() 
 #[test]
 fn a_late_ballot_waits_for_the_seal_or_an_extension_and_is_no_work_meanwhile() {
     for is_extended in [false, true] {
-        let mut net = Net::well_until(CLOSE);
+        let mut net = Net::well_until(MIDDLE);
         net.shed(0..9);
         net.run_until(C + TAU + 1, &HONEST);
         let late = net.ballot(0, 0);

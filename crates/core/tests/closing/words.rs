@@ -17,7 +17,7 @@ use crate::net::{ALL, ALLOWANCE, C, CLOSE, G, MIDDLE, Net, TAU};
 /// Whether server 0 gives its word as soon as its cutoff has come, or at once if that is past.
 fn gives_word(net: &mut Net) -> bool {
     let cutoff_ms = net.node(0).cutoff_ms().saturating_add_signed(-net.skews_ms[0]);
-    word_by(net, net.now_ms.max(cutoff_ms) + 100).is_some()
+    word_by(net, cutoff_ms.max(net.now_ms + 1)).is_some()
 }
 
 /// When server 0 gives its word, if it does by `until_ms`. It hears only heartbeats, so that no other word makes its own
@@ -230,9 +230,9 @@ fn trouble_counts_for_a_later_cutoff_only_if_it_falls_in_that_period() {
     }
 }
 
-/// Liars can keep their consents until a rung's period is nearly over. No port was watched for that period.
+/// Liars can keep their consents until the new period is nearly over. Members were not told of its close.
 #[test]
-fn an_extension_that_comes_after_the_cutoff_and_its_own_close_gets_no_word() {
+fn an_extension_that_comes_after_its_own_close_gets_no_word_until_a_period_later() {
     for (held_ms, is_given) in [(C + G - 100, true), (C + G + 100, false), (C + 2 * G - 100, false)]
     {
         let mut net = Net::well_until(C - 100);
@@ -240,7 +240,7 @@ fn an_extension_that_comes_after_the_cutoff_and_its_own_close_gets_no_word() {
             net.now_ms += 50;
             ALL.iter().for_each(|&node| net.beat_only(node, &ALL));
         }
-        assert!(net.consent(0, 0..5, C + 2 * G + 1));
+        assert!(net.consent(0, 0..5, C + 2 * G));
         assert_eq!(gives_word(&mut net), is_given, "held {} ms after the cutoff", held_ms - C);
     }
 }
@@ -330,8 +330,8 @@ fn a_clock_that_leads_by_under_half_the_tolerance_does_not_shorten_the_first_hal
 }
 
 #[test]
-fn after_a_long_cut_members_get_eight_seconds_to_return_before_the_first_half_ends() {
-    for (for_ms, back_ms, is_given) in [(9000, 7900, false), (9000, 8200, true), (5500, 6000, true)]
+fn after_a_cut_members_get_as_long_again_to_return_before_the_first_half_ends() {
+    for (for_ms, back_ms, is_given) in [(9000, 8800, false), (9000, 9200, true), (5500, 6000, true)]
     {
         let mut net = Net::well_until(CLOSE - 2000);
         let (cutoff_ms, middle_ms) = (C + 2 * G, MIDDLE + 2 * G);

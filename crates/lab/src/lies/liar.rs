@@ -67,6 +67,8 @@ pub(super) struct Stash {
     pub(super) appealed_ms: u64,
     /// Its clock when it last gave a false word.
     pub(super) worded_ms: u64,
+    /// The same of a false alarm.
+    pub(super) alarmed_ms: u64,
     /// Its clock when it last consented with no cause.
     pub(super) consented_ms: u64,
 }
@@ -194,6 +196,10 @@ impl Liar {
         let hides = |lie: &dyn Lie| lie.hides_words(peer).then(|| Gossip::Words(Vec::new()));
         match honest {
             Gossip::Words(_) => self.first(&self.progress(), hides).unwrap_or(honest),
+            Gossip::Presences(_) => {
+                let hides = |lie: &dyn Lie| lie.hides_presence(self).then(|| Gossip::Presences(Vec::new()));
+                self.first(&self.progress(), hides).unwrap_or(honest)
+            }
             _ => honest,
         }
     }

@@ -167,9 +167,10 @@ impl Outlet for Voter {
     fn tells(&self, peer: NodeId, gossip: &Bytes) -> Bytes {
         let told = || {
             let (chain, message) = addressee(gossip.clone())?;
-            let words = Some(message).filter(|it| it.first() == Some(&Gossip::WORDS_TAG))?;
+            let hidden = [Gossip::WORDS_TAG, Gossip::PRESENCES_TAG];
+            message.first().filter(|tag| hidden.contains(tag))?;
             let liar = self.liars.lock().get(&chain).cloned()?;
-            Some(address(chain, &liar.tell(peer, borsh::from_slice(&words).ok()?)))
+            Some(address(chain, &liar.tell(peer, borsh::from_slice(&message).ok()?)))
         };
         told().unwrap_or_else(|| gossip.clone())
     }

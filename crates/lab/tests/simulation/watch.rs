@@ -117,11 +117,16 @@ impl Watch {
         self.judge.cutoff_ms() as u64
     }
 
+    /// The same without the servers' waiting.
+    pub fn base_ms(&self) -> u64 {
+        self.judge.base_ms() as u64
+    }
+
     /// When the allowance ends, if no further extension is made by hand.
     pub fn top_ms(&self) -> u64 {
         let times = self.round.manifest().times;
         let latest_ms = CUTOFF_MS + times.latest_cutoff_ms - times.cutoff_ms;
-        latest_ms.min(self.judge.base_ms() as u64 + times.auto_extend_ms)
+        latest_ms.min(self.base_ms() + times.auto_extend_ms)
     }
 
     /// An honest node holds an extension to `cutoff_ms`, and has not voted to seal. Returns whether so many

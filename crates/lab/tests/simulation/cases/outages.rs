@@ -6,13 +6,13 @@ use parmix_lab::{lies::Name, workload::Disk};
 use super::{play_all, publish_all};
 use crate::{
     random::Dice,
-    scenario::{CLOSE_MS, CLOSING_MS, CUTOFF_MS, Cue, Demand, Harm, Restart, Scenario, Strike},
+    scenario::{CLOSE_MS, CLOSING_MS, CUTOFF_MS, Cue, Demand, Harm, Pages, Restart, Scenario, Strike},
 };
 
 const HOLD_MS: u64 = HOLD.as_millis() as u64;
 const AUTO_EXTEND_MS: u64 = 40_000;
 
-fn round(seed: u64, auto_extend_ms: u64) -> Scenario {
+pub fn round(seed: u64, auto_extend_ms: u64) -> Scenario {
     let calm = Scenario::calm(seed, 9, 2, 3);
     let mut scenario = Scenario {
         auto_extend_ms,
@@ -130,7 +130,7 @@ fn a_late_ballot_has_its_outcome_within_a_second_of_the_seal_or_the_extension() 
         ends_at_seal: true,
         ..round(seed, auto_extend_ms)
     };
-    let flood = |server| Strike::for_good(server, Cue::Start, CLOSE_MS, Harm::Flood).lasting(1000);
+    let flood = |server| Strike::for_good(server, Cue::Start, CLOSE_MS, Harm::Flood).lasting(CLOSING_MS);
     for seed in 0..4 {
         let reports =
             play_all(&[late(seed, 0), late(seed, AUTO_EXTEND_MS).with_strikes((0..9).map(flood))]);
@@ -210,7 +210,7 @@ fn with_cuts(seed: u64, spells: &[(u64, u64)]) -> Scenario {
 
 /// The hiccup makes the mix's failure detector patient for the next 20 s.
 #[test]
-fn an_outage_in_the_period_extends_the_cutoff_also_after_a_hiccup_and_a_hiccup_alone_does_not() {
+fn an_outage_in_the_period_holds_the_seal_for_a_clean_period_also_after_a_hiccup_and_a_hiccup_alone_does_not() {
     const HICCUP: (u64, u64) = (12_000, 750);
     let cases: [(&[_], bool); 7] = [
         (&[HICCUP], false),
@@ -222,9 +222,12 @@ fn an_outage_in_the_period_extends_the_cutoff_also_after_a_hiccup_and_a_hiccup_a
         (&[HICCUP, (CLOSING_MS + 2500, 2800)], true),
     ];
     let scenarios = cases.iter().zip(0..).map(|((spells, _), seed)| with_cuts(seed, spells));
-    for ((spells, extends), report) in cases.iter().zip(publish_all(&Vec::from_iter(scenarios))) {
-        assert_eq!(!report.extensions_ms.is_empty(), *extends, "{spells:?}");
-        assert!(report.saw("input owed") && (*extends || report.seal_ms <= 1000), "{report:?}");
+    for ((spells, holds), report) in cases.iter().zip(publish_all(&Vec::from_iter(scenarios))) {
+        let (before_ms, for_ms) = spells[spells.len() - 1];
+        let had_clean_period = report.seal_ms + before_ms >= for_ms + CLOSING_MS;
+        let is_prompt = report.extensions_ms.is_empty() && report.seal_ms <= 1000;
+        assert!(if *holds { had_clean_period } else { is_prompt }, "{spells:?}: {report:?}");
+        assert!(report.saw("input owed"), "{report:?}");
     }
 }
 
@@ -264,31 +267,29 @@ fn a_quorum_that_members_cannot_reach_loses_nothing_while_it_hears_the_other_ser
     assert!(play_all(&[unreachable_quorum()])[0].saw("input owed"));
 }
 
-/// The quorum sees just what it would if three servers had died, and that must not move the cutoff.
+/// The quorum sees just what it would if three servers had died, but for the pages that fall silent.
 #[test]
-#[should_panic(expected = "a ballot that was sent in time was not counted")]
-fn known_issue_682_a_quorum_that_is_cut_off_from_the_members_and_the_other_servers_loses_nothing() {
+fn a_quorum_that_is_cut_off_from_the_members_and_the_other_servers_loses_nothing() {
     let strikes = |server| {
         let cut = Harm::Cut { peers: Vec::from_iter(6..9), one_way: false };
         Strike::for_good(server, Cue::Start, CLOSE_MS - 1000, cut).lasting(CLOSING_MS + 3000)
     };
-    let round = unreachable_quorum().with_strikes((0..6).chain(9..11).map(strikes));
-    assert!(play_all(&[round])[0].saw("input owed"));
+    let arrive_ms = CLOSE_MS - 4000..CLOSE_MS - 3000;
+    let pages = Pages { count: 24, arrive_ms, dwell_ms: 1500, ..Pages::default() };
+    let round = Scenario { pages, ..unreachable_quorum() };
+    let report = &play_all(&[round.with_strikes((0..6).chain(9..11).map(strikes))])[0];
+    assert!(report.saw("input owed after an extension"), "{report:?}");
 }
 
-/// Three restart, and then three others die. Those who were well may be the three liars, so no seal would be safe.
+/// Three restart, and then three others die. Those who were well may be the three liars, so the seal needs one that restarted.
 #[test]
-#[should_panic(expected = "bug 829: faults in turn")]
-fn known_issue_829_no_more_than_three_faults_at_a_time_do_not_move_the_cutoff() {
+fn no_more_than_three_faults_at_a_time_do_not_move_the_cutoff() {
     let kill = |node, at_ms| {
         Strike::for_good(node, Cue::Start, at_ms, Harm::Kill(Restart::with(Disk::Kept)))
     };
     let round = Scenario { ends_at_seal: true, ..round(0, AUTO_EXTEND_MS) }
         .with_strikes((0..3).map(|node| kill(node, CLOSE_MS - 300).lasting(600)))
         .with_strikes((3..6).map(|node| kill(node, CUTOFF_MS - 500)));
-    assert_eq!(
-        play_all(&[round])[0].extensions_ms,
-        [0; 0],
-        "bug 829: faults in turn move the cutoff"
-    );
+    let report = &play_all(&[round])[0];
+    assert!(report.extensions_ms.is_empty() && report.saw("input owed"), "{report:?}");
 }

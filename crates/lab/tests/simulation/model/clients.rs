@@ -14,7 +14,7 @@ use parmix_protocol::{Reason, Submission, ballot::Ballot};
 
 use super::{World, issuer::new_key, setup::SPARE_MEMBERS};
 use crate::{
-    scenario::{CLOSING_MS, CUTOFF_MS, Demand, Harm, OPEN_MS, TOLERANCE_MS},
+    scenario::{CLOSING_MS, CUTOFF_MS, Demand, OPEN_MS, TOLERANCE_MS},
     watch::Content,
 };
 
@@ -112,6 +112,14 @@ impl World {
     pub(super) fn add_changed_client(&mut self, member: MemberId, version: u8, times: (u64, u64)) {
         let (at_ms, number) = self.add_client(member.0, Kind::Changed(version), times);
         self.after(at_ms - self.now_ms, move |world| world.cast(number));
+    }
+
+    /// A page's member casts now, and first asks the server that the page has told of their presence.
+    pub(super) fn cast_from_page(&mut self, member: MemberId, server: usize) {
+        let (_, number) = self.add_client(member.0, Kind::Ballot, (self.now_ms, self.now_ms));
+        (self.clients[number].first_server, self.clients[number].is_in_crowd) = (server, true);
+        self.count("cast from a page");
+        self.cast(number);
     }
 
     /// Returns when the client starts, and its number.
@@ -275,7 +283,7 @@ impl World {
 
     /// What a node's HTTP handler does with its core.
     fn take(&mut self, node: usize, call: Call) {
-        if self.harms(node).any(|harm| matches!(harm, Harm::Flood | Harm::Unreachable)) {
+        if self.keeps_members_out(node) {
             return;
         }
         let submission = self.clients[call.client].submission.clone().unwrap();

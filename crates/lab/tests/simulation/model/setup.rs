@@ -41,7 +41,8 @@ impl Setup {
         let members = 0..scenario.members
             + SPARE_MEMBERS
             + scenario.closing_members
-            + scenario.changed_members;
+            + scenario.changed_members
+            + scenario.pages.count;
         let members: Vec<_> = members.map(|_| SigningKey::from_seed(&dice.bytes())).collect();
         let roll: Vec<u8> = members.iter().flat_map(|member| member.public().0).collect();
         let node = |index: usize| NodeInfo {
@@ -90,7 +91,7 @@ impl Setup {
                 close_ms: EPOCH_MS + CLOSE_MS,
                 cutoff_ms: EPOCH_MS + CUTOFF_MS,
                 tolerance_ms: TOLERANCE_MS,
-                latest_cutoff_ms: EPOCH_MS + 10 * CUTOFF_MS,
+                latest_cutoff_ms: EPOCH_MS + scenario.latest_cutoff_ms,
                 auto_extend_ms: scenario.auto_extend_ms,
                 reveal_ms: scenario.embargo_ms.map_or(0, |ms| EPOCH_MS + CUTOFF_MS + ms),
             },
