@@ -11,7 +11,8 @@ use hex::encode as hex;
 use parmix_conformance::{Parties, Plan, Play};
 use parmix_crypto::{BatchId, Digest, MemberId, ServerId};
 use parmix_protocol::{
-    Entry, GiveUp, Reason, Refusal, Round, Signed, Statement, Track, anonymity,
+    Attendance, Entry, GiveUp, Presence, Reason, Refusal, Round, Signed, Statement, Track,
+    anonymity,
     ballot::{Ballot, Comments, Form, Kind, Question},
     chain::NodeId,
     constituency::{Constituency, ConstituencyId, Turnout},
@@ -367,6 +368,32 @@ fn changes() {
             "member": 11, "versions": [0, 1], "signing_seeds": seeds, "submission": hex(submission),
         }),
     );
+}
+
+#[test]
+fn presence() {
+    let rounds = [1, 2].map(|issuers| {
+        let mut play = Play::new(Plan { issuers, ..Plan::SMALL });
+        play.open();
+        let (round, member) = (play.round(), MemberId(3));
+        let halves = Vec::from_iter((0..issuers).map(|it| (0, Parties::half_key(member, it as u8, 0))));
+        let at_ms = round.manifest().times.close_ms;
+        let [here, left] = [Attendance::Here, Attendance::Left].map(|attendance| {
+            let bytes = Presence::sign(round.id(), member, &halves, at_ms, attendance);
+            let check = |bytes| Presence::parse(round, bytes).map_err(Into::into)
+                .and_then(|presence| presence.check(&play.parties.roll, play.progress()));
+            assert_eq!(check(bytes.clone()), Ok(()));
+            for changed in 0..bytes.len() {
+                let mut forged = bytes.to_vec();
+                forged[changed] ^= 1;
+                assert!(check(forged.into()).is_err(), "byte {changed} is not signed");
+            }
+            hex(bytes)
+        });
+        let keys = Vec::from_iter(halves.iter().map(|(_, key)| key.public()));
+        json!({ "round": round.id(), "member": member.0, "keys": keys, "at_ms": at_ms, "here": here, "left": left })
+    });
+    pin("presence.json", json!(rounds));
 }
 
 #[test]

@@ -126,7 +126,7 @@ impl Cost {
                 | Gossip::CONSENTS_TAG
                 | Gossip::FORK_TAG
                 | Gossip::CHANGES_TAG
-| Gossip::PRESENCES_TAG),
+                | Gossip::PRESENCES_TAG),
             ) => Self::Slow,
             _ => Self::Quick,
         }

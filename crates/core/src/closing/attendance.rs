@@ -107,7 +107,8 @@ impl Attendees {
     /// until it is on the board, since a liar may have relayed it to this server alone.
     pub(crate) fn note_ballot(&mut self, member: MemberId, is_direct: bool, now_ms: u64) {
         if self.expects_anyone && self.seen.len() < MAX_WITNESSES {
-            let witness = Seen { member, signed_ms: 0, heard_ms: 0, direct_ms: 0, is_finished: true };
+            let witness =
+                Seen { member, signed_ms: 0, heard_ms: 0, direct_ms: 0, is_finished: true };
             self.seen.entry(member).or_insert(witness);
         }
         if let Some(seen) = self.seen.get_mut(&member) {
@@ -143,7 +144,8 @@ impl Attendees {
         let is_silent = |seen: &Seen| !seen.is_finished && seen.heard_ms < silent_before_ms;
         let silent = times(&|seen| is_silent(seen).then_some(seen.heard_ms));
         let finished = times(&|seen| seen.is_finished.then_some(seen.heard_ms));
-        let (heard, direct) = (times(&|seen| Some(seen.heard_ms)), times(&|seen| Some(seen.direct_ms)));
+        let (heard, direct) =
+            (times(&|seen| Some(seen.heard_ms)), times(&|seen| Some(seen.direct_ms)));
 
         let mut groups = Vec::new();
         for &last_ms in &silent {

@@ -31,7 +31,10 @@ impl Closing {
         if let Some(cutoff_ms) = wanted_ms.filter(|&ms| ms >= self.period.cutoff_ms + least_ms)
             && self.consent(key, [cutoff_ms])
         {
-            tracing::warn!(cutoff_ms, "this round opens late, so this server consents to a later close");
+            tracing::warn!(
+                cutoff_ms,
+                "this round opens late, so this server consents to a later close"
+            );
         }
     }
 }

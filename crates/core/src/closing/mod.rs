@@ -244,13 +244,19 @@ impl Closing {
         if was_put_back {
             self.wellness.note_step_back(clock);
         }
-        let (from_ms, is_silent) = (last.clock.min(clock).unix_ms(), reading.silence_ms > SILENT_MS);
+        let (from_ms, is_silent) =
+            (last.clock.min(clock).unix_ms(), reading.silence_ms > SILENT_MS);
         // By a clock that is this fast, the span ends too soon after clients have had their first half.
         let is_fast = reading.clock_lead_ms > (self.period.cutoff_ms - self.period.close_ms) / 4;
         if was_paused || is_silent {
             // Members may have been cut off too. A silence is noticed only once it has lasted for a while.
-            let unnoticed_ms = if is_silent && silence_before_ms <= SILENT_MS { SILENT_MS } else { 0 };
-            self.note_trouble(Trouble::CutOff, from_ms.saturating_sub(unnoticed_ms), clock.unix_ms());
+            let unnoticed_ms =
+                if is_silent && silence_before_ms <= SILENT_MS { SILENT_MS } else { 0 };
+            self.note_trouble(
+                Trouble::CutOff,
+                from_ms.saturating_sub(unnoticed_ms),
+                clock.unix_ms(),
+            );
         } else if !reading.caught_up || was_stepped || is_fast || reading.lacks_changes {
             self.note_trouble(Trouble::Absent, from_ms, clock.unix_ms());
         }
@@ -317,7 +323,9 @@ impl Closing {
         let due_ms = if self.words.lacks(me) { self.word_due_ms() } else { 0 };
         let is_time = if self.cutoff_ms == self.period.cutoff_ms {
             // After faults in turn the last words follow shortly, and only a ballot has any use for a later cutoff.
-            has_ballots || self.words.all().is_empty() || due_ms.max(now_ms) > self.cutoff_ms + GRACE_MS
+            has_ballots
+                || self.words.all().is_empty()
+                || due_ms.max(now_ms) > self.cutoff_ms + GRACE_MS
         } else {
             // A server that cannot give its word in time asks ahead, so that ballots are taken without a break.
             let is_in_time = due_ms == 0 || (now_ms..=self.cutoff_ms).contains(&due_ms);

@@ -72,7 +72,8 @@ impl Ledger {
     /// Takes the concatenated presences that a peer relays. Returns whether an honest node could have sent them.
     pub(crate) fn hear_presences(&self, bytes: Bytes, now: Now) -> bool {
         let parse = |one| Presence::parse(&self.round, bytes.slice_ref(one)).ok();
-        let parsed = bytes.chunks(Presence::len(&self.round)).map(parse).collect::<Option<Vec<_>>>();
+        let parsed =
+            bytes.chunks(Presence::len(&self.round)).map(parse).collect::<Option<Vec<_>>>();
         let Some(mut presences) = parsed.filter(|all| all.len() <= MAX_RELAYED) else {
             return false;
         };
@@ -129,7 +130,8 @@ impl Ledger {
         let mut gossip = Vec::new();
         let precedes_word = attending.reviewed_ms < word_due_ms && word_due_ms <= now_ms;
         if attending.review.is_due(now.steady, REVIEW_MS) || precedes_word {
-            let has_voted = |member| state.inputs().place_of(member).is_ok_and(|place| place.is_some());
+            let has_voted =
+                |member| state.inputs().place_of(member).is_ok_and(|place| place.is_some());
             let missing =
                 attending.attendees.review(period, self.round.server_count(), now_ms, has_voted);
             match (attending.missing, missing) {
@@ -155,14 +157,17 @@ impl Ledger {
         let Some(bytes) = disk.note(Note::Presence) else { return };
         match borsh::from_slice::<Vec<Seen>>(&bytes) {
             Ok(saved) => self.attending.lock().attendees = Attendees::from_saved(saved),
-            Err(error) => tracing::warn!(%error, "passing over a damaged note of members' presence"),
+            Err(error) => {
+                tracing::warn!(%error, "passing over a damaged note of members' presence")
+            }
         }
     }
 
     /// Writes down who is present, if that has changed. After the seal it is nobody.
     pub(crate) fn save_presence(&self, disk: &dyn Disk) -> io::Result<()> {
         let is_closed = self.snapshot().progress.closed();
-        let current = if is_closed { Vec::new() } else { self.attending.lock().attendees.to_save() };
+        let current =
+            if is_closed { Vec::new() } else { self.attending.lock().attendees.to_save() };
         let bytes = borsh::to_vec(&current)?;
         if disk.note(Note::Presence).map_or(current.is_empty(), |saved| saved == bytes) {
             return Ok(());

@@ -52,7 +52,11 @@ impl Ledger {
     ///
     /// All are checked together, which costs less the more there are. In the closing period several servers
     /// relay each submission, and it is checked once.
-    pub(crate) fn hear_submissions(&self, messages: &[(NodeId, Vec<u8>)], now_ms: u64) -> BTreeSet<NodeId> {
+    pub(crate) fn hear_submissions(
+        &self,
+        messages: &[(NodeId, Vec<u8>)],
+        now_ms: u64,
+    ) -> BTreeSet<NodeId> {
         let (mut liars, mut unchecked) = (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
         let mut planned = HashSet::new();
         for (from, bytes) in messages {

@@ -132,10 +132,10 @@ impl Intake {
         // A series' least window runs from the time of the opening's section, and another round closes later if that
         // time is late. So a leader must not misdate it.
         let is_called = board.round().manifest().series.is_some();
-        let leeway_ms = if is_called { tolerance_ms } else { tolerance_ms.max(LATE_OPENING_MS / 2) };
+        let leeway_ms =
+            if is_called { tolerance_ms } else { tolerance_ms.max(LATE_OPENING_MS / 2) };
         let opened = board.opening().filter(|opened| opened.place.height == block.header().height);
-        if opened.is_some_and(|opened| now_ms.abs_diff(opened.time_ms) > leeway_ms)
-        {
+        if opened.is_some_and(|opened| now_ms.abs_diff(opened.time_ms) > leeway_ms) {
             return Verdict::Reject;
         }
         // Waiting for a seal that is plainly early would hold up members' receipts.

@@ -4,7 +4,12 @@ use parmix_crypto::{Digest, ServerId};
 use parmix_protocol::{GiveUp, Held, Signed, chain::NodeId};
 
 use super::{Core, Now};
-use crate::{closing::{Missing, SealWait}, fork, mixer::owed, tuning::presence::BOARD_STALLED_MS};
+use crate::{
+    closing::{Missing, SealWait},
+    fork,
+    mixer::owed,
+    tuning::presence::BOARD_STALLED_MS,
+};
 
 /// What is amiss with a node, and with the others as it sees them.
 #[derive(Debug)]

@@ -34,7 +34,8 @@ fn the_last_moment_is_a_cutoff_of_waiting_within_the_allowance_and_the_latest_cu
 #[test]
 fn a_healthy_round_is_sealed_at_once_whatever_three_liars_sign() {
     let mut net = Net::well_until(C - 100);
-    for (node, cutoff_ms) in HONEST.into_iter().flat_map(|node| [(node, A_PERIOD_ON), (node, TOP)]) {
+    for (node, cutoff_ms) in HONEST.into_iter().flat_map(|node| [(node, A_PERIOD_ON), (node, TOP)])
+    {
         assert!(net.consent(node, LIARS, cutoff_ms));
     }
     net.run_until(C + 3 * PATIENCE_MS, &HONEST);
@@ -131,7 +132,8 @@ fn a_word_outlasts_waiting_and_whatever_befalls_its_server_afterwards() {
     net.run_until(C + 100, &ALL);
     assert_eq!(net.node(3).admit(&net.ballot(0, 0), net.now_ms), Admission::Accepted);
     while !net.is_sealed() {
-        assert!(net.now_ms < A_PERIOD_ON + STEP_MS + 500);
+        // Five servers that are still in trouble are a majority, and ask for as long as they would need.
+        assert!(net.now_ms < A_PERIOD_ON + LONGEST_CALM_MS);
         net.shed([0, 1, 2, 4, 5, 6, 7, 8]);
         net.lead_until(net.now_ms + 500, &ALL);
         if net.now_ms > C + PATIENCE_MS + 500 && !net.is_sealed() {

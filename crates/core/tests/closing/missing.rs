@@ -187,8 +187,8 @@ fn a_stranger_feigns_no_outage_with_forgeries_or_with_presences_that_it_has_kept
         assert!(!net.node(1).hear(NodeId(6), Gossip::Presences(bytes), net.now_ms));
 
         let stale = presence(&net, member, net.now_ms - FRESH_MS - 1, Here);
-        let [earlier, left] =
-            [(1000, Here), (0, Left)].map(|(ago, it)| presence(&net, 100 + member, net.now_ms - ago, it));
+        let [earlier, left] = [(1000, Here), (0, Left)]
+            .map(|(ago, it)| presence(&net, 100 + member, net.now_ms - ago, it));
         for server in 0..9 {
             let news = [&stale, &left, &earlier].map(|presence| give(&net, server, presence));
             assert_eq!(news, [Ok(false), Ok(true), Ok(false)]);

@@ -104,7 +104,8 @@ impl Net {
     /// The liars give `nodes` their word for the close in force there.
     pub fn liars_give_words(&self, nodes: &[u16]) {
         for &node in nodes {
-            let words = LIARS.map(|liar| self.word(liar, self.node(node).core.ledger().base_cutoff_ms()));
+            let words =
+                LIARS.map(|liar| self.word(liar, self.node(node).core.ledger().base_cutoff_ms()));
             self.deliver(LIARS[0], node, Gossip::Words(words.into()));
         }
     }

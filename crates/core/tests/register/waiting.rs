@@ -1,4 +1,4 @@
-//! A round that is due while another takes ballots.
+//! A round that opens late, mostly since another takes ballots when it is due.
 
 use std::sync::Arc;
 
@@ -71,4 +71,23 @@ fn two_rounds_that_wait_together_each_get_their_whole_window() {
             assert!(left_ms > (times.cutoff_ms - times.open_ms) * 9 / 10, "{left_ms} ms");
         }
     }
+}
+
+/// Every node stands still from before the opening until long after the close.
+#[test]
+fn a_round_that_opens_late_after_an_outage_closes_as_much_later() {
+    let mut net = Net::new(FOUR);
+    let mut manifest = net.round("An election", 10_000, None).manifest().clone();
+    manifest.times.latest_cutoff_ms = manifest.times.cutoff_ms + 200_000;
+    manifest.times.auto_extend_ms = 200_000;
+    let round = Arc::new(Round::new(manifest).unwrap());
+    net.propose(&round);
+    net.approve(round.id().0);
+    net.run_for(5000);
+    net.now_ms += 100_000;
+    net.await_standing(&round, Standing::Open);
+    net.run_for(1000);
+    let (progress, times) = (net.progress(&round), round.manifest().times);
+    let window_ms = progress.base_cutoff_ms() - progress.opening().unwrap().time_ms;
+    assert!(window_ms.abs_diff(times.cutoff_ms - times.open_ms) <= 1, "{window_ms} ms");
 }

@@ -197,7 +197,8 @@ impl Liar {
         match honest {
             Gossip::Words(_) => self.first(&self.progress(), hides).unwrap_or(honest),
             Gossip::Presences(_) => {
-                let hides = |lie: &dyn Lie| lie.hides_presence(self).then(|| Gossip::Presences(Vec::new()));
+                let hides =
+                    |lie: &dyn Lie| lie.hides_presence(self).then(|| Gossip::Presences(Vec::new()));
                 self.first(&self.progress(), hides).unwrap_or(honest)
             }
             _ => honest,

@@ -124,7 +124,13 @@ impl Plan {
 
 /// The default stays within the latest cutoff. It leaves half of an embargo for the mix, unless that would leave no
 /// room to ride out an outage: a late result costs less than a lost ballot.
-fn auto_extend(usual_ms: u64, close_ms: u64, cutoff_ms: u64, latest_cutoff_ms: u64, reveal_ms: u64) -> u64 {
+fn auto_extend(
+    usual_ms: u64,
+    close_ms: u64,
+    cutoff_ms: u64,
+    latest_cutoff_ms: u64,
+    reveal_ms: u64,
+) -> u64 {
     let embargo_ms = if reveal_ms == 0 { u64::MAX } else { reveal_ms.saturating_sub(cutoff_ms) };
     let wanted_ms = usual_ms.min(embargo_ms / 2).max(LEAST_PERIODS * (cutoff_ms - close_ms));
     wanted_ms.min(latest_cutoff_ms - cutoff_ms)

@@ -179,8 +179,8 @@ fn constituencies(round: &Round, result: &RoundResult) -> Vec<Value> {
 }
 
 fn conduct(round: &Round, result: &RoundResult) -> Value {
-    let extensions =
-        result.extensions.iter().map(|it| (time(it.cutoff_ms), servers(round, &it.servers)));
+    let extensions = super::words::extensions_of_note(round, result)
+        .map(|it| (time(it.cutoff_ms), servers(round, &it.servers)));
     let remixes = result.remixes.iter().map(|remix| {
         json!({
             "what": track_name(round, remix.track, &remix.constituencies),

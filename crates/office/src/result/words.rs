@@ -63,7 +63,7 @@ impl fmt::Display for Words<'_> {
         if let Some(changes) = &result.changes {
             write_changes(f, round, changes)?;
         }
-        for Extended { cutoff_ms, servers } in &result.extensions {
+        for Extended { cutoff_ms, servers } in extensions_of_note(round, result) {
             let signers = node_names(round, servers.iter().copied());
             writeln!(f, "The cutoff was extended to {} by {signers}.", utc(*cutoff_ms))?;
         }
@@ -242,6 +242,18 @@ fn write_sum(
     }
     row("(blank)", &|_, it| it.tally.blank.to_string())?;
     row("(spoiled)", &|_, it| it.spoiled.to_string())
+}
+
+/// Each extension that moved the close, and the last step of each wait. A long outage takes hundreds of steps.
+pub(super) fn extensions_of_note<'a>(
+    round: &Round,
+    result: &'a RoundResult,
+) -> impl Iterator<Item = &'a Extended> + use<'a> {
+    let times = round.manifest().times;
+    let is_one_wait = move |one: &Extended, next: &Extended| {
+        times.is_waiting(one.cutoff_ms) && times.is_waiting(next.cutoff_ms)
+    };
+    result.extensions.chunk_by(is_one_wait).filter_map(<[_]>::last)
 }
 
 fn write_changes(f: &mut fmt::Formatter<'_>, round: &Round, changes: &Changes) -> fmt::Result {

@@ -27,7 +27,8 @@ impl Node {
         while !self.ledger.snapshot().progress.closed() {
             sleep(PAUSE).await;
             let began_ms = self.clock.now_ms();
-            let is_closing = (self.ledger.close_ms()..=self.ledger.watch_until_ms()).contains(&began_ms);
+            let is_closing =
+                (self.ledger.close_ms()..=self.ledger.watch_until_ms()).contains(&began_ms);
             let may_warn = Instant::now() >= next_warning;
             // The port answers "not now" until the node has caught up, whatever the proxy does.
             if !self.may_answer() || !(is_closing || may_warn) {

@@ -10,7 +10,9 @@ use super::{outages::round, play_all};
 use crate::{
     model::Report,
     random::Dice,
-    scenario::{CLOSE_MS, CLOSING_MS, CUTOFF_MS, Cue, Harm, OPEN_MS, Pages, Restart, Scenario, Strike},
+    scenario::{
+        CLOSE_MS, CLOSING_MS, CUTOFF_MS, Cue, Harm, OPEN_MS, Pages, Restart, Scenario, Strike,
+    },
 };
 
 const MINUTE_MS: u64 = 60_000;
@@ -35,7 +37,9 @@ fn vote(seed: u64, close_ms: u64, pages: Pages) -> Scenario {
 
 fn strikes(nodes: Range<usize>, harm: Harm, during_ms: Range<u64>) -> impl Iterator<Item = Strike> {
     let Range { start, end } = during_ms;
-    nodes.map(move |node| Strike::for_good(node, Cue::Start, start, harm.clone()).lasting(end - start))
+    nodes.map(move |node| {
+        Strike::for_good(node, Cue::Start, start, harm.clone()).lasting(end - start)
+    })
 }
 
 fn with_liars(scenario: Scenario, lies: &[Name]) -> Scenario {
@@ -45,18 +49,30 @@ fn with_liars(scenario: Scenario, lies: &[Name]) -> Scenario {
 
 fn assert_sealed_soon_after(report: &Report, back_ms: u64) {
     let after_ms = CUTOFF_MS + report.seal_ms - back_ms;
-    println!("sealed {after_ms} ms after the outage, with {} extensions", report.extensions_ms.len());
+    println!(
+        "sealed {after_ms} ms after the outage, with {} extensions",
+        report.extensions_ms.len()
+    );
     let owed = report.seen.get("input owed after an extension");
     assert!(owed >= report.seen.get("cast from a page") && after_ms < AFTERWARDS_MS, "{report:?}");
 }
 
 /// Ten members arrive in each second. Every server restarts in the outage, one with an empty disk, and three lie.
 #[test]
-fn all_members_of_a_large_vote_cut_off_from_ten_minutes_before_the_close_to_ten_after_lose_nothing() {
+fn all_members_of_a_large_vote_cut_off_from_ten_minutes_before_the_close_to_ten_after_lose_nothing()
+{
     let (cut_ms, close_ms) = (30_000, 30_000 + 10 * MINUTE_MS);
     let (back_ms, arrive_ms) = (close_ms + 10 * MINUTE_MS, cut_ms - 15_000..cut_ms + 5000);
-    let pages = Pages { count: 200, arrive_ms, dwell_ms: 4000, abandoned_one_in: 50, tell_one: true, are_forged: false };
-    let restart = |nodes, disk, at_ms| strikes(nodes, Harm::Kill(Restart::with(disk)), at_ms..at_ms + 3000);
+    let pages = Pages {
+        count: 200,
+        arrive_ms,
+        dwell_ms: 4000,
+        abandoned_one_in: 50,
+        tell_one: true,
+        are_forged: false,
+    };
+    let restart =
+        |nodes, disk, at_ms| strikes(nodes, Harm::Kill(Restart::with(disk)), at_ms..at_ms + 3000);
     let scenario = with_liars(vote(0, close_ms, pages), &[Name::FalseWord, Name::Censor])
         .with_strikes(strikes(0..9, Harm::Unreachable, cut_ms..back_ms))
         .with_strikes(restart(0..11, Disk::Kept, cut_ms + 3000))
@@ -74,9 +90,13 @@ fn a_hall_that_is_cut_off_at_the_close_loses_nothing_even_if_it_still_reaches_th
         let pages = Pages { count: 40, arrive_ms, dwell_ms: 5500, ..Pages::default() };
         let mut scenario = vote(seed, CLOSE_MS, pages);
         scenario.weather.lost_gossip_percent = dice.one_of(&[0, 10]);
-        let (cut_ms, servers) = (dice.between(CLOSE_MS - 6000, CLOSE_MS - 100), dice.one_of(&[6, 9]));
-        with_liars(scenario, &[Name::FalseWord, Name::Censor])
-            .with_strikes(strikes(0..servers, Harm::Unreachable, cut_ms..back_ms))
+        let (cut_ms, servers) =
+            (dice.between(CLOSE_MS - 6000, CLOSE_MS - 100), dice.one_of(&[6, 9]));
+        with_liars(scenario, &[Name::FalseWord, Name::Censor]).with_strikes(strikes(
+            0..servers,
+            Harm::Unreachable,
+            cut_ms..back_ms,
+        ))
     };
     for report in play_all(&Vec::from_iter((0..12).map(hall))) {
         assert_sealed_soon_after(&report, back_ms);
@@ -88,7 +108,8 @@ fn five_of_eleven_nodes_that_fail_across_the_close_lose_nothing() {
     let back_ms = CUTOFF_MS + 40_000;
     let failing = |seed: u64| {
         let dice = &mut Dice::new(seed, 7);
-        let pages = Pages { count: 40, arrive_ms: OPEN_MS..CLOSE_MS, dwell_ms: 1500, ..Pages::default() };
+        let pages =
+            Pages { count: 40, arrive_ms: OPEN_MS..CLOSE_MS, dwell_ms: 1500, ..Pages::default() };
         let mut scenario = Scenario { closing_members: 16, ..vote(seed, CLOSE_MS, pages) };
         let (first, step) = (dice.below(11), 1 + dice.below(10));
         for node in (0..5).map(|turn| (first + turn * step) % 11) {
@@ -106,7 +127,8 @@ fn five_of_eleven_nodes_that_fail_across_the_close_lose_nothing() {
 
 /// In half the runs members come until the close, and in the others they stop all at once before it.
 #[test]
-fn one_page_in_fifty_abandoned_does_not_delay_the_seal_and_nor_do_three_liars_who_feign_an_outage() {
+fn one_page_in_fifty_abandoned_does_not_delay_the_seal_and_nor_do_three_liars_who_feign_an_outage()
+{
     let abandoned = |seed: u64| {
         let until_ms = if seed.is_multiple_of(2) { CLOSE_MS } else { OPEN_MS + 2000 };
         let pages = Pages {

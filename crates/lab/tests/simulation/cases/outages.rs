@@ -6,7 +6,9 @@ use parmix_lab::{lies::Name, workload::Disk};
 use super::{play_all, publish_all};
 use crate::{
     random::Dice,
-    scenario::{CLOSE_MS, CLOSING_MS, CUTOFF_MS, Cue, Demand, Harm, Pages, Restart, Scenario, Strike},
+    scenario::{
+        CLOSE_MS, CLOSING_MS, CUTOFF_MS, Cue, Demand, Harm, Pages, Restart, Scenario, Strike,
+    },
 };
 
 const HOLD_MS: u64 = HOLD.as_millis() as u64;
@@ -130,7 +132,8 @@ fn a_late_ballot_has_its_outcome_within_a_second_of_the_seal_or_the_extension() 
         ends_at_seal: true,
         ..round(seed, auto_extend_ms)
     };
-    let flood = |server| Strike::for_good(server, Cue::Start, CLOSE_MS, Harm::Flood).lasting(CLOSING_MS);
+    let flood =
+        |server| Strike::for_good(server, Cue::Start, CLOSE_MS, Harm::Flood).lasting(CLOSING_MS);
     for seed in 0..4 {
         let reports =
             play_all(&[late(seed, 0), late(seed, AUTO_EXTEND_MS).with_strikes((0..9).map(flood))]);
@@ -210,7 +213,8 @@ fn with_cuts(seed: u64, spells: &[(u64, u64)]) -> Scenario {
 
 /// The hiccup makes the mix's failure detector patient for the next 20 s.
 #[test]
-fn an_outage_in_the_period_holds_the_seal_for_a_clean_period_also_after_a_hiccup_and_a_hiccup_alone_does_not() {
+fn an_outage_in_the_period_holds_the_seal_for_a_clean_period_also_after_a_hiccup_and_a_hiccup_alone_does_not()
+ {
     const HICCUP: (u64, u64) = (12_000, 750);
     let cases: [(&[_], bool); 7] = [
         (&[HICCUP], false),

@@ -70,7 +70,8 @@ impl World {
         let at_ms = EPOCH_MS + self.now_ms;
         let bytes = Presence::sign(round.id(), page.member, &[(0, key)], at_ms, attendance);
         let presence = Presence::parse(&round, bytes).unwrap();
-        let told = if pages.tell_one && attendance == Attendance::Here { 1 } else { round.threshold() };
+        let told =
+            if pages.tell_one && attendance == Attendance::Here { 1 } else { round.threshold() };
         let mut is_answered = false;
         for turn in 0..told {
             let server = (page.server + turn) % self.scenario.servers;
