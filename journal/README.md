@@ -74,6 +74,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [public-port](public-port.md): the OpenAPI description, metrics, and searching comments without an index
 - [authenticated-time](authenticated-time.md): authenticated time in place of the older clock
 - [closing-period](closing-period.md): why the seal now needs T + 1 servers' word, and the drain is gone
+- [waiting-for-members](waiting-for-members.md): signed presence in place of the roll call, and short steps in place of the ladder
 - [events-in-place-of-clocks](events-in-place-of-clocks.md): the board says when a round secret goes
 - [rationing-by-credential](rationing-by-credential.md): floods from members' own addresses, nginx in front, and what a server must know at the close
 - [additions-carry-a-pseudonym](additions-carry-a-pseudonym.md): the board refuses a late member's second slot
@@ -592,7 +593,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [718](bug-718-the-package-replaces-a-restored-node-of.md), fixed: the package replaces a restored node of 0.3.0 during its round
 - [719](bug-719-a-server-that-was-away-for-a.md), fixed: a server that was away for a vote keeps that vote's secret after a change of bodies, and shows the round as retired
 - [720](bug-720-a-server-that-was-down-while-a.md), fixed: a server that was down while a series ended and the bodies changed can never join the new federation
-- [721](bug-721-a-meetings-period-after-an-outage.md), open: after a silent outage, a meeting's period can be too short for Chromium
+- [721](bug-721-a-meetings-period-after-an-outage.md), fixed: after a silent outage, a meeting's period can be too short for Chromium
 - [724](bug-724-a-reminder-between-two-votes.md), fixed: between two votes, a reminder takes the finished one
 - [729](bug-729-a-newcomer-with-only-a-name.md), fixed: a newcomer with only a name gets a late member's code
 - [222](bug-222-open-after-the-cutoff.md), fixed: the public page called a vote open after its cutoff
@@ -642,7 +643,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [676](bug-676-calling-a-change-off.md), fixed: a change of bodies could not be called off
 - [677](bug-677-an-old-board-needs-no-quorum.md), fixed: nodes that stayed through a change of bodies were never ready again
 - [679](bug-679-nobody-named-the-missing-approvals.md), fixed: nothing named the bodies that had not approved
-- [682](bug-682-an-outage-between-members-and-servers.md), open: an outage between members and servers lost timely ballots
+- [682](bug-682-an-outage-between-members-and-servers.md), fixed for groups of members: an outage between members and servers lost timely ballots
 - [683](bug-683-a-named-blob-filled-a-disk.md), fixed: one liar stopped a server that had no room for the record
 - [684](bug-684-a-backlog-that-was-not-granted.md), fixed: servers gave their word while the kernel dropped callers
 - [685](bug-685-a-command-with-no-thread.md), fixed: a command that got no thread exited with 101
@@ -684,7 +685,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [750](bug-750-a-fetch-pinned-a-round.md), fixed: a reader's fetch kept a finished round in memory
 - [751](bug-751-a-checkpoint-outlived-its-run.md), fixed: a checkpoint could be written into a register's next run
 - [752](bug-752-a-renewal-fetched-the-old-certificate.md), fixed: a renewal fetched the old certificate
-- [753](bug-753-a-vote-that-keeps-the-next-shut.md), open: an open vote keeps the next round shut
+- [753](bug-753-a-vote-that-keeps-the-next-shut.md), fixed: an open vote keeps the next round shut
 - [754](bug-754-a-replaced-round-was-listed.md), fixed: nodes listed a round that a correction had replaced
 - [755](bug-755-abandoned-proposals-piled-up.md), fixed: abandoned proposals kept out new ones
 - [756](bug-756-secrets-on-stacks.md), fixed: copies of a retired secret may stay on threads' stacks
@@ -717,7 +718,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [785](bug-785-an-approval-without-its-key.md), fixed: a failed `approve` hid the key of a round that it had approved
 - [786](bug-786-a-given-up-round-blocked-upgrades.md), fixed: a given-up round of 0.3.0 blocked later upgrades
 - [787](bug-787-an-invitation-to-an-ended-meeting.md), fixed: `mail` invited everyone to a meeting that had ended
-- [789](bug-789-three-silent-phones.md), open: three phones that fall silent move the cutoff
+- [789](bug-789-three-silent-phones.md), fixed: three phones that fall silent move the cutoff
 - [790](bug-790-a-proposal-just-after-a-restart.md), fixed: `propose` refused a change of bodies just after the nodes had joined
 - [767](bug-767-an-old-list-undid-a-revocation.md), fixed: mending one row added a list's revoked members again
 - [768](bug-768-one-issuers-mistaken-revocation.md), open: one issuer of two could not undo its revocation
@@ -777,7 +778,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [826](bug-826-a-ballot-before-its-code.md), fixed: a ballot that came before its code held up no word
 - [827](bug-827-second-copies.md), fixed: second copies of ballots filled thin links
 - [828](bug-828-a-power-cut-on-slow-disks.md), fixed: a slow seal after a power cut
-- [829](bug-829-faults-in-turn.md), open: faults in turn move the cutoff
+- [829](bug-829-faults-in-turn.md), fixed: faults in turn move the cutoff
 - [830](bug-830-an-unnamed-liar.md), open: a liar with false tallies can go unnamed
 - [831](bug-831-many-batches.md), fixed: many batches on few cores repeat work
 - [832](bug-832-three-nodes-cut-off.md), open: receipts take over a second with three nodes cut off
@@ -810,7 +811,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [879](bug-879-a-server-that-asks-for-a-login.md), fixed: a mail server that asked for a login sent good addresses to the post
 - [880](bug-880-a-greeting-took-the-town.md), fixed: a greeting took the town out of every address
 - [863](bug-863-a-restore-from-the-tarball.md), fixed: a machine that was set up from the tarball could not restore a round
-- [876](bug-876-a-halls-new-address.md), open: after a hall's address changes, a vote stays open
+- [876](bug-876-a-halls-new-address.md), fixed: after a hall's address changes, a vote stays open
 - [881](bug-881-ready-before-rejoining-the-old-board.md), fixed: in a change of bodies, a restored node was ready before it had rejoined the old board
 - [884](bug-884-a-false-alarm-for-a-later-meeting.md), open: a server that was once restored raises an alarm for each later meeting
 - [885](bug-885-told-to-pass-the-roll-on.md), fixed: a restored node's operator was told to approve a successor that had never run

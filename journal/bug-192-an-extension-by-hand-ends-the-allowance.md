@@ -6,7 +6,7 @@
 
 **The cause.** The ladder and its top were counted from the manifest's cutoff. Once the cutoff was past that top, no rung was left.
 
-**The fix.** The ladder has a *base*, which is the latest cutoff that people set ([the allowance](../docs/spec-closing.md#the-allowance)). `Extend` does not say who made it, and the verifier was not to change.
+**The fix.** The ladder has a *base*, which is the latest cutoff that people set ([the allowance](../docs/spec-closing.md#waiting)). `Extend` does not say who made it, and the verifier was not to change.
 So an extension counts as by hand if its cutoff is no rung of the ladder before it, and rungs end in an odd millisecond, which people do not choose. Every node computes the same base from the board, and nothing new is stored.
 
 **Tests.** `an_outage_after_an_extension_by_hand_still_extends_the_cutoff`, and in the simulator `the_allowance_starts_afresh_after_an_extension_by_hand`, with a kill, a pause, a cut and a flood.

@@ -1,12 +1,12 @@
 # Bug 682: an outage between members and servers lost timely ballots
 
-2027-01-09. In force. The bug is fixed in part.
+2027-01-09. Replaced by [waiting-for-members](waiting-for-members.md), which mends it for groups of members.
 
 **How it showed.** A tester of the main job dropped members' packets from 3 s before the close until 2 s after the cutoff. The nodes reached each other and sealed on time. 88 of 300 timely ballots were refused.
 
 **Cause.** A server gave its word that members could reach it, with no evidence either way.
 
-**Fix.** The port keeps a sample of members' connections, has the kernel probe them, and reads when each was last heard (`net/roll_call.rs`). If most fall silent at once, it is busy, and gives no word. [The specification](../docs/spec-closing.md#members-who-fall-silent) has the rule.
+**Fix.** The port keeps a sample of members' connections, has the kernel probe them, and reads when each was last heard (`net/roll_call.rs`). If most fall silent at once, it is busy, and gives no word. [The specification](../docs/spec-closing.md) had the rule.
 The case now counts all 300, with a cutoff that is 40 s later.
 
 **Designs that we dropped, on paper.**

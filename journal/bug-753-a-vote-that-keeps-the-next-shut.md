@@ -1,12 +1,12 @@
 # Bug 753: an open vote keeps the next round shut
 
-2027-01-09. In force.
+2027-01-09. Replaced by [waiting-for-members](waiting-for-members.md), which mends it.
 
 It is mended within the waiting round's allowance, and open beyond it.
 
 **How it showed.** It is what [bug 374](bug-374-a-chair-kept-a-round-shut.md) left: a vote that every body had approved aborted unopened behind a chair's. No ballot is lost, since none is taken.
 
-**Fix.** We had thought that this needs a rule of the board. It does not, since an extension is valid before the opening. While a round is due and another is open, each server [consents](../docs/spec-closing.md#a-round-that-must-wait) to the first rung that gives the whole window back.
+**Fix.** We had thought that this needs a rule of the board. It does not, since an extension is valid before the opening. While a round is due and another is open, each server [consents](../docs/spec-closing.md) to the first rung that gives the whole window back.
 
 | choice | why |
 |---|---|

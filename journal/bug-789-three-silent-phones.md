@@ -1,6 +1,6 @@
 # Bug 789: three phones that fall silent move the cutoff
 
-2027-01-09. In force. The bug is open.
+2027-01-09. Replaced by [waiting-for-members](waiting-for-members.md), which mends it.
 
 A tester of [bug 682's fix](bug-682-an-outage-between-members-and-servers.md) kept three connections to each server from one address, and dropped their packets 28 s before the cutoff of a quiet vote. It was extended by 120 s, against P22.
 

@@ -1,6 +1,6 @@
 # Bug 875: servers that were paused in an outage forgot it
 
-2027-01-09. In force.
+2027-01-09. Replaced by [waiting-for-members](waiting-for-members.md), which mends it.
 
 **Found** by a tester of the repairs. Members were cut off for five minutes, and the nodes were paused for 20 s from the 112th second. They extended six times, and then sealed. 88 of 300 timely ballots were lost.
 

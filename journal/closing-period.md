@@ -1,6 +1,6 @@
 # A closing period in place of the drain
 
-2027-01-08. In force. It replaces [the-drain](the-drain.md), [an-outage-at-the-cutoff](an-outage-at-the-cutoff.md) and [a-drain-that-filled-its-links](a-drain-that-filled-its-links.md).
+2027-01-08. In force, but for the ladder: see [waiting-for-members](waiting-for-members.md). It replaces [the-drain](the-drain.md), [an-outage-at-the-cutoff](an-outage-at-the-cutoff.md) and [a-drain-that-filled-its-links](a-drain-that-filled-its-links.md).
 
 **The problem.** Two promises stood a second apart: a ballot begun 250 ms before the cutoff counts, and none sent 1 s after it does. Lists, echoes, pulses, reports, a grace, a saved pool and seven kinds of cause tried to keep both.
 Each fix bred the next bug (see [bug 27](bug-27-overload-at-the-cutoff.md)), because a member had no time to try again, and so the nodes had to notice every hiccup. In a live vote of 15,000 with a failed server,

@@ -1,0 +1,88 @@
+# Waiting for members who have signed their presence
+
+2027-01-10. In force. It replaces the ladder of [closing-period](closing-period.md), and the roll call of [bug 682](bug-682-an-outage-between-members-and-servers.md). The period and the words stay.
+
+**The problem.** Servers inferred from TCP what only a page knows. The roll call saw nothing behind a proxy (682). Three sockets could hold a vote open, a stranger's too (789), and so could a hall's new address (876).
+Each rung of the ladder was a new close that needed four servers to be well in one period, so faults in turn added up (829), and the seal waited for the rung. A calm of at most 16 s was too short for Chromium (721).
+A round that was kept shut had only the ladder to make up for it (753).
+
+**The design** is in [the specification](../docs/spec-closing.md). A page signs that its member is about to vote. A server gives its word after any clean period since the close, and is not well while members are missing. Waiting is an extension in short steps, which leaves the close and the words alone.
+The record's format did not change, but for the limit of `auto_extend`.
+
+## Who is missing
+
+| option | why not, or its numbers |
+|---|---|
+| Each open lease buys a fixed time, and pages release theirs | On paper. At 111 members a second, 550 hold a lease when the network fails. At 0.1 s each they buy 55 s, and a price that rides out 90 minutes makes every abandoned page cost 10 s |
+| The silent outnumber those heard since | On paper. When a burst of voting ends, nobody is heard after its last abandoned pages: 13 of them at 111 a second, which would hold every such vote |
+| The same, less one in 16 of those who finished beside them | Built. One in 50 is then far from the line: of 100 pages, 10 must be abandoned together |
+| Count all who were heard since, for good | A trickle of 1% would outnumber 550 in eight minutes. So only the last 20 s count |
+| Pages that have voted stay present, as witnesses | It would protect the last three voters of a hall. But people lock their phones once they have voted, which would look like an outage |
+
+**A wrong guess.** We first counted as "getting through" whoever was heard 1 s after a group's last presence. The simulation of a quorum that is cut off lost a ballot at once. A meeting's pages open together and renew in step, so those who voted between the last renewal and the outage outnumbered the rest.
+Members now count only once the group was due.
+
+Liars gave two more rules. They could relay presence and drop ballots while members reach only them, so a server believes at most 2M times as many as came to it directly. And a server that was down knows of nobody, so with three liars it could seal: it now believes T + 1 others.
+
+**The price.** Three members buy nothing, since a family's phones fail together. Each further one buys a minute, or a twentieth of a short allowance. So 13 ride out ten minutes, and 93 the whole default. A hall of ten that is cut off for half an hour loses its ballots, which the roll call would have saved with no proxy in the way. That is what it costs to keep ten members from holding a vote open.
+
+## How to wait
+
+| option | why not, or its numbers |
+|---|---|
+| No extension: the seal just comes late, and blocks take ballots until then | The record would not say which cutoff was in force, and one lying leader would decide what is late |
+| A new kind of statement for waiting | A change in both verifiers and the page, for one bit. The odd millisecond carries it, and `extend` never signs such a time |
+| One step of 5 s at a time | 1,080 extensions in 90 minutes |
+| Each server signs all steps up to its own earliest word | Built. The latest that suits a majority wins. An outage of ten minutes past the cutoff took 23 extensions |
+
+In the simulation the seal followed 21 long outages by 35 to 41 s: a calm of 30 s, half a period, and the rest of a step. The ladder's rung after ten minutes was up to 5 minutes away.
+The calm cannot go, since members who cast during an outage have no presence, and their systems pause between tries.
+
+A calm for a busy port counts only from the close. Ports drop a stranger's small flood before it as a matter of course, and our first rule would have let that delay every seal by 25 s.
+
+After faults in turn the last word can be 15 s late. While no ballot waits, the servers do not extend for that.
+
+## A late opening
+
+A rule of the board could move the close at the opening. But the cutoff can pass before any opening, so that needs a second rule for the seal, and both in every verifier. Servers already agree on the open round's cutoff, so they sign the later close as operators would. That needs no allowance, and follows a chain of waiting rounds.
+An opening that is late for another reason counts from a minute, so that the first block's delay moves no close. Voters now check the date of every opening.
+
+## What no design mends
+
+- A member of whom no server has heard looks like an abstainer, and three silent phones look like three flat batteries. That is what is left of 682.
+- Capacity times time is finite, so an overload that outlasts the allowance loses ballots (27, 55). The default is now three times as long.
+
+[The known issues](../docs/known-issues.md#when-a-ballot-can-be-lost) state both as limits.
+
+## Checks
+
+`models/Closing.tla` has the sliding period, the steps, the calm and a group of members. TLC_RESULT It was written after the first draft of the code, and found no fault in it. It takes the count of the missing as given, and that is where the fault was.
+`core/tests/closing/missing.rs` and the simulation's `cases/missing.rs` test the count, with the new lie `false-alarm`.
+
+| lines, without tests | before | after |
+|---|---|---|
+LINES_TABLE
+
+So the rule is no shorter. What went is the guessing, and one `unsafe` use of the kernel's view of each connection.
+
+### Tests that changed
+
+| old test | successor, or why it is gone |
+|---|---|
+| `the_ladder_is_the_specifications`, `the_ladder_starts_afresh_…`, `the_calm_stops_growing_…` | Gone with the ladder. `the_last_moment_is_a_cutoff_of_waiting_…` has the bounds |
+| `endless_overload_climbs_to_the_top_…` | `endless_overload_waits_until_the_last_moment_…`, which also allows no gap |
+| `a_longer_outage_earns_members_a_longer_calm_…` | `after_an_outage_members_get_as_long_again_…`. The longest calm is 30 s, where it was 64 |
+| `after_a_long_cut_members_get_eight_seconds_…` | `after_a_cut_members_get_as_long_again_…`, with 9 s |
+| `servers_that_lack_words_consent_after_two_seconds_…` | The same, with all nine overloaded. With three words in and no ballot waiting, `faults_in_turn_…` now forbids the extension |
+| `…both_sides_of_a_rung…`, `no_server_climbs_further…`, `an_outage_after_an_extension_by_hand_…`, and four in `holding_back.rs` | The same, with steps. An operator can no longer sign a step |
+| `gives_word` in `words.rs` | It requires the word at the cutoff, and not within 500 ms, since a spoiled word now comes later |
+| three tests that overloaded every server at the very close | They do so in the middle. At the close it now delays the words by a millisecond |
+| `three_liars_both_witnesses_and_the_first_three_servers_…` | A timely ballot now waits. With none, those servers may give their word after a clean period |
+| `an_extension_that_comes_after_the_cutoff_and_its_own_close_…` | The same, for an extension that moves the close |
+| `liars_cannot_bury_…` | A node keeps 14 consents of a server, and not 8 |
+| `a_wait_never_takes_the_allowance_…`, `two_rounds_that_wait_together_are_not_extended` | They pinned bug 753. Their successors require the whole window |
+| the simulation's `input owed` | Ballots are owed up to the close, and no longer up to each rung's |
+| `a_late_ballot_has_its_outcome_…` | Its flood lasts the whole period, since one of 1 s needs no extension now |
+| `an_outage_in_the_period_extends_the_cutoff_…` | `…holds_the_seal_for_a_clean_period_…` |
+| `known_issue_682`, `known_issue_829` | They pass. The first has 24 pages, without which no server can miss anyone |
+| the model's configurations | The allowance is six ticks and not eight, since steps are shorter |
