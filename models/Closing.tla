@@ -44,7 +44,7 @@ VARIABLES now,
           pooled,         \* the servers that hold the timely ballot
           heldFor,        \* for how many ticks each has held it, up to Period
           counted,        \* whether that is on the board
-          lateSent,       \* the tick in which the other ballot was first sent, if it is on the board; or -1
+          lateGotIn,      \* whether a ballot is on the board that was first sent after the cutoff and its tolerance
           words,          \* the honest servers that have given their word for the close in force
           consents,       \* the latest step to which each server has consented, or 0
           cutoff,
@@ -52,7 +52,7 @@ VARIABLES now,
           sealedAt        \* or -1
 faults == <<up, overloaded, liarsHeard, cut, asleep>>
 history == <<now, healthy, patient, expecting, heldFor>>
-ballots == <<pooled, counted, lateSent>>
+ballots == <<pooled, counted, lateGotIn>>
 board == <<cutoff, base, sealedAt>>
 vars == <<faults, history, ballots, words, consents, board>>
 
@@ -75,12 +75,12 @@ ChooseFaults(time) ==
        /\ Faults \in {"within T", "silent group"} => up' \subseteq up /\ overloaded \subseteq overloaded' \cup (Honest \ up')
        \* Members are cut off from before the close, and in one piece.
        /\ cut' \in {FALSE, Faults = "cut members off" /\ inTime /\ (time = 0 \/ cut)}
-       /\ asleep' \in {FALSE, cut \/ ~HasQuorum}
+       /\ asleep' \in {FALSE, ~counted /\ (cut \/ ~HasQuorum)}
 
 Init == /\ now = -1 /\ up = Honest /\ overloaded = {} /\ liarsHeard = TRUE /\ cut = FALSE /\ asleep = FALSE
         /\ healthy = [s \in Servers |-> 0] /\ patient = {} /\ heldFor = [s \in Servers |-> 0]
-        /\ expecting = IF Without = "presence" THEN {} ELSE Servers
-        /\ pooled = {} /\ counted = FALSE /\ lateSent = -1
+        /\ expecting = IF Bought = 0 \/ Without = "presence" THEN {} ELSE Servers
+        /\ pooled = {} /\ counted = FALSE /\ lateGotIn = FALSE
         /\ words = {} /\ consents = [s \in Servers |-> 0]
         /\ cutoff = FirstCutoff /\ base = FirstCutoff /\ sealedAt = -1
 
@@ -88,18 +88,18 @@ Init == /\ now = -1 /\ up = Honest /\ overloaded = {} /\ liarsHeard = TRUE /\ cu
 (* The timely ballot is cast at the first close, which is tick 0. *)
 Deliver(s) == /\ now >= 0 /\ ~counted /\ ~cut /\ ~asleep /\ s \in up \ (overloaded \cup pooled)
               /\ pooled' = pooled \cup {s}
-              /\ UNCHANGED <<faults, history, counted, lateSent, words, consents, board>>
+              /\ UNCHANGED <<faults, history, counted, lateGotIn, words, consents, board>>
 
 Include(votesOfLiars) ==
     /\ pooled # {} /\ now < cutoff /\ Decides(up, votesOfLiars)
     /\ counted' = TRUE /\ pooled' = {}
-    /\ UNCHANGED <<faults, history, lateSent, words, consents, board>>
+    /\ UNCHANGED <<faults, history, lateGotIn, words, consents, board>>
 
 \* A lying leader dates its block before the cutoff. Only the voters' clocks stand in its way.
 IncludeLate ==
-    /\ lateSent = -1 /\ now >= cutoff /\ Liars > 0 /\ Decides(up, Liars)
+    /\ now >= cutoff /\ Liars > 0 /\ Decides(up, Liars)
     /\ now <= cutoff \/ Without = "the voters' clocks"
-    /\ lateSent' = now
+    /\ lateGotIn' = (now > cutoff)
     /\ UNCHANGED <<faults, history, pooled, counted, words, consents, board>>
 
 \* Any clean period since the close will do. A ballot that has been held for all of its ticks came in the first half.
@@ -133,8 +133,8 @@ Wait(helpOfLiars) ==
     \E step \in cutoff + 1 .. LastMoment :
         /\ Decides(up, helpOfLiars)
         /\ Cardinality({s \in Servers : consents[s] >= step}) + helpOfLiars >= Majority
-        /\ cutoff' = step
-        /\ UNCHANGED <<faults, history, ballots, words, consents, base, sealedAt>>
+        /\ cutoff' = step /\ consents' = [s \in Servers |-> IF consents[s] > step THEN consents[s] ELSE 0]
+        /\ UNCHANGED <<faults, history, ballots, words, base, sealedAt>>
 
 \* Extension.tla has the race between such an extension and the seal.
 ExtendByHand == /\ ByHand > 0 /\ base = FirstCutoff /\ now < 1 /\ Decides(up, Liars)
@@ -161,19 +161,21 @@ Tick == /\ now < Horizon /\ ~ENABLED Duties
         /\ expecting' = (expecting \ IF GroupSpeaks THEN up ELSE {}) \cap IF Without = "saved presence" THEN up' ELSE Servers
         /\ pooled' = pooled \cap up' \* A crash loses the pool.
         /\ heldFor' = [s \in Servers |-> IF s \in pooled' THEN Min(heldFor[s] + 1, Period) ELSE 0]
-        /\ UNCHANGED <<counted, lateSent, words, consents, board>>
+        /\ UNCHANGED <<counted, lateGotIn, words, consents, board>>
 
 Next == IsOpen /\ \/ Duties \/ Tick \/ ExtendByHand
                   \/ \E s \in Servers : Deliver(s) \/ Consent(s)
                   \/ Include(Liars) \/ IncludeLate \/ Seal(Liars) \/ Wait(Liars)
 
 Spec == Init /\ [][Next]_vars
+\* With faults of every kind, most states come after the ballot is counted. Only one configuration follows them to the seal.
+Uncounted == ~counted
 Symmetry == Permutations(Servers)
 
 -----------------------------------------------------------------------------
 \* An outage that outlasts the allowance may lose the ballot, but no earlier seal does.
 TimelyIsCounted == ~IsOpen /\ (Faults # "outlast the allowance" \/ sealedAt < LastMoment) => counted
-NothingLateGetsIn == lateSent <= cutoff
+NothingLateGetsIn == ~lateGotIn
 WithinTheAllowance == cutoff <= base + Allowance
 FewFaultsMoveNothing == Faults = "within T" => cutoff = base /\ (IsOpen => now <= cutoff)
 \* After what a group has bought come a calm, a period and the rest of a step.
