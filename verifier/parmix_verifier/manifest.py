@@ -244,6 +244,7 @@ class Manifest:
         self.register, self.series = bytes.fromhex(m["register"]) if "register" in m else None, m.get("series")
         self.close = times.get("close_ms", self.cutoff)
         self.committee = Committee(self.round, keys, self.register)
+        self.archivists = len(keys) if self.version >= 5 else len(m["servers"])
 
         if self.register:
             require(self.version >= 4, "version 3 has no register")
@@ -272,7 +273,7 @@ class Manifest:
         if self.early_seal is not None:
             require(self.open < self.early_seal < times.get("close_ms", 0), "its early seal is out of order")
         require(times["tolerance_ms"] <= 60_000, "its tolerance is above a minute")
-        longest = min(7_200_000, self.latest_cutoff - self.cutoff)
+        longest = min(3_600_000 if self.version < 5 else 7_200_000, self.latest_cutoff - self.cutoff)
         if "auto_extend_ms" in times:
             require(1 <= times["auto_extend_ms"] <= longest, "its `auto_extend_ms` is out of range")
         if self.reveal is not None:
