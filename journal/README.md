@@ -186,6 +186,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [rehearsing-the-closing-period](rehearsing-the-closing-period.md): the window ends at the close, late requests are put off by a period, and a table of each old rule and test with its successor
 - [the-main-job-with-a-closing-period](the-main-job-with-a-closing-period.md): 200,000 with crashes and liars, and a meeting, in turn with 0.3.0
 - [tests-of-the-closing-period](tests-of-the-closing-period.md): each test of the drain, and its successor
+- [presence-in-the-page](presence-in-the-page.md): when a page says that it is here, who pays for that, and how the close is judged
 - [tests-that-the-merge-broke](tests-that-the-merge-broke.md): four tests that failed once registers and the faster mix met
 - [tests-that-failed-by-chance](tests-that-failed-by-chance.md): five causes, found by repeating the Rust suites on a crowded host
 - [a-test-for-shared-nonces](a-test-for-shared-nonces.md): a test that notices shared nonces

@@ -17,6 +17,8 @@ CERTAIN = 0
 HOLD_MS = 60_000
 # A server consents once it has lacked the words for this long.
 CONSENT_MS = 2000
+# If no ballot waits, words may be this late and move no cutoff.
+GRACE_MS = 16_000
 # Every server notices that it has had no quorum for so long, and that it has itself stood still for so long.
 PLAIN_OUTAGE_MS, PLAIN_STALL_MS = 3000, 1000
 
@@ -74,20 +76,18 @@ def overloads(run):
 def may_lack_words(run, base_ms, cutoff_ms):
     """Whether more went wrong than the round tolerates, from the period before `base_ms` until a seal was due.
 
-    Earlier trouble counts if pages were still owed time to come back in the middle of that period."""
+    An earlier outage counts if pages were still owed time to come back in the middle of that period."""
     close_ms, due_ms = base_ms - run.closing_ms, cutoff_ms + AGREEMENT_MS
 
-    def is_felt(start, end, lingers_ms=0):
-        return end + lingers_ms > close_ms or back_ms(start, end) > close_ms + run.closing_ms / 2
-
     def delays(start, recovered):
-        return start < due_ms and is_felt(start, recovered - RECOVERY_MS, RECOVERY_MS)
+        is_felt = back_ms(start, recovered - RECOVERY_MS) > close_ms + run.closing_ms / 2
+        return start < due_ms and (recovered > close_ms or is_felt)
 
     nodes = {spell.node for spell in run.outages.faulty if delays(spell.start, spell.end)}
     return (
         len(nodes) > run.outages.spare
         or any(delays(*cut) for cut in run.outages.member_cuts)
-        or any(start < cutoff_ms and is_felt(start, end) for start, end in overloads(run))
+        or any(start < cutoff_ms and close_ms < end for start, end in overloads(run))
     )
 
 
@@ -215,9 +215,8 @@ def the_seal_follows_the_cutoff_soon(run):
     ahead = [line for line in extend_commands(run) if line["cutoff_ms"] > run.cutoff_ms]
     unwilling = run.outages.faulty_nodes(start, run.cutoff_ms + SEAL_MS) | {line["server"] for line in ahead}
     limit_ms = SEAL_WITH_FAULTS_MS if unwilling else SEAL_MS
-    # Words that are a little late move no cutoff, unless a ballot waits.
     if run.allowance_ms and run.cutoff_ms == run.bases[-1] and may_lack_words(run, run.cutoff_ms, run.cutoff_ms):
-        limit_ms = max(limit_ms, run.closing_ms + CONSENT_MS + SEAL_MS)
+        limit_ms = max(limit_ms, GRACE_MS + SEAL_MS)
     if ahead and len(unwilling) > run.outages.most_absent:
         limit_ms += min(HOLD_MS, max(line["cutoff_ms"] for line in ahead) - run.cutoff_ms)
     if sealed_ms > run.cutoff_ms + limit_ms and run.outages.tolerable(start, end):

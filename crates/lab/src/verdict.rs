@@ -11,7 +11,7 @@ use crate::{
     Played, Rehearsal,
     clients::{Answer, Outcome},
     events::Sighting,
-    judge::{Breach, Closing, Judge, Outage, Outages, Pace, RoundOutcome, Terms, Valid, is_felt},
+    judge::{Breach, Closing, Judge, Outage, Outages, Pace, RoundOutcome, Terms, Valid},
     script::Line,
     summary::{Applied, Requests, Spread, rounded},
     workload::{Disk, FaultLine, Harm, Moment, Share},
@@ -126,14 +126,15 @@ impl Rehearsal {
         cases.into_iter().filter_map(|(what, cases)| breach(7, what, cases)).collect()
     }
 
-    /// Whether a flood bore on this closing period, or an honest node says that it was short of room then.
+    /// Whether there was a flood in this closing period, or an honest node says that it was short of room then.
     fn was_overloaded(&self, played: &Played, close_ms: f64, cutoff_ms: f64) -> bool {
         let open_ms = self.round.manifest().times.open_ms as f64;
         let spells = played.statuses.iter().flatten().flat_map(|status| &status.turned_away);
         let shortages = spells
             .filter(|spell| spell.overloaded || spell.ballots > 0)
             .map(|spell| [spell.from_ms, spell.until_ms].map(|ms| ms as f64 - open_ms));
-        floods(played).chain(shortages).any(|trouble| is_felt(trouble, close_ms, cutoff_ms))
+        let mut troubles = floods(played).chain(shortages);
+        troubles.any(|[from_ms, until_ms]| from_ms < cutoff_ms && until_ms > close_ms)
     }
 
     /// From the end of the last outage until every request that was due by then had its answer.

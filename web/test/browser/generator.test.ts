@@ -81,6 +81,7 @@ async function labVotes(t: TestContext, taps: Tap[], think_ms = 4000): Promise<v
     manifest: readFileSync(cluster.path("manifest.json"), "hex"),
     servers: taps.map(({ port }) => `127.0.0.1:${port}`),
     round_trip_ms: 0,
+    loss_percent: 0,
     think_ms,
     earliest_ms: -PATIENCE_MS,
     last_cutoff_ms: at_ms + PATIENCE_MS,

@@ -31,7 +31,7 @@ pub use self::{
     closing::Closing,
     crowding::Crowding,
     findings::Breach,
-    outages::{Outage, Outages, is_felt},
+    outages::{Outage, Outages},
     pace::Pace,
     shuffles::{Shuffles, Slot, slot},
     terms::{Region, Terms},

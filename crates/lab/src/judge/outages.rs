@@ -103,9 +103,10 @@ impl Outages {
     pub fn seal_due_ms(&self, close_ms: f64, cutoff_ms: f64) -> Option<f64> {
         let due_ms = cutoff_ms + self.service_ms;
         let delays = |from_ms: f64, recovered_ms: f64| {
-            from_ms < due_ms
-                && (recovered_ms > close_ms
-                    || is_felt([from_ms, recovered_ms - RECOVERY_MS], close_ms, cutoff_ms))
+            // Pages get as long again to come back, and must have had that by the middle of the period.
+            let ended_ms = recovered_ms - RECOVERY_MS;
+            let back_ms = ended_ms + (ended_ms - from_ms).min(LONGEST_RETURN_MS);
+            from_ms < due_ms && (recovered_ms > close_ms || back_ms > close_ms.midpoint(cutoff_ms))
         };
         let in_span = self.faulty.iter().filter(|it| delays(it.from_ms, it.until_ms));
         let nodes: BTreeSet<_> = in_span.map(|it| it.node).collect();
@@ -126,13 +127,6 @@ impl Outages {
         }
         until_ms - from_ms >= self.service_ms
     }
-}
-
-/// Whether trouble between these times may keep a server's word from coming at the cutoff. After trouble, pages get as
-/// long again to come back, and must have had that by the middle of the closing period.
-pub fn is_felt([from_ms, until_ms]: [f64; 2], close_ms: f64, cutoff_ms: f64) -> bool {
-    let back_ms = until_ms + (until_ms - from_ms).min(LONGEST_RETURN_MS);
-    from_ms < cutoff_ms && (until_ms > close_ms || back_ms > close_ms.midpoint(cutoff_ms))
 }
 
 /// The stretches of time in which more than `most` nodes were out, in order.

@@ -6,10 +6,10 @@
 use std::fs;
 
 use clap::Parser;
-use parmix_lab::generate::Shape;
+use parmix_lab::{generate::Shape, summary::Summary};
 use serde_json::{Value, json};
 
-use crate::harness::{Played, cluster_permit, folder, play, rehearse};
+use crate::harness::{Played, cluster_permit, folder, play, rehearse, rehearse_with};
 
 const WINDOW_MS: i64 = 4000;
 const SHORT_MS: i64 = 4000;
@@ -47,10 +47,10 @@ fn tolerated(closing_ms: i64, faults: impl IntoIterator<Item = Value>) -> Played
     played
 }
 
-/// Plays an outage that ends in time, so the cutoff must move to a rung, and every member must get in.
+/// Plays an outage that ends in time, so the cutoff must move by steps of waiting, and every member must get in.
 fn outlasted(faults: impl IntoIterator<Item = Value>) {
     let summary = &across_the_period(SHORT_MS, faults).summary;
-    assert_eq!((summary.cutoff_ms - WINDOW_MS) % SHORT_MS, 1, "{summary}");
+    assert_eq!((summary.cutoff_ms - WINDOW_MS - SHORT_MS) % 5000, 1, "{summary}");
     assert_eq!(summary.requests.refused, 0, "{summary}");
 }
 
@@ -141,4 +141,50 @@ fn a_hall_behind_one_address_loses_no_ballot_when_its_busiest_server_is_cut_off_
     assert_eq!((summary.inputs, summary.cutoff_ms), (500, 13_000), "{summary}");
     let waits = summary.close_to_verified_s.zip(summary.cutoff_to_verified_s);
     assert!(waits.is_some_and(|(close, cutoff)| (close - cutoff - 5.0).abs() < 0.01), "{summary}");
+}
+
+/// 250 browsers come in 10 s, up to the very close, and one more in fifty vanishes at the review.
+fn with_pages(roll: u32, faults: impl IntoIterator<Item = Value>) -> Summary {
+    let line = format!(
+        "shape -n 250 --members {roll} --window-s 10 --closing-s 4 --last-ms 0 --steady --tidy --browsers \
+         --think-s 4 --comment-bytes 0 --abandoned-share 0.02 --auto-extend-s 5400 --give-up-s 180"
+    );
+    let shape = Shape::parse_from(line.split_whitespace());
+    let summary = rehearse_with(&shape, faults, &["--no-mirror"]).published().summary.clone();
+    assert_eq!(summary.inputs, 250, "{summary}");
+    summary
+}
+
+/// On a roll of this size, a page is present from the review on, and tells one server.
+const LARGE_ROLL: u32 = 2500;
+
+#[test]
+fn abandoned_pages_do_not_hold_up_the_seal() {
+    for roll in [300, LARGE_ROLL] {
+        let summary = with_pages(roll, []);
+        let sealed_ms = 10e3 + 1000.0 * summary.close_to_seal_s.unwrap();
+        let starved_ms = summary.crowded.as_ref().unwrap().waited_ms(14e3, sealed_ms);
+        assert_eq!(summary.cutoff_ms, 14_000, "{summary}");
+        assert!(sealed_ms - starved_ms <= 16e3, "the seal came at {sealed_ms} ms");
+    }
+}
+
+/// The rehearsal has found no ballot lost. Waiting must also end soon after an outage of this length.
+fn assert_waited(summary: &Summary, outage_ms: std::ops::Range<i64>) {
+    let back_ms = outage_ms.end + (outage_ms.end - outage_ms.start);
+    assert!((outage_ms.end..=back_ms + 20_000).contains(&summary.cutoff_ms), "{summary}");
+    assert!(summary.outage_to_receipts_s.is_some_and(|seconds| seconds < 20.0), "{summary}");
+}
+
+#[test]
+fn all_members_of_a_large_roll_are_cut_off_across_the_close_and_lose_no_ballot() {
+    let cut = json!({"after": "close", "at_ms": -5000, "for_ms": 14_000, "do": "cut-members"});
+    assert_waited(&with_pages(LARGE_ROLL, [cut]), 5000..19_000);
+}
+
+#[test]
+fn five_of_eleven_nodes_fail_across_the_close_and_no_page_loses_its_ballot() {
+    let fault = |(node, what)| json!({"after": "close", "at_ms": -3000, "for_ms": 10_000, "server": node, "do": what});
+    let faults = [(0, "kill"), (2, "pause"), (4, "cut"), (7, "kill"), (9, "kill")].map(fault);
+    assert_waited(&with_pages(LARGE_ROLL, faults), 7000..17_000);
 }

@@ -1,5 +1,7 @@
 //! Outages that span the close or the cutoff.
 
+use std::ops::RangeInclusive;
+
 use parmix_api::Status;
 use parmix_client::Outcome;
 use parmix_crypto::{ServerId, sign::SigningKey};
@@ -26,19 +28,23 @@ fn cast(nodes: &Nodes) -> JoinHandle<Outcome> {
     nodes.runtime.spawn(async move { client.submit(ballot, ServerId(0)).await })
 }
 
-/// Requires the `member`'s receipt and a cutoff at `cutoff_ms`, and then a result with so many `extensions`.
+/// Requires the `member`'s receipt and waiting until a time `within` these, and then a result with so many extensions
+/// `by_hand`.
 fn assert_outlasted(
     mut nodes: Nodes,
     member: JoinHandle<Outcome>,
-    cutoff_ms: u64,
-    extensions: usize,
+    within: RangeInclusive<u64>,
+    by_hand: usize,
 ) {
     nodes.keep(nodes.runtime.block_on(member).unwrap());
-    let has_moved = |it: &Status| it.cutoff_ms >= cutoff_ms || it.stage > Stage::Intake;
-    assert_eq!(nodes.until_status(WITNESS, has_moved).cutoff_ms, cutoff_ms);
+    let times = nodes.stage.round.manifest().times;
+    let has_moved = |it: &Status| it.cutoff_ms >= *within.start() || it.stage > Stage::Intake;
+    let cutoff_ms = nodes.until_status(WITNESS, has_moved).cutoff_ms;
+    assert!(times.is_waiting(cutoff_ms) && within.contains(&cutoff_ms), "{cutoff_ms}, {within:?}");
     nodes.set_clocks(4 * HOUR_MS);
     nodes.until_status(WITNESS, |status| status.stage > Stage::Intake);
-    assert_eq!(nodes.finish(0).extensions.len(), extensions);
+    let extensions = nodes.finish(0).extensions;
+    assert_eq!(extensions.iter().filter(|it| !times.is_waiting(it.cutoff_ms)).count(), by_hand);
 }
 
 #[test]
@@ -86,7 +92,7 @@ fn a_ballot_cast_while_the_board_stood_still_counts_after_every_node_is_down_acr
     let top_ms = nodes.stage.round.manifest().times.cutoff_ms + 300_000 - 1;
     nodes.set_time(top_ms - 20_000);
     (0..=WITNESS).for_each(|node| nodes.start(node));
-    assert_outlasted(nodes, member, top_ms, 1);
+    assert_outlasted(nodes, member, top_ms - 20_000..=top_ms, 0);
 }
 
 #[test]
@@ -131,8 +137,7 @@ fn after_a_blackout_the_servers_extend_by_themselves_and_a_client_that_kept_tryi
         nodes.start(node);
         nodes.until_listening([node as u16]);
     }
-    // The rungs on either side are of 96 and of 128 periods.
-    assert_outlasted(nodes, member, cutoff_ms + 1_280_001, 1);
+    assert_outlasted(nodes, member, cutoff_ms + 1_000_000..=cutoff_ms + 1_120_000, 0);
 }
 
 /// Operators extend further than the allowance reached. Every node then stands still from 5 s before the time that is
@@ -151,7 +156,7 @@ fn stand_still_after_an_extension_by_hand(early_ms: u64) {
     let member = cast(&nodes);
     nodes.set_time(later_ms + 2000);
     (0..=WITNESS).for_each(|node| nodes.set_paused(node, false));
-    assert_outlasted(nodes, member, later_ms + 20_001, 2);
+    assert_outlasted(nodes, member, later_ms + 2000..=later_ms + 40_001, 1);
 }
 
 #[test]
