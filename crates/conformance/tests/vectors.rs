@@ -381,7 +381,7 @@ fn presence() {
         let [here, left] = [Attendance::Here, Attendance::Left].map(|attendance| {
             let bytes = Presence::sign(round.id(), member, &halves, at_ms, attendance);
             let check = |bytes| Presence::parse(round, bytes).map_err(Into::into)
-                .and_then(|presence| presence.check(&play.parties.roll, play.progress()));
+                .and_then(|presence| presence.check(&play.parties.roll, play.state().progress()));
             assert_eq!(check(bytes.clone()), Ok(()));
             for changed in 0..bytes.len() {
                 let mut forged = bytes.to_vec();
