@@ -1,6 +1,6 @@
 # Bug 611: a vote that was held again forgot marks and withdrawals
 
-2027-01-09. In force.
+2027-01-09. In force. Since [version 5](changing-bodies-in-the-office.md), no vote crosses registers.
 
 **Found** by a tester of the operator's tools. After an abort and a change of bodies, a member who held a paper voted online. A correction that swapped two elections' titles brought back a candidate who had withdrawn.
 

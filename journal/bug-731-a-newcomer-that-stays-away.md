@@ -1,6 +1,6 @@
 # Bug 731: a newcomer that says it is ready, and stays away
 
-2027-01-09. In force.
+2027-01-09. Replaced by [changing bodies in the office](changing-bodies-in-the-office.md).
 
 This is open. A reader of the journal listed it from [bug 500](bug-500-a-roll-passed-to-a-board-that-cannot-start.md).
 

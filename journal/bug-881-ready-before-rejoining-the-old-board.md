@@ -1,6 +1,6 @@
 # Bug 881: in a change of bodies, a restored node was ready before it had rejoined the old board
 
-2027-01-09. In force.
+2027-01-09. Replaced by [changing bodies in the office](changing-bodies-in-the-office.md).
 
 **How it showed.** A tester of the operator's tools had the bodies join a new federation, stopped the leaver, and restored three of five nodes in turn, each once `/readyz` passed. None could rejoin, and the board that had the roll was lost.
 

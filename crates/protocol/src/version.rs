@@ -15,3 +15,10 @@ pub const WITH_REGISTERS: RangeInclusive<u32> = 4..=VERSION;
 pub const PRESENCE_TAG: &str = "parmix v5 presence";
 /// A server's word that it was well. It names a close, whatever waiting has made of the cutoff.
 pub const WORD_TAG: &str = "parmix v5 well";
+/// The first version whose successors carry their own proof, and need no handover on the old board.
+pub const WITH_LINEAGE: u32 = 5;
+
+/// What an issuer or a node signs to found a successor (spec 5.8).
+pub const ENDORSEMENT_TAG: &str = "parmix v5 endorsement";
+/// What a node signs to ask a peer for its lineage, and what that peer signs in answer.
+pub const LINEAGE_TAG: &str = "parmix v5 lineage";

@@ -1,5 +1,6 @@
 // Members' comments, a page at a time. The node does the searching: there may be millions.
 
+import { utf8 } from "../crypto/bytes.ts";
 import { button, fill, h, note } from "../ui/dom.ts";
 import { apiUrl, fetchJson } from "./node.ts";
 import { Pace } from "./pace.ts";
@@ -9,7 +10,11 @@ import { t } from "./text.ts";
 const PAGE = 8;
 /** The most that a node gives at once. */
 const LONGEST_PAGE = 200;
+/** A comment must not push the others off the screen with nothing. */
+const BLANK_LINES = /\n\s*\n/g;
 const WITHHELD = 403;
+/** The longest search that a node takes. */
+const MAX_QUERY_BYTES = 200;
 
 interface Page {
   total: number;
@@ -47,7 +52,9 @@ export function comments(count: number): HTMLElement {
       return load(q, 0, Math.min(offset + PAGE, LONGEST_PAGE));
     [query, edition, hasLoaded] = [q, page.edition, true];
     const { total, hidden } = page;
-    const items = page.comments.map((text) => h("li", { class: "comment", dir: "auto" }, text));
+    const items = page.comments.map((text) =>
+      h("li", { class: "comment", dir: "auto" }, text.replace(BLANK_LINES, "\n\n")),
+    );
     fill(list, [...list.children].slice(0, offset), items);
     const shown = list.children.length;
     fill(notice, hidden > 0 && note("calm", t("comments.hidden", { hidden })));
@@ -57,7 +64,9 @@ export function comments(count: number): HTMLElement {
 
   const submit = (event: Event) => {
     event.preventDefault();
-    void load(input.value, 0);
+    const typed = input.value.trim();
+    if (utf8(typed).length > MAX_QUERY_BYTES) fill(status, t("comments.tooLong"));
+    else void load(typed, 0);
   };
   const search = h(
     "form",

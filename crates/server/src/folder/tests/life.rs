@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use parmix_protocol::{
     manifest::InSeries,
-    register::{Act, RegisterId, Series},
+    register::{RegisterId, Series},
 };
 
 use super::{super::files::list, *};
@@ -308,19 +308,6 @@ fn a_round_that_was_declined_under_0_4_0_stays_declined() {
     round.mark("removed").and_then(|()| round.destroy_secrets()).unwrap();
     fs::remove_file(round.manifest_file()).unwrap();
     assert!(run(&register, &sent.round()).0.awaits_removal());
-}
-
-#[test]
-fn an_agreement_to_pass_the_roll_on_lapses_as_soon_as_the_successors_vote_is_called_off() {
-    let bodies = Bodies::new();
-    let (first, next) = (bodies.propose(), bodies.propose());
-    let (old, round) = (bodies.approve(&first, 0).register().unwrap(), bodies.approve(&next, 0));
-    let (before, successor) = (old.acts_to_post().unwrap(), next.register_id());
-    let act = old.sign(|server| Act::Handover { server, digest: NONCE, successor }).unwrap();
-    old.keep_acts(&successor.to_string(), act.as_slice()).unwrap();
-    assert_eq!(old.acts_to_post().unwrap().len(), before.len() + 1);
-    round.remove().unwrap();
-    assert_eq!(old.acts_to_post().unwrap(), before);
 }
 
 #[test]
