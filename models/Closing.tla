@@ -133,7 +133,7 @@ Wait(helpOfLiars) ==
     \E step \in cutoff + 1 .. LastMoment :
         /\ Decides(up, helpOfLiars)
         /\ Cardinality({s \in Servers : consents[s] >= step}) + helpOfLiars >= Majority
-        /\ cutoff' = step /\ consents' = [s \in Servers |-> IF consents[s] > step THEN consents[s] ELSE 0]
+        /\ cutoff' = step /\ consents' = [s \in Servers |-> IF consents[s] > step \/ Without = "each next step" THEN consents[s] ELSE 0]
         /\ UNCHANGED <<faults, history, ballots, words, base, sealedAt>>
 
 \* Extension.tla has the race between such an extension and the seal.

@@ -887,11 +887,11 @@ fn every_command_that_the_guide_s_tables_name_exists() {
 }
 
 #[test]
-fn auto_extend_is_explained_and_may_be_an_hour_at_most() {
+fn auto_extend_is_explained_and_may_be_two_hours_at_most() {
     let desk = Desk::with_manifest();
     let plan = desk.read("round.toml");
     let manifest = |setting: &str| desk.propose(&format!("auto_extend = {setting:?}\n{plan}"));
-    assert!(manifest("61 minutes").unwrap_err().contains("an hour at most"));
+    assert!(manifest("121 minutes").unwrap_err().contains("two hours at most"));
     assert!(manifest("30").unwrap_err().contains("not a length of time"));
     assert!(manifest("20m").unwrap().contains("By themselves"));
     assert!(desk.read("manifest.json").contains(r#""auto_extend_ms": 1200000"#));
@@ -903,9 +903,9 @@ fn auto_extend_is_on_by_default_as_far_as_there_is_room_and_its_absence_draws_a_
     let plan = desk.read("round.toml");
     // The plan's cutoff is in two hours.
     let cases = [
-        ("", 30),
+        ("", 90),
         ("embargo_until = 'in 2h 20m'", 10),
-        ("embargo_until = 'in 9h'", 30),
+        ("embargo_until = 'in 9h'", 90),
         ("latest_cutoff = 'in 2h 5m'", 5),
         ("latest_cutoff = 'in 2h'", 0),
         ("auto_extend = 'off'", 0),

@@ -6,7 +6,25 @@ use parmix_protocol::Progress;
 use super::{Closing, timers::LATE_OPENING_MS};
 use crate::WallTime;
 
+/// What a node itself has seen of the time before its round opened.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Lateness {
+    Unseen,
+    /// The round was due and shut.
+    Seen,
+    /// Its clock jumped ahead. An opening then looks late though nobody has waited, and a consent cannot be taken back.
+    Jumped,
+}
+
 impl Closing {
+    /// Notes whether the round of `board` is due and has not opened.
+    pub(crate) fn note_if_shut(&mut self, board: &Progress, clock: WallTime) {
+        let is_shut = board.opening().is_none() && clock.has_reached(self.times().open_ms);
+        if is_shut && self.lateness == Lateness::Unseen {
+            self.lateness = Lateness::Seen;
+        }
+    }
+
     /// Consents to a later close for the round of `board`, if it has opened late or `in_the_way` keeps it shut.
     ///
     /// The time follows from final blocks alone, so all servers sign the same one.
@@ -23,9 +41,11 @@ impl Closing {
             return;
         }
         let (opens_ms, least_ms) = match (board.opening(), in_the_way) {
-            (Some(opening), _) => (opening.time_ms, LATE_OPENING_MS),
+            (Some(opening), _) if self.lateness == Lateness::Seen => {
+                (opening.time_ms, LATE_OPENING_MS)
+            }
             (None, Some(open)) if !open.closed() => (open.cutoff_ms(), 0),
-            (None, _) => return,
+            _ => return,
         };
         let wanted_ms = manifest.times.cutoff_if_opened_at(opens_ms, self.period.cutoff_ms);
         if let Some(cutoff_ms) = wanted_ms.filter(|&ms| ms >= self.period.cutoff_ms + least_ms)

@@ -23,6 +23,7 @@ use std::{sync::Arc, time::Duration};
 pub use attendance::Missing;
 pub(crate) use attendance::{Attendees, Seen};
 pub(crate) use extensions::Extensions;
+use late_opening::Lateness;
 use parmix_crypto::{ServerId, sign::SigningKey};
 pub use parmix_protocol::Word;
 use parmix_protocol::{
@@ -100,6 +101,7 @@ pub(crate) struct Closing {
     extensions: Extensions,
     wellness: Wellness,
     words: Words,
+    lateness: Lateness,
     last: Option<Reading>,
     /// When the node last woke from a pause, by its uptime.
     woke: Option<Duration>,
@@ -122,6 +124,7 @@ impl Closing {
             extensions: Extensions::default(),
             wellness: Wellness::new(period),
             words: Words::new(&round),
+            lateness: Lateness::Unseen,
             last: None,
             woke: None,
             unbroken: Duration::ZERO,
@@ -241,6 +244,9 @@ impl Closing {
         }
         let was_put_back = last.clock.is_beyond(clock, PAUSE);
         let was_stepped = was_put_back || clock.is_beyond(last.clock, PAUSE);
+        if clock.is_beyond(last.clock, elapsed + PAUSE) && clock.has_reached(self.times().open_ms) {
+            self.lateness = Lateness::Jumped;
+        }
         if was_put_back {
             self.wellness.note_step_back(clock);
         }
@@ -257,7 +263,9 @@ impl Closing {
                 from_ms.saturating_sub(unnoticed_ms),
                 clock.unix_ms(),
             );
-        } else if !reading.caught_up || was_stepped || is_fast || reading.lacks_changes {
+        } else if was_stepped {
+            self.note_trouble(Trouble::Stepped, from_ms, clock.unix_ms());
+        } else if !reading.caught_up || is_fast || reading.lacks_changes {
             self.note_trouble(Trouble::Absent, from_ms, clock.unix_ms());
         }
 

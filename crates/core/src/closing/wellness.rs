@@ -14,6 +14,8 @@ pub(crate) enum Trouble {
     CutOff,
     /// It was down, behind or overloaded. That counts anywhere in the span.
     Absent,
+    /// Its clock was stepped. That counts anywhere in the span, but kept nobody out, and so earns no calm.
+    Stepped,
     /// It turned a member away or kept one waiting, however briefly. That counts in the first half.
     Busy,
 }
@@ -51,10 +53,14 @@ impl Wellness {
 
     /// Notes trouble that lasted from one time to another, by the node's clock.
     pub(super) fn note(&mut self, trouble: Trouble, from_ms: u64, until_ms: u64, lead_ms: u64) {
-        // A port drops a stranger's flood before the close as a matter of course, and that must not delay the seal.
-        let noticed_ms =
-            if trouble == Trouble::CutOff { from_ms } else { from_ms.max(self.close_ms) };
-        let goes_on = from_ms <= self.spell_until_ms + PAUSE.as_millis() as u64;
+        let noticed_ms = match trouble {
+            Trouble::CutOff => from_ms,
+            // A port drops a stranger's flood before the close as a matter of course, and that must not delay the seal.
+            Trouble::Absent | Trouble::Busy => from_ms.max(self.close_ms),
+            Trouble::Stepped => until_ms,
+        };
+        let goes_on = trouble != Trouble::Stepped
+            && from_ms <= self.spell_until_ms + PAUSE.as_millis() as u64;
         if until_ms >= self.spell_until_ms {
             self.spell_from_ms =
                 if goes_on { self.spell_from_ms.min(noticed_ms) } else { noticed_ms };
@@ -66,7 +72,7 @@ impl Wellness {
         self.ready_ms = self.ready_ms.max(ready_ms);
 
         let counts_until_ms = match trouble {
-            Trouble::CutOff | Trouble::Absent => self.end_ms(),
+            Trouble::CutOff | Trouble::Stepped | Trouble::Absent => self.end_ms(),
             Trouble::Busy => self.middle_ms(lead_ms),
         };
         if from_ms < counts_until_ms && ready_ms > self.start_ms {

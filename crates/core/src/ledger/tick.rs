@@ -73,6 +73,7 @@ impl Ledger {
         let (period, word_due_ms) = {
             let closing = &mut self.intake.lock().closing;
             closing.note_reading(reading);
+            closing.note_if_shut(state.progress(), now.clock);
             (closing.period(), closing.word_due_ms())
         };
         let of_presence = self.tend_presence(&state, period, word_due_ms, now);

@@ -245,7 +245,7 @@ impl Explanation {
             writeln!(f, "  By themselves   servers extend it, as far as {top}, after an outage")?;
             writeln!(
                 f,
-                "                  or overload around the close. A short flood can bring that about."
+                "                  or overload around the close. A flood, or a group of members, can bring that about."
             )?;
         }
         if times.reveal_ms > 0 {

@@ -104,6 +104,8 @@ impl Plan {
                 bail!("say when the vote ends, as in close = \"2030-03-08 20:00[Europe/Oslo]\"")
             }
         };
+        // The servers wait until a millisecond past the cutoff's, and operators' whole seconds must not pass for that.
+        let close_ms = close_ms + u64::from((close_ms + period_ms) % 1000 == 999);
         let cutoff_ms = close_ms + period_ms;
         ensure!(cutoff_ms > now_ms, "the cutoff has passed already");
         ensure!(
