@@ -40,6 +40,8 @@ Debug builds on four cores of a host with a load near 80, one run each. Nine ser
 
 MEASURED
 
+**What the old cases found.** `parmix extend` rounded a time down if it would pass for waiting. So it accepted a millisecond past `latest_cutoff`, and called an extension certain that had come too late. It now rounds up, and that test is unchanged.
+
 ## Deleted
 
 `net/roll_call.rs` and `net/missed.rs` (453 lines), their wiring in the port (45), the file `outage`, and the checker's ladder. A node passes over an `outage` that 0.5.0 left.
@@ -52,7 +54,9 @@ In their place came `http/presence.rs` (75 lines), and 130 in the page. `net/tcp
 | `bug_789_three_silent_phones_…`, `timed/bug_876_…` | unchanged, and must pass. They send no presence, so `bug_789_neither_strangers_…` plays both with it, and with forgeries and replays |
 | `bug_753_a_chairs_open_vote_…` | must pass. It would have waited five minutes for the chair's vote, so the chair now closes after the other's cutoff. It also wants the whole window, and a ballot counted |
 | the two `known_issue_721` in `line.test.ts` | one test against the calm, as above. They asked the page for 5 s, which it still misses |
-| five rehearsals that named a rung (`attacks/outage.rs`, `overload.rs`) | they name a range of waiting. After an extension by hand it reaches 40 s, where the rung was at 20, for the longer calm |
+| `bug_753_a_round_that_must_wait_…` | `extend` no longer prints a command for the other round. The case wants it named, and its cutoff moved by the servers |
+| `ports_that_turn_callers_away_at_the_close_…` | it failed, since words that are a moment late now move no cutoff. Its crowd comes 2 s into the period, and the seal must be at least that late |
+| four rehearsals that named a rung (`attacks/outage.rs`) | they name a range of waiting. After an extension by hand it reaches 40 s, where the rung was at 20, for the longer calm |
 | `outlasted` in `rehearsals/closing.rs` | a step of waiting for a rung, and still no ballot refused |
 | the checker's two tests of the ladder, and its check of the first rung | one of the base, and `waiting_ends_once_pages_have_had_time_to_come_back` |
 | the checker's two checks that an outage moves the cutoff | they want a whole clean period before the seal, since a word may now rest on a later one |

@@ -18,4 +18,6 @@ with Life() as cluster:
     for name in cluster.server_names:
         said = cluster.run("extend", name, "--round", motion, "--until", utc(cutoff_ms + 3_000_000))
     assert said.code == 0, said
-    promise(f"parmix extend --round {round[:12]}" in said.out, f"extend is silent about the round that it keeps shut: {said}")
+    promise(f"{round[:12]} CANNOT OPEN" in said.out, f"extend is silent about the round that it keeps shut: {said}")
+    has_moved = within(20, lambda: cluster.status("n1", "election").get("cutoff_ms", 0) >= cutoff_ms + 3_000_000 + 44_000)
+    promise(has_moved, "the servers do not make up for the further wait")

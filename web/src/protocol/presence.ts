@@ -11,13 +11,16 @@ export type Attendance = "here" | "left";
 /** Up to so many slots, every page counts, and none may depend on one server. */
 const SMALL_ROLL = 2_000;
 
+export const presenceDigest = (round: Uint8Array, unsigned: Uint8Array) =>
+  tagged("parmix v5 presence", round, unsigned);
+
 /** It names the round and the time, and says nothing of the answers. */
 export function signPresence(credential: Credential, atMs: number, attendance: Attendance) {
   const halves = halvesOf(credential);
   const state = attendance === "here" ? 0 : 1;
   const versions = halves.map(({ version }) => version);
   const unsigned = concat(u32(credential.member), u64(atMs), Uint8Array.of(state, ...versions));
-  const digest = tagged("parmix v5 presence", credential.round, unsigned);
+  const digest = presenceDigest(credential.round, unsigned);
   return concat(unsigned, ...halves.map((half) => sign(half.signingSeed, digest)));
 }
 

@@ -7,6 +7,7 @@ import localBallots from "../../../vectors/local-ballots.json";
 import board from "../../../vectors/board.json";
 import changes from "../../../vectors/changes.json";
 import encoding from "../../../vectors/encoding.json";
+import presences from "../../../vectors/presence.json";
 import played from "../../../vectors/round.json";
 import signatures from "../../../vectors/signatures.json";
 import submissions from "../../../vectors/submissions.json";
@@ -26,6 +27,7 @@ import { codeLetters, linkOfCode, readCredential } from "../../src/protocol/cred
 import { constituencyOf, decode, encode, width } from "../../src/protocol/form.ts";
 import { checkInclusion, checkKey, checkReceipt } from "../../src/protocol/receipt.ts";
 import { noticeDigest } from "../../src/protocol/notices.ts";
+import { presenceDigest, signPresence } from "../../src/protocol/presence.ts";
 import { checkRefusal } from "../../src/protocol/refusal.ts";
 import { readRound } from "../../src/protocol/round.ts";
 import { readSubmission, signSubmission } from "../../src/protocol/submission.ts";
@@ -198,4 +200,30 @@ test("a credential that is mistyped, cut or extended is noticed", () => {
     assert.throws(() => readCredential(before));
   }
   assert.throws(() => readCredential(`${CREDENTIAL}AAAA`));
+});
+
+test("a presence has the layout of the vectors, and its halves sign what theirs do", () => {
+  for (const { round, member, keys, at_ms, ...said } of presences) {
+    const id = fromHex(round);
+    const seeds = keys.map((key) => hash(fromHex(key)));
+    const [first, second] = seeds.map((signingSeed, issuer) => ({
+      round: id,
+      member,
+      issuer,
+      version: 0,
+      signingSeed,
+    }));
+    for (const attendance of ["here", "left"] as const) {
+      const own = signPresence({ ...first!, ...(second && { second }) }, at_ms, attendance);
+      const theirs = fromHex(said[attendance]);
+      const unsigned = theirs.subarray(0, -64 * keys.length);
+      const digest = presenceDigest(id, unsigned);
+      const signatures = seeds.map((seed) => toHex(sign(seed, digest)));
+      assert.equal(toHex(own), toHex(unsigned) + signatures.join(""));
+      for (const [half, key] of keys.entries()) {
+        const signature = theirs.subarray(unsigned.length + 64 * half).subarray(0, 64);
+        assert.ok(verify(fromHex(key), digest, signature));
+      }
+    }
+  }
 });

@@ -263,8 +263,8 @@ fn more_members_than_the_port_holds_are_turned_away_it_says_so_and_all_get_in_wh
 }
 
 /// More callers come to every server than its port holds, `after_ms` after the close, and a member votes among them.
-/// Returns by how much the cutoff then moves.
-fn moved_by_a_crowd_ms(after_ms: u64) -> u64 {
+/// Returns by how much the cutoff then moves, and how long after the manifest's the seal comes.
+fn delays_by_a_crowd_ms(after_ms: u64) -> (u64, u64) {
     parmix_server::make_room_for_files();
     let mut nodes = Nodes::with(json!({"auto_extend_s": 1800}));
     nodes.prelude = "ulimit -n 600".into();
@@ -284,23 +284,20 @@ fn moved_by_a_crowd_ms(after_ms: u64) -> u64 {
     for server in 0..SERVERS {
         nodes.until_status(server, |status| !status.turned_away.is_empty());
     }
-    let is_decided = |it: &Status| it.extension.is_some() || it.stage > Stage::Intake;
-    let moved_ms = nodes.until_status(WITNESS, is_decided).cutoff_ms - times.cutoff_ms;
-    nodes.set_clocks(3 * HOUR_MS);
-    nodes.until_status(WITNESS, |status| status.stage > Stage::Intake);
+    let sealed = nodes.until_status(WITNESS, |status| status.stage > Stage::Intake);
     nodes.finish(0);
-    moved_ms
+    (sealed.cutoff_ms - times.cutoff_ms, sealed.now_ms - times.cutoff_ms)
 }
 
 #[test]
-fn ports_that_turn_callers_away_at_the_close_move_the_cutoff_by_a_few_steps() {
-    let moved_ms = moved_by_a_crowd_ms(0);
-    assert!(moved_ms % 5000 == 1 && moved_ms <= 20_001, "{moved_ms}");
+fn ports_that_turn_callers_away_after_the_close_put_the_seal_off_until_a_whole_period_later() {
+    let (moved_ms, sealed_ms) = delays_by_a_crowd_ms(2000);
+    assert!(sealed_ms >= 2000 && moved_ms <= 20_001, "{sealed_ms}, {moved_ms}");
 }
 
 #[test]
 fn ports_that_do_so_only_in_the_second_half_of_the_period_move_nothing() {
-    assert_eq!(moved_by_a_crowd_ms(6500), 0);
+    assert_eq!(delays_by_a_crowd_ms(6500).0, 0);
 }
 
 #[test]
