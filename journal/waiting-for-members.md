@@ -38,7 +38,7 @@ Liars gave two more rules. They could relay presence and drop ballots while memb
 In the simulation the seal followed 21 long outages by 35 to 41 s: a calm of 30 s, half a period, and the rest of a step. The ladder's rung after ten minutes was up to 5 minutes away.
 The calm cannot go, since members who cast during an outage have no presence, and their systems pause between tries.
 
-A calm for a busy port counts only from the close. Ports drop a stranger's small flood before it as a matter of course, and our first rule would have let that delay every seal by 25 s.
+A calm for a busy port counts only from the close. Ports drop a stranger's small flood before it as a matter of course, and a calm for that would let it delay every seal by 25 s.
 
 After faults in turn the last word can be 15 s late. While no ballot waits, the servers do not extend for that.
 
@@ -46,6 +46,7 @@ After faults in turn the last word can be 15 s late. While no ballot waits, the 
 
 A rule of the board could move the close at the opening. But the cutoff can pass before any opening, so that needs a second rule for the seal, and both in every verifier. Servers already agree on the open round's cutoff, so they sign the later close as operators would. That needs no allowance, and follows a chain of waiting rounds.
 An opening that is late for another reason counts from a minute, so that the first block's delay moves no close. Voters now check the date of every opening.
+A jump of the clocks is no lateness, and no outage: nobody has waited.
 
 ## What no design mends
 
@@ -56,14 +57,18 @@ An opening that is late for another reason counts from a minute, so that the fir
 
 ## Checks
 
-`models/Closing.tla` has the sliding period, the steps, the calm and a group of members. TLC_RESULT It was written after the first draft of the code, and found no fault in it. It takes the count of the missing as given, and that is where the fault was.
+`models/Closing.tla` has the sliding period, the steps, the calm and a group of members. Nine configurations hold, and fifteen that each leave out a rule fail. Our first version had not finished 2.7 million states in 12 minutes. Forgetting spent consents, and stopping once the ballot is counted, left 214,000 in the largest.
+It was written after the first draft of the code, and found no fault in it. It takes the count of the missing as given, and that is where the fault was.
 `core/tests/closing/missing.rs` and the simulation's `cases/missing.rs` test the count, with the new lie `false-alarm`.
 
 | lines, without tests | before | after |
 |---|---|---|
-LINES_TABLE
+| the roll call, in `server/net` | 310 | 0 |
+| the ladder, and the round that must wait | 131 | 60 |
+| the rest of `core/closing` | 617 | 770 |
+| presence: its format, its relay and the count | 0 | 530 |
 
-So the rule is no shorter. What went is the guessing, and one `unsafe` use of the kernel's view of each connection.
+So the close has 300 lines more, where we had guessed 350 fewer. What went is the guessing, and the rule now runs in the simulation.
 
 ### Tests that changed
 
@@ -85,4 +90,5 @@ So the rule is no shorter. What went is the guessing, and one `unsafe` use of th
 | `a_late_ballot_has_its_outcome_…` | Its flood lasts the whole period, since one of 1 s needs no extension now |
 | `an_outage_in_the_period_extends_the_cutoff_…` | `…holds_the_seal_for_a_clean_period_…` |
 | `known_issue_682`, `known_issue_829` | They pass. The first has 24 pages, without which no server can miss anyone |
-| the model's configurations | The allowance is six ticks and not eight, since steps are shorter |
+| `auto_extend_is_…` in `cli/tests/organiser.rs`, the defaults in `plan/times.rs`, and the manifest's limit in both verifiers | The same, with 90 minutes and two hours |
+| the model's configurations | The allowance is six ticks and not eight, or two and not three, since steps are shorter. Runs with every kind of fault stop once the ballot is counted, but for `endless-outages` |

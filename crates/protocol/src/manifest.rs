@@ -243,7 +243,7 @@ impl Times {
     pub fn cutoff_if_opened_at(self, opened_ms: u64, base_cutoff_ms: u64) -> Option<u64> {
         let window_ms = self.cutoff_ms - self.open_ms;
         let whole_ms = opened_ms.saturating_add(window_ms);
-        let cutoff_ms = self.not_waiting(whole_ms.min(self.latest_cutoff_ms));
+        let cutoff_ms = self.not_waiting(whole_ms).min(self.latest_cutoff_ms);
         let is_cut_short = whole_ms >= base_cutoff_ms + window_ms.div_ceil(10);
         (is_cut_short && cutoff_ms > base_cutoff_ms).then_some(cutoff_ms)
     }
@@ -254,9 +254,9 @@ impl Times {
         cutoff_ms % 1000 == (self.cutoff_ms + 1) % 1000
     }
 
-    /// The time to sign so as to move the close: `cutoff_ms`, or a millisecond less if that would pass for waiting.
+    /// The time to sign so as to move the close: `cutoff_ms`, or a millisecond more if that would pass for waiting.
     pub fn not_waiting(&self, cutoff_ms: u64) -> u64 {
-        cutoff_ms.saturating_sub(self.is_waiting(cutoff_ms).into())
+        cutoff_ms.saturating_add(self.is_waiting(cutoff_ms).into())
     }
 
     /// The latest cutoff to which servers may wait, after a close whose cutoff was `base_cutoff_ms`. With no allowance

@@ -52,9 +52,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let (round, me, key) = folder.signer()?;
     let server = round.as_server(me).context("only a server can extend, not a witness")?;
     let times = round.manifest().times;
-    let named_ms = time::absolute(&args.until)?;
-    // A time that would pass for waiting is rounded up, so that the vote lasts as long as was asked.
-    let consent = Consent { cutoff_ms: named_ms + u64::from(times.is_waiting(named_ms)) };
+    let consent = Consent { cutoff_ms: times.not_waiting(time::absolute(&args.until)?) };
     if let Err(why @ (BadExtension::NotLater | BadExtension::PastLimit)) = consent.check(&round) {
         let (first, last) = (utc(times.cutoff_ms), utc(times.latest_cutoff_ms));
         bail!("{why}: it must be after {first}, and no later than {last}");

@@ -224,8 +224,11 @@ impl Tip {
 
     fn work_of(&self, id: RoundId, clock_ms: u64) -> Work {
         let Some(round) = self.rounds.get(&id) else { return Work::None };
+        let board = round.core.ledger().snapshot().progress;
+        // Past its cutoff a round opens only once it is extended.
         let may_open = stage_to_open(&self.state, id, round.copied()).is_some()
-            && round.core.ledger().snapshot().progress.may_open(clock_ms);
+            && board.may_open(clock_ms)
+            && clock_ms < board.cutoff_ms();
         if may_open || self.lags(id, round, clock_ms) {
             return Work::Urgent;
         }

@@ -368,3 +368,11 @@ fn a_port_that_drops_a_flood_until_just_before_the_close_earns_no_calm() {
     net.busy([0], CLOSE - 60_000);
     assert!(gives_word(&mut net));
 }
+
+#[test]
+fn a_step_of_the_clock_earns_no_calm() {
+    let mut net = Net::well_until(CLOSE - 100);
+    net.skews_ms = [3 * G as i64; 11];
+    net.run_until(CLOSE, &ALL);
+    assert!(word_by(&mut net, CLOSE + G + 100).is_some());
+}
