@@ -48,7 +48,10 @@ impl Closing {
             _ => return,
         };
         let wanted_ms = manifest.times.cutoff_if_opened_at(opens_ms, self.period.cutoff_ms);
-        if let Some(cutoff_ms) = wanted_ms.filter(|&ms| ms >= self.period.cutoff_ms + least_ms)
+        let wanted_ms = wanted_ms.filter(|&ms| ms >= self.period.cutoff_ms + least_ms);
+        // The servers may be waiting past that time already, and an extension must be later than the last.
+        let next_ms = manifest.times.latest_cutoff_ms.min(board.cutoff_ms() + 1);
+        if let Some(cutoff_ms) = wanted_ms.map(|ms| ms.max(next_ms))
             && self.consent(key, [cutoff_ms])
         {
             tracing::warn!(
