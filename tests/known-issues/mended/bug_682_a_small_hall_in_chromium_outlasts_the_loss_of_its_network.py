@@ -14,7 +14,7 @@ with Cluster() as cluster, open_chromium("--no-proxy-server") as browser:
     _, links = cluster.open_round("vote", cutoff="in 45s", more='auto_extend = "30m"')
     close, cutoff = (cluster.times("vote")[name] / 1000 for name in ("close_ms", "cutoff_ms"))
     ballot_page = next(it for it in (cluster.dir / "vote/pages").rglob("*.html") if "ballot" in str(it.relative_to(cluster.dir)))
-    for page, link in zip(pages, links.values()):
+    for page, link in zip(pages, links.values(), strict=False):
         with page.expect_response(lambda response: "/v1/presence" in response.url and response.status == 204):
             page.goto(ballot_page.as_uri() + "#" + link.split("#")[1])
 

@@ -12,7 +12,6 @@ use std::{
 };
 
 use bytes::Bytes;
-use parmix_api::Status;
 use parmix_client::Outcome;
 use parmix_protocol::{Receipt, Stage};
 use parmix_server::Access;
@@ -24,7 +23,7 @@ use tokio::{
     time::sleep,
 };
 
-use super::nodes::{HOUR_MS, MIB, Nodes, SERVERS, WITNESS, eventually};
+use super::nodes::{MIB, Nodes, SERVERS, WITNESS, eventually};
 use crate::harness::parmix;
 
 const ATTACKERS: Ipv4Addr = Ipv4Addr::new(127, 200, 0, 0);
