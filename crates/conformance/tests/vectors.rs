@@ -376,12 +376,16 @@ fn presence() {
         let mut play = Play::new(Plan { issuers, ..Plan::SMALL });
         play.open();
         let (round, member) = (play.round(), MemberId(3));
-        let halves = Vec::from_iter((0..issuers).map(|it| (0, Parties::half_key(member, it as u8, 0))));
+        let halves =
+            Vec::from_iter((0..issuers).map(|issuer| (0, Parties::half_key(member, issuer, 0))));
         let at_ms = round.manifest().times.close_ms;
         let [here, left] = [Attendance::Here, Attendance::Left].map(|attendance| {
             let bytes = Presence::sign(round.id(), member, &halves, at_ms, attendance);
-            let check = |bytes| Presence::parse(round, bytes).map_err(Into::into)
-                .and_then(|presence| presence.check(&play.parties.roll, play.state().progress()));
+            let check = |bytes| {
+                Presence::parse(round, bytes).map_err(Into::into).and_then(|presence| {
+                    presence.check(&play.parties.roll, play.state().progress())
+                })
+            };
             assert_eq!(check(bytes.clone()), Ok(()));
             for changed in 0..bytes.len() {
                 let mut forged = bytes.to_vec();
@@ -391,7 +395,10 @@ fn presence() {
             hex(bytes)
         });
         let keys = Vec::from_iter(halves.iter().map(|(_, key)| key.public()));
-        json!({ "round": round.id(), "member": member.0, "keys": keys, "at_ms": at_ms, "here": here, "left": left })
+        json!({
+            "round": round.id(), "member": member.0, "keys": keys, "at_ms": at_ms,
+            "here": here, "left": left,
+        })
     });
     pin("presence.json", json!(rounds));
 }
