@@ -60,20 +60,25 @@ def extend_commands(run):
     return [line for line in run.commands if line["do"] == "extend"]
 
 
-def shortages(run):
-    """Each spell in which an honest server said that it was overloaded or told a ballot "busy", with its times."""
+def busy_spells(run):
+    """Each spell in which an honest server said that it turned anyone away, with its times."""
     open_ms = run.record.manifest["times"]["open_ms"]
     for line in run.statuses:
         for spell in line.get("turned_away") or []:
-            if (spell["overloaded"] or spell["ballots"]) and line["node"] not in run.lies:
+            if line["node"] not in run.lies:
                 yield line["node"], spell["from_ms"] - open_ms, spell["until_ms"] - open_ms, spell
+
+
+def shortages(run):
+    """Those in which it was overloaded, or told a ballot "busy"."""
+    return [busy for busy in busy_spells(run) if busy[3]["overloaded"] or busy[3]["ballots"]]
 
 
 def overloads(run):
     return [*run.floods, *((first, last) for _, first, last, _ in shortages(run))]
 
 
-def may_lack_words(run, base_ms, cutoff_ms):
+def may_lack_words(run, base_ms, cutoff_ms, loads=None):
     """Whether more went wrong than the round tolerates, from the period before `base_ms` until a seal was due.
 
     An earlier outage counts if pages were still owed time to come back in the middle of that period."""
@@ -87,7 +92,7 @@ def may_lack_words(run, base_ms, cutoff_ms):
     return (
         len(nodes) > run.outages.spare
         or any(delays(*cut) for cut in run.outages.member_cuts)
-        or any(start < cutoff_ms and close_ms < end for start, end in overloads(run))
+        or any(start < cutoff_ms and close_ms < end for start, end in (overloads(run) if loads is None else loads))
     )
 
 
@@ -181,7 +186,7 @@ def an_outage_in_the_period_puts_the_seal_off_if_the_manifest_says_so(run):
 
 def servers_that_were_plainly_unwell(run):
     """The honest servers that had no span before the seal on which their word could rest."""
-    absences, spells = run.outages.absences(), list(shortages(run))
+    absences, spells = run.outages.absences(), shortages(run)
 
     def unwell_in(close_ms):
         unwell = set()
@@ -215,7 +220,9 @@ def the_seal_follows_the_cutoff_soon(run):
     ahead = [line for line in extend_commands(run) if line["cutoff_ms"] > run.cutoff_ms]
     unwilling = run.outages.faulty_nodes(start, run.cutoff_ms + SEAL_MS) | {line["server"] for line in ahead}
     limit_ms = SEAL_WITH_FAULTS_MS if unwilling else SEAL_MS
-    if run.allowance_ms and run.cutoff_ms == run.bases[-1] and may_lack_words(run, run.cutoff_ms, run.cutoff_ms):
+    # A flood that no server felt delays no word.
+    felt = [(first, last) for _, first, last, _ in busy_spells(run)]
+    if run.allowance_ms and run.cutoff_ms == run.bases[-1] and may_lack_words(run, run.cutoff_ms, run.cutoff_ms, felt):
         limit_ms = max(limit_ms, GRACE_MS + SEAL_MS)
     if ahead and len(unwilling) > run.outages.most_absent:
         limit_ms += min(HOLD_MS, max(line["cutoff_ms"] for line in ahead) - run.cutoff_ms)
