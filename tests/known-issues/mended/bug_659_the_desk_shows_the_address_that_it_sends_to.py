@@ -1,9 +1,9 @@
-"""An address is mended in the list, as the guide to mail says, after a clerk has first searched.
+"""An address is mended in the list and imported, after a clerk has first searched.
 In the control it is mended before."""
 
 from rig import CONTROL, edit, promise
 from rig.cluster import Cluster
-from rig.console import Console, members, set_up_mail
+from rig.console import Console, import_list, members, set_up_mail
 from rig.smtp import Smtp
 
 with Cluster() as cluster:
@@ -16,6 +16,7 @@ with Cluster() as cluster:
     if not CONTROL:
         on_file()
     edit(cluster.dir / "annual/members.csv", "m3@members.test", "mended@members.test")
+    import_list(cluster, "annual")
     seen = on_file()
     assert clerk.ok("POST", "votes/annual/desk/resend", {"id": "3"}) == {"kind": "done"}
-    promise(seen == smtp.mails[0].to, f"the clerk sees {seen} on file, and the code goes to {smtp.mails[0].to}")
+    promise(seen == smtp.mails[0].to == "mended@members.test", f"the clerk sees {seen} on file, and the code goes to {smtp.mails[0].to}")

@@ -31,6 +31,8 @@ def set_up_mail(cluster, folder, sender="vote@union.test", connections=2, per_mi
     (cluster.dir / folder / "mail.toml").write_text(
         f'server = "127.0.0.1"\nport = {MAIL_PORT}\nsecurity = "none"\nfrom = "Returning Officer <{sender}>"\n'
         f"connections = {connections}\nper_minute = {per_minute}\n"
+        # The cases compare these links with those of the letters. Earlier releases always send them.
+        + ("" if "/parmix-0." in cluster.parmix else "one_click_links = true\n")
     )
 
 
@@ -39,6 +41,11 @@ def change(cluster, folder, *args):
     last = []
     until(f"issuer {args}", lambda: last.append(cluster.run("issuer", *args, cwd=folder)) or last[-1].code == 0)
     return last[-1]
+
+
+def import_list(cluster, folder):
+    """Files the members' list as it is now."""
+    return cluster.ok("issuer", "import", cwd=folder, say="yes\n")
 
 
 def in_background(cluster, folder, *args):

@@ -17,7 +17,7 @@ mod veto;
 
 pub(crate) use crate::act::TAG as ACT_TAG;
 pub use crate::act::{
-    Act, Fact, SignedAct, Subject, TEXT_PART_BYTES, propose_round, propose_series,
+    Act, Fact, Serial, SignedAct, Subject, TEXT_PART_BYTES, propose_round, propose_series,
 };
 pub use crate::register_file::{
     ChangeList, Previous, Register, RegisterError, RegisterFile, Seats,
