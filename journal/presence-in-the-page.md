@@ -36,9 +36,24 @@ The checker wants waiting to end within the calm, a period and 15 s of the outag
 
 ## Measured
 
-Debug builds on four cores of a host with a load near 80, one run each. Nine servers and two witnesses.
+Debug builds, one run each, on four cores that other tests shared. The host's load was 65 to 306. There were nine servers and two witnesses, but four and one for the halls.
 
-MEASURED
+| what failed | timely ballots counted | the seal |
+|---|---|---|
+| all members, from 10 minutes before the close to 10 after (`checker/play members-cut-off-for-twenty-minutes`) | 3,840 of 3,840 | 140 s after the outage |
+| all members for 15 s, with and without nginx | 300 of 300 | a cutoff 33 s after it |
+| the same for 5 minutes, with and without a pause of all nodes | 300 of 300 | a cutoff 43 s after it |
+| the same for 73 s, with a restart of every server | 300 of 300 | a cutoff 40 s after it |
+| the network of six pages in Chromium, until 8 s after the cutoff | 6 of 6 | 42 s after it |
+| all nodes for 52 s, with one page in Chromium and a period of 5 s (721) | 1 of 1 | 35 s after it |
+| five of eleven nodes for 10 s | 250 of 250 | within the test's bound |
+| nothing, with one page in fifty abandoned, on a small roll and a large one | 250 of 250 | within 2 s of the scheduled cutoff, less the time for which the host gave no core |
+| a hall's address changes (876) | all | 8 s after the chair's close, where it was over 300 |
+
+**The long outage missed two of the checker's bounds,** though it lost nothing. The 3,600 pages that had waited came back together, each going round all servers, and made 143 connections a member.
+Half had their receipt 111 s after the outage, and the last after 135 s. The nodes and the browsers shared the four cores, so we cannot say how much of that is the host's. It looks like the ports' collapse under retries, which is open.
+In that time nodes also called themselves ready while their height stood still for over 8 s. We did not trace that.
+Also, a large roll's wait rests on the few pages that were at the review: about 30 here, at six members a second. At two a second they would have bought about 7 minutes.
 
 **What the old cases found.** `parmix extend` rounded a time down if it would pass for waiting. So it accepted a millisecond past `latest_cutoff`, and called an extension certain that had come too late. It now rounds up, and that test is unchanged.
 
