@@ -243,8 +243,14 @@ impl Play {
     pub fn submission_at(&self, member: u32, attempt: u32, versions: &[u8]) -> Bytes {
         let (member, form) = (MemberId(member), &self.round().manifest().form);
         let ballot = self.parties.ballot(member);
+        // A record must count an empty message, though no client sends one by mistake.
+        let own = self
+            .round()
+            .constituencies()
+            .of(member)
+            .unwrap_or(parmix_protocol::constituency::ConstituencyId(0));
         let mut plaintext =
-            ballot.map_or(form.spoiled(), |it| self.round().encode(member, &it).unwrap());
+            ballot.map_or(form.spoiled(), |it| form.encode_even_if_empty(own, &it).unwrap());
         // With comments apart, members 6 and 7 spoil only their answers, and member 8 only the comment.
         // Member 6 does it by tagging the answers with a counter. Member 3 spoils only the local answers.
         let tags = member.0 == 6 && form.tracks().contains(&Track::Answers);
