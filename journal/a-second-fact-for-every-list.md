@@ -37,6 +37,8 @@ Three things still refuse a row by themselves: a repeated heading, a spreadsheet
 
 The hints shrank less than we hoped: most of `strays.rs` learns what the rows have in common, which a hint needs as much as a refusal did. One reading of the list is gone.
 
+A row added to `members.csv` after the letters stops `invite` and `mail` at its line, until `issuer import` has shown that it has no vote. Otherwise whoever adds a forgotten member there would hear nothing.
+
 ## Tests that changed
 
 The rigs now state the counts as the lists have them (`rig/counts.py`, `tests/support/counts.rs`), unless a test gives its own. Every test of a wrong list gives the true count.

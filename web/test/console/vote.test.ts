@@ -165,7 +165,7 @@ async function giveDetails(page: Page): Promise<void> {
   await page.getByText("All settings").click();
   const source = page.getByLabel("The file round.toml");
   const text = await source.inputValue();
-  assert.ok(text.includes(`close = "${inTwoHours.replace("T", " ")}[Atlantic/Reykjavik]"`));
+  assert.ok(text.includes(`close = "${inTwoHours.replace("T", " ")}+00:00[Atlantic/Reykjavik]"`));
   await source.fill(text.replace(/^open = .*/m, 'open = "in 1s"\nauto_extend = "off"'));
   await click(page, "Save the file");
   await source.waitFor({ state: "hidden" });

@@ -93,7 +93,11 @@ fn all_have_their_codes(exim: &Exim, count: usize) -> usize {
 
 #[test]
 fn each_member_gets_one_mail_over_either_kind_of_tls() {
-    for (security, switch) in [(Security::StartTls, "IMPATIENT"), (Security::Tls, "WRAPPED")] {
+    for (security, switch) in [
+        (Security::StartTls, "IMPATIENT"),
+        (Security::StartTls, "LOGIN_ONLY"),
+        (Security::Tls, "WRAPPED"),
+    ] {
         let exim = Exim::start(&[switch]);
         let mailer = mailer(&Settings { security, ..settings(&exim) });
         assert_eq!(send(&exim, &mailer, members(30), drop).0.unwrap().sent, 30);

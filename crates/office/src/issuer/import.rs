@@ -325,6 +325,15 @@ pub(super) async fn require_imported(counter: &Counter) -> Result<()> {
     let import = Import::of(counter, None).await;
     let import = import
         .context("the members' list has changed, and cannot be compared with the rows on file")?;
+    if let Some(id) = import.without_vote.first() {
+        let (wanted, mut place) = (normalised(id), String::new());
+        members::scan(&counter.plan, counter.map.id(), |chunk| {
+            let at = chunk.ids().into_iter().position(|id| id == wanted.as_bytes());
+            place.extend(at.map(|at| chunk.table().place(at)));
+            Ok(at.is_none())
+        })?;
+        return Err(Refusal::ListChanged).context(format!("{id:?}, on {place}, has no vote"));
+    }
     ensure!(
         !import.has_changes() && import.passed_over.is_empty() && import.missing.is_empty(),
         Refusal::ListChanged
