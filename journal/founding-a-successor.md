@@ -61,7 +61,7 @@ Two things go beyond the design that we began from: the new nodes' signatures, a
 - A round's record has no lineage. A verifier checks the form of `previous`, and that each copied change is authentic, as before.
 - If more than four nodes of a released attempt are gone for good, with their backups, the line cannot go on. That is beyond three faults.
 - A round that was given up on a stopped register gets neither a result nor an abort. That is what is left of 799.
-- No test with real processes races a vote against `hand-over`. The lock and the log are tested apart.
+- No test with real processes races a vote against `hand-over`. A test of the folder races them in two threads.
 
 ## Lines
 
@@ -85,4 +85,4 @@ Gone are `folder/successors.rs`, `host/succession.rs`, the agreements in `exchan
 | core, `marks_and_withdrawals_bind_a_rerun_two_handovers_later`, and `cheating.rs` | the same assertions, on stored handovers |
 | server, `an_agreement_to_pass_the_roll_on_lapses_as_soon_as_the_successors_vote_is_called_off` | gone, because no agreement waits in a folder. A node signs only while the successor is approved: `nodes_that_stay_stop_the_old_board_only_once_a_quorum_has_approved_the_new_one` |
 | `models/Successor.*` | `models/Line.*`. The old model's rule that a node with a lost journal never signs is given up on purpose |
-| the mutations `handover-to-a-board-that-cannot-start`, `look-up-after-the-handover` | ported. Ten are new |
+| the mutations `handover-to-a-board-that-cannot-start`, `look-up-after-the-handover` | ported. Eleven are new. Those, and the first of these two, were seen to fail their tests. The four in `lineage.rs`, `veto.rs` and `change_list.rs` that break a rule of the model also fail the property test |

@@ -19,7 +19,7 @@ use crate::{
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
-pub(super) struct Backing {
+pub(crate) struct Backing {
     pub folder: Folder,
     pub exchange: Arc<Exchange>,
     pub line: Mutex<LineWatch>,
@@ -41,7 +41,7 @@ impl Backing {
     }
 
     /// Whether the node may now vote for a block at `height` with these entries, which the core has accepted.
-    pub(super) fn may_back(
+    pub(crate) fn may_back(
         &self,
         core: &RegisterCore,
         height: u64,

@@ -4,7 +4,7 @@
 //! [`Resources`]. A register runs the rounds that its board approves.
 
 mod acts;
-mod backing;
+pub(crate) mod backing;
 mod board_app;
 mod checkpoint;
 mod finished;

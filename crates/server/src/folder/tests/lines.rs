@@ -1,12 +1,14 @@
 //! A node signs a successor from its folder alone, and that signature stops its old board.
 
+use parmix_core::register::{RegisterCore, RegisterSetup};
 use parmix_protocol::{
     GiveUp, SignedChange,
-    chain::Block,
+    chain::{self, Block},
     register::{Endorsement, Lineage, RegisterFile, RegisterState, Role, Veto},
 };
 
 use super::*;
+use crate::host::backing::Backing;
 
 /// Five bodies that have approved one register.
 struct Line {
@@ -102,6 +104,22 @@ impl Line {
         state
     }
 
+    /// Whether a node's board, which has no final block yet, may vote for a first one with this change.
+    fn may_back(&self, folder: &Folder, change: &SignedChange) -> bool {
+        let (register, membership) =
+            (folder.register(self.first.id()), folder.membership().unwrap());
+        let (state, key) = (RegisterState::new(self.first.clone()), membership.key.clone());
+        let section = Block::new(1, state.tip(), 0, vec![change.to_entry()]);
+        let line = LineWatch::new(register.clone(), self.first.clone(), key.public()).into();
+        let setup = RegisterSetup { state, height: 0, me: membership.me, key };
+        let core =
+            RegisterCore::start(setup, Box::new(|_| unreachable!("no round begins"))).unwrap();
+        let exchange = Exchange::new(folder.clone(), membership, Clock::new().into()).into();
+        let log = register.open_known().unwrap().into();
+        let backing = Backing { folder: folder.clone(), exchange, line, log };
+        backing.may_back(&core, 1, &chain::join([(self.first.id().0, &section)])).unwrap()
+    }
+
     fn log(&self) -> KnownLog {
         self.bodies.folders[0].register(self.first.id()).open_known().unwrap()
     }
@@ -155,6 +173,22 @@ fn a_vote_for_a_revocation_binds_a_node_until_another_block_is_final_in_its_plac
     line.log().settle(3, &line.state_with(&[&made]), Vec::new()).unwrap();
     line.bodies.folders[0].hand_over(&line.lineage, successor.id(), &list).unwrap();
     assert!(line.standing(&line.bodies.folders[0]).is_stopped);
+}
+
+#[test]
+fn a_node_either_votes_for_a_revocation_or_signs_a_list_without_it() {
+    let mut line = Line::new();
+    let (successor, revocation) = (line.ripe(&[]), line.revocation(1));
+    let (line, folders) = (&line, &line.bodies.folders);
+    let sign = |folder: &Folder| folder.hand_over(&line.lineage, successor.id(), &[]).is_ok();
+    assert!(line.may_back(&folders[0], &revocation) && !sign(&folders[0]));
+    assert!(sign(&folders[1]) && !line.may_back(&folders[1], &revocation));
+    for folder in &folders[2..] {
+        std::thread::scope(|scope| {
+            let signing = scope.spawn(|| sign(folder));
+            assert_ne!(line.may_back(folder, &revocation), signing.join().unwrap());
+        });
+    }
 }
 
 #[test]
@@ -214,6 +248,7 @@ fn a_restored_node_asks_a_quorum_and_stops_if_any_of_them_has_signed() {
     bodies.deliver(sent, &restored).unwrap();
     restored.register(first.id()).note_lost_journal().unwrap();
     assert!(line.standing(&restored).may_have_forgotten && !line.standing(&restored).is_stopped);
+    assert!(!line.may_back(&restored, &line.revocation(1)), "it has asked nobody");
     let asker =
         Exchange::new(restored.clone(), restored.membership().unwrap(), Clock::new().into());
     for peer in [3, 4, 1] {
