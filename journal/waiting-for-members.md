@@ -46,6 +46,7 @@ After faults in turn the last word can be 15 s late. While no ballot waits, the 
 
 A rule of the board could move the close at the opening. But the cutoff can pass before any opening, so that needs a second rule for the seal, and both in every verifier. Servers already agree on the open round's cutoff, so they sign the later close as operators would. That needs no allowance, and follows a chain of waiting rounds.
 An opening that is late for another reason counts from a minute, so that the first block's delay moves no close. Voters now check the date of every opening.
+We first gave the time back to a round that was approved after its `open`, too. That moved the close of a vote that was to open "in 0s", which the bodies had just approved as it stood. Such a round now keeps its close, unless another keeps it shut.
 A jump of the clocks is no lateness, and no outage: nobody has waited.
 
 ## What no design mends

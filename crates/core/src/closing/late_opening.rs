@@ -9,18 +9,28 @@ use crate::WallTime;
 /// What a node itself has seen of the time before its round opened.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Lateness {
+    /// Nothing shows that the round was approved before it was due. If not, the bodies approved its close as it stands.
     Unseen,
-    /// The round was due and shut.
+    /// It was approved in time.
+    Awaited,
+    /// It was approved in time, and then was due and shut.
     Seen,
     /// Its clock jumped ahead. An opening then looks late though nobody has waited, and a consent cannot be taken back.
     Jumped,
 }
 
 impl Closing {
+    /// Notes the date of one of the round's final blocks. It has none until it is approved.
+    pub(crate) fn note_block(&mut self, time_ms: u64) {
+        if time_ms < self.times().open_ms && self.lateness == Lateness::Unseen {
+            self.lateness = Lateness::Awaited;
+        }
+    }
+
     /// Notes whether the round of `board` is due and has not opened.
     pub(crate) fn note_if_shut(&mut self, board: &Progress, clock: WallTime) {
         let is_shut = board.opening().is_none() && clock.has_reached(self.times().open_ms);
-        if is_shut && self.lateness == Lateness::Unseen {
+        if is_shut && self.lateness == Lateness::Awaited {
             self.lateness = Lateness::Seen;
         }
     }

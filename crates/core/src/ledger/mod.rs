@@ -185,6 +185,7 @@ impl Ledger {
                 intake.pool.drop_refused(change.body.member, &state);
             }
             intake.changes.retain(|change| state.allows(&change.body).is_ok());
+            intake.closing.note_block(block.header().time_ms);
             intake.closing.follow_final(state.progress());
             if state.progress().closed() {
                 intake.close();

@@ -91,3 +91,19 @@ fn a_round_that_opens_late_after_an_outage_closes_as_much_later() {
     let window_ms = progress.base_cutoff_ms() - progress.opening().unwrap().time_ms;
     assert!((times.cutoff_ms - times.open_ms..40_000).contains(&window_ms), "{window_ms} ms");
 }
+
+#[test]
+fn a_round_that_is_approved_long_after_it_was_due_keeps_its_close() {
+    let mut net = Net::new(FOUR);
+    let mut manifest = net.round("An election", 0, None).manifest().clone();
+    let times = &mut manifest.times;
+    (times.close_ms, times.cutoff_ms) = (times.close_ms + 200_000, times.cutoff_ms + 200_000);
+    times.latest_cutoff_ms = times.cutoff_ms + 200_000;
+    let round = Arc::new(Round::new(manifest).unwrap());
+    net.propose(&round);
+    net.now_ms += 100_000;
+    net.approve(round.id().0);
+    net.await_standing(&round, Standing::Open);
+    net.run_for(1000);
+    assert_eq!(net.progress(&round).extensions(), []);
+}

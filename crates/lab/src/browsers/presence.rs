@@ -56,7 +56,7 @@ pub async fn attend(page: &Page<'_>, credential: &Credential) -> ! {
         }
 
         let is_for_one = is_here && present_from(round) == Some(Screen::Review);
-        let asked = &queue[..if is_for_one { 1 } else { round.threshold() }];
+        let asked = queue.get(..if is_for_one { 1 } else { round.threshold() }).unwrap_or(&queue);
         let failed = tell(page, credential, attendance, asked, retry.max(LEAST_PATIENCE)).await;
         let is_enough = failed.is_empty() || (!is_here && failed.len() < asked.len());
         queue.retain(|server| !failed.contains(server));
