@@ -4,6 +4,7 @@
 //! [`closing`](crate::closing) explains what it does around the cutoff.
 
 mod admission;
+mod attending;
 mod changes;
 mod early;
 mod extending;
@@ -21,6 +22,7 @@ mod voting;
 use std::sync::{Arc, OnceLock, Weak};
 
 pub use admission::{Admission, Retry};
+use attending::Attending;
 pub(crate) use changes::ChangePool;
 use intake::Intake;
 use parking_lot::{Mutex, RwLock};
@@ -71,6 +73,7 @@ pub(crate) struct Ledger {
     /// The extensions as they were last written to the journal.
     saved_extensions: Mutex<Extensions>,
     intake: Mutex<Intake>,
+    attending: Mutex<Attending>,
     snapshot: RwLock<Snapshot>,
 }
 
@@ -84,6 +87,7 @@ impl Ledger {
             statements: Mutex::default(),
             saved_extensions: Mutex::default(),
             intake: Mutex::new(Intake::new(&round, me)),
+            attending: Mutex::default(),
             neighbour: OnceLock::new(),
             in_the_way: Mutex::default(),
             round,
@@ -181,10 +185,11 @@ impl Ledger {
                 intake.pool.drop_refused(change.body.member, &state);
             }
             intake.changes.retain(|change| state.allows(&change.body).is_ok());
-            intake.closing.follow_chair(state.progress());
-            intake.closing.follow(state.progress());
+            intake.closing.note_block(block.header().time_ms);
+            intake.closing.follow_final(state.progress());
             if state.progress().closed() {
                 intake.close();
+                *self.attending.lock() = Attending::default();
             }
         }
         let snapshot = snapshot_of(&state);

@@ -22,6 +22,7 @@ mod openapi;
 mod opening;
 mod pages;
 mod parts;
+mod presence;
 mod range;
 mod record;
 mod register;
@@ -94,6 +95,7 @@ struct Api {
     submitting: Quota<MemberId>,
     /// The same for those that came in bundles, by the listed address that sent them.
     bundled: Quota<Origin>,
+    payments: presence::Payments,
     port: Arc<PortLimits>,
     /// Issuers' changes that wait for a block.
     changing: Quota<Origin>,
@@ -196,6 +198,7 @@ pub(crate) fn router(node: &Arc<Node>, site: &Site) -> Router {
         opened: OnceCell::new(),
         submitting: Quota::new(submitting, WAITING_PER_MEMBER),
         bundled: Quota::new(bundles::MOST_WAITING, bundles::MOST_WAITING),
+        payments: presence::Payments::new(),
         port: site.limits.clone(),
         changing: Quota::new(changes::MOST_AT_ONCE, changes::MAX_PER_ADDRESS),
         record: record::Downloads::new(node),
@@ -225,6 +228,7 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(intake::key))
         .routes(routes!(intake::submit))
         .routes(routes!(bundles::submit))
+        .routes(routes!(presence::attend))
         .routes(routes!(members::member))
         .routes(routes!(turnout::turnout))
         .routes(routes!(changes::change))

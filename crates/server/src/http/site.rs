@@ -36,8 +36,8 @@ use crate::{
     folder::{Folder, RoundFolder, RoundState, Settings},
     memory::Budget,
     net::{
-        Access, Accounts, InCredit, Lane, Origin, RequestBody, Rights, RollCall, Route, Season,
-        Service, Shed, Spare, report_stalls,
+        Access, Accounts, InCredit, Lane, Origin, RequestBody, Rights, Route, Season, Service,
+        Shed, Spare, report_stalls,
     },
     node::{Node, RegisterNode},
     threads::PortThreads,
@@ -128,7 +128,7 @@ impl Served {
     fn is_closing(&self) -> bool {
         let from_ms = self.node.ledger.close_ms().saturating_sub(BEFORE_CLOSE_MS);
         self.need() == Need::Ballots
-            && (from_ms..=self.node.ledger.cutoff_ms()).contains(&self.node.clock.now_ms())
+            && (from_ms..=self.node.ledger.watch_until_ms()).contains(&self.node.clock.now_ms())
     }
 
     /// A meeting's vote is all rush: a whole hall comes at the chair's word, and the chair may close at any moment.
@@ -445,10 +445,11 @@ impl Site {
                     head.extensions.insert(InCredit);
                     route(last, no_body)
                 }
-                // An issuer sends many changes, and a member one ballot.
+                // An issuer sends many changes, and a member one ballot. A page renews its presence until then.
                 (Scope::Round { longest_body, .. }, &Method::POST, path) => {
-                    let lane = Lane::Intake { has_sequel: path == "/v1/changes" };
-                    route(lane, RequestBody::Whole(longest_body))
+                    let has_sequel =
+                        path == "/v1/changes" || (path == "/v1/presence" && has_sequel);
+                    route(Lane::Intake { has_sequel }, RequestBody::Whole(longest_body))
                 }
                 // A page asks with `?keep` while its member reviews the ballot, which then needs no handshake.
                 // HEAD runs the same handler, so it must pay the same.
@@ -490,7 +491,6 @@ impl Site {
             has_room_for: Box::new(move |origin| doorman.has_room_for(origin)),
             on_shed: Box::new(move |shed| site.note_shed(shed)),
             season: Box::new(move || host.season()),
-            roll_call: RollCall::marking(self.folder.outage_mark()).into(),
         }
     }
 
@@ -519,7 +519,6 @@ impl Site {
             has_room_for: Box::new(|_| true),
             on_shed: Box::new(drop),
             season: Box::new(|| Season::Shut),
-            roll_call: Arc::default(),
         }
     }
 
@@ -562,17 +561,12 @@ impl Site {
     fn note_shed(&self, shed: Shed) {
         for Served { node, round, .. } in self.running.read().values().map(Arc::as_ref) {
             let now_ms = node.clock.now_ms();
-            let window = round.manifest().times.open_ms..node.ledger.cutoff_ms();
+            let window = round.manifest().times.open_ms..node.ledger.watch_until_ms();
             if shed.has_dropped && window.contains(&now_ms) {
                 node.turned_away.note_connections(now_ms, shed.connections, shed.is_overload);
             }
             if let Some(wait) = shed.long_wait.filter(|_| now_ms >= window.start) {
                 node.turned_away.note_wait(now_ms, wait.as_millis() as u64);
-            }
-            // Members who were gone before a round opened have no ballot for it.
-            let missed_ms = shed.missed_for.map(|missed_for| missed_for.as_millis() as u64);
-            if let Some(missed_ms) = missed_ms.filter(|ms| now_ms >= window.start + ms) {
-                node.turned_away.note_wait(now_ms, missed_ms);
             }
         }
     }

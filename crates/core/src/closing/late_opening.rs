@@ -1,0 +1,73 @@
+//! A round that opens late closes as much later (spec: A round that opens late).
+
+use parmix_crypto::sign::SigningKey;
+use parmix_protocol::Progress;
+
+use super::{Closing, timers::LATE_OPENING_MS};
+use crate::WallTime;
+
+/// What a node itself has seen of the time before its round opened.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Lateness {
+    /// Nothing shows that the round was approved before it was due. If not, the bodies approved its close as it stands.
+    Unseen,
+    /// It was approved in time.
+    Awaited,
+    /// It was approved in time, and then was due and shut.
+    Seen,
+    /// Its clock jumped ahead. An opening then looks late though nobody has waited, and a consent cannot be taken back.
+    Jumped,
+}
+
+impl Closing {
+    /// Notes the date of one of the round's final blocks. It has none until it is approved.
+    pub(crate) fn note_block(&mut self, time_ms: u64) {
+        if time_ms < self.times().open_ms && self.lateness == Lateness::Unseen {
+            self.lateness = Lateness::Awaited;
+        }
+    }
+
+    /// Notes whether the round of `board` is due and has not opened.
+    pub(crate) fn note_if_shut(&mut self, board: &Progress, clock: WallTime) {
+        let is_shut = board.opening().is_none() && clock.has_reached(self.times().open_ms);
+        if is_shut && self.lateness == Lateness::Awaited {
+            self.lateness = Lateness::Seen;
+        }
+    }
+
+    /// Consents to a later close for the round of `board`, if it has opened late or `in_the_way` keeps it shut.
+    ///
+    /// The time follows from final blocks alone, so all servers sign the same one.
+    pub(crate) fn consent_if_late(
+        &mut self,
+        key: &SigningKey,
+        board: &Progress,
+        in_the_way: Option<&Progress>,
+        clock: WallTime,
+    ) {
+        let manifest = board.round().manifest();
+        // A chair can call a vote again, and could not close one that was extended.
+        if manifest.series.is_some() || !clock.has_reached(manifest.times.open_ms) {
+            return;
+        }
+        let (opens_ms, least_ms) = match (board.opening(), in_the_way) {
+            (Some(opening), _) if self.lateness == Lateness::Seen => {
+                (opening.time_ms, LATE_OPENING_MS)
+            }
+            (None, Some(open)) if !open.closed() => (open.cutoff_ms(), 0),
+            _ => return,
+        };
+        let wanted_ms = manifest.times.cutoff_if_opened_at(opens_ms, self.period.cutoff_ms);
+        let wanted_ms = wanted_ms.filter(|&ms| ms >= self.period.cutoff_ms + least_ms);
+        // The servers may be waiting past that time already, and an extension must be later than the last.
+        let next_ms = manifest.times.latest_cutoff_ms.min(board.cutoff_ms() + 1);
+        if let Some(cutoff_ms) = wanted_ms.map(|ms| ms.max(next_ms))
+            && self.consent(key, [cutoff_ms])
+        {
+            tracing::warn!(
+                cutoff_ms,
+                "this round opens late, so this server consents to a later close"
+            );
+        }
+    }
+}
