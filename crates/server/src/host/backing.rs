@@ -19,7 +19,7 @@ use crate::{
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
-pub(super) struct Backing {
+pub(crate) struct Backing {
     pub folder: Folder,
     pub exchange: Arc<Exchange>,
     pub line: Mutex<LineWatch>,
@@ -41,7 +41,7 @@ impl Backing {
     }
 
     /// Whether the node may now vote for a block at `height` with these entries, which the core has accepted.
-    pub(super) fn may_back(
+    pub(crate) fn may_back(
         &self,
         core: &RegisterCore,
         height: u64,
@@ -87,6 +87,9 @@ pub(super) async fn keep_watching(
     loop {
         let looked = block_in_place(|| {
             *node.founded_successor.lock() = backing.refresh(&node.core)?.successor;
+            if node.successor().is_none() && node.trouble().is_some() {
+                backing.exchange.note_stalled(node.register.line());
+            }
             for round in node.core.rounds() {
                 if let Some(oldest) = round.given_up(node.clock.now_ms()) {
                     node.host_folder.round(round.ledger().round().id()).note_given_up(&oldest)?;

@@ -22,6 +22,7 @@ mod openapi;
 mod opening;
 mod pages;
 mod parts;
+mod presence;
 mod range;
 mod record;
 mod register;
@@ -94,6 +95,7 @@ struct Api {
     submitting: Quota<MemberId>,
     /// The same for those that came in bundles, by the listed address that sent them.
     bundled: Quota<Origin>,
+    payments: presence::Payments,
     port: Arc<PortLimits>,
     /// Issuers' changes that wait for a block.
     changing: Quota<Origin>,
@@ -196,6 +198,7 @@ pub(crate) fn router(node: &Arc<Node>, site: &Site) -> Router {
         opened: OnceCell::new(),
         submitting: Quota::new(submitting, WAITING_PER_MEMBER),
         bundled: Quota::new(bundles::MOST_WAITING, bundles::MOST_WAITING),
+        payments: presence::Payments::new(),
         port: site.limits.clone(),
         changing: Quota::new(changes::MOST_AT_ONCE, changes::MAX_PER_ADDRESS),
         record: record::Downloads::new(node),
@@ -225,6 +228,7 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(intake::key))
         .routes(routes!(intake::submit))
         .routes(routes!(bundles::submit))
+        .routes(routes!(presence::attend))
         .routes(routes!(members::member))
         .routes(routes!(turnout::turnout))
         .routes(routes!(changes::change))
@@ -370,7 +374,17 @@ async fn statement(State(api): Shared, body: Bytes) -> StatusCode {
     ),
 )]
 async fn give_up(State(api): Shared, Json(notice): Json<Signed<GiveUp>>) -> StatusCode {
-    accepted_if_valid(&api, Event::GiveUp(notice))
+    let status = accepted_if_valid(&api, Event::GiveUp(notice));
+    // The bodies may go on to a successor as soon as they have this answer. After a failure the register tries again.
+    if let Some(oldest) = api.node.core.given_up(api.node.clock.now_ms()) {
+        let folder = api.node.folder.clone();
+        let _ = tokio::task::spawn_blocking(move || folder.note_given_up(&oldest)).await;
+    }
+    status
+}
+
+fn problem(status: StatusCode, error: impl ToString) -> Response {
+    (status, Json(Problem { error: error.to_string() })).into_response()
 }
 
 fn accepted_if_valid(api: &Api, event: Event) -> StatusCode {
