@@ -104,9 +104,8 @@ test("the result waits for the embargo, and the paper then changes the outcome",
   const blt = await fetch(new URL(link!, page.url()));
   assert.match(await blt.text(), /^3 1\n2 1 0\n/);
 
-  const question = 'question = "Do you accept the accounts?"';
-  const totals = `[[totals]]\nfrom = "paper"\n${question}\nballots = 1\nvotes = { Reject = 1 }`;
-  ('[[totals]]\nfrom = "paper"\nquestion = "Do you accept the accounts?"\nballots = 1\nvotes = { Reject = 1 }');
+  const totals =
+    '[[totals]]\nfrom = "paper"\nquestion = "Do you accept the accounts?"\nballots = 1\nvotes = { Reject = 1 }';
   writeFileSync(cluster.path("totals.toml"), `round = "${toHex(cluster.round.id)}"\n${totals}`);
   cluster.parmix("fetch record");
   cluster.parmix("report record --add totals.toml");
