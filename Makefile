@@ -38,17 +38,32 @@ soak: need-rust need-python
 renew: need-rust need-python
 	tests/run --renew
 
-# In a folder of its own, so that it need not wait for the tests' build.
-lint: need-rust need-lints need-python
-	scripts/lint-python.sh
-	cargo fmt --all --check
-	cargo clippy --workspace --all-targets --locked --target-dir $(TARGET)/lint -- -D warnings
+# Each check is a target, so that `make --keep-going` shows every failure.
+.PHONY: lint-python lint-format lint-rust check-circles check-journal check-runner check-mutations
+lint: lint-python lint-format lint-rust
+structure: check-circles check-journal check-runner check-mutations
 
-structure: need-python
+lint-python: need-python
+	scripts/lint-python.sh
+
+lint-format: need-rust need-lints
+	cargo fmt --all --check
+
+# In a folder of its own, so that it need not wait for the tests' build.
+lint-rust: need-rust need-lints
+	cargo clippy --workspace --all-targets --locked --keep-going --target-dir $(TARGET)/lint -- -D warnings
+
+check-circles: need-python
 	python3 -m doctest scripts/import-circles.py
 	scripts/import-circles.py
+
+check-journal: need-python
 	scripts/check-journal.py
+
+check-runner: need-rust need-python
 	cd scripts && python3 -m unittest discover --start-directory runner/tests --top-level-directory .
+
+check-mutations:
 	scripts/mutations.sh --only-apply
 
 # The crates, and the npm packages that go into the pages.

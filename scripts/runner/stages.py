@@ -44,7 +44,7 @@ def make(*targets: str, share: float = 0, seconds: float = 60, is_timed: bool = 
     settings = {"CARGO_BUILD_JOBS": str(cores), "NEXTEST_TEST_THREADS": str(cores)}
     names = targets if len(targets) > 1 else [""]
     return [
-        Job(name, ["make", "--no-print-directory", target], cores, is_timed, seconds, environment=settings)
+        Job(name, ["make", "--no-print-directory", "--keep-going", target], cores, is_timed, seconds, environment=settings)
         for name, target in zip(names, targets, strict=True)
     ]
 

@@ -178,26 +178,16 @@ impl Browsers<'_> {
         }
     }
 
-    /// Enough for the busiest second, for every member to hold a connection to each server while all are silent,
-    /// and for those who wait through an outage to hold as many as a browser will open.
+    /// Enough for the busiest second, and for the files of all connections.
     fn workers_needed(&self) -> usize {
-        let most_within = |span_ms: i64| {
-            let within = |(place, line): (usize, &Line)| {
-                self.lines.partition_point(|later| later.at_ms < line.at_ms + span_ms) - place
-            };
-            self.lines.iter().enumerate().map(within).max().unwrap_or(0)
-        };
-        let visit_ms = self.settings.think_ms() + SILENCE_MS + LINGER.as_millis() as i64;
-        let waiting = match self.longest_wait_ms as i64 {
-            0 => 0,
-            wait_ms => most_within(wait_ms + SILENCE_MS),
-        };
-        let connections =
-            (most_within(visit_ms) + MAX_OPENING * waiting) * self.round.server_count();
+        let casts_ms = Vec::from_iter(self.lines.iter().map(|line| line.at_ms));
+        let to_each =
+            connections_to_a_server(&casts_ms, self.settings.think_ms(), self.longest_wait_ms);
+        let connections = to_each * self.round.server_count();
         let for_files = connections.div_ceil(parmix_server::make_room_for_files());
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let visits_per_s = if self.is_crowded { CROWDED_VISITS_PER_S } else { VISITS_PER_S };
-        most_within(1000).div_ceil(visits_per_s).clamp(1, cores).max(for_files)
+        most_within(&casts_ms, 1000).div_ceil(visits_per_s).clamp(1, cores).max(for_files)
     }
 
     /// Starts the process that plays every `count`th line, and `extra` visit, from `index`.
@@ -276,6 +266,25 @@ impl Browsers<'_> {
     }
 }
 
+/// The most of these ascending times that lie within one span.
+fn most_within(times_ms: &[i64], span_ms: i64) -> usize {
+    let within = |(place, &from_ms): (usize, &i64)| {
+        times_ms.partition_point(|&later_ms| later_ms < from_ms + span_ms) - place
+    };
+    times_ms.iter().enumerate().map(within).max().unwrap_or(0)
+}
+
+/// The most that the browsers hold at once. Each holds one while the server is silent, and those who wait through an
+/// outage hold as many more as a browser will open.
+fn connections_to_a_server(casts_ms: &[i64], think_ms: i64, longest_wait_ms: u64) -> usize {
+    let visiting = most_within(casts_ms, think_ms + SILENCE_MS + LINGER.as_millis() as i64);
+    let waiting = match longest_wait_ms as i64 {
+        0 => 0,
+        wait_ms => most_within(casts_ms, wait_ms + SILENCE_MS),
+    };
+    visiting + MAX_OPENING * waiting
+}
+
 /// The address of the `number`th browser. The first `shared` addresses are those of mobile networks or of a hall,
 /// and a `share` of the browsers use them.
 fn address(number: usize, shared: u32, share: f64) -> Ipv4Addr {
@@ -300,6 +309,13 @@ mod tests {
     use std::collections::HashMap;
 
     use super::*;
+
+    #[test]
+    fn there_are_files_for_all_that_20000_browsers_open_while_they_wait_through_an_outage() {
+        let casts_ms = Vec::from_iter((0..20_000).map(|number| 6 * number));
+        assert!(connections_to_a_server(&casts_ms, 30_000, 120_000) > 20_000 * MAX_OPENING);
+        assert!(connections_to_a_server(&casts_ms, 30_000, 0) < 20_000);
+    }
 
     #[test]
     fn a_fifth_of_the_browsers_share_a_few_addresses_and_the_rest_have_their_own() {
