@@ -21,7 +21,7 @@ use super::{
     out::{self, Out},
     paper::Pad,
     post,
-    store::{self, Fitted, Pending, Store},
+    store::{self, Fitted, Pending},
 };
 use crate::{
     files,
@@ -248,9 +248,7 @@ async fn mark(
 
 /// Judges each request, writes it to the store, puts that write on the board, and only then signs its change.
 async fn make(counter: &mut Counter, order: &Order, requests: Vec<Request>) -> Result<Vec<Item>> {
-    // Making the store of an earlier release takes a turn of its own.
-    counter.store()?;
-    let _turn = Store::take_turn(&counter.plan.folder)?;
+    let _turn = counter.take_turn(order.is_ticket)?;
     counter.reload_store()?;
     counter.catch_up().await?;
     let (mut items, revocations_left) = inquire(counter, requests).await;

@@ -39,8 +39,7 @@ pub struct Merged {
 
 /// When this returns, the rows are merged, whatever becomes of [`Merged::finish`].
 pub fn merge(counter: &mut Counter, other: &Folder) -> Result<Merged> {
-    counter.store()?;
-    let _turn = Store::take_turn(&counter.plan.folder)?;
+    let _turn = counter.take_turn(false)?;
     counter.reload_store()?;
     let Counter { plan, map, .. } = &*counter;
     let other_plan =

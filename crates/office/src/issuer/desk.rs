@@ -1,6 +1,7 @@
 //! What the help desk's commands share: the folder's files, and carrying a [`Job`]'s steps to the servers.
 
 use std::{
+    fs::File,
     path::PathBuf,
     sync::{Arc, OnceLock},
     time::Duration,
@@ -190,6 +191,16 @@ impl Counter {
         }
         let store = Store::open(&self.plan, &self.map)?;
         Ok(self.store.get_or_init(|| store))
+    }
+
+    /// The writer's turn. A command waits for it however long that takes, and a clerk only for the counter's patience.
+    pub(super) fn take_turn(&self, is_clerk: bool) -> Result<File> {
+        // Making the store of an earlier release takes a turn of its own.
+        self.store()?;
+        match is_clerk {
+            true => Store::take_turn_within(&self.plan.folder, self.patience),
+            false => Store::take_turn(&self.plan.folder),
+        }
     }
 
     pub(super) fn reload_store(&mut self) -> Result<()> {

@@ -291,7 +291,7 @@ impl Import {
         let ids = Vec::from_iter(
             records.iter().map(|filed| normalised(filed.record.cell(store.columns().id))),
         );
-        let turn = Store::take_turn(&counter.plan.folder)?;
+        let turn = counter.take_turn(false)?;
         counter.catch_up().await?;
         let changed = store.changed_since(*version)?;
         let changed = HashSet::<_>::from_iter(changed.ids());
@@ -374,7 +374,7 @@ impl Amendment<'_> {
     pub async fn apply(&self, counter: &Counter) -> Result<()> {
         let (store, folder, id) =
             (counter.store()?, &counter.plan.folder, normalised(self.id).into_bytes());
-        let (mut given, turn) = (self.given(store)?, Store::take_turn(folder)?);
+        let (mut given, turn) = (self.given(store)?, counter.take_turn(self.ticket.is_some())?);
         counter.catch_up().await?;
         let mut filed = store.find([&id[..]])?.remove(&id).ok_or(Refusal::NotOnFile)?;
         if let Some((_, true)) = self.ticket {

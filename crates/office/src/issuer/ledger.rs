@@ -96,7 +96,7 @@ impl Counter {
 
     /// Puts this copy in charge, with the rows that it has. Every other copy is then stale.
     pub async fn take_over(&self) -> Result<()> {
-        let (store, _turn) = (self.store()?, Store::take_turn(&self.plan.folder)?);
+        let (store, _turn) = (self.store()?, self.take_turn(false)?);
         let on_board = self.register.serial(self.map.id()).await?;
         store.write(|tables| {
             if on_board.number > 0 {

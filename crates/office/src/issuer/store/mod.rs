@@ -18,10 +18,10 @@ pub(super) mod tests;
 pub(super) mod upgrade;
 
 use std::{
-    fs::File,
+    fs::{File, TryLockError},
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -50,6 +50,7 @@ pub use amendments::FILE as AMENDMENTS;
 
 const FORMAT: u32 = 1;
 const WRITERS_LOCK: &str = ".desk.lock";
+const LOCK_PAUSE: Duration = Duration::from_millis(20);
 /// An import of millions of rows is one transaction.
 const LONGEST_WAIT: Duration = Duration::from_secs(300);
 const SCHEMA: &str = "
@@ -175,6 +176,22 @@ impl Store {
     /// Waits until no other command or clerk is changing the roll or the rows, and keeps the next one waiting.
     pub(crate) fn take_turn(folder: &Folder) -> Result<File> {
         wait_for_lock(folder, WRITERS_LOCK)
+    }
+
+    /// The same for a clerk, who must get an answer though a long command is at work, or one that is suspended.
+    pub(crate) fn take_turn_within(folder: &Folder, patience: Duration) -> Result<File> {
+        let (path, give_up) = (&folder.path(WRITERS_LOCK), Instant::now() + patience);
+        let file = File::create(path).with_context(|| files::cannot_write(path))?;
+        loop {
+            match file.try_lock() {
+                Ok(()) => return Ok(file),
+                Err(TryLockError::WouldBlock) => ensure!(Instant::now() < give_up, Refusal::Busy),
+                Err(TryLockError::Error(error)) => {
+                    return Err(error).context(files::cannot_write(path));
+                }
+            }
+            std::thread::sleep(LOCK_PAUSE);
+        }
     }
 
     pub(crate) fn read<T>(&self, work: impl FnOnce(&Tables<'_>) -> Result<T>) -> Result<T> {

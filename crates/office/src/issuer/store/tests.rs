@@ -188,3 +188,14 @@ fn a_store_that_is_damaged_or_from_a_later_release_says_so() {
     fs::write(plan.folder.path(FILE), [7; 4096]).unwrap();
     assert!(why().contains("desk.sqlite is damaged"), "{}", why());
 }
+
+#[test]
+fn a_clerk_is_told_that_another_writer_has_the_turn() {
+    let dir = tempfile::tempdir().unwrap();
+    let folder = &Folder::silent(dir.path());
+    let turn = Store::take_turn(folder).unwrap();
+    let refused = Store::take_turn_within(folder, Duration::from_millis(30)).unwrap_err();
+    assert_eq!(Refusal::of(&refused), Some(&Refusal::Busy));
+    drop(turn);
+    Store::take_turn_within(folder, Duration::from_secs(60)).unwrap();
+}
