@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use parmix_protocol::{
-    Progress, Round,
+    Progress, Round, Track,
     anonymity::Figures,
     ballot::Question,
     constituency::ConstituencyId,
@@ -142,6 +142,21 @@ pub fn constituency_called(round: &Round, name: &str) -> Result<ConstituencyId> 
     })?;
     ensure!(called.next().is_none(), "several constituencies are called {name:?}");
     Ok(ConstituencyId(id))
+}
+
+pub(super) fn track_name(round: &Round, track: Track, constituencies: &[ConstituencyId]) -> String {
+    let kind = match track {
+        Track::Ballots => "Ballots",
+        Track::Answers => "Answers",
+        Track::Local => "Local answers",
+        Track::Comments => "Comments",
+    };
+    let is_everyone = constituencies.len() == round.manifest().form.constituencies.len();
+    if constituencies.is_empty() || is_everyone {
+        kind.to_owned()
+    } else {
+        format!("{kind} of {}", names(round, constituencies))
+    }
 }
 
 /// "North", or for a pool "North + Isles".

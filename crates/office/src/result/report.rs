@@ -18,7 +18,7 @@ use serde_json::{Value, json};
 use super::{
     accounts::Accounts,
     added::{Added, Counted, Counts},
-    declare::{self, Item, least_crowd, names, percent},
+    declare::{self, Item, least_crowd, names, percent, track_name},
 };
 use crate::log::Log;
 
@@ -250,21 +250,6 @@ fn crowds(round: &Round, result: &RoundResult) -> Vec<Value> {
             .map(|it| row(track_name(round, Track::Comments, &[]), result.inputs, &it.anonymity)),
     );
     rows
-}
-
-pub(super) fn track_name(round: &Round, track: Track, constituencies: &[ConstituencyId]) -> String {
-    let kind = match track {
-        Track::Ballots => "Ballots",
-        Track::Answers => "Answers",
-        Track::Local => "Local answers",
-        Track::Comments => "Comments",
-    };
-    let is_everyone = constituencies.len() == round.manifest().form.constituencies.len();
-    if constituencies.is_empty() || is_everyone {
-        kind.to_owned()
-    } else {
-        format!("{kind} of {}", names(round, constituencies))
-    }
 }
 
 fn servers(round: &Round, ids: &[ServerId]) -> String {

@@ -14,8 +14,10 @@ use parmix_protocol::{
 
 use super::{
     added::{Counted, Counts},
-    declare::{ABORTED, Item, PAPER_EXPOSED, Sentence, least_crowd, names, percent, whole_people},
-    report::track_name,
+    declare::{
+        ABORTED, Item, PAPER_EXPOSED, Sentence, least_crowd, names, percent, track_name,
+        whole_people,
+    },
 };
 use crate::output::{count, node_name, node_names, utc};
 
