@@ -65,7 +65,7 @@ It was written after the first draft of the code, and found no fault in it. It t
 | lines, without tests | before | after |
 |---|---|---|
 | the roll call, in `server/net` | 310 | 0 |
-| the ladder, and the round that must wait | 131 | 60 |
+| the ladder, and the round that must wait | 131 | 73 |
 | the rest of `core/closing` | 617 | 770 |
 | presence: its format, its relay and the count | 0 | 530 |
 

@@ -20,7 +20,7 @@ class Federation:
     def __init__(self, shape, opens_in=12, settings=None):
         self.dir, self.lab = Path(tempfile.mkdtemp()), program("parmix-lab")
         self.vote, self.out = self.dir / "vote", self.dir / "out"
-        # A real round has half an hour of `auto_extend` by default.
+        # A real round has 90 minutes of `auto_extend` by default.
         shape = ["--auto-extend-s", "1800", *shape.split()]
         subprocess.run([self.lab, "workload", self.vote, *shape], check=True, capture_output=True)
         self.round = json.loads((self.vote / "round.json").read_text()) | (settings or {})
