@@ -6,7 +6,7 @@ import re
 import sys
 from pathlib import Path
 
-from .job import CORES, ROOT, TARGET, Job
+from .job import CORES, MAX_VISIBLE_CORES, ROOT, TARGET, Job
 
 OPEN = ROOT / "tests/known-issues"
 # The folder that holds the rig.
@@ -18,10 +18,12 @@ LIMIT_S = 1500
 MIN_CORES = 0.4
 # Many cases that all saw every core would use up the kernel's process ids.
 VISIBLE_CORES = 4
-# A case that plays a rehearsal or a crowd, races a deadline, or measures memory, reserves this much and sees every core.
+# A case that plays a rehearsal or a crowd, or races a deadline, reserves this much and sees more cores.
 DEMANDING_CORES = 1.5
-DEMANDING = re.compile(r"parmix-lab|rig\.(strangers|stress|eviction)\b|ru_maxrss|VmHWM")
+DEMANDING = re.compile(r"parmix-lab|rig\.(strangers|stress|eviction)\b")
 DEMANDING_BUGS = {27, 54, 147, 270, 290, 680, 681, 682, 683, 684, 710, 778, 790, 812, 858}
+# Memory grows with the threads, so a case that measures it sees every core.
+MEASURES_MEMORY = re.compile("ru_maxrss|VmHWM|VmRSS")
 
 
 def find(timed: bool = False) -> list[Path]:
@@ -48,15 +50,26 @@ def judge(must_hold: bool, code: int, _output: str) -> tuple[bool | None, str]:
     return False, f"THE CASE BROKE, with exit code {code}"
 
 
+def needs_of(case: Path) -> tuple[float, int]:
+    """The cores that it reserves, and those that it sees."""
+    text = case.read_text()
+    if "timed" in case.relative_to(ROOT).parts:
+        return CORES, CORES
+    if MEASURES_MEMORY.search(text):
+        return DEMANDING_CORES, CORES
+    if bug_of(case) in DEMANDING_BUGS or DEMANDING.search(text):
+        return DEMANDING_CORES, MAX_VISIBLE_CORES
+    return MIN_CORES, VISIBLE_CORES
+
+
 def job(case: Path, programs: Path = TARGET / "debug", control: bool = False) -> Job:
     with_playwright = TARGET / "tools/playwright/bin/python"
-    is_demanding = bug_of(case) in DEMANDING_BUGS or bool(DEMANDING.search(case.read_text()))
-    needs_idle_machine = "timed" in case.relative_to(ROOT).parts
+    cores, visible_cores = needs_of(case)
     return Job(
         case.stem,
         [with_playwright if with_playwright.exists() else sys.executable, "-u", case, programs, *["--control"] * control],
-        cores=CORES if needs_idle_machine else DEMANDING_CORES if is_demanding else MIN_CORES,
-        visible_cores=None if needs_idle_machine or is_demanding else VISIBLE_CORES,
+        cores=cores,
+        visible_cores=visible_cores,
         is_timed=True,
         is_isolated=True,
         is_quiet=True,

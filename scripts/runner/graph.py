@@ -18,6 +18,8 @@ from .queue import Queue
 # Setting up takes a timed job the most CPU, so they start one by one.
 START_GAP_S = 0.25
 POLL_S = 0.05
+# With this share of the process ids in use, jobs wait. Those that have just started have yet to take theirs.
+MAX_SHARE_OF_IDS = 0.6
 
 
 @dataclass
@@ -62,7 +64,8 @@ class Graph:
         try:
             while not all(progress.has_ended for progress in self.progress.values()):
                 self.begin_stages()
-                if time.monotonic() >= next_start and (job := self.queue.start_next()):
+                has_room = not processes or share_of_process_ids() < MAX_SHARE_OF_IDS
+                if has_room and time.monotonic() >= next_start and (job := self.queue.start_next()):
                     log = self.logs / (re.sub(r"[^\w./-]+", "-", job.id)[:240] + ".log")
                     processes.append(Process(job, self.queue.running[job], log, time.monotonic() - began))
                     next_start = time.monotonic() + START_GAP_S * job.is_timed
@@ -101,6 +104,11 @@ class Graph:
         if not jobs:
             raise LookupError("it has no such job")
         return jobs
+
+
+def share_of_process_ids() -> float:
+    threads = int(Path("/proc/loadavg").read_text().split()[3].partition("/")[2])
+    return threads / int(Path("/proc/sys/kernel/pid_max").read_text())
 
 
 def stop(processes: Sequence[Process]) -> None:

@@ -8,6 +8,8 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[2]
 TARGET = ROOT / os.environ.get("CARGO_TARGET_DIR", "target")
 CORES = len(os.sched_getaffinity(0))
+# Eleven nodes that see 32 cores start 2,200 threads, and Linux often has 32,768 process ids. So timed tests see no more than this.
+MAX_VISIBLE_CORES = 16
 
 # Takes a job's exit code and output. Returns whether it passed, which is None if it could not run here, and the words for that.
 Judge = Callable[[int, str], tuple[bool | None, str]]

@@ -5,7 +5,6 @@ import functools
 import os
 import signal
 import subprocess
-import sys
 import tempfile
 import time
 from collections.abc import Sequence
@@ -24,9 +23,12 @@ ONLINE = ["sh", "-ec", """
     for end in here there; do ip link set $end addrgenmode none up; done
     exec "$@"
 """, "sh"]
-# Linux shares the cores among sessions before it looks at priorities. So these jobs stay in one session, and each timed job has its own.
-OWN_GROUP = [sys.executable, "-c", "import os, sys; os.setpgid(0, 0); os.execvp(sys.argv[1], sys.argv[1:])"]
-YIELDING = [*OWN_GROUP, "nice", "-n", "19"]
+# Linux shares the cores among sessions before it looks at priorities, so a job's session must yield too. Only root may set
+# that more often than ten times a second.
+YIELDING = ["sh", "-c", """
+    for try in 1 2 3 4 5; do echo "$0" >/proc/self/autogroup && break; sleep 0.2; done 2>/dev/null
+    exec nice -n "$0" "$@"
+"""]
 WHEN_IDLE = ["chrt", "--idle", "0"]
 
 
@@ -45,7 +47,7 @@ class Process:
     def __init__(self, job: Job, cores: Sequence[int], log: Path, began_s: float) -> None:
         self.job, self.log, self.began_s, self.began = job, log, began_s, time.monotonic()
         self.scratch = tempfile.TemporaryDirectory(prefix="parmix-", ignore_cleanup_errors=True)
-        command = [] if job.is_timed else YIELDING + (WHEN_IDLE if is_allowed(*WHEN_IDLE) else [])
+        command = [] if job.is_timed else [*YIELDING, "19", *(WHEN_IDLE if is_allowed(*WHEN_IDLE) else [])]
         command += ["taskset", "--cpu-list", ",".join(map(str, cores))]
         settings = environment() | job.environment
         if job.is_isolated:
@@ -56,7 +58,7 @@ class Process:
         log.parent.mkdir(parents=True, exist_ok=True)
         with log.open("wb") as output:
             self.child = subprocess.Popen(
-                [*command, *job.command], cwd=job.folder, env=settings, start_new_session=job.is_timed,
+                [*command, *job.command], cwd=job.folder, env=settings, start_new_session=True,
                 stdin=subprocess.DEVNULL, stdout=output, stderr=output,
             )
 

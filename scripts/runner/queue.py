@@ -1,7 +1,7 @@
 """Decides which job starts next, and on which cores. It has no clock and starts nothing.
 
 Timed jobs reserve no more cores than there are. They use under half of what they reserve, so the jobs that only compute
-have as many again, at a priority at which they yield at once.
+have a budget of their own, at a priority at which they yield at once.
 """
 
 from collections import Counter
@@ -11,6 +11,8 @@ from .job import Job
 
 # A smaller machine has neither the memory nor the slack for both kinds at once.
 MIN_CORES_TO_OVERLAP = 8
+# Builds have long stretches on one core, so the jobs that only compute may reserve this many times the cores.
+OVERBOOKING = 1.5
 
 
 class Queue:
@@ -40,7 +42,7 @@ class Queue:
             if lane in full or in_stage[job.stage] >= self.max_at_once[job.stage]:
                 continue
             reserved = sum(other.cores for other in self.running if self.lane(other) == lane)
-            if reserved and job.cores and reserved + job.cores > len(self.cores):
+            if reserved and job.cores and reserved + job.cores > len(self.cores) * (1 if lane else OVERBOOKING):
                 full.add(lane)
                 continue
             del self.waiting[place]

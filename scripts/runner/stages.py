@@ -8,8 +8,8 @@ from dataclasses import replace
 from pathlib import Path
 
 from . import cases
-from .job import CORES, ROOT, TARGET, Inputs, Job, Stage
-from .launch import ISOLATED, ONLINE, is_allowed
+from .job import CORES, MAX_VISIBLE_CORES, ROOT, TARGET, Inputs, Job, Stage
+from .launch import ISOLATED, ONLINE, YIELDING, is_allowed
 from .passes import output_of
 
 # A test's own waits have deadlines. This one ends a test that hangs anywhere else.
@@ -76,7 +76,7 @@ def rust_tests(profile: str, cores: float) -> list[Job]:
 def clusters() -> list[Job]:
     jobs = []
     for job in rust_tests("clusters", cores=1.5):
-        job = replace(job, is_timed=True, seconds=12, limit_s=LIMIT_S)
+        job = replace(job, is_timed=True, seconds=12, visible_cores=MAX_VISIBLE_CORES, limit_s=LIMIT_S)
         if PLAYS_A_WORKLOAD.match(job.name):
             job = replace(job, cores=5 if NEEDS_A_LOST_BLOB.match(job.name) else 2, seconds=35)
         jobs.append(job)
@@ -102,7 +102,7 @@ def browser_tests(folder: str) -> list[Job]:
     return [
         Job(
             file.name.removesuffix(".test.ts"), [*(ONLINE if is_isolated else []), *node_tests(file)], cores=2, is_timed=True, limit_s=LIMIT_S,
-            is_isolated=is_isolated, folder=ROOT / "web",
+            is_isolated=is_isolated, visible_cores=MAX_VISIBLE_CORES, folder=ROOT / "web",
         )
         for file in sorted(ROOT.glob(f"web/test/{folder}/*.test.ts"))
     ]
@@ -144,7 +144,9 @@ def models() -> list[Job]:
 def old_releases() -> list[Job]:
     def build(version: str) -> Job:
         program = os.path.join(os.environ.get("CARGO_TARGET_DIR", "target"), f"tools/parmix-{version}/parmix")
-        return preparation(f"make --no-print-directory {program}", version)
+        job = preparation(f"make --no-print-directory {program}", version)
+        # They fill the gaps in the build of the tests, which takes longer.
+        return replace(job, command=[*YIELDING, "7", *job.command])
 
     return [build("0.3.0"), build("0.5.0")]
 

@@ -77,6 +77,10 @@ class Running(unittest.TestCase):
         self.assertEqual([len(progress.outcomes) for progress in ended.values()], [3, 0, 0, 1, 0])
         self.assertEqual(len(ended["first"].failures), 2)
 
+    def test_a_job_that_only_computes_yields_and_so_does_its_session(self):
+        [outcome] = self.run_stages(self.stage("idle", "nice; cat /proc/self/autogroup || echo nice 19"))["idle"].outcomes
+        self.assertRegex(outcome.output, r"(?s)^19\n.*nice 19\n$")
+
     def test_a_job_that_hangs_fails(self):
         self.assertTrue(self.run_stages(self.stage("hang", "sleep 600", limit_s=1))["hang"].has_failed)
 
