@@ -71,6 +71,7 @@ In their place came `http/presence.rs` (75 lines), and 130 in the page. `net/tcp
 | the two `known_issue_721` in `line.test.ts` | one test against the calm, as above. They asked the page for 5 s, which it still misses |
 | `bug_753_a_round_that_must_wait_…` | `extend` no longer prints a command for the other round. The case wants it named, and its cutoff moved by the servers |
 | `ports_that_turn_callers_away_at_the_close_…` | it failed, since words that are a moment late now move no cutoff. Its crowd comes 2 s into the period, and the seal must be at least that late |
+| `bug_684_…` | it failed for the same reason. It now reads from the kernel when each server last dropped a caller, and wants the seal a whole period after that at T + 1 of them. In eight plays that was 0.5 to 5.5 s past the cutoff |
 | four rehearsals that named a rung (`attacks/outage.rs`) | they name a range of waiting. After an extension by hand it reaches 40 s, where the rung was at 20, for the longer calm |
 | `outlasted` in `rehearsals/closing.rs` | a step of waiting for a rung, and still no ballot refused |
 | the checker's two tests of the ladder, and its check of the first rung | one of the base, and `waiting_ends_once_pages_have_had_time_to_come_back` |
