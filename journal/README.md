@@ -193,6 +193,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [presence-in-the-page](presence-in-the-page.md): when a page says that it is here, who pays for that, and how the close is judged
 - [tests-that-the-merge-broke](tests-that-the-merge-broke.md): four tests that failed once registers and the faster mix met
 - [a-short-ci](a-short-ci.md): one graph of jobs, measured fractions of a core, skipping by hashes, and a cheaper demo
+- [review-of-the-redesigns-tests](review-of-the-redesigns-tests.md): which tests and judges became looser with the close, the desk's store, successors and the new CI
 - [tests-that-failed-by-chance](tests-that-failed-by-chance.md): five causes, found by repeating the Rust suites on a crowded host
 - [a-test-for-shared-nonces](a-test-for-shared-nonces.md): a test that notices shared nonces
 - [bringing-in-the-open-cases](bringing-in-the-open-cases.md): bringing in a case for every open bug
