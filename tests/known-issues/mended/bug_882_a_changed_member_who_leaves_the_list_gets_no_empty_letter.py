@@ -32,5 +32,5 @@ with Cluster() as cluster:
     promises(
         (refused.code == 1 and "Not in the list" in imported.text, "nothing says that the export lacks two members"),
         (len(smtp.mails) == 10 and not addresses(folder / "letters-by-post"), "a member with no row in the export gets no mail"),
-        (all("High Street" in address for address in addresses(folder / "again")), "`reissue --out` writes letters with no address"),
+        (["High Street" in address for address in addresses(folder / "again")] == [True, True], "`reissue --out` writes letters with no address"),
     )

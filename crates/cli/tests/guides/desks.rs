@@ -1,6 +1,6 @@
 //! One desk for each issuer: commands that race, copies of its folder, and later exports of its list.
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::{
     federation::Federation,
@@ -42,24 +42,44 @@ fn resent(desk: &Desk, id: &str) -> String {
     desk.expect(0, &format!("parmix mail --again {id} > /dev/null 2>&1 && grep -h ^{id}, letters-by-post-*/credentials.csv"))
 }
 
-/// Runs both commands while the board takes nothing, so that neither has an answer. Returns what each is told, or
-/// fails with, when it is run again.
+/// Runs both commands while the board takes nothing, so that neither is carried out. Returns what each is told when it
+/// is run again.
 fn at_once(federation: &mut Federation, desks: [&Desk; 2], commands: [&str; 2]) -> [Value; 2] {
-    let run = |desk: usize, rest: &str| {
-        desks[desk].expect(0, &format!("parmix issuer {} --json {rest}", commands[desk]))
+    let run = |desk: usize, patience: u32| {
+        let command = format!("parmix issuer {} --json --patience {patience}", commands[desk]);
+        let said = desks[desk].expect(0, &format!("{command} 2> errors && echo 0 || echo $?"));
+        match said.trim().split_once('\n') {
+            Some((answer, "0" | "3" | "4")) => answer.parse().unwrap(),
+            None if said.trim() == "1" && desks[desk].read("errors").contains(STALE) => {
+                json!({"state": "stale"})
+            }
+            _ => panic!("{said}{}", desks[desk].read("errors")),
+        }
     };
     stall(federation);
-    for desk in 0..2 {
-        run(desk, "--patience 3 && exit 9 || true");
+    let first: [Value; 2] = [0, 1].map(|desk| run(desk, 3));
+    assert!(first.iter().any(|said| said["state"] == "unknown"), "{first:?}");
+    for said in first.iter().filter(|said| said["state"] != "refused" && said["state"] != "stale") {
+        let why = said["why"].as_str().unwrap();
+        assert!(
+            why.contains("a change may yet be made") && !why.contains("agree on"),
+            "nothing was sent: {said}"
+        );
     }
     resume(federation);
-    [0, 1].map(|desk| run(desk, "--patience 500 2> /dev/null || true").parse().unwrap_or_default())
+    let second = [0, 1].map(|desk| run(desk, 500));
+    assert!(second.iter().all(|said| said["state"] != "unknown"), "{second:?}");
+    second
 }
 
 /// The one answer that has a code, and the other.
 fn one_issued(mut said: [Value; 2]) -> [Value; 2] {
     said.sort_by_key(|said| said["state"] != "issued");
-    assert!(said[0]["state"] == "issued" && said[1]["link"].is_null(), "{said:?}");
+    assert!(
+        said[0]["state"] == "issued"
+            && (said[1]["state"] == "refused" || said[1]["state"] == "stale"),
+        "{said:?}"
+    );
     said
 }
 
