@@ -58,7 +58,7 @@ A jump of the clocks is no lateness, and no outage: nobody has waited.
 
 ## Checks
 
-`models/Closing.tla` has the sliding period, the steps, the calm and a group of members. Nine configurations hold, and fifteen that each leave out a rule fail. Our first version had not finished 2.7 million states in 12 minutes. Forgetting spent consents, and stopping once the ballot is counted, left 214,000 in the largest.
+`models/Closing.tla` has the sliding period, the steps, the calm and a group of members. Nine configurations hold, and fifteen that each leave out a rule fail. Our first version had not finished 2.7 million states in 12 minutes. Forgetting spent consents, and stopping once the ballot is counted, left 214,000 in it, and 449,000 with an extension by hand.
 It was written after the first draft of the code, and found no fault in it. It takes the count of the missing as given, and that is where the fault was.
 `core/tests/closing/missing.rs` and the simulation's `cases/missing.rs` test the count, with the new lie `false-alarm`.
 
@@ -79,7 +79,7 @@ So the close has 300 lines more, where we had guessed 350 fewer. What went is th
 | `endless_overload_climbs_to_the_top_…` | `endless_overload_waits_until_the_last_moment_…`, which also allows no gap |
 | `a_longer_outage_earns_members_a_longer_calm_…` | `after_an_outage_members_get_as_long_again_…`. The longest calm is 30 s, where it was 64 |
 | `after_a_long_cut_members_get_eight_seconds_…` | `after_a_cut_members_get_as_long_again_…`, with 9 s |
-| `servers_that_lack_words_consent_after_two_seconds_…` | The same, with all nine overloaded. With three words in and no ballot waiting, `faults_in_turn_…` now forbids the extension |
+| `servers_that_lack_words_consent_after_two_seconds_…` | The same, with all nine overloaded. With three words in and no ballot waiting, `faults_in_turn_…` now forbids the extension, and `with_three_words_and_no_ballot_waiting_…` bounds that |
 | `…both_sides_of_a_rung…`, `no_server_climbs_further…`, `an_outage_after_an_extension_by_hand_…`, and four in `holding_back.rs` | The same, with steps. An operator can no longer sign a step |
 | `gives_word` in `words.rs` | It requires the word at the cutoff, and not within 500 ms, since a spoiled word now comes later |
 | three tests that overloaded every server at the very close | They do so in the middle. At the close it now delays the words by a millisecond |
@@ -92,4 +92,4 @@ So the close has 300 lines more, where we had guessed 350 fewer. What went is th
 | `an_outage_in_the_period_extends_the_cutoff_…` | `…holds_the_seal_for_a_clean_period_…` |
 | `known_issue_682`, `known_issue_829` | They pass. The first has 24 pages, without which no server can miss anyone |
 | `auto_extend_is_…` in `cli/tests/organiser.rs`, the defaults in `plan/times.rs`, and the manifest's limit in both verifiers | The same, with 90 minutes and two hours |
-| the model's configurations | The allowance is six ticks and not eight, or two and not three, since steps are shorter. Runs with every kind of fault stop once the ballot is counted, but for `endless-outages` |
+| the model's configurations | Runs with every kind of fault stop once the ballot is counted. `endless-outages` follows them to the seal, with an allowance of two ticks and not three, and now with an extension by hand. Most that must fail have six ticks and not eight |

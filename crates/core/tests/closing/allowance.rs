@@ -2,7 +2,7 @@
 
 use parmix_conformance::TIMES;
 use parmix_core::{
-    closing::timers::{LONGEST_CALM_MS, PATIENCE, STEP_MS},
+    closing::timers::{GRACE_MS, LONGEST_CALM_MS, PATIENCE, STEP_MS},
     ledger::Admission,
 };
 use parmix_protocol::{chain::Proposal, manifest::Times};
@@ -122,6 +122,17 @@ fn faults_in_turn_do_not_add_up_and_move_no_cutoff_while_no_ballot_waits() {
         net.run_until(C - 500, &ALL);
         net.lead_until(TOP, &[0, 1, 2, 6, 7, 8, 9, 10]);
         assert!(net.is_sealed() && moves_ms(&net).is_empty(), "restarted at {restarted_ms}");
+    }
+}
+
+#[test]
+fn with_three_words_and_no_ballot_waiting_lasting_trouble_still_moves_the_cutoff_within_the_grace()
+{
+    let mut net = Net::well_until(C - 100);
+    while net.cutoff_on_board() == C {
+        assert!(!net.is_sealed() && net.now_ms < C + GRACE_MS);
+        net.shed(3..9);
+        net.lead_until(net.now_ms + 500, &ALL);
     }
 }
 

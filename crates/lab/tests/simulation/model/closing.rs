@@ -25,6 +25,7 @@ impl World {
         // A seal with allowance left rests on words, which must be true however much has failed.
         let top_ms = self.watch.top_ms();
         let last_moment_ms = board.last_moment_ms() - EPOCH_MS;
+        assert!(last_moment_ms + 1000 > top_ms, "the servers give up before the allowance ends");
         let has_words =
             CUTOFF_MS + seal_ms + DRIFT_MS < last_moment_ms && self.scenario.auto_extend_ms > 0;
         let has_recovered = self.scenario.demand > Demand::Nothing
