@@ -23,3 +23,5 @@ Tags keep the number of the version that brought them in, so no old hash moves. 
 To know that a round has opened, we first meant to compare the clock with its opening. But a round that waits for another, or whose nodes were down, is past that time and unopened, and its operator would have had no way on. The register's cached sections are never synced. So the node reads its own blocks, read-only, and only if it holds an unretired round of version 4.
 
 A node that was away at the opening does not know of it, and starts. It then counts as one of the three faults.
+
+**A series takes two steps,** which a tester found after the guide had promised one. Only the bodies can end a series, and we kept that: an organiser who could replace one in mid-meeting would have a new power.

@@ -250,8 +250,8 @@ impl Chair {
         let rules = self.series.file();
         ensure!(
             !rules.template.is_outdated(),
-            "this series is of an earlier protocol version, so its votes would not open. Have the organiser run \
-             `parmix propose` again, and give you the new chair's folder"
+            "this series is of an earlier protocol version, so its votes would not open. Have the bodies end it \
+             with `parmix end-series`. The organiser then runs `parmix propose` again, and gives you the new chair's folder"
         );
         let wording = vote.wording(rules)?;
         ensure!(
