@@ -2,6 +2,8 @@
 
 use std::{collections::BTreeMap, fmt};
 
+use parmix_api::register::HANDED_OVER;
+
 use crate::{ListedRound, NodeError, excerpt};
 
 /// The last fault of each node that was tried, by its address.
@@ -42,7 +44,16 @@ fn advice(Failures(faults): &Failures) -> &'static str {
     if !faults.is_empty() && faults.values().all(is_gone) {
         return "check the round's id, or ask another node";
     }
+    if 2 * faults.values().filter(|fault| is_handed_over(fault)).count() > faults.len() {
+        return HANDED_OVER;
+    }
     "try again later"
+}
+
+/// Whether a node says that a successor has the roll. Its words may have been cut short.
+fn is_handed_over(fault: &NodeError) -> bool {
+    let gist = HANDED_OVER.split(';').next().unwrap_or(HANDED_OVER);
+    matches!(fault, NodeError::Declined { message, .. } if message.starts_with(gist))
 }
 
 fn choice_among(rounds: &[ListedRound]) -> String {

@@ -1,6 +1,9 @@
 //! What a register's board says of a proposal. It alone decides which round of a vote is in force.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
@@ -101,6 +104,37 @@ impl Board {
     /// How a round or a series stands, if the board has it.
     pub fn standing(&self, id: Digest) -> Result<Said<Option<Standing>>> {
         block_on(async { Ok(self.ask(|status| Some(status.item(id)?.standing)).await) })
+    }
+
+    /// As [`standing`](Self::standing), but waits a while for a board that enough servers run, while they catch up or
+    /// list its first proposal. A node that left such a board would take away the quorum that withdraws that proposal.
+    fn settled_standing(&self, id: Digest) -> Result<Said<Option<Standing>>> {
+        let (register, end) = (self.0.register(), Instant::now() + 4 * TIMEOUT);
+        loop {
+            let statuses = register.servers().map(|it| self.0.status(it.into()));
+            let statuses = block_on(async { Ok(join_all(statuses).await) })?;
+            let running = statuses.iter().flatten();
+            let blank = running.clone().filter(|it| it.rounds.is_empty() && it.series.is_empty());
+            let said = self.standing(id)?;
+            let is_settled = match said {
+                Said::Agreed(standing) => {
+                    standing.is_some() || blank.count() < register.threshold()
+                }
+                Said::NotStarted | Said::Unknown => false,
+            };
+            if is_settled || running.count() < register.approvals_needed() || Instant::now() > end {
+                return Ok(said);
+            }
+            std::thread::sleep(TIMEOUT / 25);
+        }
+    }
+
+    /// Fails unless it is certain how a proposal stands. It is for one that a series replaces, or a series that
+    /// is replaced, on the same register: the board would let both be in force.
+    pub fn certain_standing(&self, id: Digest) -> Result<Option<Standing>> {
+        let said = self.settled_standing(id)?;
+        ensure!(said != Said::Unknown, Refusal::FateUnknown { id });
+        Ok(said.agreed().flatten())
     }
 
     /// Otherwise it returns how the round or series stands, if the nodes agree on that.

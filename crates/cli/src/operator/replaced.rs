@@ -66,9 +66,14 @@ impl Replaced {
                 continue;
             }
             let board = Board::of(&register.read()?.into())?;
-            let standing = board.standing(other.digest())?.agreed().flatten();
             let is_same_register = place.register == on.register;
             let are_rounds = (other.kind(), proposed.kind()) == (Kind::Round, Kind::Round);
+            // Silence must not pass for a board that has not started, where this yes could put both in force.
+            let standing = if is_same_register && !are_rounds && !is_late {
+                board.certain_standing(other.digest())?
+            } else {
+                board.standing(other.digest())?.agreed().flatten()
+            };
             if is_same_register && (are_rounds || is_late) {
                 refuse_if_held(other.digest(), standing.filter(|_| !is_late))?;
                 continue;
