@@ -22,6 +22,9 @@ The record's format did not change, but for the limit of `auto_extend`.
 **A wrong guess.** We first counted as "getting through" whoever was heard 1 s after a group's last presence. The simulation of a quorum that is cut off lost a ballot at once. A meeting's pages open together and renew in step, so those who voted between the last renewal and the outage outnumbered the rest.
 Members now count only once the group was due.
 
+**A second one.** A tester cut off 70% of 8 members a second, and 157 timely ballots were refused. The silent are a stock, of 22 there, and those who get through are a flow, of 58 in 20 s. Now only what exceeds half of the earlier flow counts against the silent.
+The cost: where over one page in 16 is abandoned and a busy vote suddenly slows, the seal waits. An outage of under half the members is still not seen, and nor is one that a surge hides.
+
 Liars gave two more rules. They could relay presence and drop ballots while members reach only them, so a server believes at most 2M times as many as came to it directly. And a server that was down knows of nobody, so with three liars it could seal: it now believes T + 1 others.
 
 **The price.** Three members buy nothing, since a family's phones fail together. Each further one buys a minute, or a twentieth of a short allowance. So 13 ride out ten minutes, and 93 the whole default. A hall of ten that is cut off for half an hour loses its ballots, which the roll call would have saved with no proxy in the way. That is what it costs to keep ten members from holding a vote open.
@@ -45,7 +48,7 @@ After faults in turn the last word can be 15 s late. While no ballot waits, the 
 ## A late opening
 
 A rule of the board could move the close at the opening. But the cutoff can pass before any opening, so that needs a second rule for the seal, and both in every verifier. Servers already agree on the open round's cutoff, so they sign the later close as operators would. That needs no allowance, and follows a chain of waiting rounds.
-An opening that is late for another reason counts from a minute, so that the first block's delay moves no close. Voters now check the date of every opening.
+An opening that is late for another reason counts from a minute, so that the first block's delay moves no close. We first had voters check the date of every opening, which kept a round shut while two of four clocks were wrong. A server now only refuses to consent to a date that it did not see.
 We first gave the time back to a round that was approved after its `open`, too. That moved the close of a vote that was to open "in 0s", which the bodies had just approved as it stood. Such a round now keeps its close, unless another keeps it shut.
 A jump of the clocks is no lateness, and no outage: nobody has waited.
 

@@ -156,6 +156,10 @@ impl Attendees {
             let since = due_ms.max(now_ms.saturating_sub(LATELY_MS))..u64::MAX;
             // Liars may be all that members can reach, and then relay their presence and drop their ballots.
             let through = count(&heard, &since).min(2 * servers * count(&direct, &since));
+            // New members keep coming until the close. Up to half of that flow is what an outage of most has left.
+            let flowing_ms = now_ms.min(period.close_ms).saturating_sub(since.start);
+            let half_flow = count(&finished, &together) as u64 * flowing_ms / (2 * TOGETHER_MS);
+            let through = through.saturating_sub(half_flow as usize);
             let explained = count(&finished, &beside) / FINISHED_PER_ABANDONED + through + TOO_FEW;
             if let members @ 1.. = count(&silent, &together).saturating_sub(explained) {
                 groups.push(Missing { members: members as u32, since_ms: last_ms });

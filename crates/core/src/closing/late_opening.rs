@@ -13,10 +13,17 @@ pub(super) enum Lateness {
     Unseen,
     /// It was approved in time.
     Awaited,
-    /// It was approved in time, and then was due and shut.
-    Seen,
+    /// It was approved in time, and then was due and shut. That was last so at this time, by the node's clock.
+    Seen(u64),
     /// Its clock jumped ahead. An opening then looks late though nobody has waited, and a consent cannot be taken back.
     Jumped,
+}
+
+impl Lateness {
+    /// Whether this node saw the round shut until about `opened_ms`. A leader dates an opening as it likes.
+    fn bears_out(self, opened_ms: u64) -> bool {
+        matches!(self, Self::Seen(shut_ms) if opened_ms <= shut_ms + LATE_OPENING_MS / 2)
+    }
 }
 
 impl Closing {
@@ -30,8 +37,8 @@ impl Closing {
     /// Notes whether the round of `board` is due and has not opened.
     pub(crate) fn note_if_shut(&mut self, board: &Progress, clock: WallTime) {
         let is_shut = board.opening().is_none() && clock.has_reached(self.times().open_ms);
-        if is_shut && self.lateness == Lateness::Awaited {
-            self.lateness = Lateness::Seen;
+        if is_shut && matches!(self.lateness, Lateness::Awaited | Lateness::Seen(_)) {
+            self.lateness = Lateness::Seen(clock.unix_ms());
         }
     }
 
@@ -51,7 +58,7 @@ impl Closing {
             return;
         }
         let (opens_ms, least_ms) = match (board.opening(), in_the_way) {
-            (Some(opening), _) if self.lateness == Lateness::Seen => {
+            (Some(opening), _) if self.lateness.bears_out(opening.time_ms) => {
                 (opening.time_ms, LATE_OPENING_MS)
             }
             (None, Some(open)) if !open.closed() => (open.cutoff_ms(), 0),

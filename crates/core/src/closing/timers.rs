@@ -32,7 +32,7 @@ pub const CLAIM_LIFE: Duration = Duration::from_secs(3);
 pub const RELAY_PRESENCE_MS: u64 = 100;
 /// How often it saves who is present. Most pages that are at the review stay there for longer.
 pub const SAVE_PRESENCE_MS: u64 = 2000;
-/// An opening that is less late than this moves no close. It is also twice what voters let a leader misdate one by.
+/// An opening that is less late than this moves no close. It is also twice what servers let a leader date one ahead by.
 pub const LATE_OPENING_MS: u64 = 60_000;
 /// A server that wakes from a pause has this long to find a consent that its operator gave meanwhile.
 pub const WAKING: Duration = Duration::from_secs(2);

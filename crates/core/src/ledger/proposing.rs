@@ -183,7 +183,7 @@ impl Ledger {
         }
         // The cutoff is the one that this block's statements leave on the board (spec: Ballots and changes).
         if now_ms < block.draft.progress().cutoff_ms() {
-            // Voters check the date of an opening, so it waits for a block that is not dated back.
+            // The date of an opening counts, so it waits for a block that is not dated back.
             if let Some(stage) = register.opening.filter(|_| time_ms == now_ms) {
                 block.add(&Entry::Opening(stage), &Entry::opening(stage));
             }

@@ -11,7 +11,7 @@ use super::{Ledger, draft_after, intake::Intake, pool::QueueId, statements::has_
 use crate::WallTime;
 use crate::closing::{
     SealWait,
-    timers::{DOUBT_MS, LATE_OPENING_MS, LOOK_AGAIN_MS},
+    timers::{DOUBT_MS, LOOK_AGAIN_MS},
 };
 
 /// A valid block, applied to a draft of the state.
@@ -129,13 +129,11 @@ impl Intake {
         if is_late && applied.entries.iter().any(|entry| !matches!(entry, Entry::Statement(_))) {
             return Verdict::Reject;
         }
-        // A series' least window runs from the time of the opening's section, and another round closes later if that
-        // time is late. So a leader must not misdate it.
+        // A series' least window runs from the time of the opening's section, so a leader must not backdate that.
         let is_called = board.round().manifest().series.is_some();
-        let leeway_ms =
-            if is_called { tolerance_ms } else { tolerance_ms.max(LATE_OPENING_MS / 2) };
         let opened = board.opening().filter(|opened| opened.place.height == block.header().height);
-        if opened.is_some_and(|opened| now_ms.abs_diff(opened.time_ms) > leeway_ms) {
+        if is_called && opened.is_some_and(|opened| now_ms.abs_diff(opened.time_ms) > tolerance_ms)
+        {
             return Verdict::Reject;
         }
         // Waiting for a seal that is plainly early would hold up members' receipts.

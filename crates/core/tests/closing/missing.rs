@@ -132,6 +132,30 @@ fn those_who_get_through_before_a_group_is_due_do_not_hide_its_silence() {
     assert!(!seals_at_once(net));
 }
 
+/// Ten members come in each second, and each stays for four. From 30 s before the close only some get through.
+#[test]
+fn an_outage_of_most_members_is_seen_though_the_rest_keep_coming_and_abandoned_pages_are_not_one() {
+    for (cut_of_ten, abandoned_of_ten, is_sealed) in [(7, 0, false), (0, 2, true)] {
+        let mut net = Net::of(Plan { auto_extend_ms: ALLOWANCE, ..Plan::nine(450) });
+        net.now_ms = CLOSE - 45_000;
+        ALL.into_iter().for_each(|node| net.restart(node));
+        for moment in 0..490_u32 {
+            let leaver = moment.checked_sub(40).filter(|member| member % 10 >= abandoned_of_ten);
+            let comer = Some(moment).filter(|_| moment < 450);
+            for (member, attendance) in [(comer, Here), (leaver, Left)] {
+                let is_cut = |member: &u32| moment >= 150 && member % 10 < cut_of_ten;
+                if let Some(member) = member.filter(|member| !is_cut(member)) {
+                    let said = presence(&net, member, net.now_ms, attendance);
+                    assert_eq!(give(&net, (member % 9) as u16, &said), Ok(true));
+                }
+            }
+            net.run_until(net.now_ms + 100, &ALL);
+        }
+        net.lead_until(C + if is_sealed { 200 } else { 40_000 }, &ALL);
+        assert_eq!(net.is_sealed(), is_sealed, "{cut_of_ten} in ten cut off");
+    }
+}
+
 #[test]
 fn members_who_reach_only_liars_do_not_hide_an_outage() {
     let mut net = net();
