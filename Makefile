@@ -49,9 +49,10 @@ lint-python: need-python
 lint-format: need-rust need-lints
 	cargo fmt --all --check
 
-# In a folder of its own, so that it need not wait for the tests' build.
+# In a folder of its own, so that it need not wait for the tests' build. Macros and C libraries are not worth optimising for it.
 lint-rust: need-rust need-lints
-	cargo clippy --workspace --all-targets --locked --keep-going --target-dir $(TARGET)/lint -- -D warnings
+	cargo clippy --workspace --all-targets --locked --keep-going --target-dir $(TARGET)/lint \
+		--config 'profile.dev.package."*".opt-level=0' -- -D warnings
 
 check-circles: need-python
 	python3 -m doctest scripts/import-circles.py
