@@ -122,7 +122,7 @@ fn the_file_that_new_writes_lacks_only_the_count_and_the_turnout_and_is_never_ov
     // Its dates are too far off for a one-time key.
     let mut plan = desk.read("round.toml").replace("#federation = \"../", "federation = \"");
     for (day, hours) in
-        [("03-01 08", 2), ("03-08 20", 3), ("03-09 20", 4), ("03-12 18", 5), ("02-05 12", 1)]
+        [("03-01 08", 2), ("03-08 20", 3), ("03-09 20", 5), ("03-12 18", 6), ("02-05 12", 1)]
     {
         plan = plan.replace(&format!("2030-{day}:00[Europe/Oslo]"), &format!("in {hours}h"));
     }

@@ -71,7 +71,7 @@ fn vote_from_own_address(nodes: &Nodes, url: &str) {
 fn vote_by_command(nodes: &Nodes, url: &str, link: &str) -> String {
     let path = nodes.path("receipt.bin");
     let output = parmix()
-        .args(["submit", link, "--url", url, "--message", "", "--receipt"])
+        .args(["submit", link, "--url", url, "--message", "Hello", "--receipt"])
         .arg(&path)
         .output()
         .unwrap();
