@@ -95,7 +95,7 @@ test-clusters test-verifier test-promises test-models test-console test-audit: t
 	tests/run $*
 
 test-logic: need-rust need-python
-	tests/run logic z3
+	tests/run logic simulations z3
 
 test-web: need-rust need-python
 	tests/run web browsers

@@ -22,9 +22,10 @@ The hand-kept lengths of 30 cases added up to 1,250 s, and they took 822. **The 
 
 `scripts/runner` has one queue for every job, with two kinds.
 
-- A **timed** job reserves twice its mean CPU, and no less than a floor for its kind: 0.4 cores for a case, 1.5 for a cluster, 2 for a round of eleven nodes or a browser. Their sum stays within the cores.
+- A **timed** job reserves 1.5 times its mean CPU, and no less than a floor for its kind: 0.4 cores for a case, 1.5 for a cluster, 2 for a round of eleven nodes or a browser. Their sum stays within the cores.
 - A job that **only computes** runs under `SCHED_IDLE`, in whatever the timed ones leave. With `nice` alone Linux counts such a core as busy, and wakes a node's thread beside another node's.
-- Linux shares the cores among sessions before it looks at priorities. So all computing jobs stay in one session, and each timed job has its own.
+- Linux shares the cores among sessions before it looks at priorities. So each job has a session of its own, and that of a computing job has the lowest weight.
+- A timed job sees 16 cores at most, and none starts while 60% of the process ids are in use.
 - Below 8 cores both kinds share one budget, so a small machine runs one or two jobs at a time, as before.
 - The next job is that whose stage has the most left to do. A job that does not fit holds up the smaller ones.
 
@@ -43,7 +44,34 @@ These are **calculated**: the real queue was played on the measured and estimate
 The play leaves out the computing jobs. They gain by having no barrier: the release, clippy, the models and the seeds now take cores that were idle. The corpus runs once, which saves an eighth of 30 CPU-minutes.
 Building without incremental caches cuts the debug folder from 8.7 GB to 2.3, both without debug information.
 
-Seven stages are skipped while a committed hash of their inputs is unchanged. The hash covers `Cargo.toml`, so a new version runs them all. The release build and its package depend on nearly every file, and are never skipped.
+Eight stages are skipped while a committed hash of their inputs is unchanged. The hash covers `Cargo.toml`, so a new version runs them all. The release build and its package depend on nearly every file, and are never skipped.
+
+## The first whole run
+
+It shared the host with eight developers' builds, at a load of up to 380, and skipped nothing. **It had not ended after 24 minutes, so it does not show the aim met.**
+The timed jobs began at 6:28 and had ended by 21:17, which is within a quarter of a minute of the calculation. We traced none of its failures to crowding. `tests/costs.txt` has its figures.
+
+| stage | CPU-minutes | | stage | CPU-minutes |
+|---|---|---|---|---|
+| clusters | 103 | | seeds, seven of eight | 26 |
+| the build | 97 | | browsers and console | 26 |
+| cases | 58 | | clippy | 21 |
+| the release | 51 | | 0.3.0 and 0.5.0 | 20 |
+| simulations | 49 | | taint, and the page's verifier | 21 |
+
+With the rest that is about 620, or 19.4 minutes of 32 cores. **So CPU is now the limit, and no schedule can gain much more.** We changed these afterwards, and have not run them together:
+
+| what it showed | change | expected gain |
+|---|---|---|
+| Debug information: the build took 97 CPU-minutes, and 54 without it | CI builds the tests without | 43 CPU-minutes |
+| Computing jobs took 30 to 60% of the cores during the build, since their one session weighed as much as the build's | Their sessions yield too, and so do the builds of old releases | up to 3 minutes of the build |
+| The cores were a third idle at the build's end, while the computing budget was full of builds on one core | That budget is 1.5 times the cores | not measured |
+| Clippy optimised macros and C libraries | It no longer does | not measured |
+| The simulations are deterministic | They are skipped by a hash too | 49 CPU-minutes when it holds |
+| Up to 22,000 of the 32,768 process ids were in use. Eleven nodes that see 32 cores start 2,200 threads | The two limits above | safety |
+| Twice the measured CPU would play out to 17.1 minutes, though the run had been sound on the floors | 1.5 times | 2 minutes |
+
+We expect about 20 minutes with nothing skipped, and 18 to 19 with the hashes renewed.
 
 ## What we did not do
 
@@ -80,6 +108,6 @@ No assertion changed.
 |---|---|
 | `scripts/test-recap.sh`, on the end of CI's log | `test_the_end_of_the_log_names_a_failure_of_each_kind`, with the same lines. The case's line is now the `BROKEN:` that it prints. A panic is added |
 | The audit page on every eighth record, and then on all | CI runs all, once. `make test` alone still takes the eighth |
-| The eight tests that need a lost blob ran with no other Rust test | Each reserves five cores. They had passed 36 times in 36 at a load of 30 to 230, and CI's timed jobs make about 12 |
-| Unlisted cases saw every core | They see four, unless they play a rehearsal, race a deadline or measure memory |
+| The eight tests that need a lost blob ran with no other Rust test | Each reserves five cores. They had passed 36 times in 36 at a load of 30 to 230, and passed in the whole run |
+| Unlisted cases saw every core | They see four, or 16 if they play a rehearsal or race a deadline. Those that measure memory see all. Clusters and browsers see 16 |
 | Browser files used the host's network | Each has its own, where namespaces can be made |

@@ -10,7 +10,7 @@ from .job import ROOT, Job
 COSTS = ROOT / "tests/costs.txt"
 HEADING = "# Each job's seconds of CPU, its seconds, and its name. `tests/run --record` writes this from the last run.\n"
 # A timed job works in bursts, so it reserves this many times the CPU that it uses on average.
-HEADROOM = 2.0
+HEADROOM = 1.5
 
 
 class Cost(NamedTuple):

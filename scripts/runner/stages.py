@@ -28,6 +28,7 @@ BROWSER_VERSIONS = [
     "for browser in $CHROMIUM chromium chromium-browser google-chrome $FIREFOX firefox-esr firefox; do $browser --version || true; done",
     "node --version",
 ]
+SIMULATED = Inputs(["parmix-lab", "parmix-board"], facts=["nproc", "env | grep -E '^(PARMIX|BOARD)_' | sort"])
 SOAK = ["seeds", "new-cases", "corpus", "cases"]
 # These only prepare for others.
 PREPARATIONS = ["tools", "build", "old-releases", "packages", "release-build"]
@@ -85,7 +86,6 @@ def clusters() -> list[Job]:
 
 def logic() -> list[Job]:
     return [
-        nextest("simulations", "logic", SIMULATIONS, share=0.5, seconds=300),
         nextest("arithmetic", "logic", f"({ARITHMETIC}) - {PROOFS}", share=0.25, seconds=200),
         nextest("others", "logic", f"not ({SIMULATIONS} | {ARITHMETIC} | {PROOFS})", share=0.125, seconds=300, is_timed=True),
         Job("documentation", f"cargo test --workspace --locked --doc -- --test-threads {part(0.125)}".split(), part(0.125)),
@@ -138,7 +138,7 @@ def python_tests(project: str, timed: re.Pattern[str]) -> list[Job]:
 
 
 def models() -> list[Job]:
-    return [Job(model.stem, ["models/check", model], cores=2, seconds=20) for model in sorted(ROOT.glob("models/*.cfg"))]
+    return [Job(model.stem, ["models/check", model], cores=2, seconds=60) for model in sorted(ROOT.glob("models/*.cfg"))]
 
 
 def old_releases() -> list[Job]:
@@ -180,6 +180,7 @@ def all_stages(tools: list[str], builds_tests: bool) -> list[Stage]:
               inputs=Inputs(["parmix-crypto", "parmix-simd"])),
         Stage("z3", lambda: [nextest("", "logic", PROOFS, share=0.125, seconds=200)], built, ["nextest", "z3"],
               inputs=Inputs(["parmix-simd"], facts=["z3 --version"])),
+        Stage("simulations", lambda: [nextest("", "logic", SIMULATIONS, share=0.5, seconds=600)], built, ["nextest"], inputs=SIMULATED),
         Stage("logic", logic, upgrades, ["nextest", "curl", "exim"]),
         Stage("clusters", clusters, upgrades,
               ["nextest", "curl", "nginx", "pebble", "exim"], part(0.375)),
@@ -192,8 +193,7 @@ def all_stages(tools: list[str], builds_tests: bool) -> list[Stage]:
         # All of the corpus takes half an hour of CPU, so a small machine takes a share.
         corpus_stage("corpus", int(every or math.ceil(16 / CORES))),
         # Each starts a thread for every core, and plays more seeds on more cores.
-        Stage("seeds", lambda: rust_tests("soak", part(0.5)), built, ["nextest"], 1,
-              Inputs(["parmix-lab", "parmix-board"], facts=["nproc", "env | grep -E '^(PARMIX|BOARD)_' | sort"])),
+        Stage("seeds", lambda: rust_tests("soak", part(0.5)), built, ["nextest"], 1, SIMULATED),
         Stage("new-cases", lambda: make("test-new-cases", share=0.125), built, ["nextest"]),
         Stage("cases", lambda: [cases.job(case) for case in cases.find()], upgrades,
               "curl nginx namespaces bindfs strace nftables exim chromium playwright".split()),

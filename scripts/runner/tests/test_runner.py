@@ -53,8 +53,8 @@ class Queueing(unittest.TestCase):
         started(queue)
         self.assertEqual(sorted(queue.running.values()), [[0, 1, 2, 3], [4, 5, 6, 7]])
 
-    def test_a_timed_job_reserves_twice_what_it_used_and_never_less_than_its_own_figure(self):
-        for cpu_s, cores in (30, 3), (1, 0.5):
+    def test_a_timed_job_reserves_half_again_what_it_used_and_never_less_than_its_own_figure(self):
+        for cpu_s, cores in (40, 3), (1, 0.5):
             self.assertEqual(costs.measured(job("a", 0.5), {"stage/a": costs.Cost(cpu_s, 20)}).cores, cores)
 
 
