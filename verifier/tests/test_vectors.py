@@ -365,6 +365,16 @@ class Vectors(unittest.TestCase):
         message = signed_message(manifest.round, submission[:-128], 2)
         self.assertEqual(b"".join(sign(x(seed), message)[1] for seed in v["signing_seeds"]), submission[-128:])
 
+    def test_presence(self):
+        """A presence is in no record, so this holds only the vectors against the specification."""
+        for v in vectors("presence"):
+            for state, name in enumerate(["here", "left"]):
+                head = u32(v["member"]) + v["at_ms"].to_bytes(8, "little") + bytes([state]) + bytes(len(v["keys"]))
+                presence, message = x(v[name]), tagged("parmix v5 presence", x(v["round"]) + head)
+                self.assertEqual(presence[: len(head)], head)
+                for key, signature in zip(v["keys"], pieces(presence[len(head) :], 64), strict=True):
+                    self.assertTrue(signatures.is_valid(x(key), message, signature))
+
     def test_batches(self):
         for v in vectors("batches"):
             layout = Layout(v["inputs"], v["assumed_known"], v["min_cell"], v["batches"])
