@@ -27,7 +27,7 @@ check: lint structure licences test-quick
 # One graph of jobs, which scripts/runner/stages.py lists. SOAK=1 adds those of `make soak`, as CI does.
 # A heavy stage is skipped if tests/passes.txt shows that it has passed with the same inputs. ALL=1 skips none.
 test: need-rust need-python
-	tests/run $(if $(SOAK),--soak) $(if $(ALL),--all)
+	tests/run $(if $(SOAK),--soak) $(if $(ALL),--all) $(ONLY)
 
 # Many seeds of random faults; PARMIX_SEEDS and BOARD_SEEDS ask for more. New cases for the property tests.
 # The audit page on the whole corpus, or with fewer than 16 cores on a share of it. The cases that take real processes.
