@@ -37,6 +37,10 @@ pub fn run(Args { node, to, output }: &Args) -> Result<ExitCode> {
         eprintln!("\nNothing was signed: {missing}. Run this again once they have.");
         return Ok(Exit::Unavailable.into());
     }
+    eprintln!(
+        "\nA node that was restored has forgotten what it signed. Say no if your body has already passed this roll to \
+         a register that started, and is not the one that this succeeds."
+    );
     if !confirm(&format!("Is {id:.12} the register that was announced, and does your body agree?"))?
     {
         eprintln!("\nNothing was signed. Run this again when you have decided.");
