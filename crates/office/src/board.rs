@@ -129,8 +129,7 @@ impl Board {
         }
     }
 
-    /// Fails unless it is certain how a proposal stands. It is for one that a series replaces, or a series that
-    /// is replaced, on the same register: the board would let both be in force.
+    /// Fails unless it is certain how a proposal stands. It is for a series, which no board withdraws for its replacement.
     pub fn certain_standing(&self, id: Digest) -> Result<Option<Standing>> {
         let said = self.settled_standing(id)?;
         ensure!(said != Said::Unknown, Refusal::FateUnknown { id });

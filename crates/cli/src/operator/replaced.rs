@@ -68,8 +68,19 @@ impl Replaced {
             let board = Board::of(&register.read()?.into())?;
             let is_same_register = place.register == on.register;
             let are_rounds = (other.kind(), proposed.kind()) == (Kind::Round, Kind::Round);
-            // Silence must not pass for a board that has not started, where this yes could put both in force.
-            let standing = if is_same_register && !are_rounds && !is_late {
+            // Silence must not pass for a board that has not started, where this yes could put both in force. Only a
+            // successor stops the old board, and a removal is the operator's word that a board is gone.
+            let is_same_line = board.0.register().line() == line;
+            let must_be_certain = !is_late
+                && if is_same_register {
+                    !are_rounds
+                } else {
+                    !is_same_line
+                        && other.kind() == Kind::Series
+                        && other.state() != RoundState::Removed
+                        && !board.is_lost()?
+                };
+            let standing = if must_be_certain {
                 board.certain_standing(other.digest())?
             } else {
                 board.standing(other.digest())?.agreed().flatten()
@@ -83,7 +94,7 @@ impl Replaced {
                 None | Some(Standing::Proposed) => !has_run,
                 Some(standing) => matches!(standing, Standing::Withdrawn | Standing::Void),
             };
-            if !is_same_register && board.0.register().line() == line {
+            if !is_same_register && is_same_line {
                 // The old nodes stop that register before this one starts, so only a result can be in the way.
                 let ended = standing.filter(|&standing| standing != Standing::Open);
                 refuse_if_held(other.digest(), ended.filter(|_| !is_late))?;

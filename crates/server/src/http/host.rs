@@ -290,8 +290,9 @@ async fn all_ready(State(site): Shared) -> Response {
         survey.unattended.iter().map(|&id| site.folder.register(id).advice_on_return().to_string()),
     );
     let mut live = site.live_rounds();
+    // A round that was given up can hold back no later vote once its register has a successor.
+    live.retain(|served| !served.node.is_superseded());
     for (id, node) in site.boards(&survey) {
-        // A round that was given up can hold back no later vote once its register has a successor.
         if node.as_ref().is_some_and(|node| node.successor().is_some() && node.trouble().is_some())
         {
             live.retain(|served| served.round.manifest().register != Some(id));

@@ -241,6 +241,12 @@ impl Node {
         Some(LostBlobs { count: lost.len(), blob: first.blob.digest, message })
     }
 
+    /// Whether its register has a successor, and so will never seal it.
+    pub(crate) fn is_superseded(&self) -> bool {
+        self.register.as_ref().is_some_and(|register| register.successor().is_some())
+            && self.standing().is_some_and(|standing| standing.is_pending())
+    }
+
     fn stalled(&self, health: &Health) -> Option<Stalled> {
         let progress = self.ledger.snapshot().progress;
         if self.register.is_none() && progress.ending().is_none() {
@@ -251,6 +257,12 @@ impl Node {
                 for_good: true,
                 message: OLD_BOARD.into(),
             });
+        }
+        if self.is_superseded() {
+            let for_ms = health.stalled_for_ms.unwrap_or(0);
+            let message =
+                "this round cannot go on, since the roll has passed to a later register".into();
+            return Some(Stalled { for_ms, nodes: Vec::new(), for_good: true, message });
         }
         let for_ms = health.stalled_for_ms?;
         if let stranded @ [_, ..] = self.chain.health().stranded.as_slice() {
