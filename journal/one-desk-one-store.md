@@ -87,11 +87,17 @@ After a take-over the board may have late members whom the store lacks. They can
 **The code did not shrink.** The study expected 800 lines in place of 1,870. Those seven files are gone, with the guessing of spellings, the name in a request's id and `--overwrite`.
 But `desk`, `office/issuer`, `office/help_desk` and `cli/issuer` went from 10,842 lines to about 12,550 with their tests. The import, the merge and their commands take 800, the reader of old folders 400, and the store 1,000.
 
+## What a tester found
+
+- Any copy could put the first serial on a successor. A `propose` that was answered with no gave a stale copy the new register, and it shut the real desk out. We had known of that gap, and wrongly thought that someone had to hand it the file. The store now notes what it has signed.
+- A desk of 0.5.0 that had not worked since the upgrade had no copy of the changes. With all nodes restored it signed an empty list, and void codes counted again. Its log now stops that.
+- A request that found the board silent was never written, and yet its answer named `resume`, which then had nothing to do. It now says NOT DONE. Writing it first would need the board's facts, by which it is judged.
+
 ## What is left
 
 - Whoever takes over with a backup has lost the addresses that were changed since. The command says so and asks, and no board can say whose they were.
 - A copy of 0.5.0 that sends codes before any other copy has been used is not stale yet. The upgrade's first step is therefore the merge.
-- A new register starts with no serial. Until the desk has put one there, which `invite` and every command do, a stale copy with `successor.json` passes for current.
+- A new register starts with no serial, so the copy that signed it is in charge. A stale copy that signs while the old board is gone cannot be told from the desk.
 - [768](bug-768-one-issuers-mistaken-revocation.md) is open. The board would allow the cure: the issuer who revoked goes first, and the other then moves the member into that slot. But look-ups show only the first issuer's slots, and a second issuer that could offer slots to the first's desk needs a review of its own. It was not built.
 - [824](bug-824-an-addition-across-the-upgrade.md) is open. The store cannot tell an addition of 0.4.0 from a cheat either.
 

@@ -132,7 +132,9 @@ pub async fn resume(ResumeArgs { out, store }: ResumeArgs) -> Result<ExitCode> {
             Counter::open_to_change(&here(), &store.visit(), Some(Purpose::Invitation)).await?;
     }
     let Some(unfinished) = Unfinished::take_up(&mut counter)? else {
-        eprintln!("Nothing is unfinished.");
+        eprintln!(
+            "Nothing is unfinished. If a command said NOT DONE, or was cut short before it began, run it again."
+        );
         return Ok(ExitCode::SUCCESS);
     };
     let (waiting, change) = (unfinished.waiting, Change::Resume(unfinished));

@@ -174,8 +174,15 @@ impl<'a> Reporter<'a> {
             }
             Setback::Refused(refusal) => ("refused", "FAILED", self.refusal(refusal, fields)),
             Setback::Unknown(failures) => {
-                let why = "the servers gave no certain answer, and a change may yet be made; run this again, or `parmix issuer resume`";
-                ("unknown", "is UNCERTAIN", format!("{why}{failures}"))
+                // Only a change to the roll has news, and only that can be resumed.
+                let or_resume =
+                    if self.news.is_empty() { "" } else { ", or `parmix issuer resume`" };
+                let why = "the servers gave no certain answer, and a change may yet be made; run this again";
+                ("unknown", "is UNCERTAIN", format!("{why}{or_resume}{failures}"))
+            }
+            Setback::NotBegun(failures) => {
+                let why = "the servers gave no certain answer, so nothing was sent or noted; run this same command again";
+                ("unknown", "is NOT DONE", format!("{why}{failures}"))
             }
             Setback::Unwritten => {
                 let why = "the new code is in no letter, and any old one is void; run `parmix issuer resume`";

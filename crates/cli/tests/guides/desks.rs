@@ -332,3 +332,11 @@ fn a_second_issuer_s_requests_that_add_one_member_at_once_fill_one_slot() {
         one_issued(at_once(&mut federation, [&second; 2], commands.each_ref().map(String::as_str)));
     assert_eq!(added["voter_number"], own);
 }
+
+#[test]
+fn a_request_that_was_never_begun_says_so_and_does_not_promise_to_be_resumed() {
+    let (mut federation, organiser) = invited_vote(toml::Table::new());
+    federation.nodes.fill_with(|| None);
+    let said = organiser.expect(4, "parmix issuer revoke 3 --patience 1");
+    assert!(said.contains("3 is NOT DONE") && !said.contains("resume"), "{said}");
+}

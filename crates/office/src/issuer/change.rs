@@ -124,7 +124,9 @@ pub async fn carry_out(counter: &mut Counter, order: &Order) -> Result<Carried> 
         answered: Answered::default(),
     };
     if let Some(outcomes) = counter.all_in_doubt() {
-        return Ok(without_letters(outcomes));
+        return Ok(without_letters(
+            outcomes.into_iter().map(|outcome| outcome.map_err(not_begun)).collect(),
+        ));
     }
     let requests = requests(counter, order)?;
     // A mark writes nothing to the store and sends no code, so any copy can make one.
@@ -146,7 +148,7 @@ pub async fn carry_out(counter: &mut Counter, order: &Order) -> Result<Carried> 
         Ok(items) => items,
         Err(error) => {
             let why = unanswered(error)?;
-            let unknown = |_| Err(Setback::Unknown(why.clone()));
+            let unknown = |_| Err(Setback::NotBegun(why.clone()));
             return Ok(without_letters(counter.list.members().iter().map(unknown).collect()));
         }
     };
@@ -179,11 +181,16 @@ fn unanswered(error: anyhow::Error) -> Result<String> {
     }
 }
 
+fn not_begun(setback: Setback) -> Setback {
+    if let Setback::Unknown(why) = setback { Setback::NotBegun(why) } else { setback }
+}
+
 fn outcomes_of(items: Vec<Item>) -> Vec<Result<Done, Setback>> {
-    items
-        .into_iter()
-        .map(|item| item.outcome.unwrap_or(Err(Setback::Unknown(String::new()))))
-        .collect()
+    let outcome_of = |item: Item| {
+        let outcome = item.outcome.unwrap_or(Err(Setback::Unknown(String::new())));
+        if item.is_held_back { outcome.map_err(not_begun) } else { outcome }
+    };
+    items.into_iter().map(outcome_of).collect()
 }
 
 fn requests(counter: &Counter, order: &Order) -> Result<Vec<Request>> {

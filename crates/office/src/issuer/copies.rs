@@ -94,6 +94,7 @@ pub fn merge(counter: &mut Counter, other: &Folder) -> Result<Merged> {
         ))
     })?;
     merged.requests_left = requests_left;
+    let signed = theirs.read(|tables| tables.signed())?;
     if other.has(log::FILE)? {
         let name = Digest::of(other.dir().canonicalize()?.as_os_str().as_encoded_bytes());
         let path = &plan.folder.path(format!("acts-{name:.8}.log"));
@@ -102,6 +103,7 @@ pub fn merge(counter: &mut Counter, other: &Folder) -> Result<Merged> {
     }
     store.write(|tables| {
         tokens.iter().try_for_each(|token| tables.adopt_token(token))?;
+        tables.note_signed(&signed)?;
         tables.begin_write()?;
         fitted.iter().try_for_each(|fitted| tables.set_headings(&fitted.headings))?;
         records.iter().try_for_each(|filed| tables.put(filed))

@@ -61,6 +61,8 @@ pub enum Setback {
     Refused(parmix_desk::Refusal),
     /// With what the servers said instead.
     Unknown(String),
+    /// The same before anything was written or sent, so that there is nothing to resume.
+    NotBegun(String),
     /// The new code is on the board, and in no letter.
     Unwritten,
 }

@@ -4,14 +4,14 @@
 //! signed. A copy of the folder that does not know the board's token has missed a write. It may neither change anything
 //! nor send a code, until it is merged or told to take over.
 
-use std::time::Duration;
+use std::{collections::HashSet, time::Duration};
 
 use anyhow::{Result, bail, ensure};
 use parmix_client::{Failures, Outcome, printable};
 use parmix_desk::{Ask, Request};
 use parmix_protocol::{
     Change, Reason, SignedChange, Stamp,
-    register::{Act, Serial},
+    register::{Act, RegisterId, Serial},
 };
 use tokio::time::{Instant, sleep};
 
@@ -19,9 +19,15 @@ use super::{
     desk::{Counter, Named, Visit},
     import,
     map::Map,
+    roll::has_given_letters,
     store::Store,
 };
-use crate::{Folder, Refusal, output::count, plan::Plan};
+use crate::{
+    Folder, Refusal,
+    log::{self, Log, Step},
+    output::count,
+    plan::Plan,
+};
 
 /// Most servers show an entry within moments of its receipt.
 const PAUSE: Duration = Duration::from_millis(20);
@@ -29,8 +35,47 @@ const PAUSE: Duration = Duration::from_millis(20);
 /// The register's changes as the folder's store last saw them, and then any of its own that it has yet to make there
 /// again. It needs no board. Every change that this desk has reported as done is among them.
 pub fn changes(folder: &Folder) -> Result<Vec<SignedChange>> {
-    let store = Store::open(&Plan::read(folder)?, &Map::open(folder, &folder.register()?)?)?;
+    let store = open_store(folder)?;
     store.read(|tables| Ok([tables.changes()?, tables.owed()?].concat()))
+}
+
+/// Fails if a desk of an earlier release has logged a change as done that a new register's `list` lacks. Until its store
+/// has copied a board's changes, the log is all that it knows of them.
+pub fn require_logged_changes(folder: &Folder, list: &[SignedChange]) -> Result<()> {
+    if !has_given_letters(folder)?
+        || open_store(folder)?.read(|tables| tables.fact::<RegisterId>("register"))?.is_some()
+    {
+        return Ok(());
+    }
+    let requests = list.iter().filter_map(|change| change.body.stamp);
+    let listed = HashSet::<_>::from_iter(requests.map(|stamp| log::name_of_request(stamp.request)));
+    let mut done = Log::of_folder(folder)?.entries;
+    done.retain(|entry| entry.step == Step::Done && entry.act != log::Act::Paper);
+    let lost = done
+        .iter()
+        .filter_map(|entry| entry.change.as_ref())
+        .filter(|name| !listed.contains(*name))
+        .count();
+    ensure!(
+        lost == 0,
+        "nothing was signed. The nodes have forgotten {} that {} calls done, so void codes would count again, and the \
+         earlier release kept no copy. Start a node that still has the old board, or send new letters",
+        count(lost, "change"),
+        log::FILE
+    );
+    Ok(())
+}
+
+/// Notes that this copy has signed a new register. No other may put the first serial there, unless it takes over.
+pub fn note_signed(folder: &Folder, register: RegisterId) -> Result<()> {
+    if !has_given_letters(folder)? {
+        return Ok(());
+    }
+    open_store(folder)?.write(|tables| tables.note_signed(&[register]))
+}
+
+fn open_store(folder: &Folder) -> Result<Store> {
+    Store::open(&Plan::read(folder)?, &Map::open(folder, &folder.register()?)?)
 }
 
 /// [`Counter::catch_up`], with the folder's latest register.
@@ -50,7 +95,10 @@ impl Counter {
             let (known, last) = store.read(|tables| {
                 Ok((tables.position_of_write(&on_board.token)?, tables.last_write()?))
             })?;
-            ensure!(known.is_some() || on_board.number == 0, Refusal::StaleCopy);
+            ensure!(
+                known.is_some() || (on_board.number == 0 && self.may_begin()?),
+                Refusal::StaleCopy
+            );
             let Some((_, token)) = last.filter(|_| known < own_write) else { return Ok(()) };
 
             let serial = Serial { number: on_board.number.saturating_add(1), token };
@@ -71,7 +119,14 @@ impl Counter {
         }
     }
 
-    /// The same. The store then has all the register's changes, and the register all that an earlier one took from this desk.
+    /// A successor starts with no serial, and cannot show which copy was in charge before. So that is the one that signed it.
+    fn may_begin(&self) -> Result<bool> {
+        let register = self.register.register();
+        Ok(register.number() == 0
+            || self.store()?.read(|tables| tables.signed())?.contains(&register.id()))
+    }
+
+    /// As [`require_in_charge`](Self::require_in_charge). The store then has all the register's changes, and the register all that an earlier one took from this desk.
     pub async fn catch_up(&self) -> Result<()> {
         self.require_in_charge().await?;
         self.copy_changes().await?;
@@ -102,6 +157,7 @@ impl Counter {
             if on_board.number > 0 {
                 tables.adopt_token(&on_board.token)?;
             }
+            tables.note_signed(&[self.register.register().id()])?;
             tables.begin_write()
         })?;
         self.catch_up().await

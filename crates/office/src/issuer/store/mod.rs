@@ -27,6 +27,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use parmix_crypto::Digest;
+use parmix_protocol::register::RegisterId;
 use parmix_server::durable::{UNFINISHED, move_durably};
 use rusqlite::{Connection, OpenFlags, OptionalExtension, TransactionBehavior};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -127,6 +128,10 @@ impl Store {
         let draft = Draft::new(plan, map, list.head())?;
         draft.store.write(|tables| {
             tables.set_fact("list", &list_digest(plan, map)?)?;
+            // No copy can have worked before there were letters.
+            tables.note_signed(
+                plan.folder.latest_register().ok().map(|register| register.id()).as_slice(),
+            )?;
             tables.freeze(|page| {
                 list.for_each_chunk("Filing the members", |chunk| page(chunk.table()))
             })
@@ -244,6 +249,17 @@ impl Tables<'_> {
 
     pub fn adopt_token(&self, token: &[u8; 16]) -> Result<()> {
         self.run("INSERT OR IGNORE INTO writes VALUES (?)", [token]).map(drop)
+    }
+
+    /// The successors on which this store may put the first serial.
+    pub fn signed(&self) -> Result<Vec<RegisterId>> {
+        Ok(self.fact("signed")?.unwrap_or_default())
+    }
+
+    pub fn note_signed(&self, registers: &[RegisterId]) -> Result<()> {
+        let mut all = self.signed()?;
+        all.retain(|register| !registers.contains(register));
+        self.set_fact("signed", &[&all, registers].concat())
     }
 
     /// Oldest first.

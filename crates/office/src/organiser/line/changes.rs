@@ -75,6 +75,7 @@ impl Survey {
             "nothing was sent. {lost} of the changes that this desk has made do not fit those that the nodes know. Work in \
              the copy of this folder that the help desk used last"
         );
+        ledger::require_logged_changes(home, &parse_changes(&changes)?)?;
         Ok(Self { parent, changes, unfinished: unfinished.into_keys().next() })
     }
 

@@ -25,7 +25,7 @@ use crate::{
     blocking::block_on,
     board::{Board, options},
     files::{self, SUCCESSOR},
-    issuer::map::Map,
+    issuer::{ledger, map::Map},
 };
 
 /// A node looks at its folder every five seconds.
@@ -126,6 +126,7 @@ pub fn sign_as_issuer(
              {SECOND_ISSUERS_LIST} to the organiser, who saves it in the folder with the roll and runs `parmix propose` again"
         );
     }
+    ledger::require_logged_changes(folder, &parse_changes(&offer.changes)?)?;
     if !agrees(&offer)? {
         return Ok(None);
     }
@@ -137,6 +138,9 @@ pub fn sign_as_issuer(
 pub(super) fn endorse(folder: &Folder, lineage: &mut Lineage, successor: &Register) -> Result<()> {
     let (id, key) = (successor.id(), issuer_key(folder, successor)?);
     lineage.insert(successor)?;
+    if !lineage.is_founded(id) {
+        ledger::note_signed(folder, id)?;
+    }
     Ok(lineage.endorse(id, Endorsement::sign(Role::Issuer, id, &key))?)
 }
 
