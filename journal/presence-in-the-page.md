@@ -29,7 +29,9 @@ It now hurries until the seal, and says that the servers wait. One flaw is left:
 Neither judge asks the code what waiting is: each has the odd millisecond from the specification. Two rules had to give, since the design does.
 
 - A ballot that is cast during waiting, in a further outage, is no longer owed a place. One that had a healthy half period is, as before.
-- An outage before the close excuses a late seal if as long again, up to 30 s, reaches past the middle of the period. And after more than T faults in turn, the checker allows a seal 17 s late in place of an extension of two periods.
+- An outage, a pause or a cut before the close excuses a late seal if as long again, up to 30 s, reaches past the middle of the period. And after more than T faults in turn, the checker allows a seal 17 s late in place of an extension of two periods.
+
+A reader who had not written them found three more places looser than before, and those are repaired: one busy server excused a late seal, so did a node that had merely been down earlier, and four rehearsals asked for no whole period after the outage.
 
 Others are new or tighter. The lab's judge refuses waiting past the allowance. A `cut-members` excuses nothing for those whom it does not cut, and no loss at all if it ends two periods before the allowance.
 The checker wants waiting to end within the calm, a period and 15 s of the outage, where the ladder could add half of the time already waited.
@@ -72,7 +74,7 @@ In their place came `http/presence.rs` (75 lines), and 130 in the page. `net/tcp
 | `bug_753_a_round_that_must_wait_…` | `extend` no longer prints a command for the other round. The case wants it named, and its cutoff moved by the servers |
 | `ports_that_turn_callers_away_at_the_close_…` | it failed, since words that are a moment late now move no cutoff. Its crowd comes 2 s into the period, and the seal must be at least that late |
 | `bug_684_…` | it failed for the same reason. It now reads from the kernel when each server last dropped a caller, and wants the seal a whole period after that at T + 1 of them. In eight plays that was 0.5 to 5.5 s past the cutoff |
-| four rehearsals that named a rung (`attacks/outage.rs`) | they name a range of waiting. After an extension by hand it reaches 40 s, where the rung was at 20, for the longer calm |
+| four rehearsals that named a rung (`attacks/outage.rs`) | they name a range of waiting, which begins a period after the outage. After an extension by hand it reaches 40 s, where the rung was at 20, for the longer calm |
 | `outlasted` in `rehearsals/closing.rs` | a step of waiting for a rung, and still no ballot refused |
 | the checker's two tests of the ladder, and its check of the first rung | one of the base, and `waiting_ends_once_pages_have_had_time_to_come_back` |
 | the checker's two checks that an outage moves the cutoff | they want a whole clean period before the seal, since a word may now rest on a later one |

@@ -78,22 +78,36 @@ def overloads(run):
     return [*run.floods, *((first, last) for _, first, last, _ in shortages(run))]
 
 
-def may_lack_words(run, base_ms, cutoff_ms, loads=None):
-    """Whether more went wrong than the round tolerates, from the period before `base_ms` until a seal was due.
+def troubles(run, base_ms, cutoff_ms):
+    """The nodes that failed from the period before `base_ms` until a seal was due, and whether members were cut off.
 
-    An earlier outage counts if pages were still owed time to come back in the middle of that period."""
-    close_ms, due_ms = base_ms - run.closing_ms, cutoff_ms + AGREEMENT_MS
+    An earlier outage counts if pages were still owed time to come back in the middle of that period. A node that was
+    only down, while the rest went on, owes them none."""
+    close_ms, due_ms, outages = base_ms - run.closing_ms, cutoff_ms + AGREEMENT_MS, run.outages
 
-    def delays(start, recovered):
-        is_felt = back_ms(start, recovered - RECOVERY_MS) > close_ms + run.closing_ms / 2
+    def delays(start, recovered, earns_calm=True):
+        is_felt = earns_calm and back_ms(start, recovered - RECOVERY_MS) > close_ms + run.closing_ms / 2
         return start < due_ms and (recovered > close_ms or is_felt)
 
-    nodes = {spell.node for spell in run.outages.faulty if delays(spell.start, spell.end)}
-    return (
-        len(nodes) > run.outages.spare
-        or any(delays(*cut) for cut in run.outages.member_cuts)
-        or any(start < cutoff_ms and close_ms < end for start, end in (overloads(run) if loads is None else loads))
-    )
+    def earns_calm(spell):
+        return spell.fault.get("do") in ("pause", "cut") or not outages.tolerable(spell.start, spell.end)
+
+    nodes = {spell.node for spell in outages.faulty if delays(spell.start, spell.end, earns_calm(spell))}
+    return nodes, any(delays(*cut) for cut in outages.member_cuts)
+
+
+def may_lack_words(run, base_ms, cutoff_ms):
+    """Whether more went wrong than the round tolerates."""
+    nodes, is_cut = troubles(run, base_ms, cutoff_ms)
+    is_overloaded = any(start < cutoff_ms and base_ms - run.closing_ms < end for start, end in overloads(run))
+    return len(nodes) > run.outages.spare or is_cut or is_overloaded
+
+
+def may_have_late_words(run):
+    """Whether more nodes failed or turned anyone away than the round tolerates. A flood alone delays no word."""
+    nodes, is_cut = troubles(run, run.cutoff_ms, run.cutoff_ms)
+    nodes |= {node for node, first, last, _ in busy_spells(run) if first < run.cutoff_ms and run.close_ms < last}
+    return len(nodes) > run.outages.spare or is_cut
 
 
 def extensions(run):
@@ -125,12 +139,12 @@ def only_a_majority_moves_the_cutoff_and_in_public(run):
 @check("7", timed=True)
 def waiting_ends_once_pages_have_had_time_to_come_back(run):
     """The servers need a whole period after that, and a seal's time to agree."""
-    base_ms, troubles = run.bases[-1], []
+    base_ms, spans = run.bases[-1], []
     for start, end in sorted([*run.outages.storms, *overloads(run)]):
         if start < run.cutoff_ms:
-            first, last = troubles.pop() if troubles and start <= troubles[-1][1] else (start, end)
-            troubles.append((first, max(last, end)))
-    enough_ms = max([base_ms, *(back_ms(*trouble) for trouble in troubles)]) + run.closing_ms + AGREEMENT_MS
+            first, last = spans.pop() if spans and start <= spans[-1][1] else (start, end)
+            spans.append((first, max(last, end)))
+    enough_ms = max([base_ms, *(back_ms(*span) for span in spans)]) + run.closing_ms + AGREEMENT_MS
     if run.record and run.cutoff_ms > enough_ms:
         yield f"the servers waited until {run.cutoff_ms} ms, and {enough_ms:.0f} ms would have done"
 
@@ -220,9 +234,7 @@ def the_seal_follows_the_cutoff_soon(run):
     ahead = [line for line in extend_commands(run) if line["cutoff_ms"] > run.cutoff_ms]
     unwilling = run.outages.faulty_nodes(start, run.cutoff_ms + SEAL_MS) | {line["server"] for line in ahead}
     limit_ms = SEAL_WITH_FAULTS_MS if unwilling else SEAL_MS
-    # A flood that no server felt delays no word.
-    felt = [(first, last) for _, first, last, _ in busy_spells(run)]
-    if run.allowance_ms and run.cutoff_ms == run.bases[-1] and may_lack_words(run, run.cutoff_ms, run.cutoff_ms, felt):
+    if run.allowance_ms and run.cutoff_ms == run.bases[-1] and may_have_late_words(run):
         limit_ms = max(limit_ms, GRACE_MS + SEAL_MS)
     if ahead and len(unwilling) > run.outages.most_absent:
         limit_ms += min(HOLD_MS, max(line["cutoff_ms"] for line in ahead) - run.cutoff_ms)

@@ -43,7 +43,7 @@ def no_remix_comes_after_the_key_is_retired(run: Any) -> Iterator[str]:
     since = 0
     for position, _ in remixes(run):
         nodes = {one.server for one in run.record.archived if since < one.position < position}
-        if len(nodes) >= len(run.manifest["servers"] + run.manifest["witnesses"]) - run.tolerate:
+        if len(nodes) >= run.nodes - run.tolerate:
             yield f"a remix came after nodes {sorted(nodes)} had archived the record"
         since = position
 

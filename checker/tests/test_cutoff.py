@@ -94,6 +94,13 @@ class Extensions(unittest.TestCase):
 
         self.assertEqual([may(65_000), may(65_001)], [False, True])
 
+    def test_nodes_that_were_down_while_the_rest_went_on_allow_none_later(self):
+        def may(do):
+            faults = fault(do, range(3), 0, CLOSE_MS - 20_000) + fault("kill", [3], CLOSE_MS, 1000)
+            return cutoff.may_lack_words(round_with(faults), CUTOFF_MS, CUTOFF_MS)
+
+        self.assertEqual([may("kill"), may("pause")], [False, True])
+
     def test_words_may_rest_on_a_later_span_but_only_on_one_that_ends_by_the_seal(self):
         def is_too_soon(seal_s):
             run = round_with(fault("pause", range(6), CLOSE_MS, 5000), seal_s=seal_s)
@@ -130,6 +137,10 @@ class Delays(unittest.TestCase):
         self.assertEqual([self.is_late(1), self.is_late(1.001)], [False, True])
         dead = fault("kill", [0], CUTOFF_MS - 1000)
         self.assertEqual([self.is_late(10, dead), self.is_late(10.001, dead)], [False, True])
+
+    def test_only_more_busy_servers_than_the_round_tolerates_excuse_a_late_seal(self):
+        late = [self.is_late(5, statuses=said_busy(range(count), CLOSE_MS + 1000)) for count in (1, 3, 4)]
+        self.assertEqual(late, [True, True, False])
 
     def test_only_enough_operators_to_deny_a_quorum_hold_the_seal_for_a_minute(self):
         def signed(count):

@@ -117,7 +117,9 @@ function scriptOf(root: string, name: Name): string {
 /** Terser drops what is left of errors' messages, and picks names that compress better than esbuild's. */
 function shortened(code: string): string {
   const unused = code.replace(/new (Type|Range)?Error\((?!\))/g, "$&0&&");
-  return minify_sync(unused, { module: true, ecma: 2020, compress: { passes: 2 } }).code!;
+  // Nothing in the pages reads a function's `length`, or uses a plain one as a class.
+  const compress = { passes: 2, keep_fargs: false, unsafe_arrows: true };
+  return minify_sync(unused, { module: true, ecma: 2020, compress }).code!;
 }
 
 /** A tab keeps these across a reload, which may bring another build. */

@@ -303,6 +303,7 @@ impl Rehearsal {
                     from_ms: from_ms as f64,
                     until_ms: ended_ms.filter(|&ms| ms < give_up_ms).unwrap_or(f64::INFINITY),
                     disk: if let Harm::Kill { disk, .. } = fault.harm { disk } else { Disk::Kept },
+                    is_cut_off: matches!(fault.harm, Harm::Pause | Harm::Cut { .. }),
                 }
             }),
         };

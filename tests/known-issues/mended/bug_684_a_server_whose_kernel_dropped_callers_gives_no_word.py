@@ -53,6 +53,6 @@ for _ in range(8):
     early, lost = run.lost()
     close = run.cutoff - PERIOD_S
     due_s = sorted(earliest_word(close, spans) for spans in drops.values())[WORDS - 1] - close
-    print(f"The kernel dropped {sum(counts.values())} packets. Words could come {due_s:.1f} s after the close, and the seal came after {summary['close_to_seal_s']}.")
+    print(f"The kernel dropped {sum(counts.values())} packets. The seal was due {due_s:.1f} s after the close, and came after {summary['close_to_seal_s']}.")
     promise(lost == 0, f"the servers gave their word, and {lost} of {early} members who came before the close have no receipt")
     promise(summary["close_to_seal_s"] >= due_s, "the servers gave their word, though their kernels had dropped callers")

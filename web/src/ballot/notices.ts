@@ -57,7 +57,7 @@ export class Notices {
         open: this.#isClosingEarly()
           ? note("bad", t("left.chair", { close: moment(servers.cutoff.closeMs, "2-digit") }))
           : isShort && note("bad", t("left.hurry")),
-        late: note("bad", t(servers.cutoff.isWaiting ? "left.waiting" : "left.late")),
+        late: note("bad", t("left.late"), servers.cutoff.isWaiting && ` ${t("trouble.waiting")}`),
       }[outlook];
     });
   }

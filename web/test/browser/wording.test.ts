@@ -187,7 +187,7 @@ test("the ballot says beforehand that the cutoff may move, if it may", async (t)
     const { page } = await device(t, browser, [...shown.origins, "null"], PHONE);
     await page.goto(shown.link(shown.credential()));
     await page.getByText("Voting closes on").waitFor();
-    assert.equal(await page.getByText("wait for such ballots, up to").count(), notices);
+    assert.equal(await page.getByText("may stay open longer, up to").count(), notices);
   }
 });
 

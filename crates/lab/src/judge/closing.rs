@@ -39,14 +39,14 @@ impl Closing<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{judge::Outage, workload::Disk};
+    use crate::judge::Outage;
 
     const FOR_EVER: f64 = f64::INFINITY;
 
     /// The close is at 20 s and the cutoff at 30 s. One node too many is down during `outage`.
     fn is_owed(cast_ms: f64, stopped_ms: f64, outage: [f64; 2], allowance_ms: f64) -> bool {
         let [from_ms, until_ms] = outage;
-        let down = [0, 1].map(|node| Outage { node, from_ms, until_ms, disk: Disk::Kept });
+        let down = [0, 1].map(|node| Outage { from_ms, until_ms, ..Outage::throughout(node) });
         let (outages, top_ms) = (&Outages::new(&down, 1, 1), 30e3 + allowance_ms);
         let closing = Closing { period_ms: 10e3, cutoff_ms: 30e3, base_ms: 30e3, top_ms, outages };
         closing.owes_place(cast_ms, stopped_ms)

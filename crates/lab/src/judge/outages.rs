@@ -22,12 +22,20 @@ pub struct Outage {
     pub until_ms: f64,
     /// What the node came back with.
     pub disk: Disk,
+    /// Whether it was paused or cut off. Unlike a node that was down, it then gives pages time to come back.
+    pub is_cut_off: bool,
 }
 
 impl Outage {
     /// A node that can never be counted on.
     pub fn throughout(node: usize) -> Self {
-        Self { node, from_ms: f64::NEG_INFINITY, until_ms: f64::INFINITY, disk: Disk::Kept }
+        Self {
+            node,
+            from_ms: f64::NEG_INFINITY,
+            until_ms: f64::INFINITY,
+            disk: Disk::Kept,
+            is_cut_off: false,
+        }
     }
 }
 
@@ -102,15 +110,20 @@ impl Outages {
     /// members were cut off then.
     pub fn seal_due_ms(&self, close_ms: f64, cutoff_ms: f64) -> Option<f64> {
         let due_ms = cutoff_ms + self.service_ms;
-        let delays = |from_ms: f64, recovered_ms: f64| {
+        let delays = |from_ms: f64, recovered_ms: f64, earns_calm: bool| {
             // Pages get as long again to come back, and must have had that by the middle of the period.
             let ended_ms = recovered_ms - RECOVERY_MS;
             let back_ms = ended_ms + (ended_ms - from_ms).min(LONGEST_RETURN_MS);
-            from_ms < due_ms && (recovered_ms > close_ms || back_ms > close_ms.midpoint(cutoff_ms))
+            let is_felt = earns_calm && back_ms > close_ms.midpoint(cutoff_ms);
+            from_ms < due_ms && (recovered_ms > close_ms || is_felt)
         };
-        let in_span = self.faulty.iter().filter(|it| delays(it.from_ms, it.until_ms));
-        let nodes: BTreeSet<_> = in_span.map(|it| it.node).collect();
-        let is_cut = self.member_cuts.iter().any(|&(from_ms, until_ms)| delays(from_ms, until_ms));
+        let mut nodes = BTreeSet::new();
+        for &Outage { node, from_ms, until_ms, is_cut_off, .. } in &self.faulty {
+            if delays(from_ms, until_ms, is_cut_off || !self.was_healthy(from_ms, until_ms)) {
+                nodes.insert(node);
+            }
+        }
+        let is_cut = self.member_cuts.iter().any(|cut| delays(cut.0, cut.1, true));
         (nodes.len() <= self.spare && !is_cut).then_some(due_ms)
     }
 
@@ -150,7 +163,13 @@ mod tests {
     use super::*;
 
     fn outages(list: &[(usize, f64, f64)], disk: Disk) -> Outages {
-        let outage = |&(node, from_ms, until_ms)| Outage { node, from_ms, until_ms, disk };
+        let outage = |&(node, from_ms, until_ms)| Outage {
+            node,
+            from_ms,
+            until_ms,
+            disk,
+            is_cut_off: false,
+        };
         Outages::new(&Vec::from_iter(list.iter().map(outage)), 1, 1)
     }
 
@@ -174,6 +193,17 @@ mod tests {
         let both = outages(&[(0, 0.0, 100e3), (1, 0.0, 100e3)], Disk::Kept);
         assert_eq!(both.seal_due_ms(124_999.0, 134_999.0), None);
         assert_eq!(both.seal_due_ms(125e3, 135e3), Some(141e3));
+    }
+
+    #[test]
+    fn a_node_that_was_down_while_the_rest_went_on_excuses_no_later_delay() {
+        let due_ms = |is_cut_off| {
+            let earlier =
+                Outage { from_ms: 0.0, until_ms: 70e3, is_cut_off, ..Outage::throughout(0) };
+            let later = Outage { from_ms: 90e3, until_ms: 91e3, ..Outage::throughout(1) };
+            Outages::new(&[earlier, later], 1, 1).seal_due_ms(90e3, 100e3)
+        };
+        assert_eq!([false, true].map(due_ms), [Some(106e3), None]);
     }
 
     #[test]

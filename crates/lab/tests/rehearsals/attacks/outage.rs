@@ -92,7 +92,7 @@ fn a_ballot_cast_while_the_board_stood_still_counts_after_every_node_is_down_acr
     let top_ms = nodes.stage.round.manifest().times.cutoff_ms + 300_000 - 1;
     nodes.set_time(top_ms - 20_000);
     (0..=WITNESS).for_each(|node| nodes.start(node));
-    assert_outlasted(nodes, member, top_ms - 20_000..=top_ms, 0);
+    assert_outlasted(nodes, member, top_ms - 10_000..=top_ms, 0);
 }
 
 #[test]
@@ -137,7 +137,7 @@ fn after_a_blackout_the_servers_extend_by_themselves_and_a_client_that_kept_tryi
         nodes.start(node);
         nodes.until_listening([node as u16]);
     }
-    assert_outlasted(nodes, member, cutoff_ms + 1_000_000..=cutoff_ms + 1_120_000, 0);
+    assert_outlasted(nodes, member, cutoff_ms + 1_010_000..=cutoff_ms + 1_120_000, 0);
 }
 
 /// Operators extend further than the allowance reached. Every node then stands still from 5 s before the time that is
@@ -156,7 +156,7 @@ fn stand_still_after_an_extension_by_hand(early_ms: u64) {
     let member = cast(&nodes);
     nodes.set_time(later_ms + 2000);
     (0..=WITNESS).for_each(|node| nodes.set_paused(node, false));
-    assert_outlasted(nodes, member, later_ms + 2000..=later_ms + 40_001, 1);
+    assert_outlasted(nodes, member, later_ms + 12_000..=later_ms + 40_001, 1);
 }
 
 #[test]
