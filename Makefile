@@ -27,7 +27,7 @@ check: lint structure licences test-quick
 # One graph of jobs, which scripts/runner/stages.py lists. SOAK=1 adds those of `make soak`, as CI does.
 # A heavy stage is skipped if tests/passes.txt shows that it has passed with the same inputs. ALL=1 skips none.
 test: need-rust need-python
-	tests/run $(if $(SOAK),--soak) $(if $(ALL),--all)
+	tests/run $(if $(SOAK),--soak) $(if $(ALL),--all) $(ONLY)
 
 # Many seeds of random faults; PARMIX_SEEDS and BOARD_SEEDS ask for more. New cases for the property tests.
 # The audit page on the whole corpus, or with fewer than 16 cores on a share of it. The cases that take real processes.
@@ -49,9 +49,10 @@ lint-python: need-python
 lint-format: need-rust need-lints
 	cargo fmt --all --check
 
-# In a folder of its own, so that it need not wait for the tests' build.
+# In a folder of its own, so that it need not wait for the tests' build. Macros and C libraries are not worth optimising for it.
 lint-rust: need-rust need-lints
-	cargo clippy --workspace --all-targets --locked --keep-going --target-dir $(TARGET)/lint -- -D warnings
+	cargo clippy --workspace --all-targets --locked --keep-going --target-dir $(TARGET)/lint \
+		--config 'profile.dev.package."*".opt-level=0' -- -D warnings
 
 check-circles: need-python
 	python3 -m doctest scripts/import-circles.py
@@ -94,7 +95,7 @@ test-clusters test-verifier test-promises test-models test-console test-audit: t
 	tests/run $*
 
 test-logic: need-rust need-python
-	tests/run logic z3
+	tests/run logic simulations z3
 
 test-web: need-rust need-python
 	tests/run web browsers
