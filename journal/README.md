@@ -208,6 +208,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [checking-0-5-0](checking-0-5-0.md): checking the promises of 0.5.0
 - [testing-the-last-fixes](testing-the-last-fixes.md): what testers found in the third fixes' code, and in the last fixes
 - [testing-changes-of-bodies](testing-changes-of-bodies.md): independent tests of a change of bodies with no board, and of the upgrade from 0.5.0
+- [testing-the-desks-store](testing-the-desks-store.md): independent tests of the desk, its copies, lists, letters and mail
 
 ## Independent checks
 
