@@ -25,6 +25,9 @@ Members now count only once the group was due.
 **A second one.** A tester cut off 70% of 8 members a second, and 157 timely ballots were refused. The silent are a stock, of 22 there, and those who get through are a flow, of 58 in 20 s. Now only what exceeds half of the earlier flow counts against the silent.
 The cost: where over one page in 16 is abandoned and a busy vote suddenly slows, the seal waits. An outage of under half the members is still not seen, and nor is one that a surge hides.
 
+**A third.** When 30% came back from an outage first, their backlog outnumbered the group, and 125 ballots of the rest were refused. A group that has been missing for 20 s is now its own sample: the wait ends when half of it is back.
+The cost: if most of it gives up for good, the seal waits for all that it bought. Whoever comes back after the first half and the calm is still too late.
+
 Liars gave two more rules. They could relay presence and drop ballots while members reach only them, so a server believes at most 2M times as many as came to it directly. And a server that was down knows of nobody, so with three liars it could seal: it now believes T + 1 others.
 
 **The price.** Three members buy nothing, since a family's phones fail together. Each further one buys a minute, or a twentieth of a short allowance. So 13 ride out ten minutes, and 93 the whole default. A hall of ten that is cut off for half an hour loses its ballots, which the roll call would have saved with no proxy in the way. That is what it costs to keep ten members from holding a vote open.

@@ -36,6 +36,8 @@ pub(crate) struct Seen {
     direct_ms: u64,
     /// Whether the member has left, or is known to have voted.
     is_finished: bool,
+    /// Whether the member is of a group that nobody explained in time, and that is still missing.
+    is_awaited: bool,
 }
 
 /// Members who fell silent together, beyond what abandoned pages and those heard since explain.
@@ -87,7 +89,14 @@ impl Attendees {
         }
         let is_finished = attendance == Attendance::Left;
         self.expects_anyone |= !is_finished;
-        let first = Seen { member, signed_ms, heard_ms: now_ms, direct_ms: 0, is_finished };
+        let first = Seen {
+            member,
+            signed_ms,
+            heard_ms: now_ms,
+            direct_ms: 0,
+            is_finished,
+            is_awaited: false,
+        };
         let seen = self.seen.entry(member).or_insert(first);
         (seen.signed_ms, seen.is_finished) = (signed_ms, is_finished);
         if signed_ms.abs_diff(now_ms) <= FRESH_MS {
@@ -107,8 +116,14 @@ impl Attendees {
     /// until it is on the board, since a liar may have relayed it to this server alone.
     pub(crate) fn note_ballot(&mut self, member: MemberId, is_direct: bool, now_ms: u64) {
         if self.expects_anyone && self.seen.len() < MAX_WITNESSES {
-            let witness =
-                Seen { member, signed_ms: 0, heard_ms: 0, direct_ms: 0, is_finished: true };
+            let witness = Seen {
+                member,
+                signed_ms: 0,
+                heard_ms: 0,
+                direct_ms: 0,
+                is_finished: true,
+                is_awaited: false,
+            };
             self.seen.entry(member).or_insert(witness);
         }
         if let Some(seen) = self.seen.get_mut(&member) {
@@ -134,7 +149,13 @@ impl Attendees {
             // The clock may have been set back.
             seen.heard_ms = seen.heard_ms.min(now_ms);
             seen.direct_ms = seen.direct_ms.min(now_ms);
-            seen.is_finished = seen.is_finished || has_voted(seen.member);
+            if !seen.is_finished && has_voted(seen.member) {
+                seen.is_finished = true;
+                // The ballot may have come in a block, and never in a relay.
+                if seen.is_awaited {
+                    seen.heard_ms = now_ms;
+                }
+            }
         }
         let times = |time_of: &dyn Fn(&Seen) -> Option<u64>| {
             let mut times = Vec::from_iter(self.seen.values().filter_map(time_of));
@@ -147,6 +168,9 @@ impl Attendees {
         let (heard, direct) =
             (times(&|seen| Some(seen.heard_ms)), times(&|seen| Some(seen.direct_ms)));
 
+        let awaited = times(&|seen| seen.is_awaited.then_some(seen.heard_ms));
+        let awaited_direct = times(&|seen| seen.is_awaited.then_some(seen.direct_ms));
+
         let mut groups = Vec::new();
         for &last_ms in &silent {
             // The network may have worked until the last of them was due to speak again, or until the close.
@@ -155,11 +179,18 @@ impl Attendees {
             let (together, beside) = (first_ms..last_ms + 1, first_ms..due_ms);
             let since = due_ms.max(now_ms.saturating_sub(LATELY_MS))..u64::MAX;
             // Liars may be all that members can reach, and then relay their presence and drop their ballots.
-            let through = count(&heard, &since).min(2 * servers * count(&direct, &since));
-            // New members keep coming until the close. Up to half of that flow is what an outage of most has left.
-            let flowing_ms = now_ms.min(period.close_ms).saturating_sub(since.start);
-            let half_flow = count(&finished, &together) as u64 * flowing_ms / (2 * TOGETHER_MS);
-            let through = through.saturating_sub(half_flow as usize);
+            let believed = |heard: &[u64], direct: &[u64], since: &Range<u64>| {
+                count(heard, since).min(2 * servers * count(direct, since))
+            };
+            let through = if awaited.binary_search(&last_ms).is_ok() {
+                // A small share of a long outage's backlog would outnumber the group, so only its own members count.
+                believed(&awaited, &awaited_direct, &(due_ms..u64::MAX))
+            } else {
+                // New members keep coming until the close. Up to half of that flow is what an outage of most has left.
+                let flowing_ms = now_ms.min(period.close_ms).saturating_sub(since.start);
+                let half_flow = count(&finished, &together) as u64 * flowing_ms / (2 * TOGETHER_MS);
+                believed(&heard, &direct, &since).saturating_sub(half_flow as usize)
+            };
             let explained = count(&finished, &beside) / FINISHED_PER_ABANDONED + through + TOO_FEW;
             if let members @ 1.. = count(&silent, &together).saturating_sub(explained) {
                 groups.push(Missing { members: members as u32, since_ms: last_ms });
@@ -168,12 +199,15 @@ impl Attendees {
 
         self.seen.retain(|_, seen| {
             let next = groups.get(groups.partition_point(|group| group.since_ms < seen.heard_ms));
+            let is_settled = seen.heard_ms + LATELY_MS < now_ms;
+            seen.is_awaited &= !groups.is_empty();
             if next.is_some_and(|group| group.since_ms <= seen.heard_ms + TOGETHER_MS) {
+                seen.is_awaited |= is_settled && !seen.is_finished;
                 return true;
             }
             // By now every group that the member could be in is complete. They stay until no replay would be fresh.
-            seen.is_finished |= seen.heard_ms + LATELY_MS < now_ms;
-            !seen.is_finished || now_ms <= seen.heard_ms + 2 * FRESH_MS
+            seen.is_finished |= is_settled;
+            !seen.is_finished || seen.is_awaited || now_ms <= seen.heard_ms + 2 * FRESH_MS
         });
         self.expects_anyone = self.seen.values().any(|seen| !seen.is_finished);
         groups.into_iter().max_by_key(|group| group.members)

@@ -88,6 +88,19 @@ fn the_seal_follows_once_most_of_the_hall_is_back() {
     assert!((0..20).all(|member| net.is_input(&net.ballot(member, 0))));
 }
 
+/// Those who cast during the outage had no presence, and are many more than the group.
+#[test]
+fn the_seal_still_waits_if_only_a_third_of_the_group_is_back_among_many_others() {
+    let mut net = net();
+    tell(&mut net, 0..60, Here, &ALL[..9]);
+    net.lead_until(C + 15_000, &ALL);
+    for member in (0..20).chain(100..200) {
+        net.node(member as u16 % 9).admit(&net.ballot(member, 0), net.now_ms);
+    }
+    net.lead_until(TOP - 1000, &ALL);
+    assert_eq!((net.is_sealed(), missing(&net, 0)), (false, Some(17)));
+}
+
 #[test]
 fn three_members_hold_nothing_and_each_further_one_a_bounded_time() {
     let mut net_of_three = net();
