@@ -11,6 +11,7 @@ with Hall() as hall:
     links = hall.meeting()
     shutil.copytree(hall.dir / "vote", hall.dir / ".stolen")
     hall.desk("reissue", "3")
+    hall.ok("issuer", "take-over", cwd=".stolen", say="yes\n")
     hall.ok("issuer", "reissue", "4", cwd=".stolen")
     officer, round = Console(hall).officer, hall.call("Motion one")
     for id in "12":

@@ -127,6 +127,7 @@ async fn run(
 pub async fn resume(ResumeArgs { out, store }: ResumeArgs) -> Result<ExitCode> {
     let mut counter = Counter::for_no_round(&here(), &store.visit())?;
     counter.catch_up().await?;
+    parmix_office::issuer::post::follow_all(&here()).await?;
     if out.is_some() {
         counter =
             Counter::open_to_change(&here(), &store.visit(), Some(Purpose::Invitation)).await?;

@@ -83,6 +83,20 @@ pub(super) fn withhold(counter: &Counter, items: &mut [Item]) -> Result<()> {
     Ok(())
 }
 
+/// Refuses a code for a member whose row is in conflict. Other doubts are what an addition settles.
+pub(super) fn withhold_conflicts(counter: &Counter, items: &mut [Item]) -> Result<()> {
+    let store = counter.store()?;
+    let is_for_a_code =
+        |item: &&mut Item| item.gives_a_code() && !matches!(item.request.ask, Ask::Revoke);
+    for item in items.iter_mut().filter(is_for_a_code) {
+        let filed = store.read(|tables| tables.filed(&item.request.id))?;
+        if let Some(doubt @ Doubt::Conflict(_)) = filed.and_then(|filed| filed.record.doubt) {
+            item.refuse(Refusal::Withheld(doubt.to_string()));
+        }
+    }
+    Ok(())
+}
+
 /// Notes each member's new constituency, and the record that is to take it.
 pub(super) fn place(counter: &Counter, fitted: &Fitted, items: &mut [Item]) -> Result<()> {
     let (store, parts) = (counter.store()?, counter.desk().people().parts());

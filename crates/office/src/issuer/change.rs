@@ -331,6 +331,7 @@ async fn judge(
         Change::Add(destination) => {
             zip(items.iter_mut(), counter.list.table().rows())
                 .for_each(|(item, row)| item.given = fitted.given(row));
+            admission::withhold_conflicts(counter, items)?;
             admission::place(counter, &fitted, items)?;
             admission::admit(counter, (&fitted, destination, order.is_ticket), items).await?;
         }
@@ -357,6 +358,7 @@ async fn judge(
             {
                 item.hold_back(Setback::Refused(Refusal::Superseded));
             }
+            admission::withhold_conflicts(counter, items)?;
         }
         Change::Paper(_) => {}
     }

@@ -10,7 +10,7 @@ use super::{
     admission::in_one_line,
     codes::Codes,
     desk::Counter,
-    import::{self, Difference, PassedOver, UNCONFIRMED},
+    import::{self, Difference, PassedOver},
     list::Chunks,
     lookalikes,
     map::Map,
@@ -123,8 +123,8 @@ impl Merged {
     ) -> Result<Option<Filed>> {
         let (columns, id) = (&fitted.columns, other.cell(fitted.columns.id).to_owned());
         let is_on_roll = counter.map.has(normalised(&id).as_bytes());
-        let is_added = |record: &Record| !is_on_roll && record.doubt != Some(Doubt::NotAddedHere);
-        if is_added(&other) && !own.as_ref().is_some_and(|own| is_added(&own.record)) {
+        // One who is on file already may be from a merge that was cut short before it could name them.
+        if !is_on_roll && other.doubt != Some(Doubt::NotAddedHere) {
             self.newcomers.push(other.clone());
         }
         let Some(mut filed) = own else {
@@ -157,7 +157,10 @@ impl Merged {
         let (store, caught_up) = (counter.store()?, counter.catch_up().await);
         self.is_stale = caught_up.as_ref().err().and_then(Refusal::of) == Some(&Refusal::StaleCopy);
         if !self.is_stale {
-            caught_up.context(UNCONFIRMED)?;
+            caught_up.context(
+                "the rows are merged, but the other copy is not yet shut out, and nobody has looked for members with \
+                 two votes. Merge it again once the nodes answer",
+            )?;
         }
         let codes = Codes::fetch(counter).await?;
         let id_of = |record: &Record| record.cell(store.columns().id).to_owned();

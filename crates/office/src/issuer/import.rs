@@ -314,7 +314,7 @@ impl Import {
     }
 }
 
-pub(super) const UNCONFIRMED: &str = "this is on file here, but other copies of the desk are not yet shut out. Run `parmix issuer resume`";
+const UNCONFIRMED: &str = "this is on file here, but other copies of the desk are not yet shut out. Run `parmix issuer resume`";
 
 /// Whoever mends an address in the members' list expects the next code to go there.
 pub(super) async fn require_imported(counter: &Counter) -> Result<()> {
@@ -334,8 +334,9 @@ pub(super) async fn require_imported(counter: &Counter) -> Result<()> {
         })?;
         return Err(Refusal::ListChanged).context(format!("{id:?}, on {place}, has no vote"));
     }
+    let is_left_out = !(import.kept.is_empty() && import.passed_over.is_empty());
     ensure!(
-        !import.has_changes() && import.passed_over.is_empty() && import.missing.is_empty(),
+        !import.has_changes() && !is_left_out && import.missing.is_empty(),
         Refusal::ListChanged
     );
     store.write(|tables| tables.set_fact("list", &import.work.digest))
@@ -381,9 +382,7 @@ impl Amendment<'_> {
             given = filed.record.revision(store.columns(), &given).changes;
         }
         given.iter().for_each(|(column, cell)| filed.record.set(*column, cell));
-        if let Some(Doubt::Conflict(_)) = filed.record.doubt {
-            filed.record.settle();
-        }
+        filed.record.settle_columns(|column| given.iter().any(|(set, _)| *set == column));
 
         let subject = Subject::with_cells(self.id, self.cells.iter().copied());
         let begun =

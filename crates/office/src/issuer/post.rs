@@ -127,6 +127,12 @@ pub async fn follow(folder: &Folder, ids: impl IntoIterator<Item = &str>) -> Res
     follow_before(None, folder, ids).await
 }
 
+/// Makes every waiting letter again, since a command that was cut short may not have followed its change.
+pub async fn follow_all(folder: &Folder) -> Result<()> {
+    let waiting = read(folder)?;
+    rewrite(None, folder, &waiting.into_values().flatten().collect()).await
+}
+
 /// [`follow`], for a command that has yet to write its `out`, and so holds the letters' lock.
 pub(super) async fn follow_before(
     out: Option<&out::Out>,
@@ -140,6 +146,11 @@ pub(super) async fn follow_before(
             letters::FOLDER
         ));
     }
+    rewrite(out, folder, &changed).await
+}
+
+/// Makes again each folder that has one of these normalised ids.
+async fn rewrite(out: Option<&out::Out>, folder: &Folder, changed: &HashSet<String>) -> Result<()> {
     let outdated = |waiting: &Waiting| {
         let mut names = Vec::new();
         for (name, ids) in waiting {

@@ -222,11 +222,19 @@ impl Record {
 
     /// Someone has said that the record is right as it is now.
     pub fn settle(&mut self) {
-        if let Some(Doubt::Conflict(rivals)) = self.doubt.take() {
-            for (column, cell) in rivals {
-                self.former.extend((cell != self.cell(column)).then_some((column, cell)));
-            }
+        self.settle_columns(|_| true);
+        self.doubt = None;
+    }
+
+    /// Someone has said that these columns are right. A conflict in any other stays.
+    pub fn settle_columns(&mut self, is_right: impl Fn(usize) -> bool) {
+        let Some(Doubt::Conflict(rivals)) = self.doubt.clone() else { return };
+        let (settled, open): (Given, Given) =
+            rivals.into_iter().partition(|(column, _)| is_right(*column));
+        for (column, cell) in settled {
+            self.former.extend((cell != self.cell(column)).then_some((column, cell)));
         }
+        self.doubt = (!open.is_empty()).then_some(Doubt::Conflict(open));
     }
 
     /// The same record, in a store that has each column at another `place`.
@@ -281,10 +289,15 @@ impl Record {
             };
             rivals.extend(Vec::from_iter(theirs.iter().filter(is_open).cloned()));
         }
+        rivals.sort();
+        rivals.dedup();
         let is_unconfirmed = |record: &Self| record.doubt == Some(Doubt::NotAddedHere);
         match &mut self.doubt {
             Some(Doubt::NotAddedHere) if is_unconfirmed(other) => return Given::new(),
-            Some(Doubt::Conflict(earlier)) => earlier.extend(rivals.clone()),
+            Some(Doubt::Conflict(earlier)) => {
+                earlier.retain(|rival| !rivals.contains(rival));
+                earlier.extend(rivals.clone());
+            }
             _ if !rivals.is_empty() => self.doubt = Some(Doubt::Conflict(rivals.clone())),
             doubt => _ = doubt.take_if(|doubt| other.doubt.as_ref() != Some(doubt)),
         }

@@ -154,3 +154,14 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_conflict_is_settled_only_in_the_columns_that_were_set() {
+    let mut record = added("Ann", "ann@here.test");
+    let conflict = Some(Doubt::Conflict(vec![(EMAIL, "ann@there.test".into())]));
+    record.doubt = conflict.clone();
+    record.settle_columns(|column| column == 1);
+    assert_eq!(record.doubt, conflict);
+    record.settle_columns(|column| column == EMAIL);
+    assert!(record.doubt.is_none() && record.was_replaced(EMAIL, "ann@there.test"));
+}

@@ -93,7 +93,8 @@ impl Line {
         if let Some(round) = survey.unfinished {
             bail!(
                 "nothing was sent. This vote needs a new register, and round {round:.12} is unfinished on the old one. Wait \
-                 for its result, or have the bodies abort it. If its board is lost, they can run `parmix give-up`"
+                 for its result, or have the bodies abort it. If its board is lost, they can run `parmix give-up`. \
+                 If they have all removed it, these letters serve no further vote. Begin a new vote with `parmix new FOLDER` then"
             );
         }
         let previous = lineage.next(survey.parent.id(), &survey.changes);
