@@ -124,3 +124,17 @@ The case `bug_892_the_desks_of_0_5_0_are_merged` makes three copies with 0.5.0 i
 | the cases 648 (`a_repeated_addition`), 694 and 744 | the same promise, with a fault that the store can have. The case of 648 now fails before the change is signed, and `store/tests.rs` has the later failure |
 | `guides/model.rs`, in which a second `invite` gave the first codes | it must give the codes in force, and none to a member with no vote |
 | the mutation `two-desks-give-one-code` | gone with the notes. Four are new |
+
+## What an independent tester found (bug 932)
+
+All five were places where a doubt or an unfinished step was forgotten.
+
+| fault | cause | now |
+|---|---|---|
+| A merge that was cut short never named a member with two votes | Only rows that were new to the store were compared, after the write | Every merge compares all of the other copy's late members |
+| A list that was mended back to a replaced mailbox was passed over, and the code went to the mistaken one | Cells that an import would *keep* did not count as a difference | They stop all codes until `import` has shown them |
+| Amending a name settled a conflict of addresses | A conflict was settled as a whole | It is settled column by column |
+| `add` and `resume` posted a code to an address in conflict | Only `reissue` and `move` asked | All four do |
+| After a killed `amend`, a waiting letter kept the old address | Remaking the letters came last, and was not recorded as owed | `resume` makes all waiting letters again. Recording the debt would have been one more thing to forget |
+
+An `import` of an unchanged list still settles a conflict for the list's value, after a yes, and shows only the member's id. The case of bug 697 gained a `take-over`, since its stolen copy is now shut out until it runs that.
