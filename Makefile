@@ -143,7 +143,7 @@ else
 	$(PLAY) deadlines --jobs 4 --flags='--threads 2 $(FLAGS)' || failed=1; \
 	$(PLAY) mixtures meetings federation crashes liars two-rounds --flags='$(FLAGS)' || failed=1; \
 	$(PLAY) crashes-and-liars --apart --flags='$(FLAGS)' || failed=1; \
-	tests/known-issues/run $(TARGET)/release --timed || failed=1; \
+	tests/cases/run $(TARGET)/release --timed || failed=1; \
 	exit $$failed
 endif
 

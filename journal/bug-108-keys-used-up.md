@@ -8,7 +8,7 @@
 
 **The fix.** If all that over T nodes offer is taken, `propose` asks whether it may tell the nodes of one such proposal, and waits for the new keys. A key is never used again, since a lost proposal may have arrived somewhere.
 
-**Test.** `mended/bug_108_a_healthy_federation_takes_a_round.py`, which is the tester's case, failed before the fix. A tester of the fix found that its first version sent that proposal unasked,
+**Test.** `tests/cases/proposals/bug_108_a_healthy_federation_takes_a_round.py`, which is the tester's case, failed before the fix. A tester of the fix found that its first version sent that proposal unasked,
 and on one node's word. The case now also checks that a no sends nothing.
 
 **The cost.** That `propose` takes up to 12 s longer, and the nodes list the lost proposal as "fetching" until it is over.

@@ -8,6 +8,6 @@
 
 **The fix.** Those runtimes are not shut down. They end with the process.
 
-**Test.** `mended/bug_123_a_node_stops_without_a_panic.py` failed within seconds before the fix, three times of three. The checker's script passes.
+**Test.** `tests/cases/operators/bug_123_a_node_stops_without_a_panic.py` failed within seconds before the fix, three times of three. The checker's script passes.
 
 **The cost.** None.

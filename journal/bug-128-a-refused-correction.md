@@ -10,6 +10,6 @@ held it, so the next one named a round that the old bodies had never stored, whe
 
 **Fix.** Keys that T+1 nodes still list come first. A proposal also counts as refused if so many refuse it that it can have no quorum.
 
-**Test.** `tests/known-issues/mended/bug_128_a_refused_correction_leaves_no_round_behind.py`.
+**Test.** `tests/cases/proposals/bug_128_a_refused_correction_leaves_no_round_behind.py`.
 
 **Cost.** None.

@@ -9,7 +9,7 @@ requests pushed the whole record out of the cache. A tester of the clients suspe
 
 **The fix.** nginx drops the query of the roll and of blobs, and keeps a page of blocks only under the query that clients use.
 
-**Test.** `tests/known-issues/mended/bug_139_a_query_is_no_way_round_the_cache.py` fails without the fix.
+**Test.** `tests/cases/public-port/bug_139_a_query_is_no_way_round_the_cache.py` fails without the fix.
 
 **The cost, and the limit.** Operators must copy the file again. Each height still begins a page of its own, of about 4 MB, so a stranger can still turn the cache over with those.
 The node's limits for each address apply to them, and what is not in the cache comes from the node.

@@ -14,16 +14,16 @@
 or if that shows the last minute before the cutoff, when a wait could cost the ballot.
 
 **A slow link.** A tester showed that 2.3 s of delay was enough, though every server was well. Now, until T + 1 servers agree, the command waits for them as long as it would for the key: 15 s, but never into
-the last minute by its own clock. A link that is slower still brings no key either. `mended/bug_147_nothing_is_signed_early_on_a_slow_link.py` fails without that. It holds a ballot up for 15 s in place of 2
+the last minute by its own clock. A link that is slower still brings no key either. `tests/cases/pages/bug_147_nothing_is_signed_early_on_a_slow_link.py` fails without that. It holds a ballot up for 15 s in place of 2
 for a member who reaches only T servers or fewer. Such a member can still get a receipt.
 
 **That wait cost ballots.** A tester's members had a slow clock, reached three servers of nine, and began 10 s before the real cutoff. All six were late, where all six had had a receipt.
 Now the wait goes back to 2 s as soon as any one server says that the last minute has come. A liar can say so, and gains what it had before the longer wait, but a lost ballot is worse.
-`timed/mended/bug_147_a_slow_clock_and_few_servers_cost_no_ballot.py` fails without that.
+`tests/cases/timed/bug_147_a_slow_clock_and_few_servers_cost_no_ballot.py` fails without that.
 
 **A short outage.** Each server was asked for the time once, but for the key again and again. So a second of refused connections had the ballot signed early, three times of three.
 Now, if its own clock decided and the key needed another try, the command asks for the time again. Near the cutoff, by any of those clocks, it does not wait for the answers. Otherwise it may wait another 15 s.
-`mended/bug_147_nothing_is_signed_early_after_a_short_outage.py` fails without that.
+`tests/cases/pages/bug_147_nothing_is_signed_early_after_a_short_outage.py` fails without that.
 
 **What stays open.** The command still goes by its own clock if that shows the last minute, or if too few servers tell the time while some node gives the key. Once its clock is past the manifest's cutoff, they have only 2 s,
 since an extension may be about to end. The same holds if one server claims the last minute. An outage that ends between the request for the time and the first for the key goes unnoticed.

@@ -14,7 +14,7 @@ A node whose own blocks announce the round's key never follows its peers, since 
 `approve` no longer says that a round has opened when only its time has passed.
 
 **Tests.** `folder/tests/superseded.rs` in the server has both cases, too few peers, one peer's word under another's name, and a round that had opened.
-`tests/known-issues/mended/bug_162_a_replaced_round_leaves_a_restored_node.py` has real nodes. `a_node_whose_blocks_hold_the_key_removes_no_round_on_its_peers_word` has the node with the key, and fails if that guard is taken out.
+`tests/cases/restores/bug_162_a_replaced_round_leaves_a_restored_node.py` has real nodes. `a_node_whose_blocks_hold_the_key_removes_no_round_on_its_peers_word` has the node with the key, and fails if that guard is taken out.
 
 **Cost.** Rule 2 of spec 3.16 is wider, the news between nodes has one more field, and a removed round's folder has one more empty file. The removal can come 15 s after the approval.
 

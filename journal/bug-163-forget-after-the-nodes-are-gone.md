@@ -8,6 +8,6 @@
 
 **Fix.** A `result/result.json` of this very round shows it too. `finish` writes that only from a record that has verified. `forget` still asks first.
 
-**Test.** `tests/known-issues/mended/bug_163_forget_needs_no_node_after_finish.py`, which also tries another round's result.
+**Test.** `tests/cases/proposals/bug_163_forget_needs_no_node_after_finish.py`, which also tries another round's result.
 
 **Cost.** None.

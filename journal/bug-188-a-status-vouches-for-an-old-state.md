@@ -13,7 +13,7 @@ The gap was wide only on a server without the round's secret, which looks at its
 **Siblings.** None was found by reading. The handlers of ballots, look-ups, changes, the key and the record ask first, and so do the front page and the test of whether a secret may be destroyed.
 The overview and the metrics are made from the status. `/readyz` looks for troubles before it asks, but shows nothing of the round's state.
 
-**Test.** `tests/known-issues/mended/bug_188_a_status_vouches_for_no_old_state.py` holds up that look at the disk until the node has caught up, so nothing in it depends on winning a race.
+**Test.** `tests/cases/public-port/bug_188_a_status_vouches_for_no_old_state.py` holds up that look at the disk until the node has caught up, so nothing in it depends on winning a race.
 The checker's 60 restarts now give no stale status in 13,922 answers.
 
 **Cost.** None.

@@ -10,7 +10,7 @@ The checker of the promises restored all eleven and did as it said. The round ne
 
 **Fix.** The guide says that the organiser must first run `parmix propose` again. That sends the same round, so the approvals stand. No code changed.
 
-**Test.** `tests/known-issues/mended/bug_189_a_round_opens_after_every_node_was_restored.py` restores every node, proposes again, and takes a ballot through to the result. It also checks that the guide names the command.
+**Test.** `tests/cases/restores/bug_189_a_round_opens_after_every_node_was_restored.py` restores every node, proposes again, and takes a ballot through to the result. It also checks that the guide names the command.
 The older rehearsal in which all nodes are restored never runs `parmix propose`.
 
 **Cost.** None. The round still waits until the organiser acts.

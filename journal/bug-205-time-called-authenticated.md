@@ -9,4 +9,4 @@
 
 **The fix.** [Ask the daemon](authenticated-time.md), through a socket unit where that takes root. The reader of files is deleted.
 
-**Tests.** Those in `server/time_source.rs`, on the daemons' own reports, and `mended/bug_56_no_real_round_is_approved_without_authenticated_time.py`.
+**Tests.** Those in `server/time_source.rs`, on the daemons' own reports, and `tests/cases/proposals/bug_56_no_real_round_is_approved_without_authenticated_time.py`.

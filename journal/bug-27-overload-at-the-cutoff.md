@@ -38,7 +38,7 @@ The result is later by the extension. Heartbeats and reports each have a new fie
 |---|---|---|
 | A member asks only T + 1 servers at the end, and a burst at just those four moved nothing | Once T + 1 servers say that they had trouble in the last 2 s, all consent | `a_ballot_that_four_busy_servers_read_late_is_counted`, `no_seal_overtakes_the_news_that_four_servers_were_busy` |
 | A cut of under half a second could fall between heartbeats | Around the cutoff nodes send a pulse each 50 ms, and 250 ms without those of all but one of a quorum are cause. At first it took a whole quorum's, and with three dead servers and 1% loss a tester saw 2 of 9 calm votes extended. Then T + 1 peers' were enough, and another tester lost ten timely ballots at a site of five servers. Now a whole quorum's are asked for whenever a node is to spare (below). [Bug 148](bug-148-a-lost-packet.md) has the lossy network | `a_short_cut_of_a_site_with_five_servers_is_cause_though_they_hear_each_other`, `a_short_cut_of_the_network_extends_the_cutoff_if_it_could_make_a_timely_ballot_late`, `a_stutter_on_single_links_is_no_cause_even_with_no_node_to_spare` |
-| A node did not see its proxy's own overload | In the last 5 s it calls its own public URL, and times that | `mended/bug_27_an_overloaded_proxy_extends_the_cutoff.py`, whose proxy is not nginx |
+| A node did not see its proxy's own overload | In the last 5 s it calls its own public URL, and times that | `tests/cases/closing/bug_27_an_overloaded_proxy_extends_the_cutoff.py`, whose proxy is not nginx |
 | Status did not show a proxy's slow line | It has a field of its own. Counting it as dropped connections was tried and undone, since none was dropped | `a_slow_line_is_shown_as_a_wait_and_not_as_members_turned_away` |
 
 With them, three calm rounds were sealed within 0.07 s of the cutoff, and two with three dead servers after 1.1 s. No server consented.
@@ -70,7 +70,7 @@ All four have one cause: no node was asked again while a request to it was open.
 One of the T + 1 servers that are asked first is honest, so silent ones no longer matter. A copy counts only if it succeeds, and only one body is read. We did not skip or shorten the wait for the clocks,
 since a clock that is past the cutoff may only be fast ([bug 147](bug-147-submit-on-a-fast-clock.md)). When every request for the key fails at once, `submit` now first pauses for 200 ms, where it paused for a second.
 
-`timed/mended/bug_27_submit_gets_past_a_short_blackout.py` has three silent servers of nine, and twelve members who begin in a blackout from 600 to 400 ms before the cutoff.
+`tests/cases/timed/bug_27_submit_gets_past_a_short_blackout.py` has three silent servers of nine, and twelve members who begin in a blackout from 600 to 400 ms before the cutoff.
 
 | the request that is lost | ballots lost before | with copies on a timer | with probes |
 |---|---|---|---|

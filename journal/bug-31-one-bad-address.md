@@ -9,6 +9,6 @@
 **Fix.** The board logs such an address and takes that peer for down, so a federation that already has one works. `init` and `federation` refuse the address, by the
 board's own rule. A bad address for blobs or for the public fails only the requests that go to it.
 
-**Tests.** `a_peer_whose_address_cannot_be_called_counts_as_down` in `board/tests/sockets.rs`, and `tests/known-issues/mended/bug_31_one_bad_address_stops_no_other_node.py`.
+**Tests.** `a_peer_whose_address_cannot_be_called_counts_as_down` in `board/tests/sockets.rs`, and `tests/cases/operators/bug_31_one_bad_address_stops_no_other_node.py`.
 
 **Cost.** A body whose host has such a name must use another name, or its address.

@@ -9,6 +9,6 @@
 **Fix.** A proposal is valid only if as many servers have a key as must confirm (spec 3.16). `propose` checks that before its question, and a node before it stores
 the manifest or approves.
 
-**Tests.** `a_strict_round_needs_a_key_of_each_server_that_must_confirm` in `server/folder/tests/organiser.rs`, and `tests/known-issues/mended/bug_32_a_strict_round_can_end.py`.
+**Tests.** `a_strict_round_needs_a_key_of_each_server_that_must_confirm` in `server/folder/tests/organiser.rs`, and `tests/cases/operators/bug_32_a_strict_round_can_end.py`.
 
 **Cost.** A strict round of nine servers can be proposed with two of them keyless, where it was three.

@@ -13,7 +13,7 @@ Each reader of a BLT file got a whole copy. `expected_peak` counted none of it.
 
 Keeping the files on disk was proposed. Making them as they are sent needs no room on a disk that may be full, and no check of what is read back.
 
-**Test.** `tests/known-issues/timed/mended/bug_34_rankings_fit_in_a_nodes_memory.py`, and `conformance/tests/result_text.rs` for the chunks. A property test holds the packed form to a map.
+**Test.** `tests/cases/timed/bug_34_rankings_fit_in_a_nodes_memory.py`, and `conformance/tests/result_text.rs` for the chunks. A property test holds the packed form to a map.
 `bench/ranked_round.py` plays the round that showed it. With 120,000 members, in one run each, the largest server went from 223 to 194 MiB, and the witnesses from 134 and 108 to 78 and 77. With 480,000 they held 332 and 113.
 
 **Cost.** Memory still grows with the distinct rankings: at most 17 bytes a ballot for 15 candidates, twice with results by constituency. So `preflight` asks for more memory for a ranked vote, and refuses

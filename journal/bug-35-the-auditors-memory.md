@@ -11,7 +11,7 @@ a tester of size and duration.
 and such a result counts as false. Only outlines are parsed. The verifier's own rankings are [packed](bug-34-rankings-in-memory.md), and printed without a tree.
 `parmix result` without a record keeps only hashes until T+1 servers agree, and then reads each list of rankings by itself. Its limit on length now grows with the round's ranked questions.
 
-**Test.** `mended/bug_35_an_auditor_needs_a_gigabyte.py` and `timed/mended/bug_35_rankings_fit_in_an_auditors_memory.py` in `tests/known-issues`, and `conformance/tests/result_text.rs`.
+**Test.** `tests/cases/records/bug_35_an_auditor_needs_a_gigabyte.py` and `tests/cases/timed/bug_35_rankings_fit_in_an_auditors_memory.py` in `tests/known-issues`, and `conformance/tests/result_text.rs`.
 In the timed case, in one run each, 240,000 rankings cost the auditor 454 MiB before and 9 after. The first figure, times ten, is what the full size had shown.
 The lab read an auditor's memory only while it waited for the verdict, and gave 0 for one that had ended by then. It now reads from the start.
 

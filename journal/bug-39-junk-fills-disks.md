@@ -17,6 +17,6 @@ A liar who withholds the shuffle that is chosen spares its other beaten ones the
 
 Junk that is offered while its task is due is still fetched. So `preflight` asks for the shuffles once more. It also adds up what all approved rounds still need, and deducts what they hold.
 
-**Test.** `three_liars_cannot_make_an_honest_server_store_twice_the_record` in simulation, where the fullest disk now has 1.8 times the record, and `tests/known-issues/mended/bug_39_preflight_asks_for_the_disk_of_all_rounds.py`.
+**Test.** `three_liars_cannot_make_an_honest_server_store_twice_the_record` in simulation, where the fullest disk now has 1.8 times the record, and `tests/cases/operators/bug_39_preflight_asks_for_the_disk_of_all_rounds.py`.
 
 **Cost.** `preflight` asks for about 5 GB more at full size. A liar's true accusation goes unchecked while its earlier one of the same author cannot be judged.

@@ -8,7 +8,7 @@
 
 **Fix.** While one of a mirror's downloads is overdue, each track has a turn of its own (`server/node/turns.rs`).
 
-**Test.** `tests/known-issues/timed/mended/bug_40_a_lost_machine_costs_two_waits_at_most.py`, and a test of the turns with paused time.
+**Test.** `tests/cases/timed/bug_40_a_lost_machine_costs_two_waits_at_most.py`, and a test of the turns with paused time.
 
 **Cost.** On a link so slow that a blob takes a minute, a mirror asks for one blob of every track at once.
 

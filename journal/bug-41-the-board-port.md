@@ -9,6 +9,6 @@
 **The fix.** At 128 handshakes, a new call ends the oldest one of whoever holds the most (`board/port/handshakes.rs`). A call counts against its address until it has shown a node's signature, and then against that key.
 So one address or one liar pushes out only its own calls, and strangers from many addresses push out no signed one. An honest caller sends its signature without waiting for an answer.
 
-**Tests.** Those in that file, and `tests/known-issues/timed/mended/bug_41_a_stranger_cannot_keep_links_down.py`, whose slowest receipt now took 0.4 s.
+**Tests.** Those in that file, and `tests/cases/timed/bug_41_a_stranger_cannot_keep_links_down.py`, whose slowest receipt now took 0.4 s.
 
 **The cost.** None that we saw. Nothing changes on the wire.

@@ -16,7 +16,7 @@ three servers that dropped every full-size packet, they took 6 s. The checker of
 After a rest of 5 s, the timeout goes by the last small blocks again. All this changes only when a node votes to nullify, which is always safe.
 
 **Tests.** `three_nodes_that_half_fail_hold_entries_up_for_less_than_a_second` took up to 2.9 s before, and 0.8 s now.
-`large_blocks_before_a_lull_do_not_make_three_bad_leaders_cost_more_after_it` shows the fourth cause. `tests/known-issues/timed/mended/bug_46_receipts_come_soon_with_three_half_failures.py` plays the first
+`large_blocks_before_a_lull_do_not_make_three_bad_leaders_cost_more_after_it` shows the fourth cause. `tests/cases/timed/bug_46_receipts_come_soon_with_three_half_failures.py` plays the first
 case with real processes: on four crowded cores, 0.56 s at p99 and 0.85 s at most. The second case gave 0.99 s and 1.2 s there, in one run, which leaves no margin.
 
 **The cost.** On a thin link, the first large block after a rest may miss a few views while the timeout grows again.

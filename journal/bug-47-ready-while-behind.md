@@ -11,6 +11,6 @@ The others' word that the board rests had the same effect, and now counts only w
 **Waiting in silence.** If every node is restored before the start, none has the manifest. A node that has lacked an approved round's files for 15 s now logs that, and that `parmix propose` mends it.
 
 **Tests.** `a_node_is_not_ready_until_it_has_the_blocks_that_it_missed_in_a_cut`, `a_node_that_lacks_the_last_block_is_not_taken_for_well_while_the_others_rest`,
-and `tests/known-issues/mended/bug_47_restored_nodes_say_what_they_wait_for.py`.
+and `tests/cases/restores/bug_47_restored_nodes_say_what_they_wait_for.py`.
 
 **The cost.** A node is not ready while every block takes over 5 s to become final.

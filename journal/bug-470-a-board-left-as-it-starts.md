@@ -20,4 +20,4 @@ We did not keep abandoned boards running, which would need no wait. Each holds a
 One race remains: the operator who completes the old board's quorum may approve in the very quarter second in which another leaves. `propose` and `approve` therefore ask the nodes whether a quorum still runs that board.
 If not, a proposal that it never approved is left there. One that it did approve takes each operator's removal, which `approve` names: liars could only pretend to have left, and the round could then open.
 
-`tests/known-issues/mended/bug_470_…` pauses the witness to hold the board before its first block. It fails without the wait.
+`tests/cases/proposals/bug_470_…` pauses the witness to hold the board before its first block. It fails without the wait.

@@ -27,7 +27,7 @@ and the commands and the pages say that the comments are given up and the answer
 **The pages** follow the commands' rule. They check a claim of a result against a block, and no longer count a server that has not caught up as going on. The ballot page and the checker may call only servers, and so do not hear witnesses. The ballot page
 still sends a waiting ballot, which counts if the board does come back. The public page gives its own node's word, as it does for everything.
 
-**Tests.** `tests/known-issues/mended/bug_48_a_round_that_cannot_end_says_so.py` has the three commands, `retire`, `forget` and the lapse. `client/tests/liars/status.rs` and `web/test/unit/notices.test.ts` have the liars.
+**Tests.** `tests/cases/operators/bug_48_a_round_that_cannot_end_says_so.py` has the three commands, `retire`, `forget` and the lapse. `client/tests/liars/status.rs` and `web/test/unit/notices.test.ts` have the liars.
 `web/test/browser/standstill.test.ts` stops a real board beside a liar who claims a result, and reads all four pages in Chromium and Firefox.
 Run again with `give-up` added, the checker's five lost journals end each of the three commands within seconds, and those that were already waiting within half a minute.
 

@@ -16,7 +16,7 @@ result. And the lines took turns by answers and not by bytes, so 300 addresses a
 `the_line_for_the_pages_is_short_and_heavy_readers_cannot_fill_it` and `small_answers_have_their_share_of_the_bytes_beside_a_long_one`. Strangers who really read `record.tar` still share its
 rate, which is 8 Mbit/s while an auditor fetches blobs. `fetch` and the audit page do not use that file.
 
-**Tests.** `mended/bug_51_anyone_can_fetch_the_record.py` and `mended/bug_51_anyone_can_read_the_result.py` in `tests/known-issues` failed before the fix. The unit tests are
+**Tests.** `tests/cases/records/bug_51_anyone_can_fetch_the_record.py` and `tests/cases/records/bug_51_anyone_can_read_the_result.py` in `tests/known-issues` failed before the fix. The unit tests are
 `a_download_outlasts_readers_that_only_chatter`, `a_reader_does_not_keep_its_place_by_asking_for_next_to_nothing` and `a_flood_of_reads_does_not_keep_a_status_waiting`. The reviewer's three scripts pass:
 `fetch` took 15 s both in peace and under attack.
 

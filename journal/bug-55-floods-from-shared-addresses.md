@@ -21,7 +21,7 @@ The log says "flooded" or "overloaded", status shows it, and the README says wha
 
 **Why no more is possible.** Before the handshake a server has only an address and a hello, and a browser's hello can be copied. So any rule treats a member and a flood from the same address alike, and with finite
 handshakes a fast enough flood makes each try as unlikely to win as it likes. A token from an earlier visit would need the handshake that it is meant to win. For the same reason, an alarm that ignores such a flood
-ignores its victims, so the flood must stay cause for an extension, and can use it up. `tests/known-issues/timed/mended/bug_55_a_flood_from_shared_addresses_costs_no_ballot.py` shows it.
+ignores its victims, so the flood must stay cause for an extension, and can use it up. `tests/cases/timed/bug_55_a_flood_from_shared_addresses_costs_no_ballot.py` shows it.
 
 **Receipts.** The same draws delay receipts past their bounds of 1 s and 2 s. In `bench/results/version-3-intake.csv`, such a flood gave 1.04 s at p99 and 6.3 s at most, where the other floods on that commit gave at most 0.53 and 0.95 s.
-The checker exempts no flood from those bounds, and `timed/mended/bug_55_a_flood_from_shared_addresses_delays_no_receipt.py` is expected to fail.
+The checker exempts no flood from those bounds, and `tests/cases/timed/bug_55_a_flood_from_shared_addresses_delays_no_receipt.py` is expected to fail.

@@ -8,6 +8,6 @@
 
 **The fix.** The explanation always gives the tolerance. Each line of a command's error is cleaned where it is printed.
 
-**Tests.** `mended/bug_57_bodies_are_shown_the_tolerance.py`, which failed before the fix, and `the_tolerance_is_shown_and_a_hostile_manifest_cannot_steer_the_terminal`. The reviewer's script passes.
+**Tests.** `tests/cases/operators/bug_57_bodies_are_shown_the_tolerance.py`, which failed before the fix, and `the_tolerance_is_shown_and_a_hostile_manifest_cannot_steer_the_terminal`. The reviewer's script passes.
 
 **The cost.** None.

@@ -12,6 +12,6 @@
 If the register is removed too, only the nodes' marks of the removal are left. A node now answers 410 for such a manifest, and M − T of those end the wait. T + 1 would let liars and one body that has left stop every client.
 The outcome is still "unknown", which is true.
 
-**The tests.** `mended/bug_581_…`, and `a_client_stops_once_enough_servers_have_removed_the_round_and_not_for_a_404`. That replaces `known_issue_581`, which asked the client to stop at plain 404s.
+**The tests.** `tests/cases/members/bug_581_…`, and `a_client_stops_once_enough_servers_have_removed_the_round_and_not_for_a_404`. That replaces `known_issue_581`, which asked the client to stop at plain 404s.
 
 **The cost.** While a ballot waits, a client asks each server for a status or a manifest every 10 to 30 s.

@@ -16,7 +16,7 @@ Three siblings went with it. An approval that had yet to reach the board was sti
 - "Delete at the final standing" deleted an abort on every node in the moment that it happened, if all had removed the round. Members with receipts would never learn of it. So an abort takes back a removal that is waiting. At first that was only for a round that had opened, and a tester showed that `status` and `finish` then waited for ever on one that had not.
 - A round with a result may never be final, if too few servers keep its record. Its operator could then neither free the disk nor stop serving its comments. So `retire --record` leaves a mark, and with it a removal deletes the blobs and stops the serving at once. The node follows only the chain from then on.
 
-**Tests.** `folder::tests::life`, the cases `mended/bug_582_*`, and the mutation `running-round-is-deleted`.
+**Tests.** `folder::tests::life`, the cases `tests/cases/meetings/bug_582_*`, and the mutation `running-round-is-deleted`.
 
 **Cost.** A decliner stores and verifies the round like any node until it ends. A removed round that can neither end nor be aborted keeps its disk until the register is removed too. That is so on a lost board, and for a round that loses its secrets when it is too late to abort. The board would need a final standing for a round that is given up. A round whose secrets a majority has destroyed still opens, and somebody must abort it.
 

@@ -10,6 +10,6 @@ A tester of a round's life found it.
 
 **Fix.** `end_round` acts only if the manifest with that id names this register. The proposal would not do, since the organiser can forge that ([bug 586](bug-586-terms-were-believed.md)). So a node never tells its peers of a retired key on bare terms either. Where a stored board lists an id twice, only the last entry counts.
 
-**Tests.** `only_the_register_that_a_manifest_names_can_end_its_round`, `mended/bug_585_*`, and the mutation `any-board-ends-a-round`.
+**Tests.** `only_the_register_that_a_manifest_names_can_end_its_round`, `tests/cases/operators/bug_585_*`, and the mutation `any-board-ends-a-round`.
 
 **Cost.** A node that never got a withdrawn round's manifest keeps that one-time key until T + 1 servers tell it of the end, or its operator removes it.

@@ -11,6 +11,6 @@ A tester of the roles' guards found it.
 **Fix.** An approval covers only the register that the round's own file names. Terms are refused if the node holds a file with that id which they do not describe, or knows the id as another kind of thing. The manifest outranks terms that 0.4.0 has stored.
 `restore` had the same mistake, and no longer approves a register on bare terms. A restored round that has taken false terms drops them when its file arrives.
 
-**Tests.** `terms_with_a_called_rounds_id_approve_no_register`, `false_terms_for_a_restored_round_approve_no_register_and_give_way_to_the_true_ones`, `mended/bug_586_*`, and the mutation `bare-terms-approve-a-register`.
+**Tests.** `terms_with_a_called_rounds_id_approve_no_register`, `false_terms_for_a_restored_round_approve_no_register_and_give_way_to_the_true_ones`, `tests/cases/change-of-bodies/bug_586_*`, and the mutation `bare-terms-approve-a-register`.
 
 **Cost.** A restored round starts its register only once its manifest has arrived.

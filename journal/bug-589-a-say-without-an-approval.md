@@ -14,4 +14,4 @@
 **Cost.** None.
 
 **A node outside the board.** A tester found that a node which does not run the register passed no consent on, which matters if every node was down. It now posts the consent to the round's nodes every five seconds, until that cutoff.
-`mended/bug_589_a_node_outside_the_board_passes_its_consent_on.py` shows it.
+`tests/cases/operators/bug_589_a_node_outside_the_board_passes_its_consent_on.py` shows it.

@@ -12,6 +12,6 @@ A tester of the results found it.
 
 Marking the register as begun on the peers' word was tried on paper, and is wrong: after a correction of the list the others stop that board, and this node would never be ready again.
 
-**Tests.** `a_register_runs_on_although_its_first_vote_ended_without_this_node`, `a_register_that_never_began_stops_once_its_vote_has_moved_or_its_series_is_removed`, and `mended/bug_590_*`.
+**Tests.** `a_register_runs_on_although_its_first_vote_ended_without_this_node`, `a_register_that_never_began_stops_once_its_vote_has_moved_or_its_series_is_removed`, and `tests/cases/restores/bug_590_*`.
 
 **Cost.** None known.

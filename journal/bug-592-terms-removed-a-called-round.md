@@ -10,6 +10,6 @@ A tester of the roles' guards found it.
 
 **Fix.** When the board begins a round, the node first writes its manifest, which keeps out later terms. It then discards any earlier terms of a called round, with their key and all their marks. Refusing the call would have let the organiser block the chair. No key ever replaces a round's secret.
 
-**Tests.** `terms_take_nothing_from_a_round_that_a_chair_calls_before_or_after_them`, and `mended/bug_592_*`.
+**Tests.** `terms_take_nothing_from_a_round_that_a_chair_calls_before_or_after_them`, and `tests/cases/meetings/bug_592_*`.
 
 **Cost.** None known.

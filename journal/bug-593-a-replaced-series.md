@@ -16,4 +16,4 @@
 Posting the withdrawal would only race those approvals, and a new register would void any letters. So while the board does not list the old series, a body that never approved it may approve the replacement only if M − T servers say the same.
 Otherwise `approve` names the bodies that must go first, and each of those takes its approval back. It also waits for a board that has lost its quorum, which may hold approvals that it has heard.
 
-The price is an order among the approvals. A liar can hide its approval, and so put in force a series that M − T servers did approve. The replacement is then refused until the bodies end it. `mended/bug_593_*` show both ways.
+The price is an order among the approvals. A liar can hide its approval, and so put in force a series that M − T servers did approve. The replacement is then refused until the bodies end it. `tests/cases/meetings/bug_593_*` show both ways.

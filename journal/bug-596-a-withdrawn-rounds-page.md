@@ -8,4 +8,4 @@ A tester of the results corrected a vote, and read the old round's public page. 
 
 **The fix.** The status now has the register's standing. Of a withdrawn round the page says that it will never open, and shows no times and no stall.
 
-**The test.** `mended/bug_596_a_replaced_rounds_page_*`. The fix costs nothing.
+**The test.** `tests/cases/pages/bug_596_a_replaced_rounds_page_*`. The fix costs nothing.

@@ -9,6 +9,6 @@
 **Fix.** The review names each other vote on the old register, and a yes withdraws it. `propose` in that vote's folder then puts it on the new register. An approved series must be ended first.
 Refusing the correction was the other choice, but no command withdraws a vote by itself, so the list could not have been mended.
 
-**Test.** `mended/bug_598_*`.
+**Test.** `tests/cases/proposals/bug_598_*`.
 
 **Cost.** The later vote needs new approvals. If the board does not list it yet, it is only named.

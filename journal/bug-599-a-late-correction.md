@@ -10,6 +10,6 @@
 
 The first fix put it back as soon as that round had opened. A tester of the fix then had the bodies abort it and approve the correction, and the folder said "aborted" for good. Only a fact that cannot change may overwrite the manifest.
 
-**Tests.** `mended/bug_599_*`.
+**Tests.** `tests/cases/meetings/bug_599_*`.
 
 **Cost.** If the nodes are silent when `finish` starts, it learns later that the correction lost, and must be run again.

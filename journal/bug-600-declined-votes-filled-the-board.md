@@ -9,6 +9,6 @@
 **Fix.** When the board is full, `propose` asks the nodes about each that waits, and withdraws those that T + 1 servers have removed, since the rest are too few to approve one. If none can go, it names them.
 Letting proposals lapse on the board would have changed how stored boards replay.
 
-**Test.** `mended/bug_600_*`.
+**Test.** `tests/cases/operators/bug_600_*`.
 
 **Cost.** Each `propose` reads the board's status once more.

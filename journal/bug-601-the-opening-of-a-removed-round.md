@@ -8,6 +8,6 @@
 
 **Fix.** The receipt comes from the board, which the register keeps. The register's own chain notes an opening in the same block, so the node looks there for it. A 404 would have been simpler, and false: it says that no round has opened.
 
-**Test.** `mended/bug_601_the_opening_is_served_after_a_removal.py`.
+**Test.** `tests/cases/members/bug_601_the_opening_is_served_after_a_removal.py`.
 
 **Cost.** One reading of the register's sections since that opening, at a start.

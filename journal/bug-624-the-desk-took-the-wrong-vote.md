@@ -16,6 +16,6 @@ Both say so if that vote was called off. A tester of the fix found that at first
 
 A correction that too few bodies have approved is no longer taken for the round in force, and a code that is reissued between two votes is sent for the coming one. Those were two parts of bug 655.
 
-**The tests.** `a_copy_of_the_desk_follows_a_correction_and_never_guesses_between_two_votes` has the embargo and the outage. `vectors/agendas.json` and `mended/bug_624_*` have the rest.
+**The tests.** `a_copy_of_the_desk_follows_a_correction_and_never_guesses_between_two_votes` has the embargo and the outage. `vectors/agendas.json` and `tests/cases/help-desk/bug_624_*` have the rest.
 
 **The cost.** While the nodes are away a look-up may wait twice its patience: once for the round, and once for the member.

@@ -13,6 +13,6 @@ In a vote that was called off, the answer says that, and not that the ballot is 
 A saved receipt does not name its round. The checker now tries its certificate against the id of each round that has opened, which needs no manifest, and judges it in the one that fits.
 A tested ballot of an unknown round accused the ballot page even when no server had answered. That is now "Too few servers answered".
 
-**The tests.** `web/test/unit/agenda.test.ts`, "the checker looks in the vote that opened last" in `web/test/browser/following.test.ts`, and `mended/bug_625_*` on real nodes.
+**The tests.** `web/test/unit/agenda.test.ts`, "the checker looks in the vote that opened last" in `web/test/browser/following.test.ts`, and `tests/cases/pages/bug_625_*` on real nodes.
 
 **The cost.** T + 1 more requests for each look-up. With no network, a saved receipt may wait 5 s for its verdict.

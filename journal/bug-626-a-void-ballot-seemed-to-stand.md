@@ -17,7 +17,7 @@ The first fix left a hole. A page rests as soon as T + 1 servers have shown the 
 
 A tester of the fix opened the link afresh in a rerun that had itself been corrected, and so does not name the aborted round. Asking for the agenda would cost connections while the vote is open. So any fresh ballot, in a browser that has sent one in another round, says that the earlier one does not count here. That is true either way.
 
-**The tests.** "A receipt gives way to its vote's abort", "one server cannot hide an abort" and "a page that missed an abort" in `web/test/browser/following.test.ts`, and `mended/bug_626_*` on real nodes.
+**The tests.** "A receipt gives way to its vote's abort", "one server cannot hide an abort" and "a page that missed an abort" in `web/test/browser/following.test.ts`, and `tests/cases/pages/bug_626_*` on real nodes.
 
 **A receipt that is left alone** asked only every 10 to 20 minutes until the cutoff, and so missed a shorter rerun. That wait was chosen for millions of members, and small votes had it too, though only they are held again so fast.
 It is now 1 to 2 ms for each member, and at least 1 to 2 minutes. If every member left a receipt in view, each of nine servers would have 300 handshakes a second, up to 600,000 members. A shorter wait would cost a member who only reads the receipt further connections.

@@ -12,6 +12,6 @@ The bar names the vote that it speaks of. A page whose register has a successor 
 
 The first wait between two readings was 20 s. A page that loaded a moment before the approval then still said nothing 15 s later. The waits now triple from 4 s, which is sooner at first and no more requests in all.
 
-**The tests.** `web/test/unit/agenda.test.ts` has the waits, "a receipt gives way to its vote's abort" in `web/test/browser/following.test.ts` the notice, and `mended/bug_627_*` run on real nodes.
+**The tests.** `web/test/unit/agenda.test.ts` has the waits, "a receipt gives way to its vote's abort" in `web/test/browser/following.test.ts` the notice, and `tests/cases/pages/bug_627_*` run on real nodes.
 
 **The cost.** A page in view after the close makes T + 1 more requests, six times in its first ten minutes and then every ten to fifteen. It makes none while its round is open. Pages that sit through a meeting make none either, since a hall would make them all at once.

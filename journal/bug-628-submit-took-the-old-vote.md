@@ -8,6 +8,6 @@ A tester of the operator's tools held one vote, changed the bodies, and opened a
 
 **The fix.** T + 1 servers must also agree that there is none. If there is, the client follows the line, and the error lists the rounds of every register in it. It picks none, as with two votes on one register.
 
-**The tests.** `two_bodies_are_replaced_and_every_code_and_change_stays_in_force` submits with no `--round` after the handover. `mended/bug_628_*` does so in the open vote, beside the old receipt.
+**The tests.** `two_bodies_are_replaced_and_every_code_and_change_stays_in_force` submits with no `--round` after the handover. `tests/cases/change-of-bodies/bug_628_*` does so in the open vote, beside the old receipt.
 
 **The cost.** None where the bodies have not changed. Where they have, the guide already asked for `--round`.

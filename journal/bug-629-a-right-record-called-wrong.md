@@ -11,6 +11,6 @@ A follower has checked each file as it came, so a flaw in its folder's files is 
 
 Naming the litter and giving no verdict was the old rule of `verify`. We dropped it: a file manager puts the file back, and a console's user cannot remove it. Any other added file is still a flaw offline, since it may mislead a reader.
 
-**Tests.** `verify_and_report_name_a_parent_folder_and_pass_over_a_file_managers_litter`, `a_report_is_never_written_into_its_record`, `another_services_answer_at_a_nodes_address_is_no_false_result`, and `mended/bug_629_*`.
+**Tests.** `verify_and_report_name_a_parent_folder_and_pass_over_a_file_managers_litter`, `a_report_is_never_written_into_its_record`, `another_services_answer_at_a_nodes_address_is_no_false_result`, and `tests/cases/pages/bug_629_*`.
 
 **Cost.** None.

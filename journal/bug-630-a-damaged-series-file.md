@@ -8,6 +8,6 @@
 
 **Fix.** Each reading checks it against its id, and without a sound one the archive is refused. A start that finds it unsound distrusts the checkpoint, and the replay writes it again.
 
-**Test.** `mended/bug_630_…`.
+**Test.** `tests/cases/records/bug_630_…`.
 
 **Cost.** Mending takes a restart, which replays that register's board from its first block.

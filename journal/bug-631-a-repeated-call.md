@@ -9,4 +9,4 @@ A tester of a round's life repeated `chair call` during an announcement, and sta
 **The fix.** Both come from one answer on which T + 1 servers agree. If that answer is old, so is its number, and the board refuses the call.
 The console's call also carries the number that the chair's screen expects, so a request that was held up calls nothing.
 
-**The test.** `mended/bug_631_*`. The fix costs nothing.
+**The test.** `tests/cases/meetings/bug_631_*`. The fix costs nothing.

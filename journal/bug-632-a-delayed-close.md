@@ -8,4 +8,4 @@ A tester of the members' pages held up the chair's press on *Close the vote*, wh
 
 **The fix.** It carries the id of the round on the screen. `parmix chair close` takes a vote's number too. Without one it means the latest, as before, and keeps to the vote that it found first.
 
-**The test.** `mended/bug_632_*`. The fix costs nothing.
+**The test.** `tests/cases/meetings/bug_632_*`. The fix costs nothing.

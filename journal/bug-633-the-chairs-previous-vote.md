@@ -14,6 +14,6 @@ A tester of that fix had the bodies decline and correct a later vote. No node ke
 **A second series.** Each series counts from 1, and `votes/1` was named by the number alone. Now the first result of a series moves every other series' folders to `votes-ID`.
 We kept `votes/N` for the present series, since the guide promises that path. Release 0.4.0 left the new manifest beside the old record, so a folder's owner is read from its record first, and the move mends the manifest.
 
-**The tests.** `mended/bug_633_*`, and `a_second_series_moves_the_first_ones_votes_aside_whole`.
+**The tests.** `tests/cases/meetings/bug_633_*`, and `a_second_series_moves_the_first_ones_votes_aside_whole`.
 
 **The cost.** If over T servers are silent, lying or behind, finding a vote can take 5 s.

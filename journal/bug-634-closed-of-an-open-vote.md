@@ -9,6 +9,6 @@ A tester of a round's life extended a vote after the chair's close, and `chair c
 **The fix.** Whatever the board answers to a close, the command then reads the close in force from T + 1 servers, and reports that. It fails if an extension keeps the vote open.
 The projector says "Closed" only of a sealed vote. Until then it says that it waits, or that the servers have stopped.
 
-**The tests.** `mended/bug_634_*`.
+**The tests.** `tests/cases/meetings/bug_634_*`.
 
 **The cost.** A close makes two more rounds of requests. A silent node can delay its answer by some seconds, though not the close itself.

@@ -9,6 +9,6 @@ A tester of the members' pages scrolled to the last of ten candidates, and had t
 **The fix.** The bar now has "Closing early" in red, and the seconds. It shows that even if no server has borne out the clock. An extension takes both warnings away.
 We did not put the whole sentence there: a bar that grows moves *Cast*, and a button that has moved takes no tap for a second.
 
-**The test.** `mended/bug_635_*`.
+**The test.** `tests/cases/pages/bug_635_*`.
 
 **The cost.** An organiser's own translation needs the string `left.early`.

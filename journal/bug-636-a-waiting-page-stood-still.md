@@ -8,6 +8,6 @@ A tester of the members' pages opened a link before the first vote. With the net
 
 **The fix.** It is now the same live notice as [that of a vote to come](bug-627-an-early-member-read-that-voting-was-over.md). The page reads the agenda again after waits that grow, and whenever a date that it has announced passes with no opening.
 
-**The tests.** `mended/bug_636_*`, and the waits in `web/test/unit/agenda.test.ts`.
+**The tests.** `tests/cases/pages/bug_636_*`, and the waits in `web/test/unit/agenda.test.ts`.
 
 **The cost.** A waiting page in view makes T + 1 more requests at each of those times. One that has waited long can show a corrected date up to fifteen minutes late, but not long past the old one.

@@ -11,4 +11,4 @@ It now says that the receipt may be for another vote or for one that was called 
 
 Two rounds with the same title that ended in the same way are numbered under *Other votes*, as "(1/2)" and "(2/2)".
 
-**The tests.** `mended/bug_639_*`, and "two votes with one title" in `following.test.ts`. The fix costs nothing.
+**The tests.** `tests/cases/results/bug_639_*`, and "two votes with one title" in `following.test.ts`. The fix costs nothing.

@@ -9,4 +9,4 @@ A tester of the results changed one letter of a field's name in a saved record. 
 **The fix.** The verifier's estimate now answers that it refuses the manifest. The page then judges the record as a copy of the chosen round's, which fails.
 We did not catch the crash in the page: a lack of memory looks the same, and would have had a sound record called a bad copy.
 
-**The test.** `mended/bug_640_*`. The fix costs nothing.
+**The test.** `tests/cases/pages/bug_640_*`. The fix costs nothing.

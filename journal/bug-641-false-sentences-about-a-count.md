@@ -14,6 +14,6 @@ A tester of the results found five, and a count sheet with no constituency. No w
 
 A local election's count sheet now begins with its constituency.
 
-**The tests.** `mended/bug_641_*`, and in `crates/stv/tests/rulebook.rs` those on an exclusion's reason and on one lot among three.
+**The tests.** `tests/cases/pages/bug_641_*`, and in `crates/stv/tests/rulebook.rs` those on an exclusion's reason and on one lot among three.
 
 **The cost.** A step in `/v1/winners` can have two more fates, `excludedUnreserved` and `lostByLot`, and only with reserved seats. An organiser's own translation needs a string for each.

@@ -11,7 +11,7 @@ A tester of the members' pages found four sentences that were written for one vo
 | in the checker, that the result appears by itself | the checker follows nothing | to come back after the close |
 | in the checker, that too few servers had answered | all had said that voting was not open | that voting has not opened |
 
-**The tests.** `mended/bug_642_*`.
+**The tests.** `tests/cases/pages/bug_642_*`.
 
 **Before the opening** the page made no look-up, so a member could wait for a short vote with a void code. It now makes one in the first round to come, and says so if T + 1 servers call the code replaced or revoked.
 That costs an early visitor one request. One liar can still put the news off until the review, as at any other time.

@@ -9,4 +9,4 @@ A tester of the members' pages closed a vote during its announcement. After 20 s
 **The fix.** It says at once that the vote has not opened, and when that is due. If the opening is due already, it waits up to 15 s for it. The console offers the button only for an open vote.
 The chair gets no power to take a vote back.
 
-**The test.** `mended/bug_643_*`. The fix costs nothing.
+**The test.** `tests/cases/operators/bug_643_*`. The fix costs nothing.

@@ -15,4 +15,4 @@ We found nothing that tells the two apart. Erasing the answers still hands over 
 A page that knew it was left by a reload could keep the code, as it does when the reload works. We logged `pageswap`, `navigate` and `pagehide`, and on arrival the navigation's type, its activation, the entry's key, id and state, and the length of the history.
 In Chromium 156 the first two never fire on the way to an error page, and all the rest is alike for a reload and for the next user's visit. A cure must keep the reload from failing, which takes a service worker, and so a second file at the page's host.
 
-**The tests.** `bug_644_a_reload_without_a_network_keeps_the_code.py` is expected to fail. `mended/bug_644_*` has the shared device, and any fix must pass it too.
+**The tests.** `bug_644_a_reload_without_a_network_keeps_the_code.py` is expected to fail. `tests/cases/pages/bug_644_*` has the shared device, and any fix must pass it too.

@@ -11,6 +11,6 @@ A tester of the results found them all.
 | *Show more* skipped comments after some were hidden | an offset outlived its list | `/v1/comments` gives an `edition`, and the page reads from the start when that changes |
 | A search missed "Dvořák", and combining accents | a table of letters, and no normalisation | both sides are decomposed, and lose their accents |
 
-**The tests.** `mended/bug_645_*`, and `a_search_finds_any_accent_however_it_was_typed`.
+**The tests.** `tests/cases/pages/bug_645_*`, and `a_search_finds_any_accent_however_it_was_typed`.
 
 **The cost.** A search normalises each comment that is not ASCII, which we have not timed. A word that is typed with accents now also finds one without.

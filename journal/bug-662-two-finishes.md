@@ -8,6 +8,6 @@
 
 **Fix.** It then verifies that record, as it would have done had it started later. A second lock was the first idea, and is not needed. The result's files are each replaced whole.
 
-**Tests.** `mended/bug_662_*`. One waits until both commands have begun to download, so it needs no luck.
+**Tests.** `tests/cases/records/bug_662_*`. One waits until both commands have begun to download, so it needs no luck.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** That function is now private. The archive answers 503 unless there is room for all that it lacks, and checks again at each blob, since a download may take hours.
 
-**Test.** `tests/known-issues/mended/bug_440_a_copy_of_the_record_never_fills_a_disk.py` asks for the archive before and after the disk has room.
+**Test.** `tests/cases/records/bug_440_a_copy_of_the_record_never_fills_a_disk.py` asks for the archive before and after the disk has room.
 
 **Cost.** None.

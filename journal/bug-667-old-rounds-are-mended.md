@@ -12,7 +12,7 @@ The round then has its blobs copied and its record verified like any other. The 
 **What was weighed.** Telling peers of old proposals would bring only the manifest. Their signatures have an older form, and every node would be offered rounds that it never approved. Copying the file of blocks would trust its sender.
 
 **A wrong turn.** The first version deleted the verdict of any round with no blocks in its own folder, and so of every round on a register, at each start. It also trusted a verdict over blocks that were cut short later.
-A tester of the fix found both. Now a verdict goes only when the replay of an old round's own blocks finds no end. `tests/known-issues/mended/bug_667_a_restart_keeps_the_verdict_on_a_finished_round.py` guards the first.
+A tester of the fix found both. Now a verdict goes only when the replay of an old round's own blocks finds no end. `tests/cases/records/bug_667_a_restart_keeps_the_verdict_on_a_finished_round.py` guards the first.
 
 **Test.** `a_federation_of_0_3_0_serves_its_old_record_and_holds_a_new_vote` loses everything, the data, the manifest and half the blocks in turn, and compares the mended record with the first.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A register that is approved here needs no proposal: its id proves its file, and the file proves the roll. The node asks each peer for both at `/old-registers/ID`.
 
-**Test.** `mended/bug_668_…`.
+**Test.** `tests/cases/change-of-bodies/bug_668_…`.
 
 **Cost.** One more route between nodes. Bodies that have left are not asked.

@@ -8,6 +8,6 @@
 
 **Fix.** An approval also leaves a file in the register's folder, beside the journal. If that is there, the journal is no older than the approval, which is all that the mark showed.
 
-**Test.** `tests/known-issues/mended/bug_670_a_running_node_takes_the_backup_of_a_round_that_it_has_lost.py`.
+**Test.** `tests/cases/restores/bug_670_a_running_node_takes_the_backup_of_a_round_that_it_has_lost.py`.
 
 **Cost.** None.

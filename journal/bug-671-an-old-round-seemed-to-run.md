@@ -8,6 +8,6 @@
 
 **Fix.** A round of version 3 whose blocks have no ending says that its board has stopped for good. Notices are carried from one stay in memory to the next.
 
-**Test.** `mended/bug_671_a_round_of_0_3_0_stays_given_up_after_an_upgrade.py`.
+**Test.** `tests/cases/upgrades/bug_671_a_round_of_0_3_0_stays_given_up_after_an_upgrade.py`.
 
 **Cost.** None. As the guide says, notices lapse when all nodes restart, so they must be repeated after the upgrade.

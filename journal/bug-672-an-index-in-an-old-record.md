@@ -8,6 +8,6 @@
 
 **Fix.** The archive of a round of version 3 has only the files that 0.3.0 put in it.
 
-**Test.** `mended/bug_672_…`.
+**Test.** `tests/cases/upgrades/bug_672_…`.
 
 **Cost.** A mirror that is unpacked from such an archive has no index.

@@ -8,6 +8,6 @@
 
 **Fix.** Every round that holds a secret and is not live is judged by its folder. One of version 3 counts from its cutoff, which nothing can move any more.
 
-**Tests.** `mended/bug_673_…`, and `a_secret_is_overdue_too_in_a_round_that_does_not_run`.
+**Tests.** `tests/cases/upgrades/bug_673_…`, and `a_secret_is_overdue_too_in_a_round_that_does_not_run`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It begins with the lowest. Whenever the download fails, or stands still, it tries the next source's claim, in a fixed order. The patience begins at ten seconds and doubles, so a slow link still ends.
 
-**Tests.** `the_true_record_gets_its_turn_whatever_the_other_mirrors_claim`, and `mended/bug_675_*`.
+**Tests.** `the_true_record_gets_its_turn_whatever_the_other_mirrors_claim`, and `tests/cases/records/bug_675_*`.
 
 **Cost.** Each false claim costs one such wait.

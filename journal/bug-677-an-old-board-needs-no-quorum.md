@@ -8,6 +8,6 @@
 
 **Fix.** A register needs none once it has handed its roll over. Nor does one of an earlier federation, unless it has a successor that is approved here: the handover is then still to be made, or to be fetched. Its own status still says that it has no quorum.
 
-**Test.** `mended/bug_677_…`.
+**Test.** `tests/cases/change-of-bodies/bug_677_…`.
 
 **Cost.** Without a quorum a node cannot know that it has all of a board that ended with no handover. While it fetches that again, it may pass `/readyz` too soon.

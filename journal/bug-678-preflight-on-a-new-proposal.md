@@ -8,6 +8,6 @@
 
 **Fix.** It compares the secret's file with the manifest, as `approve` does before a backup.
 
-**Test.** `tests/known-issues/mended/bug_678_preflight_passes_on_a_new_proposal.py`.
+**Test.** `tests/cases/proposals/bug_678_preflight_passes_on_a_new_proposal.py`.
 
 **Cost.** None.

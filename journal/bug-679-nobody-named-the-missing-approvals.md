@@ -11,6 +11,6 @@ The node stays ready, since it may be taking another vote's ballots.
 
 A tester of the fix saw `status` say that nobody had approved a vote that was held and removed. It now names nobody once the board has approved the round, or its cutoff has passed.
 
-**Test.** `mended/bug_679_*`.
+**Test.** `tests/cases/proposals/bug_679_*`.
 
 **Cost.** A body's approval, and the manifest that it approved, are public before the board starts.

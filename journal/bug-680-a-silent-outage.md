@@ -37,7 +37,7 @@ Both are needed. The calm cannot reach past the allowance, and the promise cover
 ## Tests
 
 - `line.test.ts` plays Chromium's six connections and two kernels' pauses in simulated time: outages of any length up to 400 s, with every three silent liars and a member who keeps asking why.
-- `a_longer_outage_earns_members_a_longer_calm_in_which_to_connect_again`, and the two cases `mended/bug_680_…` on real nodes.
+- `a_longer_outage_earns_members_a_longer_calm_in_which_to_connect_again`, and the two cases `tests/cases/closing/bug_680_…` on real nodes.
 - The silent servers of `timing.test.ts` now answer probes, so they stand for servers that hold requests. Asking every 4 s a server that no packet reaches was the bug.
 - Two tests of the core, the checker and the model pinned the old rung, and now pin the new one.
 

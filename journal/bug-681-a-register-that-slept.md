@@ -17,7 +17,7 @@ The wait is always 2 s, as the service's is. We first meant to shorten it only n
 
 ## The test
 
-`mended/bug_681_ballots_outlast_full_disks_that_are_freed_in_time.py` is the tester's case, unchanged.
+`tests/cases/closing/bug_681_ballots_outlast_full_disks_that_are_freed_in_time.py` is the tester's case, unchanged.
 
 ## The cost
 

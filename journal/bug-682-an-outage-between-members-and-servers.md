@@ -18,7 +18,7 @@ The case now counts all 300, with a cutoff that is 40 s later.
 
 **What went wrong first.** Every connection got a second descriptor while the sample had room, so a tester of the fix stopped the board with 8,464 idle ones. At most 128 have one now. We also kept look-ups' connections open for the sample, which changed how many a page makes. Only those that a page asks to keep are sampled now.
 
-**Tests.** Those in `roll_call.rs`, and `mended/bug_682_…` on real nodes.
+**Tests.** Those in `roll_call.rs`, and `tests/cases/closing/bug_682_…` on real nodes.
 
 **Cost.** Up to 64 members of each server get a packet a second while their connection lasts. The cutoff has one more cause to move than P22 lists. In a quiet vote a stranger can feign an outage with three connections to each server, where an extension took a flood. One more `unsafe` call.
 

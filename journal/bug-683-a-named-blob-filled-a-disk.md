@@ -11,6 +11,6 @@ That knowledge is used once, since the blob may be lost later.
 
 **Rejected.** If such a server did not fetch at all, it would have either to consent to every remix or to none. With the first, three liars and two small disks force a remix. With the second, small disks block a true one.
 
-**Tests.** `mended/bug_683_…`, `a_probe_takes_no_room_and_its_failed_write_stops_nothing` and `a_server_with_no_room_for_a_named_blob_consents_only_if_nobody_serves_it`.
+**Tests.** `tests/cases/records/bug_683_…`, `a_probe_takes_no_room_and_its_failed_write_stops_nothing` and `a_server_with_no_room_for_a_named_blob_consents_only_if_nobody_serves_it`.
 
 **Cost.** A liar can have such a server download one blob again and again, within the limits on names.

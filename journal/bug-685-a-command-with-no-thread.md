@@ -8,4 +8,4 @@
 
 **Fix.** `main` exits with 1 after any panic. Building rayon's pool by hand would have mended one of these panics, and left those in the standard library's hash maps. The message is still the library's, and names the cause.
 
-**Test.** `mended/bug_685_…`.
+**Test.** `tests/cases/operators/bug_685_…`.

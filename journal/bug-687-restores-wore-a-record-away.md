@@ -13,4 +13,4 @@ The first fix took every `removed` without `retired` for the node's. A tester sh
 
 **Test.** `a_restored_node_takes_back_the_finished_rounds_that_its_operator_has_not_removed`.
 
-**Cost.** A restored node copies every record of its register, also those that its operator had removed on the lost disk. If every body has removed one, the node serves it with no record until its operator removes it again. A tester showed that one absent server then stopped the desk's look-ups, so a client now also takes a round for removed if M − T servers have answered, T + 1 lack it, and too few hold it (`mended/bug_601_a_look_up_*`). A node that 0.4.0 has left without a record does not fetch it, since it has replayed that round already: restore it once more. Replaying at the upgrade was rejected, since that could hold up an open vote, and would bring back rounds that were declined and have ended.
+**Cost.** A restored node copies every record of its register, also those that its operator had removed on the lost disk. If every body has removed one, the node serves it with no record until its operator removes it again. A tester showed that one absent server then stopped the desk's look-ups, so a client now also takes a round for removed if M − T servers have answered, T + 1 lack it, and too few hold it (`tests/cases/members/bug_601_a_look_up_*`). A node that 0.4.0 has left without a record does not fetch it, since it has replayed that round already: restore it once more. Replaying at the upgrade was rejected, since that could hold up an open vote, and would bring back rounds that were declined and have ended.

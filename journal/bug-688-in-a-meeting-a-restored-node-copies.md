@@ -12,6 +12,6 @@ That file counted blobs, and a stray file could stand in for a lost one. It now 
 
 **Not done.** Waiting for the whole mirror on every node would make healthy nodes unready after each vote, since the key is retired once six have it. So a witness, or a server that was not among the six, is ready while it still copies.
 
-**Tests.** `mended/bug_688_…`, and `no_other_file_stands_in_for_a_blob_that_is_lost_or_cut_short`.
+**Tests.** `tests/cases/restores/bug_688_…`, and `no_other_file_stands_in_for_a_blob_that_is_lost_or_cut_short`.
 
 **Cost.** A restored server is unready for as long as the copy takes, and no copy runs while a vote is closing or mixing. After an upgrade from 0.3.0 it is unready until it has read each old round. If no node has a record any more, its operator must remove the round.

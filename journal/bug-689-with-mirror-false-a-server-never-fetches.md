@@ -8,6 +8,6 @@
 
 **Fix.** `fetch_owed` asks for them whenever the server has no worker. A finished round is complete only once none is owed ([688](bug-688-in-a-meeting-a-restored-node-copies.md)).
 
-**Test.** `mended/bug_689_…`.
+**Test.** `tests/cases/records/bug_689_…`.
 
 **Cost.** One look through the record a second, while such a round is in memory.

@@ -11,4 +11,4 @@ A tester of the core had a majority extend a meeting's vote to a time before its
 
 We did not make `extend` refuse to sign. In an outage, liars and one server that is behind could then keep the bodies from extending.
 
-**The tests.** `mended/bug_691_*`. The fix costs nothing.
+**The tests.** `tests/cases/closing/bug_691_*`. The fix costs nothing.

@@ -8,4 +8,4 @@ A tester of the core paused two nodes across an announced opening. The chair's c
 
 **The fix.** The command takes the time from the opening's certified receipt.
 
-**The test.** `mended/bug_692_*`. The fix costs one request.
+**The test.** `tests/cases/operators/bug_692_*`. The fix costs one request.

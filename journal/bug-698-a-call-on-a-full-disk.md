@@ -8,4 +8,4 @@ A tester of the clients filled the console's disk, and called a vote. The form s
 
 **The fix.** Both answer from the board. The screens show beside the vote why it cannot be verified, and begin that once there is room.
 
-**The test.** `mended/bug_698_*`. The fix costs nothing.
+**The test.** `tests/cases/meetings/bug_698_*`. The fix costs nothing.

@@ -8,4 +8,4 @@ A tester of the clients saved another quorum for an approved meeting, and propos
 
 **The fix.** They come from the chair's `series.json`, and the form is drawn again if they change.
 
-**The test.** `mended/bug_700_*`. The fix costs nothing.
+**The test.** `tests/cases/meetings/bug_700_*`. The fix costs nothing.

@@ -10,6 +10,6 @@
 
 At first only a saved receipt's answer said so when the servers could not tell. A tester of the fix got the old words on a slow link, and without a quorum. Every answer now says it, and a final standing needs no quorum.
 
-**Test.** `mended/bug_703_…`.
+**Test.** `tests/cases/members/bug_703_…`.
 
 **Cost.** A script that submits to an aborted round gets 5, where it got 3 or 0. With a saved receipt and no network, the command takes 3 s more, and says that it cannot tell.

@@ -10,6 +10,6 @@
 
 Our first try counted those 5 s from the command's start, and the tester's case still failed: a node that has just started answers 404 for a moment. They now count from when a node was last away.
 
-**Tests.** `a_node_that_is_away_is_waited_for_and_one_that_lacks_the_round_only_briefly`, and `mended/bug_704_…`.
+**Tests.** `a_node_that_is_away_is_waited_for_and_one_that_lacks_the_round_only_briefly`, and `tests/cases/members/bug_704_…`.
 
 **Cost.** A script with a wrong address needs `--patience` to fail quickly.

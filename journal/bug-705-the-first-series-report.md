@@ -8,4 +8,4 @@ A tester of the clients held a rehearsal, and then a new series. Under its first
 
 **The fix.** It asks the chair's code, which gives a folder only if that holds a vote of the present series.
 
-**The test.** `mended/bug_705_*`. The fix costs nothing.
+**The test.** `tests/cases/results/bug_705_*`. The fix costs nothing.

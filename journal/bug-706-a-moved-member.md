@@ -9,4 +9,4 @@ A tester of the clients moved a member, and opened the old link. It said that th
 **The fix.** The page says only what it knows: the code was cancelled, a member who was moved has a new one, and anyone else is off the list.
 The tester's other find, a mark for one vote that called the code dead, was mended before.
 
-**The tests.** `mended/bug_706_*`. An organiser's own translation should follow the new `revoked.text` and `revoked.advice`.
+**The tests.** `tests/cases/pages/bug_706_*`. An organiser's own translation should follow the new `revoked.text` and `revoked.advice`.

@@ -9,6 +9,6 @@
 **Fix.** The clock, its source and the disk have series without a label, which the alerts now use. The node remembers a finished round's blame for a day, and a refuted record for as long as it runs.
 `NoNodeToSpare` has a series for a meeting's hours. `OwnCallFails` fires at once within ten minutes of a cutoff, since the call is made only during a vote.
 
-**Tests.** `mended/bug_712_*`.
+**Tests.** `tests/cases/meetings/bug_712_*`.
 
 **Cost.** `TimeNotAuthenticated` also fires between rounds. A node that restarts shows the blame again only once somebody reads that round.

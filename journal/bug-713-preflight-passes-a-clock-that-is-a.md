@@ -8,6 +8,6 @@
 
 **Fix.** Every node answers `GET /v1/node` with its clock, whatever it runs. The clock is now checked once, against the strictest tolerance of what is proposed. A series is checked by a vote with one motion, and its space by the most votes that the chair may call.
 
-**Tests.** `mended/bug_713_*`.
+**Tests.** `tests/cases/meetings/bug_713_*`.
 
 **Cost.** One more public request. Peers on 0.4.0 do not answer it, so they are left out of the comparison.

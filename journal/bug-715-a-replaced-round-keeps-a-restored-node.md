@@ -8,6 +8,6 @@
 
 **Fix.** It leaves out a round whose correction this operator or a board has approved. The organiser's word is not enough: a late correction may never replace a round that is open.
 
-**Test.** `mended/bug_715_…`.
+**Test.** `tests/cases/restores/bug_715_…`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** Only the place where that folder was must exist.
 
-**Test.** `mended/bug_716_*`.
+**Test.** `tests/cases/proposals/bug_716_*`.
 
 **Cost.** None.

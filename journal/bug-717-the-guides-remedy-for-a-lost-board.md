@@ -8,6 +8,6 @@
 
 **Fix.** `GET /v1/node` lists lost boards. If T + 1 servers name one, `propose` founds a new register, or refuses if there are letters. `approve` asks its operator to remove the old round first, which destroys its secret. It still refuses if the servers show that the vote has opened.
 
-**Test.** `mended/bug_717_*`.
+**Test.** `tests/cases/proposals/bug_717_*`.
 
 **Cost.** One command for each operator.

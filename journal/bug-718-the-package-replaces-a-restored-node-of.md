@@ -8,6 +8,6 @@
 
 **Fix.** An approved round with no sound manifest counts as of version 3 if the package that is replaced is older than 0.4. The guard also runs for an installation.
 
-**Test.** `mended/bug_718_*`.
+**Test.** `tests/cases/upgrades/bug_718_*`.
 
 **Cost.** After a purge the old version is unknown, so only a manifest shows it.

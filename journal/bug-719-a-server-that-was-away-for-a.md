@@ -10,6 +10,6 @@
 
 **Rejected.** `join` could destroy every unused key. But the new federation's first vote may have taken one already, while the node was down.
 
-**Tests.** `mended/bug_719_…`, and `a_key_is_destroyed_when_the_board_retires_its_round_though_the_proposal_comes_later`, which had asserted that the key outlives the retirement.
+**Tests.** `tests/cases/change-of-bodies/bug_719_…`, and `a_key_is_destroyed_when_the_board_retires_its_round_though_the_proposal_comes_later`, which had asserted that the key outlives the retirement.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A handover is final, so the node destroys them as soon as it sees one. `join` also destroys them itself if no series on that register is still approved here. That is the way out where the roll was not handed over, and it mends the removed series of bug 676.
 
-**Tests.** `mended/bug_720_…` and `bug_676_a_removed_series_does_not_block_join.py`.
+**Tests.** `tests/cases/change-of-bodies/bug_720_…` and `bug_676_a_removed_series_does_not_block_join.py`.
 
 **Cost.** None.

@@ -13,7 +13,7 @@ A node that knows of nothing has nothing to be unready for. So `restore` leaves 
 **Two holes.** The tester of this fix let only two servers of four stay, and restores still lost the record. A successor's file proves its predecessor's id, so one peer is now enough for that. The node first fetches the file and sees that it lists itself, or a liar could make a newcomer run it.
 The tester also restored a node just before the change, which then held the old register as a proposal that nobody could approve. Such a one now counts as lost, if it has no journal. And `join` removed its rounds as if the operator had declined them, so the board now takes those back.
 
-**Tests.** `mended/bug_726_…`, `mended/bug_668_each_remedy_…`, `a_restored_node_knows_its_losses_once_all_but_t_servers_have_told_it` and `a_lost_round_or_register_is_fetched_again_on_the_word_of_t_plus_one_servers`.
+**Tests.** `tests/cases/change-of-bodies/bug_726_…`, `tests/cases/restores/bug_668_each_remedy_…`, `a_restored_node_knows_its_losses_once_all_but_t_servers_have_told_it` and `a_lost_round_or_register_is_fetched_again_on_the_word_of_t_plus_one_servers`.
 
 **Cost.** A removal is lost with the disk, and must be repeated.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The flaw goes into the round's journal as soon as it is found, and the mirror starts from that note. It thus outlasts the deletion of `data` too. A failed write is tried again, and does not restart the round.
 
-**Test.** `mended/bug_727_…`.
+**Test.** `tests/cases/records/bug_727_…`.
 
 **Cost.** One more file, `journal/refutation`.

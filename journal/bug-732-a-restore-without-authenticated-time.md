@@ -6,7 +6,7 @@
 
 **Fix.** All three make the same check. `restore` first puts back the identity and the settings, so that there is a `node.toml` in which to name a source, and then stops before the round.
 
-**Test.** `mended/bug_56_*`, which now restores a node too. `timed/mended/bug_732_*` has a forger answer a real chronyd that `preflight` has passed. Its correction stayed under a millisecond.
+**Test.** `tests/cases/proposals/bug_56_*`, which now restores a node too. `tests/cases/timed/bug_732_*` has a forger answer a real chronyd that `preflight` has passed. Its correction stayed under a millisecond.
 Without NTS, which `preflight` fails, six forged answers moved it by an hour. It needs chrony, so it runs with `make check-promises`.
 
 **Cost.** A machine must have its time daemon synchronised before a round is restored on it.

@@ -8,6 +8,6 @@
 
 **Fix.** It asks the board which round of the vote is in force, and finds the candidate in that one's ballot. The board then voids a correction that still names them.
 
-**Test.** `mended/bug_733_*`.
+**Test.** `tests/cases/proposals/bug_733_*`.
 
 **Cost.** None.

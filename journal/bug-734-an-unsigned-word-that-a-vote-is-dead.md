@@ -6,7 +6,7 @@
 
 **Fix.** A node that has itself seen the old round begin now wants signatures: the board's receipt for the withdrawal, or T + 1 servers' on "already done" or on the aborted result. It never believes that such a round is void, or unknown.
 
-**Test.** `mended/bug_734_*`.
+**Test.** `tests/cases/operators/bug_734_*`.
 
 **Cost.** If the others have removed an aborted round, an operator must remove it too.
 

@@ -6,7 +6,7 @@
 
 **Fix.** It says that the withdrawal is not on the board yet, and keeps trying until the latest cutoff. Before each try it asks again which round is in force.
 
-**Test.** `mended/bug_735_*`.
+**Test.** `tests/cases/proposals/bug_735_*`.
 
 **Cost.** A script must set its own time limit. The console still makes one try, and shows the failure.
 

@@ -6,6 +6,6 @@
 
 **Fix.** While its node runs and does not show the notice, the command sends it again, for up to 30 s. If the node still lacks it, the command says so.
 
-**Tests.** `mended/bug_736_*`, and `mended/bug_48_a_stop_in_the_comments_says_so.py` without its wait.
+**Tests.** `tests/cases/operators/bug_736_*`, and `tests/cases/operators/bug_48_a_stop_in_the_comments_says_so.py` without its wait.
 
 **Cost.** Those 30 s.

@@ -6,6 +6,6 @@
 
 **Fix.** Public files are only removed.
 
-**Test.** `mended/bug_737_*` keeps a second name for the file, which shows the zeros without a kill.
+**Test.** `tests/cases/records/bug_737_*` keeps a second name for the file, which shows the zeros without a kill.
 
 **Cost.** None.

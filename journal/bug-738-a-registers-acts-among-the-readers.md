@@ -6,6 +6,6 @@
 
 **Fix.** A register's acts, changes and opening go to the members' pool. Its look-ups do not: the node serves those as reading, and would move a member's connection among the readers.
 
-**Test.** `mended/bug_738_*`, which holds the file's patterns against those requests.
+**Test.** `tests/cases/operators/bug_738_*`, which holds the file's patterns against those requests.
 
 **Cost.** Operators must copy the file again.

@@ -8,6 +8,6 @@
 
 **Fix.** A register that stops waits for that thread, after its board has stopped.
 
-**Test.** `timed/mended/bug_751_…` holds the thread's rename up with `strace`, and removes the register meanwhile. A checkpoint is checked before it is believed, so at worst it cost a replay.
+**Test.** `tests/cases/timed/bug_751_…` holds the thread's rename up with `strace`, and removes the register meanwhile. A checkpoint is checked before it is believed, so at worst it cost a replay.
 
 **Cost.** A stop can take one checkpoint's syncs longer.

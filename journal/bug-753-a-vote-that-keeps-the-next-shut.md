@@ -19,7 +19,7 @@ It is mended within the waiting round's allowance, and open beyond it.
 
 `parmix extend` also names each later round that its extension keeps shut, with the command for it.
 
-**Tests.** `core/tests/register/waiting.rs`, and `mended/bug_753_…`.
+**Tests.** `core/tests/register/waiting.rs`, and `tests/cases/closing/bug_753_…`.
 
 **Cost.** P22 did not list this among the causes for which a cutoff moves by itself. Its bounds hold: never past the allowance, and never without one. If the chair closes the open vote early, the waiting one keeps the longer window.
 

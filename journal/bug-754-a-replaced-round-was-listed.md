@@ -8,6 +8,6 @@
 
 **Fix.** `/v1/rounds` and the front page leave out a round that its own register has withdrawn. Its address still answers, since that is where a follower learns of the withdrawal (bug 596).
 
-**Test.** `mended/bug_754_…`. It also holds a healthy federation to `/readyz`, `preflight` and the alarms' metrics at five stages of a vote.
+**Test.** `tests/cases/proposals/bug_754_…`. It also holds a healthy federation to `/readyz`, `preflight` and the alarms' metrics at five stages of a vote.
 
 **Cost.** None.

@@ -10,4 +10,4 @@
 `zeroize::zeroize_stack` on each pool's threads would cover those threads, but not the runtime's blocking ones. The sound cure is a process for each round's secrets.
 
 **A second attempt** searched release builds, after a result and also after an abort, where no later work could overwrite a stack. Each of four servers held exactly one copy during the vote, and none two seconds after it. With nothing to wipe, a change could not be shown to help.
-`timed/mended/bug_756_…` repeats that search, so that another compiler's copies would be noticed.
+`tests/cases/timed/bug_756_…` repeats that search, so that another compiler's copies would be noticed.

@@ -8,6 +8,6 @@
 
 **Fix.** Those of [726](bug-726-what-no-proposal-brings-back.md) and [677](bug-677-an-old-board-needs-no-quorum.md), which were made before this report came.
 
-**Test.** `mended/bug_758_…`.
+**Test.** `tests/cases/change-of-bodies/bug_758_…`.
 
 **Cost.** See those.

@@ -8,6 +8,6 @@
 
 **Fix.** An approved round that is not served makes the node unready, and has `parmix_running` 0. See also the mark of [726](bug-726-what-no-proposal-brings-back.md).
 
-**Test.** `mended/bug_759_…`.
+**Test.** `tests/cases/restores/bug_759_…`.
 
 **Cost.** None.

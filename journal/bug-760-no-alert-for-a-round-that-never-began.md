@@ -8,6 +8,6 @@
 
 **Fix.** The same.
 
-**Test.** `mended/bug_760_…`.
+**Test.** `tests/cases/proposals/bug_760_…`.
 
 **Cost.** None.

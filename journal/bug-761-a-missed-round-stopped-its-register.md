@@ -8,6 +8,6 @@
 
 **Fix.** A round whose record was shown does not call its register off: the record proves that the board ran.
 
-**Test.** `mended/bug_761_…`.
+**Test.** `tests/cases/operators/bug_761_…`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A register needs no quorum if nothing on it has opened or is approved, and all its votes have moved to another. It still runs, so that a late node learns of the withdrawal.
 
-**Test.** `mended/bug_762_…`.
+**Test.** `tests/cases/proposals/bug_762_…`.
 
 **Cost.** None.

@@ -10,7 +10,7 @@
 
 A tester of the fix found a hole: a node that is down has only the old vote in its folder. So without `--round`, `abort` and `end-series` first ask the servers, and refuse what has ended already.
 
-**Tests.** `mended/bug_763_*`.
+**Tests.** `tests/cases/closing/bug_763_*`.
 
 **Cost.** `--round` is needed more often, as for every vote of a meeting after the first.
 

@@ -8,6 +8,6 @@
 
 **Fix.** It counts as over once M − T servers do not serve it, and as many say that they do not hold it as approved. The first alone would also be true while all nodes start, and `forget` could then destroy the desk under an embargo.
 
-**Test.** `mended/bug_764_*`.
+**Test.** `tests/cases/help-desk/bug_764_*`.
 
 **Cost.** One more round of requests for a look-up in a sealed round.

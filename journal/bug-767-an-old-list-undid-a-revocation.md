@@ -15,4 +15,4 @@ An option for undoing a revocation was considered. It would break the documented
 
 **A list whose members were all revoked** still brought them back, and so did one with a newcomer's row added. Nothing tells that from undoing a mistake, so the desk no longer guesses: a list of several rows that are all late members' undoes no revocation.
 Members of the first roll are never mended by a list, so one that names any of them is meant. So are ids on the command line, and a single row.
-The test is `mended/bug_767_an_old_list_…`. A script that undoes several late members' revocations with their rows is now refused, and must name their ids.
+The test is `tests/cases/help-desk/bug_767_an_old_list_…`. A script that undoes several late members' revocations with their rows is now refused, and must name their ids.

@@ -8,6 +8,6 @@ A tester of the clients used the new pages for a vote from before the change. Th
 
 **The fix.** On a successor, all three say that they cannot show or check earlier votes, and give no verdict. `parmix verify` and the earlier register's pages still check them.
 
-**The test.** `mended/bug_776_*`.
+**The test.** `tests/cases/change-of-bodies/bug_776_*`.
 
 **The cost.** A successor's checker no longer calls a damaged receipt false, only unchecked. An organiser's own translation needs three more strings.

@@ -8,4 +8,4 @@ A tester of the clients approved a meeting on an earlier vote's letters, and ope
 
 **The fix.** It goes by the agenda, and by that round only while it has none.
 
-**The test.** `mended/bug_777_*`. The fix costs nothing.
+**The test.** `tests/cases/pages/bug_777_*`. The fix costs nothing.

@@ -8,7 +8,7 @@
 
 **Fix.** The rule is deleted. It assumed that only a server which has approved can confirm. Since bug 690 every server of the board does, and we had not gone back to see that the first fix was no longer needed.
 
-**Tests.** `a_strict_round_opens_with_the_approvals_of_six_servers` and its twin for a call replace three tests that pinned the rule. The cases `mended/bug_591_…` are unchanged and show that such a vote still ends. `mended/bug_778_…` are the tester's.
+**Tests.** `a_strict_round_opens_with_the_approvals_of_six_servers` and its twin for a call replace three tests that pinned the rule. The cases `tests/cases/meetings/bug_591_…` are unchanged and show that such a vote still ends. `tests/cases/operators/bug_778_…` are the tester's.
 
 **Cost.** If T servers never join the board, a strict vote takes ballots and then waits for them, as in 0.4.0. That is the stated price of `strict_secrecy`.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The node looks at a whole copy again after ten seconds, and then at doubling pauses of up to an hour.
 
-**Test.** The tester's case rests on a race, and needs dozens of starts. `mended/bug_780_…` brings about what the race leaves: it deletes a blob after the verdict, while nobody reads the round. It fails on a build that never looks at a whole copy again.
+**Test.** The tester's case rests on a race, and needs dozens of starts. `tests/cases/records/bug_780_…` brings about what the race leaves: it deletes a blob after the verdict, while nobody reads the round. It fails on a build that never looks at a whole copy again.
 
 **Cost.** One `stat` for each blob at each look.

@@ -8,6 +8,6 @@
 
 **Fix.** A proposed register with no journal, in its term and not abandoned, makes the node unready. `/readyz` gives the command. A node that was never restored has a journal from its founding key, so declining a vote is no fault.
 
-**Test.** `mended/bug_781_…`.
+**Test.** `tests/cases/operators/bug_781_…`.
 
 `preflight` fails for it too, and `parmix_register_ready` is 0, so `RegisterNotReady` fires. [Bug 803](bug-803-ready-and-out-of-every-vote.md) is the same for a series.

@@ -10,4 +10,4 @@
 
 **Not done.** The node could start without the note, and hear the extension again. But operators were told "certain" on its word that it votes for no earlier seal, and it might do so before it hears.
 
-**Test.** `mended/bug_782_…`.
+**Test.** `tests/cases/operators/bug_782_…`.

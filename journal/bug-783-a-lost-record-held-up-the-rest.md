@@ -8,6 +8,6 @@
 
 **Fix.** A round that lacks blobs and has got none for ten seconds gives up its turn. It stays in memory and goes on asking, so a slow download loses nothing.
 
-**Test.** `mended/bug_783_…`.
+**Test.** `tests/cases/restores/bug_783_…`.
 
 **Cost.** On a very thin link up to four records are fetched at once.

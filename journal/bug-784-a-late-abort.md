@@ -8,6 +8,6 @@
 
 **Fix.** That of [bug 763](bug-763-a-statement-about-another-vote.md): a round that has just ended could still be meant, so the command asks. One that the organiser has proposed again does not count.
 
-**Test.** `mended/bug_784_*`.
+**Test.** `tests/cases/operators/bug_784_*`.
 
 **Cost.** As there.

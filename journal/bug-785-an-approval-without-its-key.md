@@ -8,6 +8,6 @@
 
 **Fix.** If the mark is there, the command shows the key, and its error says that the round is approved. Taking the mark back would race the running node.
 
-**Test.** `mended/bug_785_*`.
+**Test.** `tests/cases/proposals/bug_785_*`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It guards only a program older than 0.4, or one whose version is unknown.
 
-**Test.** `mended/bug_786_*`.
+**Test.** `tests/cases/upgrades/bug_786_*`.
 
 **Cost.** None.

@@ -8,4 +8,4 @@
 
 **Fix.** It asks again for up to 10 s before it refuses. That is also the cost, when the servers really are down.
 
-**Test.** `mended/bug_790_…` starts the nodes only once the command has asked them, and it must then succeed.
+**Test.** `tests/cases/proposals/bug_790_…` starts the nodes only once the command has asked them, and it must then succeed.

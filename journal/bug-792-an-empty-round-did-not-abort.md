@@ -8,4 +8,4 @@
 
 **Fix.** A server with no worker signs it, as it already confirms a mix.
 
-**Test.** `mended/bug_792_*`.
+**Test.** `tests/cases/operators/bug_792_*`.

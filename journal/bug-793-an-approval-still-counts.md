@@ -8,6 +8,6 @@
 
 **Fix.** The command and the guide say that it still counts, and how to call the vote off.
 
-**Test.** `mended/bug_793_*`.
+**Test.** `tests/cases/proposals/bug_793_*`.
 
 **Not built.** An act that takes an approval back would race with the last approval, so the command could promise nothing more than it does now. The body counts as one server that is down, and a majority can abort.

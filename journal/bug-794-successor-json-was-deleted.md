@@ -8,4 +8,4 @@
 
 **Fix.** Only a new proposal, to which the organiser has said yes, goes back from a successor to its predecessor.
 
-**Test.** `mended/bug_794_*`.
+**Test.** `tests/cases/change-of-bodies/bug_794_*`.

@@ -8,4 +8,4 @@
 
 **Fix.** Such a round fits, and the command says to let the node run and try again, with exit code 4. So do `abort` and `give-up`.
 
-**Test.** `mended/bug_796_*`.
+**Test.** `tests/cases/closing/bug_796_*`.

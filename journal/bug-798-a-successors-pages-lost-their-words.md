@@ -8,6 +8,6 @@
 
 **Fix.** Those take the words of the first vote's pages, for each language that the plan has none for.
 
-**Test.** `mended/bug_798_*`.
+**Test.** `tests/cases/change-of-bodies/bug_798_*`.
 
 **Cost.** A sentence that the earlier pages did not have stays in English, until the plan names a translation.

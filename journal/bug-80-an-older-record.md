@@ -16,7 +16,7 @@ The guide says to retire first, and to keep the old program. `a_round_of_an_olde
 Anyone can make a false record claim another version. But a round's id covers its version, so with `--round`, and in `finish` and `retire --record`, such a record is another round's, as before.
 Nothing is announced, reported or retired on either verdict. A download no longer overwrites an unfinished one of another version.
 
-**Tests.** The corpus's `version-…` cases, `a_claim_of_another_version_is_no_way_round_the_id` for both verifiers, and `tests/known-issues/mended/bug_80_an_older_record_is_not_called_wrong.py`.
+**Tests.** The corpus's `version-…` cases, `a_claim_of_another_version_is_no_way_round_the_id` for both verifiers, and `tests/cases/records/bug_80_an_older_record_is_not_called_wrong.py`.
 
 **Cost.** Without `--round`, and on the audit page, a record whose version was tampered with is "not verified" where it was "wrong".
 

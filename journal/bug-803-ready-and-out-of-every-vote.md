@@ -8,7 +8,7 @@
 
 **Fix.** A server that has lost its journal on a register is unready while a series is in force there that it has neither approved nor declined. `/readyz`, `preflight` and `parmix_register_ready` say so.
 
-**Test.** `mended/bug_803_*`.
+**Test.** `tests/cases/restores/bug_803_*`.
 
 **Cost.** The node cannot tell a lost approval from one that was never given, so on that register it asks for a decision on later series too, once they are in force.
 

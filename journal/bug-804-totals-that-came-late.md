@@ -9,6 +9,6 @@ A tester of the clients wrote the room's votes into `totals.toml` once the conso
 **The fix.** It is held against both, so the console counts again by itself. The totals' fingerprint is of their text and not their place, since the count moves the file. It is taken just before they are read.
 Taken at the start of the job, it would make any file that is written during the vote cost a second verification. Taken at the end, it would miss one that is saved meanwhile.
 
-**The test.** `mended/bug_804_the_projector_adds_totals_that_come_late.py`.
+**The test.** `tests/cases/pages/bug_804_the_projector_adds_totals_that_come_late.py`.
 
 **The cost.** Each look at the screen reads up to three small files. Totals for a vote before the latest still take `parmix chair result`.

@@ -8,4 +8,4 @@ A tester of the clients had each body remove a meeting's finished vote. The chai
 
 **The fix.** A final standing gives the stage, and the screen leaves out a turnout that it does not know.
 
-**The test.** `mended/bug_805_a_chair_calls_a_vote_after_the_latest_is_removed.py`. It costs nothing.
+**The test.** `tests/cases/meetings/bug_805_a_chair_calls_a_vote_after_the_latest_is_removed.py`. It costs nothing.

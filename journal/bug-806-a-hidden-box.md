@@ -8,4 +8,4 @@ A tester of the clients gave a motion the options Yes, No and "Not sure". The co
 
 **The fix.** The box is hidden only for Yes and No alone, and its words name a third option. We did not copy the list of known titles into the page: a needless box costs a tick.
 
-**The test.** `mended/bug_806_a_chair_can_confirm_a_third_option.py`.
+**The test.** `tests/cases/meetings/bug_806_a_chair_can_confirm_a_third_option.py`.

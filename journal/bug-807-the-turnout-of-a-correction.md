@@ -6,4 +6,4 @@ A tester of the clients left a correction unapproved. The old round opened, and 
 
 **The cause.** The turnout took the folder's round, which is the last that was proposed. **The fix** takes the round in force, as withdrawals do. It costs one more question to the servers.
 
-**The test.** `mended/bug_807_the_turnout_is_of_the_round_in_force.py`.
+**The test.** `tests/cases/results/bug_807_the_turnout_is_of_the_round_in_force.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** `propose` refuses if every node says that it has removed the register. One node that keeps it can give the others its board.
 
-**Test.** `mended/bug_808_*`.
+**Test.** `tests/cases/proposals/bug_808_*`.

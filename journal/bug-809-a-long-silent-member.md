@@ -12,7 +12,7 @@ A member whose requests took 14 s cast 2 s before the close, and was not counted
 We did not report every unanswered connection. A browser finishes a handshake that it no longer needs and keeps it as a spare, so a healthy full table would extend the vote.
 A finished handshake with no request therefore kept the 10 s. That lost a ballot too, and [bug 860](bug-860-evicted-after-the-handshake.md) makes it 30 s.
 
-**Tests.** `evicting_a_slow_caller_is_reported_unless_it_was_answered_or_is_long_unused`, and `timed/mended/bug_809_…`, which failed before.
+**Tests.** `evicting_a_slow_caller_is_reported_unless_it_was_answered_or_is_long_unused`, and `tests/cases/timed/bug_809_…`, which failed before.
 
 **Cost.** 140 idle connections a second at each server now extend a vote, where it took 820. So does a phone that vanishes in mid-handshake, if a full table evicts it in the first half of the period.
 

@@ -11,7 +11,7 @@ On a machine with other work that thread hardly runs. With it stopped, page 520 
 
 We kept the budget between votes and in long rounds, where a flood could otherwise fill a thin uplink for hours or weeks, and a member who is turned away has time to try again.
 
-**Test.** `mended/bug_812_…`, which failed before.
+**Test.** `tests/cases/closing/bug_812_…`, which failed before.
 
 **Cost.** While a meeting votes, a flood can use all of the port's threads and of the uplink.
 

@@ -8,4 +8,4 @@
 
 **Fix.** One reading of the folder now gives both.
 
-**Test.** `mended/bug_817_*`.
+**Test.** `tests/cases/restores/bug_817_*`.

@@ -8,7 +8,7 @@
 
 **Fix.** News names what its author stays out of: each round that it removed unapproved, and each unapproved register whose journal it has. A restored node has no such journal, so several restores do not hide a live board from each other. Whatever T + 1 servers stay out of is marked `shunned`, and neither `/readyz` nor `preflight` asks for it.
 
-**Test.** `mended/bug_818_*`.
+**Test.** `tests/cases/restores/bug_818_*`.
 
 **Cost.** T liars and one honest server that stays out can hide a live register from a restored node's readiness.
 

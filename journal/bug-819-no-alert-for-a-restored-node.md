@@ -8,4 +8,4 @@
 
 **Fix.** A register that awaits its approval has `parmix_register_ready` 0. `parmix_has_losses` covers the other reasons for which `/readyz` fails, and `LossesNotMended` warns of it after an hour.
 
-**Test.** `mended/bug_819_*`.
+**Test.** `tests/cases/restores/bug_819_*`.

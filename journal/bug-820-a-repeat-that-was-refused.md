@@ -8,4 +8,4 @@ A tester of the clients left room on the disk for one letter, and not for the fo
 
 **The fix.** The folder of `--out` is written last. The command keeps the letters' lock throughout. Letting go of it between the steps was simpler, but a second command that waited with the same name would then have voided a code and had nowhere to write.
 
-**The test.** `mended/bug_820_a_reissue_can_be_repeated_after_a_full_disk.py`.
+**The test.** `tests/cases/help-desk/bug_820_a_reissue_can_be_repeated_after_a_full_disk.py`.

@@ -8,4 +8,4 @@ A tester of the clients verified a vote in the console after a correction that c
 
 **The fix.** It first settles which round is the folder's. If that changes, it hands over to a job under the new name. A screen that finds no job under the present name follows one that is still at work, so a reminder keeps its *Stop* through a correction too. That part has no test.
 
-**The test.** `mended/bug_821_the_console_shows_the_result_after_a_late_correction.py`.
+**The test.** `tests/cases/console/bug_821_the_console_shows_the_result_after_a_late_correction.py`.

@@ -6,4 +6,4 @@ A tester of the clients put a space of no width before an address, as pasting do
 
 **The cause.** Addresses were only trimmed. **The fix** drops the characters that ids and names already lose.
 
-**The test.** `mended/bug_822_an_invisible_character_is_no_part_of_an_address.py`.
+**The test.** `tests/cases/lists/bug_822_an_invisible_character_is_no_part_of_an_address.py`.

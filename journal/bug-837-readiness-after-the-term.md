@@ -8,4 +8,4 @@
 
 **Fix.** The call lasts until the operator approves or removes the register. A board needs no quorum after its term, unless a round is still live.
 
-**Test.** `mended/bug_837_*`.
+**Test.** `tests/cases/operators/bug_837_*`.

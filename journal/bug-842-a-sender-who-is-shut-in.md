@@ -9,4 +9,4 @@ A tester of the repairs mailed a list that was mostly at the sender's domain, th
 **The fix.** Every code of RFC 3463's class for policy puts the mail off, and so does the word "relay", since Exim gives no code. We tell faults apart by words only here, and only in favour of trying again.
 A tester of this fix found that it missed a code in brackets, as qmail writes it. A quota with no code can still send one or two domains of such a list to the post. Those members get letters.
 
-**The test.** `mended/bug_842_a_sender_who_is_shut_in_blames_no_address.py`.
+**The test.** `tests/cases/mail/bug_842_a_sender_who_is_shut_in_blames_no_address.py`.

@@ -9,4 +9,4 @@ A tester of the repairs had a mark for paper refused, and then used its stub for
 **The fix.** A refusal takes its beginning back. An act whose end names a slot accounts only for that slot, so a question that was asked twice leaves no spare line either.
 An act that was cut short still accounts for any mark with its stub, since its member's id is sealed.
 
-**The test.** `mended/bug_843_a_refused_try_accounts_for_no_mark.py`.
+**The test.** `tests/cases/results/bug_843_a_refused_try_accounts_for_no_mark.py`.

@@ -8,4 +8,4 @@ A tester of the repairs ran `give-up` without `--round` on a node that had been 
 
 **The fix.** `abort` and `give-up` share the guard, which also believes the node's own folder.
 
-**The test.** `mended/bug_844_give_up_assumes_no_finished_vote.py`.
+**The test.** `tests/cases/operators/bug_844_give_up_assumes_no_finished_vote.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** Bringing it back has a question of its own. We did not remove it again after a no, since Ctrl-C would skip that, and a proposal that came meanwhile would lose its register. Nor does one early yes cover both steps: for a successor it would pass the roll on unread.
 
-**Test.** `mended/bug_852_*`, which failed before. The cases of 591 and 803 now say yes twice.
+**Test.** `tests/cases/operators/bug_852_*`, which failed before. The cases of 591 and 803 now say yes twice.
 
 **Cost.** One more question.

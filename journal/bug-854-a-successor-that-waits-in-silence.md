@@ -8,6 +8,6 @@
 
 **Fix.** The survey of the folder lists what is approved on such a successor. `/readyz` names the nodes that have not said that they approve, and `parmix_approvals_urgent` counts it from an hour before "Approve by". The log has a line, and `status` names `hand-over` as the other cause. The node stays ready, as for any proposal that waits.
 
-**Test.** `mended/bug_854_*`, which failed before.
+**Test.** `tests/cases/change-of-bodies/bug_854_*`, which failed before.
 
 **Left as it was.** Only `propose` names the servers that leave. `status` has just the manifest, which does not list them.

@@ -11,6 +11,6 @@ The ballot was cast 2 s before the close and not counted, with half an hour of e
 
 We did not evict answered connections first. Callers who only shake hands would then outlast every page that waits for news.
 
-**Tests.** `evicting_a_slow_caller_is_reported_unless_it_was_answered_or_is_long_unused`, and `timed/mended/bug_860_…`, which failed before.
+**Tests.** `evicting_a_slow_caller_is_reported_unless_it_was_answered_or_is_long_unused`, and `tests/cases/timed/bug_860_…`, which failed before.
 
 **Cost.** A full table that turns over in 10 to 30 s now extends the vote if it evicts a spare in the first half of the period. With 8,192 places that takes 270 lasting connections a second, where it took 820. We did not measure how many spares real browsers leave.

@@ -8,6 +8,6 @@
 
 **Fix.** A node leaves out of its peers' offers each key that it would refuse itself. A server that comes back still offers the keys of proposals that it missed, but the organiser prefers those that its peers list too.
 
-**Test.** `mended/bug_862_*`, which failed before.
+**Test.** `tests/cases/change-of-bodies/bug_862_*`, which failed before.
 
 **Cost.** The node reads its proposals once more every five seconds.

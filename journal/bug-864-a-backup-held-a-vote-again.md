@@ -8,7 +8,7 @@
 
 **Fix.** `Board::refuse_if_vote_was_held` asks about the whole vote. `propose` calls it for the folder's round and for every rerun, and `approve` for a rerun at a body that has the old register. If no earlier board can say, `propose` warns.
 
-**Test.** `mended/bug_864_*`. It ends at `propose`, so no test reaches the check in `approve`.
+**Test.** `tests/cases/change-of-bodies/bug_864_*`. It ends at `propose`, so no test reaches the check in `approve`.
 
 **Cost.** One more question to each earlier board.
 

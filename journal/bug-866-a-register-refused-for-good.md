@@ -8,6 +8,6 @@
 
 **Fix.** Before it keeps a successor that lacks the roll, or a register with no letters, `propose` sends its terms again. If over T nodes refuse them for a key, it founds another, as it does when an agreement has lapsed. Liars alone cannot bring that about, and no other refusal counts.
 
-**Test.** `mended/bug_866_*`, for a successor and for a first vote. It failed before.
+**Test.** `tests/cases/change-of-bodies/bug_866_*`, for a successor and for a first vote. It failed before.
 
 **Cost.** Such a `propose` asks each node once more, and waits up to 5 s for a silent one.

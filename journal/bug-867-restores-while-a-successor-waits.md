@@ -8,7 +8,7 @@
 
 **Fix.** A node with no journal for an approved successor is unready until the roll has passed and it has rejoined, and `parmix_has_losses` says so. That covers a node that had no key in the proposal too.
 
-**Test.** `mended/bug_867_*`, which failed before.
+**Test.** `tests/cases/change-of-bodies/bug_867_*`, which failed before.
 
 **Not done.** The old servers still count such a node as ready to run the successor, so five journals that are lost at once lose the roll, as they lose any board. Counting only nodes with journals would keep the roll where it is. But it would also hold up a change with four restored, and nothing would then found a new successor.
 

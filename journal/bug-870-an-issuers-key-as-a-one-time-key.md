@@ -8,4 +8,4 @@ A tester of the core had one server offer the issuer's public key as its only on
 
 **The fix.** `Office::choose_keys` passes over the issuers' keys too, so the liar counts as a server that offered none. It costs nothing.
 
-**The test** is `mended/bug_870_*`. It draws issuers' keys until one is a box key, and fails without the fix.
+**The test** is `tests/cases/change-of-bodies/bug_870_*`. It draws issuers' keys until one is a box key, and fails without the fix.

@@ -10,4 +10,4 @@ This is the second fault in that one step, after [823](bug-823-two-steps-of-the-
 
 **The fix.** `invite` already asked the register's board how the vote stands. If that says that it is over, and the folder's pages or letters are out, it writes the pages and no letters. After an abort it still exits with 5, so a script that sends letters next still stops.
 
-**The test** is `mended/bug_871_*`, with all three ends, with and without `--unapproved`. Nine of its 18 checks fail without the fix.
+**The test** is `tests/cases/pages/bug_871_*`, with all three ends, with and without `--unapproved`. Nine of its 18 checks fail without the fix.

@@ -10,7 +10,7 @@
 
 **Tests.** `a_name_that_is_filled_in_makes_no_stranger_of_the_lists_row`. The tester's script passes too.
 
-**A regression,** from a tester of the fix. At first no name was compared where the list's cell was empty, so a stranger with only a surname got the code of a late member with only a first name (`mended/bug_872_*`).
+**A regression,** from a tester of the fix. At first no name was compared where the list's cell was empty, so a stranger with only a surname got the code of a late member with only a first name (`tests/cases/help-desk/bug_872_*`).
 It is now compared if an addition's row gave it, or if the desk has other cells of its own for the member.
 
 **Cost.** Such a member's true row in the list is taken for a stranger's if it has only the other part of the name. The desk's own cells are then used, and a mailing warns.

@@ -8,6 +8,6 @@
 
 **Fix.** `Succession::parse` hashes the votes as bytes, and decodes them only if the handover is the one that the successor names. The format is unchanged. Checking the receipts first would not do, since they are public once the roll has passed.
 
-**Test.** `mended/bug_874_*`, the tester's case, which failed before.
+**Test.** `tests/cases/change-of-bodies/bug_874_*`, the tester's case, which failed before.
 
 **What is left.** As in 0.4.0, an answer of up to 256 MiB is held in memory, from up to T + 1 peers at once, and its receipts and changes are decoded unchecked. That was not measured.

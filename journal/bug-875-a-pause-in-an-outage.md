@@ -8,7 +8,7 @@
 
 **Fix.** A closed socket still tells when it was last heard. If that is 120 s ago or more, it counts as silent.
 
-**Tests.** `an_outage_outlasts_a_pause_in_which_the_kernel_closes_its_connections`, and the tester's case as `timed/mended/bug_875_…`, which now counts all 300.
+**Tests.** `an_outage_outlasts_a_pause_in_which_the_kernel_closes_its_connections`, and the tester's case as `tests/cases/timed/bug_875_…`, which now counts all 300.
 
 **Cost.** Members who came back and reset their connections during such a pause count as missed, until a request of theirs comes.
 

@@ -10,4 +10,4 @@ A tester of the operator's tools changed the bodies under 0.4.0, upgraded, and r
 
 **The cost.** The old folder also refuses while a change of bodies is only proposed. No vote can be open then.
 
-**The test** is `mended/bug_877_*`, which fails without the fix.
+**The test** is `tests/cases/change-of-bodies/bug_877_*`, which fails without the fix.

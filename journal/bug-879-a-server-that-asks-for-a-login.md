@@ -13,4 +13,4 @@ The same tester saw that the words which [842](bug-842-a-sender-who-is-shut-in.m
 
 **What is left.** A closed relay that gives neither a code nor the word "relay" can still send one or two domains of such a list to the post. Those members get letters.
 
-**The test** is `mended/bug_879_*`. All three of its refusals fail without the fix. Three more cases have the lone address, the second domain and the forgotten login.
+**The test** is `tests/cases/mail/bug_879_*`. All three of its refusals fail without the fix. Three more cases have the lone address, the second domain and the forgotten login.

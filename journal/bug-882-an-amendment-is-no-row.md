@@ -8,6 +8,6 @@
 
 **Fix.** Only an addition's amendment stands in for a row. Release 0.4.0 noted each addition's id too, so its late members count.
 
-**Test.** `mended/bug_882_*`.
+**Test.** `tests/cases/help-desk/bug_882_*`.
 
 **Cost.** Such a member's changed mailbox is not used until their row is back. The mailing says so, and exits with 3.

@@ -8,4 +8,4 @@
 
 **Fix.** For a successor that lacks the roll, `/readyz` and `preflight` leave the decision to the body, and say how to remove one that is called off. The node stays unready. The tester proposed to pass it, but it has lost its journal there whether or not it had approved, so that would bring back [bug 867](bug-867-restores-while-a-successor-waits.md).
 
-**Test.** `mended/bug_885_*`, which failed before.
+**Test.** `tests/cases/change-of-bodies/bug_885_*`, which failed before.

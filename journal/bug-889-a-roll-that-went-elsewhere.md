@@ -8,6 +8,6 @@
 
 **Fix.** A roll passes once. So a successor no longer counts when the node holds the succession of another register with the same predecessor. The message also says how to drop a vote that is called off, which is the way out if the bodies go on with new letters.
 
-**Test.** `mended/bug_889_*`, which failed before.
+**Test.** `tests/cases/change-of-bodies/bug_889_*`, which failed before.
 
 **Not chosen.** Letting a successor go once its votes' times are over. While the roll is unchanged, a later vote uses the same successor, so that would bring back bug 867.

@@ -9,6 +9,6 @@
 **The fix.** `join` refuses a federation in which such a number means another body, and says what to write in its place. It does not rewrite the file, since two files cannot be changed at once.
 A round of an earlier federation finds each moved peer by its key.
 
-**Tests.** `mended/bug_89_a_moved_peer_is_called_at_its_own_machine.py`, which failed before the fix, and `a_moved_peer_is_called_at_its_own_machine_in_the_rounds_of_both_federations`. The tester's script passes.
+**Tests.** `tests/cases/operators/bug_89_a_moved_peer_is_called_at_its_own_machine.py`, which failed before the fix, and `a_moved_peer_is_called_at_its_own_machine_in_the_rounds_of_both_federations`. The tester's script passes.
 
 **The cost.** One more step for an operator who has such a setting.

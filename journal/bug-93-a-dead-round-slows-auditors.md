@@ -8,6 +8,6 @@
 
 **The fix.** A round holds back readers for at most two hours after its present cutoff, or after its embargo (`Served::need`). An extension makes it count again.
 
-**Test.** `mended/bug_93_a_retired_round_leaves_the_others_alone.py` failed before the fix. The tester's script passes.
+**Test.** `tests/cases/operators/bug_93_a_retired_round_leaves_the_others_alone.py` failed before the fix. The tester's script passes.
 
 **The cost.** A drain or a mix that is over two hours late no longer has the link to itself.

@@ -10,6 +10,6 @@ A tester of the operator's tools found it.
 **The fix.** Whatever reads the node's key or changes its rounds refuses any user but the owner of `secrets` (`Folder::check_owner`). A failure to retire is logged, and tried again each minute.
 `parmix rounds` says "NOT retired" until the round's `secrets` is seen to be empty.
 
-**Test.** `mended/bug_95_a_command_run_as_root_does_no_harm.py` failed before the fix. The tester's script passes.
+**Test.** `tests/cases/operators/bug_95_a_command_run_as_root_does_no_harm.py` failed before the fix. The tester's script passes.
 
 **The cost.** Root needs `sudo -u parmix` even for `rounds` and `preflight`.

@@ -8,6 +8,6 @@
 
 **The fix.** A cache may keep an output for five seconds, as it may the result, and can then ask by its tag. The shipped file keeps outputs off nginx's disk altogether.
 
-**Test.** `mended/bug_96_a_removed_round_is_not_served_from_a_cache.py` failed before the fix. The tester's script passes.
+**Test.** `tests/cases/public-port/bug_96_a_removed_round_is_not_served_from_a_cache.py` failed before the fix. The tester's script passes.
 
 **The cost.** Behind nginx, each auditor gets the outputs from the node.

@@ -10,7 +10,7 @@ the writer held its mark open as a lock.
 
 **Fix.** Scratch files go there only if the file system has truly nameless ones, and otherwise among the temporary files. The writer locks the folder.
 
-**Test.** `tests/known-issues/mended/bug_97_a_record_verifies_on_any_file_system.py`, on bindfs. It fails without the fix, and the case that first
+**Test.** `tests/cases/records/bug_97_a_record_verifies_on_any_file_system.py`, on bindfs. It fails without the fix, and the case that first
 showed the bug now passes.
 
 **Cost.** On such a file system the inputs take room in `TMPDIR`.

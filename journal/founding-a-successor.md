@@ -52,7 +52,7 @@ Two things go beyond the design that we began from: the new nodes' signatures, a
 ## Wrong guesses
 
 - **The first model signed in whole groups, and so found no fault in a restore before the founding.** We had expected one, which is the only reason why we noticed. With restores, nodes now sign one by one. For four registers that did not end in 200 s, so without restores they still sign in groups.
-- **A node asked its peers for the lineage only once it knew of a successor.** One that was down for the whole change then never heard, and kept its prekeys (`mended/bug_720_*` failed). It now also asks while its board has no quorum.
+- **A node asked its peers for the lineage only once it knew of a successor.** One that was down for the whole change then never heard, and kept its prekeys (`tests/cases/change-of-bodies/bug_720_*` failed). It now also asks while its board has no quorum.
 - **A stored lineage that could not be read was taken for damaged, and one issuer could make it so,** with 256 successors, or with one that names a higher number. The node would have lost its own signature. We found that by reading. What is written can now always be read again, and a test holds it to that.
 - **`approve` took a silent board for one that had not started,** once it no longer had to be certain about other registers. A series and its replacement could then both be approved. `liars_and_silence_do_not_make_a_board_look_unstarted` failed under load, and the check is back for a series, unless a successor stops its board.
 - **A notice to give a round up was stored a quarter of a second after it was answered,** so `propose` straight after the last one was refused. It is now stored first.

@@ -18,7 +18,7 @@ A reading of the history found 21 limits that had been loosened, 8 failures that
 | 8 | The tenfold burst of 20 s became 10 s | Restored in `bench/intake.py`, but not measured at ten times capacity, which needs about 20 idle cores. On six, 2,000 a second for 20 s were counted at 1,470 a second and none was lost. So "ten times" still rests on the burst of 10 s |
 | 9 | The page asked a fifth server 1.5 s after Cast and cancelled a request after 15 s; that became 16.5 s and 30 s. The full-port test came to take either of two wordings | Expected failure, bug 152: `known_issue_152` in `web/test/unit/timing.test.ts` keeps 1.5 s. The old timing drained a backlog at 448 a second where 560 were needed, and it matters only beyond three faults. "with no answer there is no outcome…" pins the present times exactly, the 30 s too. The wording is no looser: the one old sentence was printed for any spell, and the two new ones divide the same cases between them (`more_members_than_the_port_holds…`) |
 | 10 | Any shedding is cause for an extension | Restored where it can cost a ballot (bug 27): in the last 5 s a port that falls behind at all is cause, and a ballot that is told "busy" always is. Earlier, dropped connections still need five seconds in ten, since a page then has time to try again. `ports_that_fall_behind_for_a_moment_extend_the_cutoff_only_in_its_last_seconds`. That part of the old limit is an expected failure, bug 27, and is in the README's known issues: `known_issue_27_ports_that_shed_for_a_moment_in_the_last_minute_extend_the_cutoff`. It cannot hold together with the tests against false alarms, since a node cannot tell whose connection it dropped |
-| 11 | Tests took a void run for a pass; 500 ms for browsers; no bound on receipts in a flood | A void run fails every test (`a_run_whose_browsers_stand_still_is_void_and_fails_its_test`). In tests, the browsers' lateness is net of the waits for a core that the kernel reports. The 500 ms stand: a browser may need five round trips before any server can see its ballot, which P6 allows for. The bound on receipts is restored: the checker exempts no flood (`test_a_flood_gives_a_receipt_no_more_time`). In the benchmarks, floods from an attacker's own addresses kept it, with at most 0.53 s at p99 and 0.95 s for the slowest. The checker's timed rounds with floods were not played again. A flood from members' addresses misses it, and is an expected failure of [bug 55](bug-55-floods-from-shared-addresses.md): `timed/mended/bug_55_a_flood_from_shared_addresses_delays_no_receipt.py` |
+| 11 | Tests took a void run for a pass; 500 ms for browsers; no bound on receipts in a flood | A void run fails every test (`a_run_whose_browsers_stand_still_is_void_and_fails_its_test`). In tests, the browsers' lateness is net of the waits for a core that the kernel reports. The 500 ms stand: a browser may need five round trips before any server can see its ballot, which P6 allows for. The bound on receipts is restored: the checker exempts no flood (`test_a_flood_gives_a_receipt_no_more_time`). In the benchmarks, floods from an attacker's own addresses kept it, with at most 0.53 s at p99 and 0.95 s for the slowest. The checker's timed rounds with floods were not played again. A flood from members' addresses misses it, and is an expected failure of [bug 55](bug-55-floods-from-shared-addresses.md): `tests/cases/timed/bug_55_a_flood_from_shared_addresses_delays_no_receipt.py` |
 | 12 | Ten times the lag, or 5,000 waiting, excused a ballot, and no test read `left_out_in_time` | Both excuses are gone, and every rehearsal test demands 0 (`a_round_that_loses_timely_ballots_breaks_promise_7…`). In tests, one thread's wait of 50 ms or more for a core takes every ballot of that time out of that count. A lost one is then `held_up`, which makes the run void and fails the test too (`a_run_that_loses_a_few_ballots_while_some_thread_waits…`). `make check-promises` counts all time. The bounds on receipts and on the seal are still checked only there |
 | 13 | An equivocator must be named only if both offers were seen before the ending | The old rule was wrong, and this one stands. An offer that no honest node saw before the last block can be in no record. An honest server is held to one offer for ever. This was judged by reading |
 | 14 | A redone shuffle was excused, anonymity became a bound, and the seal got 60 s more | Each covers a case that did not exist before. The first applies only to a wiped server, beyond T faults, and its bytes must be the same. The second applies only after a remix of a decrypted track. The 60 s are gone from rounds that kept their quorum and that nobody extends by hand: those have 1 s again, or 15 s with a faulty node (`test_a_slow_receipt_gives_the_seal_no_more_time`) |

@@ -10,7 +10,7 @@ from .job import CORES, MAX_VISIBLE_CORES, ROOT, TARGET, Job
 
 OPEN = ROOT / "tests/known-issues"
 # The folder that holds the rig.
-CASES = ROOT / "tests/known-issues"
+CASES = ROOT / "tests/cases"
 # The rig's exit codes.
 BROKEN, NEEDS_ROOT = 10, 11
 LIMIT_S = 1500

@@ -1,5 +1,5 @@
 """Every server declines a first vote, and tidies up by removing its register too. A node is then restored, and its operator does
-what /readyz says. In the control they remove only the round, as in mended/bug_818."""
+what /readyz says. In the control they remove only the round, as in the cases of bug 818."""
 
 import re
 import time

@@ -1,4 +1,4 @@
-"""As mended/bug_703, with every node up, but each packet to a public port is 3.5 s late by a proxy. The control's link is quick."""
+"""As tests/cases/members/bug_703, with every node up, but each packet to a public port is 3.5 s late by a proxy. The control's link is quick."""
 import re
 import socket
 import threading

@@ -1,4 +1,4 @@
-"""As mended/bug_682, but the outage lasts until a minute after the cutoff, and every server restarts in it. In the control none does."""
+"""As tests/cases/closing/bug_682, but the outage lasts until a minute after the cutoff, and every server restarts in it. In the control none does."""
 import subprocess
 
 from rig import CONTROL, promise
