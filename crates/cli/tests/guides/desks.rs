@@ -49,7 +49,13 @@ fn at_once(federation: &mut Federation, desks: [&Desk; 2], commands: [&str; 2]) 
         let command = format!("parmix issuer {} --json --patience {patience}", commands[desk]);
         let said = desks[desk].expect(0, &format!("{command} 2> errors && echo 0 || echo $?"));
         match said.trim().split_once('\n') {
-            Some((answer, "0" | "3" | "4")) => answer.parse().unwrap(),
+            Some((answer, exit @ ("0" | "3" | "4"))) => {
+                let answer: Value = answer.parse().unwrap();
+                for (state, wanted) in [("issued", "0"), ("refused", "3"), ("unknown", "4")] {
+                    assert!(answer["state"] != state || exit == wanted, "{said}");
+                }
+                answer
+            }
             None if said.trim() == "1" && desks[desk].read("errors").contains(STALE) => {
                 json!({"state": "stale"})
             }
