@@ -28,6 +28,7 @@ struct Met {
     outages: Vec<Outages>,
 }
 
+#[expect(clippy::indexing_slicing, reason = "`outages` is one longer than `shares`")]
 impl Met {
     /// Those of the `number`th request.
     fn by(&self, number: usize) -> &Outages {

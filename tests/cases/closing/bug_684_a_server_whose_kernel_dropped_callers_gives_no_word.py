@@ -34,6 +34,7 @@ Path("/proc/sys/net/core/somaxconn").write_text("4096" if CONTROL else "1")
 shape = "-n 600 --window-s 3 --last-ms 0 --steady --tidy --browsers --comment-bytes 0 --think-s 2 --auto-extend-s 1800"
 # With cores to spare, nearly every caller gets through between two stalls. Even with four it is a matter of chance.
 os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-4:])
+latest_due_s = 0
 for _ in range(8):
     run = Rehearsal(shape, flags="--no-mirror --crowded")
     wait_until(run.cutoff - 12)
@@ -56,3 +57,5 @@ for _ in range(8):
     print(f"The kernel dropped {sum(counts.values())} packets. The seal was due {due_s:.1f} s after the close, and came after {summary['close_to_seal_s']}.")
     promise(lost == 0, f"the servers gave their word, and {lost} of {early} members who came before the close have no receipt")
     promise(summary["close_to_seal_s"] >= due_s, "the servers gave their word, though their kernels had dropped callers")
+    latest_due_s = max(latest_due_s, due_s)
+assert CONTROL or latest_due_s > PERIOD_S + 1, "no kernel dropped a caller in the first half, so no play showed anything"
