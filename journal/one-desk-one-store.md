@@ -132,7 +132,7 @@ All five were places where a doubt or an unfinished step was forgotten.
 | fault | cause | now |
 |---|---|---|
 | A merge that was cut short never named a member with two votes | Only rows that were new to the store were compared, after the write | Every merge compares all of the other copy's late members |
-| A list that was mended back to a replaced mailbox was passed over, and the code went to the mistaken one | Cells that an import would *keep* did not count as a difference | They stop all codes until `import` has shown them |
+| A list that was mended back to a replaced mailbox was passed over, and the code went to the mistaken one | Cells that an import would *keep* did not count as a difference | They stop all codes until `import` has shown them, if the value on file came from the list. Our first mend stopped for every kept cell, and so for any list that was merely saved again after an `amend` |
 | Amending a name settled a conflict of addresses | A conflict was settled as a whole | It is settled column by column |
 | `add` and `resume` posted a code to an address in conflict | Only `reissue` and `move` asked | All four do |
 | After a killed `amend`, a waiting letter kept the old address | Remaking the letters came last, and was not recorded as owed | `resume` makes all waiting letters again. Recording the debt would have been one more thing to forget |

@@ -695,7 +695,7 @@ def a_remix_for_a_made_up_blob(run):
 
 @caught_by(remixes.no_remix_comes_after_the_key_is_retired, "small-remix")
 def a_remix_after_all_but_t_have_archived(run):
-    position, nodes = run.record.remixes[0].position - 1, len(run.manifest["servers"] + run.manifest["witnesses"])
+    position, nodes = run.record.remixes[0].position - 1, run.nodes
     run.record.archived += [run.record.deals[0]._replace(server=one, position=position) for one in range(nodes - run.tolerate)]
 
 

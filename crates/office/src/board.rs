@@ -108,7 +108,7 @@ impl Board {
 
     /// As [`standing`](Self::standing), but waits a while for a board that enough servers run, while they catch up or
     /// list its first proposal. A node that left such a board would take away the quorum that withdraws that proposal.
-    fn settled_standing(&self, id: Digest) -> Result<Said<Option<Standing>>> {
+    pub fn settled_standing(&self, id: Digest) -> Result<Said<Option<Standing>>> {
         let (register, end) = (self.0.register(), Instant::now() + 4 * TIMEOUT);
         loop {
             let statuses = register.servers().map(|it| self.0.status(it.into()));

@@ -82,6 +82,8 @@ impl Replaced {
                 };
             let standing = if must_be_certain {
                 board.certain_standing(other.digest())?
+            } else if !is_late && !is_same_line {
+                board.settled_standing(other.digest())?.agreed().flatten()
             } else {
                 board.standing(other.digest())?.agreed().flatten()
             };

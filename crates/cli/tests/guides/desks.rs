@@ -65,13 +65,12 @@ fn at_once(federation: &mut Federation, desks: [&Desk; 2], commands: [&str; 2]) 
     stall(federation);
     let first: [Value; 2] = [0, 1].map(|desk| run(desk, 3));
     assert!(first.iter().any(|said| said["state"] == "unknown"), "{first:?}");
-    for said in first.iter().filter(|said| said["state"] != "refused" && said["state"] != "stale") {
-        let why = said["why"].as_str().unwrap();
-        assert!(
-            why.contains("a change may yet be made") && !why.contains("agree on"),
-            "nothing was sent: {said}"
-        );
-    }
+    // The later command may rightly send nothing, while the earlier one's serial number is not on the board.
+    let why = first[0]["why"].as_str().unwrap();
+    assert!(
+        why.contains("a change may yet be made") && !why.contains("agree on"),
+        "nothing was sent: {first:?}"
+    );
     resume(federation);
     let second = [0, 1].map(|desk| run(desk, 500));
     assert!(second.iter().all(|said| said["state"] != "unknown"), "{second:?}");

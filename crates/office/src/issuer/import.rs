@@ -28,6 +28,9 @@ use crate::{
     table::Row,
 };
 
+/// The store's fact that names the cells which the members' list has changed, and still had when it was last imported.
+const FROM_LIST: &str = "cells from the list";
+
 /// How a list differs from the store. Nothing is written until it is [applied](Self::apply).
 #[derive(Default, Serialize)]
 pub struct Import {
@@ -65,6 +68,13 @@ pub struct Difference {
     pub heading: String,
     pub on_file: String,
     pub given: String,
+}
+
+impl Difference {
+    /// A name for its cell with this value.
+    fn cell(&self, value: &str) -> Digest {
+        Digest::of([&self.id, &self.heading, value].join("\0").as_bytes())
+    }
 }
 
 #[derive(Serialize)]
@@ -306,7 +316,14 @@ impl Import {
                 tables.set_headings(headings)?;
             }
             records.iter().try_for_each(|filed| tables.put(filed))?;
-            digest.map_or(Ok(()), |digest| tables.set_fact("list", &digest))
+            let Some(digest) = digest else { return Ok(()) };
+            let mut from_list: HashSet<Digest> = tables.fact(FROM_LIST)?.unwrap_or_default();
+            for shown in self.changed.iter().chain(&self.kept) {
+                from_list.remove(&shown.cell(&shown.on_file));
+            }
+            from_list.extend(self.changed.iter().map(|changed| changed.cell(&changed.given)));
+            tables.set_fact(FROM_LIST, &from_list)?;
+            tables.set_fact("list", digest)
         })?;
         counter.require_in_charge().await.context(UNCONFIRMED)?;
         drop(turn);
@@ -334,7 +351,11 @@ pub(super) async fn require_imported(counter: &Counter) -> Result<()> {
         })?;
         return Err(Refusal::ListChanged).context(format!("{id:?}, on {place}, has no vote"));
     }
-    let is_left_out = !(import.kept.is_empty() && import.passed_over.is_empty());
+    // A list that has yet to follow the desk is usual. One that takes back its own last word is not.
+    let from_list: HashSet<Digest> =
+        store.read(|tables| tables.fact(FROM_LIST))?.unwrap_or_default();
+    let is_taken_back = |kept: &Difference| from_list.contains(&kept.cell(&kept.on_file));
+    let is_left_out = import.kept.iter().any(is_taken_back) || !import.passed_over.is_empty();
     ensure!(
         !import.has_changes() && !is_left_out && import.missing.is_empty(),
         Refusal::ListChanged
