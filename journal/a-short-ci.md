@@ -73,6 +73,15 @@ With the rest that is about 620, or 19.4 minutes of 32 cores. **So CPU is now th
 
 We expect about 20 minutes with nothing skipped, and 18 to 19 with the hashes renewed.
 
+## The second whole run
+
+It took **26:28, with 580 CPU-minutes** and nothing skipped, beside some other work. The timed jobs ended at 19:00, and the audit page's corpus ran alone for the last three minutes.
+
+**Our guess about debug information was wrong.** Without it the build still took 91 CPU-minutes and 5:49, where we had expected 54. Every test waits for that build, so it is the next thing to shorten.
+The hashes of `models`, `taint`, `backends`, `z3` and `corpus` are from this run.
+
+Two things are still owed: a hung job of `seeds` has no time limit of its own, and `tests/costs.txt` has not been recorded on an idle machine.
+
 ## What we did not do
 
 - **One pool of nextest for the clusters.** It knows neither fractions nor lengths, and cannot share its budget with the cases. It still lists the tests, and runs those that only compute.

@@ -96,3 +96,8 @@ New, in `tests/known-issues/mended`:
 | 874 | begins on 0.5.0, since only its successors have that proof |
 | `an_organiser_whose_board_is_lost_before_the_letters_founds_another` | expects the warning of a best effort, where `approve` refused |
 | `guides/successors.rs` | the same story with two issuers. The stale list comes from the second, where it came from a copy of the desk |
+
+## A wait that the redesign dropped
+
+`approve` used to wait for a board that was catching up, before it judged a replaced round on it. When silence became a warning and no longer a refusal, that wait went too. The case of bug 128 then failed once, in two whole runs and sixteen plays by itself: a node kept the replaced round.
+We read the cause from the code, and did not catch it in the act. The wait is back for a register of another line.

@@ -2,7 +2,7 @@
 
 2027-01-10. In force.
 
-A model reader who wrote none of it compared the tests, cases, models, judges and CI of 0.5.0 with those at `f9a30438`. It only read, so no repair below has been tried. It did not read the mutations, nor every new unit test.
+A model reader who wrote none of it compared the tests, cases, models, judges and CI of 0.5.0 with those at `15a87d17`. It only read, so no repair below has been tried. It did not read the mutations, nor every new unit test.
 
 Most successors are as strict, and what was deleted tested the ladder, the roll call, copies of a desk, or votes that cross registers. CI runs every suite that it ran, and fails on a failed job or an empty stage.
 
@@ -23,3 +23,10 @@ Most successors are as strict, and what was deleted tested the ladder, the roll 
 ## Limits, and not mends
 
 Three expected failures would still fail as they stood: two members whom no server has heard (682), the abort of a round whose board is lost (799), and the opening after every node is restored late (848). Their successors ask for less, and the documents state each limit.
+
+## A second reading
+
+Another model reader checked the repairs, and all that changed after them. Seven of the nine were repaired. The race of two desk commands took any exit code with any state, and now pairs them. A hung job of `seeds` still has no limit.
+The case of bug 684 could pass with no caller dropped, and now asserts that some were.
+
+One change came after that reading. The race's test wanted both commands to have sent a change. Since the desk says truly that a request was not begun, the second sends nothing while the first one's serial number is not on the board. The test now asks it of the first, as the first reader had proposed.
