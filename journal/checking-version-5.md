@@ -102,3 +102,21 @@ Of its three loose checks, the one on new ids is closed, and the other two are o
 ## Not tried
 
 A large vote cut off for 20 minutes, nginx, floods, real browsers, lost unsynced writes, and the groups `remixes`, `use`, `long`, `load` and `limits`. `within` and `register` were not played on the second build.
+
+## After the last fixes
+
+On a calm host, with the same seeds, `votes-dark`, `votes-liars` and `at-the-close` passed. Receipts took 0.26 to 0.36 s at p99, so their earlier misses of P8 were the load's.
+`votes` and `votes-removed-calm` were stopped unfinished after four and a half minutes, and have no verdict on a calm host.
+
+**The main job.** `make demo N=200000` ran three times on each build in turn, on 32 cores of an AMD EPYC that ran nothing else. All six ended verified. The new build lacked only the last two small fixes, of `approve` and of the desk's import.
+
+| | 0.5.0 | version 5 |
+|---|---|---|
+| from the cutoff to a verified result | 46.9, 48.4, 49.9 s | 47.2, 47.6, 50.2 s |
+| receipts at p99 | 179, 182, 182 ms | 181, 182, 184 ms |
+| the nodes' CPU in the window | 559, 581, 589 s | 576, 596, 614 s |
+| the nodes' CPU from the cutoff | 1,096, 1,138, 1,162 s | 1,102, 1,113, 1,166 s |
+
+The slowest run of each build lost 22 s of CPU to its host, and the others 2 to 6 s. The ranges overlap in every row. That job has no browsers, so it does not show what presence costs.
+
+**Size.** The product's source gained about 14,800 lines and lost about 6,500, inner tests included. Each of the three redesigns is larger than what it replaced.
