@@ -1,15 +1,18 @@
 //! Which members have said that they are about to vote, and whether they have been cut off (spec: Members who are missing).
 //!
-//! Pages are abandoned all the time, one by one and among others that finish. An outage looks different: many fall silent
-//! together, and few are heard afterwards.
+//! Pages are abandoned all the time, one by one and among others that finish. An outage looks different: many more than
+//! usual fall silent together.
 
-use std::{collections::HashMap, ops::Range};
+use std::{
+    collections::HashMap,
+    ops::{Range, RangeInclusive},
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parmix_crypto::MemberId;
 use parmix_protocol::presence::{Attendance, FRESH_MS, LAPSE_MS, RENEW_MS};
 
-use super::Period;
+use super::{Period, timers::MISSING_FOR_ALLOWANCE};
 
 /// What is heard this soon after a presence may have been on its way already.
 const IN_FLIGHT_MS: u64 = 1000;
@@ -17,8 +20,9 @@ const IN_FLIGHT_MS: u64 = 1000;
 const TOGETHER_MS: u64 = RENEW_MS + IN_FLIGHT_MS;
 /// Members who were heard within this time get through now. Counted for longer, a trickle would hide an outage.
 const LATELY_MS: u64 = 20_000;
-/// One silent page is put down to abandonment for this many that finish beside it.
-const FINISHED_PER_ABANDONED: usize = 16;
+/// One silent page is put down to abandonment for so many that finish beside it: the most in a vote where pages are
+/// seldom abandoned, and the fewest where they often are.
+const FINISHED_PER_ABANDONED: RangeInclusive<usize> = 2..=16;
 /// So many pages can lose their network together for no reason but that they share a room.
 const TOO_FEW: usize = 3;
 /// Beyond this many members, a ballot that follows no presence is not noted. So many outnumber any group.
@@ -36,11 +40,44 @@ pub(crate) struct Seen {
     direct_ms: u64,
     /// Whether the member has left, or is known to have voted.
     is_finished: bool,
-    /// Whether the member is of a group that nobody explained in time, and that is still missing.
-    is_awaited: bool,
+    /// The member's latest silence, which may have ended.
+    lapse: Option<Lapse>,
 }
 
-/// Members who fell silent together, beyond what abandoned pages and those heard since explain.
+impl Seen {
+    fn first(member: MemberId, heard_ms: u64, is_finished: bool) -> Self {
+        Self { member, signed_ms: 0, heard_ms, direct_ms: 0, is_finished, lapse: None }
+    }
+}
+
+/// What went on when a member fell silent. It is kept with them, so that those who finished then can be forgotten.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Lapse {
+    heard_ms: u64,
+    /// How many finished in the [`TOGETHER_MS`] before that.
+    finished_before: usize,
+    /// How many finished from the same start until the member was due to speak again.
+    finished_beside: usize,
+    /// How many inputs the board had soon afterwards.
+    inputs: usize,
+}
+
+/// What a review needs to know of the round.
+#[derive(Clone, Copy)]
+pub(crate) struct Vote {
+    pub(crate) period: Period,
+    pub(crate) allowance_ms: u64,
+    pub(crate) servers: usize,
+    /// How many inputs the final board has.
+    pub(crate) inputs: usize,
+}
+
+/// For how long so many missing members are waited for.
+pub(super) fn bought_ms(members: usize, allowance_ms: u64) -> u64 {
+    allowance_ms.min(members as u64 * (allowance_ms / MISSING_FOR_ALLOWANCE))
+}
+
+/// Members who fell silent together, beyond what abandoned pages explain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Missing {
     /// How many.
@@ -55,6 +92,9 @@ pub(crate) struct Attendees {
     seen: HashMap<MemberId, Seen>,
     /// Whether anyone may be unfinished. If not, ballots need not be noted.
     expects_anyone: bool,
+    /// Of the members who are no longer in `seen`, how many finished and how many never did.
+    past_finished: usize,
+    past_abandoned: usize,
 }
 
 impl Attendees {
@@ -89,15 +129,7 @@ impl Attendees {
         }
         let is_finished = attendance == Attendance::Left;
         self.expects_anyone |= !is_finished;
-        let first = Seen {
-            member,
-            signed_ms,
-            heard_ms: now_ms,
-            direct_ms: 0,
-            is_finished,
-            is_awaited: false,
-        };
-        let seen = self.seen.entry(member).or_insert(first);
+        let seen = self.seen.entry(member).or_insert(Seen::first(member, now_ms, is_finished));
         (seen.signed_ms, seen.is_finished) = (signed_ms, is_finished);
         if signed_ms.abs_diff(now_ms) <= FRESH_MS {
             seen.heard_ms = now_ms;
@@ -116,15 +148,7 @@ impl Attendees {
     /// until it is on the board, since a liar may have relayed it to this server alone.
     pub(crate) fn note_ballot(&mut self, member: MemberId, is_direct: bool, now_ms: u64) {
         if self.expects_anyone && self.seen.len() < MAX_WITNESSES {
-            let witness = Seen {
-                member,
-                signed_ms: 0,
-                heard_ms: 0,
-                direct_ms: 0,
-                is_finished: true,
-                is_awaited: false,
-            };
-            self.seen.entry(member).or_insert(witness);
+            self.seen.entry(member).or_insert(Seen::first(member, now_ms, true));
         }
         if let Some(seen) = self.seen.get_mut(&member) {
             seen.heard_ms = now_ms;
@@ -137,80 +161,131 @@ impl Attendees {
     /// Finds the largest group of missing members, and forgets those who can be in none any more.
     pub(crate) fn review(
         &mut self,
-        period: Period,
-        servers: usize,
+        vote: Vote,
         now_ms: u64,
         has_voted: impl Fn(MemberId) -> bool,
     ) -> Option<Missing> {
-        // Every page speaks up early in the closing period, so one that has not is silent before its presence lapses.
-        let overdue_ms = if now_ms >= period.cutoff_ms { period.close_ms } else { 0 };
-        let silent_before_ms = now_ms.saturating_sub(LAPSE_MS).max(overdue_ms);
         for seen in self.seen.values_mut() {
             // The clock may have been set back.
             seen.heard_ms = seen.heard_ms.min(now_ms);
             seen.direct_ms = seen.direct_ms.min(now_ms);
             if !seen.is_finished && has_voted(seen.member) {
                 seen.is_finished = true;
-                // The ballot may have come in a block, and never in a relay.
-                if seen.is_awaited {
-                    seen.heard_ms = now_ms;
-                }
             }
         }
-        let times = |time_of: &dyn Fn(&Seen) -> Option<u64>| {
-            let mut times = Vec::from_iter(self.seen.values().filter_map(time_of));
-            times.sort_unstable();
-            times
-        };
-        let is_silent = |seen: &Seen| !seen.is_finished && seen.heard_ms < silent_before_ms;
-        let silent = times(&|seen| is_silent(seen).then_some(seen.heard_ms));
-        let finished = times(&|seen| seen.is_finished.then_some(seen.heard_ms));
-        let (heard, direct) =
-            (times(&|seen| Some(seen.heard_ms)), times(&|seen| Some(seen.direct_ms)));
+        let silent = self.note_lapses(vote, now_ms);
+        let groups = self.missing_groups(&silent, vote, now_ms);
+        self.forget_all_but(&groups, now_ms);
+        groups.into_iter().filter(|group| group.members > 0).max_by_key(|group| group.members)
+    }
 
-        let awaited = times(&|seen| seen.is_awaited.then_some(seen.heard_ms));
-        let awaited_direct = times(&|seen| seen.is_awaited.then_some(seen.direct_ms));
+    fn sorted_times(&self, time_of: impl Fn(&Seen) -> Option<u64>) -> Vec<u64> {
+        let mut times = Vec::from_iter(self.seen.values().filter_map(time_of));
+        times.sort_unstable();
+        times
+    }
+
+    /// Gives each silent member their [`Lapse`], and returns those in the order of time.
+    fn note_lapses(&mut self, vote: Vote, now_ms: u64) -> Vec<Lapse> {
+        let silent_before_ms = silent_before_ms(vote.period, now_ms);
+        // Those who have come back are counted by their lapses.
+        let finished = self.sorted_times(|seen| {
+            let is_back = seen.lapse.is_some_and(|lapse| lapse.heard_ms == seen.heard_ms);
+            (seen.is_finished && !is_back).then_some(seen.heard_ms)
+        });
+        let mut lapses = Vec::new();
+        for seen in self.seen.values_mut() {
+            let heard_ms = seen.heard_ms;
+            if seen.is_finished || heard_ms >= silent_before_ms {
+                continue;
+            }
+            let settled = seen
+                .lapse
+                .filter(|lapse| lapse.heard_ms == heard_ms && is_settled(heard_ms, now_ms));
+            let together = together(heard_ms);
+            let lapse = settled.unwrap_or_else(|| Lapse {
+                heard_ms,
+                finished_before: count(&finished, &together),
+                finished_beside: count(&finished, &(together.start..due_ms(heard_ms, vote.period))),
+                inputs: vote.inputs,
+            });
+            lapses.push(*seen.lapse.insert(lapse));
+        }
+        lapses.sort_unstable_by_key(|lapse| lapse.heard_ms);
+        lapses
+    }
+
+    /// Each lapse ends a group. Returns those that abandonment does not explain, in the order of time. Before the
+    /// cutoff, some of them have nobody missing yet.
+    fn missing_groups(&self, lapses: &[Lapse], vote: Vote, now_ms: u64) -> Vec<Missing> {
+        let Vote { period, allowance_ms, servers, inputs } = vote;
+        let silent_before_ms = silent_before_ms(period, now_ms);
+        let silent = Vec::from_iter(lapses.iter().map(|lapse| lapse.heard_ms));
+        let back = self.sorted_times(|seen| {
+            let is_back = seen.is_finished || seen.heard_ms >= silent_before_ms;
+            Some(seen.lapse.filter(|_| is_back)?.heard_ms)
+        });
+        let heard = self.sorted_times(|seen| Some(seen.heard_ms));
+        let direct = self.sorted_times(|seen| Some(seen.direct_ms));
+        let is_finished = |seen: &&Seen| seen.is_finished && seen.heard_ms < silent_before_ms;
+        let all_finished = self.past_finished + self.seen.values().filter(is_finished).count();
+        let all_silent = self.past_abandoned + silent.len();
 
         let mut groups = Vec::new();
-        for &last_ms in &silent {
-            // The network may have worked until the last of them was due to speak again, or until the close.
-            let due_ms = period.close_ms.clamp(last_ms + IN_FLIGHT_MS, last_ms + TOGETHER_MS);
-            let first_ms = last_ms.saturating_sub(TOGETHER_MS);
-            let (together, beside) = (first_ms..last_ms + 1, first_ms..due_ms);
-            let since = due_ms.max(now_ms.saturating_sub(LATELY_MS))..u64::MAX;
-            // Liars may be all that members can reach, and then relay their presence and drop their ballots.
-            let believed = |heard: &[u64], direct: &[u64], since: &Range<u64>| {
-                count(heard, since).min(2 * servers * count(direct, since))
-            };
-            let through = if awaited.binary_search(&last_ms).is_ok() {
-                // A small share of a long outage's backlog would outnumber the group, so only its own members count.
-                believed(&awaited, &awaited_direct, &(due_ms..u64::MAX))
-            } else {
+        for lapse in lapses {
+            let since_ms = lapse.heard_ms;
+            let in_group = count(&silent, &together(since_ms));
+            // Twice the rate of abandonment in the rest of the vote is still usual.
+            let per_abandoned = (all_finished.saturating_sub(lapse.finished_before))
+                .checked_div(2 * (all_silent - in_group))
+                .unwrap_or(usize::MAX)
+                .clamp(*FINISHED_PER_ABANDONED.start(), *FINISHED_PER_ABANDONED.end());
+            let finished = lapse.finished_beside + count(&back, &together(since_ms));
+            let mut members = in_group.saturating_sub(finished / per_abandoned + TOO_FEW);
+            if now_ms > since_ms + bought_ms(members, allowance_ms) {
+                // They have had their time, if others could vote in it.
+                let later = inputs.saturating_sub(lapse.inputs);
+                members = members.saturating_sub(later / FINISHED_PER_ABANDONED.end());
+            }
+            if members == 0 {
+                continue;
+            }
+            // Pages also seem silent when liars stop relaying for them, until they cast or leave at the close. So
+            // before the cutoff a group counts only beyond those who get through.
+            if now_ms < period.cutoff_ms {
+                let lately =
+                    due_ms(since_ms, period).max(now_ms.saturating_sub(LATELY_MS))..u64::MAX;
+                // Liars may be all that members can reach, and then relay their presence and drop their ballots.
+                let through = count(&heard, &lately).min(2 * servers * count(&direct, &lately));
                 // New members keep coming until the close. Up to half of that flow is what an outage of most has left.
-                let flowing_ms = now_ms.min(period.close_ms).saturating_sub(since.start);
-                let half_flow = count(&finished, &together) as u64 * flowing_ms / (2 * TOGETHER_MS);
-                believed(&heard, &direct, &since).saturating_sub(half_flow as usize)
-            };
-            let explained = count(&finished, &beside) / FINISHED_PER_ABANDONED + through + TOO_FEW;
-            if let members @ 1.. = count(&silent, &together).saturating_sub(explained) {
-                groups.push(Missing { members: members as u32, since_ms: last_ms });
+                let flowing_ms = now_ms.min(period.close_ms).saturating_sub(lately.start);
+                let half_flow = lapse.finished_before as u64 * flowing_ms / (2 * TOGETHER_MS);
+                members = members.saturating_sub(through.saturating_sub(half_flow as usize));
             }
+            groups.push(Missing { members: members as u32, since_ms });
         }
+        groups
+    }
 
+    fn forget_all_but(&mut self, groups: &[Missing], now_ms: u64) {
+        let is_in_a_group = |heard_ms: u64| {
+            let next = groups.get(groups.partition_point(|group| group.since_ms < heard_ms));
+            next.is_some_and(|group| together(group.since_ms).contains(&heard_ms))
+        };
         self.seen.retain(|_, seen| {
-            let next = groups.get(groups.partition_point(|group| group.since_ms < seen.heard_ms));
-            let is_settled = seen.heard_ms + LATELY_MS < now_ms;
-            seen.is_awaited &= !groups.is_empty();
-            if next.is_some_and(|group| group.since_ms <= seen.heard_ms + TOGETHER_MS) {
-                seen.is_awaited |= is_settled && !seen.is_finished;
-                return true;
+            // Members stay until no replay would be fresh. By then every group that they could be in is settled.
+            let stays = now_ms <= seen.heard_ms + 2 * FRESH_MS
+                || seen.lapse.is_some_and(|lapse| is_in_a_group(lapse.heard_ms));
+            if !stays {
+                *(if seen.is_finished {
+                    &mut self.past_finished
+                } else {
+                    &mut self.past_abandoned
+                }) += 1;
             }
-            // By now every group that the member could be in is complete. They stay until no replay would be fresh.
-            seen.is_finished |= is_settled;
-            !seen.is_finished || seen.is_awaited || now_ms <= seen.heard_ms + 2 * FRESH_MS
+            stays
         });
         self.expects_anyone = self.seen.values().any(|seen| !seen.is_finished);
-        groups.into_iter().max_by_key(|group| group.members)
     }
 
     /// What must outlast a restart. It is nothing while too few are present to go missing.
@@ -226,8 +301,30 @@ impl Attendees {
 
     pub(crate) fn from_saved(saved: Vec<Seen>) -> Self {
         let seen = saved.into_iter().map(|seen| (seen.member, seen)).collect();
-        Self { seen, expects_anyone: true }
+        Self { seen, expects_anyone: true, ..Self::default() }
     }
+}
+
+/// Whoever is unfinished, and was last heard before this, is silent. Every page speaks up early in the closing period,
+/// so from the cutoff on one that has not is silent before its presence lapses.
+fn silent_before_ms(period: Period, now_ms: u64) -> u64 {
+    let overdue_ms = if now_ms >= period.cutoff_ms { period.close_ms } else { 0 };
+    now_ms.saturating_sub(LAPSE_MS).max(overdue_ms)
+}
+
+/// When the members of a group were last heard, if the last of them was at `last_ms`.
+fn together(last_ms: u64) -> Range<u64> {
+    last_ms.saturating_sub(TOGETHER_MS)..last_ms + 1
+}
+
+/// The network may have worked until the last of a group was due to speak again, or until the close.
+fn due_ms(last_ms: u64, period: Period) -> u64 {
+    period.close_ms.clamp(last_ms + IN_FLIGHT_MS, last_ms + TOGETHER_MS)
+}
+
+/// Whether all who finish beside a group have done so.
+fn is_settled(last_ms: u64, now_ms: u64) -> bool {
+    last_ms + LATELY_MS < now_ms
 }
 
 fn count(sorted_ms: &[u64], within_ms: &Range<u64>) -> usize {

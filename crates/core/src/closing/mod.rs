@@ -21,7 +21,8 @@ mod words;
 use std::{sync::Arc, time::Duration};
 
 pub use attendance::Missing;
-pub(crate) use attendance::{Attendees, Seen};
+use attendance::bought_ms;
+pub(crate) use attendance::{Attendees, Seen, Vote};
 pub(crate) use extensions::Extensions;
 use late_opening::Lateness;
 use parmix_crypto::{ServerId, sign::SigningKey};
@@ -31,8 +32,7 @@ use parmix_protocol::{
     manifest::{DEFAULT_CLOSING_MS, Times},
 };
 use timers::{
-    BOUGHT_MS, GRACE_MS, HOLD, MAX_STEPS, MISSING_FOR_ALLOWANCE, PATIENCE, PAUSE, REPEAT_MS,
-    SILENT_MS, STEP_MS, Timer, WAKING,
+    GRACE_MS, HOLD, MAX_STEPS, PATIENCE, PAUSE, REPEAT_MS, SILENT_MS, STEP_MS, Timer, WAKING,
 };
 pub(crate) use wellness::Trouble;
 use wellness::Wellness;
@@ -209,8 +209,8 @@ impl Closing {
 
     /// Missing members are trouble, for as long past the close's cutoff as their credentials buy.
     pub(crate) fn note_missing(&mut self, missing: Missing, clock: WallTime) {
-        let each_ms = BOUGHT_MS.min(self.times().auto_extend_ms / MISSING_FOR_ALLOWANCE);
-        if !clock.has_reached(self.period.cutoff_ms + u64::from(missing.members) * each_ms) {
+        let bought_ms = bought_ms(missing.members as usize, self.times().auto_extend_ms);
+        if !clock.has_reached(self.period.cutoff_ms + bought_ms) {
             self.note_trouble(Trouble::CutOff, missing.since_ms, clock.unix_ms());
         }
     }

@@ -20,9 +20,7 @@ pub const GRACE_MS: u64 = 16_000;
 pub const STEP_MS: u64 = 5000;
 /// The most of them that a server signs at once. They span a calm and a period, and leave room for an operator's consents.
 pub const MAX_STEPS: usize = 6;
-/// How long past the cutoff each missing member holds the seal.
-pub const BOUGHT_MS: u64 = 60_000;
-/// It is less if the allowance is short, so that no fewer than this many can use all of it.
+/// Each missing member is waited for with a share of the allowance, so that no fewer than this many can use all of it.
 pub const MISSING_FOR_ALLOWANCE: u64 = 20;
 /// How often a server looks for missing members.
 pub const REVIEW_MS: u64 = 1000;

@@ -10,7 +10,7 @@ use super::Ledger;
 use crate::{
     Now,
     closing::{
-        Attendees, Missing, Period, Seen,
+        Attendees, Missing, Period, Seen, Vote,
         timers::{CLAIM_LIFE, RELAY_PRESENCE_MS, REVIEW_MS, Timer},
     },
     disk::{Disk, Note},
@@ -132,8 +132,13 @@ impl Ledger {
         if attending.review.is_due(now.steady, REVIEW_MS) || precedes_word {
             let has_voted =
                 |member| state.inputs().place_of(member).is_ok_and(|place| place.is_some());
-            let missing =
-                attending.attendees.review(period, self.round.server_count(), now_ms, has_voted);
+            let vote = Vote {
+                period,
+                allowance_ms: self.round.manifest().times.auto_extend_ms,
+                servers: self.round.server_count(),
+                inputs: state.progress().inputs() as usize,
+            };
+            let missing = attending.attendees.review(vote, now_ms, has_voted);
             match (attending.missing, missing) {
                 (None, Some(Missing { members, .. })) => {
                     tracing::warn!(members, "members who were about to vote have fallen silent");

@@ -90,15 +90,20 @@ fn the_seal_follows_once_most_of_the_hall_is_back() {
 
 /// Those who cast during the outage had no presence, and are many more than the group.
 #[test]
-fn the_seal_still_waits_if_only_a_third_of_the_group_is_back_among_many_others() {
-    let mut net = net();
-    tell(&mut net, 0..60, Here, &ALL[..9]);
-    net.lead_until(C + 15_000, &ALL);
-    for member in (0..20).chain(100..200) {
-        net.node(member as u16 % 9).admit(&net.ballot(member, 0), net.now_ms);
+fn the_seal_still_waits_for_the_rest_of_a_group_if_part_of_it_is_back_among_many_others() {
+    // One of those who stay away is put down to abandonment for each 16 who are back.
+    for (back, still_missing) in [(20, 60 - 20 - 1 - 3), (35, 60 - 35 - 2 - 3)] {
+        let mut net = net();
+        tell(&mut net, 0..60, Here, &ALL[..9]);
+        net.lead_until(C + 15_000, &ALL);
+        for member in (0..back).chain(100..200) {
+            net.node(member as u16 % 9).admit(&net.ballot(member, 0), net.now_ms);
+        }
+        net.lead_until(C + 45_000, &ALL);
+        assert_eq!(missing(&net, 0), Some(still_missing));
+        net.lead_until(TOP - 1000, &ALL);
+        assert!(!net.is_sealed());
     }
-    net.lead_until(TOP - 1000, &ALL);
-    assert_eq!((net.is_sealed(), missing(&net, 0)), (false, Some(17)));
 }
 
 #[test]
@@ -124,13 +129,67 @@ fn pages_that_are_abandoned_among_others_that_finish_hold_nothing() {
 }
 
 #[test]
-fn a_silent_group_holds_nothing_if_as_many_get_through_after_it() {
-    for (others, is_sealed) in [(12, true), (3, false)] {
-        let mut net = net();
-        tell(&mut net, 0..15, Here, &ALL[..9]);
+fn a_hall_that_is_cut_off_holds_the_seal_though_many_more_get_through_from_elsewhere() {
+    let mut net = net();
+    tell(&mut net, 0..15, Here, &ALL[..9]);
+    net.run_until(CLOSE, &ALL);
+    tell(&mut net, 100..200, Left, &ALL[..9]);
+    assert!(!seals_at_once(net));
+}
+
+/// A healthy round, this long before the close.
+fn net_before(close_in_ms: u64, members: u32) -> Net {
+    let mut net = Net::of(Plan { auto_extend_ms: ALLOWANCE, ..Plan::nine(members) });
+    net.now_ms = CLOSE - close_in_ms;
+    ALL.into_iter().for_each(|node| net.restart(node));
+    net
+}
+
+/// Five are missing, which buys a quarter of the allowance.
+#[test]
+fn a_group_that_has_had_its_time_holds_nothing_if_sixteen_times_as_many_have_voted_since() {
+    for (voters, is_sealed) in [(80, true), (79, false)] {
+        let mut net = net_before(45_000, 200);
+        tell(&mut net, 0..8, Here, &ALL[..9]);
+        net.run_until(CLOSE - 22_000, &ALL);
+        for member in 100..100 + voters {
+            net.node(member as u16 % 9).admit(&net.ballot(member, 0), net.now_ms);
+        }
+        net.lead_until(C + 200, &ALL);
+        assert_eq!(net.is_sealed(), is_sealed, "{voters} voters");
+    }
+}
+
+/// A third of the pages renew at liars, which stop relaying. All leave at the close, and tell honest servers so.
+#[test]
+fn liars_who_stop_relaying_for_their_pages_do_not_delay_the_seal() {
+    let mut net = net_before(20_000, 200);
+    tell(&mut net, 0..90, Here, &ALL[..9]);
+    for before_ms in [13_000, 8000, 3000] {
+        net.run_until(CLOSE - before_ms, &ALL);
+        tell(&mut net, 30..90, Here, &HONEST[..6]);
+    }
+    net.run_until(CLOSE, &ALL);
+    tell(&mut net, 0..90, Left, &HONEST[..6]);
+    assert!(seals_at_once(net));
+}
+
+/// Whoever cast in the outage had no presence, and may still be waiting to connect again.
+#[test]
+fn an_outage_of_most_members_that_ends_at_the_close_is_followed_by_a_calm() {
+    // The others get through at under half the earlier rate, or only to liars.
+    for (finished_before, others, servers) in [(40, 30, &HONEST[..6]), (0, 100, &LIARS[..])] {
+        let mut net = net_before(20_000, 200);
+        tell(&mut net, 0..20, Here, &HONEST[..6]);
+        tell(&mut net, 20..20 + finished_before, Left, &HONEST[..6]);
+        net.run_until(CLOSE - 19_000, &ALL);
+        tell(&mut net, 0..20, Here, &HONEST[..6]);
+        net.run_until(CLOSE - 12_000, &ALL);
+        tell(&mut net, 100..100 + others, Left, servers);
         net.run_until(CLOSE, &ALL);
-        tell(&mut net, 100..100 + others, Left, &ALL[..9]);
-        assert_eq!(seals_at_once(net), is_sealed, "{others} others");
+        tell(&mut net, 0..20, Left, &HONEST[..6]);
+        net.run_until(C + 100, &HONEST);
+        assert!(!net.liars_can_seal(), "{others} others");
     }
 }
 
@@ -147,11 +206,9 @@ fn those_who_get_through_before_a_group_is_due_do_not_hide_its_silence() {
 
 /// Ten members come in each second, and each stays for four. From 30 s before the close only some get through.
 #[test]
-fn an_outage_of_most_members_is_seen_though_the_rest_keep_coming_and_abandoned_pages_are_not_one() {
-    for (cut_of_ten, abandoned_of_ten, is_sealed) in [(7, 0, false), (0, 2, true)] {
-        let mut net = Net::of(Plan { auto_extend_ms: ALLOWANCE, ..Plan::nine(450) });
-        net.now_ms = CLOSE - 45_000;
-        ALL.into_iter().for_each(|node| net.restart(node));
+fn an_outage_of_some_members_is_seen_though_the_rest_keep_coming_and_abandoned_pages_are_not_one() {
+    for (cut_of_ten, abandoned_of_ten, is_sealed) in [(7, 0, false), (3, 0, false), (0, 2, true)] {
+        let mut net = net_before(45_000, 450);
         for moment in 0..490_u32 {
             let leaver = moment.checked_sub(40).filter(|member| member % 10 >= abandoned_of_ten);
             let comer = Some(moment).filter(|_| moment < 450);
@@ -164,7 +221,16 @@ fn an_outage_of_most_members_is_seen_though_the_rest_keep_coming_and_abandoned_p
             }
             net.run_until(net.now_ms + 100, &ALL);
         }
-        net.lead_until(C + if is_sealed { 200 } else { 40_000 }, &ALL);
+        net.lead_until(
+            C + if is_sealed {
+                200
+            } else if cut_of_ten > 5 {
+                40_000
+            } else {
+                5000
+            },
+            &ALL,
+        );
         assert_eq!(net.is_sealed(), is_sealed, "{cut_of_ten} in ten cut off");
     }
 }

@@ -362,7 +362,7 @@ fn waiting(progress: &Progress, missing: &Missing, health: &Health) -> Option<(N
     if let Some(silent) = health.missing_members {
         let message = format!(
             "waiting for members: at least {} who were about to vote fell silent together, and few others get \
-             through. Check the way from members to the servers. Each of them can hold the seal for up to a minute",
+             through. Check the way from members to the servers. Each of them can hold the seal for a twentieth of `auto_extend`",
             silent.members
         );
         return Some((Need::Members, Waiting { nodes: Vec::new(), message, recent: true }));

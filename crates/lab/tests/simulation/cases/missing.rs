@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use parmix_core::closing::timers::{BOUGHT_MS, LONGEST_CALM_MS, STEP_MS};
+use parmix_core::closing::timers::{LONGEST_CALM_MS, STEP_MS};
 use parmix_lab::{lies::Name, workload::Disk};
 
 use super::{outages::round, play_all};
@@ -17,6 +17,8 @@ use crate::{
 
 const MINUTE_MS: u64 = 60_000;
 const ALLOWANCE_MS: u64 = 90 * MINUTE_MS;
+/// What each missing member buys of it.
+const BOUGHT_MS: u64 = ALLOWANCE_MS / 20;
 /// From the end of a long outage to the seal: a calm, half a period, a step, and time to notice.
 const AFTERWARDS_MS: u64 = LONGEST_CALM_MS + CLOSING_MS / 2 + STEP_MS + 4000;
 
@@ -163,10 +165,10 @@ fn a_stranger_cannot_feign_an_outage_even_with_three_liars() {
 
 /// A few others vote around the cutoff, and outnumber the smaller groups.
 #[test]
-fn three_members_cannot_hold_a_vote_open_and_each_further_one_buys_a_minute_at_most() {
-    let reports = play_all(&[3, 4, 10].map(|count| falling_silent(count, false)));
-    let [three, four, ten] = [0, 1, 2].map(|run| reports[run].seal_ms);
+fn three_members_cannot_hold_a_vote_open_and_each_further_one_buys_a_twentieth_of_the_allowance() {
+    let reports = play_all(&[3, 4, 5].map(|count| falling_silent(count, false)));
+    let [three, four, five] = [0, 1, 2].map(|run| reports[run].seal_ms);
     assert!(reports[0].extensions_ms.is_empty() && three < 2000, "{:?}", reports[0]);
     assert!(four < BOUGHT_MS + AFTERWARDS_MS, "{four} ms");
-    assert!((7 * BOUGHT_MS..7 * BOUGHT_MS + AFTERWARDS_MS).contains(&ten), "{ten} ms");
+    assert!((2 * BOUGHT_MS..2 * BOUGHT_MS + AFTERWARDS_MS).contains(&five), "{five} ms");
 }
