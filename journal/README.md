@@ -76,6 +76,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [authenticated-time](authenticated-time.md): authenticated time in place of the older clock
 - [closing-period](closing-period.md): why the seal now needs T + 1 servers' word, and the drain is gone
 - [waiting-for-members](waiting-for-members.md): signed presence in place of the roll call, and short steps in place of the ladder
+- [waiting-though-others-get-through](waiting-though-others-get-through.md): from the cutoff on, only abandoned pages explain silence
 - [events-in-place-of-clocks](events-in-place-of-clocks.md): the board says when a round secret goes
 - [rationing-by-credential](rationing-by-credential.md): floods from members' own addresses, nginx in front, and what a server must know at the close
 - [additions-carry-a-pseudonym](additions-carry-a-pseudonym.md): the board refuses a late member's second slot
