@@ -10,7 +10,7 @@ use parmix_crypto::{
     encoding::BYTES_PER_POINT,
     hazmat::LocalKeys,
     set_root_cache_bytes,
-    shuffle::{self, Blocks, Permuted, Slot},
+    shuffle::{self, Permuted, Slot},
     submission,
 };
 
@@ -67,8 +67,7 @@ fn main() -> Result<()> {
     let (rows, width, runs) = (argument(1, 55_555)?, argument(2, 5)?, argument(3, 3)?);
     rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build_global()?;
     set_root_cache_bytes(3 * rows * ciphertext_len(width));
-    let mut local = LocalKeys::new(ROUND, 9, 3, width)?;
-    local.keys = local.keys.with_blocks(Blocks::ByRowsAndWidth);
+    let local = LocalKeys::new(ROUND, 9, 3, width)?;
     let (key, secret) = (local.keys.public_key(), local.secrets.last().ok_or("no server")?);
     shuffle::prepare(key, rows);
     let plaintext = vec![7; BYTES_PER_POINT * width];

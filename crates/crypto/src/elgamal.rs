@@ -32,14 +32,16 @@ pub const fn ciphertext_len(width: usize) -> usize {
     WORD * (width + 1)
 }
 
-/// How the proofs of a round's shuffles cut a batch into blocks. Prover and verifier must agree on it.
+/// What proves a round's shuffles. Prover and verifier must agree on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Blocks {
-    /// Up to eight, which gives the shortest proof. This is the rule of protocol version 3.
+pub enum Argument {
+    /// Groth's, from protocol version 5 on.
     #[default]
-    ByRows,
-    /// As [`Blocks::ByRows`], but two for wide ciphertexts, which are then proved in half the time.
-    ByRowsAndWidth,
+    Groth,
+    /// Bayer and Groth's with up to eight blocks, as in version 3.
+    BayerGroth3,
+    /// The same with two blocks for wide ciphertexts, as in version 4.
+    BayerGroth4,
 }
 
 /// A round's encryption key: one point for each point of a plaintext. Clones share their memory.
@@ -48,7 +50,7 @@ pub enum Blocks {
 /// whoever knows a linear relation among the points and the generator can follow each row through a
 /// shuffle, whose proof still holds. A key from [`keygen`](crate::keygen) has no such relation.
 #[derive(Clone)]
-pub struct PublicKey(Arc<Inner>, Blocks);
+pub struct PublicKey(Arc<Inner>, Argument);
 
 struct Inner {
     components: Vec<Element>,
@@ -119,18 +121,18 @@ impl PublicKey {
                 tables: OnceLock::new(),
                 mask_tables: OnceLock::new(),
             }),
-            Blocks::default(),
+            Argument::default(),
         ))
     }
 
-    /// The same key, for shuffles whose proofs follow this rule.
+    /// The same key, for shuffles that this argument proves.
     #[must_use]
-    pub fn with_blocks(self, blocks: Blocks) -> Self {
-        Self(self.0, blocks)
+    pub fn with_argument(self, argument: Argument) -> Self {
+        Self(self.0, argument)
     }
 
-    /// The rule that the proofs of shuffles under this key follow.
-    pub fn blocks(&self) -> Blocks {
+    /// What proves the shuffles under this key.
+    pub fn argument(&self) -> Argument {
         self.1
     }
 
@@ -140,7 +142,7 @@ impl PublicKey {
             return Ok(self.clone());
         }
         let some = self.0.components.get(columns).ok_or(Error::Length)?;
-        Ok(Self::new(Independent(some.to_vec()))?.with_blocks(self.blocks()))
+        Ok(Self::new(Independent(some.to_vec()))?.with_argument(self.argument()))
     }
 
     /// The concatenated components.

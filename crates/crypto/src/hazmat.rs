@@ -36,6 +36,20 @@ pub fn shuffle_in_order(
     shuffle::Permuted { key: key.clone(), context, randomness, mixed }.into_shuffled()
 }
 
+/// A true shuffle whose masks have only `bits` bits, from 129 to 155, and the number of tries that failed before its proof.
+pub fn shuffle_with_narrow_masks(
+    slot: &Slot,
+    key: &PublicKey,
+    secret: &RoundSecret,
+    input: &[u8],
+    bits: u8,
+) -> Result<(Shuffled, u32)> {
+    let mut permuted = shuffle::Permuted::new(slot, key, secret, input)?;
+    permuted.randomness.message(&[bits]);
+    let (proof, failed_tries) = permuted.prove_with_masks_of(bits.into())?;
+    Ok((Shuffled { output: permuted.mixed.output, proof }, failed_tries))
+}
+
 /// A well-formed deal that gives false shares to `victims`, so that its proof fails.
 pub fn bad_deal(
     setup: &Setup,

@@ -55,6 +55,17 @@ impl Stream {
         self.values(count, |bytes| Scalar::from(u128::from_le_bytes(*bytes)))
     }
 
+    /// Uniform scalars below `2^bits`, from 20 bytes each. They are wiped when dropped.
+    pub fn short_scalars(self, count: usize, bits: u32) -> Zeroizing<Vec<Scalar>> {
+        let kept = |place: u32| ((1_u16 << bits.saturating_sub(8 * place).min(8)) - 1) as u8;
+        let mask: [u8; 32] = std::array::from_fn(|place| kept(place as u32));
+        Zeroizing::new(self.values(count, |bytes: &[u8; 20]| {
+            let mut word = mask;
+            word.iter_mut().zip(bytes).for_each(|(kept, byte)| *kept &= byte);
+            Scalar::from_bytes_mod_order(word)
+        }))
+    }
+
     /// Numbers below 2¹²⁸, which are wiped when dropped.
     pub fn numbers(self, count: usize) -> Zeroizing<Vec<u128>> {
         Zeroizing::new(self.values(count, |bytes| u128::from_le_bytes(*bytes)))

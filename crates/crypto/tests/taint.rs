@@ -16,7 +16,7 @@ use std::{
 use curve25519_dalek::Scalar;
 use parmix_crypto::{
     BatchId, Digest, RoundId, RoundSecret, ServerId, Step, ciphertext_len, coin, decrypt,
-    hazmat::LocalKeys,
+    hazmat::{self, LocalKeys},
     permutation,
     shuffle::{self, Slot},
     sign::public_keys,
@@ -37,9 +37,10 @@ struct Case {
     report: Option<&'static str>,
 }
 
-const CASES: [Case; 8] = [
+const CASES: [Case; 9] = [
     Case { name: "a shuffle", run: shuffle, report: None },
     Case { name: "a small shuffle", run: small_shuffle, report: None },
+    Case { name: "a shuffle whose prover starts again", run: retried_shuffle, report: None },
     Case { name: "shares and an endorsement", run: shares, report: None },
     Case { name: "members' keys", run: members_keys, report: None },
     Case { name: "control: Fisher and Yates's shuffle", run: leaky_order, report: Some(ADDRESS) },
@@ -63,7 +64,7 @@ fn keys(width: usize) -> LocalKeys {
     LocalKeys::new(ROUND, 1, 0, width).expect("the parameters are valid")
 }
 
-/// With this many rows a shuffle takes the paths of a real batch: eight blocks, the cache of roots, tables
+/// With this many rows a shuffle takes the paths of a real batch: many blocks, the cache of roots, tables
 /// that need several inversions, and a sort that is divided among threads. `TAINT_ROWS` overrides it.
 const ROWS: usize = 2320;
 
@@ -76,6 +77,18 @@ fn shuffle() {
 
 fn small_shuffle() {
     shuffle_of(37, 2);
+}
+
+fn retried_shuffle() {
+    let keys = keys(1);
+    let (key, input) = (keys.keys.public_key(), batch(&keys, 9));
+    let made = watching_frees(|| {
+        let secret = RoundSecret::from_bytes(secret_bytes());
+        hazmat::shuffle_with_narrow_masks(&SLOT, key, &secret, &input, 130)
+    });
+    let (mixed, failed_tries) = made.expect("the batch is valid");
+    assert!(failed_tries > 0);
+    assert_eq!(shuffle::verify(&SLOT, key, &input, &mixed.output, &mixed.proof), Ok(()));
 }
 
 fn shuffle_of(rows: usize, width: usize) {

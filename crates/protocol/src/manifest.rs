@@ -422,10 +422,13 @@ pub(crate) fn check_board(
 }
 
 impl Manifest {
-    /// How the proofs of its shuffles cut a batch into blocks.
-    pub fn proof_blocks(&self) -> parmix_crypto::shuffle::Blocks {
-        use parmix_crypto::shuffle::Blocks;
-        if self.version == 3 { Blocks::ByRows } else { Blocks::ByRowsAndWidth }
+    /// What proves its shuffles.
+    pub fn shuffle_argument(&self) -> parmix_crypto::shuffle::Argument {
+        use parmix_crypto::shuffle::Argument;
+        match self.version {
+            3 => Argument::BayerGroth3,
+            _ => Argument::BayerGroth4,
+        }
     }
 
     /// Whether it is of an earlier version. Its record verifies, but no node opens it.

@@ -38,7 +38,8 @@ impl Size {
             }
             let width = form.columns(track).len();
             let layer = inputs * ciphertext_len(width) as u64;
-            let proofs = round.manifest().proof_blocks().proof_len(inputs as usize, width) as u64;
+            let proofs =
+                round.manifest().shuffle_argument().proof_len(inputs as usize, width) as u64;
             size.record += steps * (layer + proofs) + inputs * form.packed_len(track) as u64;
             // One layer waits for the next step, and about as much again is being checked.
             size.scratch += 2 * layer;

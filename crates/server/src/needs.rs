@@ -46,7 +46,7 @@ impl Needs {
         for &track in manifest.form.tracks() {
             let width = manifest.form.columns(track).len();
             let step = (rows * ciphertext_len(width)
-                + manifest.proof_blocks().proof_len(rows, width)) as u64;
+                + manifest.shuffle_argument().proof_len(rows, width)) as u64;
             let share = decrypt::share_len(rows, width) as u64;
             outputs += (rows * manifest.form.packed_len(track)) as u64;
             needs.record_blobs += phases * seats * step;

@@ -1,7 +1,7 @@
 //! Secret scalars times public points, in constant time.
 
 use curve25519_dalek::{RistrettoPoint, Scalar};
-use parmix_simd::{Backend, Cell, Table};
+use parmix_simd::{Backend, Cell, SecretWeights, Table};
 use rayon::prelude::*;
 use zeroize::Zeroizing;
 
@@ -86,6 +86,26 @@ pub(crate) fn multiply_first_column(
         output.copy_from_slice(&Backend::get().multiples(&rows.decode(0)?, secrets));
         Ok(())
     })
+}
+
+/// `Σᵢ weights[i]·rows[i][j]` for each column `j`. Weights beyond the last row do not count.
+pub(crate) fn column_sums(rows: Rows, weights: SecretWeights) -> Result<Sums> {
+    let parts_for_threads = rayon::current_num_threads().div_ceil(rows.columns());
+    let len = rows.len().div_ceil(parts_for_threads).next_multiple_of(TASK_ROWS).min(CHUNK);
+    let of_column = |column| {
+        let of_part = |(rows, values): (Rows, _)| {
+            let weights = SecretWeights { values, ..weights };
+            Ok(Backend::get().secret_sums(&[weights], [&rows.decode(column)?]))
+        };
+        let parts = rows.chunks(len).zip(weights.values.par_chunks(len)).map(of_part);
+        parts.try_reduce(|| no_sums(1), |sums, others| Ok(add_sums(sums, others)))
+    };
+    let mut sums = no_sums(rows.columns());
+    sums.par_iter_mut().enumerate().try_for_each(|(column, sum)| {
+        *sum = of_column(column)?.iter().sum();
+        Ok(())
+    })?;
+    Ok(sums)
 }
 
 pub(crate) fn no_sums(count: usize) -> Sums {

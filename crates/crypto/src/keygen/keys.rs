@@ -10,7 +10,7 @@ use crate::{
     Error, PublicKey, Result, RoundId, ServerId,
     group::Element,
     sharing::{self, Quorum},
-    shuffle::Blocks,
+    shuffle::Argument,
     transcript::Transcript,
 };
 
@@ -72,10 +72,10 @@ impl RoundKeys {
         Ok(Self { key, columns: first + columns.start..first + columns.end, ..self.clone() })
     }
 
-    /// The same keys, with [`PublicKey::with_blocks`].
+    /// The same keys, with [`PublicKey::with_argument`].
     #[must_use]
-    pub fn with_blocks(self, blocks: Blocks) -> Self {
-        Self { key: self.key.with_blocks(blocks), ..self }
+    pub fn with_argument(self, argument: Argument) -> Self {
+        Self { key: self.key.with_argument(argument), ..self }
     }
 
     /// The round that the keys are for.

@@ -1,11 +1,11 @@
 //! The Hadamard product argument: a committed vector is the entrywise product of `m` others.
 
-use curve25519_dalek::{RistrettoPoint, Scalar, traits::VartimeMultiscalarMul};
+use curve25519_dalek::Scalar;
 use rayon::prelude::*;
 
 use super::{
     prover::{Prover, slices, split},
-    verifier::Verifier,
+    verifier::{Commitment, Verifier},
     zero,
 };
 use crate::{
@@ -40,18 +40,19 @@ pub(super) fn prove(prover: &mut Prover, v: &[Secrets]) -> Secrets {
 /// `c_ones` commits to `n` ones, with no blinding.
 pub(super) fn verify(
     verifier: &mut Verifier,
-    c_v: &[RistrettoPoint],
-    c_ones: &RistrettoPoint,
+    c_v: &[Commitment],
+    c_ones: &Commitment,
     n: usize,
-) -> Result<RistrettoPoint> {
+) -> Result<Commitment> {
     let (first, later) = c_v.split_first().ok_or(Error::Length)?;
-    let c_p = verifier.points(later.len())?;
+    let c_p = verifier.commitments(later.len())?;
     let (x, t) = (verifier.challenge(b'x').scalar(), verifier.challenge(b't').scalar());
 
     let x_powers = Vec::from_iter(powers(x).skip(1).take(later.len()));
-    let left = [later, &[-c_ones]].concat();
-    let scaled = x_powers.iter().zip([first].into_iter().chain(&c_p)).map(|(power, c)| power * c);
-    let combined = RistrettoPoint::vartime_multiscalar_mul(&x_powers, &c_p);
+    let left = [later, &[Commitment::sum([(-Scalar::ONE, c_ones)])]].concat();
+    let scaled = x_powers.iter().zip([first].into_iter().chain(&c_p));
+    let scaled = scaled.map(|(power, c)| Commitment::sum([(*power, c)]));
+    let combined = Commitment::sum(x_powers.iter().copied().zip(&c_p));
     zero::verify(verifier, &left, &Vec::from_iter(scaled.chain([combined])), &t, n)?;
-    c_p.last().copied().ok_or(Error::Length)
+    c_p.last().cloned().ok_or(Error::Length)
 }

@@ -6,6 +6,7 @@
 use parmix_simd::{Cell, taint};
 use zeroize::Zeroizing;
 
+use super::shape::Shape;
 use crate::{
     PublicKey, Result,
     bulk::{Rows, secret},
@@ -45,6 +46,14 @@ impl Mixed {
         let root = |row: usize, column: usize| Some(rows.get(row * columns + column)?.words()[1]);
         key.rows(&output)?.keep_roots(|row, column| root(row, column).unwrap_or_default());
         Ok(Self { output, rho: factors.scalars_at(&order), order })
+    }
+
+    /// `a` for all rows of `shape`. The padding stays in its place, and is not re-encrypted.
+    pub(super) fn padded_order(&self, shape: Shape) -> Zeroizing<Vec<u32>> {
+        let padding = (0..=u32::MAX).take(shape.len()).skip(self.order.len());
+        let mut order = Zeroizing::new(Vec::with_capacity(shape.len()));
+        order.extend(self.order.iter().copied().chain(padding));
+        order
     }
 }
 

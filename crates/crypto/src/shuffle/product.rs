@@ -1,11 +1,11 @@
 //! The single value product argument: the entries of a committed vector have a given product.
 
-use curve25519_dalek::{RistrettoPoint, Scalar};
+use curve25519_dalek::Scalar;
 use rayon::prelude::*;
 
 use super::{
     prover::{Prover, split},
-    verifier::{Opening, Verifier},
+    verifier::{Commitment, Opening, Verifier},
 };
 use crate::{
     Result,
@@ -40,11 +40,12 @@ pub(super) fn prove(prover: &mut Prover, opening: &[Scalar]) {
 
 pub(super) fn verify(
     verifier: &mut Verifier,
-    c_v: &RistrettoPoint,
+    c_v: &Commitment,
     product: &Scalar,
     n: usize,
 ) -> Result<()> {
-    let (c_d, c_small, c_big) = (verifier.point()?, verifier.point()?, verifier.point()?);
+    let (c_d, c_small, c_big) =
+        (verifier.commitment()?, verifier.commitment()?, verifier.commitment()?);
     let u = verifier.challenge(b'u').scalar();
     let (v, Opening { values: p, blinding }) = (verifier.opening(n)?, verifier.opening(n)?);
 
@@ -53,7 +54,7 @@ pub(super) fn verify(
     let links =
         Opening { values: links.map(|(p, before, v)| u * p - before * v).collect(), blinding };
     // (P1), (P2) and (P3)
-    verifier.require_opens(v, [(u, *c_v), (Scalar::ONE, c_d)]);
-    verifier.require_opens(links, [(u, c_big), (Scalar::ONE, c_small)]);
+    verifier.require_opens(v, [(u, c_v), (Scalar::ONE, &c_d)]);
+    verifier.require_opens(links, [(u, &c_big), (Scalar::ONE, &c_small)]);
     require(p.last() == Some(&(u * product)))
 }

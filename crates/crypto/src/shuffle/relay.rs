@@ -13,9 +13,8 @@ use rayon::prelude::*;
 use zeroize::Zeroizing;
 
 use super::{
-    Mixed, Shape,
+    Mixed, Shape, groth, permutation,
     prover::{Prover, slices, split},
-    reduction::{self, prove_permutation, verify_permutation},
     verifier::Verifier,
 };
 use crate::{
@@ -70,7 +69,9 @@ impl Server {
         challenge: &[Scalar],
     ) -> Result<(Vec<u8>, Vec<Scalar>)> {
         let Shape { m, n } = Shape::of(key, challenge.len());
-        let mut prover = Prover::new(context.clone(), context.private([&self.secret.0[..]]));
+        let mut transcript = context.clone();
+        transcript.message(&self.c_a);
+        let mut prover = Prover::new(transcript, context.private([&self.secret.0[..]]));
         let phi = Vec::from_iter((0..m).map(|_| prover.nonces(n + 1)));
         prover.commit(&slices(&phi));
 
@@ -103,7 +104,7 @@ impl Server {
             f.extend_from_slice(split(&block).0);
         }
         prover.respond(&[u * dot(permuted.iter().zip(self.mixed.rho.iter())) - tau]);
-        prove_permutation(&mut prover, &self.a, &b, n);
+        permutation::prove(&mut prover, self.a.clone(), b);
         Ok((prover.finish(), f))
     }
 }
@@ -117,20 +118,21 @@ fn check_link(
     sums: &mut [RistrettoPoint],
 ) -> Result<Vec<Scalar>> {
     let Shape { m, n } = Shape::of(key, challenge.len());
-    let c_a = Verifier::new(context.clone(), Reader::new(c_a, WORD * m)?).points(m)?;
-    let mut verifier = Verifier::new(context.clone(), Reader::new(link, link.len())?);
-    let (c_phi, e, c_b) = (verifier.points(m)?, verifier.points(sums.len())?, verifier.points(m)?);
+    let proof = [c_a, link].concat();
+    let mut verifier = Verifier::new(context.clone(), Reader::new(&proof, WORD * m + link.len())?);
+    let (c_a, c_phi) = (verifier.commitments(m)?, verifier.commitments(m)?);
+    let (e, c_b) = (verifier.points(sums.len())?, verifier.commitments(m)?);
     let (u, mut f) = (verifier.challenge(b'u').scalar(), Vec::new());
     for (c_phi, c_b) in c_phi.iter().zip(&c_b) {
         let block = verifier.opening(n)?;
         f.extend_from_slice(&block.values);
-        verifier.require_opens(block, [(Scalar::ONE, *c_phi), (u, *c_b)]);
+        verifier.require_opens(block, [(Scalar::ONE, c_phi), (u, c_b)]);
     }
     let tau = verifier.scalar()?;
     for ((sum, e), y) in sums.iter_mut().zip(e).zip(key.bases()) {
         *sum = *sum * u + e + y * tau;
     }
-    verify_permutation(&mut verifier, &c_a, &c_b, challenge, n)?;
+    permutation::verify(&mut verifier, &c_a, &c_b, challenge)?;
     verifier.finish().map(|()| f)
 }
 
@@ -202,7 +204,7 @@ fn an_honest_phase_is_accepted_and_each_tampered_one_is_refused() {
     }
     let follow = |mixed: &Mixed, row| mixed.order.iter().position(|&a| a as usize == row).unwrap();
     for lie in ["none", "tag", "tag and untag", "same sum", "copy", "swap", "no permutation"] {
-        let phase = Phase::new(512, COLUMNS - 1, |before, mixed| match (lie, before.len()) {
+        let phase = Phase::new(515, COLUMNS - 1, |before, mixed| match (lie, before.len()) {
             ("tag" | "tag and untag", 0) => tag(mixed, 5, *G.point()),
             ("tag and untag", 2) => {
                 tag(mixed, follow(mixed, follow(&before[1].mixed, 5)), -G.point())
@@ -227,7 +229,7 @@ fn an_honest_phase_is_accepted_and_each_tampered_one_is_refused() {
 /// With `RELAY_ROWS=32000 RAYON_NUM_THREADS=1` and `--nocapture`, this also compares the times.
 #[test]
 fn a_relayed_phase_takes_under_four_fifths_of_the_bytes() -> Result<()> {
-    let rows = std::env::var("RELAY_ROWS").map_or(2048, |rows| rows.parse().unwrap());
+    let rows = std::env::var("RELAY_ROWS").map_or(11 * 187, |rows| rows.parse().unwrap());
     for width in [1, 5] {
         let phase = Phase::new(rows, width, |_, _| {})?;
         let (key, mut start) = (&phase.key, Instant::now());
@@ -240,14 +242,15 @@ fn a_relayed_phase_takes_under_four_fifths_of_the_bytes() -> Result<()> {
 
         let (context, mut proofs) = (transcript("apart", 0), Vec::new());
         for server in &phase.servers {
-            let mut prover = Prover::new(context.clone(), context.private([&server.secret.0[..]]));
-            reduction::prove(&mut prover, key, &server.mixed)?;
-            proofs.push(prover.finish());
+            let randomness = context.private([&server.secret.0[..]]);
+            proofs
+                .push(groth::prove(&context, &randomness, key, &server.mixed, groth::MASK_BITS)?.0);
         }
         let (proving, mut input) = (lap(), &phase.first);
         for (Server { mixed, .. }, proof) in phase.servers.iter().zip(&proofs) {
             let verifier = Verifier::new(context.clone(), Reader::new(proof, proof.len())?);
-            super::check(verifier, key, key.rows(input)?, key.rows(&mixed.output)?)?;
+            groth::verify(verifier, key, rows)?
+                .check(key.rows(input)?, key.rows(&mixed.output)?)?;
             input = &mixed.output;
         }
         let apart = (SERVERS * input.len() + proofs.concat().len()) / rows;

@@ -1,15 +1,21 @@
-//! How a batch is cut into the paper's matrix, and how long that makes the proof.
+//! How a batch is cut into blocks, and how long that makes the proof.
 
-use crate::{PublicKey, elgamal::Blocks, group::WORD};
+use super::groth::RESPONSE;
+use crate::{PublicKey, elgamal::Argument, group::WORD};
 
-/// More blocks make a shorter proof and a slower prover; `journal/shuffle-blocks.md` has figures.
-pub(super) const MOST_BLOCKS: usize = 8;
 /// The Hadamard product argument needs two vectors.
 const FEWEST_BLOCKS: usize = 2;
-/// A batch gets a block for every so many rows. Shorter blocks would save few bytes.
-const ROWS_FOR_A_BLOCK: usize = 64;
-/// From this width on, two blocks in place of eight add at most a ninth to a shuffle's bytes.
-const WIDE: usize = 16;
+/// Each block more costs the prover a product of scalars for every row, and beyond these saves under a byte.
+const MOST_BLOCKS: usize = 32;
+/// A block has at least so many times as many rows as there are blocks. That about balances a cost for each block
+/// against one for each row of a block; `journal/groths-argument.md` has figures.
+const ASPECT: usize = 16;
+
+/// Bayer and Groth's argument has a block for every so many rows.
+const OLD_ROWS_FOR_A_BLOCK: usize = 64;
+pub(super) const OLD_MOST_BLOCKS: usize = 8;
+/// From this width on, version 4 has two blocks.
+const OLD_WIDE: usize = 16;
 
 /// `m` blocks of `n` rows. What the batch does not fill is padding.
 #[derive(Clone, Copy, PartialEq)]
@@ -20,36 +26,50 @@ pub(super) struct Shape {
 
 impl Shape {
     pub fn of(key: &PublicKey, rows: usize) -> Self {
-        key.blocks().shape(rows, key.width())
+        key.argument().shape(rows, key.width())
     }
 
     /// The number of rows with the padding.
     pub fn len(self) -> usize {
         self.m * self.n
     }
+
+    /// The bytes that the number of any row fits in.
+    pub fn place_bytes(self) -> usize {
+        self.len().ilog2() as usize / 8 + 1
+    }
 }
 
-/// [`Blocks::proof_len`] under the default rule.
+/// [`Argument::proof_len`] for the present argument.
 pub fn proof_len(rows: usize, width: usize) -> usize {
-    Blocks::default().proof_len(rows, width)
+    Argument::default().proof_len(rows, width)
 }
 
-impl Blocks {
+impl Argument {
     pub(super) fn shape(self, rows: usize, width: usize) -> Shape {
-        let most =
-            if self == Self::ByRowsAndWidth && width >= WIDE { FEWEST_BLOCKS } else { MOST_BLOCKS };
-        let m = (rows / ROWS_FOR_A_BLOCK).clamp(FEWEST_BLOCKS, most);
+        let m = match self {
+            Self::Groth => (rows / ASPECT).isqrt().clamp(FEWEST_BLOCKS, MOST_BLOCKS),
+            Self::BayerGroth4 if width >= OLD_WIDE => FEWEST_BLOCKS,
+            Self::BayerGroth3 | Self::BayerGroth4 => {
+                (rows / OLD_ROWS_FOR_A_BLOCK).clamp(FEWEST_BLOCKS, OLD_MOST_BLOCKS)
+            }
+        };
         Shape { m, n: rows.div_ceil(m) }
     }
 
     /// The size of the proof for `rows` ciphertexts of this width.
     pub fn proof_len(self, rows: usize, width: usize) -> usize {
         let Shape { m, n } = self.shape(rows, width);
-        let reduction = 2 * m;
+        let commitments = 2 * m;
         let hadamard = m - 1;
         let zero = (2 + 2 * m) + (2 * n + 3);
         let product = 3 + (2 * n + 2);
-        let multi_exponentiation = 1 + (2 * m - 1) * (width + 2) + (n + width + 3);
-        WORD * (reduction + hadamard + zero + product + multi_exponentiation)
+        let about_ciphertexts = match self {
+            Self::Groth => (width + 1) + (m * n * RESPONSE).div_ceil(WORD) + 1,
+            Self::BayerGroth3 | Self::BayerGroth4 => {
+                1 + (2 * m - 1) * (width + 2) + (n + width + 3)
+            }
+        };
+        WORD * (commitments + hadamard + zero + product + about_ciphertexts)
     }
 }

@@ -6,6 +6,7 @@ mod coin;
 mod decoders;
 mod decrypt;
 mod encoding;
+mod groth;
 mod keygen;
 mod malformed;
 mod model;

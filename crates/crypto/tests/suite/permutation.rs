@@ -16,7 +16,11 @@ fn seed(trial: u32) -> Digest {
 }
 
 /// Pearson's test that `samples` fall evenly on `cells` outcomes, at about one false alarm in 10⁵.
-fn looks_uniform<T: Eq + std::hash::Hash>(samples: Vec<T>, cells: usize, freedom: usize) -> bool {
+pub fn looks_uniform<T: Eq + std::hash::Hash>(
+    samples: Vec<T>,
+    cells: usize,
+    freedom: usize,
+) -> bool {
     let expected = samples.len() as f64 / cells as f64;
     let mut counts = HashMap::new();
     samples.into_iter().for_each(|sample| *counts.entry(sample).or_insert(0.0) += 1.0);

@@ -14,7 +14,10 @@ use parmix_crypto::{
 
 use crate::{
     decoders::DECODERS,
-    model::{keygen::*, shuffle::Statement},
+    model::{
+        keygen::*,
+        shuffle::{Proof, Statement},
+    },
     shuffle::SLOT,
 };
 
@@ -74,8 +77,9 @@ fn no_plain_copy_of_a_secret_is_left_in_freed_memory() {
     let world = World::small();
     let (n, me, key) = (300, SLOT.server, world.key());
     let input = world.batch(n);
-    let statement =
-        Statement { slot: SLOT, key: key.clone(), input: input.clone(), output: vec![] };
+    let shuffle::Shuffled { output, proof } =
+        shuffle::shuffle(&SLOT, key, &secret(me.0), &input).unwrap();
+    let statement = Statement { slot: SLOT, key: key.clone(), input: input.clone(), output };
     let mut private = statement.start().private(&secret_bytes(me.0));
     let sort_keys = private.draw(b'a').xof(16 * n);
     let sort_key = |row: u32| u128::from_le_bytes(sort_keys.as_chunks().0[row as usize]) >> 32;
@@ -84,7 +88,10 @@ fn no_plain_copy_of_a_secret_is_left_in_freed_memory() {
     let order_bytes = Vec::from_iter(order[..8].iter().flat_map(|row| row.to_le_bytes()));
     let sorted_keys = [0, 1].map(|i| (sort_key(order[i]) << 32 | order[i] as u128).to_le_bytes());
     let rho = private.draw(b'r').scalars(n)[order[0] as usize];
-    let blinding = private.draw(b'n').scalar();
+    let (mu, blinding) = crate::groth::first_nonces(&statement, &private, 0, 155);
+    let proof = Proof::read(&statement, &proof);
+    let permuted = statement.challenges(&proof).e[order[0] as usize];
+    assert_eq!(proof.sigma[0], permuted + mu[0]);
     let dealer = &world.dealers[me.index()];
     let hidden = &dealer.repetitions[unopened(dealer.challenge())[0]];
     let x = world.secrets_of(me.0);
@@ -105,6 +112,7 @@ fn no_plain_copy_of_a_secret_is_left_in_freed_memory() {
         ("the permutation", order_bytes.try_into().unwrap()),
         ("a re-encryption factor", rho.to_bytes()),
         ("a blinding", blinding.to_bytes()),
+        ("the mask of a challenge", mu[0].to_bytes()),
     ]);
     let deals = Vec::from_iter(world.dealers.iter().map(|dealer| dealer.parse().unwrap()));
     let mut output = Vec::new();

@@ -7,7 +7,8 @@ use hex::encode as hex;
 use parmix_crypto::{
     Digest, Error, PublicKey, ServerId, coin, decrypt, encoding,
     keygen::{Deal, Setup},
-    permutation, shuffle,
+    permutation,
+    shuffle::{self, Argument, Shuffled},
     sign::SigningKey,
     submission,
 };
@@ -18,6 +19,7 @@ use crate::model::{
     shuffle::Statement,
     *,
 };
+use crate::shuffle::{SLOT, THREE_BLOCKS, equations, forgery, honest, tampered};
 
 fn pin(name: &str, vectors: &Value) {
     let path = format!("{}/../../vectors/{name}.json", env!("CARGO_MANIFEST_DIR"));
@@ -185,53 +187,63 @@ fn the_coin() {
     );
 }
 
-#[test]
-fn shuffles() {
-    use crate::shuffle::{EQUATIONS, SLOT, THREE_BLOCKS, forgery, honest, tampered};
-    let case = |name: &str, statement: &Statement, proof: &[u8], valid| {
-        let Statement { slot, key, input, output } = statement;
-        json!({
-            "name": name, "round": slot.round, "batch": slot.batch, "step": slot.step, "server": slot.server,
-            "key": hex(key.to_bytes()), "input": hex(input), "output": hex(output), "proof": hex(proof),
-            "valid": agreed(name, valid, statement.verify(proof)),
-        })
-    };
-    let mut cases =
-        Vec::from_iter([(1, 1), (2, 2), (3, 5), (7, 1), (THREE_BLOCKS, 1)].map(|(rows, width)| {
-            let world = World::of_width(width);
-            let (key, input) = (world.key().clone(), world.batch(rows));
-            let shuffle::Shuffled { output, proof } =
-                shuffle::shuffle(&SLOT, &key, &secret(1), &input).unwrap();
-            case(
-                &format!("{rows} by {width}"),
-                &Statement { slot: SLOT, key, input, output },
-                &proof,
-                true,
-            )
-        }));
-    let world = World::small();
-    let (statement, proof) = honest(&world);
+fn shuffle_case(name: &str, statement: &Statement, proof: &[u8], valid: bool) -> Value {
+    let Statement { slot, key, input, output } = statement;
+    json!({
+        "name": name, "round": slot.round, "batch": slot.batch, "step": slot.step, "server": slot.server,
+        "key": hex(key.to_bytes()), "input": hex(input), "output": hex(output), "proof": hex(proof),
+        "valid": agreed(name, valid, statement.verify(proof)),
+    })
+}
+
+fn real_shuffle(argument: Argument, (rows, width): (usize, usize)) -> Value {
+    let world = World::of_width(width);
+    let (key, input) = (world.key().clone().with_argument(argument), world.batch(rows));
+    let Shuffled { output, proof } = shuffle::shuffle(&SLOT, &key, &secret(1), &input).unwrap();
+    let statement = Statement { slot: SLOT, key, input, output };
+    shuffle_case(&format!("{rows} by {width}"), &statement, &proof, true)
+}
+
+/// The cases that both arguments have.
+fn shuffle_cases(world: &World) -> Vec<Value> {
+    let shapes = [(1, 1), (2, 2), (3, 5), (7, 1), (THREE_BLOCKS, 1)];
+    let mut cases = Vec::from(shapes.map(|shape| real_shuffle(world.key().argument(), shape)));
+    let (statement, proof) = honest(world);
     let (bytes, c) = (proof.bytes(), statement.challenges(&proof));
-    let mut worked = case("with its challenges", &statement, &bytes, true);
+    let mut worked = shuffle_case("with its challenges", &statement, &bytes, true);
     let e = Vec::from_iter(c.e.iter().map(|e| hex(e.as_bytes())));
-    let others = [c.y, c.z, c.x, c.t].into_iter().chain(c.u).map(|it| hex(it.as_bytes()));
+    let u = c.u.into_iter().take(if statement.is_groths() { 2 } else { 3 });
+    let others = [c.y, c.z, c.x, c.t].into_iter().chain(u).map(|it| hex(it.as_bytes()));
     worked["challenges"] = json!({"e": e, "others": Vec::from_iter(others)});
     cases.push(worked);
     let above = with_order_added(&bytes, bytes.len() / 32 - 1);
-    cases.push(case("a response above the order", &statement, &above, false));
-    let (statement, proof) = tampered(&world, |output| with_top_bit(output, 4));
-    cases.push(case("the top bit in the output", &statement, &proof.bytes(), false));
-    cases.extend(EQUATIONS.map(|equation| {
-        let (statement, proof) = forgery(&world, equation);
-        case(&format!("fails only {equation:?}"), &statement, &proof.bytes(), false)
+    cases.push(shuffle_case("a response above the order", &statement, &above, false));
+    let (statement, proof) = tampered(world, |output| with_top_bit(output, 4));
+    cases.push(shuffle_case("the top bit in the output", &statement, &proof.bytes(), false));
+    cases.extend(equations(world).into_iter().map(|equation| {
+        let (statement, proof) = forgery(world, equation);
+        shuffle_case(&format!("fails only {equation:?}"), &statement, &proof.bytes(), false)
     }));
+    cases
+}
+
+#[test]
+fn shuffles() {
+    let mut cases = shuffle_cases(&World::small());
+    // The smallest batch that has four blocks.
+    cases.push(real_shuffle(Argument::Groth, (256, 1)));
+    for (name, statement, proof, valid) in crate::groth::edges_of_the_range() {
+        cases.push(shuffle_case(name, &statement, &proof.bytes(), valid));
+    }
+    cases.iter_mut().for_each(|case| case["version"] = json!(5));
+    pin("shuffles-5", &json!(cases));
+}
+
+#[test]
+fn shuffles_of_versions_3_and_4() {
+    let mut cases = shuffle_cases(&World::small().of_version_3());
     // The smallest batch that has three blocks in version 3, and two in version 4.
-    let world = World::of_width(16);
-    let (key, input) =
-        (world.key().clone().with_blocks(shuffle::Blocks::ByRowsAndWidth), world.batch(192));
-    let shuffle::Shuffled { output, proof } =
-        shuffle::shuffle(&SLOT, &key, &secret(1), &input).unwrap();
-    let mut wide = case("192 by 16", &Statement { slot: SLOT, key, input, output }, &proof, true);
+    let mut wide = real_shuffle(Argument::BayerGroth4, (192, 16));
     wide["version"] = json!(4);
     cases.push(wide);
     pin("shuffles", &json!(cases));

@@ -27,7 +27,7 @@ fn masks(world: &World, slot: Slot, rows: usize) -> Vec<Point> {
     let (proof, (m, n)) = (Proof::read(&statement, &proof), statement.shape());
     let source = |row| before.chunks(32 * width).position(|other| other == row).unwrap();
     let order = Vec::from_iter(after.chunks(32 * width).map(source).chain(rows..m * n));
-    let c @ Challenges { x, t, u: [u1, u2, u3], .. } = statement.challenges(&proof);
+    let c @ Challenges { x, t, u: [u1, u2, _], .. } = statement.challenges(&proof);
 
     // The witness. The blindings in these openings are made up, and are not used.
     let a = blocks(&Vec::from_iter(order.iter().map(|a| Scalar::from(*a as u64))), n, "");
@@ -41,10 +41,9 @@ fn masks(world: &World, slot: Slot, rows: usize) -> Vec<Point> {
     let nonce = |response: &[Scalar], u, polynomial: &[Vec<Scalar>]| {
         Vec::from_iter(response.iter().zip(evaluate(u, polynomial)).map(|(all, known)| all - known))
     };
-    let ([mut f, mut g], mut exponents) =
-        (zero_polynomials(&v, &p, x), [std::slice::from_ref(&zeros), &b[..]].concat());
+    let [mut f, mut g] = zero_polynomials(&v, &p, x);
     (f[0], g[0]) = (nonce(&proof.f, u1, &f), nonce(&proof.g, u1, &g));
-    exponents[0] = nonce(&proof.b, u3, &exponents);
+    let mu = Vec::from_iter(proof.sigma.iter().zip(&order).map(|(sigma, a)| sigma - c.e[*a]));
     let d = nonce(&proof.v, u2, &[zeros.clone(), p[m - 1].clone()]);
     let delta = nonce(&[&[u2], &proof.p[..n]].concat(), u2, &[zeros, products.clone()]);
     let mut h = blocks(&star_product(&f, &g, t), 1, "");
@@ -54,34 +53,27 @@ fn masks(world: &World, slot: Slot, rows: usize) -> Vec<Point> {
     let generators = statement.generators();
     let vectors = [
         &a[..],
-        &b,
+        &blocks(&mu, n, ""),
         &p[1..],
         &f[..1],
         &g[..1],
         &h,
         std::slice::from_ref(&d),
         &cross,
-        &exponents[..1],
     ];
-    let commitments =
-        [&proof.c_a[..], &proof.c_b, &proof.c_p, &proof.zero, &proof.product, &proof.masks[..1]];
+    let commitments = [&proof.c_a[..], &proof.c_mu, &proof.c_p, &proof.zero, &proof.product];
     let blinding = |(mut opening, commitment): (Vec<Scalar>, Point)| {
         *opening.last_mut().unwrap() = Scalar::ZERO;
         commitment - generators.commit(&opening)
     };
     let mut masks =
         Vec::from_iter(vectors.concat().into_iter().zip(commitments.concat()).map(blinding));
-    let nonces =
-        [&f[0][..n], &g[0][..n], &d[..n], &exponents[0][..n], &delta[1..n], &proof.beta[width..]];
+    let nonces = [&f[0][..n], &g[0][..n], &d[..n], &delta[1..n], &mu];
     masks.extend(nonces.concat().iter().flat_map(|k| [G * k, generators.h * k]));
 
     let [inputs, outputs] = [&statement.input, &statement.output].map(|batch| decode(batch));
     masks.extend((0..rows).map(|i| outputs[i * (width + 1)] - inputs[order[i] * (width + 1)]));
-    let mut diagonals = statement.diagonals(&exponents);
-    diagonals.remove(m);
-    let hiding = Vec::from_iter(proof.diagonals.iter().zip(diagonals.concat()).map(|(e, d)| e - d));
-    masks.extend(hiding.iter().step_by(width + 1));
-    masks.extend(decode(&world.decrypt(&encode(&hiding))));
+    masks.push(proof.sums[0] - fold(&statement.output, &mu[..rows])[0]);
     masks
 }
 

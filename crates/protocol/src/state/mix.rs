@@ -342,10 +342,10 @@ impl Mix {
         match task {
             Task::Shuffle { batch, step } if step.0 + 1 == self.phase_steps() => {
                 let parts = layout.parts(batch).map(|rows| rows * row_len);
-                parts.chain([track.key().blocks().proof_len(rows, width)]).collect()
+                parts.chain([track.key().argument().proof_len(rows, width)]).collect()
             }
             Task::Shuffle { .. } => {
-                vec![rows * row_len, track.key().blocks().proof_len(rows, width)]
+                vec![rows * row_len, track.key().argument().proof_len(rows, width)]
             }
             Task::Share { .. } => vec![decrypt::share_len(rows, width)],
             Task::Output { .. } => {

@@ -202,6 +202,14 @@ impl World {
         Self::of(setup.clone(), self.dealers.iter().map(|it| it.moved(&setup)).collect())
     }
 
+    /// The same keys, for shuffles of protocol version 3.
+    pub fn of_version_3(self) -> Self {
+        Self {
+            keys: self.keys.with_argument(parmix_crypto::shuffle::Argument::BayerGroth3),
+            ..self
+        }
+    }
+
     pub fn key(&self) -> &PublicKey {
         self.keys.public_key()
     }

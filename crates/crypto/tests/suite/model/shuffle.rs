@@ -1,7 +1,10 @@
 //! A shuffle's proof, and a verifier that says which equations fail.
 
 use curve25519_dalek::traits::VartimeMultiscalarMul;
-use parmix_crypto::{PublicKey, shuffle::Slot};
+use parmix_crypto::{
+    PublicKey,
+    shuffle::{Argument, Slot},
+};
 
 use super::*;
 
@@ -14,6 +17,9 @@ pub enum Equation {
     P1,
     P2,
     P3,
+    R,
+    /// In this column.
+    E(usize),
     M1,
     M2,
     /// In this column.
@@ -48,10 +54,17 @@ pub struct Statement {
     pub output: Vec<u8>,
 }
 
-/// The fields of the table in section 1.11. Each response ends with its blinding.
+/// The fields of the tables in section 1.11. Those of the other argument are empty. Each response ends with its blinding.
 #[derive(Clone, Default)]
 pub struct Proof {
     pub c_a: Vec<Point>,
+    pub c_mu: Vec<Point>,
+    /// `E₀ … E_w`
+    pub sums: Vec<Point>,
+    pub sigma: Vec<Scalar>,
+    /// The bytes that fill up the last word of `sigma` all have this value.
+    pub filler: u8,
+    pub zeta: Option<Scalar>,
     pub c_b: Vec<Point>,
     pub c_p: Vec<Point>,
     /// `c_f`, `c_g` and the `c_h`.
@@ -69,21 +82,24 @@ pub struct Proof {
     pub diagonals: Vec<Point>,
     pub b: Vec<Scalar>,
     pub beta: Vec<Scalar>,
-    pub tau: Scalar,
+    pub tau: Option<Scalar>,
 }
 
 impl Proof {
     /// The bytes before each group of challenges, and those after the last.
     fn messages(&self) -> [Vec<u8>; 7] {
         let scalars = |parts: &[&[Scalar]]| encode_scalars(&parts.concat());
+        let mut sigma =
+            Vec::from_iter(self.sigma.iter().flat_map(|it| it.to_bytes()[..20].to_vec()));
+        sigma.resize(sigma.len().next_multiple_of(32), self.filler);
         [
-            encode(&self.c_a),
-            encode(&self.c_b),
+            encode(&[&self.c_a[..], &self.c_mu, &self.sums].concat()),
+            [sigma, scalars(&[self.zeta.as_slice()]), encode(&self.c_b)].concat(),
             encode(&self.c_p),
             encode(&self.zero),
             [scalars(&[&self.f, &self.g, &[self.r_h]]), encode(&self.product)].concat(),
             [scalars(&[&self.v, &self.p]), encode(&self.masks), encode(&self.diagonals)].concat(),
-            scalars(&[&self.b, &self.beta, &[self.tau]]),
+            scalars(&[&self.b, &self.beta, self.tau.as_slice()]),
         ]
     }
 
@@ -105,9 +121,15 @@ impl Proof {
             let words = take(count).as_chunks().0.iter().copied();
             Vec::from_iter(words.map(Scalar::from_bytes_mod_order))
         };
-        Self {
-            c_a: points(m),
-            c_b: points(m),
+        let c_a = points(m);
+        let first = if statement.is_groths() {
+            let (c_mu, sums) = (points(m), points(w + 1));
+            let sigma = take((5 * m * n).div_ceil(8)).chunks(20).take(m * n).map(short).collect();
+            Self { c_a, c_mu, sums, sigma, zeta: scalars(1).pop(), ..Self::default() }
+        } else {
+            Self { c_a, c_b: points(m), ..Self::default() }
+        };
+        let proof = Self {
             c_p: points(m - 1),
             zero: points(2 + 2 * m),
             f: scalars(n + 1),
@@ -116,13 +138,25 @@ impl Proof {
             product: points(3),
             v: scalars(n + 1),
             p: scalars(n + 1),
+            ..first
+        };
+        if statement.is_groths() {
+            return proof;
+        }
+        Self {
             masks: points(2 * m),
             diagonals: points((2 * m - 1) * (w + 1)),
             b: scalars(n + 1),
             beta: scalars(w + 1),
-            tau: scalars(1)[0],
+            tau: scalars(1).pop(),
+            ..proof
         }
     }
+}
+
+/// A little-endian integer of up to 31 bytes.
+pub fn short(bytes: &[u8]) -> Scalar {
+    Scalar::from_bytes_mod_order(std::array::from_fn(|k| bytes.get(k).map_or(0, |byte| *byte)))
 }
 
 pub struct Challenges {
@@ -131,7 +165,9 @@ pub struct Challenges {
     pub z: Scalar,
     pub x: Scalar,
     pub t: Scalar,
+    /// Groth's argument has only the first two.
     pub u: [Scalar; 3],
+    /// As it is after the last challenge.
     pub transcript: Transcript,
 }
 
@@ -157,13 +193,18 @@ pub struct Secrets {
     pub rho: Vec<Scalar>,
     /// A row whose first plaintext point has `G` added.
     pub marked: Option<usize>,
+    /// The mask of the first row in Groth's argument, where that is not to be left to chance.
+    pub first_mask: Option<Scalar>,
+    /// See [`Proof::filler`].
+    pub filler: u8,
 }
 
 impl Secrets {
     /// A rotation, which is not its own inverse from three rows on.
     pub fn honest(n: usize) -> Self {
         let order = (0..n).map(|i| (i + 1) % n).collect();
-        Self { order, scale: vec![Scalar::ONE; n], rho: arbitrary("rho", n), marked: None }
+        let (scale, rho) = (vec![Scalar::ONE; n], arbitrary("rho", n));
+        Self { order, scale, rho, marked: None, first_mask: None, filler: 0 }
     }
 }
 
@@ -193,17 +234,37 @@ impl Statement {
         self.input.len() / 32 / (self.key.width() + 1)
     }
 
+    pub fn is_groths(&self) -> bool {
+        self.key.argument() == Argument::Groth
+    }
+
+    /// The transcript before the output enters it.
     pub fn start(&self) -> Transcript {
         let Slot { round, batch, step, server } = self.slot;
         let numbers =
             [&batch.0.to_le_bytes()[..], &step.0.to_le_bytes(), &server.0.to_le_bytes()].concat();
         let key = hash(&self.key.to_bytes());
-        Transcript::start("parmix v3 shuffle", &[&round.0.0, &key, &numbers, &hash(&self.input)])
+        let tag = if self.is_groths() { "parmix v5 shuffle" } else { "parmix v3 shuffle" };
+        Transcript::start(tag, &[&round.0.0, &key, &numbers, &hash(&self.input)])
+    }
+
+    /// The transcript before the first message.
+    pub fn transcript(&self) -> Transcript {
+        let mut transcript = self.start();
+        transcript.append(&hash(&self.output));
+        if self.is_groths() {
+            transcript.append(&(self.shape().0 as u32).to_le_bytes()).append(&[155, 0, 0, 0]);
+        }
+        transcript
     }
 
     /// `m` and `n`.
     pub fn shape(&self) -> (usize, usize) {
-        let m = (self.rows() / 64).clamp(2, 8);
+        let m = if self.is_groths() {
+            (2..=32).rfind(|m| m * m <= self.rows() / 16).unwrap_or(2)
+        } else {
+            (self.rows() / 64).clamp(2, 8)
+        };
         (m, self.rows().div_ceil(m))
     }
 
@@ -214,16 +275,20 @@ impl Statement {
     /// Those that follow messages which are not in `proof` yet mean nothing.
     pub fn challenges(&self, proof: &Proof) -> Challenges {
         let ([a, b, p, zero, product, diagonals, _], (m, n)) = (proof.messages(), self.shape());
-        let mut transcript = self.start();
-        let e = transcript.append(&hash(&self.output)).append(&a).draw(b'e').weights(m * n);
+        let mut transcript = self.transcript();
+        let e = transcript.append(&a).draw(b'e').weights(m * n);
         let mut draw = |message: &[u8], name| transcript.append(message).draw(name).scalar();
         let (y, z, x, t) = (draw(&b, b'y'), draw(&[], b'z'), draw(&p, b'x'), draw(&[], b't'));
-        let u = [zero, product, diagonals].map(|message| draw(&message, b'u'));
+        let (u1, u2) = (draw(&zero, b'u'), draw(&product, b'u'));
+        let u = [u1, u2, if self.is_groths() { Scalar::ZERO } else { draw(&diagonals, b'u') }];
         Challenges { e, y, z, x, t, u, transcript }
     }
 
-    /// The weight of each row of the output in (M3).
+    /// The weight of each row of the output in (E) or (M3).
     pub fn output_weights(&self, proof: &Proof, u: Scalar) -> Vec<Scalar> {
+        if self.is_groths() {
+            return proof.sigma[..self.rows()].to_vec();
+        }
         let (m, n) = self.shape();
         (0..self.rows()).map(|i| power(u, m - 1 - i / n) * proof.b[i % n]).collect()
     }
@@ -232,7 +297,10 @@ impl Statement {
     pub fn errors(&self, proof: &Proof, g: &Generators, c: &Challenges) -> Vec<(Equation, Point)> {
         let (Challenges { e, y, z, x, t, u: [u1, u2, u3], .. }, (m, n)) = (c, self.shape());
         let ones: Point = g.g[..n].iter().sum();
-        let c_v = Vec::from_iter((0..m).map(|k| y * proof.c_a[k] + proof.c_b[k] - z * ones));
+        let of_sigma = |(block, c_mu)| g.commit(&[block, &[Scalar::ZERO][..]].concat()) - c_mu;
+        let c_b = proof.sigma.chunks(n).zip(&proof.c_mu).map(of_sigma);
+        let c_b = Vec::from_iter(c_b.chain(proof.c_b.iter().copied()));
+        let c_v = Vec::from_iter((0..m).map(|k| y * proof.c_a[k] + c_b[k] - z * ones));
         let c_p = [&c_v[..1], &proof.c_p].concat();
         let left = [&proof.zero[..1], &c_v[1..], &[-ones]].concat();
         let mut right = vec![proof.zero[1], polynomial(*x, &proof.c_p, 0)];
@@ -242,7 +310,6 @@ impl Statement {
         let (v, p, before) = (&proof.v, &proof.p, [&[*u2], &proof.p[..]].concat());
         let links = Vec::from_iter((0..n).map(|i| u2 * p[i] - before[i] * v[i]).chain([p[n]]));
         let product: Scalar = (0..m * n).map(|i| y * Scalar::from(i as u64) + e[i] - z).product();
-        let exponents = [&proof.masks[..1], &proof.c_b].concat();
 
         let mut errors = vec![
             (Equation::Z1, g.commit(&proof.f) - polynomial(*u1, &left, usize::MAX)),
@@ -251,16 +318,30 @@ impl Statement {
             (Equation::P1, g.commit(v) - u2 * c_p[m - 1] - proof.product[0]),
             (Equation::P2, g.commit(&links) - u2 * proof.product[2] - proof.product[1]),
             (Equation::P3, G * (p[n - 1] - u2 * product)),
-            (Equation::M1, g.commit(&proof.b) - polynomial(*u3, &exponents, usize::MAX)),
-            (Equation::M2, g.commit(&proof.beta) - polynomial(*u3, &proof.masks[1..], m)),
         ];
         let outputs = fold(&self.output, &self.output_weights(proof, *u3));
         let (inputs, bases) = (fold(&self.input, &e[..self.rows()]), self.bases());
-        let beta = [&[Scalar::ZERO], &proof.beta[..]].concat();
-        for (j, base) in bases.iter().enumerate() {
-            let column = Vec::from_iter(proof.diagonals[j..].iter().step_by(bases.len()).copied());
-            let right = power(*u3, m) * inputs[j] + polynomial(*u3, &column, m);
-            errors.push((Equation::M3(j), G * beta[j] + proof.tau * base + outputs[j] - right));
+        if let Some(zeta) = proof.zeta {
+            let high = |sigma: &Scalar| u128::from_le_bytes(sigma.as_bytes().as_chunks().0[1]);
+            if proof.filler != 0 || proof.sigma.iter().any(|it| !(1..1 << 27).contains(&high(it))) {
+                errors.push((Equation::R, G));
+            }
+            for (j, base) in bases.iter().enumerate() {
+                errors.push((Equation::E(j), outputs[j] - inputs[j] - proof.sums[j] - zeta * base));
+            }
+        }
+        if let Some(tau) = proof.tau {
+            let exponents = [&proof.masks[..1], &proof.c_b].concat();
+            errors.extend([
+                (Equation::M1, g.commit(&proof.b) - polynomial(*u3, &exponents, usize::MAX)),
+                (Equation::M2, g.commit(&proof.beta) - polynomial(*u3, &proof.masks[1..], m)),
+            ]);
+            let beta = [&[Scalar::ZERO], &proof.beta[..]].concat();
+            for (j, base) in bases.iter().enumerate() {
+                let column = proof.diagonals[j..].iter().step_by(bases.len()).copied();
+                let right = power(*u3, m) * inputs[j] + polynomial(*u3, &Vec::from_iter(column), m);
+                errors.push((Equation::M3(j), G * beta[j] + tau * base + outputs[j] - right));
+            }
         }
         errors.retain(|(_, error)| *error != Point::default());
         errors

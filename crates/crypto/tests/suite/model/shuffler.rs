@@ -1,7 +1,7 @@
 //! A shuffle's prover that tells lies to order. Vectors are openings: values, and then a blinding.
 
 use super::{
-    shuffle::{Challenges, Equation, Generators, Proof, Secrets, Statement, power, star},
+    shuffle::{Challenges, Equation, Generators, Proof, Secrets, Statement, power, short, star},
     *,
 };
 
@@ -17,6 +17,11 @@ pub fn evaluate(u: Scalar, vectors: &[Vector]) -> Vector {
 pub fn blocks(values: &[Scalar], n: usize, name: &str) -> Vec<Vector> {
     let blindings = arbitrary(name, values.len());
     values.chunks(n).zip(blindings).map(|(block, r)| [block, &[r]].concat()).collect()
+}
+
+/// Numbers below 2¹⁵², to which twice a challenge can be added.
+fn masks(count: usize) -> Vector {
+    arbitrary("μ", count).iter().map(|it| short(&it.as_bytes()[..19])).collect()
 }
 
 /// The openings of `y·a + b − z`.
@@ -73,7 +78,7 @@ pub fn running_products(v: &[Scalar]) -> Vector {
 }
 
 impl Statement {
-    /// A scaled row needs a `b` for (M3) that is no permutation of `e`. The prover uses that one
+    /// A scaled row needs a `b` for (E) or (M3) that is no permutation of `e`. The prover uses that one
     /// as far as it can, and switches to the permuted one at the equation that it gives up.
     /// For (Z1) the row must lie beyond the first block, and for (Z2) within it.
     pub fn prove(&self, secrets: &Secrets, g: &Generators, give_up: Option<Equation>) -> Proof {
@@ -84,13 +89,32 @@ impl Statement {
         let a = blocks(&Vec::from_iter(order.iter().map(|a| Scalar::from(*a as u64))), n, "a");
         let mut proof = Proof { c_a: commit(&a), ..Proof::default() };
 
+        let (mut mu, tau) = (masks(m * n), arbitrary("τ", 1)[0]);
+        mu[0] = secrets.first_mask.unwrap_or(mu[0]);
+        let mu_blocks = blocks(&mu, n, "c_μ");
+        if self.is_groths() {
+            let sums = fold(&self.output, &mu[..self.rows()]).into_iter().zip(self.bases());
+            (proof.c_mu, proof.sums) =
+                (commit(&mu_blocks), sums.map(|(e, y)| e + y * tau).collect());
+        }
+
         let e = self.challenges(&proof).e;
         let permuted = Vec::from_iter(order.iter().map(|a| e[*a]));
         let mut scaled = permuted.clone();
         let scales = scaled.iter_mut().zip(&secrets.scale).filter(|(_, k)| **k != Scalar::ONE);
         scales.for_each(|(b, k)| *b *= k.invert());
-        let (true_b, false_b) = (blocks(&permuted, n, "b"), blocks(&scaled, n, "b"));
-        proof.c_b = commit(if give_up == Some(M1) { &true_b } else { &false_b });
+        let (mut true_b, mut false_b) = (blocks(&permuted, n, "b"), blocks(&scaled, n, "b"));
+        if self.is_groths() {
+            proof.sigma = scaled.iter().zip(&mu).map(|(b, mu)| b + mu).collect();
+            proof.filler = secrets.filler;
+            proof.zeta =
+                Some(scaled.iter().zip(&secrets.rho).map(|(b, rho)| b * rho).sum::<Scalar>() - tau);
+            for (k, mu) in mu_blocks.iter().enumerate() {
+                (true_b[k][n], false_b[k][n]) = (-mu[n], -mu[n]);
+            }
+        } else {
+            proof.c_b = commit(if give_up == Some(M1) { &true_b } else { &false_b });
+        }
 
         let c = self.challenges(&proof);
         let (true_v, false_v) = (factors(&a, &true_b, &c), factors(&a, &false_b, &c));
@@ -109,7 +133,9 @@ impl Statement {
             products[n] = running_products(&true_product)[n];
         }
         self.prove_product(&mut proof, g, v, &products);
-        self.prove_multi_exponentiation(&mut proof, g, &false_b, secrets);
+        if !self.is_groths() {
+            self.prove_multi_exponentiation(&mut proof, g, &false_b, secrets);
+        }
         proof
     }
 
@@ -176,6 +202,6 @@ impl Statement {
         }
         let u = self.challenges(proof).u[2];
         (proof.b, proof.beta) = (evaluate(u, &exponents), evaluate(u, &beta));
-        proof.tau = tau.iter().rfold(Scalar::ZERO, |later, tau| later * u + tau);
+        proof.tau = Some(tau.iter().rfold(Scalar::ZERO, |later, tau| later * u + tau));
     }
 }

@@ -61,7 +61,7 @@ impl MixTrack {
                 None => keys
                     .for_columns(columns.clone())
                     .expect("the key is as wide as the form")
-                    .with_blocks(round.manifest().proof_blocks())
+                    .with_argument(round.manifest().shuffle_argument())
                     .into(),
             };
             let (round, plan, assignment) = (round.clone(), plan.clone(), OnceLock::new());

@@ -10,7 +10,6 @@ use curve25519_dalek::{RistrettoPoint, Scalar, traits::VartimeMultiscalarMul};
 use parmix_simd::{Backend, Points, SecretWeights};
 use rayon::prelude::*;
 
-use super::{prover::split, shape::MOST_BLOCKS};
 use crate::{
     Error, Result,
     bulk::{
@@ -19,6 +18,7 @@ use crate::{
     },
     group::WORD,
     scalars::{combine, powers},
+    shuffle::{prover::split, shape::OLD_MOST_BLOCKS as MOST_BLOCKS},
 };
 
 /// The bytes of a permuted challenge.
