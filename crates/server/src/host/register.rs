@@ -6,10 +6,7 @@ use parmix_board::{Board, Config, Timeouts};
 use parmix_core::job::JobError;
 use parmix_crypto::sign::SigningKey;
 use parmix_protocol::{chain::NodeId, manifest::NodeInfo};
-use tokio::{
-    sync::{mpsc, watch},
-    task::JoinSet,
-};
+use tokio::sync::{mpsc, watch};
 use tracing::Instrument;
 
 use super::{
@@ -23,6 +20,7 @@ use super::{
     own_sections::OwnSections,
     retiring,
     round::{RunningRound, watch_store},
+    runner::Tasks,
 };
 use crate::{
     Error,
@@ -45,12 +43,22 @@ impl Drop for Stopper {
     }
 }
 
+/// Aborts the tasks before the board is stopped, which may take long.
+struct Aborter<'a>(&'a mut Tasks);
+
+impl Drop for Aborter<'_> {
+    fn drop(&mut self) {
+        self.0.abort_all();
+    }
+}
+
 /// Runs until the register can no longer keep its promises on this node. `failed` is told at once, before the board's
 /// threads have ended.
 pub(super) async fn run(
     folder: &RegisterFolder,
     opened: &OpenedRegister,
     resources: &Arc<Resources>,
+    tasks: &mut Tasks,
     failed: &dyn Fn(Error),
 ) -> Result<(), Error> {
     let OpenedRegister { register, first_state, me, key_seed, settings, roll, alarm, .. } = opened;
@@ -146,7 +154,7 @@ pub(super) async fn run(
         blocks: app.blocks.clone(),
         tick_soon: Default::default(),
     });
-    let mut tasks = JoinSet::new();
+    let Aborter(tasks) = &mut Aborter(tasks);
     for (from, queue) in register.nodes().zip(unread) {
         tasks.spawn(node.clone().keep_reading(from, queue));
     }
@@ -156,7 +164,7 @@ pub(super) async fn run(
     tasks.spawn(acts::offer_prekeys(node.clone()));
     tasks.spawn(backing::keep_watching(backing, node.clone()));
     tasks.spawn(retiring::destroy_secrets(node.clone()));
-    let _listed = http::serve_register(&node, &resources.site, resources.budget, &mut tasks);
+    let _listed = http::serve_register(&node, &resources.site, resources.budget, tasks);
 
     let finished = |id| {
         let (common, register, checkpoints) =

@@ -10,7 +10,11 @@ use std::{
     thread,
 };
 
-use tokio::{runtime::Builder, sync::oneshot};
+use tokio::{
+    runtime::{Builder, Runtime},
+    sync::oneshot,
+    task::JoinSet,
+};
 use tracing::{Span, span::EnteredSpan};
 
 use super::{Resources, register};
@@ -69,18 +73,49 @@ fn run(
     let opened = folder.open()?;
     let (mut builder, span) = (runtime(resources.io_threads, BLOCKING_THREADS), Span::current());
     builder.on_thread_start(move || SPAN.set(Some(span.clone().entered())));
-    // Dropping the runtime waits for the jobs that have begun.
     let runtime = builder.on_thread_stop(|| SPAN.set(None)).build().map_err(Error::Start)?;
-    runtime.block_on(async {
+    run_and_end(runtime, async |tasks| {
         tokio::select! {
-            outcome = register::run(folder, &opened, resources, failed) => outcome,
+            outcome = register::run(folder, &opened, resources, tasks, failed) => outcome,
             _ = stopped => Ok(()),
         }
     })
+}
+
+pub(super) type Tasks = JoinSet<Result<(), Error>>;
+
+/// Ends the tasks of `work` before their runtime. One that is in `block_in_place` runs on to its next wait, and would
+/// panic there if the timers were gone. Dropping the runtime then waits for the blocking jobs that have begun.
+fn run_and_end<T>(runtime: Runtime, work: impl AsyncFnOnce(&mut Tasks) -> T) -> T {
+    let mut tasks = Tasks::new();
+    let outcome = runtime.block_on(work(&mut tasks));
+    runtime.block_on(tasks.shutdown());
+    outcome
 }
 
 pub(super) fn runtime(io_threads: usize, blocking_threads: usize) -> Builder {
     let mut builder = Builder::new_multi_thread();
     builder.worker_threads(io_threads).max_blocking_threads(blocking_threads).enable_all();
     builder
+}
+
+#[test]
+fn a_task_that_blocks_while_its_register_stops_can_still_set_a_timer() {
+    use std::{sync::mpsc, time::Duration};
+    let (report, reported) = mpsc::channel();
+    run_and_end(runtime(2, 2).build().unwrap(), async |tasks| {
+        let (block, blocked) = oneshot::channel();
+        tasks.spawn(async move {
+            tokio::task::block_in_place(move || {
+                block.send(()).unwrap();
+                // A runtime that did not wait for this task would be gone by the end of this.
+                thread::sleep(Duration::from_millis(300));
+            });
+            let timer = std::pin::pin!(tokio::time::sleep(Duration::from_secs(3600)));
+            report.send(futures::poll!(timer).is_pending()).unwrap();
+            Ok(())
+        });
+        blocked.await.unwrap();
+    });
+    assert_eq!(reported.recv(), Ok(true));
 }
