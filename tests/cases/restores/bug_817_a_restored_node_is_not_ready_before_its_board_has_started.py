@@ -16,5 +16,5 @@ with Life() as cluster:
         # A node looks at its folder once in a second of the clock.
         time.sleep(1)
         cluster.ok("approve", name, "--round", register, say="yes\n")
-        until("its readiness", lambda name=name: cluster.get(name, "/readyz"))
+        until("its readiness", lambda name=name: cluster.get(name, "/readyz"), every_s=0.01)
         promise(cluster.board(register, name).get("caught_up"), f"{name} says that it is ready before its board has started")

@@ -50,18 +50,18 @@ def edit(path, old, new):
     path.write_text(text.replace(old, new))
 
 
-def within(seconds, test):
+def within(seconds, test, every_s=0.2):
     """The first true answer of `test`, or None if there is none in time."""
     end = time.monotonic() + seconds
     while time.monotonic() < end:
         if found := test():
             return found
-        time.sleep(0.2)
+        time.sleep(every_s)
     return None
 
 
-def until(what, test, seconds=180):
+def until(what, test, seconds=180, every_s=0.2):
     """Waits for a step of the set-up. If that never comes, the case has broken."""
-    found = within(seconds, test)
+    found = within(seconds, test, every_s)
     assert found, f"waited {seconds} s for {what}"
     return found

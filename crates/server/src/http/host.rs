@@ -292,26 +292,29 @@ async fn all_ready(State(site): Shared) -> Response {
     let mut live = site.live_rounds();
     // A round that was given up can hold back no later vote once its register has a successor.
     live.retain(|served| !served.node.is_superseded());
+    let mut unready = Vec::new();
+    for served in live {
+        let answer = text(ask(&served, "/readyz").await).await;
+        if let Ok(Problem { error }) = serde_json::from_str(&answer) {
+            let line = format!("round {:.12}: {error}", served.round.id());
+            unready.push((served.round.manifest().register, line));
+        }
+    }
     for (id, node) in site.boards(&survey) {
         if node.as_ref().is_some_and(|node| node.successor().is_some() && node.trouble().is_some())
         {
-            live.retain(|served| served.round.manifest().register != Some(id));
+            unready.retain(|(register, _)| *register != Some(id));
         }
         let series = node.as_deref().and_then(unattended_series);
         troubles.extend(series.map(|id| FolderError::Unattended(Kind::Series, id).to_string()));
-        // A live round says all that its register would.
-        if live.iter().all(|served| served.round.manifest().register != Some(id)) {
+        // An unready round says all that its register would. One that has ended is ready while its board catches up.
+        if unready.iter().all(|(register, _)| *register != Some(id)) {
             let stopped = || Some("it is starting, or has stopped; see the log".into());
             let trouble = node.map_or_else(stopped, |node| node.why_unready());
             troubles.extend(trouble.map(|trouble| format!("register {:.12}: {trouble}", id.0)));
         }
     }
-    for served in live {
-        let answer = text(ask(&served, "/readyz").await).await;
-        if let Ok(Problem { error }) = serde_json::from_str(&answer) {
-            troubles.push(format!("round {:.12}: {error}", served.round.id()));
-        }
-    }
+    troubles.extend(unready.into_iter().map(|(_, line)| line));
     if let owed @ [first, ..] = site.owed_records(&survey.without_register).as_slice() {
         let more =
             if owed.len() > 1 { format!(" and {} more", owed.len() - 1) } else { String::new() };
