@@ -1,5 +1,7 @@
 """The register of checks. A check takes a rehearsal and yields a sentence for each breach."""
 
+import re
+
 PROMISES = {
     "1": "receipts, refusals and the cutoff",
     "2": "the output is exactly the inputs",
@@ -36,6 +38,11 @@ def check(promise, timed=False, among=CHECKS):
         return function
 
     return register
+
+
+def panics(log: str) -> list[str]:
+    """Each panic's place and message, as one line that is short enough for a report."""
+    return [re.sub(r"/\S*/(?=\S+/src/)", "", " ".join(lines.split())) for lines in re.findall(r"panicked.*\n?.*", log)]
 
 
 def everywhere(promise):

@@ -4,6 +4,7 @@ from collections import Counter
 from itertools import combinations
 
 from .board import Reader
+from .checks import panics
 from .federation import OPTIONS, SEATS
 from .roll import DONE, about, check
 
@@ -21,7 +22,7 @@ def one_round_failed_and_one_was_retired(run):
 @check("H")
 def no_host_ends_for_a_round_that_fails(run):
     yield from (f"node {node} ended by itself" for node in run.notes["crashes"])
-    yield from ("a node panicked" for log in run.logs if "panicked" in log)
+    yield from (f"a node {panic}" for log in run.logs for panic in panics(log))
 
 
 @check("H")

@@ -4,7 +4,7 @@ from collections import defaultdict
 from math import inf
 
 from .board import Task
-from .checks import check, everywhere
+from .checks import check, everywhere, panics
 from .tracks import mixed_at, published_tracks
 
 # Time enough for a remix of each track.
@@ -135,7 +135,7 @@ def the_round_ends_as_it_should(run):
 @check("4")
 def no_node_crashes(run):
     yield from (f"a node ended by itself: {crash}" for crash in run.summary.get("crashes", []))
-    yield from (f"node {node} panicked" for node, log in run.logs.items() if "panicked" in log)
+    yield from (f"node {node} {panic}" for node, log in run.logs.items() for panic in panics(log))
 
 
 @check("L")

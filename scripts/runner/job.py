@@ -33,6 +33,8 @@ class Job:
     visible_cores: int | None = None
     # Whether it has a network, mounts, process ids and a temporary folder of its own.
     is_isolated: bool = False
+    # A compiler's writes delay every node's syncs, whatever its priority. So timed jobs wait until such a job has ended.
+    fills_disk: bool = False
     # Only a hang takes this long.
     limit_s: int | None = None
     folder: Path = ROOT
@@ -41,6 +43,11 @@ class Job:
     # Whether its output is shown only if it fails.
     is_quiet: bool = False
     stage: str = ""
+
+    @property
+    def has_deadlines(self) -> bool:
+        """A preparation has a timed job's priority, and no deadline."""
+        return self.is_timed and self.cores > 0
 
     @property
     def id(self) -> str:

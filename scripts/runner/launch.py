@@ -10,6 +10,7 @@ import time
 from collections.abc import Sequence
 from pathlib import Path
 
+from . import node_logs
 from .job import TARGET, Job, Outcome
 
 PATH = f"{Path.home()}/.cargo/bin:{TARGET}/tools/node/bin:{os.environ['PATH']}:{TARGET}/tools/bin:/usr/sbin:/sbin"
@@ -70,9 +71,13 @@ class Process:
         _, status, usage = os.wait4(self.child.pid, 0)
         self.child.returncode = os.waitstatus_to_exitcode(status)
         seconds = time.monotonic() - self.began
-        self.scratch.cleanup()
         output = self.log.read_text(errors="replace")
         has_passed, words = self.job.judge(self.child.returncode, output)
+        if has_passed is False:
+            with contextlib.suppress(OSError):
+                output += node_logs.excerpts(Path(self.scratch.name), output)
+                self.log.write_text(output)
+        self.scratch.cleanup()
         return Outcome(self.job, has_passed, words, output, self.log, self.began_s, seconds, usage.ru_utime + usage.ru_stime)
 
     def signal(self, number: signal.Signals) -> None:

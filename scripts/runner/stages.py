@@ -50,6 +50,12 @@ def make(*targets: str, share: float = 0, seconds: float = 60, is_timed: bool = 
     ]
 
 
+def compiling(target: str, share: float, seconds: float) -> list[Job]:
+    """As `make`, for a target that builds crates of its own. Its files are written out before it ends."""
+    [job] = make(target, share=share, seconds=seconds)
+    return [replace(job, command=["sh", "-ec", f'"$@"; sync --file-system {TARGET}', "sh", *job.command], fills_disk=True)]
+
+
 def nextest(name: str, profile: str, tests: str, share: float, seconds: float, is_timed: bool = False) -> Job:
     command = [*NEXTEST, profile, "--filterset", tests, "--test-threads", str(part(share))]
     return Job(name, command, part(share), is_timed, seconds, visible_cores=max(part(share), 2) if is_timed else None)
@@ -168,15 +174,15 @@ def all_stages(tools: list[str], builds_tests: bool) -> list[Stage]:
         Stage("build", lambda: [preparation(build)]),
         Stage("old-releases", old_releases),
         Stage("packages", lambda: [preparation(packages)], ["tools"], ["node"]),
-        Stage("lint", lambda: make("lint", share=0.25, seconds=200), ["tools"], ["lints"]),
+        Stage("lint", lambda: compiling("lint", share=0.25, seconds=200), ["tools"], ["lints"]),
         Stage("structure", lambda: make("structure", "licences"), ["tools"], ["deny", "node"]),
-        Stage("release-build", lambda: make("release", share=0.5, seconds=600)),
+        Stage("release-build", lambda: compiling("release", share=0.5, seconds=600)),
         Stage("release", lambda: make("test-release"), [*built, "release-build"], ["debhelper"]),
-        Stage("wasm", lambda: make("test-wasm", share=0.125, seconds=150), ["tools"], ["wasm"]),
+        Stage("wasm", lambda: compiling("test-wasm", share=0.125, seconds=150), ["tools"], ["wasm"]),
         Stage("models", models, ["tools"], ["tlc"], part(0.25), Inputs(paths=["models"])),
-        Stage("taint", lambda: make("test-taint", share=0.125, seconds=200), ["tools"], ["valgrind"],
+        Stage("taint", lambda: compiling("test-taint", share=0.125, seconds=200), ["tools"], ["valgrind"],
               inputs=Inputs(["parmix-crypto"], facts=["valgrind --version"])),
-        Stage("backends", lambda: make("test-backends", share=0.25, seconds=200), built, ["nextest"],
+        Stage("backends", lambda: compiling("test-backends", share=0.25, seconds=200), built, ["nextest"],
               inputs=Inputs(["parmix-crypto", "parmix-simd"])),
         Stage("z3", lambda: [nextest("", "logic", PROOFS, share=0.125, seconds=200)], built, ["nextest", "z3"],
               inputs=Inputs(["parmix-simd"], facts=["z3 --version"])),
@@ -193,7 +199,7 @@ def all_stages(tools: list[str], builds_tests: bool) -> list[Stage]:
         # All of the corpus takes half an hour of CPU, so a small machine takes a share.
         corpus_stage("corpus", int(every or math.ceil(16 / CORES))),
         # Each starts a thread for every core, and plays more seeds on more cores.
-        Stage("seeds", lambda: rust_tests("soak", part(0.5)), built, ["nextest"], 1, SIMULATED),
+        Stage("seeds", lambda: [replace(job, limit_s=LIMIT_S) for job in rust_tests("soak", part(0.5))], built, ["nextest"], 1, SIMULATED),
         Stage("new-cases", lambda: make("test-new-cases", share=0.125), built, ["nextest"]),
         Stage("cases", lambda: [cases.job(case) for case in cases.find()], upgrades,
               "curl nginx namespaces bindfs strace nftables exim chromium playwright".split()),

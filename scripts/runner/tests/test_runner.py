@@ -41,6 +41,15 @@ class Queueing(unittest.TestCase):
             queue.add([job("timed", cores, 90), job("computing", cores, is_timed=False)], max_at_once=9)
             self.assertEqual(started(queue), expected)
 
+    def test_timed_jobs_wait_for_the_builds_and_then_have_fewer_others_beside_them(self):
+        queue = Queue(range(8))
+        computing = [job("computing", 4, is_timed=False) for _ in range(4)]
+        queue.add([job("timed", 1, 900), job("preparation", 0, 800), job("build", 4, 1, is_timed=False, fills_disk=True), *computing], 9)
+        self.assertEqual(started(queue), ["build", "preparation", "computing", "computing"])
+        for ended in list(queue.running):
+            queue.end(ended)
+        self.assertEqual(started(queue), ["timed", "computing"])
+
     def test_a_stage_of_many_short_jobs_starts_before_a_longer_job_and_keeps_to_its_limit(self):
         queue = Queue(range(8))
         queue.add([job("long", 1, 100, stage="other")], max_at_once=9)
@@ -99,6 +108,13 @@ class Running(unittest.TestCase):
         end = "\n".join(report.summary(list(ended.values())).splitlines()[-30:])
         for line in lines:
             self.assertIn(line, end)
+
+    def test_the_end_of_the_log_has_the_panic_in_a_nodes_log(self):
+        with tempfile.TemporaryDirectory() as kept:
+            Path(kept, "n3.log").write_text("T  WARN slow\nthread w panicked at a.rs:1:1:\nno timer\n")
+            end = report.summary(list(self.run_stages(self.stage("nodes", f"echo see {kept}; exit 1")).values()))
+        self.assertIn("n3.log: T  WARN slow", end)
+        self.assertTrue(end.endswith("n3.log: thread w panicked at a.rs:1:1: no timer"), end)
 
     def test_a_rust_test_that_did_not_run_has_not_passed(self):
         self.assertFalse(ran_one_test(0, "test result: ok. 0 passed")[0])
