@@ -193,6 +193,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [tests-of-the-closing-period](tests-of-the-closing-period.md): each test of the drain, and its successor
 - [presence-in-the-page](presence-in-the-page.md): when a page says that it is here, who pays for that, and how the close is judged
 - [tests-that-the-merge-broke](tests-that-the-merge-broke.md): four tests that failed once registers and the faster mix met
+- [ci-on-a-noisy-host](ci-on-a-noisy-host.md): three failures traced to slow disks (bugs 1010 to 1012), the same races in other cases, and builds before timed jobs
 - [a-short-ci](a-short-ci.md): one graph of jobs, measured fractions of a core, skipping by hashes, and a cheaper demo
 - [review-of-the-redesigns-tests](review-of-the-redesigns-tests.md): which tests and judges became looser with the close, the desk's store, successors and the new CI
 - [tests-that-failed-by-chance](tests-that-failed-by-chance.md): five causes, found by repeating the Rust suites on a crowded host

@@ -7,7 +7,7 @@ from rig.life import Life
 from rig.operator import AT_ONCE
 
 with Life() as cluster:
-    round, links = cluster.open_round("annual", members=4, cutoff="in 20s", more=AT_ONCE)
+    round, links = cluster.open_round("annual", members=4, cutoff="in 40s", more=AT_ONCE)
     register = cluster.register("annual")
     cluster.cast("annual", [links["1"]])
     until("the end", (cluster.dir / "n0/rounds" / round / "retired").exists)

@@ -35,6 +35,6 @@ with Changing() as cluster:
     for name in STAYING + ["n3", "n4"] * (not CONTROL):
         cluster.stop(name)
     for name in STAYING:
-        cluster.start(name)
+        cluster.start_port(name)
     said = cluster.attempt(30, "chair", "result", cwd="congress/chair")
     promise(said.code == 0, f"the nodes serve the record, and `chair result` does not show it: {said}")

@@ -6,7 +6,7 @@ from rig.cluster import Cluster
 from rig.console import Console, members, press
 
 with Cluster() as cluster, open_chromium() as chromium:
-    round, links = cluster.open_round("annual", members=members(10), open="in 20s")
+    round, links = cluster.open_round("annual", members=members(10), open="in 30s")
     path = cluster.path("annual")
     if not CONTROL:
         cluster.edit("annual", "accept the", "accept this")

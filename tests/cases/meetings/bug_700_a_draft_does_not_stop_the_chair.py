@@ -1,6 +1,6 @@
 """An officer saves another quorum for an approved meeting, and proposes nothing. The chair then calls a motion. In the control nothing is saved."""
 
-from rig import CONTROL, promise
+from rig import CONTROL, promise, until
 from rig.member import CONSOLE, Hall
 
 with Hall() as hall:
@@ -11,8 +11,7 @@ with Hall() as hall:
         source = chair.page.get_by_label("The file round.toml")
         source.fill(source.input_value().replace("2 members", "3 members"))
         chair.press("Save the file")
-        chair.wait(1)
-        assert "3 members" in (hall.dir / "vote/round.toml").read_text()
+        until("the saved file", lambda: "3 members" in (hall.dir / "vote/round.toml").read_text())
     chair.open(CONSOLE + "#/chair/vote").page.get_by_label("The question", exact=True).fill("Motion one")
     chair.press("Call the vote")
     is_called = chair.shows("Close the vote", 15)

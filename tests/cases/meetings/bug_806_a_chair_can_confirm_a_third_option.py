@@ -14,6 +14,7 @@ with Hall() as hall:
             box.check()
         chair.wait(2)
         chair.press("Call the vote")
+        chair.shows("Vote 1: " + "|I have checked" * (not box.is_visible()), 60)
         if is_called := chair.shows("Vote 1: ", 6):
             break
     promise(is_called, "the call is refused until the box 'I have checked' is ticked, and that box is hidden")

@@ -15,7 +15,7 @@ with Cluster() as cluster:
     os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
     host, port = cluster.urls["n0"].removeprefix("http://").split(":")
     for _ in range(STOPS):
-        cluster.start("n0")
+        cluster.start_port("n0")
         readers = [socket.create_connection((host, port), 60) for _ in range(READERS)]
         for reader in readers:
             reader.sendall(b"GET /v1/rounds HTTP/1.1\r\nhost: x\r\n\r\n")

@@ -12,7 +12,7 @@ with Cluster() as cluster:
         for folder in [] if CONTROL else [it for it in (cluster.dir / name).rglob("*") if it.is_dir()]:
             (folder / ".DS_Store").write_text("litter")
             (folder / "@eaDir").mkdir()
-        cluster.start(name)
+        cluster.start_port(name)
     said = cluster.vote("vote", links["2"], "--patience", "60")
     promise(said.code == 0, f"no receipt: {said}")
     cluster.close("vote")

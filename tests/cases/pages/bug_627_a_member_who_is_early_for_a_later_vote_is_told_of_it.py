@@ -4,7 +4,7 @@ from rig import CONTROL, promise
 from rig.member import Hall
 
 with Hall() as hall:
-    _, links = hall.single(close="in 25s", more='closing_period = "5s"')
+    _, links = hall.single(close="in 45s", more='closing_period = "5s"')
     voter = hall.phone(links["1"]).cast("Yes")
     hall.ok("finish", cwd="vote")
     hall.plan("autumn", title="Autumn vote", open="in 0s" if CONTROL else "in 10m")

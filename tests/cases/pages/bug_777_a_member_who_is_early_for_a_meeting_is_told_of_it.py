@@ -10,7 +10,7 @@ from rig.member import PAGES, Hall
 def finished_vote(hall):
     hall.members(4)
     (hall.dir / "vote/members.csv").write_text(members(4))
-    hall.plan(close="in 15s", more="closing_period = \"4s\"\nauto_extend = \"off\"")
+    hall.plan(close="in 40s", more="closing_period = \"4s\"\nauto_extend = \"off\"")
     links = hall.invite("vote")
     hall.cast("vote", [links["1"], links["2"]])
     hall.ok("finish", cwd="vote")

@@ -31,6 +31,8 @@ with Cluster() as cluster:
         promise(propose(folder).code == 0, "a proposal takes a key that the earlier federation has used")
     (first,) = [it.name for it in (cluster.dir / "first/proposed").iterdir() if json.loads(it.read_text())["terms"]["on"]]
     cluster.approve(first, running)
+    for name in running:
+        until(f"{name} to begin the round", lambda name=name: cluster.status(name, "first"))
 
     # With no word of n0 from its peers, the organiser has only what it once noted.
     for name in running:

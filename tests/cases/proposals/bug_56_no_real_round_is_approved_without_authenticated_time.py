@@ -49,7 +49,7 @@ with Real() as cluster:
     chrony_says("*", "Y")
     cluster.approve(round, cluster.names[1:])
     links = cluster.invite("vote")
-    assert not cluster.status("n1", "vote")["time_unauthenticated"]
+    assert not until("n1 to run the round", lambda: cluster.status("n1", "vote"))["time_unauthenticated"]
 
     chrony_says("S", "Y")
     promise(within(90, lambda: cluster.status("n1", "vote")["time_unauthenticated"]), "a node that lost its source raises no alarm")

@@ -5,7 +5,7 @@ The call must be refused, or its vote must end. The control leaves the declining
 
 import time
 
-from rig import CONTROL, promise
+from rig import CONTROL, promise, until
 from rig.life import Life
 
 with Life(servers=3, witnesses=2) as cluster:
@@ -21,7 +21,7 @@ with Life(servers=3, witnesses=2) as cluster:
     called = cluster.run("chair", "call", "Motion 1", cwd="congress/chair")
     print("call:", called)
     if called.code == 0:
-        round = cluster.board(register)["rounds"][0]["id"]
+        round = until("n1 to have the call", lambda: cluster.board(register)["rounds"])[0]["id"]
         cluster.await_standing(register, round, "open")
         for link in links.values():
             assert cluster.vote_in(round, link).code == 0

@@ -14,7 +14,7 @@ from rig.results import Votes, call_and_cast, open_meeting
 VOTE = "congress/chair/votes/1"
 
 with Votes() as cluster:
-    round = call_and_cast(cluster, open_meeting(cluster), "--for", "10s")
+    round = call_and_cast(cluster, open_meeting(cluster), "--for", "30s")
     cluster.ok("chair", "result", cwd="congress/chair", timeout=120)
     cluster.wait_verified(VOTE)
     for name in reversed(cluster.names[:3]):

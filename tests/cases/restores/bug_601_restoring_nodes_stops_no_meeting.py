@@ -14,7 +14,7 @@ with Life() as cluster:
     register = cluster.register("congress")
     cluster.hold("congress", "Motion 1", links)
     cluster.ok("chair", "result", cwd="congress/chair")
-    cluster.later("election", "congress", cutoff="in 15s", more='closing_period = "5s"')
+    cluster.later("election", "congress", cutoff="in 40s", more='closing_period = "5s"')
     cluster.approve(round := cluster.propose("election"))
     cluster.await_standing(register, round, "open")
     cluster.cast("election", links.values())

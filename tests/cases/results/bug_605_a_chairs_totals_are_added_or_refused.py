@@ -27,7 +27,7 @@ with Cluster() as cluster, ThreadPoolExecutor() as pool:
     for name in cluster.names:
         until(f"{name} to approve", lambda name=name: cluster.run("approve", name, say="yes\n").code == 0)
     links, chair = cluster.invite("congress"), cluster.dir / "congress/chair"
-    call = ["chair", "call", "Strike out clause 2", "--carried-by", "more than half of the votes", "--for", "20s"]
+    call = ["chair", "call", "Strike out clause 2", "--carried-by", "more than half of the votes", "--for", "45s"]
     until("the call", lambda: cluster.run(*call, cwd=chair).code == 0)
     first = pool.submit(cluster.ok, "chair", "result", cwd=chair)
     until("the vote's manifest", (chair / "votes/1/manifest.json").exists)

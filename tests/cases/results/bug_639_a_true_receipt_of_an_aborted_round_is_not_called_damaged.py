@@ -4,7 +4,7 @@ A member votes, and the round is aborted and held again under the same title. Th
 the check that it offers, and gives it the first receipt. The control gives it the second.
 """
 
-from rig import CONTROL, promise
+from rig import CONTROL, promise, until
 from rig.results import Votes, audit_served, browser
 
 with Votes() as cluster, browser() as page:
@@ -22,6 +22,7 @@ with Votes() as cluster, browser() as page:
     page.wait_for_timeout(3000)
     assert "The count is right" in audit_served(page)
     page.set_input_files("#receipt", cluster.dir / "vote" / ("second.bin" if CONTROL else "first.bin"))
+    until("the page's answer", lambda: page.inner_text("#found"))
     page.wait_for_timeout(3000)
     said = page.inner_text("#found")
     print(said)

@@ -13,7 +13,8 @@ with Hall() as hall:
     def call(title):
         vote = {"title": title, "question": [{"title": title, "options": ["Yes", "No"]}]}
         until("the call", lambda: officer.ask("POST", f"{MEETING}/call", {"vote": vote, "seconds": 6})[0] == 200, 60)
-        return until("the count", lambda: (it := officer.ok("GET", MEETING))["count"]["state"] != "running" and it)
+        until("the servers to list it", lambda: (officer.ok("GET", MEETING)["latest"] or {}).get("title") == title)
+        return until("the count", lambda: ((it := officer.ok("GET", MEETING))["count"] or {}).get("state", "running") != "running" and it)
 
     CONTROL or call("Rehearsal")
     for name in hall.names[:3]:

@@ -5,7 +5,7 @@ from rig.cluster import Cluster
 from rig.console import Console, members
 
 with Cluster() as cluster:
-    round, links = cluster.open_round("annual", members=members(10), open="in 15s")
+    round, links = cluster.open_round("annual", members=members(10), open="in 30s")
     if not CONTROL:
         cluster.edit("annual", "accept the", "accept this")
         cluster.propose("annual")

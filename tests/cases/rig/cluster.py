@@ -15,10 +15,11 @@ import urllib.request
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
-from . import edit, program, until
+from . import edit, program, until, within
 from .counts import state_counts
 
 FIRST_PORT = 20000
+STARTING, STOPPED = b"it is starting, or has stopped", "has stopped, and starts again"
 PLAN = """title = "Annual vote"
 help = "Call 0800 123 456."
 open = "{open}"
@@ -112,9 +113,17 @@ class Cluster:
             command = [*before, self.parmix, "serve", name, "--clock-offset-file", "clock"]
             self.running[name] = subprocess.Popen(command, cwd=self.dir, stdout=log, stderr=log, start_new_session=True)
 
-    def start(self, name, before=()):
+    def start_port(self, name, before=()):
+        """Returns as soon as the node answers, while its registers may still be starting."""
         self.launch(name, before)
         until(f"{name} to start", lambda: self.get(name, "/healthz") is not None)
+
+    def start(self, name, before=()):
+        """Returns once each of its registers runs or has failed. A case that keeps one from starting judges that itself."""
+        log = self.dir / f"{name}.log"
+        stops = self.log(name).count(STOPPED) if log.exists() else 0
+        self.start_port(name, before)
+        within(20, lambda: STARTING not in self.ask(name, "/readyz")[1] or self.log(name).count(STOPPED) > stops)
 
     def stop(self, name):
         process = self.running.pop(name)

@@ -7,7 +7,7 @@ import subprocess
 import time
 
 from . import until
-from .cluster import PLAN, Cluster, Said
+from .cluster import PLAN, STOPPED, Cluster, Said
 
 MEETING = """title = "Annual congress"
 help = "Ask at the desk in the hall."
@@ -73,7 +73,7 @@ class Life(Cluster):
 
     def stops(self, name):
         """The lines in which a node says that a register has stopped."""
-        return [line for line in self.log(name).splitlines() if "has stopped, and starts again" in line]
+        return [line for line in self.log(name).splitlines() if STOPPED in line]
 
     def new_meeting(self, folder, members=4, open="in 0s", more="", series="", after=None):
         self.ok("new", folder, "--meeting", *(["--after", after] if after else []))

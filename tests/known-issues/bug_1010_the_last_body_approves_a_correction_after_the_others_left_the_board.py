@@ -1,0 +1,25 @@
+"""A proposal is withdrawn before its board has approved it, and its correction has a new register.
+
+Three bodies approve the correction, and so leave the old board. The witness has seen the withdrawal, and comes last.
+In the control it comes second.
+"""
+
+from rig import CONTROL, promise, until
+from rig.life import Life
+
+with Life() as cluster:
+    cluster.new("vote", open="in 1h", cutoff="in 2h")
+    first, register = cluster.propose("vote"), cluster.register("vote")
+    cluster.approve(first, ["n1", "n2", "n4"])
+    until("n3 to approve the register alone", lambda: cluster.run("approve", "n3", "--round", register, say="yes\n").code == 0)
+    until("the proposal", lambda: cluster.standing(register, first, "n4") == "proposed")
+    cluster.new("again", members=11, open="in 1h", cutoff="in 2h")
+    correction = cluster.propose("again", "--replaces", first)
+    cluster.approve(correction, ["n0"])
+    until("n4 to see the withdrawal", (cluster.dir / "n4/rounds" / first / "key-retired").exists)
+    if not CONTROL:
+        cluster.approve(correction, ["n1", "n2"])
+        until("two servers to leave the old board", lambda: not any(cluster.board(register, name) for name in ("n1", "n2")))
+    cluster.await_proposal("n4", correction)
+    said = cluster.run("approve", "n4", "--round", correction, say="yes\n")
+    promise(said.code == 0, f"a body whose own node saw the withdrawal is refused: {said}")
