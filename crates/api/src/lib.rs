@@ -461,6 +461,20 @@ pub enum Happened {
     Started { task: Task, checking: Option<ServerId> },
     /// It finished that.
     Finished { task: Task, checking: Option<ServerId> },
+    /// A job of the mix has ended. Its time on the disk is part of `took_ms`.
+    Job {
+        job: String,
+        lane: String,
+        task: Option<Task>,
+        checking: Option<ServerId>,
+        took_ms: u64,
+        read_ms: u64,
+        write_ms: u64,
+    },
+    /// It has stored a blob of `task`: after `transfer_ms` from the first request, and then `store_ms`.
+    Download { task: Task, bytes: u64, transfer_ms: u64, store_ms: u64 },
+    /// The processor time of its process so far. It says so ten times a second while it works on the mix.
+    Cpu { cpu_ms: u64, cores: usize },
     /// It can serve the result.
     Result { usage: Usage },
 }

@@ -63,6 +63,15 @@ impl Job {
         })
     }
 
+    /// The task that it works towards, if it is part of the mix.
+    pub fn task(&self) -> Option<Task> {
+        match *self {
+            Self::SendOutput { batch, step } => Some(Task::Shuffle { batch, step }),
+            Self::Decode { task, .. } => Some(task),
+            _ => self.duty().map(Duty::task),
+        }
+    }
+
     /// The blobs that it reads. Shares to combine and early outputs are not listed: they are chosen from those held.
     pub(crate) fn needs(&self, mix: &Mix) -> Vec<Held> {
         let offered = |id| mix.offer(id).map(Offered::held).unwrap_or_default();

@@ -56,7 +56,7 @@ impl Auditor {
         fs::write(out.manifest(), round.manifest().to_bytes())?;
         crate::cluster::remove(&out.record())?;
         let mut command = Command::new(programs::parmix()?);
-        command.args(["verify", "--follow", "--json"]).arg(out.record());
+        command.args(["verify", "--follow", "--json", "--events"]).arg(out.record());
         command.arg("--manifest").arg(out.manifest());
         command.envs(threads.map(|threads| ("RAYON_NUM_THREADS", threads.to_string())));
         if out.authority().exists() {

@@ -14,7 +14,7 @@ use parmix_core::job::JobError;
 use parmix_crypto::Digest;
 use parmix_protocol::Blob;
 
-use crate::{durable::write_durably, open_files::patiently};
+use crate::{durable::write_durably, open_files::patiently, timeline::DiskTime};
 
 /// A [`Disk`] of one file for each blob, released shuffle and note.
 pub struct Files {
@@ -218,13 +218,13 @@ impl Disk for Files {
         };
         match cached {
             Some((_, bytes)) if self.holds(blob) => Some(bytes),
-            _ => self.checked(blob, read),
+            _ => DiskTime::count(|time| &mut time.read, || self.checked(blob, read)),
         }
     }
 
     fn write(&self, blob: Blob, bytes: &[u8]) -> io::Result<()> {
         if !self.holds(blob) {
-            write_durably(&self.path(blob.digest), bytes).map_err(within(&self.blobs))?;
+            timed_write(&self.path(blob.digest), bytes).map_err(within(&self.blobs))?;
             self.held.write().insert(blob.digest, blob.len);
         }
         Ok(())
@@ -250,7 +250,7 @@ impl Disk for Files {
     }
 
     fn note_release(&self, release: Release, digest: Digest) -> io::Result<()> {
-        write_durably(&self.release_path(release), digest.to_string().as_bytes())
+        timed_write(&self.release_path(release), digest.to_string().as_bytes())
             .map_err(within(&self.releases))?;
         self.synced_releases.lock().insert(release);
         Ok(())
@@ -265,6 +265,10 @@ impl Disk for Files {
         self.notes.write().insert(note, Bytes::copy_from_slice(bytes));
         Ok(())
     }
+}
+
+fn timed_write(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    DiskTime::count(|time| &mut time.write, || write_durably(path, bytes))
 }
 
 fn hash_file(path: &Path) -> io::Result<Digest> {

@@ -11,7 +11,7 @@
 //! | `node` | the tasks that drive the core of a register, and that of a round |
 //! | `transfer` | moving blobs between nodes |
 //! | `peers` | the core's failure detector and downloads, shared between tasks |
-//! | `net`, [`disk`], [`folder`], `clock`, `threads` | sockets, files, time and cores |
+//! | `net`, [`disk`], [`folder`], `clock`, `threads`, `timeline` | sockets, files, time and cores |
 
 mod breather;
 pub mod capacity;
@@ -35,6 +35,7 @@ mod open_files;
 mod peers;
 mod threads;
 mod time_source;
+mod timeline;
 mod transfer;
 mod wall_clock;
 
@@ -48,5 +49,6 @@ pub use open_files::make_room_for_files;
 pub use parmix_board::can_be_called;
 pub use parmix_board::listen;
 pub use time_source::{TimeFault, check_time, is_real, is_trial};
+pub use timeline::process_cpu_ms;
 pub use transfer::PASS_HEADER;
 pub use wall_clock::unix_ms;

@@ -1,15 +1,19 @@
 //! Showing how far a download has come: bars on a terminal, and a line for each stage elsewhere.
 
-use std::{collections::HashSet, sync::Arc};
+use std::{collections::HashSet, convert::Infallible, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
 use parking_lot::Mutex;
 use parmix_client::{Fetched, NodeError, printable};
 use parmix_protocol::{Round, Stage};
+use parmix_server::{process_cpu_ms, unix_ms};
+use serde_json::json;
 
 use super::{declare, status::stage_name, words::Words};
 use crate::output::utc;
+
+const EVENT_EVERY: Duration = Duration::from_millis(100);
 
 pub struct ProgressDisplay {
     round: Arc<Round>,
@@ -71,6 +75,25 @@ impl ProgressDisplay {
             )),
             Fetched::Refuted(flaw) => self.say(format!("The record is WRONG: {flaw}.")),
         }
+    }
+
+    /// Prints an event ten times a second, while any proof is unchecked.
+    pub async fn print_events(&self) -> Infallible {
+        loop {
+            if Some(self.proofs.position()) != self.proofs.length() {
+                self.print_event();
+            }
+            tokio::time::sleep(EVENT_EVERY).await;
+        }
+    }
+
+    pub fn print_event(&self) {
+        let [bytes, proofs] = [&self.blobs, &self.proofs].map(|it| (it.position(), it.length()));
+        let event = json!({
+            "at_ms": unix_ms(), "event": "audit", "cpu_ms": process_cpu_ms(),
+            "bytes": bytes, "proofs": proofs,
+        });
+        self.bars.suspend(|| eprintln!("{event}"));
     }
 
     fn say(&self, line: String) {

@@ -103,6 +103,9 @@ pub struct Args {
     /// Give one verdict from what all the shares have printed. Take only files that you have made yourself
     #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["record", "follow", "share", "receipt", "known", "reference"])]
     join: Vec<PathBuf>,
+    /// With --follow: print how far it has come on standard error, as JSON lines, for bench/timeline.py
+    #[arg(long, requires = "follow", hide = true)]
+    events: bool,
     #[command(flatten)]
     output: Output,
 }
@@ -249,9 +252,13 @@ async fn follow(args: &Args) -> Result<Verdict<VerifiedShare>> {
     };
     let followed = tokio::select! {
         followed = following => followed?,
+        never = progress.print_events(), if args.events => match never {},
         // Unwinding removes the scratch files.
         _ = tokio::signal::ctrl_c(), if args.record.is_none() => bail!("stopped before the end; nothing was decided"),
     };
+    if args.events {
+        progress.print_event();
+    }
     drop(progress);
     conclude_following(client.round(), followed, args.record.is_some(), args.output_of_flaws())
 }

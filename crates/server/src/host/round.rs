@@ -175,7 +175,8 @@ fn assemble(
     let addresses = addresses.into_iter().map(|peer| format!("{}/rounds/{name}", peer.blobs));
     let arriving = Arriving::new(budget.downloads(), scratch);
     let fetcher = Fetcher::new(round, *me, key, addresses, peers.clone(), files.clone(), arriving);
-    let (fetcher, threads) = (Arc::new(fetcher.map_err(Error::Start)?), &resources.threads);
+    let (timeline, threads) = (events.clone(), &resources.threads);
+    let fetcher = Arc::new(fetcher.map_err(Error::Start)?.reporting(move |it| timeline.emit(it)));
     let gossip_received = followed.inboxes.received.clone();
     let results = Arc::new(Results {
         ledger: ledger.clone(),

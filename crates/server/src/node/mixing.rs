@@ -1,6 +1,9 @@
 //! Carries out the core's plans for the mix with real threads, sockets and time.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use parmix_api::Happened;
 use parmix_core::{
@@ -19,6 +22,7 @@ use crate::{
     Error,
     breather::Pass,
     threads::Threads,
+    timeline::{DiskTime, ms, process_cpu_ms},
     transfer::{Fetcher, Probes},
 };
 
@@ -28,6 +32,8 @@ const TICK: Duration = Duration::from_millis(50);
 const IDLE_TICK: Duration = Duration::from_millis(250);
 /// Planning takes about a sixteenth of a core at most. One pass hands out enough jobs for such a pause.
 const PAUSE_FACTOR: u32 = 15;
+/// The timeline has the process's CPU this often, unless it has used less than a fifth of a core.
+const CPU_SAMPLE_MS: u64 = 100;
 /// The machine's speed is tried so often, a second apart. Any one trial may share its core with another thread.
 const TRIALS: usize = 8;
 
@@ -49,6 +55,7 @@ impl Mixing {
     pub(crate) async fn run(self: Arc<Self>) -> Result<(), Error> {
         let (mut blocks, mut jobs) = (self.ledger.subscribe(), JoinSet::new());
         let Driver { core, clock, .. } = self.driver.as_ref();
+        let mut cpu_sample = (Instant::now(), 0);
         loop {
             let pass = Pass::begin();
             blocks.mark_unchanged();
@@ -66,7 +73,7 @@ impl Mixing {
                     };
                     let work = move || {
                         let pool = core.as_deref().or(mixing.pool(lane, &progress));
-                        (mixing.do_job(&job, pool, &progress), job)
+                        (mixing.do_job(&job, lane, pool, &progress), job)
                     };
                     spawn_blocking(work).await
                 });
@@ -78,6 +85,9 @@ impl Mixing {
             let has_begun = progress.seal().is_some()
                 || progress.mix().is_some_and(|mix| mix.due().next().is_some());
             let is_mixing = has_begun && progress.ending().is_none();
+            if is_mixing {
+                self.sample_cpu(&mut cpu_sample);
+            }
             pass.breathe(PAUSE_FACTOR).await;
             let mut first = None;
             tokio::select! {
@@ -109,10 +119,11 @@ impl Mixing {
     fn do_job(
         &self,
         job: &Job,
+        lane: Lane,
         pool: Option<&ThreadPool>,
         progress: &Progress,
     ) -> Result<Outcome, JobError> {
-        let work = || self.worker.run(job, progress);
+        let work = || self.run_timed(job, lane, progress);
         let run = || pool.map_or_else(work, |pool| pool.install(work));
         let (task, checking) = match job.duty() {
             None => return run(),
@@ -133,6 +144,34 @@ impl Mixing {
         let outcome = run();
         self.events.emit(Happened::Finished { task, checking });
         outcome
+    }
+
+    fn run_timed(&self, job: &Job, lane: Lane, progress: &Progress) -> Result<Outcome, JobError> {
+        let began = Instant::now();
+        let (outcome, disk) = DiskTime::of(|| self.worker.run(job, progress));
+        let checking = if let Some(Duty::Check(id)) = job.duty() { Some(id.author) } else { None };
+        self.events.emit(Happened::Job {
+            job: format!("{job:?}").chars().take_while(char::is_ascii_alphabetic).collect(),
+            lane: format!("{lane:?}"),
+            task: job.task(),
+            checking,
+            took_ms: ms(began.elapsed()),
+            read_ms: ms(disk.read),
+            write_ms: ms(disk.write),
+        });
+        outcome
+    }
+
+    /// Reports the process's CPU, if that is due since the `last` time and reading.
+    fn sample_cpu(&self, last: &mut (Instant, u64)) {
+        if ms(last.0.elapsed()) < CPU_SAMPLE_MS {
+            return;
+        }
+        let (cpu_ms, cores) = (process_cpu_ms(), self.threads.bulk.current_num_threads());
+        let (_, before_ms) = std::mem::replace(last, (Instant::now(), cpu_ms));
+        if cpu_ms >= before_ms + CPU_SAMPLE_MS / 5 {
+            self.events.emit(Happened::Cpu { cpu_ms, cores });
+        }
     }
 
     /// Makes tables and generators as the inputs come in, so that the cutoff finds them ready, and measures the machine.

@@ -5,16 +5,17 @@ use std::{
     io,
     ops::Range,
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use parmix_api::Happened;
 use parmix_api::shortage::warn_if_short;
 use parmix_api::traffic::{Meter, Received};
 use parmix_core::{disk::Disk, job::JobError, peers::Request};
 use parmix_crypto::sign::SigningKey;
-use parmix_protocol::{Blob, Held, Round, chain::NodeId};
+use parmix_protocol::{Blob, Held, Round, Task, chain::NodeId};
 use tokio::{
     sync::{Notify, Semaphore, mpsc, oneshot},
     task::{AbortHandle, JoinSet, spawn_blocking},
@@ -26,7 +27,7 @@ use super::{
     names::Names,
     pass_digest, tree,
 };
-use crate::{Error, breather::Pass, disk::Files, peers::SharedPeers};
+use crate::{Error, breather::Pass, disk::Files, peers::SharedPeers, timeline::ms};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Steering takes about a fifth of a core at most. In longer pauses the link would run dry.
@@ -84,6 +85,7 @@ pub(crate) struct Fetcher {
     stores: Semaphore,
     first_failed_write: Mutex<Option<io::Error>>,
     received: Meter,
+    report: Box<dyn Fn(Happened) + Send + Sync>,
 }
 
 /// An HTTP client for another node's port for blobs.
@@ -126,7 +128,13 @@ impl Fetcher {
             stores,
             first_failed_write: Mutex::default(),
             received,
+            report: Box::new(drop),
         })
+    }
+
+    /// Has it tell `report` of each blob that it stores.
+    pub(crate) fn reporting(self, report: impl Fn(Happened) + Send + Sync + 'static) -> Self {
+        Self { report: Box::new(report), ..self }
     }
 
     pub(crate) fn received(&self) -> Received {
@@ -210,6 +218,7 @@ impl Fetcher {
         let (mut downloads, mut stores) = (JoinSet::new(), JoinSet::new());
         let (mut open, mut storing) = (BTreeMap::<Request, AbortHandle>::new(), BTreeSet::new());
         let ((deliver, mut deliveries), mut delivered) = (mpsc::unbounded_channel(), Vec::new());
+        let mut first_asked = BTreeMap::<Blob, (Task, Instant)>::new();
         loop {
             let pass = Pass::begin();
             let (for_mix, others) = self.lacking(&storing);
@@ -220,7 +229,9 @@ impl Fetcher {
             let wanted = BTreeSet::from_iter(for_mix.iter().chain(&others).map(|held| held.blob));
             self.arriving.retain(|blob| wanted.contains(&blob) || storing.contains(&blob));
             open.extract_if(.., |it, _| !requests.contains(it)).for_each(|(_, task)| task.abort());
+            first_asked.retain(|blob, _| wanted.contains(blob));
             for request in requests {
+                first_asked.entry(request.blob).or_insert_with(|| (request.task, Instant::now()));
                 open.entry(request).or_insert_with(|| {
                     let (fetcher, deliver) = (self.clone(), deliver.clone());
                     downloads.spawn(async move {
@@ -242,7 +253,7 @@ impl Fetcher {
             delivered.extend(std::iter::from_fn(|| deliveries.try_recv().ok()));
             for blob in delivered.drain(..).filter_map(|it| self.take(it)) {
                 storing.insert(blob);
-                stores.spawn(self.clone().store(blob));
+                stores.spawn(self.clone().store_and_report(blob, first_asked.remove(&blob)));
             }
             while let Some(stored) = first.take().or_else(|| stores.try_join_next()) {
                 storing.remove(&stored??);
@@ -309,19 +320,33 @@ impl Fetcher {
         Some(())
     }
 
+    async fn store_and_report(
+        self: Arc<Self>,
+        blob: Blob,
+        first_asked: Option<(Task, Instant)>,
+    ) -> Result<Blob, Error> {
+        let whole = Instant::now();
+        self.store(blob).await?;
+        if let Some((task, asked)) = first_asked {
+            let (transfer_ms, store_ms) = (ms(whole - asked), ms(whole.elapsed()));
+            (self.report)(Happened::Download { task, bytes: blob.len, transfer_ms, store_ms });
+        }
+        Ok(blob)
+    }
+
     /// A failure goes to the callers who wait for the blob. It stops the node only if the mix needs the
     /// blob, since anyone can make a node fetch part of the record.
-    async fn store(self: Arc<Self>, blob: Blob) -> Result<Blob, Error> {
+    async fn store(&self, blob: Blob) -> Result<(), Error> {
         let (files, arriving) = (self.files.clone(), self.arriving());
         // A blob is whole in memory while it is stored, so a large one takes the turns of several.
         let turns = blob.len.div_ceil((arriving.memory_bytes() / STORES_AT_ONCE).max(1) as u64);
         let _permit = self.stores.acquire_many(turns.clamp(1, STORES_AT_ONCE as u64) as u32).await;
         // Vouches rest on the blob's name, so it is checked once more, without the code for pieces.
         let join = move || arriving.join(blob).filter(|bytes| Blob::of(bytes) == blob);
-        let Some(bytes) = spawn_blocking(join).await? else { return Ok(blob) };
+        let Some(bytes) = spawn_blocking(join).await? else { return Ok(()) };
         if !self.wanted.lock().is_to_keep(blob) {
             self.end_probe(blob);
-            return Ok(blob);
+            return Ok(());
         }
         if self.wanted.lock().mix_needs(blob) {
             files.cache(blob, bytes.clone());
@@ -336,7 +361,7 @@ impl Fetcher {
             if wanted.probes.blobs.contains(&blob) {
                 drop(wanted);
                 self.end_probe(blob);
-                return Ok(blob);
+                return Ok(());
             }
             self.first_failed_write.lock().get_or_insert_with(copy);
             if wanted.mix_needs(blob) {
@@ -344,7 +369,7 @@ impl Fetcher {
             }
         }
         self.stored.notify_one();
-        Ok(blob)
+        Ok(())
     }
 
     /// Tells the mix that a blob is not lost, although it is not kept here.
