@@ -30,7 +30,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
         (2, ..) => compare::secret_sums(&terms, part, usize::from(operation / 6)),
         (3, _, Some(base)) => compare::mask(&terms, base),
         (4, Some([_, secrets @ ..]), _) => compare::multiples(&points, secrets),
-        (5, Some([scale, factors @ ..]), _) => compare::combine(factors, &points, scale),
+        (5, Some([_, factors @ ..]), _) => compare::combine(factors, &points),
         _ => {
             compare::decode(words);
             let valid = Vec::from_iter(points.iter().map(|point| point.compress().0));

@@ -5,24 +5,31 @@
 use std::{env, error::Error, fs, thread};
 
 use parmix_crypto::{
-    BatchId, Digest, MemberId, RoundId, ServerId, Step, ciphertext_len,
+    BatchId, Digest, PublicKey, RoundId, RoundSecret, ServerId, Step, ciphertext_len,
     decrypt::{self, Claim},
-    encoding::BYTES_PER_POINT,
+    encoding,
     hazmat::LocalKeys,
     set_root_cache_bytes,
     shuffle::{self, Permuted, Slot},
-    submission,
 };
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
 const ROUND: RoundId = RoundId(Digest([1; 32]));
 const SLOT: Slot = Slot { round: ROUND, batch: BatchId(0), step: Step(0), server: ServerId(0) };
-/// Their numbers are not consecutive, so combining their shares takes a division.
+/// Their numbers are not consecutive, as when servers are lost.
 const QUORUM: [u16; 4] = [0, 1, 7, 8];
 /// Each step, and how often nine servers take it for one row.
-const STEPS: [(&str, f64); 6] =
-    [("permute", 8.), ("prove", 8.), ("check", 24.), ("share", 4.), ("combine", 1.), ("claim", 4.)];
+const STEPS: [(&str, f64); 8] = [
+    ("permute", 8.),
+    ("prove", 8.),
+    ("check", 24.),
+    ("share", 4.),
+    ("combine", 1.),
+    ("own claim", 1.),
+    ("claim", 3.),
+    ("least", 4.),
+];
 
 fn cpu_micros() -> Result<f64> {
     // Linux brings the figure up to date when the thread yields.
@@ -59,7 +66,22 @@ fn run(local: &LocalKeys, input: &[u8]) -> Result<(Vec<f64>, Digest)> {
         Vec::from_iter(QUORUM.map(ServerId).into_iter().zip(shares.iter().map(|it| &**it)));
     let plaintexts = timed(&mut times, || decrypt::combine(keys, id, batch, &shares))?;
     timed(&mut times, || Claim::of(keys, id, batch, &plaintexts))?;
+    // The other endorsers have not made the plaintexts.
+    shuffle::decode_ahead(key, batch);
+    timed(&mut times, || Claim::of(keys, id, batch, &plaintexts))?;
+    let answers = if key.width() == 1 { plaintexts.as_chunks().0 } else { &[] };
+    timed(&mut times, || Ok(answers.chunks(4096).map(encoding::are_least).count()))?;
     Ok((times, Digest::of(&[proof, plaintexts].concat())))
+}
+
+/// Rows whose first point is the identity. With one point they stand for answers, which repeat. With more, no point repeats.
+fn unencrypted(key: &PublicKey, secret: &RoundSecret, rows: usize) -> Result<Vec<u8>> {
+    let (row_len, distinct) =
+        (ciphertext_len(key.width()), if key.width() == 1 { 60 } else { rows });
+    let random = Permuted::new(&SLOT, key, secret, &vec![0; distinct * row_len])?;
+    let mut batch = Vec::from_iter(random.output().iter().cycle().take(rows * row_len).copied());
+    batch.chunks_mut(row_len).for_each(|row| row.split_at_mut(32).0.fill(0));
+    Ok(batch)
 }
 
 fn main() -> Result<()> {
@@ -70,10 +92,7 @@ fn main() -> Result<()> {
     let local = LocalKeys::new(ROUND, 9, 3, width)?;
     let (key, secret) = (local.keys.public_key(), local.secrets.last().ok_or("no server")?);
     shuffle::prepare(key, rows);
-    let plaintext = vec![7; BYTES_PER_POINT * width];
-    let mut row = submission::encrypt(ROUND, key, MemberId(0), &plaintext, &[2; 32])?;
-    row.truncate(ciphertext_len(width));
-    let input = Permuted::new(&SLOT, key, secret, &row.repeat(rows))?;
+    let input = Permuted::new(&SLOT, key, secret, &unencrypted(key, secret, rows)?)?;
 
     let (mut best, mut digest) = ([f64::INFINITY; STEPS.len()], Digest::default());
     for _ in 0..runs {

@@ -19,6 +19,12 @@ where
     coefficients.rev().reduce(|value, coefficient| value * x + coefficient).unwrap_or_default()
 }
 
+/// The product of the distances from `server` to all others of `count`. In every quorum, its coefficient times this is an integer.
+pub(crate) fn divisor(server: ServerId, count: usize) -> Scalar {
+    let others = (0..count).filter(|other| *other != server.index());
+    others.map(|other| Scalar::from(other.abs_diff(server.index()) as u64)).product()
+}
+
 /// Refuses a list that names a server twice, or that has no more than `tolerate` servers.
 pub(crate) fn check_quorum(
     servers: impl IntoIterator<Item = ServerId>,
@@ -56,27 +62,6 @@ impl Quorum {
         self.0.iter().map(coefficient).collect()
     }
 
-    /// The same coefficients as numerators over their least common denominator, if all are small.
-    pub fn fractions(&self) -> Option<(Vec<i32>, i32)> {
-        let mut fractions = Vec::new();
-        let mut common = 1_i64;
-        for &x in &self.0 {
-            let (mut above, mut below) = (1_i64, 1_i64);
-            for other in self.others(x).map(i64::from) {
-                above = above.checked_mul(other)?;
-                below = below.checked_mul(other - i64::from(x))?;
-                let divisor = gcd(above, below.checked_abs()?);
-                (above, below) = (above / divisor, below / divisor);
-            }
-            common = common.checked_mul(below.abs() / gcd(common, below.abs()))?;
-            fractions.push((above, below));
-        }
-        let numerators = fractions
-            .into_iter()
-            .map(|(above, below)| above.checked_mul(common / below)?.try_into().ok());
-        Some((numerators.collect::<Option<_>>()?, common.try_into().ok()?))
-    }
-
     /// The value at zero, given the servers' `values` in the order of [`Quorum::new`].
     pub fn interpolate<'a>(
         &self,
@@ -87,41 +72,22 @@ impl Quorum {
     }
 }
 
-fn gcd(a: i64, b: i64) -> i64 {
-    if b == 0 { a } else { gcd(b, a % b) }
-}
-
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
 
     use super::*;
 
-    fn quorum(servers: &[u16]) -> Quorum {
-        Quorum::new(servers.iter().copied().map(ServerId), servers.len() as u16 - 1).unwrap()
-    }
-
-    #[test]
-    fn consecutive_servers_need_no_division() {
-        assert_eq!(quorum(&[0, 1, 2, 3]).fractions(), Some((vec![4, -6, 4, -1], 1)));
-        assert_eq!(quorum(&[8, 7, 6, 5]).fractions(), Some((vec![-56, 189, -216, 84], 1)));
-    }
-
     proptest! {
         #[test]
-        fn fractions_equal_the_coefficients_or_are_absent(
-            servers in prop_oneof![
-                prop::collection::hash_set(0..20_u16, 1..8),
-                prop::collection::hash_set(any::<u16>(), 1..8),
-            ]
+        fn with_nine_servers_a_coefficient_times_its_divisor_is_an_integer_of_22_bits(
+            servers in prop::collection::hash_set((0..9_u16).prop_map(ServerId), 4)
         ) {
-            let quorum = quorum(&Vec::from_iter(servers));
-            if let Some((numerators, denominator)) = quorum.fractions() {
-                for (numerator, coefficient) in numerators.into_iter().zip(quorum.coefficients()) {
-                    let size = Scalar::from(numerator.unsigned_abs());
-                    let expected = coefficient * Scalar::from(denominator.unsigned_abs());
-                    prop_assert_eq!(if numerator < 0 { -size } else { size }, expected);
-                }
+            let quorum = Quorum::new(servers.iter().copied(), 3).unwrap();
+            for (server, coefficient) in servers.iter().zip(quorum.coefficients()) {
+                let factor = coefficient * divisor(*server, 9);
+                let is_short = |it: Scalar| it.as_bytes()[2] < 64 && it.as_bytes()[3..] == [0; 29];
+                prop_assert!(is_short(factor) || is_short(-factor));
             }
         }
     }

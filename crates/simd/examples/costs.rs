@@ -38,11 +38,11 @@ fn costs(backend: Backend, n: usize) -> Option<Vec<(&'static str, f64)>> {
     Some(vec![
         ("decode", micros(n, || backend.decode(&words))),
         ("decode again", micros(n, || backend.decode_with_roots(&words, &mut roots.clone()))),
-        ("encode", micros(n, || backend.combine(&[one], &columns, &one))),
+        ("encode", micros(n, || backend.combine(&[one], &columns))),
         ("public term of 128 bits", micros(n, || backend.sum(&short, [points]))),
         ("public term of 253 bits", micros(n, || backend.sum(long, [points]))),
         ("the same, with digits sorted", micros(n, || backend.sum_by(&sorted, [points]))),
-        ("public product, encoded", micros(n, || backend.combine(&[one], &columns, factor))),
+        ("public product, encoded", micros(n, || backend.combine(&[*factor], &columns))),
         ("secret term of 128 bits", secret_sums(16, 1)),
         ("secret term of 253 bits", secret_sums(32, 1)),
         ("the same, four lists at once", secret_sums(32, 4)),

@@ -54,7 +54,7 @@ fn answers(backend: Backend) -> Option<Vec<Word>> {
     let twice = [backend.decode(words.get(..COUNT)?)?, points];
     let [_, points] = backend.combine_both_signs(&[Scalar::from(2_u8), Scalar::ONE], &twice);
     let negated = backend.combine_decoded(&[-Scalar::ONE], &[points]);
-    words.extend(backend.combine(&[Scalar::from(5_u8)], &[negated], &Scalar::from(7_u8)));
+    words.extend(backend.combine(&[Scalar::from(35_u8)], &[negated]).words.iter());
 
     taint::declassify(words.as_mut_slice());
 

@@ -8,7 +8,6 @@ use super::{CHUNK, Rows, rows::interleave};
 use crate::{
     Error, Result, ServerId,
     group::{WORD, Word},
-    sharing::Quorum,
 };
 
 /// One server's decryption share, and the weights that its proof folds the rows with.
@@ -26,11 +25,15 @@ pub(crate) struct Unmasked {
     pub sums: Vec<Vec<RistrettoPoint>>,
 }
 
-/// Interpolates the shares of `quorum`, which come first, and subtracts them from `batch`.
+/// Subtracts each of the first shares from `batch`, times its one of `factors`. Those are cheapest as small integers.
 ///
 /// The sums that check the shares come from the same pass, since decompression is the main cost.
-pub(crate) fn unmask(batch: Rows, shares: &[WeightedShare], quorum: &Quorum) -> Result<Unmasked> {
-    let rule = &Rule::new(quorum);
+pub(crate) fn unmask(
+    batch: Rows,
+    shares: &[WeightedShare],
+    factors: &[Scalar],
+) -> Result<Unmasked> {
+    let factors = &Vec::from_iter([Scalar::ONE].into_iter().chain(factors.iter().map(|it| -it)));
     let width = batch.columns() - 1;
     let mut plaintexts = vec![0; WORD * width * batch.len()];
     let chunk_sums = batch
@@ -41,7 +44,7 @@ pub(crate) fn unmask(batch: Rows, shares: &[WeightedShare], quorum: &Quorum) -> 
             let weights = shares.iter().map(|share| share.weights.chunks(CHUNK).nth(index));
             let weights = weights.map(|weights| Ok(weights.ok_or(Error::Length)?.into()));
             let chunk =
-                Chunk { rule, index, batch, shares, weights: weights.collect::<Result<_>>()? };
+                Chunk { factors, index, batch, shares, weights: weights.collect::<Result<_>>()? };
             let columns = (0..width).into_par_iter().map(|j| chunk.unmask_column(j));
             let (first, columns) =
                 rayon::join(|| chunk.first_sums(), || columns.collect::<Result<Vec<_>>>());
@@ -62,7 +65,8 @@ pub(crate) fn unmask(batch: Rows, shares: &[WeightedShare], quorum: &Quorum) -> 
 }
 
 struct Chunk<'a> {
-    rule: &'a Rule,
+    /// One for the batch, and then those of the shares.
+    factors: &'a [Scalar],
     index: usize,
     batch: Rows<'a>,
     shares: &'a [WeightedShare<'a>],
@@ -94,29 +98,6 @@ impl Chunk<'_> {
             sums.push(sum);
             columns.push(points);
         }
-        Ok((Backend::get().combine(&self.rule.factors, &columns, &self.rule.scale), sums))
-    }
-}
-
-/// `c − Σ λₛ·Dₛ` as `scale·Σ factors[k]·points[k]`, for the points `c, D₁, D₂, …`.
-///
-/// The `λₛ` are usually small integers over one denominator, and often that is 1.
-struct Rule {
-    factors: Vec<Scalar>,
-    scale: Scalar,
-}
-
-impl Rule {
-    fn new(quorum: &Quorum) -> Self {
-        let scalar = |n: i32| {
-            let size = Scalar::from(n.unsigned_abs());
-            if n < 0 { -size } else { size }
-        };
-        let (numerators, denominator) = match quorum.fractions() {
-            Some((above, below)) => (above.into_iter().map(scalar).collect(), scalar(below)),
-            None => (quorum.coefficients(), Scalar::ONE),
-        };
-        let factors = [denominator].into_iter().chain(numerators.iter().map(|n| -n)).collect();
-        Self { factors, scale: denominator.invert() }
+        Ok((Backend::get().combine(self.factors, &columns).words.to_vec(), sums))
     }
 }

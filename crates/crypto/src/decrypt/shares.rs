@@ -2,6 +2,7 @@
 
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use parmix_simd::taint;
+use zeroize::Zeroizing;
 
 use crate::{
     BatchId, Error, Result, ServerId,
@@ -23,10 +24,12 @@ pub const fn share_len(rows: usize, width: usize) -> usize {
 pub fn share(keys: &RoundKeys, key_share: &KeyShare, id: BatchId, batch: &[u8]) -> Result<Vec<u8>> {
     let rows = keys.public_key().rows(batch)?;
     let (secrets, _) = key_share.decryption(keys)?;
+    let factor = keys.share_divisor(key_share.server()).invert();
+    let secrets = Zeroizing::new(Vec::from_iter(secrets.iter().map(|x| x * factor)));
     let mut points = Vec::with_capacity(share_len(rows.len(), secrets.len()));
     points.resize(WORD * rows.len() * secrets.len(), 0);
     rows.keeping_roots(|rows| {
-        bulk::secret::multiply_first_column(rows, secrets, points.as_chunks_mut().0)?;
+        bulk::secret::multiply_first_column(rows, &secrets, points.as_chunks_mut().0)?;
         taint::declassify(points.as_mut_slice());
         prove_share(keys, key_share, id, rows, points)
     })
@@ -83,7 +86,9 @@ pub fn combine(
     let context = batch_context(keys, id, batch);
     let read = shares.iter().map(|(server, bytes)| read(keys, &context, batch, *server, bytes));
     let (shares, checks): (Vec<_>, Vec<_>) = read.collect::<Result<_>>()?;
-    let unmasked = batch.keeping_roots(|batch| bulk::unmask(batch, &shares, &quorum))?;
+    let factors = quorum.coefficients().into_iter().zip(&checks);
+    let factors = Vec::from_iter(factors.map(|(coefficient, check)| coefficient * check.divisor));
+    let unmasked = batch.keeping_roots(|batch| bulk::unmask(batch, &shares, &factors))?;
     checks.into_iter().zip(&unmasked.sums).try_for_each(|(check, sums)| check.finish(sums))?;
     Ok(unmasked.plaintexts)
 }
@@ -106,30 +111,31 @@ fn read<'a>(
     server: ServerId,
     bytes: &'a [u8],
 ) -> Result<(WeightedShare<'a>, Check<'a>)> {
-    let keys = keys.decryption_keys(server)?;
+    let (divisor, keys) = (keys.share_divisor(server), keys.decryption_keys(server)?);
     let mut reader = Reader::new(bytes, share_len(batch.len(), keys.len()))
         .map_err(|_| Error::BadShare(server))?;
     let points = batch.alike(reader.words(batch.len() * keys.len())?.as_flattened(), keys.len())?;
     let mut context = context.clone();
     let weights = weights(&mut context, server, points);
-    let check = Check { server, context, keys, proof: reader.rest() };
+    let check = Check { server, divisor, context, keys, proof: reader.rest() };
     Ok((WeightedShare { server, points, weights }, check))
 }
 
 /// A share's proof, waiting for the weighted sums that it speaks of.
 struct Check<'a> {
     server: ServerId,
+    divisor: Scalar,
     context: Transcript,
     keys: &'a [Element],
     proof: &'a [u8],
 }
 
 impl Check<'_> {
-    /// `sums` is `A, B₁ … B_w`.
+    /// `sums` is `A`, and then the weighted sum of each of the share's columns.
     fn finish(self, sums: &[RistrettoPoint]) -> Result<()> {
-        let sums: Vec<_> = sums.iter().copied().map(Element::from).collect();
-        let (base, images) = sums.split_first().ok_or(Error::Length)?;
-        let statement = Statement::equality(self.context, *base, self.keys, images);
+        let (base, sums) = sums.split_first().ok_or(Error::Length)?;
+        let images = Vec::from_iter(sums.iter().map(|sum| Element::from(sum * self.divisor)));
+        let statement = Statement::equality(self.context, (*base).into(), self.keys, &images);
         statement.verify(self.proof).map_err(|_| Error::BadShare(self.server))
     }
 }

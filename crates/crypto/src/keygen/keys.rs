@@ -24,6 +24,7 @@ pub struct RoundKeys {
     columns: Range<usize>,
     /// For each server, its share of each polynomial times `G`.
     verification: Arc<[Vec<Element>]>,
+    has_scaled_shares: bool,
 }
 
 /// One server's share of the decryption key and of the coin's key. It is wiped when dropped.
@@ -54,6 +55,7 @@ impl RoundKeys {
             key: PublicKey::of_deals(constants.copied())?,
             columns: 0..setup.width,
             verification: setup.servers().map(keys_of).collect(),
+            has_scaled_shares: true,
         })
     }
 
@@ -76,6 +78,21 @@ impl RoundKeys {
     #[must_use]
     pub fn with_argument(self, argument: Argument) -> Self {
         Self { key: self.key.with_argument(argument), ..self }
+    }
+
+    /// The same keys, for decryption shares that are scaled, or else are as in protocol versions 3 and 4.
+    #[must_use]
+    pub fn with_scaled_shares(self, has_scaled_shares: bool) -> Self {
+        Self { has_scaled_shares, ..self }
+    }
+
+    /// `Δ`, by which `server` divides its decryption shares.
+    pub(crate) fn share_divisor(&self, server: ServerId) -> Scalar {
+        if self.has_scaled_shares {
+            sharing::divisor(server, self.verification.len())
+        } else {
+            Scalar::ONE
+        }
     }
 
     /// The round that the keys are for.

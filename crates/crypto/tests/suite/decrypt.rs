@@ -41,8 +41,9 @@ fn liar_secrets(world: &World) -> Vec<Scalar> {
     world.secrets_of(LIAR)[..world.setup.width].to_vec()
 }
 
-fn points(batch: &[u8], secrets: &[Scalar]) -> Vec<u8> {
+fn points(world: &World, batch: &[u8], secrets: &[Scalar]) -> Vec<u8> {
     let firsts = decode(batch).into_iter().step_by(secrets.len() + 1);
+    let firsts = firsts.map(|first| first * world.divisor(LIAR).invert());
     encode(&Vec::from_iter(firsts.flat_map(|first| secrets.iter().map(move |x| first * x))))
 }
 
@@ -55,8 +56,8 @@ fn share_weights(world: &World, batch: &[u8], points: &[u8]) -> (Transcript, Vec
 
 fn with_proof(world: &World, batch: &[u8], points: &[u8], secrets: &[Scalar]) -> Vec<u8> {
     let (t, e) = share_weights(world, batch, points);
-    let proof =
-        prove_equality(t, fold(batch, &e)[0], &liar_secrets(world), &fold(points, &e), secrets);
+    let values = Vec::from_iter(fold(points, &e).iter().map(|sum| sum * world.divisor(LIAR)));
+    let proof = prove_equality(t, fold(batch, &e)[0], &liar_secrets(world), &values, secrets);
     [points, &proof].concat()
 }
 
@@ -67,11 +68,11 @@ pub fn forged_shares(world: &World, batch: &[u8]) -> Vec<(String, Vec<u8>)> {
     for j in 0..real.len() {
         let used = off_by_one(&real, j);
         for (secrets, base) in [(&real, "A"), (&used, "G")] {
-            let bytes = with_proof(world, batch, &points(batch, &used), secrets);
+            let bytes = with_proof(world, batch, &points(world, batch, &used), secrets);
             shares.push((format!("column {j} fails only its equation on {base}"), bytes));
         }
     }
-    let honest = points(batch, &real);
+    let honest = points(world, batch, &real);
     let valid = with_proof(world, batch, &honest, &real);
     let e = share_weights(world, batch, &honest).1;
     let proven = |points: Vec<u8>| with_proof(world, batch, &points, &real);
@@ -174,7 +175,7 @@ fn tiny_prime_and_chunk_edge_sizes_work() {
 }
 
 #[test]
-fn a_quorum_whose_coefficients_are_no_small_fractions_works() {
+fn a_quorum_whose_coefficients_are_no_small_integers_works() {
     let world = World::new(setup(ROUND, 64, 7, 1));
     for rows in ROWS_FOR_EACH_BACKEND {
         assert_round_trip(&world, rows, &[60, 2, 52, 12, 46, 22, 40, 30]);
@@ -194,7 +195,7 @@ fn shares_claims_and_endorsements_follow_the_specification_to_the_byte() {
     let world = World::small();
     let (batch, real) = (world.batch(3), liar_secrets(&world));
     let bytes = share(&world, LIAR, &batch);
-    assert_eq!(bytes, with_proof(&world, &batch, &points(&batch, &real), &real));
+    assert_eq!(bytes, with_proof(&world, &batch, &points(&world, &batch, &real), &real));
     assert_eq!(bytes.len(), decrypt::share_len(3, 2));
     assert_eq!(verdict(&world, &batch, &bytes), Ok(()));
 
@@ -212,6 +213,16 @@ fn a_false_share_is_refused_and_its_author_named() {
         for (name, bytes) in forged_shares(&world, &batch) {
             assert_eq!(verdict(&world, &batch, &bytes), BAD, "{name}");
         }
+    }
+}
+
+#[test]
+fn a_share_holds_only_with_the_divisor_of_its_version() {
+    let (new, old) = (World::small(), World::small().of_version_3());
+    let batch = new.batch(3);
+    for (maker, other) in [(&new, &old), (&old, &new)] {
+        assert_round_trip(maker, 3, &[4, 0, 2]);
+        assert_eq!(verdict(other, &batch, &share(maker, LIAR, &batch)), BAD);
     }
 }
 
@@ -238,7 +249,7 @@ fn a_malformed_batch_is_blamed_on_no_server() {
     let world = World::small();
     for rows in ROWS_FOR_EACH_BACKEND {
         let (batch, real) = (with_top_bit(&world.batch(rows), 3), liar_secrets(&world));
-        let bytes = with_proof(&world, &batch, &points(&batch, &real), &real);
+        let bytes = with_proof(&world, &batch, &points(&world, &batch, &real), &real);
         let verdict = decrypt::verify_share(&world.keys, ServerId(LIAR), ID, &batch, &bytes);
         assert_eq!(verdict, Err(Error::Point));
         assert_eq!(decrypt::share(&world.keys, &world.shares[0], ID, &batch), Err(Error::Point));
@@ -258,7 +269,9 @@ fn t_shares_decrypt_nothing() {
 
     // Nor by hand: two points lie on a line, and the polynomial is no line.
     let first_plaintext = |servers: &[u16]| {
-        let values = servers.iter().map(|s| (*s, decode(&share(&world, *s, &batch)[..32])[0]));
+        let values = servers
+            .iter()
+            .map(|s| (*s, decode(&share(&world, *s, &batch)[..32])[0] * world.divisor(*s)));
         decode(&batch)[1] - interpolate(&Vec::from_iter(values))
     };
     let truth = decode(&world.decrypt(&batch))[0];

@@ -106,6 +106,7 @@ fn no_plain_copy_of_a_secret_is_left_in_freed_memory() {
         ("a dealt share", dealer.share(me.0, 0).to_bytes()),
         ("a key share", x[0].to_bytes()),
         ("half a key share", x[0].div_by_2().to_bytes()),
+        ("a scaled key share", (x[0] * world.divisor(me.0).invert()).to_bytes()),
         ("the coin's share", x[2].to_bytes()),
         ("the sort keys", sort_keys[..32].try_into().unwrap()),
         ("the sorted keys", sorted_keys.concat().try_into().unwrap()),

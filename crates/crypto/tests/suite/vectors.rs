@@ -249,19 +249,39 @@ fn shuffles_of_versions_3_and_4() {
     pin("shuffles", &json!(cases));
 }
 
-#[test]
-fn decryption() {
-    use crate::decrypt::{ID, LIAR, endorse, forged_shares, model_endorsement, share};
-    let world = World::small();
-    let (keys, batch) = (&world.keys, world.batch(3));
+fn share_cases(world: &World, batch: &[u8]) -> Vec<Value> {
+    use crate::decrypt::{ID, LIAR, forged_shares, share};
     let honest =
-        (0..5).map(|server| ("honest".to_owned(), server, share(&world, server, &batch), true));
+        (0..5).map(|server| ("honest".to_owned(), server, share(world, server, batch), true));
     let forged =
-        forged_shares(&world, &batch).into_iter().map(|(name, bytes)| (name, LIAR, bytes, false));
+        forged_shares(world, batch).into_iter().map(|(name, bytes)| (name, LIAR, bytes, false));
     let shares = honest.chain(forged).map(|(name, server, bytes, valid)| {
-        agreed(&name, valid, decrypt::verify_share(keys, ServerId(server), ID, &batch, &bytes));
+        agreed(
+            &name,
+            valid,
+            decrypt::verify_share(&world.keys, ServerId(server), ID, batch, &bytes),
+        );
         json!({"name": name, "server": server, "bytes": hex(bytes), "valid": valid})
     });
+    shares.collect()
+}
+
+#[test]
+fn scaled_shares() {
+    let (world, id) = (World::small(), crate::decrypt::ID);
+    let batch = world.batch(3);
+    let (shares, plaintexts) = (share_cases(&world, &batch), hex(world.decrypt(&batch)));
+    pin(
+        "shares-5",
+        &json!({"batch": id, "ciphertexts": hex(&batch), "plaintexts": plaintexts, "shares": shares}),
+    );
+}
+
+#[test]
+fn decryption() {
+    use crate::decrypt::{ID, LIAR, endorse, model_endorsement};
+    let world = World::small().of_version_3();
+    let (keys, batch) = (&world.keys, world.batch(3));
     let truth = world.decrypt(&batch);
     let claims =
         [(truth.clone(), true), (shifted(&truth, 0, G), false), (shifted(&truth, 5, G), false)];
@@ -285,7 +305,7 @@ fn decryption() {
         "decryption",
         &json!({
             "batch": ID, "ciphertexts": hex(&batch), "plaintexts": hex(&truth),
-            "shares": Vec::from_iter(shares), "claims": claims,
+            "shares": share_cases(&world, &batch), "claims": claims,
         }),
     );
 }

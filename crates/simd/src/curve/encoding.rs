@@ -11,7 +11,7 @@ use super::{
     point::{Addend, Point, Points},
     vectorised,
 };
-use crate::{LANES, Mask, Word, taint};
+use crate::{Encoded, LANES, Mask, Word, taint};
 
 #[apply(vectorised)]
 pub fn decode(words: &[Word]) -> Option<Points> {
@@ -139,8 +139,27 @@ pub fn encode<const N: usize>(points: &[Point; N]) -> [[Word; LANES]; N] {
     encodings(points).each_ref().map(|encoding| encoding.words())
 }
 
+/// Encodes `len` points, which may be secret. `make` gets the number of each vector of them, and the place to put it.
+#[inline]
 #[apply(vectorised)]
-pub fn encodings<const N: usize>(points: &[Point; N]) -> [Encoding; N] {
+pub fn encode_with_roots(len: usize, make: impl Fn(usize, &mut Point)) -> Encoded {
+    let room = || Zeroizing::new(Vec::with_capacity(len.next_multiple_of(ABREAST * LANES)));
+    let (mut encoded, vectors) = (Encoded { words: room(), roots: room() }, len.div_ceil(LANES));
+    for first in (0..vectors).step_by(ABREAST) {
+        let mut points = [Point::IDENTITY; ABREAST];
+        points.iter_mut().zip(first..vectors).for_each(|(point, index)| make(index, point));
+        for encoding in encodings(&points) {
+            encoded.words.extend_from_slice(&encoding.words());
+            encoded.roots.extend_from_slice(&encoding.roots());
+        }
+    }
+    encoded.words.truncate(len);
+    encoded.roots.truncate(len);
+    encoded
+}
+
+#[apply(vectorised)]
+fn encodings<const N: usize>(points: &[Point; N]) -> [Encoding; N] {
     let mut parts = [[Fe::ZERO; 2]; N];
     let mut radicands = [Fe::ZERO; N];
     for ((Point { x, y, z, .. }, parts), radicand) in

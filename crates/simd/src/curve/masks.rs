@@ -8,18 +8,16 @@
 use std::iter::successors;
 
 use curve25519_dalek::{RistrettoPoint, Scalar};
-use zeroize::Zeroizing;
 
 use super::{
     apply,
-    encoding::{decode, encodings},
-    field::ABREAST,
+    encoding::{decode, encode_with_roots},
     lookup::Choice,
     point::{Point, Points},
     signed_table::{self, GROUP, SignedTable},
     vectorised,
 };
-use crate::{LANES, Mask, Masked, Word};
+use crate::{Encoded, LANES, Mask, Word};
 
 /// The bits that tables cover. A scalar has one more.
 const BITS: usize = 252;
@@ -58,24 +56,12 @@ pub fn table(base: &RistrettoPoint) -> Table {
 }
 
 #[apply(vectorised)]
-pub fn mask(points: &Points, factors: &[Scalar], table: &Table) -> Masked {
+pub fn mask(points: &Points, factors: &[Scalar], table: &Table) -> Encoded {
     let len = points.len.min(factors.len());
-    let room = || Zeroizing::new(Vec::with_capacity(len.next_multiple_of(ABREAST * LANES)));
-    let mut masked = Masked { words: room(), roots: room() };
-    for (points, factors) in points.vectors.chunks(ABREAST).zip(factors.chunks(ABREAST * LANES)) {
-        let mut sums = [Point::IDENTITY; ABREAST];
-        for ((sum, point), factors) in sums.iter_mut().zip(points).zip(factors.chunks(LANES)) {
-            set_to_products(sum, factors, table);
-            sum.add_signed(point, 0);
-        }
-        for encoding in encodings(&sums) {
-            masked.words.extend_from_slice(&encoding.words());
-            masked.roots.extend_from_slice(&encoding.roots());
-        }
-    }
-    masked.words.truncate(len);
-    masked.roots.truncate(len);
-    masked
+    encode_with_roots(len, |index, sum| {
+        set_to_products(sum, &factors[index * LANES..len.min((index + 1) * LANES)], table);
+        sum.add_signed(&points.vectors[index], 0);
+    })
 }
 
 /// Puts `factors[lane]·Y` in each lane of `sum`, up to a point whose order divides four.

@@ -24,7 +24,7 @@ pub fn decode(words: &[Word]) {
         let points = backend.decode(words);
         assert_eq!(points.is_some(), valid, "{backend:?} {words:02x?}");
         if let Some(points) = points {
-            let again = backend.combine(&[Scalar::ONE], &[points], &Scalar::ONE);
+            let again = encode(backend, points);
             assert_eq!(again, words, "{backend:?}");
         }
     }
@@ -38,8 +38,7 @@ pub fn decode_with_roots(words: &[Word], false_roots: &[Word]) {
         for words in [words, words, &reversed, false_roots] {
             let valid = words.iter().all(|word| CompressedRistretto(*word).decompress().is_some());
             let points = backend.decode_with_roots(words, &mut roots);
-            let again =
-                points.map(|points| backend.combine(&[Scalar::ONE], &[points], &Scalar::ONE));
+            let again = points.map(|points| encode(backend, points));
             assert_eq!(again.as_deref(), valid.then_some(words), "{backend:?}");
         }
     }
@@ -88,6 +87,10 @@ pub fn mask(terms: &[(Scalar, RistrettoPoint)], base: &RistrettoPoint) {
     }
 }
 
+fn encode(backend: Backend, points: Points) -> Vec<Word> {
+    backend.combine(&[Scalar::ONE], &[points]).words.to_vec()
+}
+
 /// Each root is the even one of the two that decoding could find, so it tells nothing that its word does
 /// not. The identity has zero.
 fn assert_roots_are_right(backend: Backend, words: &[Word], roots: &[Word]) {
@@ -117,23 +120,26 @@ pub fn multiples(points: &[RistrettoPoint], secrets: &[Scalar]) {
 }
 
 /// `points` are cut into a column for each factor, of which there is one or more.
-pub fn combine(factors: &[Scalar], points: &[RistrettoPoint], scale: &Scalar) {
+pub fn combine(factors: &[Scalar], points: &[RistrettoPoint]) {
     let rows = points.chunks_exact(factors.len());
     let column = |k| Vec::from_iter(rows.clone().filter_map(|row| row.get(k).copied()));
-    let expected = encoded(
-        rows.clone().map(|row| RistrettoPoint::vartime_multiscalar_mul(factors, row) * scale),
-    );
+    let expected =
+        encoded(rows.clone().map(|row| RistrettoPoint::vartime_multiscalar_mul(factors, row)));
     let signs = [Scalar::ONE, -Scalar::ONE].into_iter().cycle();
     let alternating = Vec::from_iter(factors.iter().zip(signs).map(|(factor, sign)| factor * sign));
     let other =
         encoded(rows.clone().map(|row| RistrettoPoint::vartime_multiscalar_mul(&alternating, row)));
     for backend in Backend::detect() {
         let columns = Vec::from_iter((0..factors.len()).map(|k| decoded(backend, &column(k))));
-        assert_eq!(backend.combine(factors, &columns, scale), expected, "{backend:?}");
+        let sums = backend.combine(factors, &columns);
+        assert_eq!(*sums.words, expected, "{backend:?}");
+        if backend != Backend::PORTABLE {
+            assert_roots_are_right(backend, &sums.words, &sums.roots);
+        }
         let [plus, minus] = backend.combine_both_signs(factors, &columns);
-        assert_eq!(backend.combine(&[*scale], &[plus], &Scalar::ONE), expected, "{backend:?}");
-        assert_eq!(backend.combine(&[Scalar::ONE], &[minus], &Scalar::ONE), other, "{backend:?}");
-        let sums = [backend.combine_decoded(factors, &columns)];
-        assert_eq!(backend.combine(&[*scale], &sums, &Scalar::ONE), expected, "{backend:?}");
+        assert_eq!(encode(backend, plus), expected, "{backend:?}");
+        assert_eq!(encode(backend, minus), other, "{backend:?}");
+        let sums = backend.combine_decoded(factors, &columns);
+        assert_eq!(encode(backend, sums), expected, "{backend:?}");
     }
 }

@@ -120,7 +120,7 @@ fn a_long_sum_fills_every_bucket() {
 
 #[test]
 fn a_combination_that_needs_several_inversions_agrees() {
-    compare::combine(&[1_u8, 8, 64].map(Scalar::from), &multiples(3 * 1100), &Scalar::ONE);
+    compare::combine(&[1_u8, 8, 64].map(Scalar::from), &multiples(3 * 1100));
 }
 
 #[test]
@@ -188,7 +188,7 @@ proptest! {
     }
 
     #[test]
-    fn multiples_agree(points in vec(point(), 0..60), secrets in vec(factor(), 0..7)) {
+    fn multiples_agree(points in vec(point(), 0..60), secrets in vec(factor(), 0..12)) {
         compare::multiples(&points, &secrets);
     }
 
@@ -207,8 +207,8 @@ proptest! {
 
     #[test]
     fn combinations_agree(
-        factors in vec(factor(), 1..6), points in vec(point(), 0..150), scale in factor()
+        factors in vec(factor(), 1..6), points in vec(point(), 0..150)
     ) {
-        compare::combine(&factors, &points, &scale);
+        compare::combine(&factors, &points);
     }
 }

@@ -166,6 +166,7 @@ pub struct World {
     pub dealers: Vec<Dealer>,
     pub keys: RoundKeys,
     pub shares: Vec<KeyShare>,
+    is_of_version_3: bool,
 }
 
 impl World {
@@ -193,20 +194,31 @@ impl World {
             KeyShare::combine(&keys, ServerId(s), &Vec::from_iter(deals.iter().map(open))).unwrap()
         };
         let shares = (0..setup.box_keys.len() as u16).map(share).collect();
-        Self { setup, dealers, keys, shares }
+        Self { setup, dealers, keys, shares, is_of_version_3: false }
     }
 
     /// The same secrets, in another round.
     pub fn in_other_round(&self) -> Self {
         let setup = Setup { round: OTHER_ROUND, ..self.setup.clone() };
-        Self::of(setup.clone(), self.dealers.iter().map(|it| it.moved(&setup)).collect())
+        let other =
+            Self::of(setup.clone(), self.dealers.iter().map(|it| it.moved(&setup)).collect());
+        if self.is_of_version_3 { other.of_version_3() } else { other }
     }
 
-    /// The same keys, for shuffles of protocol version 3.
+    /// The same keys, for shuffles and shares of protocol version 3.
     pub fn of_version_3(self) -> Self {
-        Self {
-            keys: self.keys.with_argument(parmix_crypto::shuffle::Argument::BayerGroth3),
-            ..self
+        let keys = self.keys.with_argument(parmix_crypto::shuffle::Argument::BayerGroth3);
+        Self { keys: keys.with_scaled_shares(false), is_of_version_3: true, ..self }
+    }
+
+    /// `Δ` of section 1.12.
+    pub fn divisor(&self, server: u16) -> Scalar {
+        let factorial = |n: u16| (1..=n).map(Scalar::from).product::<Scalar>();
+        let last = self.shares.len() as u16 - 1;
+        if self.is_of_version_3 {
+            Scalar::ONE
+        } else {
+            factorial(server) * factorial(last - server)
         }
     }
 
