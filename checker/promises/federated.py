@@ -22,7 +22,8 @@ Plan = namedtuple("Plan", "servers witnesses tolerate members window_s")
 PLANS = {"federation": Plan(9, 2, 3, 400, 60), "small-federation": Plan(4, 1, 1, 32, 20)}
 # The rounds that must end with a result. The last closes first, and is retired while the others are open.
 HELD = ("two-issuers", "one-issuer", "meeting", "early")
-SET_UP_MS = 20_000
+# The set-up is some sixty commands, which sync their files. Every fault is timed from its end.
+SET_UP_MS = 45_000
 # Every command is a process, so only so many members of a round act at a time.
 AT_ONCE = 16
 # A wave of faults lasts 3 s, and its nodes then have the 5 s that they are allowed for catching up.
