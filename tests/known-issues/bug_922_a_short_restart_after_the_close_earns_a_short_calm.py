@@ -1,0 +1,27 @@
+"""spec-closing.md, rule 4: a calm is as long as the trouble. Every node starts again a minute after the cutoff, and is down for a moment.
+
+A step of the clocks brings them there, which has no length and begins a new closing period. In the control nothing starts again.
+"""
+
+import time
+
+from rig import CONTROL, promise, until
+from rig.operator import AT_ONCE, Bodies
+
+PERIOD_S, STEP_S, SLACK_S = 20, 5, 10
+
+with Bodies() as cluster:
+    _, links = cluster.open_round("vote", more=AT_ONCE + f'auto_extend = "30m"\nclosing_period = "{PERIOD_S}s"')
+    cluster.cast("vote", [links["1"]])
+    cutoff_ms = cluster.times("vote")["cutoff_ms"]
+    cluster.skip(cutoff_ms / 1000 + 60 - time.time())
+    until("the step", lambda: all(cluster.status(name, "vote").get("now_ms", 0) > cutoff_ms for name in cluster.names))
+    began = time.monotonic()
+    if not CONTROL:
+        cluster.stop_all()
+        began = time.monotonic()
+        for name in cluster.names:
+            cluster.launch(name)
+    until("the seal", lambda: cluster.status("n0", "vote").get("phase", "intake") not in ("key-generation", "ready", "intake"))
+    took_s = time.monotonic() - began
+    promise(took_s < PERIOD_S + STEP_S + SLACK_S, f"the seal came {took_s:.0f} s after a restart of a moment, with a closing period of {PERIOD_S} s")
