@@ -1,7 +1,7 @@
 """A proposal is withdrawn before its board has approved it, and its correction has a new register.
 
-Three bodies approve the correction, and so leave the old board. The witness has seen the withdrawal, and comes last.
-In the control it comes second.
+The first approval of the correction posts the withdrawal, and the nodes then leave the old board. The witness has seen
+the withdrawal, and approves next. In the control it is the first.
 """
 
 from rig import CONTROL, promise, until
@@ -15,10 +15,9 @@ with Life() as cluster:
     until("the proposal", lambda: cluster.standing(register, first, "n4") == "proposed")
     cluster.new("again", members=11, open="in 1h", cutoff="in 2h")
     correction = cluster.propose("again", "--replaces", first)
-    cluster.approve(correction, ["n0"])
-    until("n4 to see the withdrawal", (cluster.dir / "n4/rounds" / first / "key-retired").exists)
     if not CONTROL:
-        cluster.approve(correction, ["n1", "n2"])
+        cluster.approve(correction, ["n0"])
+        until("n4 to see the withdrawal", (cluster.dir / "n4/rounds" / first / "key-retired").exists)
         until("two servers to leave the old board", lambda: not any(cluster.board(register, name) for name in ("n1", "n2")))
     cluster.await_proposal("n4", correction)
     said = cluster.run("approve", "n4", "--round", correction, say="yes\n")
