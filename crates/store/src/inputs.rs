@@ -31,7 +31,7 @@ use parmix_protocol::{
 
 use crate::{
     Alarm,
-    index::{Index, Key, SLOTS_PER_BUCKET},
+    index::{self, Index, Key, SLOTS_PER_BUCKET},
     pages::{Content, NamedFile, Pages, Shape, io_error},
     sorted::{self, Sorted},
 };
@@ -58,9 +58,14 @@ pub struct DiskInputs {
     dir: PathBuf,
 }
 
+/// A bucket has 64 members, so their filter is exact.
+type MemberIndex = Index<1>;
+/// This filter passes a sixth of the strangers once every member has voted.
+type RandomnessIndex = Index<4>;
+
 struct Indexes {
-    members: Index,
-    randomness: Index,
+    members: MemberIndex,
+    randomness: RandomnessIndex,
 }
 
 struct TrackRows {
@@ -165,7 +170,7 @@ impl DiskInputs {
 
     /// The memory that the indexes of so many inputs take.
     pub fn memory_bytes(round: &Round, inputs: u32) -> u64 {
-        2 * Index::bytes(slots(round), inputs)
+        MemberIndex::bytes(slots(round), inputs) + RandomnessIndex::bytes(slots(round), inputs)
     }
 
     fn with_files(
@@ -259,7 +264,7 @@ impl DiskInputs {
     fn randomness_key(&self, hash: [u8; 8]) -> Key {
         let hash = u64::from_le_bytes(hash);
         Key {
-            bucket: ((hash >> 16) % Index::buckets(self.slots) as u64) as usize,
+            bucket: ((hash >> 16) % index::buckets(self.slots) as u64) as usize,
             tag: hash as u16,
         }
     }
@@ -396,5 +401,6 @@ fn slots(round: &Round) -> u32 {
 }
 
 fn member_key(MemberId(member): MemberId) -> Key {
-    Key { bucket: (member / SLOTS_PER_BUCKET) as usize, tag: (member % SLOTS_PER_BUCKET) as u16 }
+    let place = (member % SLOTS_PER_BUCKET) as u8;
+    Key { bucket: (member / SLOTS_PER_BUCKET) as usize, tag: u16::from_le_bytes([place; 2]) }
 }
