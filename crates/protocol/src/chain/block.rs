@@ -1,12 +1,16 @@
 //! Blocks and their headers.
 
-use std::io::{self, Read, Write};
+use std::{
+    io::{self, Read, Write},
+    ops::Range,
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parmix_crypto::Digest;
 
-use super::{ChainError, Extent, Tree};
+use super::{ChainError, Extent, Tree, tree::leaves};
 
 /// The most that a block's entries may take, each counted with [`ENTRY_OVERHEAD`].
 pub const MAX_BLOCK_BYTES: usize = 1 << 20;
@@ -60,6 +64,8 @@ pub struct Block {
     header: Header,
     digest: Digest,
     entries: Vec<Bytes>,
+    /// The entries' hashes in the tree, which are most of its cost. Sections and receipts need them again.
+    leaves: Arc<[Digest]>,
     extent: Extent,
 }
 
@@ -69,10 +75,28 @@ impl Block {
 
     /// A block whose view is its height. It decodes again only if [`Block::check_size`] passes.
     pub fn new(height: u64, parent: Digest, time_ms: u64, entries: Vec<Bytes>) -> Self {
+        let leaves = leaves(&entries, Extent::Whole).into();
+        Self::with_leaves(height, parent, time_ms, entries, leaves)
+    }
+
+    /// As [`Block::new`], for some of this whole block's entries.
+    pub(super) fn part(&self, like: &Header, entries: Range<usize>) -> Option<Self> {
+        let leaves = self.leaves.get(entries.clone())?.into();
+        let entries = self.entries.get(entries)?.to_vec();
+        Some(Self::with_leaves(like.height, like.parent, like.time_ms, entries, leaves))
+    }
+
+    fn with_leaves(
+        height: u64,
+        parent: Digest,
+        time_ms: u64,
+        entries: Vec<Bytes>,
+        leaves: Arc<[Digest]>,
+    ) -> Self {
         let count = u32::try_from(entries.len()).unwrap_or(u32::MAX);
-        let root = Tree::new(&entries, Extent::Whole).root();
+        let root = Tree::new(&leaves).root();
         let header = Header { height, view: height, parent, time_ms, count, root };
-        Self { header, digest: header.digest(), entries, extent: Extent::Whole }
+        Self { header, digest: header.digest(), entries, leaves, extent: Extent::Whole }
     }
 
     /// The same block, proposed in `view`.
@@ -85,7 +109,7 @@ impl Block {
     pub fn shortened(&self, extent: Extent) -> Self {
         debug_assert_eq!(self.extent, Extent::Whole);
         let entries = self.entries.iter().map(|entry| extent.shorten(entry)).collect();
-        Self { entries, extent, ..*self }
+        Self { entries, extent, leaves: self.leaves.clone(), ..*self }
     }
 
     /// Decodes exactly one whole block. Its entries share the memory of `bytes`.
@@ -122,9 +146,9 @@ impl Block {
         self.digest
     }
 
-    /// Hashes the entries again, to give their paths.
+    /// The tree of its entries, which gives their paths.
     pub fn tree(&self) -> Tree {
-        Tree::new(&self.entries, self.extent)
+        Tree::new(&self.leaves)
     }
 
     /// The length of the block's encoding.
@@ -159,11 +183,14 @@ impl Block {
             room.take(len)?;
             entries.push(read_entry(reader, len).ok_or(ChainError::Malformed)?);
         }
-        let fits = entries.iter().all(|entry| extent.fits(entry));
-        if !fits || Tree::new(&entries, extent).root() != header.root {
+        if !entries.iter().all(|entry| extent.fits(entry)) {
             return Err(ChainError::WrongEntries);
         }
-        Ok(Self { header, digest: header.digest(), entries, extent })
+        let leaves: Arc<[Digest]> = leaves(&entries, extent).into();
+        if Tree::new(&leaves).root() != header.root {
+            return Err(ChainError::WrongEntries);
+        }
+        Ok(Self { header, digest: header.digest(), entries, leaves, extent })
     }
 }
 

@@ -60,22 +60,20 @@ pub fn entries_of(entries: &[Bytes], chain: Digest) -> impl Iterator<Item = &Byt
 
 /// The sections of a whole block. Each is checked against its marker.
 pub fn split(block: &Block) -> Result<Vec<Section>, ChainError> {
-    let (mut sections, mut rest) = (Vec::new(), block.entries());
-    while let Some((first, after)) = rest.split_first() {
-        let marker = (block.entries().len() - rest.len()) as u32;
+    let (mut sections, mut marker) = (Vec::new(), 0);
+    while let Some(first) = block.entries().get(marker) {
         let Ok((MARKER_TAG, chain, header)) = borsh::from_slice::<(u8, Digest, Header)>(first)
         else {
             return Err(ChainError::Malformed);
         };
-        let entries;
-        (entries, rest) =
-            after.split_at_checked(header.count as usize).ok_or(ChainError::Malformed)?;
-        let section = Block::new(header.height, header.parent, header.time_ms, entries.to_vec())
-            .in_view(block.header().height);
+        let end = (marker + 1).saturating_add(header.count as usize);
+        let section = block.part(&header, marker + 1..end).ok_or(ChainError::Malformed)?;
+        let section = section.in_view(block.header().height);
         if *section.header() != header {
             return Err(ChainError::WrongEntries);
         }
-        sections.push(Section { chain, block: section, marker });
+        sections.push(Section { chain, block: section, marker: marker as u32 });
+        marker = end;
     }
     Ok(sections)
 }

@@ -26,10 +26,8 @@ pub struct Tree {
 }
 
 impl Tree {
-    /// Hashes `entries`.
-    pub(super) fn new(entries: &[impl AsRef<[u8]>], extent: Extent) -> Self {
-        let mut levels = Vec::new();
-        let mut level = leaves(entries, extent);
+    pub(super) fn new(leaves: &[Digest]) -> Self {
+        let (mut levels, mut level) = (Vec::new(), leaves.to_vec());
         while level.len() > 1 {
             let (pairs, left_over) = level.as_chunks();
             let parents = pairs.iter().map(|[left, right]| branch(left, right));
@@ -81,7 +79,7 @@ pub(super) fn root_of_path(
     siblings.next().is_none().then_some(digest)
 }
 
-fn leaves(entries: &[impl AsRef<[u8]>], extent: Extent) -> Vec<Digest> {
+pub(super) fn leaves(entries: &[impl AsRef<[u8]>], extent: Extent) -> Vec<Digest> {
     let cuts = Vec::from_iter(entries.iter().map(|entry| Cut::of(entry.as_ref())));
     let chains = Vec::from_iter(cuts.iter().flatten().map(|cut| cut.points_and_link(extent)));
     let mut ciphertexts = chain_all(&chains).into_iter();
