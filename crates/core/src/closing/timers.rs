@@ -61,6 +61,8 @@ pub const SHORT_TICK_MS: u64 = 10;
 pub const GATHER_MS: u64 = 16;
 /// The same while they would have to wait for a block anyway.
 pub const LONG_GATHER_MS: u64 = 50;
+/// The longest that a member's submission waits for such a check, before it is checked alone.
+pub const SHARED_CHECK_MS: u64 = 250;
 
 /// Says when a periodic action is next due, by the steady clock.
 #[derive(Default)]

@@ -21,6 +21,16 @@ pub enum Admission {
     Wait,
 }
 
+/// A member's submission that waits for the next [check of relays](crate::Core::check_relays_with).
+pub struct Given {
+    /// The submission.
+    pub submission: Submission,
+    /// When it arrived, by this node's clock.
+    pub arrived_ms: u64,
+    /// What became of it. If the check leaves none, it must be [admitted](crate::Core::admit) alone.
+    pub admission: Option<Admission>,
+}
+
 /// Why a member must send the same bytes again, here or to another server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Retry {
@@ -38,7 +48,7 @@ pub enum Retry {
 
 impl Ledger {
     /// Whether [`Ledger::admit`] would have to check this submission's signature and proof.
-    fn needs_check(&self, submission: &Submission) -> bool {
+    pub(super) fn needs_check(&self, submission: &Submission) -> bool {
         if self.state.read().progress().credentials().is_early(submission) {
             return false;
         }
@@ -131,7 +141,12 @@ impl Ledger {
 
     /// The cutoff plays no part here. A late submission waits for the seal or an extension, since a refusal must rest on
     /// final state (spec: Ballots and changes).
-    fn admit_authentic(&self, own: QueueId, submission: &Submission, arrived_ms: u64) -> Admission {
+    pub(super) fn admit_authentic(
+        &self,
+        own: QueueId,
+        submission: &Submission,
+        arrived_ms: u64,
+    ) -> Admission {
         let state = self.state.read();
         if let Some(decision) = decision(&state, submission) {
             return Admission::Decided(decision);

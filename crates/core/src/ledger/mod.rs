@@ -16,25 +16,28 @@ mod relay;
 mod sightings;
 mod statements;
 mod tick;
+mod tried;
 mod view;
 mod voting;
 
 use std::sync::{Arc, OnceLock, Weak};
 
-pub use admission::{Admission, Retry};
+pub use admission::{Admission, Given, Retry};
 use attending::Attending;
 pub(crate) use changes::ChangePool;
 use intake::Intake;
 use parking_lot::{Mutex, RwLock};
 use parmix_crypto::{BatchId, RoundId};
 use parmix_protocol::{
-    BadBlock, Draft, Entry, Invalid, Mix, Place, Progress, Reason, Roll, Round, Signed, State,
-    Statement, Submission,
+    BadBlock, Entry, Invalid, Mix, Place, Progress, Reason, Roll, Round, Signed, State, Statement,
+    Submission, Transition,
     chain::{Block, NodeId},
 };
+pub use pool::Quotas;
 pub(crate) use proposing::FromRegister;
 use statements::StatementPool;
 pub use tick::Pace;
+use tried::Tried;
 pub use view::LedgerView;
 
 use crate::{closing::Extensions, job::JobError};
@@ -69,6 +72,7 @@ pub(crate) struct Ledger {
     /// The round that takes ballots while this one waits to open.
     in_the_way: Mutex<Weak<Ledger>>,
     state: RwLock<State>,
+    tried: Tried,
     statements: Mutex<StatementPool>,
     /// The extensions as they were last written to the journal.
     saved_extensions: Mutex<Extensions>,
@@ -84,6 +88,7 @@ impl Ledger {
         Self {
             snapshot: RwLock::new(snapshot_of(&state)),
             state: RwLock::new(state),
+            tried: Tried::default(),
             statements: Mutex::default(),
             saved_extensions: Mutex::default(),
             intake: Mutex::new(Intake::new(&round, me)),
@@ -168,11 +173,12 @@ impl Ledger {
     /// # Errors
     /// If the block is invalid, which takes more dishonest nodes than the round tolerates.
     pub(crate) fn finalize(&self, block: &Block) -> Result<Vec<Entry>, BadBlock> {
+        let transition = self.tried.transition(&self.state.read().draft(), block)?;
         if !self.round.quorum_has_honest_server() {
-            self.authenticate(block)?;
+            self.authenticate(&transition)?;
         }
-        let mut state = self.state.write();
-        let entries = state.apply(block)?;
+        let (mut state, entries) = (self.state.write(), transition.entries());
+        state.commit(&transition)?;
         let state = parking_lot::RwLockWriteGuard::downgrade(state);
         self.statements.lock().review(&state);
         {
@@ -194,15 +200,12 @@ impl Ledger {
         }
         let snapshot = snapshot_of(&state);
         *self.snapshot.write() = snapshot;
-        Ok(entries)
+        self.tried.forget_up_to(transition.height());
+        Ok(entries.to_vec())
     }
 
-    fn authenticate(&self, block: &Block) -> Result<(), BadBlock> {
-        let (entries, after) = {
-            let state = self.state.read();
-            let mut draft = state.draft();
-            (draft.apply_block(block)?, draft.progress().clone())
-        };
+    fn authenticate(&self, block: &Transition) -> Result<(), BadBlock> {
+        let (entries, after) = (block.entries(), block.progress());
         let (mut indices, mut unknown) = (Vec::new(), Vec::new());
         for (index, entry) in entries.iter().enumerate() {
             // A pooled submission has been checked already.
@@ -211,12 +214,12 @@ impl Ledger {
                 unknown.push(entry);
             }
         }
-        let (position, why) = match self.first_forged(&unknown, &after) {
+        let (position, why) = match self.first_forged(&unknown, after) {
             None => return Ok(()),
             Some((_, Invalid::Store(error))) => return Err(error.into()),
             Some(forged) => forged,
         };
-        let (height, index) = (block.header().height, indices.get(position).copied().unwrap_or(0));
+        let (height, index) = (block.height(), indices.get(position).copied().unwrap_or(0));
         Err(BadBlock::Entry { height, index, signer: None, why })
     }
 
@@ -243,14 +246,6 @@ pub(crate) fn above(
     height: u64,
 ) -> impl Iterator<Item = &Arc<Block>> + Clone {
     blocks.iter().filter(move |block| block.header().height > height)
-}
-
-fn draft_after<'a>(state: &'a State, pending: &[Arc<Block>]) -> Option<Draft<'a>> {
-    let mut draft = state.draft();
-    for block in above(pending, state.height()) {
-        draft.apply_block(block).ok()?;
-    }
-    Some(draft)
 }
 
 fn snapshot_of(state: &State) -> Snapshot {

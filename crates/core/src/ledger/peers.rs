@@ -7,7 +7,7 @@ use parmix_crypto::MemberId;
 use parmix_protocol::{Signed, Statement, Submission, chain::NodeId};
 use rayon::prelude::*;
 
-use super::{Ledger, pool::QueueId};
+use super::{Given, Ledger, pool::QueueId};
 use crate::closing::Word;
 
 /// A submission that a server relayed, and that is not in the pool yet.
@@ -51,10 +51,12 @@ impl Ledger {
     /// would.
     ///
     /// All are checked together, which costs less the more there are. In the closing period several servers
-    /// relay each submission, and it is checked once.
+    /// relay each submission, and it is checked once. What members have `given` this server joins the check, and gets
+    /// its admission unless one of those is forged.
     pub(crate) fn hear_submissions(
         &self,
         messages: &[(NodeId, Vec<u8>)],
+        given: &mut [Given],
         now_ms: u64,
     ) -> BTreeSet<NodeId> {
         let (mut liars, mut unchecked) = (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
@@ -65,10 +67,24 @@ impl Ledger {
                 liars.insert(*from);
             }
         }
-        if !self.are_authentic(unchecked.values().flatten()) {
+        let relayed = || unchecked.values().flatten().map(|it| &it.submission);
+        let joined = Vec::from_iter(given.iter_mut().filter(|it| self.needs_check(&it.submission)));
+        let all_are_authentic =
+            self.are_authentic(relayed().chain(joined.iter().map(|it| &it.submission)));
+        let peers_are_honest =
+            all_are_authentic || (!joined.is_empty() && self.are_authentic(relayed()));
+        if let Some(me) = self.round.as_server(self.me).filter(|_| all_are_authentic) {
+            for Given { submission, arrived_ms, admission } in joined {
+                *admission =
+                    Some(self.admit_authentic(QueueId::Server(me), submission, *arrived_ms));
+            }
+        }
+        if !peers_are_honest {
             // There is a forgery among them. Checking each peer's submissions apart finds the sender, and none
             // of that peer's is pooled.
-            let forged = unchecked.extract_if(.., |_, sent| !self.are_authentic(sent.iter()));
+            let forged = unchecked.extract_if(.., |_, sent| {
+                !self.are_authentic(sent.iter().map(|it| &it.submission))
+            });
             // A check that failed on this node's own roll says nothing about the peer.
             liars.extend(forged.filter(|_| self.roll.is_readable()).map(|(peer, _)| peer));
         }
@@ -123,10 +139,9 @@ impl Ledger {
         Some(())
     }
 
-    fn are_authentic<'a>(&self, unchecked: impl Iterator<Item = &'a Unchecked>) -> bool {
+    fn are_authentic<'a>(&self, all: impl Iterator<Item = &'a Submission>) -> bool {
         // The snapshot may lack keys that the state had when these were sorted out.
         let (progress, mut seen) = (self.state.read().progress().clone(), HashSet::new());
-        let all = unchecked.map(|unchecked| &unchecked.submission);
         let distinct = Vec::from_iter(all.filter(|submission| seen.insert(submission.digest())));
         self.roll.prefetch(distinct.iter().map(|submission| submission.member()));
         let parts = distinct.par_chunks(Submission::CHECKED_TOGETHER);

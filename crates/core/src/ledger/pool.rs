@@ -8,16 +8,31 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
 use parmix_crypto::{Digest, MemberId, ServerId};
-use parmix_protocol::{
-    Round, State, Submission,
-    chain::{ENTRY_OVERHEAD, MAX_BLOCK_BYTES},
-};
+use parmix_protocol::{Round, State, Submission};
+use smallvec::SmallVec;
 
-/// A server answers "busy" once the undecided submissions that it accepted would fill this many blocks.
-const OWN_QUOTA_BLOCKS: usize = 2;
-/// Other nodes allow a server's queue more blocks' worth, since they may learn of a final block later than that
-/// server does.
-const PEER_QUOTA_BLOCKS: usize = 3;
+/// A server answers "busy" once the undecided submissions that it accepted have so many bytes. With full comments
+/// that is 12,000 of them, or a second of the busiest server's share of 50,000 a second.
+const OWN_QUOTA_BYTES: usize = 4 << 20;
+/// Other nodes allow a server's queue more, since they may learn of a final block later than that server does.
+const PEER_QUOTA_BYTES: usize = 6 << 20;
+
+/// How many submissions a queue takes.
+#[derive(Clone, Copy, Debug)]
+pub struct Quotas {
+    /// A server's own queue.
+    pub own: usize,
+    /// Any other.
+    pub peer: usize,
+}
+
+impl Quotas {
+    /// Those of every node in `round`.
+    pub fn of(round: &Round) -> Self {
+        let len = Submission::len(round);
+        Self { own: OWN_QUOTA_BYTES / len, peer: PEER_QUOTA_BYTES / len }
+    }
+}
 
 /// The queue that a submission waits in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -39,33 +54,30 @@ pub(super) struct Pooled {
 /// All the queues. Submissions are numbered in the order in which they were pooled.
 pub(super) struct Pool {
     own: Option<QueueId>,
-    block_len: usize,
+    quotas: Quotas,
     next_number: u64,
     pooled: BTreeMap<u64, Pooled>,
     number_of: HashMap<Digest, u64>,
-    queues: BTreeMap<QueueId, Queue>,
-}
-
-#[derive(Default)]
-struct Queue {
-    numbers: BTreeSet<u64>,
-    of_member: HashMap<MemberId, u64>,
+    queues: BTreeMap<QueueId, BTreeSet<u64>>,
+    /// Each member's submissions, with their queues. Most members have one.
+    of_member: HashMap<MemberId, SmallVec<[(QueueId, u64); 1]>>,
 }
 
 impl Pool {
     pub(super) fn new(round: &Round, me: Option<ServerId>) -> Self {
         Self {
             own: me.map(QueueId::Server),
-            block_len: MAX_BLOCK_BYTES / (Submission::len(round) + ENTRY_OVERHEAD),
+            quotas: Quotas::of(round),
             next_number: 0,
             pooled: BTreeMap::new(),
             number_of: HashMap::new(),
             queues: BTreeMap::new(),
+            of_member: HashMap::new(),
         }
     }
 
     pub(super) fn clear(&mut self) {
-        (self.pooled, self.number_of, self.queues) = Default::default();
+        (self.pooled, self.number_of, self.queues, self.of_member) = Default::default();
     }
 
     pub(super) fn len(&self) -> usize {
@@ -84,25 +96,31 @@ impl Pool {
         self.number_of.get(&submission.digest()).copied()
     }
 
+    fn places(&self, member: MemberId) -> &[(QueueId, u64)] {
+        self.of_member.get(&member).map_or(&[], SmallVec::as_slice)
+    }
+
+    fn number_in(&self, queue_id: QueueId, member: MemberId) -> Option<u64> {
+        self.places(member).iter().find(|(queue, _)| *queue == queue_id).map(|&(_, number)| number)
+    }
+
     /// Whether a submission waits in the queue of another server.
     pub(super) fn was_relayed_here(&self, submission: &Submission) -> bool {
         let Some(number) = self.number_of(submission) else { return false };
-        self.queues.iter().any(|(&queue_id, queue)| {
-            let is_peers = queue_id != QueueId::Block && Some(queue_id) != self.own;
-            is_peers && queue.numbers.contains(&number)
+        self.places(submission.member()).iter().any(|&(queue_id, queued)| {
+            queued == number && queue_id != QueueId::Block && Some(queue_id) != self.own
         })
     }
 
     /// How many more submissions a queue takes.
     pub(super) fn room(&self, queue_id: QueueId) -> usize {
-        let blocks = if Some(queue_id) == self.own { OWN_QUOTA_BLOCKS } else { PEER_QUOTA_BLOCKS };
-        let used = self.queues.get(&queue_id).map_or(0, |queue| queue.numbers.len());
-        (blocks * self.block_len).saturating_sub(used)
+        let quota = if Some(queue_id) == self.own { self.quotas.own } else { self.quotas.peer };
+        quota.saturating_sub(self.queues.get(&queue_id).map_or(0, BTreeSet::len))
     }
 
     /// The submission that `member` has in a queue.
     pub(super) fn of_member(&self, queue_id: QueueId, member: MemberId) -> Option<&Pooled> {
-        self.pooled.get(self.queues.get(&queue_id)?.of_member.get(&member)?)
+        self.pooled.get(&self.number_in(queue_id, member)?)
     }
 
     /// Adds an authentic submission to a queue. Returns false if the queue is full, or already has one
@@ -115,18 +133,16 @@ impl Pool {
         self.next_number = self.next_number.max(number + 1);
         let new = || Pooled { submission: submission.clone(), given_ms: None, was_proposed: false };
         self.pooled.entry(number).or_insert_with(new);
-        let queue = self.queues.entry(queue_id).or_default();
-        queue.numbers.insert(number);
-        queue.of_member.insert(submission.member(), number);
+        self.queues.entry(queue_id).or_default().insert(number);
+        self.of_member.entry(submission.member()).or_default().push((queue_id, number));
         true
     }
 
     /// Notes that a member has asked this server for a place on the board, and returns whether its own queue has a
     /// submission of theirs. The earliest time counts, even if the clock has been set back since.
     pub(super) fn note_given(&mut self, member: MemberId, clock_ms: u64) -> bool {
-        let own = self.own.and_then(|own| self.queues.get(&own));
-        let number = own.and_then(|queue| queue.of_member.get(&member));
-        let Some(pooled) = number.and_then(|number| self.pooled.get_mut(number)) else {
+        let number = self.own.and_then(|own| self.number_in(own, member));
+        let Some(pooled) = number.and_then(|number| self.pooled.get_mut(&number)) else {
             return false;
         };
         pooled.given_ms = Some(pooled.given_ms.map_or(clock_ms, |ms| ms.min(clock_ms)));
@@ -141,7 +157,7 @@ impl Pool {
 
     /// Any one of the submissions that a member has waiting.
     pub(super) fn any_of(&self, member: MemberId) -> Option<&Pooled> {
-        self.queues.keys().find_map(|&queue_id| self.of_member(queue_id, member))
+        self.pooled.get(&self.places(member).first()?.1)
     }
 
     /// Drops a member's submissions if a change has shut them out. All were pooled under the same keys, so one
@@ -156,12 +172,10 @@ impl Pool {
 
     /// Drops every submission of a member.
     pub(super) fn remove_member(&mut self, member: MemberId) {
-        for queue in self.queues.values_mut() {
-            if let Some(number) = queue.of_member.remove(&member) {
-                queue.numbers.remove(&number);
-                if let Some(pooled) = self.pooled.remove(&number) {
-                    self.number_of.remove(&pooled.submission.digest());
-                }
+        for (queue_id, number) in self.of_member.remove(&member).unwrap_or_default() {
+            self.queues.entry(queue_id).or_default().remove(&number);
+            if let Some(pooled) = self.pooled.remove(&number) {
+                self.number_of.remove(&pooled.submission.digest());
             }
         }
     }
@@ -169,10 +183,14 @@ impl Pool {
     pub(super) fn retain(&mut self, keep: impl Fn(&Submission) -> bool) {
         for (number, pooled) in self.pooled.extract_if(.., |_, pooled| !keep(&pooled.submission)) {
             self.number_of.remove(&pooled.submission.digest());
-            for queue in self.queues.values_mut() {
-                if queue.numbers.remove(&number) {
-                    queue.of_member.remove(&pooled.submission.member());
-                }
+            let member = pooled.submission.member();
+            let mut places = self.of_member.remove(&member).unwrap_or_default();
+            for &(queue_id, _) in &places {
+                self.queues.entry(queue_id).or_default().remove(&number);
+            }
+            places.retain(|(_, queued)| *queued != number);
+            if !places.is_empty() {
+                self.of_member.insert(member, places);
             }
         }
     }
@@ -185,16 +203,13 @@ impl Pool {
     /// What this server accepted from members, oldest first.
     pub(super) fn accepted(&self) -> impl Iterator<Item = &Pooled> {
         let own = self.own.and_then(|own| self.queues.get(&own));
-        own.into_iter()
-            .flat_map(|queue| &queue.numbers)
-            .filter_map(|number| self.pooled.get(number))
+        own.into_iter().flatten().filter_map(|number| self.pooled.get(number))
     }
 
     /// The oldest of each queue, then the second oldest of each, and so on. A submission comes once for each queue
     /// that it is in.
     pub(super) fn in_rotation(&self) -> impl Iterator<Item = &Submission> {
-        let mut queues =
-            VecDeque::from_iter(self.queues.values().map(|queue| queue.numbers.iter()));
+        let mut queues = VecDeque::from_iter(self.queues.values().map(BTreeSet::iter));
         std::iter::from_fn(move || {
             while let Some(mut queue) = queues.pop_front() {
                 if let Some(pooled) = queue.find_map(|number| self.pooled.get(number)) {

@@ -12,7 +12,7 @@ use parmix_protocol::{
     register::SignedAct,
 };
 
-use super::{Ledger, Snapshot, above, draft_after, intake::Intake};
+use super::{Ledger, Snapshot, above, intake::Intake};
 use crate::WallTime;
 use crate::closing::Period;
 
@@ -125,7 +125,7 @@ impl Ledger {
         now_ms: u64,
     ) -> bool {
         let state = self.state.read();
-        let Some(mut draft) = draft_after(&state, pending) else { return false };
+        let Some(mut draft) = self.tried.draft_after(&state, pending) else { return false };
         let entry = Entry::parse(&self.round, act.to_entry());
         now_ms < draft.progress().cutoff_ms() && entry.and_then(|entry| draft.apply(&entry)).is_ok()
     }
@@ -138,7 +138,9 @@ impl Ledger {
         now_ms: u64,
     ) {
         let state = self.state.read();
-        let Some(mut draft) = draft_after(&state, pending) else { return changes.clear() };
+        let Some(mut draft) = self.tried.draft_after(&state, pending) else {
+            return changes.clear();
+        };
         draft.begin_block(now_ms);
         let intake = self.intake.lock();
         changes.retain(|change| {
@@ -157,7 +159,7 @@ impl Ledger {
     ) -> Option<Drafted> {
         self.statements.lock().drop_lapsed(now_ms);
         let state = self.state.read();
-        let mut draft = draft_after(&state, pending)?;
+        let mut draft = self.tried.draft_after(&state, pending)?;
         let parent =
             above(pending, state.height()).last().map_or(state.tip(), |last| last.digest());
         let passed_ms = draft.progress().passed_ms();

@@ -10,7 +10,7 @@ use crate::{
         Reading, SealWait, Trouble,
         timers::{
             CLOSING_RELAY_AGAIN_MS, GATHER_MS, LONG_GATHER_MS, PRUNE_MS, RELAY_AGAIN_MS,
-            SHORT_TICK_MS, TICK_MS,
+            SHARED_CHECK_MS, SHORT_TICK_MS, TICK_MS,
         },
     },
     gossip::{Gossip, Outgoing},
@@ -25,19 +25,27 @@ pub struct Pace {
     pub max_tick_ms: Option<u64>,
     /// The least time until the next check of relayed submissions.
     pub gather_ms: u64,
+    /// Whether a member's submission should wait for that check. In a rush it then costs a tenth as much. Near the
+    /// close none waits, since until its check it is in no pool, and so holds up no word.
+    pub shares_checks: bool,
 }
 
 impl Ledger {
     pub(crate) fn pace(&self, now_ms: u64) -> Pace {
         let progress = self.snapshot().progress;
         let min_tick_ms = self.round.spread_ms(SHORT_TICK_MS);
-        let cutoff_ms = self.intake.lock().closing.cutoff_ms();
+        let (cutoff_ms, close_ms) = {
+            let closing = &self.intake.lock().closing;
+            (closing.cutoff_ms(), closing.period().close_ms)
+        };
+        let may_gather = self.may_gather(now_ms);
         let is_near = !progress.closed() && now_ms + TICK_MS >= cutoff_ms;
         let tick_ms = if is_near { min_tick_ms } else { TICK_MS };
         Pace {
             min_tick_ms,
             max_tick_ms: progress.ending().is_none().then_some(tick_ms),
-            gather_ms: if self.may_gather(now_ms) { LONG_GATHER_MS } else { GATHER_MS },
+            gather_ms: if may_gather { LONG_GATHER_MS } else { GATHER_MS },
+            shares_checks: !may_gather && now_ms + SHARED_CHECK_MS < close_ms,
         }
     }
 

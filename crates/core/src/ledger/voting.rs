@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use parmix_protocol::{
-    CONSENT_LIFE_MS, Entry, Progress,
+    CONSENT_LIFE_MS, Entry, Progress, Transition,
     chain::{Block, Verdict},
 };
 
-use super::{Ledger, draft_after, intake::Intake, pool::QueueId, statements::has_lapsed};
+use super::{Ledger, intake::Intake, pool::QueueId, statements::has_lapsed};
 use crate::WallTime;
 use crate::closing::{
     SealWait,
@@ -16,11 +16,10 @@ use crate::closing::{
 
 /// A valid block, applied to a draft of the state.
 struct Applied {
-    entries: Vec<Entry>,
+    block: Arc<Transition>,
     /// The latest deadline that it passes.
     passed_ms: Option<u64>,
     seals: bool,
-    after: Progress,
 }
 
 impl Ledger {
@@ -39,20 +38,25 @@ impl Ledger {
     ) -> Result<Progress, Verdict> {
         let applied = self.try_apply(pending, block)?;
         // Or else a lying leader could pad the round's record with every block of its register.
-        let is_idle = applied.entries.is_empty() && applied.passed_ms.is_none();
+        let is_idle = applied.block.entries().is_empty() && applied.passed_ms.is_none();
         if is_idle && self.round.manifest().register.is_some() {
             return Err(Verdict::Reject);
         }
         // Liars must not keep a majority's consents for a time when the blob is back. Voters allow twice the age
         // that leaders do, so that their clocks need not agree.
-        if applied.entries.iter().any(|entry| has_lapsed(entry, 2 * CONSENT_LIFE_MS, now_ms)) {
+        if applied
+            .block
+            .entries()
+            .iter()
+            .any(|entry| has_lapsed(entry, 2 * CONSENT_LIFE_MS, now_ms))
+        {
             return Err(Verdict::Reject);
         }
         match self.intake.lock().timeliness(block, &applied, now_ms) {
             Verdict::Accept => {}
             verdict => return Err(verdict),
         }
-        self.authenticate_proposed(applied)
+        self.authenticate_proposed(&applied.block)
     }
 
     /// An error is the verdict on a block that is invalid, or at a height that is decided.
@@ -62,26 +66,23 @@ impl Ledger {
             let is_tip = block.digest() == state.tip();
             return Err(if is_tip { Verdict::Accept } else { Verdict::Reject });
         }
-        let mut draft = draft_after(&state, pending).ok_or(Verdict::Reject)?;
+        let draft = self.tried.draft_after(&state, pending).ok_or(Verdict::Reject)?;
         let (before_ms, was_sealed) = (draft.progress().passed_ms(), draft.progress().seal());
-        let entries = draft.apply_block(block).map_err(|error| {
+        let block = self.tried.transition(&draft, block).map_err(|error| {
             tracing::warn!(%error, "refusing a proposed block");
             Verdict::Reject
         })?;
-        let after = draft.progress();
+        let after = block.progress();
         Ok(Applied {
-            entries,
             passed_ms: Some(after.passed_ms()).filter(|&ms| ms > before_ms),
             seals: after.seal() != was_sealed,
-            after: after.clone(),
+            block,
         })
     }
 
     /// Checks the entries that are not pooled, and pools the submissions among them.
-    fn authenticate_proposed(
-        &self,
-        Applied { entries, after, .. }: Applied,
-    ) -> Result<Progress, Verdict> {
+    fn authenticate_proposed(&self, block: &Transition) -> Result<Progress, Verdict> {
+        let (entries, after) = (block.entries(), block.progress());
         let unseen: Vec<&Entry> = {
             let (statements, intake) = (self.statements.lock(), self.intake.lock());
             let seen = |entry: &Entry| match entry {
@@ -95,7 +96,7 @@ impl Ledger {
             };
             entries.iter().filter(|entry| !seen(entry)).collect()
         };
-        if let Some((_, error)) = self.first_forged(&unseen, &after) {
+        if let Some((_, error)) = self.first_forged(&unseen, after) {
             tracing::warn!(%error, "refusing a proposed block");
             return Err(Verdict::Reject);
         }
@@ -114,19 +115,21 @@ impl Ledger {
         for submission in entries.iter().filter_map(Entry::submission) {
             intake.pool.note_proposed(submission);
         }
-        Ok(after)
+        Ok(after.clone())
     }
 }
 
 impl Intake {
     fn timeliness(&mut self, block: &Block, applied: &Applied, now_ms: u64) -> Verdict {
-        let board = &applied.after;
+        let board = applied.block.progress();
         self.closing.follow(board);
         // A leader can date its block as it likes, so only this keeps a late entry out. The cutoff is the board's, since
         // an extension that is not on it may yet lose to the seal (spec: Ballots and changes).
         let tolerance_ms = board.round().manifest().times.tolerance_ms;
         let is_late = now_ms > board.cutoff_ms() + tolerance_ms;
-        if is_late && applied.entries.iter().any(|entry| !matches!(entry, Entry::Statement(_))) {
+        if is_late
+            && applied.block.entries().iter().any(|entry| !matches!(entry, Entry::Statement(_)))
+        {
             return Verdict::Reject;
         }
         // A series' least window runs from the time of the opening's section, so a leader must not backdate that.

@@ -11,6 +11,7 @@ use crate::{
     closing::Reading,
     fork,
     gossip::{Cost, Gossip, MAX_STATEMENTS, Outgoing},
+    ledger::Given,
 };
 
 impl Core {
@@ -95,9 +96,9 @@ impl Core {
         self.after(Write::Fork(evidence), effects)
     }
 
-    pub(super) fn check_queued_relays(&self, now: Now) -> Option<Effects> {
+    pub(super) fn check_queued_relays(&self, given: &mut [Given], now: Now) -> Option<Effects> {
         let batch = self.inbox.lock().take();
-        if batch.is_empty() {
+        if batch.is_empty() && given.is_empty() {
             return None;
         }
         let mut effects = Effects { wake_board: true, ..Effects::default() };
@@ -108,7 +109,7 @@ impl Core {
                 _ => _ = effects.liars.insert(from),
             }
         }
-        effects.liars.extend(self.ledger.hear_submissions(&decoded, now.clock.unix_ms()));
+        effects.liars.extend(self.ledger.hear_submissions(&decoded, given, now.clock.unix_ms()));
         self.inbox.lock().penalize(&effects.liars, now);
         Some(effects)
     }

@@ -36,7 +36,7 @@ use crate::{
     disk::Disk,
     fork,
     job::{Job, JobError, Outcome},
-    ledger::{Admission, Ledger, LedgerView, Pace},
+    ledger::{Admission, Given, Ledger, LedgerView, Pace},
     mixer::{Losses, Mixer},
     peers::{Contact, Peers},
 };
@@ -132,7 +132,12 @@ impl Core {
     ///
     /// This is slow, and so is apart from [`Core::handle`], which only queues them.
     pub fn check_relays(&self, now: Now) -> Option<Effects> {
-        self.check_queued_relays(now)
+        self.check_queued_relays(&mut [], now)
+    }
+
+    /// The same, with submissions that members have given this server.
+    pub fn check_relays_with(&self, given: &mut [Given], now: Now) -> Option<Effects> {
+        self.check_queued_relays(given, now)
     }
 
     /// When the driver's timers should next fire.

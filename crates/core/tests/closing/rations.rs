@@ -3,14 +3,12 @@
 use std::collections::BTreeSet;
 
 use parmix_conformance::Plan;
+use parmix_core::ledger::Quotas;
 use parmix_core::{
     gossip::{Gossip, Outgoing},
     ledger::Admission,
 };
-use parmix_protocol::{
-    Submission,
-    chain::{Block, ENTRY_OVERHEAD, MAX_BLOCK_BYTES},
-};
+use parmix_protocol::{Submission, chain::Block};
 use rayon::prelude::*;
 
 use crate::net::{ALL, ALLOWANCE, C, CLOSE, HONEST, LIARS, MIDDLE, Net, TAU};
@@ -55,13 +53,13 @@ fn accept(net: &Net, ballots: &[Submission], now_ms: u64) {
     );
 }
 
-/// A liar's queue takes three blocks' worth. None of it is this server's to pass on.
+/// None of a liar's queue is this server's to pass on.
 #[test]
 fn liars_that_fill_their_queues_neither_fill_a_servers_link_nor_stop_its_repeats() {
-    let block_len = MAX_BLOCK_BYTES / (Submission::len(Net::new(1).play.round()) + ENTRY_OVERHEAD);
-    let members = (LIARS.len() * 3 * block_len) as u32;
+    let quota = Quotas::of(Net::new(1).play.round()).peer;
+    let members = (LIARS.len() * quota) as u32;
     let mut net = Net::new(members + 1);
-    for (liar, hoard) in LIARS.into_iter().zip(ballots(&net, members).chunks(3 * block_len)) {
+    for (liar, hoard) in LIARS.into_iter().zip(ballots(&net, members).chunks(quota)) {
         net.hand(liar, 0, hoard);
     }
     let own = [net.ballot(members, 0)];

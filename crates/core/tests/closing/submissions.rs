@@ -1,10 +1,12 @@
 //! Which submissions get in after the cutoff.
 
+use std::sync::Arc;
+
 use parmix_conformance::Plan;
 use parmix_core::{
     Event, Now, PENALTY_MS,
     gossip::{Cost, Gossip},
-    ledger::{Admission, Decision, Retry},
+    ledger::{Admission, Decision, Given, Quotas, Retry},
 };
 use parmix_protocol::{
     Reason, Submission,
@@ -108,6 +110,64 @@ fn consents_are_checked_on_a_thread_for_slow_work() {
 }
 
 #[test]
+fn a_members_ballot_shares_the_check_of_relays_and_a_forgery_on_either_side_blames_only_its_sender()
+{
+    for (forged_by_member, forged_by_peer) in [(false, false), (true, false), (false, true)] {
+        let net = Net::new(30);
+        let ballot = |member: u32, is_forged: bool| {
+            let mut bytes = net.ballot(member, 0).bytes().to_vec();
+            *bytes.last_mut().unwrap() ^= u8::from(is_forged);
+            Submission::parse(net.play.round(), bytes.into()).unwrap()
+        };
+        let (node, now) = (net.node(0), net.node(0).now(net.now_ms));
+        for (peer, members, is_forged) in [(5, 0..10, false), (6, 10..20, forged_by_peer)] {
+            let bytes = members.flat_map(|member| ballot(member, is_forged).bytes().to_vec());
+            let message = Gossip::Submissions(bytes.collect()).to_bytes();
+            let queued = node.core.handle(Event::Gossip { from: NodeId(peer), message }, now);
+            assert!(queued.save(node.disk.as_ref()).unwrap().check_relays);
+        }
+        let mut given = [ballot(20, false), ballot(21, forged_by_member)].map(|submission| Given {
+            submission,
+            arrived_ms: net.now_ms,
+            admission: None,
+        });
+        let liars = node.core.check_relays_with(&mut given, now).unwrap().liars;
+
+        assert_eq!(liars, forged_by_peer.then_some(NodeId(6)).into_iter().collect());
+        assert!(node.is_pooled(&ballot(0, false)));
+        let is_clean = !forged_by_member && !forged_by_peer;
+        for Given { submission, admission, .. } in given {
+            assert_eq!(admission, is_clean.then_some(Admission::Accepted));
+            assert_eq!(node.is_pooled(&submission), is_clean);
+        }
+    }
+}
+
+/// A block is tried once, and what it does is kept.
+#[test]
+fn a_block_that_was_valid_after_its_parent_is_refused_after_any_other() {
+    let mut net = Net::new(3);
+    let block_of =
+        |net: &Net, member| net.block(net.now_ms, vec![net.ballot(member, 0).bytes().clone()]);
+    let (first, rival) = (Arc::new(block_of(&net, 0)), Arc::new(block_of(&net, 1)));
+    let after_first = |member, attempt| {
+        let entries = vec![net.ballot(member, attempt).bytes().clone()];
+        Block::new(first.header().height + 1, first.digest(), net.now_ms, entries)
+    };
+    let (second, second_vote) = (after_first(1, 0), after_first(0, 1));
+    let vote = |net: &Net, pending: &Arc<Block>, block: &Block| {
+        let node = net.node(0);
+        node.core.vote(&[pending.clone()], block, net.now_ms).save(node.disk.as_ref()).unwrap()
+    };
+    assert_eq!(vote(&net, &first, &second_vote), Verdict::Reject);
+    assert_eq!(vote(&net, &first, &second), Verdict::Accept);
+    assert_eq!(vote(&net, &rival, &second), Verdict::Reject);
+    net.finalize(Block::clone(&rival));
+    assert_eq!(vote(&net, &first, &second), Verdict::Reject);
+    assert!(net.node(0).finalize(&second).is_err());
+}
+
+#[test]
 fn a_peer_that_relays_a_forgery_is_ignored_for_a_while_and_no_other_is() {
     let net = Net::new(2);
     let (node, ballot) = (net.node(0), net.ballot(0, 0).bytes().to_vec());
@@ -168,21 +228,22 @@ fn a_rival_that_liars_spread_first_does_not_hide_the_ballot_that_a_server_accept
 
 #[test]
 fn a_full_server_says_busy_and_a_hoard_does_not_crowd_out_what_it_accepted() {
+    let Quotas { own, peer } = Quotas::of(Net::new(1).play.round());
     let block_len = MAX_BLOCK_BYTES / (Submission::len(Net::new(1).play.round()) + ENTRY_OVERHEAD);
-    let mut net = Net::new(5 * block_len as u32);
-    let members = (0..5 * block_len as u32 + 2).into_par_iter();
+    let mut net = Net::new((own + peer) as u32);
+    let members = (0..(own + peer) as u32 + 2).into_par_iter();
     let ballots: Vec<_> = members.map(|member| net.ballot(member, 0)).collect();
-    let (hoard, honest) = ballots.split_at(3 * block_len + 1);
+    let (hoard, honest) = ballots.split_at(peer + 1);
     let pooled = |net: &Net| ballots.iter().filter(|ballot| net.node(0).is_pooled(ballot)).count();
     net.hand(6, 0, hoard);
-    assert_eq!(pooled(&net), 3 * block_len);
+    assert_eq!(pooled(&net), peer);
 
     let admit = |ballot| net.node(0).admit(ballot, C - 1000);
-    let (accepted, over) = honest.split_at(2 * block_len);
+    let (accepted, over) = honest.split_at(own);
     assert!(accepted.par_iter().all(|ballot| admit(ballot) == Admission::Accepted));
     assert_eq!(admit(&over[0]), Admission::Retry(Retry::Busy));
     // Two queues share each block.
-    for _ in 0..5 {
+    for _ in 0..(own + peer).div_ceil(block_len) {
         net.finalize(net.proposal(0));
         let counted = accepted.iter().filter(|ballot| net.is_input(ballot)).count();
         let inputs = net.node(0).snapshot().progress.inputs() as usize;

@@ -4,7 +4,7 @@ use parmix_conformance::Plan;
 use parmix_core::{
     Event,
     gossip::Gossip,
-    ledger::{Admission, Retry},
+    ledger::{Admission, Quotas, Retry},
 };
 use parmix_protocol::{
     Submission,
@@ -172,12 +172,12 @@ fn a_ballot_whose_rival_is_on_the_board_is_decided() {
 #[test]
 fn a_full_queue_in_the_first_half_spoils_the_word() {
     let block_len = MAX_BLOCK_BYTES / (Submission::len(Net::new(1).play.round()) + ENTRY_OVERHEAD);
-    let members = 2 * block_len as u32;
+    let members = Quotas::of(Net::new(1).play.round()).own as u32;
     let mut net = Net::of(Plan { auto_extend_ms: ALLOWANCE, ..Plan::nine(members + 1) });
     net.run_until(CLOSE, &ALL);
     (0..members).into_par_iter().for_each(|it| _ = net.node(0).admit(&net.ballot(it, 0), CLOSE));
     assert_eq!(net.node(0).admit(&net.ballot(members, 0), CLOSE), Admission::Retry(Retry::Busy));
-    (0..2).for_each(|_| net.finalize(net.proposal(0)));
+    (0..members.div_ceil(block_len as u32)).for_each(|_| net.finalize(net.proposal(0)));
     assert!(net.node(0).snapshot().progress.inputs() == members && !gives_word(&mut net));
 }
 

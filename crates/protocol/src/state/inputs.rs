@@ -93,19 +93,20 @@ pub(super) struct Added {
 }
 
 impl Added {
+    pub fn with_capacity(inputs: usize) -> Self {
+        Self {
+            members: HashSet::with_capacity(inputs),
+            randomness: HashSet::with_capacity(inputs),
+            in_order: Vec::with_capacity(inputs),
+        }
+    }
+
     pub fn has_member(&self, member: MemberId) -> bool {
         self.members.contains(&member)
     }
 
-    /// As [`Inputs::admits`].
-    pub fn admits(&self, submission: &Submission) -> Result<(), Reason> {
-        if self.has_member(submission.member()) {
-            Err(Reason::AlreadySubmitted)
-        } else if self.randomness.contains(&submission.randomness()) {
-            Err(Reason::Repeated)
-        } else {
-            Ok(())
-        }
+    pub fn has_randomness(&self, randomness: &[u8; 32]) -> bool {
+        self.randomness.contains(randomness)
     }
 
     pub fn push(&mut self, submission: &Submission, place: Place) {

@@ -2,7 +2,8 @@
 //! it over the record.
 //!
 //! A block holds only entries that are valid where they stand, so voters must judge blocks that are
-//! not final yet. They do it on a [`Draft`], which leaves the final [`State`] untouched.
+//! not final yet. They do it on a [`Draft`], which leaves the final [`State`] untouched. What a block does is
+//! a [`Transition`], which later drafts and the final state can take without trying the block again.
 
 mod blame;
 mod credentials;
@@ -152,19 +153,25 @@ impl State {
     ///
     /// The entries are taken to be authentic: see [`Entry::authenticate`].
     pub fn apply(&mut self, block: &Block) -> Result<Vec<Entry>, BadBlock> {
-        let mut draft = self.draft();
-        let entries = draft.apply_block(block)?;
-        let Draft { next, tip, progress, added, .. } = draft;
-        self.inputs.0.append(&added.in_order)?;
-        (self.height, self.tip, self.progress) = (next.height, tip, progress);
+        let transition = self.draft().try_block(block)?;
+        self.commit(&transition)?;
+        Ok(transition.entries)
+    }
+
+    /// The same for a block that has been tried, on this state or on a draft that had the same blocks.
+    pub fn commit(&mut self, transition: &Transition) -> Result<(), BadBlock> {
+        transition.require_parent(self.height, self.tip)?;
+        self.inputs.0.append(&transition.added.in_order)?;
+        (self.height, self.tip) = (transition.next.height, transition.tip);
+        self.progress = transition.progress.clone();
         // Without the comments' ciphertexts, nobody can check their mix.
-        self.answers_only |= block.extent() != Extent::Whole;
+        self.answers_only |= transition.extent != Extent::Whole;
         let has_new_answers =
             self.progress.answers().is_some_and(|it| it.end_height() == Some(self.height));
         if (has_new_answers && self.height >= self.record_from) || self.record_end().is_some() {
             self.end_with_answers();
         }
-        Ok(entries)
+        Ok(())
     }
 
     /// A scratch copy, on which to try blocks and entries.
@@ -175,6 +182,7 @@ impl State {
             tip: self.tip,
             progress: self.progress.clone(),
             settled: &self.inputs,
+            earlier: Vec::new(),
             added: Added::default(),
         }
     }
@@ -188,7 +196,49 @@ pub struct Draft<'a> {
     tip: Digest,
     progress: Progress,
     settled: &'a Inputs,
+    /// The blocks that it has followed. `added` has the inputs since.
+    earlier: Vec<Arc<Transition>>,
     added: Added,
+}
+
+/// What a valid block does to the state before it. That depends only on the chain which the block's digest names.
+pub struct Transition {
+    parent: Digest,
+    tip: Digest,
+    next: Place,
+    time_ms: u64,
+    extent: Extent,
+    progress: Progress,
+    entries: Vec<Entry>,
+    added: Added,
+}
+
+impl Transition {
+    /// The block's digest.
+    pub fn digest(&self) -> Digest {
+        self.tip
+    }
+
+    /// The block's height.
+    pub fn height(&self) -> u64 {
+        self.next.height
+    }
+
+    /// The block's entries.
+    pub fn entries(&self) -> &[Entry] {
+        &self.entries
+    }
+
+    /// The progress after the block.
+    pub fn progress(&self) -> &Progress {
+        &self.progress
+    }
+
+    fn require_parent(&self, after: u64, tip: Digest) -> Result<(), BadBlock> {
+        let height = self.height();
+        let follows = height == after + 1 && self.parent == tip;
+        follows.then_some(()).ok_or(BadBlock::OutOfOrder { height, after })
+    }
 }
 
 impl Draft<'_> {
@@ -197,13 +247,40 @@ impl Draft<'_> {
         self.next.height
     }
 
+    /// The digest of the last whole block.
+    pub fn tip(&self) -> Digest {
+        self.tip
+    }
+
     /// The progress with the changes so far.
     pub fn progress(&self) -> &Progress {
         &self.progress
     }
 
-    /// Applies a whole block. After an error the draft is of no more use.
-    pub fn apply_block(&mut self, block: &Block) -> Result<Vec<Entry>, BadBlock> {
+    /// Takes the next block, which has been tried. The draft must have only whole blocks.
+    pub fn follow(&mut self, transition: Arc<Transition>) -> Result<(), BadBlock> {
+        transition.require_parent(self.next.height, self.tip)?;
+        (self.next, self.time_ms, self.tip) = (transition.next, transition.time_ms, transition.tip);
+        self.progress = transition.progress.clone();
+        self.earlier.push(transition);
+        Ok(())
+    }
+
+    /// What the next block would do. The draft must have only whole blocks.
+    pub fn try_block(&self, block: &Block) -> Result<Transition, BadBlock> {
+        let mut draft = Self {
+            progress: self.progress.clone(),
+            earlier: self.earlier.clone(),
+            added: Added::with_capacity(block.entries().len()),
+            ..*self
+        };
+        let entries = draft.apply_block(block)?;
+        let Self { next, time_ms, progress, added, .. } = draft;
+        let (parent, tip, extent) = (self.tip, block.digest(), block.extent());
+        Ok(Transition { parent, tip, next, time_ms, extent, progress, entries, added })
+    }
+
+    fn apply_block(&mut self, block: &Block) -> Result<Vec<Entry>, BadBlock> {
         let header = block.header();
         let (height, after) = (header.height, self.next.height);
         if height != after + 1 || header.parent != self.tip {
@@ -231,9 +308,22 @@ impl Draft<'_> {
             })?;
             Ok::<_, BadBlock>(entry)
         });
-        let entries = entries.collect::<Result<_, _>>()?;
-        self.tip = block.digest();
-        Ok(entries)
+        entries.collect()
+    }
+
+    /// The inputs that are in no store yet.
+    fn unsettled(&self) -> impl Iterator<Item = &Added> {
+        self.earlier.iter().map(|transition| &transition.added).chain([&self.added])
+    }
+
+    fn unsettled_admit(&self, submission: &Submission) -> Result<(), Reason> {
+        if self.unsettled().any(|added| added.has_member(submission.member())) {
+            Err(Reason::AlreadySubmitted)
+        } else if self.unsettled().any(|added| added.has_randomness(&submission.randomness())) {
+            Err(Reason::Repeated)
+        } else {
+            Ok(())
+        }
     }
 
     /// Starts the next block. Deadlines pass before its entries, so the sealing block adds no input.
@@ -246,7 +336,7 @@ impl Draft<'_> {
     /// Whether no input or change so far is known to keep `submission` out.
     pub fn admits(&self, submission: &Submission) -> bool {
         !matches!(self.settled.admits(submission), Err(Invalid::Refused(_)))
-            && self.added.admits(submission).is_ok()
+            && self.unsettled_admit(submission).is_ok()
             && self.progress.credentials().admits(submission).is_ok()
     }
 
@@ -256,11 +346,12 @@ impl Draft<'_> {
             Entry::Submission(submission) => {
                 self.progress.credentials().admits(submission)?;
                 self.settled.admits(submission)?;
-                self.added.admits(submission)?;
+                self.unsettled_admit(submission)?;
             }
             Entry::Change(change) => {
                 let member = change.body.member;
-                let is_used = self.settled.has_member(member)? || self.added.has_member(member);
+                let is_used = self.settled.has_member(member)?
+                    || self.unsettled().any(|added| added.has_member(member));
                 allows(&self.progress, &change.body, is_used)?;
             }
             Entry::Statement(_)

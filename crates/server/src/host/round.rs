@@ -210,6 +210,7 @@ fn assemble(
         events: events.clone(),
         has_worker: Default::default(),
         turned_away: Default::default(),
+        shared_checks: Default::default(),
         tick_soon: Default::default(),
         plan_soon: Default::default(),
     });

@@ -88,14 +88,12 @@ async fn receipt(api: &Api, place: Place, origin: Origin) -> Result<Vec<u8>, Una
     Ok(api.certifier.receipt(place, origin).await.ok_or(BUSY)?.to_bytes())
 }
 
-/// Checks one submission alone, so that no forgery can spoil another's check. A server's members come too few at a
-/// time for a check together to be cheaper.
 async fn admit(
     api: &Api,
     origin: Origin,
     submission: &Submission,
 ) -> Result<Decision, Unavailable> {
-    let admission = api.node.core.admit(submission, api.node.clock.now_ms());
+    let admission = api.node.driver.admit(submission).await;
     api.port.settle(origin, admission);
     if admission == Admission::Accepted {
         api.node.driver.wake();

@@ -15,9 +15,10 @@ use parmix_core::{
     closing::timers::SAVE_PRESENCE_MS,
     gossip::{Cost, Outgoing},
     job::JobError,
+    ledger::Admission,
     tuning::presence::HEARTBEAT_MS,
 };
-use parmix_protocol::chain::NodeId;
+use parmix_protocol::{Submission, chain::NodeId};
 use tokio::{
     sync::{Notify, mpsc},
     task::spawn_blocking,
@@ -25,7 +26,8 @@ use tokio::{
 };
 
 use super::{
-    Chain, Tasks, events::Events, inbox::Unread, ledger::WatchedLedger, turned_away::Spells,
+    Chain, Tasks, events::Events, inbox::Unread, ledger::WatchedLedger,
+    shared_checks::SharedChecks, turned_away::Spells,
 };
 use crate::{Error, clock::RoundClock, disk::Files, transfer::Fetcher};
 
@@ -41,6 +43,7 @@ pub struct Driver {
     /// Whether the node has its round secret, and so does a server's jobs.
     pub(crate) has_worker: AtomicBool,
     pub(crate) turned_away: Arc<Spells>,
+    pub(crate) shared_checks: SharedChecks,
     pub(crate) tick_soon: Notify,
     pub(crate) plan_soon: Notify,
 }
@@ -71,6 +74,17 @@ impl Driver {
     /// Sends a message.
     pub fn send(&self, outgoing: &Outgoing) {
         self.chain.send(outgoing);
+    }
+
+    /// Checks and pools a submission that a member has just sent.
+    pub(crate) async fn admit(&self, submission: &Submission) -> Admission {
+        let arrived_ms = self.clock.now_ms();
+        if self.core.pace(arrived_ms).shares_checks
+            && let Some(admission) = self.shared_checks.join(submission, arrived_ms).await
+        {
+            return admission;
+        }
+        self.core.admit(submission, arrived_ms)
     }
 
     /// Says that the core has accepted something to relay and to propose.
@@ -143,12 +157,19 @@ impl Driver {
         loop {
             let gather_ms = self.core.pace(self.clock.now_ms()).gather_ms;
             let (gathered, this) = (sleep(Duration::from_millis(gather_ms)), self.clone());
-            match spawn_blocking(move || this.core.check_relays(this.clock.now())).await? {
+            let check = move || {
+                this.shared_checks
+                    .settle(|given| this.core.check_relays_with(given, this.clock.now()))
+            };
+            match spawn_blocking(check).await? {
                 Some(effects) => {
                     self.carry_out(effects);
                     gathered.await;
                 }
-                None => has_relays.notified().await,
+                None => tokio::select! {
+                    () = has_relays.notified() => {}
+                    () = self.shared_checks.has_any.notified() => {}
+                },
             }
         }
     }

@@ -12,6 +12,7 @@ mod mixing;
 mod proxy;
 mod register;
 mod results;
+mod shared_checks;
 mod signatures;
 mod speed;
 mod status;
