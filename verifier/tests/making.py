@@ -10,7 +10,8 @@ from parmix_verifier.group import IDENTITY, G, add, combine, is_point, mul, mul_
 from parmix_verifier.hashing import Stream, chain, digest, tagged
 from parmix_verifier.layout import permutation
 from parmix_verifier.packing import PAD
-from parmix_verifier.shuffle import com, shape
+from parmix_verifier.permutation_argument import com
+from parmix_verifier.shuffle import shape
 from parmix_verifier.sodium import sodium
 
 

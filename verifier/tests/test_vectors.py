@@ -17,6 +17,7 @@ from parmix_verifier.hashing import Stream, Transcript, chain, digest, tagged
 from parmix_verifier.layout import Layout, permutation
 from parmix_verifier.manifest import Manifest
 from parmix_verifier.packing import unpack
+from parmix_verifier.permutation_argument import H, generator
 from parmix_verifier.register import check_register, check_series
 from parmix_verifier.roll import Roll
 from parmix_verifier.rules import Rule
@@ -146,8 +147,8 @@ class Vectors(unittest.TestCase):
         self.assertEqual(stream.scalars(2), [scalar(s) for s in case["scalars"]])
         self.assertEqual(stream.weights(2), [scalar(weight) for weight in case["weights"]])
         self.assertEqual(stream.point(), x(case["point"]))
-        self.assertEqual([shuffle.generator(i).hex() for i in range(len(v["generators"]))], v["generators"])
-        self.assertEqual(shuffle.H, x(v["blinding_generator"]))
+        self.assertEqual([generator(i).hex() for i in range(len(v["generators"]))], v["generators"])
+        self.assertEqual(H, x(v["blinding_generator"]))
 
     def test_signatures(self):
         v = vectors("signatures")
@@ -206,22 +207,29 @@ class Vectors(unittest.TestCase):
         self.assertEqual(digest(b"".join(map(u32, order))), x(v["long"]["hash"]))
 
     def test_shuffles(self):
+        failures = self.failed_equations(vectors("shuffles"))
+        self.assertEqual(failures, {argument + number for argument in "ZPM" for number in "123"})
+
+    def test_shuffles_5(self):
+        failures = self.failed_equations(vectors("shuffles-5"))
+        self.assertEqual(failures, {"R", "E"} | {argument + number for argument in "ZP" for number in "123"})
+
+    def failed_equations(self, cases):
         failures = set()
-        for case in vectors("shuffles"):
+        for case in cases:
             keys = keygen.Keys(x(case["round"]), x(case["key"]), [], case.get("version", 3))
             before, after, proof = (x(case[name]) for name in ("input", "output", "proof"))
             statement = keys, case["batch"], case["step"], case["server"], before, after
             self.judge(case, shuffle.check_shuffle, *statement, proof)
             if case["name"].startswith("fails only "):
-                equation = case["name"].split()[-1]
+                equation = case["name"].split(":")[0].split()[-1]
                 self.assertEqual(refusal(shuffle.check_shuffle, *statement, proof), f"equation {equation} fails")
-                failures.add(equation[:2])
+                failures.add(equation.split("(")[0])
             if given := case.get("challenges"):
-                rows = len(before) // (32 * (keys.width + 1))
-                q = shuffle.Proof(shuffle.start_transcript(*statement), keys.width, rows, proof)
+                q = shuffle.read_proof(*statement, proof)
                 self.assertEqual(q.e, [scalar(e) for e in given["e"]])
-                self.assertEqual([q.y, q.z, q.x, q.t, q.u_1, q.u_2, q.u_3], [scalar(c) for c in given["others"]])
-        self.assertEqual(failures, {argument + number for argument in "ZPM" for number in "123"})
+                self.assertEqual(q.challenges(), [scalar(c) for c in given["others"]])
+        return failures
 
     def test_a_wide_shuffle_holds_only_unchanged_and_in_its_own_version(self):
         (case,) = (case for case in vectors("shuffles") if case.get("version") == 4)
