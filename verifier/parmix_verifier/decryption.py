@@ -1,11 +1,18 @@
 """Decryption shares (1.12), claims and endorsements (1.13)."""
 
+from math import factorial
+
 from .encoding import pieces, u16, u32
 from .errors import require
-from .group import columns, combine, sub
+from .group import columns, combine, mul, sub
 from .hashing import Stream, Transcript, digest
 from .keygen import interpolate
 from .logarithms import check_equality, exponentiation
+
+
+def share_scale(keys, server):
+    """`Δ_s`."""
+    return factorial(server) * factorial(len(keys.verification) - 1 - server) if keys.version >= 5 else 1
 
 
 def check_share(keys, batch, ciphertexts, server, share):
@@ -18,7 +25,7 @@ def check_share(keys, batch, ciphertexts, server, share):
         "parmix v3 decryption share", keys.context + u32(batch) + digest(ciphertexts) + u16(server) + digest(values)
     )
     e = transcript.draw(b"e").weights(n)
-    B = [combine(e, column) for column in columns(values, w)]
+    B = [mul(share_scale(keys, server), combine(e, column)) for column in columns(values, w)]
     check_equality(transcript, combine(e, C[0]), keys.decryption_keys(server), B, proof)
 
 

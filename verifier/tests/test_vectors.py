@@ -2,6 +2,7 @@
 
 import json
 import unittest
+from dataclasses import replace
 from functools import cache
 from itertools import combinations
 from types import SimpleNamespace
@@ -250,17 +251,25 @@ class Vectors(unittest.TestCase):
         for word in (-2, -10, -100, -120, -140, -160):
             self.assertRegex(refused(after, swapped(proof, word)), "equation M")
 
-    def test_decryption(self):
-        v, (_, keys), shares = vectors("decryption"), generated_keys(), {}
-        batch, ciphertexts, w = v["batch"], x(v["ciphertexts"]), keys.width
+    def test_shares_5(self):
+        self.check_shares(vectors("shares-5"), replace(generated_keys()[1], version=5))
+
+    def check_shares(self, v, keys):
+        shares, batch, ciphertexts, w = {}, v["batch"], x(v["ciphertexts"]), keys.width
         for case in v["shares"]:
             self.judge(case, decryption.check_share, keys, batch, ciphertexts, case["server"], x(case["bytes"]))
             if case["valid"]:
-                shares[case["server"]] = pieces(x(case["bytes"]), 32)
+                scale, values = decryption.share_scale(keys, case["server"]), x(case["bytes"])[: -96 * w]
+                shares[case["server"]] = [mul(scale, D) for D in pieces(values, 32)]
         masked = [point for row in pieces(ciphertexts, 32 * (w + 1)) for point in pieces(row[32:], 32)]
         for three in any_three(shares):
             masks = [keygen.interpolate({s: share[i] for s, share in three.items()}) for i in range(len(masked))]
             self.assertEqual(b"".join(map(group.sub, masked, masks)), x(v["plaintexts"]))
+
+    def test_decryption(self):
+        v, (_, keys) = vectors("decryption"), generated_keys()
+        batch, ciphertexts = v["batch"], x(v["ciphertexts"])
+        self.check_shares(v, keys)
         for case in v["claims"]:
             claim, values = decryption.claim_of(keys, batch, ciphertexts, x(case["plaintexts"])), {}
             self.assertEqual(claim, x(case["claim"]))
