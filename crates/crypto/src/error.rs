@@ -24,6 +24,9 @@ pub enum Error {
     /// A proof is false, or one of its scalars is not canonical.
     #[error("the proof does not hold")]
     Proof,
+    /// The key is for an argument that is only verified.
+    #[error("proofs of protocol versions 3 and 4 can be verified, and no longer made")]
+    OldArgument,
     /// A signature is false.
     #[error("the signature does not match the key and the message")]
     Signature,

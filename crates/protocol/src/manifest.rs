@@ -427,7 +427,8 @@ impl Manifest {
         use parmix_crypto::shuffle::Argument;
         match self.version {
             3 => Argument::BayerGroth3,
-            _ => Argument::BayerGroth4,
+            4 => Argument::BayerGroth4,
+            _ => Argument::Groth,
         }
     }
 
