@@ -62,7 +62,7 @@ impl MixTrack {
                     .for_columns(columns.clone())
                     .expect("the key is as wide as the form")
                     .with_argument(round.manifest().shuffle_argument())
-                    .with_scaled_shares(false)
+                    .with_scaled_shares(round.manifest().version >= 5)
                     .into(),
             };
             let (round, plan, assignment) = (round.clone(), plan.clone(), OnceLock::new());
