@@ -77,6 +77,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [closing-period](closing-period.md): why the seal now needs T + 1 servers' word, and the drain is gone
 - [waiting-for-members](waiting-for-members.md): signed presence in place of the roll call, and short steps in place of the ladder
 - [waiting-though-others-get-through](waiting-though-others-get-through.md): from the cutoff on, only abandoned pages explain silence
+- [each-block-once](each-block-once.md): a ballot's cost in the nodes: 6% less, where a third was counted
 - [events-in-place-of-clocks](events-in-place-of-clocks.md): the board says when a round secret goes
 - [rationing-by-credential](rationing-by-credential.md): floods from members' own addresses, nginx in front, and what a server must know at the close
 - [additions-carry-a-pseudonym](additions-carry-a-pseudonym.md): the board refuses a late member's second slot
