@@ -297,6 +297,30 @@ fn known_inputs_are_followed_by_their_comments() {
     assert!(matches!(with(second, unseen), Err(KnownError::NotUnique { outputs: 0, .. })));
 }
 
+#[test]
+fn the_shuffles_of_a_phase_are_checked_together_and_each_layer_is_read_once() {
+    let play = finished(Plan::SMALL);
+    let state = State::new(play.round().clone()).record_from(u64::MAX);
+    let mut verifier = Verifier::with_state(state, play.parties.roll.clone());
+    verifier.extend(play.blocks.iter().map(Ok), |_| ()).unwrap();
+    let (checks, reads) = (verifier.new_checks(), std::cell::RefCell::new(Vec::new()));
+    let read = |blob: Blob| {
+        reads.borrow_mut().push(blob);
+        Ok(play.blobs[&blob.digest].clone().into())
+    };
+    let phase = &checks[..play.round().threshold()];
+    assert_eq!(
+        checks.chunk_by(|before, check| check.follows(before)).next().unwrap().len(),
+        phase.len()
+    );
+    Check::run_in_turn(phase, read).unwrap();
+    let needed = std::collections::HashSet::<Blob>::from_iter(
+        phase.iter().flat_map(Check::needs).map(|held| held.blob),
+    );
+    assert_eq!(reads.borrow().len(), needed.len());
+    assert_eq!(verifier.conclude(&Check::run_in_turn(&checks, read).unwrap()), Ok(()));
+}
+
 /// A node's mirror judges the answers early, and withdraws the result for good if they fail.
 #[test]
 fn answers_that_are_remixed_in_the_block_that_publishes_them_are_not_called_wrong() {

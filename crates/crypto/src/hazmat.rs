@@ -23,7 +23,7 @@ pub fn shuffle_in_order(
     input: &[u8],
     order: &[u32],
 ) -> Result<Shuffled> {
-    let context = slot.context(key, input);
+    let context = slot.context(key, &Digest::of_bulk(input));
     let mut randomness = secret.randomness(&context);
     randomness.bulk(&Vec::from_iter(order.iter().flat_map(|row| row.to_le_bytes())));
     let rows = Vec::from_iter(input.chunks(ciphertext_len(key.width())));

@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used, clippy::indexing_slicing, clippy::panic)]
 
+mod cascade;
 mod coin;
 mod decoders;
 mod decrypt;

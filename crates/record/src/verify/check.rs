@@ -1,9 +1,12 @@
 //! Checking one offer of the record: an accepted one must be right, and a convicted one must be wrong.
 
-use std::sync::Arc;
+use std::{borrow::Borrow, sync::Arc};
 
 use bytes::Bytes;
-use parmix_crypto::Digest;
+use parmix_crypto::{
+    Digest,
+    shuffle::{Cascade, Slot},
+};
 use parmix_protocol::{Blob, Held, Inputs, Mix, OfferId, Offered, Task, TaskInput, concat};
 use tokio::sync::watch;
 
@@ -89,11 +92,57 @@ impl Check {
 
     /// Runs it on the current rayon pool. What `read` gives is checked against the blob's name.
     pub fn run(&self, read: impl Fn(Blob) -> Result<Bytes, Error>) -> Result<Checked, Error> {
-        if self.mix.is_early() && *self.early_is_dropped.borrow() {
+        if self.is_withdrawn() {
             return Ok(Checked { refutation: None, ..self.checked(false) });
         }
         let Job { input, blobs, .. } = self.job(read)?;
         Ok(self.checked(self.mix.check_blobs(self.offered(), &input, &blobs)))
+    }
+
+    /// Whether both are of accepted shuffles, and this one's input is all of the output of `before`.
+    pub fn follows(&self, before: &Self) -> bool {
+        let is_accepted_shuffle =
+            |check: &Self| check.slot().is_some() && is_accepted(&check.mix, check.offered());
+        let output = before.offered().offer().blobs.split_last().map_or(&[][..], |(_, rest)| rest);
+        is_accepted_shuffle(self)
+            && is_accepted_shuffle(before)
+            && self.id.task.batch() == before.id.task.batch()
+            && self.source().blobs().iter().map(|held| &held.blob).eq(output)
+    }
+
+    /// As [`Check::run`] for each in turn, in the memory of one, as far as the first that is refuted. Those that [follow](Check::follows) each other take
+    /// less work, and need no cache between them.
+    pub fn run_in_turn(
+        checks: &[impl Borrow<Self>],
+        read: impl Fn(Blob) -> Result<Bytes, Error>,
+    ) -> Result<Vec<Checked>, Error> {
+        let checks = Vec::from_iter(checks.iter().map(Borrow::borrow));
+        let mut checked = Vec::new();
+        for cascade in checks.chunk_by(|before, check| check.follows(before)) {
+            let all_hold = cascade.len() > 1 && Self::run_cascade(cascade, &read).is_some();
+            // A cascade that fails names no shuffle, so nobody is blamed until each has been checked alone.
+            for check in cascade {
+                checked.push(if all_hold { check.checked(true) } else { check.run(&read)? });
+                // An error from a later blob would hide this flaw.
+                if checked.last().is_some_and(|last| last.refutation.is_some()) {
+                    return Ok(checked);
+                }
+            }
+        }
+        Ok(checked)
+    }
+
+    fn run_cascade(checks: &[&Self], read: impl Fn(Blob) -> Result<Bytes, Error>) -> Option<()> {
+        let first = checks.first().filter(|first| !first.is_withdrawn())?;
+        let key = first.mix.track_of(first.id.task.batch()).key();
+        let mut cascade = Cascade::new(key, first.input(&read).ok()?);
+        for check in checks {
+            let mut blobs = read_all(&check.offered().held(), &read).ok()?;
+            let (proof, output) = (blobs.pop()?, concat(&blobs));
+            drop(blobs);
+            cascade = cascade.push(&check.slot()?, output, &proof, random_coin()?).ok()?;
+        }
+        cascade.finish().ok()
     }
 
     /// As [`Check::run`], where `help` has [`Helper::proof_holds`](super::Helper::proof_holds) do the arithmetic.
@@ -106,15 +155,34 @@ impl Check {
     }
 
     fn job(&self, read: impl Fn(Blob) -> Result<Bytes, Error>) -> Result<Job, Error> {
-        let read_all = |blobs: &[Held]| -> Result<Vec<Bytes>, Error> {
-            blobs.iter().map(|held| Ok(named(held.blob, read(held.blob)?)?)).collect()
-        };
-        let input = match self.source() {
-            TaskInput::Blobs(parts) => concat(&read_all(&parts)?),
+        let (input, offered) = (self.input(&read)?, self.offered());
+        Ok(Job {
+            id: self.id,
+            digest: offered.digest(),
+            input,
+            blobs: read_all(&offered.held(), read)?,
+        })
+    }
+
+    fn input(&self, read: impl Fn(Blob) -> Result<Bytes, Error>) -> Result<Bytes, Error> {
+        Ok(match self.source() {
+            TaskInput::Blobs(parts) => concat(&read_all(&parts, read)?),
             TaskInput::Board(batch) => self.inputs.rows(self.mix.track_of(batch), batch)?.into(),
-        };
-        let offered = self.offered();
-        Ok(Job { id: self.id, digest: offered.digest(), input, blobs: read_all(&offered.held())? })
+        })
+    }
+
+    fn slot(&self) -> Option<Slot> {
+        let Task::Shuffle { batch, step } = self.id.task else { return None };
+        Some(Slot {
+            round: self.mix.track_of(batch).keys().round(),
+            batch,
+            step,
+            server: self.id.author,
+        })
+    }
+
+    fn is_withdrawn(&self) -> bool {
+        self.mix.is_early() && *self.early_is_dropped.borrow()
     }
 
     fn checked(&self, proof_holds: bool) -> Checked {
@@ -158,6 +226,24 @@ impl Checked {
             _ => Ok(()),
         }
     }
+}
+
+fn read_all(
+    blobs: &[Held],
+    read: impl Fn(Blob) -> Result<Bytes, Error>,
+) -> Result<Vec<Bytes>, Error> {
+    blobs.iter().map(|held| Ok(named(held.blob, read(held.blob)?)?)).collect()
+}
+
+/// Bytes from the operating system. A browser's module has none, and checks each shuffle alone.
+fn random_coin() -> Option<[u8; 16]> {
+    #[cfg(not(target_family = "wasm"))]
+    {
+        let mut coin = [0; 16];
+        getrandom::fill(&mut coin).ok().map(|()| coin)
+    }
+    #[cfg(target_family = "wasm")]
+    None
 }
 
 fn is_accepted(mix: &Mix, offered: &Offered) -> bool {

@@ -34,21 +34,25 @@ pub(super) fn run_in_order(
     let each = checks.iter().map(Check::memory_bytes).max().unwrap_or(0);
     let at_once = (MEMORY_BUDGET / each.max(1)).clamp(1, rayon::current_num_threads());
     let (next, failed) = (AtomicUsize::new(0), AtomicBool::new(false));
-    let outcomes = Mutex::new(Vec::new());
+    let cascades = Vec::from_iter(checks.chunk_by(|before, check| check.follows(before)));
+    let (outcomes, finished) = (Mutex::new(Vec::new()), Mutex::new(0));
     (0..at_once).into_par_iter().with_max_len(1).for_each(|_| {
         while !failed.load(Relaxed) {
             let number = next.fetch_add(1, Relaxed);
-            let Some(check) = checks.get(number) else { return };
-            let outcome = check.run(&read);
-            failed.fetch_or(!outcome.as_ref().is_ok_and(|it| it.refutation().is_none()), Relaxed);
-            let mut outcomes = outcomes.lock();
-            outcomes.push((number, outcome));
-            done(outcomes.len() as u64);
+            let Some(cascade) = cascades.get(number) else { return };
+            let outcome = Check::run_in_turn(cascade, &read);
+            let all_hold = |all: &Vec<Checked>| all.iter().all(|it| it.refutation().is_none());
+            failed.fetch_or(!outcome.as_ref().is_ok_and(all_hold), Relaxed);
+            outcomes.lock().push((number, outcome));
+            let mut finished = finished.lock();
+            *finished += cascade.len() as u64;
+            done(*finished);
         }
     });
     let mut outcomes = outcomes.into_inner();
     outcomes.sort_by_key(|(number, _)| *number);
-    outcomes.into_iter().map(|(_, outcome)| outcome).collect()
+    let outcomes = outcomes.into_iter().map(|(_, outcome)| outcome);
+    Ok(outcomes.collect::<Result<Vec<_>, _>>()?.concat())
 }
 
 /// Runs each check as soon as `obtain` has stored the blobs that it needs, until the channel closes.

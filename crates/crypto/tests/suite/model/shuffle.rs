@@ -195,6 +195,8 @@ pub struct Secrets {
     pub marked: Option<usize>,
     /// The mask of the first row in Groth's argument, where that is not to be left to chance.
     pub first_mask: Option<Scalar>,
+    /// What is added to `E₁`.
+    pub offset: Point,
     /// See [`Proof::filler`].
     pub filler: u8,
 }
@@ -204,7 +206,15 @@ impl Secrets {
     pub fn honest(n: usize) -> Self {
         let order = (0..n).map(|i| (i + 1) % n).collect();
         let (scale, rho) = (vec![Scalar::ONE; n], arbitrary("rho", n));
-        Self { order, scale, rho, marked: None, first_mask: None, filler: 0 }
+        Self {
+            order,
+            scale,
+            rho,
+            marked: None,
+            first_mask: None,
+            offset: Point::default(),
+            filler: 0,
+        }
     }
 }
 

@@ -96,6 +96,7 @@ impl Statement {
             let sums = fold(&self.output, &mu[..self.rows()]).into_iter().zip(self.bases());
             (proof.c_mu, proof.sums) =
                 (commit(&mu_blocks), sums.map(|(e, y)| e + y * tau).collect());
+            proof.sums[1] += secrets.offset;
         }
 
         let e = self.challenges(&proof).e;
