@@ -9,8 +9,9 @@ use parmix_crypto::{
     decrypt::{self, Claim},
     encoding,
     hazmat::LocalKeys,
+    keygen::RoundKeys,
     set_root_cache_bytes,
-    shuffle::{self, Permuted, Slot},
+    shuffle::{self, Cascade, Permuted, Shuffled, Slot},
 };
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
@@ -62,6 +63,10 @@ fn run(local: &LocalKeys, input: &[u8]) -> Result<(Vec<f64>, Digest)> {
         shares.push(timed(&mut share_times, || decrypt::share(keys, share, id, batch))?);
     }
     times.extend(share_times.last());
+    // The combiner has made only one of the shares.
+    for (server, share) in QUORUM.into_iter().zip(&shares).skip(1) {
+        decrypt::verify_share(keys, ServerId(server), id, batch, share)?;
+    }
     let shares =
         Vec::from_iter(QUORUM.map(ServerId).into_iter().zip(shares.iter().map(|it| &**it)));
     let plaintexts = timed(&mut times, || decrypt::combine(keys, id, batch, &shares))?;
@@ -84,11 +89,49 @@ fn unencrypted(key: &PublicKey, secret: &RoundSecret, rows: usize) -> Result<Vec
     Ok(batch)
 }
 
+/// The time for a phase of four shuffles, checked one by one and as a cascade.
+fn audit(keys: &RoundKeys, secret: &RoundSecret, input: &[u8]) -> Result<Vec<f64>> {
+    let key = keys.public_key();
+    let mut steps: Vec<(Slot, Shuffled)> = Vec::new();
+    for slot in (2..6).map(|step| Slot { step: Step(step), ..SLOT }) {
+        let input = steps.last().map_or(input, |(_, before)| &before.output);
+        steps.push((slot, shuffle::shuffle(&slot, key, secret, input)?));
+    }
+    // An auditor has no roots but those that it finds. Checking a layer as an input spends them.
+    let forget = || {
+        let layers = steps.iter().map(|(_, step)| &step.output[..]).chain([input]);
+        layers.for_each(|layer| {
+            _ = Claim::of(
+                keys,
+                SLOT.batch,
+                layer,
+                &vec![0; layer.len() / (key.width() + 1) * key.width()],
+            )
+        });
+    };
+    let mut times = Vec::new();
+    forget();
+    timed(&mut times, || {
+        steps.iter().try_fold(input, |input, (slot, Shuffled { output, proof })| {
+            shuffle::verify(slot, key, input, output, proof).map(|()| &output[..])
+        })
+    })?;
+    forget();
+    timed(&mut times, || {
+        let mut cascade = Cascade::new(key, input);
+        for (slot, Shuffled { output, proof }) in &steps {
+            cascade = cascade.push(slot, output, proof, [0xab; 16])?;
+        }
+        cascade.finish()
+    })?;
+    Ok(times)
+}
+
 fn main() -> Result<()> {
     let argument = |place, default| env::args().nth(place).map_or(Ok(default), |it| it.parse());
     let (rows, width, runs) = (argument(1, 55_555)?, argument(2, 5)?, argument(3, 3)?);
     rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build_global()?;
-    set_root_cache_bytes(3 * rows * ciphertext_len(width));
+    set_root_cache_bytes(8 * rows * ciphertext_len(width));
     let local = LocalKeys::new(ROUND, 9, 3, width)?;
     let (key, secret) = (local.keys.public_key(), local.secrets.last().ok_or("no server")?);
     shuffle::prepare(key, rows);
@@ -105,6 +148,11 @@ fn main() -> Result<()> {
     for ((name, count), micros) in STEPS.into_iter().zip(best) {
         print!("  {name} {micros:.2}");
         total += count * micros;
+    }
+    for (name, micros) in
+        ["phase by steps", "as a cascade"].iter().zip(audit(&local.keys, secret, input.output())?)
+    {
+        print!("  {name} {:.2}", micros / rows as f64);
     }
     println!("  in a round {total:.0}  bytes {digest:.8}");
     Ok(())

@@ -7,7 +7,7 @@ use curve25519_dalek::{RistrettoPoint, ristretto::CompressedRistretto};
 use parmix_simd::Backend;
 use zeroize::Zeroizing;
 
-use crate::{Error, Result};
+use crate::{Error, Result, group};
 
 /// How many bytes of plaintext one point carries.
 pub const BYTES_PER_POINT: usize = 30;
@@ -52,6 +52,13 @@ fn counter_of(word: &[u8; 32]) -> u16 {
 ///
 /// About 4,000 others carry the same bytes under a higher counter.
 pub fn are_least(points: &[[u8; 32]]) -> Vec<bool> {
+    // Points are compared whole, since two that carry the same bytes differ in just what is asked here.
+    let (distinct, places) = group::without_repeats(points);
+    let verdicts = are_each_least(&distinct);
+    places.into_iter().map(|place| verdicts.get(place) == Some(&true)).collect()
+}
+
+fn are_each_least(points: &[[u8; 32]]) -> Vec<bool> {
     let mut verdicts = vec![true; points.len()];
     let mut undecided: Vec<_> = points.iter().zip(&mut verdicts).collect();
     for counter in 0..COUNTERS {

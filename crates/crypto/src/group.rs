@@ -89,6 +89,29 @@ pub(crate) fn concat<'a>(elements: impl IntoIterator<Item = &'a Element>) -> Vec
     elements.into_iter().flat_map(|element| element.bytes).collect()
 }
 
+/// `words` with few repeats or none, and the place of each word among those.
+pub(crate) fn without_repeats<'a>(
+    words: impl IntoIterator<Item = &'a Word>,
+) -> (Vec<Word>, Vec<usize>) {
+    // Words that clash in the table are only kept twice, so no choice of words makes this slow.
+    const SLOT_BITS: u32 = 10;
+    let (mut table, mut kept) = ([usize::MAX; 1 << SLOT_BITS], Vec::new());
+    let place = |word: &Word| {
+        let mix = |hash: u64, part: &[u8; 8]| {
+            (hash.rotate_left(32) ^ u64::from_le_bytes(*part)).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+        };
+        let slot = word.as_chunks().0.iter().fold(0, mix) >> (u64::BITS - SLOT_BITS);
+        let place = table.get_mut(slot as usize).expect("it has so many bits");
+        if kept.get(*place) != Some(word) {
+            *place = kept.len();
+            kept.push(*word);
+        }
+        *place
+    };
+    let places = words.into_iter().map(place).collect();
+    (kept, places)
+}
+
 /// Turns a verification equation into a result.
 pub(crate) fn require(holds: bool) -> Result<()> {
     if holds { Ok(()) } else { Err(Error::Proof) }

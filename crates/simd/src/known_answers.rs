@@ -49,7 +49,7 @@ fn answers(backend: Backend) -> Option<Vec<Word>> {
     let weights = [32, 5].map(|bytes| SecretWeights { values: &scalars, bytes });
     words.extend(backend.secret_sums(&weights, [&points]).iter().map(encode));
     words.push(encode(&backend.sum(scalars.get(1..)?, [&points])));
-    words.extend(backend.multiples(&points, scalars.get(2..3)?).iter());
+    words.extend(backend.multiples(&points, scalars.get(2..3)?).words.iter());
     // `2P − P` is `P` again.
     let twice = [backend.decode(words.get(..COUNT)?)?, points];
     let [_, points] = backend.combine_both_signs(&[Scalar::from(2_u8), Scalar::ONE], &twice);

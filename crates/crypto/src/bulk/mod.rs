@@ -126,7 +126,7 @@ pub(crate) fn difference_sums(
     sums_of_parts(rows.len(), rows.columns(), weights, |column, part| {
         let points = rows.decode_padded(column, part.clone())?;
         let Some(column) = column.checked_sub(1) else { return Ok(points) };
-        let both = [points, messages.decode_padded(column, part)?];
+        let both = [points, messages.decode_repeating(column, part)?];
         Ok(Backend::get().combine_decoded(&[Scalar::ONE, -Scalar::ONE], &both))
     })
 }

@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use super::roots::{PAGE, Roots};
 use crate::{
     Error, Result,
-    group::{WORD, Word},
+    group::{self, WORD, Word},
 };
 
 /// One or more rows of encoded points, all of one length.
@@ -55,7 +55,7 @@ impl<'a> Rows<'a> {
     /// Runs `work` on these rows, and caches what makes decoding them again cheaper.
     pub fn keeping_roots<T>(self, work: impl FnOnce(Rows) -> T) -> T {
         let is_useful = Backend::get() != Backend::PORTABLE;
-        self.with(is_useful.then(|| Roots::kept(self.words, self.columns)).flatten(), work)
+        work(self.with_roots(&is_useful.then(|| Roots::kept(self.words, self.columns)).flatten()))
     }
 
     /// Decodes these rows, only to cache their roots.
@@ -80,13 +80,23 @@ impl<'a> Rows<'a> {
         });
     }
 
-    /// Runs `work` on these rows, with what [`Rows::keeping_roots`] cached, and then drops that.
-    pub fn spending_roots<T>(self, work: impl FnOnce(Rows) -> T) -> T {
-        self.with(Roots::taken(self.words, self.columns), work)
+    /// As [`Rows::keep_roots`], for `roots` that lie as these rows' words do.
+    pub fn keep_all_roots(self, roots: &[Word]) {
+        self.keep_roots(|row, j| roots.get(row * self.columns + j).copied().unwrap_or_default());
     }
 
-    fn with<T>(self, roots: Option<Arc<Roots>>, work: impl FnOnce(Rows) -> T) -> T {
-        work(Rows { roots: roots.as_deref().map(|roots| (roots, 0)), ..self })
+    /// Runs `work` on these rows, with what [`Rows::keeping_roots`] cached, and then drops that.
+    pub fn spending_roots<T>(self, work: impl FnOnce(Rows) -> T) -> T {
+        work(self.with_roots(&self.take_roots()))
+    }
+
+    /// Takes what [`Rows::keeping_roots`] cached out of the cache.
+    pub fn take_roots(&self) -> Option<Arc<Roots>> {
+        Roots::taken(self.words, self.columns)
+    }
+
+    pub fn with_roots(self, roots: &'a Option<Arc<Roots>>) -> Self {
+        Self { roots: roots.as_deref().map(|roots| (roots, 0)), ..self }
     }
 
     /// Whether there are cached roots for these `rows`, and decoding finds nothing to correct.
@@ -114,6 +124,20 @@ impl<'a> Rows<'a> {
             None => decode(&mut []),
         };
         points.ok_or(Error::Point)
+    }
+
+    /// As [`Rows::decode_padded`], and cheaper if many of these points are equal, as plaintexts are.
+    pub fn decode_repeating(&self, column: usize, rows: Range<usize>) -> Result<Points> {
+        let word = |row| self.words.get(row * self.columns + column).unwrap_or(&[0; WORD]);
+        let (distinct, places) = group::without_repeats(rows.clone().map(word));
+        if 4 * distinct.len() > 3 * rows.len() {
+            return self.decode_padded(column, rows);
+        }
+        let mut found = vec![Word::default(); distinct.len()];
+        Backend::get().decode_with_roots(&distinct, &mut found).ok_or(Error::Point)?;
+        let mut roots =
+            Vec::from_iter(places.iter().filter_map(|place| found.get(*place).copied()));
+        Backend::get().decode_with_roots(rows.map(word), &mut roots).ok_or(Error::Point)
     }
 
     pub fn chunks(&self, rows: usize) -> impl IndexedParallelIterator<Item = Self> + use<'a> {

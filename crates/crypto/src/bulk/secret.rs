@@ -73,19 +73,24 @@ pub(crate) fn mask(
 }
 
 /// Writes `secrets[j]·rows[i][0]` to `output`, for each row `i` and within that each secret `j`.
+/// It returns their roots in the same order.
 pub(crate) fn multiply_first_column(
     rows: Rows,
     secrets: &[Scalar],
     output: &mut [Word],
-) -> Result<()> {
+) -> Result<Vec<Word>> {
     if secrets.is_empty() || output.len() != rows.len() * secrets.len() {
         return Err(Error::Length);
     }
-    let outputs = output.par_chunks_mut(TASK_ROWS * secrets.len());
-    rows.chunks(TASK_ROWS).zip(outputs).try_for_each(|(rows, output)| {
-        output.copy_from_slice(&Backend::get().multiples(&rows.decode(0)?, secrets));
+    let (mut roots, len) = (vec![Word::default(); output.len()], TASK_ROWS * secrets.len());
+    let tasks = (rows.chunks(TASK_ROWS), output.par_chunks_mut(len), roots.par_chunks_mut(len));
+    tasks.into_par_iter().try_for_each(|(rows, output, roots)| {
+        let multiples = Backend::get().multiples(&rows.decode(0)?, secrets);
+        output.copy_from_slice(&multiples.words);
+        roots.copy_from_slice(&multiples.roots);
         Ok(())
-    })
+    })?;
+    Ok(roots)
 }
 
 /// `Σᵢ weights[i]·rows[i][j]` for each column `j`. Weights beyond the last row do not count.

@@ -61,7 +61,9 @@ impl Claim {
         let messages = rows.alike(plaintexts, key.width())?;
         let mut context = keys.context("parmix v3 claim");
         let weights = context.batch(id).bulk(batch).bulk(plaintexts).draw(b'e').weights(rows.len());
-        let sums = rows.spending_roots(|rows| bulk::difference_sums(rows, messages, &weights))?;
+        let sums = rows.spending_roots(|rows| {
+            messages.spending_roots(|messages| bulk::difference_sums(rows, messages, &weights))
+        })?;
         let mut sums = sums.into_iter().map(Element::from);
         Ok(Self { base: sums.next().ok_or(Error::Length)?, masks: sums.collect() })
     }

@@ -29,8 +29,13 @@ pub fn share(keys: &RoundKeys, key_share: &KeyShare, id: BatchId, batch: &[u8]) 
     let mut points = Vec::with_capacity(share_len(rows.len(), secrets.len()));
     points.resize(WORD * rows.len() * secrets.len(), 0);
     rows.keeping_roots(|rows| {
-        bulk::secret::multiply_first_column(rows, &secrets, points.as_chunks_mut().0)?;
+        let words = points.as_chunks_mut().0;
+        let mut roots = bulk::secret::multiply_first_column(rows, &secrets, words)?;
+        // A root follows from its point, so it is as public as the share.
         taint::declassify(points.as_mut_slice());
+        taint::declassify(roots.as_mut_slice());
+        rows.alike(&points, secrets.len())?.keep_all_roots(&roots);
+        drop(roots);
         prove_share(keys, key_share, id, rows, points)
     })
 }
@@ -67,7 +72,7 @@ pub fn verify_share(
     let (share, check) = read(keys, &batch_context(keys, id, batch), batch, server, share)?;
     let (base, images) = rayon::join(
         || bulk::column_sum(batch, 0, &share.weights),
-        || bulk::column_sums(share.points, &share.weights),
+        || share.points.spending_roots(|points| bulk::column_sums(points, &share.weights)),
     );
     check.finish(&[vec![base?], images.map_err(|_| Error::BadShare(server))?].concat())
 }
@@ -90,6 +95,7 @@ pub fn combine(
     let factors = Vec::from_iter(factors.map(|(coefficient, check)| coefficient * check.divisor));
     let unmasked = batch.keeping_roots(|batch| bulk::unmask(batch, &shares, &factors))?;
     checks.into_iter().zip(&unmasked.sums).try_for_each(|(check, sums)| check.finish(sums))?;
+    batch.alike(&unmasked.plaintexts, batch.columns() - 1)?.keep_all_roots(&unmasked.roots);
     Ok(unmasked.plaintexts)
 }
 

@@ -1,39 +1,44 @@
 //! The Hadamard product argument: a committed vector is the entrywise product of `m` others.
 
 use curve25519_dalek::Scalar;
+use parmix_simd::Backend;
 use rayon::prelude::*;
 
 use super::{
-    prover::{Prover, slices, split},
+    prover::{InLanes, Prover, slices, split},
     verifier::{Commitment, Verifier},
     zero,
 };
 use crate::{
     Error, Result,
-    scalars::{Secrets, combine, powers, secrets},
+    scalars::{Secrets, powers},
 };
 
 /// Commits to the entrywise product of `v`, which holds two or more openings, and returns its opening.
-pub(super) fn prove(prover: &mut Prover, v: &[Secrets]) -> Secrets {
+/// `ones` has no blinding.
+pub(super) fn prove(prover: &mut Prover, v: &[InLanes], ones: &InLanes) -> Secrets {
     let Some((first, later)) = v.split_first() else { return Secrets::default() };
     // `p₁ … pₘ₋₁`. The first partial product is `v₀` itself.
-    let mut p: Vec<Secrets> = Vec::with_capacity(later.len());
+    let mut p: Vec<InLanes> = Vec::with_capacity(later.len());
     for v in later {
-        let before = split(p.last().unwrap_or(first)).0;
-        p.push(prover.opening(before.par_iter().zip(split(v).0).map(|(p, v)| p * v)));
+        let values = Backend::get().scalar_products(&p.last().unwrap_or(first).values, &v.values);
+        p.push(InLanes::new(values, split(&prover.nonces(1)).1));
     }
-    prover.commit(&slices(&p));
+    let mut openings: Vec<_> = p.par_iter().map(InLanes::opening).collect();
+    prover.commit(&slices(&openings));
+    let product = openings.pop().unwrap_or_default();
+    drop(openings);
     let (x, t) = (prover.challenge(b'x').scalar(), prover.challenge(b't').scalar());
 
     let x_powers = Vec::from_iter(powers(x).skip(1).take(later.len()));
-    let minus_ones = rayon::iter::repeat_n(-Scalar::ONE, split(first).0.len());
-    let minus_ones = secrets(minus_ones.chain([Scalar::ZERO]));
-    let left = slices(later.iter().chain([&minus_ones]));
-    let scaled = x_powers.iter().zip([first].into_iter().chain(&p));
-    let scaled = scaled.map(|(power, p)| secrets(p.par_iter().map(|p| power * p)));
-    let right = Vec::from_iter(scaled.chain([combine(&x_powers, &slices(&p))]));
-    zero::prove(prover, &left, &slices(&right), &t);
-    p.pop().unwrap_or_default()
+    let minus_ones = InLanes::combine(&[-Scalar::ONE], &[ones]);
+    let left = Vec::from_iter(later.iter().chain([&minus_ones]));
+    let scaled = x_powers.par_iter().zip(rayon::iter::once(first).chain(&p));
+    let mut right: Vec<_> = scaled.map(|(power, p)| InLanes::combine(&[*power], &[p])).collect();
+    right.push(InLanes::combine(&x_powers, &Vec::from_iter(&p)));
+    drop(p);
+    zero::prove(prover, &left, &right, &t);
+    product
 }
 
 /// Returns the commitment to the entrywise product of the vectors of `c_v`, which have `n` entries.

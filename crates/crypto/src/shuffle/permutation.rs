@@ -5,22 +5,24 @@ use rayon::prelude::*;
 
 use super::{
     hadamard, product,
-    prover::{Prover, split},
+    prover::{InLanes, Prover, split},
     verifier::{Commitment, Verifier},
 };
 use crate::{
     Result,
-    scalars::{STRIDE, Secrets, product_of_shifted, secrets},
+    scalars::{STRIDE, Secrets, product_of_shifted},
 };
 
 /// `a` and `b` hold an opening for each block.
 pub(super) fn prove(prover: &mut Prover, a: Vec<Secrets>, b: Vec<Secrets>) {
     let (y, z) = (prover.challenge(b'y').scalar(), prover.challenge(b'z').scalar());
+    let n = a.first().map_or(0, |opening| split(opening).0.len());
+    let ones = InLanes::new(vec![Scalar::ONE; n].as_slice().into(), &Scalar::ZERO);
     let factors = |(a, b): (Secrets, Secrets)| {
-        let shifts = rayon::iter::repeat_n(z, split(&a).0.len()).chain([Scalar::ZERO]);
-        secrets((&*a, &*b, shifts).into_par_iter().map(|(a, b, z)| y * a + b - z))
+        InLanes::combine(&[y, Scalar::ONE, -z], &[&InLanes::of(&a), &InLanes::of(&b), &ones])
     };
-    let products = hadamard::prove(prover, &Vec::from_iter(a.into_iter().zip(b).map(factors)));
+    let v: Vec<_> = (a, b).into_par_iter().map(factors).collect();
+    let products = hadamard::prove(prover, &v, &ones);
     product::prove(prover, &products);
 }
 

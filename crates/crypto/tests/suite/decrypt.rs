@@ -168,7 +168,7 @@ proptest! {
 #[test]
 fn tiny_prime_and_chunk_edge_sizes_work() {
     let world = World::of_width(2);
-    for rows in [1, 2, 3, 5, 64, 65, 2048, 2049, 4099] {
+    for rows in [1, 2, 3, 5, 64, 65, 2048, 2049, 4099, 12_301] {
         assert_round_trip(&world, rows, &[0, 1]);
         assert_round_trip(&world, rows, &[2, 0]);
     }
@@ -224,6 +224,19 @@ fn a_share_holds_only_with_the_divisor_of_its_version() {
         assert_round_trip(maker, 3, &[4, 0, 2]);
         assert_eq!(verdict(other, &batch, &share(maker, LIAR, &batch)), BAD);
     }
+}
+
+#[test]
+fn plaintexts_that_repeat_give_the_claim_of_the_specification_and_each_must_decode() {
+    let world = World::small();
+    let batch = world.batch(5).repeat(230);
+    let plaintexts = shifted(&world.decrypt(&batch), 1400, G);
+    let claim = Claim::of(&world.keys, ID, &batch, &plaintexts).unwrap();
+    assert_eq!(claim.to_bytes(), model_claim(&world, &batch, &plaintexts).0);
+    assert_eq!(
+        Claim::of(&world.keys, ID, &batch, &with_top_bit(&plaintexts, 1401)),
+        Err(Error::Point)
+    );
 }
 
 #[test]

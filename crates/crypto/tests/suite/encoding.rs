@@ -60,3 +60,26 @@ fn a_box_key_is_a_canonical_point_other_than_the_identity() {
         assert!(!BoxKey(bytes.try_into().unwrap()).is_valid(), "{name}");
     }
 }
+
+#[test]
+fn a_marked_point_is_not_taken_for_the_least_one_with_its_bytes_however_often_that_repeats() {
+    let least = |number: u16| {
+        let piece = number.to_le_bytes().repeat(15);
+        encoding::encode(&piece).unwrap()[0].compress()
+    };
+    let marked = |number| {
+        let mut word = least(number);
+        let is_point = |high: &u8| {
+            word.0[31] = *high;
+            word.decompress().is_some()
+        };
+        (1..128).find(is_point).unwrap();
+        word
+    };
+    // There are more distinct points than the table of repeats has room for.
+    let numbers = (0..4000_u16).map(|row| (if row % 2 == 0 { row % 6 } else { row }, row % 5 != 0));
+    let (points, expected): (Vec<_>, Vec<_>) = numbers
+        .map(|(n, is_least)| (if is_least { least(n) } else { marked(n) }.0, is_least))
+        .unzip();
+    assert_eq!(encoding::are_least(&points), expected);
+}

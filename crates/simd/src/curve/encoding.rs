@@ -184,28 +184,33 @@ fn encodings<const N: usize>(points: &[Point; N]) -> [Encoding; N] {
     encodings
 }
 
-/// The encoding of twice each point, for one inversion in all and no square root.
+/// The encoding of twice each point and its root, for one inversion in all and no square root.
 #[apply(vectorised)]
-pub fn encode_doubles(points: &[Point]) -> Zeroizing<Vec<[Word; LANES]>> {
+pub fn encode_doubles(points: &[Point]) -> Zeroizing<Vec<[[Word; LANES]; 2]>> {
     // The double is `(e/f, g/h)`.
     let double = |Point { x, y, z, t }: &Point| {
         let (zz, dtt) = (z.square(), t.square().mul(&Fe::D));
-        [x.mul(&y.add(y)), zz.add(&dtt), y.square().add(&x.square()), zz.sub(&dtt)]
+        let (e, f) = (x.mul(&y.add(y)), zz.add(&dtt));
+        let (g, h) = (y.square().add(&x.square()), zz.sub(&dtt));
+        [e, f, g, h, e.mul(&g), f.mul(&h)]
     };
     let doubles = Zeroizing::new(Vec::from_iter(points.iter().map(double)));
-    let products = doubles.iter().map(|[e, f, g, h]| e.mul(g).mul(&f.mul(h)));
-    let mut inverses = Zeroizing::new(Vec::from_iter(products));
+    let mut inverses =
+        Zeroizing::new(Vec::from_iter(doubles.iter().map(|[.., eg, fh]| eg.mul(fh))));
     invert_all(&mut inverses, &mut Zeroizing::new(vec![Fe::ZERO; points.len()]));
 
-    let encode = |([e, f, g, h], inverse): (&[Fe; 4], &Fe)| {
-        let eg = e.mul(g);
-        let (z_inv, t_inv) = (eg.mul(inverse), f.mul(h).mul(inverse));
+    let encode = |([e, f, g, h, eg, fh], inverse): (&[Fe; 6], &Fe)| {
+        let (z_inv, t_inv) = (eg.mul(inverse), fh.mul(inverse));
         let rotate = Choice::new(eg.mul(&z_inv).is_negative());
+        let h_inv = rotate.pick(f, &h.mul(&Fe::I).neg()).mul(&z_inv);
         let (e, g) = (rotate.pick(e, g), rotate.pick(g, &e.neg()));
         let h = rotate.pick(h, &f.mul(&Fe::I));
-        let root = rotate.pick(&Fe::INVSQRT_A_MINUS_D, &Fe::I);
-        let g = Choice::new(h.mul(&e).mul(&z_inv).is_negative()).pick(&g, &g.neg());
-        h.sub(&g).mul(&root).mul(&g).mul(&t_inv).abs().write()
+        let x = h.mul(&e).mul(&z_inv);
+        let g = Choice::new(x.is_negative()).pick(&g, &g.neg());
+        // With `y = g/h`, the notes' `r` is `h` times this.
+        let r_over_h = rotate.pick(&Fe::INVSQRT_A_MINUS_D, &Fe::I).mul(&g).mul(&t_inv);
+        let root = h.add(&g).square().mul(&h_inv).mul(&x).mul(&r_over_h).mul(&Fe::QUARTER);
+        [h.sub(&g).mul(&r_over_h).abs().write(), root.abs().write()]
     };
     Zeroizing::new(doubles.iter().zip(inverses.iter()).map(encode).collect())
 }

@@ -61,14 +61,6 @@ impl Fraction {
     pub fn add_to(&self, point: &mut Point, minus: Mask) {
         point.add_fraction(&self.numerators, &self.two_z, minus);
     }
-
-    /// As [`Fraction::add_to`], on a copy.
-    #[inline]
-    #[apply(vectorised)]
-    pub fn added_to(&self, mut point: Point, minus: Mask) -> Point {
-        self.add_to(&mut point, minus);
-        point
-    }
 }
 
 impl Addend {

@@ -115,7 +115,11 @@ fn assert_roots_are_right(backend: Backend, words: &[Word], roots: &[Word]) {
 pub fn multiples(points: &[RistrettoPoint], secrets: &[Scalar]) {
     let expected = encoded(points.iter().flat_map(|point| secrets.iter().map(move |x| x * point)));
     for backend in Backend::detect() {
-        assert_eq!(*backend.multiples(&decoded(backend, points), secrets), expected, "{backend:?}");
+        let multiples = backend.multiples(&decoded(backend, points), secrets);
+        assert_eq!(*multiples.words, expected, "{backend:?}");
+        if backend != Backend::PORTABLE {
+            assert_roots_are_right(backend, &multiples.words, &multiples.roots);
+        }
     }
 }
 

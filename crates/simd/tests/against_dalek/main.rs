@@ -123,6 +123,35 @@ fn a_combination_that_needs_several_inversions_agrees() {
     compare::combine(&[1_u8, 8, 64].map(Scalar::from), &multiples(3 * 1100));
 }
 
+/// Each result goes into the next operation, since lanes hold numbers that are not fully reduced.
+fn compare_scalars(a: &[Scalar], b: &[Scalar], factors: &[Scalar]) {
+    let products = Vec::from_iter(a.iter().zip(b).map(|(a, b)| a * b));
+    let sums = Vec::from_iter(products.iter().map(|it| it * factors.iter().sum::<Scalar>()));
+    let dot = sums.iter().chain(a).map(|it| it * it).sum::<Scalar>();
+    for backend in Backend::detect() {
+        let [a, b] = [a, b].map(parmix_simd::ScalarVector::from);
+        let found = backend.scalar_products(&a, &b);
+        assert!(found.scalars().eq(products.iter().copied()), "{backend:?}");
+        let found = backend.combine_scalars(factors, &vec![&found; factors.len()]);
+        assert!(found.scalars().eq(sums.iter().copied()), "{backend:?}");
+        assert_eq!(backend.dot_scalars(&[(&found, &found), (&a, &a)]), dot, "{backend:?}");
+    }
+}
+
+#[test]
+fn the_largest_scalars_and_the_longest_sums_do_not_overflow_their_lanes() {
+    let mut ones = [0xff; 32];
+    ones[31] = 0x0f;
+    let radix = Scalar::from(1_u128 << 65) * Scalar::from(1_u128 << 65);
+    for edge in [-Scalar::ONE, Scalar::from_bytes_mod_order(ones)] {
+        // A factor is multiplied by Montgomery's radix before it goes into the lanes.
+        for factor in [edge, edge * (radix * radix).invert()] {
+            compare_scalars(&[edge; 4099], &[Scalar::ONE; 4099], &[factor; 64]);
+            compare_scalars(&[edge; 9], &[edge; 9], &[factor; 64]);
+        }
+    }
+}
+
 #[test]
 fn weights_beyond_the_last_point_do_not_count() {
     for backend in Backend::detect() {
@@ -185,6 +214,12 @@ proptest! {
     #[test]
     fn masks_agree(terms in terms(), base in point()) {
         compare::mask(&terms, &base);
+    }
+
+    #[test]
+    fn scalars_in_lanes_agree(pairs in vec((factor(), factor()), 0..40), factors in vec(factor(), 1..9)) {
+        let (a, b): (Vec<_>, Vec<_>) = pairs.into_iter().unzip();
+        compare_scalars(&a, &b, &factors);
     }
 
     #[test]
