@@ -1,6 +1,6 @@
 //! Ways to misbehave, for rehearsals and tests. An honest server or client calls none of this.
 
-use curve25519_dalek::RistrettoPoint;
+use curve25519_dalek::{RistrettoPoint, Scalar};
 
 use crate::{
     BatchId, Digest, Error, MemberId, PublicKey, Result, RoundId, RoundSecret, ServerId,
@@ -32,7 +32,11 @@ pub fn shuffle_in_order(
     let picked = key.rows(input)?.alike(&picked, key.width() + 1)?;
     // Rows with equal sort keys stay in their order.
     let mut mixed = Mixed::new(key, picked, vec![0; order.len()].into(), &mut randomness)?;
-    mixed.order = order.to_vec().into();
+    let mut by_input_row = vec![Scalar::ZERO; rows.len()];
+    for (row, rho) in order.iter().zip(mixed.rho.iter()) {
+        *by_input_row.get_mut(*row as usize).ok_or(Error::Length)? += rho;
+    }
+    (mixed.order, mixed.rho) = (order.to_vec().into(), by_input_row.into());
     shuffle::Permuted { key: key.clone(), context, randomness, mixed }.into_shuffled()
 }
 

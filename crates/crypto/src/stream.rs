@@ -71,30 +71,19 @@ impl Stream {
         Zeroizing::new(self.values(count, |bytes| u128::from_le_bytes(*bytes)))
     }
 
-    /// The [`Stream::scalars`] at secret `positions`.
-    pub fn scalars_at(self, positions: &[u32]) -> Zeroizing<Vec<Scalar>> {
-        self.values_at(positions, |stream, at| Scalar::from_bytes_mod_order_wide(&stream.block(at)))
-    }
-
     /// The [`Stream::weights`] at secret `positions`.
+    ///
+    /// Each is computed from its position, since looking it up would reveal the position.
     pub fn weights_at(self, positions: &[u32]) -> Zeroizing<Vec<Scalar>> {
-        self.values_at(positions, |stream, at| {
+        let weight = |stream: &mut Self, &at: &u32| {
             let mut weight = 0;
             for (candidate, place) in stream.block(at / 4).as_chunks().0.iter().zip(0..) {
                 weight.conditional_assign(&u128::from_le_bytes(*candidate), (at % 4).ct_eq(&place));
             }
             Scalar::from(weight)
-        })
-    }
-
-    /// Each value is computed from its position, since looking it up would reveal the position.
-    fn values_at(
-        self,
-        positions: &[u32],
-        value: impl Fn(&mut Self, u32) -> Scalar + Sync,
-    ) -> Zeroizing<Vec<Scalar>> {
+        };
         let positions = positions.par_iter().with_min_len(STRIDE);
-        Zeroizing::new(positions.map_init(|| self.clone(), |it, at| value(it, *at)).collect())
+        Zeroizing::new(positions.map_init(|| self.clone(), weight).collect())
     }
 
     /// A keyed hash of `number`, in constant time.

@@ -13,7 +13,7 @@ pub(crate) mod secret;
 use std::ops::Range;
 
 use curve25519_dalek::{RistrettoPoint, Scalar, traits::VartimeMultiscalarMul};
-use parmix_simd::{Backend, Points};
+use parmix_simd::{Backend, Points, PublicWeights};
 use rayon::prelude::*;
 
 use self::roots::PAGE;
@@ -147,7 +147,7 @@ fn sums_of_parts(
         rows.div_ceil(rows.div_ceil(LONGEST_SUM).max(for_threads)).next_multiple_of(PAGE);
     let sums = |(index, weights): (usize, &[Scalar])| {
         let part = index * part_len..index * part_len + weights.len();
-        let weights = weights.into();
+        let weights = PublicWeights::from(weights);
         let sum = |column| {
             let pages = part.clone().step_by(PAGE).map(|first| first..part.end.min(first + PAGE));
             let mut outcome = Ok(());
@@ -156,7 +156,9 @@ fn sums_of_parts(
             let sum = Backend::get().sum_by(&weights, pages);
             outcome.map(|()| sum)
         };
-        (0..columns).into_par_iter().map(sum).collect::<Result<Vec<_>>>()
+        // The digits are sorted while other threads decode.
+        let all_sums = || (0..columns).into_par_iter().map(sum).collect::<Result<Vec<_>>>();
+        rayon::join(|| weights.prepare(), all_sums).1
     };
     let add = |a: Vec<_>, b: Vec<_>| Ok(a.iter().zip(b).map(|(a, b)| a + b).collect());
     let parts = weights.par_chunks(part_len).enumerate().map(sums);

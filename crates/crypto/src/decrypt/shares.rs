@@ -26,8 +26,9 @@ pub fn share(keys: &RoundKeys, key_share: &KeyShare, id: BatchId, batch: &[u8]) 
     let (secrets, _) = key_share.decryption(keys)?;
     let factor = keys.share_divisor(key_share.server()).invert();
     let secrets = Zeroizing::new(Vec::from_iter(secrets.iter().map(|x| x * factor)));
-    let mut points = Vec::with_capacity(share_len(rows.len(), secrets.len()));
-    points.resize(WORD * rows.len() * secrets.len(), 0);
+    // Fresh pages are zero already, so each is first touched by the thread that fills it.
+    let mut points = vec![0; share_len(rows.len(), secrets.len())];
+    points.truncate(WORD * rows.len() * secrets.len());
     rows.keeping_roots(|rows| {
         let words = points.as_chunks_mut().0;
         let mut roots = bulk::secret::multiply_first_column(rows, &secrets, words)?;

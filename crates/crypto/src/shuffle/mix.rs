@@ -3,7 +3,9 @@
 //! Rows are re-encrypted in the order of the input, which is public. A sorting network then moves
 //! the encoded results to their secret places.
 
+use curve25519_dalek::Scalar;
 use parmix_simd::{Cell, taint};
+use rayon::prelude::*;
 use zeroize::Zeroizing;
 
 use super::shape::Shape;
@@ -11,7 +13,8 @@ use crate::{
     PublicKey, Result,
     bulk::{Rows, secret},
     oblivious,
-    scalars::Secrets,
+    scalars::{STRIDE, Secrets, dot},
+    stream::Stream,
     transcript::Transcript,
 };
 
@@ -20,7 +23,7 @@ pub(crate) struct Mixed {
     pub output: Vec<u8>,
     /// `a`: output row `i` comes from input row `order[i]`.
     pub order: Zeroizing<Vec<u32>>,
-    /// The factor that re-encrypted each row of the output.
+    /// The factor that re-encrypted each row of the input.
     pub rho: Secrets,
 }
 
@@ -32,20 +35,28 @@ impl Mixed {
         sort_keys: Zeroizing<Vec<u128>>,
         randomness: &mut Transcript,
     ) -> Result<Self> {
-        let factors = randomness.draw(b'r');
+        let rho = randomness.draw(b'r').scalars(input.len());
         let columns = input.columns();
-        let mut rows = Zeroizing::new(vec![Cell::default(); columns * input.len()]);
-        secret::mask(input, key.mask_tables(), &factors.clone().scalars(input.len()), &mut rows)?;
+        let rows = rayon::iter::repeat_n(Cell::default(), columns * input.len());
+        let mut rows = Zeroizing::new(rows.with_min_len(STRIDE).collect::<Vec<_>>());
+        secret::mask(input, key.mask_tables(), &rho, &mut rows)?;
         let order = oblivious::permute(sort_keys, &mut rows);
 
         // A root follows from its point, so in this order it is as public as the output.
         let mut rows = std::mem::take(&mut *rows);
         taint::declassify(rows.as_mut_slice());
-        let mut output = Vec::with_capacity(input.bytes().len());
-        rows.iter().for_each(|cell| output.extend_from_slice(&cell.words()[0]));
+        let words = rows.par_iter().with_min_len(STRIDE).map(|cell| cell.words()[0]);
+        let output = words.collect::<Vec<_>>().into_flattened();
         let root = |row: usize, column: usize| Some(rows.get(row * columns + column)?.words()[1]);
         key.rows(&output)?.keep_roots(|row, column| root(row, column).unwrap_or_default());
-        Ok(Self { output, rho: factors.scalars_at(&order), order })
+        Ok(Self { output, rho, order })
+    }
+
+    /// `Σ e_{aᵢ}·ρᵢ` over the output's rows, which is the same sum in the order of the input.
+    pub(super) fn weighted_factor(&self, challenge: Stream) -> Zeroizing<Scalar> {
+        let weights = challenge.weights(self.rho.len());
+        let parts = (weights.par_chunks(STRIDE), self.rho.par_chunks(STRIDE)).into_par_iter();
+        Zeroizing::new(parts.map(|(weights, rho)| dot(weights.iter().zip(rho))).sum())
     }
 
     /// `a` for all rows of `shape`. The padding stays in its place, and is not re-encrypted.

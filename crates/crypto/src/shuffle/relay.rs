@@ -103,7 +103,7 @@ impl Server {
             prover.respond(&block);
             f.extend_from_slice(split(&block).0);
         }
-        prover.respond(&[u * dot(permuted.iter().zip(self.mixed.rho.iter())) - tau]);
+        prover.respond(&[u * dot(challenge.iter().zip(self.mixed.rho.iter())) - tau]);
         permutation::prove(&mut prover, self.a.clone(), b);
         Ok((prover.finish(), f))
     }
@@ -217,7 +217,7 @@ fn an_honest_phase_is_accepted_and_each_tampered_one_is_refused() {
             ("swap", 3) => mixed.output.as_chunks_mut::<WORD>().0.swap(1, COLUMNS + 1),
             ("no permutation", 1) => {
                 mixed.output.copy_within(..WORD * COLUMNS, WORD * COLUMNS);
-                (mixed.order[1], mixed.rho[1]) = (mixed.order[0], mixed.rho[0]);
+                mixed.order[1] = mixed.order[0];
             }
             _ => {}
         });

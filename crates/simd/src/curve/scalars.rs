@@ -27,6 +27,19 @@ const MOST_TERMS: usize = 64;
 /// Sums of products, with no carries.
 type Wide = [[u64; LANES]; 2 * LIMBS];
 
+/// A loop that is written out. The compiler would not unroll it, and would keep the sums in memory.
+macro_rules! for_each_limb {
+    ($i:ident => $body:block) => {
+        for_each_limb!($i => $body, 0 1 2 3 4 5 6 7 8 9)
+    };
+    ($i:ident => $body:block, $($limb:literal)*) => {
+        $({
+            let $i: usize = $limb;
+            $body
+        })*
+    };
+}
+
 /// Montgomery's `R`, which is `2²⁶⁰`.
 fn radix() -> Scalar {
     let root = Scalar::from(1_u128 << (BITS * LIMBS / 4));
@@ -86,11 +99,11 @@ fn sum_over_radix<'a>(pairs: impl IntoIterator<Item = (&'a Eight, &'a Eight)>) -
 fn sum_of_products<'a>(pairs: impl IntoIterator<Item = (&'a Eight, &'a Eight)>) -> Wide {
     let mut sum = [[0; LANES]; 2 * LIMBS];
     for (a, b) in pairs {
-        for i in 0..LIMBS {
+        for_each_limb!(i => {
             for j in 0..LIMBS {
                 add_product(&mut sum[i + j], &a[i], &b[j]);
             }
-        }
+        });
     }
     sum
 }
@@ -99,13 +112,13 @@ fn sum_of_products<'a>(pairs: impl IntoIterator<Item = (&'a Eight, &'a Eight)>) 
 #[inline]
 #[apply(vectorised)]
 fn reduce(mut wide: Wide) -> Eight {
-    for i in 0..LIMBS {
+    for_each_limb!(i => {
         let quotient = wide[i].map(|limb| (limb as u32).wrapping_mul(MINUS_INVERSE) & MASK);
         for j in 0..LIMBS {
             add_product(&mut wide[i + j], &quotient, &[ORDER[j]; LANES]);
         }
         carry(&mut wide, i);
-    }
+    });
     (LIMBS..2 * LIMBS - 1).for_each(|i| carry(&mut wide, i));
     std::array::from_fn(|i| wide[LIMBS + i].map(|limb| limb as u32 & MASK))
 }

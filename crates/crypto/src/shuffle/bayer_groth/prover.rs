@@ -2,7 +2,6 @@
 
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use rayon::prelude::*;
-use zeroize::Zeroizing;
 
 use super::{
     diagonals::{self, Node},
@@ -37,8 +36,8 @@ pub(in crate::shuffle) fn prove(
     let a: Vec<Secrets> = a.collect();
     prover.commit_short(&slices(&a), shape.place_bytes());
 
-    let permuted = prover.challenge(b'e').weights_at(&order);
-    let rho = Zeroizing::new(dot(permuted.iter().zip(mixed.rho.iter())));
+    let challenge = prover.challenge(b'e');
+    let (permuted, rho) = (challenge.clone().weights_at(&order), mixed.weighted_factor(challenge));
     let b = Vec::from_iter(permuted.chunks(n).map(|b| prover.opening(b.par_iter().copied())));
     prover.commit_short(&slices(&b), size_of::<u128>());
 
