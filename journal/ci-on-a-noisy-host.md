@@ -13,7 +13,8 @@ A register's tasks are now aborted and awaited before its runtime goes. Nothing 
 | how we tried to bring it about | runs | with a panic |
 |---|---|---|
 | four at once on five cores | 4 | 0 |
-| one `opendir` in ten takes 200 ms, through `LD_PRELOAD` | 2 | 1, with eight panics in `acts::post` |
+| one `opendir` in ten takes 200 ms, through `LD_PRELOAD` | 2 | 1, with eight panics, of which those that we read were in `acts::post` |
+| the same after the fix; three of them were whole and passed, and five missed a deadline of the set-up | 8 | 0 |
 
 So a slow disk shows it, and busy cores did not. The test is `a_task_that_blocks_while_its_register_stops_can_still_set_a_timer`.
 
@@ -37,9 +38,19 @@ With `n1` slow, which most cases read, eight failed:
 | 626, 806 | A fixed wait of 5 or 6 s for a page | They first wait for the page's words |
 | 627 | A page had 15 s to hear of a rerun, and the case ran four times slower than usual | Nothing: that limit is its assertion |
 
+With `n0` slow, six more failed, and all were the tests' races:
+
+| case | cause | what we did |
+|---|---|---|
+| 720, 734 | They killed a node whose board had retired a round, before its folder had the mark | `await_standing` waits for that mark |
+| 763, 921 | They acted at a node that had yet to hear of the round, or of the ballot | `await_standing` and `open_round` give every running node 5 s to draw level |
+| 896 | It moved the clocks before the board had the correction, so the old round opened | It waits for the correction |
+| 1010 | Our new case took the nodes to stay on the board until their operators left it | It waits for them to leave |
+
 By reading we found the same in these. No assertion changed.
 
 - Windows that only hold a set-up are now 30 to 45 s, from 10 to 25: in 601, 605, 627, 630, 777, 807, 821 and 884.
+- The checker's federation has 45 s for its set-up, where it had 20. Its faults and windows are timed from the opening, as before. Under the slow `opendir` it missed the 20 s in 5 runs of 8.
 - 639 and 700 wait for what they slept for.
 - The rig's `start` now returns when the node's registers run or have failed, and no longer when its port answers. Cases 123, 714 and 893 act on a starting node on purpose, and keep the old `start_port`.
 

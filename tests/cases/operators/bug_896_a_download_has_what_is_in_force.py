@@ -21,6 +21,7 @@ with Cluster() as cluster, open_chromium() as chromium:
         change(cluster, "annual", "amend", "3", "--set", "name=Mended")
         cluster.edit("annual", "Annual vote", "Corrected vote")
         cluster.approve(cluster.propose("annual"))
+        until("the correction to begin", lambda: cluster.stage("annual"))
         press(page, "Send the codes")
         press(page, "No")
         page.get_by_role("button", name="Send the codes").wait_for()

@@ -156,6 +156,14 @@ class Cluster:
         """One node's own status, or an empty one."""
         return json.loads(self.get(name, self.path(folder) + "/v1/status") or "{}")
 
+    def let_all(self, has_caught_up):
+        """Gives the slowest node a while to learn what a quorum has decided. A case may have cut one off, so this cannot fail."""
+
+        def is_awake(process):
+            return process.poll() is None and ") T " not in Path(f"/proc/{process.pid}/stat").read_text()
+
+        within(5, lambda: all(has_caught_up(name) for name, process in list(self.running.items()) if is_awake(process)), 0.05)
+
     def lie(self, name, answer):
         """Stops a node, and has `answer(path)` give the JSON of its public port."""
 
@@ -234,7 +242,9 @@ class Cluster:
         self.new(folder, **plan)
         round = self.propose(folder)
         self.approve(round)
-        return round, self.invite(folder)
+        links = self.invite(folder)
+        self.let_all(lambda name: self.status(name, folder).get("phase") not in (None, "key-generation"))
+        return round, links
 
     def vote(self, folder, link, *more, answer="Yes"):
         receipt = Path(tempfile.mkdtemp(dir=self.dir)) / "receipt.bin"

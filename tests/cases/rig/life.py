@@ -6,7 +6,7 @@ import shutil
 import subprocess
 import time
 
-from . import until
+from . import until, within
 from .cluster import PLAN, STOPPED, Cluster, Said
 
 MEETING = """title = "Annual congress"
@@ -63,6 +63,11 @@ class Life(Cluster):
 
     def await_standing(self, register, id, *wanted, name="n1", seconds=90):
         until(f"{id[:12]} to be {wanted}", lambda: self.standing(register, id, name) in wanted, seconds)
+        height = self.board(register, name).get("height", 0)
+        self.let_all(lambda other: self.board(register, other).get("height", height) >= height)
+        if wanted == ("retired",):
+            # A node's folder follows its board.
+            within(5, (self.dir / name / "rounds" / id / "key-retired").exists)
 
     def await_proposal(self, name, round):
         until(f"{name} to hold the proposal", (self.dir / name / "rounds" / round / "manifest.json").exists)

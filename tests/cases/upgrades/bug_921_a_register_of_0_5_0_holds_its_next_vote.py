@@ -14,6 +14,7 @@ def contents(folder):
 with From05() as cluster:
     first, links = cluster.open_round("spring")
     cluster.cast("spring", [links["1"]])
+    until("n0 to have the ballot", lambda: cluster.status("n0", "spring").get("inputs"))
 
     cluster.stop("n0")
     before = contents(cluster.dir / "n0")
