@@ -32,6 +32,11 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Too few bodies have approved, and under an hour is left. /readyz names the others."}
 
+      - alert: ProposalWaiting
+        expr: min_over_time(parmix_proposals_waiting[1h]) > 0
+        labels: {severity: warn}
+        annotations: {summary: "A proposal has waited an hour for the operator of {{ $labels.instance }}. Approve or decline it: parmix rounds lists it."}
+
       - alert: RoundWaiting
         expr: parmix_waiting == 1 and parmix_phase > 0
         for: 1m

@@ -107,6 +107,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [mutations-of-0-4-0](mutations-of-0-4-0.md): the mutations of 0.4.0
 - [timing-release-0-4-0](timing-release-0-4-0.md): three turns against 0.3.0; 1.6 times as fast at 500,000 and 2.3 with constituencies, with slower receipts
 - [one-rule-for-which-vote-is-meant](one-rule-for-which-vote-is-meant.md): one rule says which vote is meant
+- [membership-runs-a-board](membership-runs-a-board.md): one function for a node's life, a certificate in place of a second approval, and the simulation that finds three old bugs
 - [the-folder-follows-the-board](the-folder-follows-the-board.md): a node's folder follows the board
 - [what-the-first-fixes-cost](what-the-first-fixes-cost.md): what the first fixes after 0.4.0 cost
 - [which-formats-changed](which-formats-changed.md): which formats changed after 0.4.0, and why the others did not
@@ -795,7 +796,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [830](bug-830-an-unnamed-liar.md), open: a liar with false tallies can go unnamed
 - [831](bug-831-many-batches.md), fixed: many batches on few cores repeat work
 - [832](bug-832-three-nodes-cut-off.md), open: receipts take over a second with three nodes cut off
-- [846](bug-846-a-missed-correction.md), open: a node that missed a corrected list keeps the replaced round
+- [846](bug-846-a-missed-correction.md), fixed: a node that missed a corrected list keeps the replaced round
 - [847](bug-847-a-look-up-with-two-pseudonyms.md), fixed: a look-up by the specification of 0.4.0 was refused
 - [848](bug-848-all-restored-after-approve-by.md), fixed: a round never opens if every node is restored after `approve_by`
 - [849](bug-849-forget-after-a-failed-invite.md), fixed: `forget` destroyed the codes after an `invite` that had written none
@@ -814,7 +815,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [862](bug-862-an-absent-servers-used-keys.md), fixed: a server that was down had proposals refused after a change of bodies
 - [866](bug-866-a-register-refused-for-good.md), fixed: a register that was refused for a key was never founded anew
 - [867](bug-867-restores-while-a-successor-waits.md), fixed: restores in turn stranded a successor that waited for its roll
-- [869](bug-869-a-removed-register-that-never-ran.md), open: a restored node is sent to a register that all have removed
+- [869](bug-869-a-removed-register-that-never-ran.md), fixed: a restored node is sent to a register that all have removed
 - [870](bug-870-an-issuers-key-as-a-one-time-key.md), fixed: one liar could stop every later proposal
 - [871](bug-871-pages-after-the-first-vote.md), fixed: the upgrade could not make new pages once the first vote was over
 - [874](bug-874-a-liars-succession.md), fixed: one peer's succession took a node to several GiB
@@ -826,7 +827,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [863](bug-863-a-restore-from-the-tarball.md), fixed: a machine that was set up from the tarball could not restore a round
 - [876](bug-876-a-halls-new-address.md), fixed: after a hall's address changes, a vote stays open
 - [881](bug-881-ready-before-rejoining-the-old-board.md), fixed: in a change of bodies, a restored node was ready before it had rejoined the old board
-- [884](bug-884-a-false-alarm-for-a-later-meeting.md), open: a server that was once restored raises an alarm for each later meeting
+- [884](bug-884-a-false-alarm-for-a-later-meeting.md), fixed: a server that was once restored raises an alarm for each later meeting
 - [885](bug-885-told-to-pass-the-roll-on.md), fixed: a restored node's operator was told to approve a successor that had never run
 - [886](bug-886-one-wording-of-a-translation.md), fixed: an organiser's translation had one wording for votes and for messages
 - [900](bug-900-a-key-with-one-point-twice.md), fixed: the library took a key with one point twice

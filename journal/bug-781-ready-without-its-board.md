@@ -1,6 +1,6 @@
 # Bug 781: a node that was restored between rounds was ready without its board
 
-2027-01-09. In force.
+2027-01-09. Replaced by [membership runs a board](membership-runs-a-board.md).
 
 **How it showed.** A tester of the operator's tools did only what `restore` prints, and did not approve the register again.
 

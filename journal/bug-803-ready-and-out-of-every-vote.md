@@ -1,6 +1,6 @@
 # Bug 803: a restored server was ready, and out of every vote of its meeting
 
-2027-01-09. In force.
+2027-01-09. Replaced by [membership runs a board](membership-runs-a-board.md).
 
 **How it showed.** A tester of the operator's tools restored T + 1 servers in turn, and ran what `/readyz` printed. No vote opened after that.
 

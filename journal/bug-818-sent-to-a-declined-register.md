@@ -1,6 +1,6 @@
 # Bug 818: a restored node was told to approve a register that all had declined
 
-2027-01-09. In force.
+2027-01-09. Replaced by [membership runs a board](membership-runs-a-board.md).
 
 **How it showed.** A tester of the operator's tools did as `/readyz` said, and the node was never ready again.
 

@@ -23,7 +23,7 @@ So a slow disk shows it, and busy cores did not. The test is `a_task_that_blocks
 **Case 128 had an approval refused (bug 1010).** Our first guess was that the nodes were still starting, and that `approve` should wait. They were not starting: they had left.
 The case stopped its nodes straight after approving a round. On a slow host the board had not approved it by then, so it was later withdrawn without ever having begun.
 The nodes then leave such a board within 5 s, and a body that came later could find no signed word of the withdrawal. Waiting would not have helped.
-The case now waits until the round has begun, as it always had here. The other order is a case of its own, `bug_1010_*`, which fails every time.
+The case now waits until the round has begun, as it always had here. The other order is a case of its own, `bug_1010_*`, which failed every time until [a node noted how a round ended](membership-runs-a-board.md).
 
 ## The same kinds, elsewhere
 

@@ -8,10 +8,34 @@ use serde::{Deserialize, Serialize};
 pub struct HostStatus {
     /// Its clock.
     pub now_ms: u64,
-    /// The registers, rounds and series that its operator has approved, and that are not retired.
+    /// The registers that it runs, and the rounds and series that its operator has approved and that are not retired.
     pub approved: Vec<Digest>,
     /// The registers whose boards can never make another block, since too many nodes have lost their journals.
     pub lost: Vec<Digest>,
+    /// The first of the reasons for which `/readyz` fails.
+    #[serde(default)]
+    pub troubles: Vec<Trouble>,
+    /// The successors that its operator has approved, and that it will not sign.
+    #[serde(default)]
+    pub refusals: Vec<Refusal>,
+}
+
+/// One reason for which a node is not ready.
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct Trouble {
+    /// In words for its operator.
+    pub message: String,
+    /// Whether it lasts until that operator acts.
+    pub needs_operator: bool,
+}
+
+/// A node's refusal to sign a successor.
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct Refusal {
+    /// The successor.
+    pub register: Digest,
+    /// The reason, in words.
+    pub why: String,
 }
 
 impl HostStatus {

@@ -15,6 +15,7 @@ mod handovers;
 mod lines;
 mod link;
 mod old_rounds;
+mod steward;
 mod turns;
 
 use std::{
@@ -60,7 +61,9 @@ use crate::{
     folder::{
         Earlier, Folder, FolderError, ItemFolder, Membership, RoundState, Settings, random_seed,
     },
+    life::Report,
     net::Quota,
+    node::RegisterNode,
     transfer::PASS_HEADER,
 };
 
@@ -95,10 +98,9 @@ pub(crate) struct Exchange {
     serving: Quota<NodeId>,
     /// The files of old rounds have their own, since they may take long and must not keep out the news.
     sending_old: Quota<NodeId>,
-    /// The rounds whose keys each peer called retired, in its last news.
-    retired_by: parking_lot::Mutex<BTreeMap<NodeId, BTreeSet<RoundId>>>,
-    /// The proposals that each peer stays out of.
-    shunned_by: parking_lot::Mutex<BTreeMap<NodeId, BTreeSet<Digest>>>,
+    /// What each peer said of its own life, in its last news.
+    reports: parking_lot::Mutex<BTreeMap<NodeId, Arc<Report>>>,
+    boards: parking_lot::Mutex<BTreeMap<RegisterId, Arc<RegisterNode>>>,
     /// The old rounds and registers that each peer keeps, and in which this node had a part.
     kept_by: parking_lot::Mutex<BTreeMap<NodeId, Earlier>>,
     /// The evidence that it has made for its own old rounds and registers.
@@ -121,12 +123,8 @@ struct News {
     now_ms: Option<u64>,
     box_keys: Vec<OneTimeKey>,
     proposals: Vec<Digest>,
-    /// Those of them whose boards have retired the key.
-    #[serde(default)]
-    retired: BTreeSet<RoundId>,
-    /// Those of them that it stays out of.
-    #[serde(default)]
-    shunned: BTreeSet<Digest>,
+    #[serde(flatten)]
+    report: Report,
     #[serde(default)]
     earlier: Earlier,
 }
@@ -146,8 +144,7 @@ impl Exchange {
     pub(crate) fn new(folder: Folder, membership: Membership, clock: Arc<Clock>) -> Self {
         let receiving = Semaphore::new(usize::from(membership.federation.tolerate) + 1);
         let box_keys = Bytes::from("[]").into();
-        let (serving, (turns, retired_by, refusals)) =
-            (Quota::new(usize::MAX, 3), Default::default());
+        let (serving, (turns, reports, refusals)) = (Quota::new(usize::MAX, 3), Default::default());
         Self {
             folder,
             membership,
@@ -158,8 +155,8 @@ impl Exchange {
             box_keys,
             serving,
             sending_old: Quota::new(usize::MAX, 2),
-            retired_by,
-            shunned_by: Default::default(),
+            reports,
+            boards: Default::default(),
             kept_by: Default::default(),
             evidence: Default::default(),
             asked: Default::default(),
@@ -237,11 +234,6 @@ impl Exchange {
             }
             refusals.insert(id, why);
         }
-    }
-
-    /// How many proposals wait for the operator.
-    pub(crate) async fn waiting_proposals(self: &Arc<Self>) -> Option<usize> {
-        self.blocking(|it| it.folder.waiting_proposals(it.clock.now_ms())).await.ok()?.ok()
     }
 
     pub(crate) async fn overdue_secrets(self: &Arc<Self>) -> Option<Vec<RoundId>> {
@@ -335,7 +327,7 @@ impl Exchange {
     }
 
     pub(crate) fn tidy(&self) -> Result<(), FolderError> {
-        let followed = self.follow_retired_keys().and(self.recall_earlier());
+        let followed = self.follow_plan().1.and(self.recall_earlier());
         // A federation's only server has nobody else to ask.
         let followed = followed.and(self.note_asked(self.membership.me));
         let now_ms = self.clock.now_ms();
@@ -346,37 +338,14 @@ impl Exchange {
         tidied.and(self.offer_keys()).and(followed)
     }
 
-    /// Retires each round whose key T+1 servers call retired, so that an honest one has seen the board say so (spec 3.18).
-    ///
-    /// This is for a node that cannot see that board: it has not approved the round, or its peers have removed it.
-    fn follow_retired_keys(&self) -> Result<(), FolderError> {
-        let (federation, mut outcome) = (&self.membership.federation, Ok(()));
-        for round in self.folder.rounds()?.iter().filter(|round| !round.is_key_retired()) {
-            // The witnesses may lie beside T servers.
-            let says_so = |(peer, retired): &(&NodeId, &BTreeSet<RoundId>)| {
-                peer.index() < federation.server_count() && retired.contains(&round.id())
-            };
-            let servers = self.retired_by.lock().iter().filter(says_so).count();
-            if servers > federation.tolerate.into() && !round.knows_of_fork() {
-                outcome = outcome.and(round.follow_retired_key());
-            }
-        }
-        outcome
-    }
-
     /// What this node tells a peer that asks: its signature, and then the JSON.
     pub(crate) fn news(&self, asker: NodeId, nonce: Digest) -> Result<Vec<u8>, FolderError> {
         let proposals = self.folder.recent_proposals(self.clock.now_ms())?;
-        let is_retired = |id: &RoundId| self.folder.round(*id).is_key_retired();
-        let retired = proposals.iter().copied().map(RoundId).filter(is_retired).collect();
-        let stays_out = |id: &Digest| {
-            self.folder.find_item(*id).is_some_and(|it| it.stays_out().unwrap_or(false))
-        };
-        let shunned = proposals.iter().copied().filter(stays_out).collect();
+        let report = self.stored().report(&proposals);
         let asking = self.membership.federation.nodes.get(asker.index());
         let earlier = self.folder.earlier_with(asking.ok_or(FolderError::NotListed)?.key)?;
         let (now_ms, box_keys) = (Some(self.clock.now_ms()), self.folder.unused_keys()?);
-        let news = News { now_ms, box_keys, proposals, retired, shunned, earlier };
+        let news = News { now_ms, box_keys, proposals, report, earlier };
         let json = serde_json::json!(news).to_string().into_bytes();
         let signed = self.news_digest(self.membership.me, asker, nonce, &json);
         Ok([&self.membership.key.sign(&signed.0).0[..], &json].concat())
@@ -420,6 +389,10 @@ impl Exchange {
                         Ok(_) => {}
                     }
                 }
+                // Tidying follows the plan too, and logs its failures.
+                if let Ok((plan, _)) = self.blocking(Self::follow_plan).await {
+                    self.join_proven(&link, plan.certificates_wanted).await;
+                }
                 self.recall_proven(&link).await;
                 self.mend_earlier_registers(&link).await;
                 self.fetch_successions(|path| link.get(&path)).await;
@@ -427,12 +400,12 @@ impl Exchange {
                 let _ = self.blocking(move |it| it.note_asked(peer)).await;
             }
             let is_awaited =
-                self.clock.uptime_ms() < STARTING_MS && !self.retired_by.lock().contains_key(&peer);
+                self.clock.uptime_ms() < STARTING_MS && !self.reports.lock().contains_key(&peer);
             sleep(if is_awaited { pause / 10 } else { pause }).await;
         }
     }
 
-    /// Keeps the peer's keys and its word on retired ones, and returns the proposals that it lists and this node lacks. `nonce` is the one
+    /// Keeps the peer's keys and its report, and returns the proposals that it lists and this node lacks. `nonce` is the one
     /// that this node sent with its question.
     pub(crate) async fn read_news(
         self: &Arc<Self>,
@@ -444,14 +417,12 @@ impl Exchange {
         timeout(PATIENCE, source.take(MOST_NEWS_BYTES).read_to_end(&mut answer)).await??;
         let json = self.signed_part(peer, nonce, &answer);
         let json = json.ok_or_else(|| io::Error::other("the peer has not signed this news"))?;
-        let News { now_ms, box_keys, proposals, retired, shunned, earlier } =
-            serde_json::from_slice(json)?;
+        let News { now_ms, box_keys, proposals, report, earlier } = serde_json::from_slice(json)?;
         if let Some(theirs_ms) = now_ms {
             self.clocks.note(peer, theirs_ms.abs_diff(self.clock.now_ms()), self.clock.uptime_ms());
         }
-        self.shunned_by.lock().insert(peer, shunned);
         self.kept_by.lock().insert(peer, earlier);
-        self.retired_by.lock().insert(peer, retired);
+        self.reports.lock().insert(peer, report.into());
         self.blocking(move |it| {
             if let Some(node) = it.membership.federation.nodes.get(peer.index()) {
                 // They are only a copy, and are tried again with the next news.

@@ -12,6 +12,7 @@
 //! | `transfer` | moving blobs between nodes |
 //! | `peers` | the core's failure detector and downloads, shared between tasks |
 //! | `net`, [`disk`], [`folder`], `clock`, `threads`, `timeline` | sockets, files, time and cores |
+//! | `life` | what the node runs, keeps and fetches, and whether it is ready. It has no I/O |
 
 mod breather;
 pub mod capacity;
@@ -26,6 +27,7 @@ mod error;
 mod exchange;
 mod host;
 mod http;
+mod life;
 mod log_writer;
 pub mod memory;
 pub mod needs;

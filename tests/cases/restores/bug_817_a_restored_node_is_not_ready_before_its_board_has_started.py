@@ -1,6 +1,4 @@
-"""Between votes a script restores two servers in turn. It approves the register, and asks /readyz without a pause."""
-
-import time
+"""Between votes a script restores two servers in turn. It asks /readyz without a pause."""
 
 from rig import promise, until
 from rig.life import Life
@@ -12,9 +10,5 @@ with Life() as cluster:
     cluster.await_standing(register, round, "aborted")
     for name in cluster.server_names[-2:]:
         cluster.lose_disk(name)
-        until("the advice alone", lambda name=name: cluster.ask(name, "/readyz")[1].endswith(register[:12].encode() + b'`"}'))
-        # A node looks at its folder once in a second of the clock.
-        time.sleep(1)
-        cluster.ok("approve", name, "--round", register, say="yes\n")
         until("its readiness", lambda name=name: cluster.get(name, "/readyz"), every_s=0.01)
         promise(cluster.board(register, name).get("caught_up"), f"{name} says that it is ready before its board has started")

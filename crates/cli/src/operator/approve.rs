@@ -51,30 +51,24 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     let stands = |it: &ItemFolder| {
         it.proposal().is_some() && !folder.is_corrected(it.digest()).unwrap_or(false)
     };
-    let find = |state| args.round.find_item(&ALL_KINDS, &[state], stands);
+    let find = |states: &[_]| args.round.find_item(&ALL_KINDS, states, stands);
     if args.round.is_named()
-        && let Ok(approved) = find(RoundState::Approved)
-        && find(RoundState::Proposed).is_err()
-    {
-        approved.sync()?;
-        let id = approved.digest();
-        let words = match approved.kind() {
-            Kind::Round => format!(
-                "Round {id:.12} is approved already. If you lack its backup's key, run `parmix backup --round {id:.12}`."
-            ),
-            kind => format!("The {} {id:.12} is approved already.", kind.noun()),
-        };
-        return args.output.done(json!({"approved": id}), words);
-    }
-    if args.round.is_named()
-        && find(RoundState::Proposed).is_err()
-        && let Ok(absent) = find(RoundState::Removed).or_else(|_| find(RoundState::Fetching))
+        && find(&[RoundState::Proposed, RoundState::Approved]).is_err()
+        && find(&[RoundState::Proposed]).is_err()
+        && let Ok(absent) = find(&[RoundState::Removed]).or_else(|_| find(&[RoundState::Fetching]))
         && !fetch_again(&folder, &absent)?
     {
         eprintln!("\nNot approved. The register stays removed.");
         return Ok(Exit::Unavailable.into());
     }
-    let proposed = find(RoundState::Proposed)?;
+    // The node may join a register at any moment, so a proposal is looked for first.
+    let proposed = match find(&[RoundState::Proposed]) {
+        Ok(proposed) => proposed,
+        Err(error) => {
+            let approved = find(&[RoundState::Approved]).ok().filter(|_| args.round.is_named());
+            return say_approved_already(args, &approved.ok_or(error)?);
+        }
+    };
     let (id, what, document) = (proposed.digest(), proposed.kind().noun(), proposed.document()?);
     super::clock::require_authenticated(&folder).context("nothing was approved")?;
     let (mut replaced, mut register) = (Replaced::default(), RegisterId(id));
@@ -127,9 +121,10 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     // The backup comes first, so that no round runs on a secret that has none.
     let written = (proposed.kind() == Kind::Round).then(|| folder.back_up(Some(RoundId(id))));
     let (backup, keep) = match written {
-        None => {
-            (Value::Null, format!("A {what} has no backup. After a restore, approve it again."))
-        }
+        None => (
+            Value::Null,
+            format!("A {what} has no backup. A restored node takes it back from the board."),
+        ),
         Some(Err(FolderError::NoSecret)) => (Value::Null, NO_BACKUP.to_owned()),
         Some(written) => backup::describe(&written?),
     };
@@ -166,6 +161,23 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     )
 }
 
+fn say_approved_already(args: &Args, approved: &ItemFolder) -> Result<ExitCode> {
+    approved.sync()?;
+    let id = approved.digest();
+    let words = match approved.kind() {
+        Kind::Round => format!(
+            "Round {id:.12} is approved already. If you lack its backup's key, run `parmix backup --round {id:.12}`."
+        ),
+        Kind::Register if !approved.is_approved() => {
+            format!(
+                "Register {id:.12} needs no approval: its board has run, so the node takes part."
+            )
+        }
+        kind => format!("The {} {id:.12} is approved already.", kind.noun()),
+    };
+    args.output.done(json!({"approved": id}), words)
+}
+
 /// Brings back a register that was removed, and waits for its files. A removed round's secret is gone for good.
 /// Returns false if the operator keeps the removal.
 fn fetch_again(folder: &Folder, item: &ItemFolder) -> Result<bool> {
@@ -183,7 +195,7 @@ fn fetch_again(folder: &Folder, item: &ItemFolder) -> Result<bool> {
         // Nothing of it can be shown until it is back, so that step needs a yes of its own.
         if item.state() == RoundState::Removed
             && !confirm(&format!(
-                "Register {:.12} was removed here. Undo that, and fetch it as a proposal that you can read and approve?",
+                "Register {:.12} was removed here. Undo that? If its board has run, the node takes part again. If not, you can read and approve it.",
                 item.digest()
             ))?
         {

@@ -15,7 +15,8 @@ use std::{
 use anyhow::Result;
 use futures::future::join_all;
 use indicatif::HumanBytes;
-use parmix_client::{Client, FederationClient, Options, printable};
+use parmix_api::host::Trouble;
+use parmix_client::{Client, FederationClient, Hosts, Options, printable};
 use parmix_crypto::{
     BatchId, MemberId, PublicKey, RoundSecret, ServerId, Step, shuffle, submission,
 };
@@ -138,10 +139,8 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         ("members", members(&folder, &settings).await),
     ];
     findings.push(("clock", clock(&folder, &membership).await));
-    for register in folder.registers()? {
-        if register.awaits_return(unix_ms()).unwrap_or(false) {
-            findings.push(("register", Err(register.advice_on_return().into())));
-        }
+    if running {
+        findings.extend(troubles(&membership).await?.into_iter().map(|it| ("ready", Ok(it))));
     }
     for series in folder.items()?.iter().filter(|item| item.kind() == Kind::Series) {
         match of_series(&folder, series, Turnout(args.turnout)).await {
@@ -150,7 +149,15 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         }
     }
     for round in folder.rounds()? {
-        if !round.was_approved()? && (round.is_shunned() || folder.is_replaced(round.digest())?) {
+        // Whether such a round matters is for the node to say, which hears its peers.
+        if round.state() == RoundState::Proposed
+            && !round.was_approved()?
+            && matches!(round.check_secret(), Err(FolderError::NoSecret))
+        {
+            let fact =
+                format!("this node lacks the secret of the proposed round {:.12}", round.id());
+            let advice = "if it is to be held, restore its backup, or ask for a new proposal";
+            findings.push(("secrets", Ok((Grade::Warn, format!("{fact}; {advice}")))));
             continue;
         }
         if matches!(round.state(), RoundState::Proposed | RoundState::Approved) {
@@ -182,6 +189,16 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     Ok(code)
 }
 
+/// Why the running node is not ready, in its own words. `ports` tells of a node that does not answer.
+async fn troubles(node: &Membership) -> Result<Vec<Finding>> {
+    let hosts = Hosts::new(node.federation.nodes.iter().map(|node| &node.url))?;
+    let troubles = hosts.status(node.me).await.map(|status| status.troubles).unwrap_or_default();
+    let finding = |Trouble { message, needs_operator }| {
+        (if needs_operator { Grade::Fail } else { Grade::Warn }, printable(&message))
+    };
+    Ok(troubles.into_iter().map(finding).collect())
+}
+
 async fn of_round(
     host: &Folder,
     folder: &RoundFolder,
@@ -209,14 +226,8 @@ async fn of_series(
     if !is_ahead(item) {
         return Ok(Vec::new());
     }
-    match (on_the_board(host, item).await, item.proposal().and_then(|it| it.terms.on)) {
-        (Some(standing), _) if standing.is_final() => return Ok(Vec::new()),
-        (Some(Standing::Approved), Some(on))
-            if host.register(on.register).awaits_return_to(item.digest(), unix_ms())? =>
-        {
-            return Err(FolderError::Unattended(Kind::Series, item.digest()).into());
-        }
-        _ => {}
+    if on_the_board(host, item).await.is_some_and(Standing::is_final) {
+        return Ok(Vec::new());
     }
     let Document::Series(series) = item.document()? else { return Ok(Vec::new()) };
     let (round, settings) = (Round::new(series.file().smallest_round())?, host.settings()?);

@@ -134,7 +134,12 @@ impl Replaced {
             refuse_to_start(&board, other)?;
         }
         let withdrawal = on.withdrawals().into_iter().find(|act| act.body == Act::Withdraw { id });
-        if other.state() != RoundState::Removed && folder.round(RoundId(id)).is_key_retired() {
+        let round = folder.round(RoundId(id));
+        // The node has that from its own board, or from T + 1 servers' signed news.
+        if round.is_withdrawn() {
+            return Ok(false);
+        }
+        if other.state() != RoundState::Removed && round.is_key_retired() {
             return require_no_result(&board, id, standing, withdrawal).map(|()| false);
         }
         if standing.is_none_or(Standing::is_final) {

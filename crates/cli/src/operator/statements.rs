@@ -92,7 +92,7 @@ pub async fn give_up(args: Args) -> Result<ExitCode> {
     refuse_if_old(&args.round, &client).await?;
     // A node that has just started takes no notice until it has begun the round.
     let register = args.round.node.folder().round(client.round().id()).register();
-    let is_running = register.is_some_and(|it| it.is_approved())
+    let is_running = register.is_some_and(|it| it.takes_part())
         && matches!(args.round.node.folder().lock(), Err(FolderError::InUse(_)));
     let is_at_home = async || {
         client.status(notice.server.into()).await.is_ok_and(|own| own.gave_up.contains(&notice))

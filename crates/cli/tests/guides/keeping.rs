@@ -77,11 +77,11 @@ fn a_body_that_declined_a_series_helps_to_end_it_and_a_late_approval_keeps_its_c
     let federation = Federation::set_up();
     let (organiser, bodies) = (new_meeting(&federation), &federation.bodies);
     let old = propose_series(&organiser);
-    bodies[1..].iter().for_each(|body| _ = approve(body, &old));
     // This node never runs the register, so the command itself must reach the board.
     let decliner = federation.desk("decliner");
     decliner
         .expect(0, &format!("cp -a ../north/node . && parmix retire node --round {old} --remove"));
+    bodies[1..].iter().for_each(|body| _ = approve(body, &old));
     assert!(bodies[1].follow("end-series").contains("1 of the 3 needed"));
     bodies[2].follow("end-series");
     assert!(decliner.follow("end-series").contains("has ended"));
@@ -105,12 +105,14 @@ fn a_body_that_has_not_approved_a_round_or_has_declined_it_can_extend_and_abort_
     let until = jiff::Timestamp::now() + jiff::SignedDuration::from_hours(5);
     let other = &mut federation.bodies[0];
     other.set("ROUND", organiser.get("ROUND"));
+    // Its node joins the board without a yes.
+    other.wait_for(r#"curl -f "$URL/v1/rounds" | grep "$ROUND" && curl -f "$URL/readyz""#);
     other.set("UNTIL", until.strftime("%F %R[UTC]"));
     let said = other.expect(4, block("step=extend"));
     assert!(
         said.contains("1 of the 3 servers needed") && said.contains("will pass its consent on")
     );
-    assert!(other.follow("give-up").contains("4 nodes now show"));
+    assert!(other.follow("give-up").contains("5 nodes now show"));
     abort(&federation, &organiser);
 }
 
@@ -144,13 +146,15 @@ fn liars_and_silence_do_not_make_a_board_look_unstarted() {
     let organiser = new_meeting(&federation);
     let Federation { nodes, bodies, .. } = &mut federation;
     let old = propose_series(&organiser);
+    let leave = "parmix retire node --round $(ls node/registers) --remove --unfinished";
+    bodies[0].expect(0, leave);
     bodies[1..].iter().for_each(|body| _ = approve(body, &old));
     await_an_approval(&bodies[3]);
     // North never ran the board, south now denies it, and east is silent.
     nodes[1..3].fill_with(|| None);
-    bodies[1].expect(0, "rm -r node/registers node/series");
+    bodies[1].expect(0, leave);
     nodes[1] = Some(bodies[1].start("serve"));
-    bodies[1].wait_for("test -e node/series/*/series.json");
+    bodies[1].wait_for(r#"curl -f "$URL/healthz""#);
     replace_member(&organiser, "3", "eve");
     let new = propose_series(&organiser);
     let said = bodies[3].expect(1, &format!("echo yes | parmix approve node --round {new}"));

@@ -63,7 +63,7 @@ fn in_a_great_outage_status_confirms_nothing_and_shows_what_is_signed() {
     let organiser = federation.propose("dark", "in 0s", "in 1h");
     federation.approve(&organiser, [0, 1, 2, 4]);
     federation.members(&organiser, [0, 1, 2, 4]);
-    federation.nodes[1..3].fill_with(|| None);
+    federation.nodes[1..4].fill_with(|| None);
     federation.bodies[0].follow("give-up");
     let said = organiser.expect(4, "parmix status");
     assert!(

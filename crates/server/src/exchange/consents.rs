@@ -33,14 +33,14 @@ impl Exchange {
     /// Each request's address and body.
     fn consents_to_post(&self) -> Result<Vec<(String, String)>, FolderError> {
         let mut requests = Vec::new();
-        if self.folder.registers()?.iter().all(|register| register.is_approved()) {
+        if self.folder.registers()?.iter().all(|register| register.takes_part()) {
             return Ok(requests);
         }
         for folder in self.folder.rounds()? {
             for consent in folder.kept_consents().unwrap_or_default() {
                 let cutoff_ms = consent.body.cutoff_ms;
                 if self.clock.now_ms() < cutoff_ms
-                    && folder.register().is_some_and(|register| !register.is_approved())
+                    && folder.register().is_some_and(|register| !register.takes_part())
                     && let Ok(round) = folder.manifest()
                 {
                     let json = serde_json::json!(Consents { consents: vec![consent] }).to_string();

@@ -53,23 +53,9 @@ impl Exchange {
         if servers + usize::from(federation.tolerate) < federation.server_count() {
             return Ok(());
         }
-        self.note_shunned()?;
         if self.folder.is_newly_restored() {
             self.recall_earlier()?;
             self.folder.note_losses_known()?;
-        }
-        Ok(())
-    }
-
-    /// Marks each proposal that T+1 servers stay out of, which leaves too few to start it.
-    fn note_shunned(&self) -> Result<(), FolderError> {
-        let federation = &self.membership.federation;
-        for item in self.folder.items()?.iter().filter(|it| it.state() == RoundState::Proposed) {
-            let stays_out = |(peer, ids): &(&NodeId, &BTreeSet<_>)| {
-                peer.index() < federation.server_count() && ids.contains(&item.digest())
-            };
-            let servers = self.shunned_by.lock().iter().filter(stays_out).count();
-            item.set_shunned(servers > federation.tolerate.into())?;
         }
         Ok(())
     }
@@ -95,7 +81,7 @@ impl Exchange {
         let peer = link.peer;
         let lacking = self.blocking(move |it| {
             let mut registers = it.folder.registers().unwrap_or_default();
-            registers.retain(|it| it.is_approved() && it.state() == RoundState::Fetching);
+            registers.retain(|it| it.takes_part() && it.state() == RoundState::Fetching);
             registers.retain(|it| it.is_of_present_federation().is_ok_and(|is| !is));
             let named = it.named_predecessors().into_iter().filter(|&(by, _)| by == peer);
             registers.extend(named.map(|(_, id)| it.folder.register(id)));
@@ -117,7 +103,7 @@ impl Exchange {
     ) -> Result<(), NotStored> {
         let turn = self.turns.wait(folder.digest()).await;
         let _permit = self.receiving.acquire().await;
-        if folder.is_approved() && folder.state() != RoundState::Fetching {
+        if folder.takes_part() && folder.state() != RoundState::Fetching {
             return Ok(());
         }
         let source = &mut link.get(&format!("/old-registers/{}", folder.id())).await?;

@@ -1,4 +1,4 @@
-//! How one peer alone shows a restored node that an old round or register is real: by the votes on its first blocks.
+//! How one peer alone shows a node that a board has run: by the votes on its first blocks.
 //!
 //! The evidence is the manifest or the register's file, and some blocks' headers with their proofs of finality.
 
@@ -16,6 +16,7 @@ use parmix_protocol::{
     chain::{Committee, Finality, Header},
     federation::{Document, Kind},
     manifest::MAX_MANIFEST_BYTES,
+    register::{Register, RegisterId},
 };
 use tokio::{io::AsyncReadExt, time::timeout};
 
@@ -41,6 +42,12 @@ fn own_board(document: &Document) -> Option<&Committee> {
 }
 
 impl Evidence {
+    async fn fetch(link: &Link, id: Digest) -> io::Result<Self> {
+        let (source, mut bytes) = (link.get(&format!("/evidence/{id}")).await?, Vec::new());
+        source.take(MAX_MANIFEST_BYTES as u64 + MOST_NEWS_BYTES).read_to_end(&mut bytes).await?;
+        borsh::from_slice(&bytes)
+    }
+
     /// Takes each block that has a new voter.
     fn of(item: &ItemFolder) -> Option<Self> {
         let document = item.document().ok()?;
@@ -60,7 +67,15 @@ impl Evidence {
         (!blocks.is_empty()).then(|| Self { file: document.to_bytes(), blocks })
     }
 
-    /// Whether it shows that `id` has run, and that `node` may take it back with no word of its operator's.
+    /// Whether it has a final block of a register whose nodes the asker knows to be its federation's.
+    pub(crate) fn certifies(&self, register: &Register) -> bool {
+        let first = self.blocks.first();
+        first
+            .is_some_and(|(header, finality)| finality.verify(register.committee(), header).is_ok())
+    }
+
+    /// Whether it shows that `id`, of earlier times, has run, and that `node` may take it back with no word of its
+    /// operator's. A liar could have made up its other nodes.
     pub(crate) fn convinces(&self, node: &Membership, kind: Kind, id: Digest) -> bool {
         let document = Document::parse(kind, &self.file).ok().filter(|it| it.id() == id);
         let Some(committee) = document.as_ref().and_then(own_board) else { return false };
@@ -84,6 +99,32 @@ impl Evidence {
 }
 
 impl Exchange {
+    /// Joins each of the `wanted` registers that one peer runs, and shows a certificate of.
+    pub(super) async fn join_proven(
+        self: &Arc<Self>,
+        link: &Link,
+        mut wanted: BTreeSet<RegisterId>,
+    ) {
+        let peer = link.peer;
+        wanted.retain(|id| {
+            self.reports.lock().get(&peer).is_some_and(|it| it.backed.contains(&id.0))
+        });
+        let join_all = async {
+            for id in wanted {
+                // A board that still waits for its first block has none.
+                let Ok(evidence) = Evidence::fetch(link, id.0).await else { continue };
+                let join = move |it: &Self| match it.folder.register(id).read() {
+                    Ok(register) if evidence.certifies(&register) => it.folder.join_board(id),
+                    read => read.map(drop),
+                };
+                if let Ok(Err(error)) = self.blocking(join).await {
+                    tracing::warn!(%error, "cannot join register {:.12}", id.0);
+                }
+            }
+        };
+        let _ = timeout(PATIENCE, join_all).await;
+    }
+
     /// Takes back what one peer keeps and can prove. A liar holds up only the asking of itself, and only for a while.
     pub(super) async fn recall_proven(self: &Arc<Self>, link: &Link) {
         let peer = link.peer;
@@ -113,10 +154,9 @@ impl Exchange {
         id: Digest,
         link: &Link,
     ) -> io::Result<()> {
-        let (source, mut bytes) = (link.get(&format!("/evidence/{id}")).await?, Vec::new());
-        source.take(MAX_MANIFEST_BYTES as u64 + MOST_NEWS_BYTES).read_to_end(&mut bytes).await?;
+        let evidence = Evidence::fetch(link, id).await?;
         self.blocking(move |it| {
-            if borsh::from_slice::<Evidence>(&bytes)?.convinces(&it.membership, kind, id) {
+            if evidence.convinces(&it.membership, kind, id) {
                 it.folder.recall(kind, id).map_err(io::Error::other)?;
             }
             Ok(())
@@ -125,7 +165,7 @@ impl Exchange {
     }
 }
 
-/// Opening a board reads all of it, so each answer is kept.
+/// Opening a stored board reads all of it, so each such answer is kept.
 pub(super) async fn send(
     State(exchange): State<Arc<Exchange>>,
     Path(id): Path<Digest>,
@@ -133,12 +173,23 @@ pub(super) async fn send(
 ) -> Result<Bytes, StatusCode> {
     let from = exchange.sender(&headers).ok_or(StatusCode::FORBIDDEN)?;
     let permit = exchange.sending_old.take(from).ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
+    let running = exchange.boards.lock().get(&RegisterId(id)).cloned();
+    let first = match running {
+        Some(node) if node.core.height() > 0 => node.board.finalized(1).await,
+        _ => None,
+    };
     let found = exchange.blocking(move |it| {
-        let _held = permit;
+        let (_held, item) = (permit, it.folder.find_item(id)?);
+        // Any block of a present register will do, and its asker has the file.
+        if item.kind() == Kind::Register && item.is_of_present_federation().ok()? {
+            let (block, finality) = first?;
+            let evidence = Evidence { file: Vec::new(), blocks: vec![(*block.header(), finality)] };
+            return borsh::to_vec(&evidence).ok().map(Bytes::from);
+        }
         if let Some(kept) = it.evidence.lock().get(&id) {
             return Some(kept.clone());
         }
-        let bytes = Bytes::from(borsh::to_vec(&Evidence::of(&it.folder.find_item(id)?)?).ok()?);
+        let bytes = Bytes::from(borsh::to_vec(&Evidence::of(&item)?).ok()?);
         it.evidence.lock().insert(id, bytes.clone());
         Some(bytes)
     });

@@ -17,6 +17,7 @@ use axum::{
 use futures::future::join_all;
 use hex::FromHex;
 use parking_lot::Mutex;
+use parmix_api::host::Refusal;
 use parmix_crypto::{
     Digest,
     sign::{Signature, VerifyingKey},
@@ -82,6 +83,12 @@ impl Exchange {
     /// Has the node ask about a line whose board has no quorum. The others may have gone on while this one was down.
     pub(crate) fn note_stalled(&self, line: RegisterId) {
         self.lines.stalled.lock().insert(line);
+    }
+
+    /// Why it does not sign each successor that its operator has approved.
+    pub(crate) fn refusals_to_sign(&self) -> Vec<Refusal> {
+        let refusals = self.lines.refusals.lock();
+        refusals.iter().map(|(id, (why, _))| Refusal { register: id.0, why: why.clone() }).collect()
     }
 
     /// What an approved successor waits for, in words for the operator.

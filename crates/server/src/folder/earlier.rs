@@ -16,7 +16,7 @@ use super::{
     Folder, ItemFolder, RegisterFolder,
     error::{At, FolderError},
     files::unless_missing,
-    item::{APPROVED, BEGUN, PROPOSAL, REMOVED, RETIRED},
+    item::{BEGUN, PROPOSAL, REMOVED, RETIRED},
 };
 use crate::durable::{create_dir_durably, remove_durably};
 
@@ -65,10 +65,10 @@ impl Folder {
         self.0.join("restored")
     }
 
-    /// The registers that this node may have lost, and whose rolls those that are approved here have inherited.
+    /// The registers that this node may have lost, and whose rolls those that it runs have inherited.
     pub(crate) fn lost_predecessors(&self) -> Result<Vec<RegisterFolder>, FolderError> {
         let mut lost = Vec::new();
-        for register in self.registers()?.iter().filter(|it| it.is_approved()) {
+        for register in self.registers()?.iter().filter(|it| it.takes_part()) {
             if let Some(parent) = register.read().ok().and_then(|it| it.parent())
                 && self.register(parent).may_be_lost()?
             {
@@ -86,10 +86,9 @@ impl Folder {
         }
         tracing::info!("fetching {} {id:.12} again, which this node has lost", kind.noun());
         create_dir_durably(item.path()).at(item.path())?;
-        if kind == Kind::Register {
-            return item.mark(APPROVED);
+        if kind == Kind::Round {
+            item.mark(RETIRED)?;
         }
-        item.mark(RETIRED)?;
         item.mark(BEGUN)
     }
 }
@@ -127,7 +126,7 @@ pub(crate) fn is_register_of(federation: &Federation, register: &Register) -> bo
 }
 
 impl RegisterFolder {
-    /// Stores the file and the roll of a register that is approved here. Its id proves both.
+    /// Stores the file and the roll of a register that this node runs. Its id proves both.
     pub(crate) fn mend(&self, document: &Document, roll: impl Read) -> Result<(), FolderError> {
         if document.id() != self.digest() {
             return Err(FolderError::OtherFile(self.digest()));

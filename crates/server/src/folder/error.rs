@@ -106,17 +106,6 @@ pub enum FolderError {
     )]
     Unretired(Kind, Digest),
     #[error(
-        "{what} {1:.12}: this node has taken no part in it since it was restored; run `parmix approve --round {1:.12}`",
-        what = .0.noun()
-    )]
-    Unattended(Kind, Digest),
-    #[error(
-        "register {0:.12}: this node was restored while that register waits for the roll, so restore no other node yet. \
-         Approve its vote only if your body has decided to. If that change of bodies is called off, remove the vote, and \
-         then the register with `parmix retire --round {0:.12} --remove`"
-    )]
-    RestoredBeforeHandover(Digest),
-    #[error(
         "this node has yet to read the board of register {0:.12} since its upgrade; start the node, and try again"
     )]
     Unread(Digest),

@@ -7,6 +7,7 @@ use parmix_crypto::{RoundId, sign::SigningKey};
 use parmix_protocol::{
     Round,
     federation::{Document, Kind},
+    register::Standing,
 };
 
 use super::{
@@ -14,33 +15,38 @@ use super::{
     error::{At, FolderError},
     files::{Lock, list, unless_missing, write},
     item::{
-        APPROVED, BEGUN, JOURNAL, KEY_RETIRED, NAMED, PROPOSAL, RECORDED, REMOVED, RETIRED, STALE,
+        APPROVED, BEGUN, JOURNAL, KEY_RETIRED, PROPOSAL, RECORDED, REMOVED, RETIRED, STALE,
+        WITHDRAWN,
     },
-    life::{Asked, Keep, Life, OnBoard},
     proposals::bears_out,
     round::CONSENT,
 };
-use crate::durable::{create_dir_durably, move_durably};
+use crate::{
+    durable::{create_dir_durably, move_durably},
+    life::{Asked, Ending, Keep, Life, OnBoard},
+};
 
 impl ItemFolder {
     /// Destroys its secrets. With a round's go the key share and every permutation. Returns whether there was one.
     pub fn retire(&self) -> Result<bool, FolderError> {
         let _lock = self.node.lock_rounds()?;
+        let left = self.leave_unstarted_board();
         self.mark(RETIRED)?;
         let destroyed = self.destroy_secrets()?;
-        self.call_off().map(|()| destroyed)
+        self.take_back_acts().and(left).map(|()| destroyed)
     }
 
     /// Destroys its secrets, and deletes its files. Those of a round that its board still runs go when it has ended.
     pub fn remove(&self) -> Result<(), FolderError> {
         let _lock = self.node.lock_rounds()?;
+        let left = self.leave_unstarted_board();
         self.mark(REMOVED)?;
         self.clear()?;
         if self.kind() == Kind::Register {
             // A lost board never ends its rounds, so their removal waited for this.
             self.node.rounds()?.iter().try_for_each(|round| round.clear())?;
         }
-        self.call_off()
+        self.take_back_acts().and(left)
     }
 
     /// Whether it is removed, and the node goes on running it until its board has ended it.
@@ -56,13 +62,17 @@ impl ItemFolder {
             && self.has(REMOVED)
     }
 
-    /// A read error is passed on, and never taken for a missing mark.
-    pub(super) fn life(&self) -> Result<Life, FolderError> {
-        let asked = match (self.try_has(REMOVED)?, self.try_has(RETIRED)?) {
+    pub(super) fn asked(&self) -> Result<Asked, FolderError> {
+        Ok(match (self.try_has(REMOVED)?, self.try_has(RETIRED)?) {
             (true, _) => Asked::Remove,
             (false, true) => Asked::Retire,
             (false, false) => Asked::Nothing,
-        };
+        })
+    }
+
+    /// A read error is passed on, and never taken for a missing mark.
+    pub(super) fn life(&self) -> Result<Life, FolderError> {
+        let asked = self.asked()?;
         let on_board = match self.kind() {
             Kind::Round => self.node.round(RoundId(self.digest())).on_board()?,
             Kind::Register | Kind::Series => OnBoard::NoSay,
@@ -90,7 +100,8 @@ impl ItemFolder {
         if keep == Keep::Chain {
             return delete_unless_busy(&self.data_dir().join("blobs"));
         }
-        let mut kept = vec![PROPOSAL, APPROVED, RETIRED, REMOVED, STALE, KEY_RETIRED, RECORDED];
+        let mut kept =
+            vec![PROPOSAL, APPROVED, RETIRED, REMOVED, STALE, KEY_RETIRED, WITHDRAWN, RECORDED];
         // A later round brings its register back, and the node must then know how it has voted, if at all.
         kept.extend((self.kind() == Kind::Register).then_some(JOURNAL));
         if keep == Keep::Manifest {
@@ -105,13 +116,24 @@ impl ItemFolder {
         Ok(())
     }
 
-    /// Takes back what its approval has set going. The node may be stopped, and would post that as soon as it starts.
-    fn call_off(&self) -> Result<(), FolderError> {
-        self.take_back_acts()?;
-        if let Some(register) = self.proposed_on()?.filter(|_| self.is_approved()) {
-            self.node.register(register).unmark(&[NAMED])?;
+    /// Takes back the yes that its approval gave to its register, unless another vote there has one too. A board that has
+    /// made a block runs on all the same.
+    ///
+    /// This comes before the mark of a retirement, since tidying gives that yes again after a crash between the two.
+    fn leave_unstarted_board(&self) -> Result<(), FolderError> {
+        let Some(register) = self.proposed_on()? else { return Ok(()) };
+        if !self.try_has(APPROVED)? || self.life()?.has_reached_board() {
+            return Ok(());
         }
-        self.node.stop_given_up_registers()
+        for other in self.node.items()?.iter().filter(|other| other.path() != self.path()) {
+            if other.try_has(APPROVED)?
+                && other.proposed_on()? == Some(register)
+                && other.life()?.covers_register()
+            {
+                return Ok(());
+            }
+        }
+        self.node.register(register).unmark(&[APPROVED])
     }
 
     /// A running node reads its acts again only when their folder changes, so those that lapse are deleted.
@@ -125,7 +147,7 @@ impl ItemFolder {
 }
 
 impl RegisterFolder {
-    /// Notes that the board has approved a round or a series. The others now count on this node, whatever it declines.
+    /// Notes that the board has made a block. The others now count on this node, whatever it declines.
     pub(crate) fn note_begun(&self) -> Result<(), FolderError> {
         if self.try_has(BEGUN)? { Ok(()) } else { self.mark(BEGUN) }
     }
@@ -170,9 +192,13 @@ impl RegisterFolder {
     }
 
     /// Follows this board's final standing for `id`.
-    pub(crate) fn end_round(&self, id: RoundId, is_aborted: bool) -> Result<(), FolderError> {
+    pub(crate) fn end_round(&self, id: RoundId, standing: Standing) -> Result<(), FolderError> {
         let folder = self.node.round(id);
-        if folder.is_key_retired() && folder.is_secret_gone() {
+        let is_withdrawn = standing == Standing::Withdrawn;
+        if folder.is_key_retired()
+            && folder.is_secret_gone()
+            && folder.is_withdrawn() == is_withdrawn
+        {
             return Ok(());
         }
         // The organiser can list any id on any board, and withdraw it there. Only the manifest says whose round it is.
@@ -180,10 +206,10 @@ impl RegisterFolder {
         if named != Some(self.id()) || folder.knows_of_fork() || self.knows_of_fork() {
             return Ok(());
         }
-        if is_aborted {
+        if standing == Standing::Aborted {
             folder.keep_for_its_members()?;
         }
-        folder.follow_retired_key()
+        folder.follow_ending(if is_withdrawn { Ending::Withdrawn } else { Ending::KeyRetired })
     }
 }
 
@@ -202,12 +228,15 @@ impl RoundFolder {
 
     /// Retires the round because its board has retired the key or withdrawn the round, and keeps a mark of that to tell peers.
     /// A round that has no record here is removed.
-    pub(crate) fn follow_retired_key(&self) -> Result<(), FolderError> {
+    pub(crate) fn follow_ending(&self, ending: Ending) -> Result<(), FolderError> {
         let _lock = self.node.lock_rounds()?;
         if !self.path().try_exists().at(self.path())? {
             return Ok(());
         }
         let was_approved = self.was_approved()?;
+        if ending == Ending::Withdrawn {
+            self.mark(WITHDRAWN)?;
+        }
         self.mark(if was_approved { RETIRED } else { REMOVED })?;
         if self.destroy_secrets()? && was_approved {
             tracing::info!(
@@ -239,7 +268,7 @@ impl RoundFolder {
         if are_false && is_called {
             // Only those terms made this folder, so all that was decided in it was about them.
             self.destroy_secrets()?;
-            self.unmark(&[KEY_RETIRED, RETIRED, REMOVED])?;
+            self.unmark(&[WITHDRAWN, KEY_RETIRED, RETIRED, REMOVED])?;
         } else if self.is_dropped_by_the_node()? {
             // A restored node must copy the record again, or single losses would add up until no copy was left.
             if self.try_has(KEY_RETIRED)? {

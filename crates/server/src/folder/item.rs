@@ -21,6 +21,7 @@ use super::{
 use crate::{
     disk::note_path,
     durable::{remove_durably, sync_parent},
+    life::takes_part,
 };
 
 pub(super) const PROPOSAL: &str = "proposal.json";
@@ -31,9 +32,7 @@ pub(super) const KEY_RETIRED: &str = "key-retired";
 pub(super) const STALE: &str = "stale";
 pub(super) const RECORDED: &str = "recorded";
 pub(super) const BEGUN: &str = "begun";
-pub(super) const NAMED: &str = "named";
-const SHUNNED: &str = "shunned";
-pub(super) const LAPSED: &str = "lapsed";
+pub(super) const WITHDRAWN: &str = "withdrawn";
 pub(super) const ROLL: &str = "roll.bin";
 pub(super) const CHANGES: &str = "changes.bin";
 pub(super) const JOURNAL: &str = "journal";
@@ -47,8 +46,6 @@ const KINDS: [Kind; 3] = [Kind::Register, Kind::Round, Kind::Series];
 /// | `proposal.json`, and `register.json`, `manifest.json` or `series.json` | what the organiser proposed | fetched again |
 /// | `approved`, `retired`, `removed` | files whose names mark those steps | take the step again |
 /// | `stale` | marks that the node itself removed it, as a proposal that was over | it counts as declined |
-/// | `lapsed` | marks that a series' approval went with its register | the node does not ask for it again |
-/// | `shunned` | marks that so many peers say that they stay out of it that it cannot be running | marked again |
 #[derive(Clone, Debug)]
 pub struct ItemFolder {
     pub(super) node: Folder,
@@ -136,15 +133,24 @@ impl ItemFolder {
     pub fn state(&self) -> RoundState {
         if self.has(REMOVED) {
             RoundState::Removed
-        } else if !self.proposed_files().iter().all(|path| path.exists()) {
+        } else if !self.has_files() {
             RoundState::Fetching
         } else if self.has(RETIRED) {
             RoundState::Retired
-        } else if self.is_approved() {
+        } else if self.takes_part() {
             RoundState::Approved
         } else {
             RoundState::Proposed
         }
+    }
+
+    pub(super) fn has_files(&self) -> bool {
+        self.proposed_files().iter().all(|path| path.exists())
+    }
+
+    /// Whether it is approved, or is a register whose board has run. It may be removed all the same.
+    pub fn takes_part(&self) -> bool {
+        takes_part(self.is_approved(), self.kind == Kind::Register && self.has(BEGUN))
     }
 
     /// Whether the operator has ever approved it.
@@ -156,28 +162,6 @@ impl ItemFolder {
     /// run here counts as approved even without the mark.
     pub fn was_approved(&self) -> Result<bool, FolderError> {
         Ok(self.try_has(APPROVED)? || self.try_has(BEGUN)? || self.try_has("data/board")?)
-    }
-
-    /// Whether this node knows that it takes no part in it. A restored node does not, since it has lost its approvals.
-    pub(crate) fn stays_out(&self) -> Result<bool, FolderError> {
-        if self.kind == Kind::Register {
-            // One that is removed may have run, and others may keep its records.
-            let register = self.node.register(RegisterId(self.digest));
-            return Ok(self.state() == RoundState::Proposed && register.has_journal()?);
-        }
-        Ok(self.try_has(REMOVED)? && !self.was_approved()?)
-    }
-
-    /// Whether too many peers stay out of it for it to be running, so that nobody counts on this node.
-    pub fn is_shunned(&self) -> bool {
-        self.has(SHUNNED)
-    }
-
-    pub(crate) fn set_shunned(&self, is_shunned: bool) -> Result<(), FolderError> {
-        if is_shunned == self.is_shunned() {
-            return Ok(());
-        }
-        if is_shunned { self.mark(SHUNNED) } else { self.unmark(&[SHUNNED]) }
     }
 
     /// Whether it is retired or removed.

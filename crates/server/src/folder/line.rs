@@ -45,7 +45,7 @@ impl Folder {
         Ok(unless_missing(path.metadata()).at(&path)?.map(|file| file.len()))
     }
 
-    /// The registers of a line whose files the node holds, the approved ones first.
+    /// The registers of a line whose files the node holds, those that it runs first.
     pub(crate) fn registers_of(
         &self,
         line: RegisterId,
@@ -58,7 +58,7 @@ impl Folder {
                 held.push((folder, register));
             }
         }
-        held.sort_by_cached_key(|(folder, _)| !folder.is_approved());
+        held.sort_by_cached_key(|(folder, _)| !folder.takes_part());
         Ok(held)
     }
 
@@ -68,8 +68,8 @@ impl Folder {
         if let Some(bytes) = read_if_there(&path)?
             && lineage.merge_json(&bytes).is_err()
         {
-            // Only a register that the operator has approved shows that the fault is the file's.
-            if !self.register(register.id()).is_approved() {
+            // Only a register that the node runs shows that the fault is the file's.
+            if !self.register(register.id()).takes_part() {
                 return Err(RegisterError::Successor.into());
             }
             tracing::warn!("{} is damaged; the node fetches it again", path.display());
@@ -215,7 +215,7 @@ impl Folder {
         }
         // The operator may take the approval back, but not between this look at it and the signature.
         let (folder, _approvals) = (self.register(id), self.lock_rounds()?);
-        if folder.state() != RoundState::Approved {
+        if folder.state() != RoundState::Approved || !folder.is_approved() {
             return Ok(());
         }
         let list = folder.change_list()?;
@@ -241,7 +241,7 @@ impl Folder {
         for (folder, held) in self.registers_of(register.line())? {
             if register.parent() == Some(held.id()) {
                 register.continues(&held)?;
-            } else if folder.is_approved() && !register.shares_roll_with(&held) {
+            } else if folder.takes_part() && !register.shares_roll_with(&held) {
                 return Err(RegisterError::Successor.into());
             }
         }
@@ -325,30 +325,6 @@ impl RegisterFolder {
     pub(crate) fn may_have_forgotten(&self, line: RegisterId) -> Result<bool, FolderError> {
         let damaged = self.node.lineage_file(line).with_extension("damaged");
         Ok(self.has_lost_journal()? || damaged.try_exists().at(&damaged)?)
-    }
-
-    /// The rounds and series that the operator has approved on it, and that nothing has replaced.
-    pub(crate) fn approved_documents(&self) -> Result<Vec<Document>, FolderError> {
-        let mut documents = Vec::new();
-        for item in self.node.items()? {
-            if item.state() == RoundState::Approved
-                && item.proposed_on()? == Some(self.id())
-                && !self.node.is_replaced(item.digest())?
-            {
-                documents.extend(item.document_if_sound()?);
-            }
-        }
-        Ok(documents)
-    }
-
-    /// What to tell the operator if it [awaits this node's return](Self::awaits_return). A successor that has never run may
-    /// never have had this body's yes, which stops the old board for good.
-    pub fn advice_on_return(&self) -> FolderError {
-        if self.awaits_succession() {
-            FolderError::RestoredBeforeHandover(self.digest())
-        } else {
-            FolderError::Unattended(self.kind(), self.digest())
-        }
     }
 }
 

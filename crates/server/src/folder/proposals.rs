@@ -29,10 +29,12 @@ use super::{
     Folder, ItemFolder, Membership, RegisterFolder,
     error::{At, FolderError},
     files::{destroy_seed, write, write_json},
-    item::{APPROVED, BEGUN, CHANGES, LAPSED, NAMED, PROPOSAL, RECORDED, REMOVED, ROLL, STALE},
-    life::{Claim, Keep},
+    item::{APPROVED, BEGUN, CHANGES, PROPOSAL, REMOVED, ROLL, STALE},
 };
-use crate::durable::{Draft, create_dir_durably};
+use crate::{
+    durable::{Draft, create_dir_durably},
+    life::Keep,
+};
 
 /// So long after its last moment, a proposal is over. That only makes room: it costs no secret.
 const OVER_AFTER_MS: u64 = 7 * 24 * 3_600_000;
@@ -81,9 +83,8 @@ impl Folder {
             create_dir_durably(item.path()).at(item.path())?;
             write_json(&item.path().join(PROPOSAL), proposal)?;
         }
-        let known = self.proposals()?;
-        for (item, stored) in known.iter().filter(|(known, _)| known.path() == item.path()) {
-            self.settle(&membership, item, stored, &known, now_ms)?;
+        if let Some(stored) = item.read_proposal()? {
+            self.settle(&membership, &item, &stored.terms, now_ms)?;
         }
         Ok(item)
     }
@@ -173,44 +174,59 @@ impl Folder {
         if is_outdated && !item.was_approved()? {
             return Err(FolderError::OldVersion(RoundId(id)));
         }
-        let known = self.proposals()?;
-        self.settle(&membership, &item, &terms, &known, now_ms)?;
+        self.settle(&membership, &item, &terms, now_ms)?;
         item.sync()?;
         if item.is_retired() {
             return Err(FolderError::Stale);
         }
-        if item.kind() == Kind::Register {
-            item.mark(NAMED)?;
-        }
         item.mark(APPROVED)?;
-        self.bring_to_board(&membership, &item, &terms, &known)
+        self.bring_to_board(&membership, &item, &terms)
+    }
+
+    /// Marks a series as approved because its board has this server's approval.
+    pub(crate) fn restore_approval(&self, id: Digest, now_ms: u64) -> Result<(), FolderError> {
+        let (membership, series) = (self.membership()?, self.item(Kind::Series, id));
+        let _lock = self.lock_rounds()?;
+        let Some(proposal) = series.read_proposal()?.filter(|_| !series.is_retired()) else {
+            return Ok(());
+        };
+        series.mark(APPROVED)?;
+        tracing::info!(
+            "series {id:.12} is approved again, since its board has this body's approval"
+        );
+        self.settle(&membership, &series, &proposal.terms, now_ms)
+    }
+
+    /// Has the node run a register because a peer has shown a certificate of its board.
+    pub(crate) fn join_board(&self, id: RegisterId) -> Result<(), FolderError> {
+        let (membership, register) = (self.membership()?, self.register(id));
+        let _lock = self.lock_rounds()?;
+        match register.state() {
+            RoundState::Approved => register.note_begun(),
+            RoundState::Proposed if self.spend_founding_key(&membership, &register)? => {
+                tracing::info!("this node joins register {:.12}, whose board has run", id.0);
+                register.mark(BEGUN)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// That key must be spent before the board runs, or it would later vouch for a lost journal. Returns false while the
+    /// register's proposal, which names it, is not here.
+    fn spend_founding_key(
+        &self,
+        node: &Membership,
+        register: &RegisterFolder,
+    ) -> Result<bool, FolderError> {
+        let Some(founding) = register.read_proposal()? else { return Ok(false) };
+        self.settle(node, register, &founding.terms, 0)?;
+        register.sync().map(|()| true)
     }
 
     /// Whether the organiser has sent a later proposal for the same vote. That only tells the operator which to read.
     pub fn is_corrected(&self, id: Digest) -> Result<bool, FolderError> {
         let known = self.proposals()?;
         Ok(known.iter().any(|(_, terms)| terms.id == id && is_corrected(terms, &known)))
-    }
-
-    /// Whether a later proposal for the same vote is approved, by this operator or by a board that the node follows.
-    pub fn is_replaced(&self, id: Digest) -> Result<bool, FolderError> {
-        let known = self.proposals()?;
-        let Some((_, terms)) = known.iter().find(|(_, terms)| terms.id == id) else {
-            return Ok(false);
-        };
-        for (other, later) in &known {
-            if corrects(later, terms) && other.was_approved()? {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    /// How many proposals wait for the operator: those that are not corrected, and have their cutoffs ahead.
-    pub fn waiting_proposals(&self, now_ms: u64) -> Result<usize, FolderError> {
-        let known = self.proposals()?;
-        let is_whole = |(item, _): &&(ItemFolder, Terms)| item.state() == RoundState::Proposed;
-        Ok(known.iter().filter(is_whole).filter(|it| waits(it, &known, now_ms)).count())
     }
 
     /// The proposals that peers may still need to hear of, registers first. Older ones name only keys that have expired.
@@ -235,7 +251,7 @@ impl Folder {
         let known = self.proposals()?;
         let mut outcome = self.note_first_federation(&membership.federation);
         for (item, terms) in &known {
-            outcome = outcome.and(self.settle(&membership, item, terms, &known, now_ms));
+            outcome = outcome.and(self.settle(&membership, item, terms, now_ms));
             let never_approved = || item.was_approved().is_ok_and(|was| !was);
             if is_old(terms, now_ms) && item.is_retired() && never_approved() {
                 outcome = outcome.and(fs::remove_dir_all(item.path()).at(item.path()));
@@ -246,11 +262,6 @@ impl Folder {
         }
         drop(lock);
         outcome.and(self.renew_keys(now_ms))
-    }
-
-    pub(super) fn stop_given_up_registers(&self) -> Result<(), FolderError> {
-        let known = self.proposals()?;
-        self.registers()?.iter().try_for_each(|register| stop_if_given_up(register, &known))
     }
 
     fn proposals(&self) -> Result<Vec<(ItemFolder, Terms)>, FolderError> {
@@ -336,7 +347,7 @@ impl Folder {
             }
         }
         let unapproved = known.iter().filter(|(item, it)| {
-            (it.kind, it.federation) == (terms.kind, terms.federation) && !item.is_approved()
+            (it.kind, it.federation) == (terms.kind, terms.federation) && !item.takes_part()
         });
         // No date removes a register, or a round with a secret, so those that are over would pile up for good.
         let held =
@@ -363,12 +374,10 @@ impl Folder {
         node: &Membership,
         item: &ItemFolder,
         terms: &Terms,
-        known: &Known,
         now_ms: u64,
     ) -> Result<(), FolderError> {
         if item.try_has(APPROVED)? {
-            stop_if_given_up(item, known)?;
-            return self.bring_to_board(node, item, terms, known);
+            return self.bring_to_board(node, item, terms);
         }
         if let Some(unused) = self.own_unused_key(node, terms)? {
             if item.kind() == Kind::Register && !item.was_approved()? {
@@ -416,12 +425,11 @@ impl Folder {
         node: &Membership,
         item: &ItemFolder,
         terms: &Terms,
-        known: &Known,
     ) -> Result<(), FolderError> {
         let Some(on) = &terms.on else { return Ok(()) };
         let (register, id) = (self.register(on.register), item.digest());
         let needs_acts = !item.is_retired() && !register.acts_dir().join(id.to_string()).exists();
-        if (register.is_approved() && !needs_acts) || claim(item, terms, known)? != Claim::Run {
+        if (register.is_approved() && !needs_acts) || !item.life()?.covers_register() {
             return Ok(());
         }
         // The operator approved an id, and only the file with that id says which register that covers.
@@ -429,14 +437,11 @@ impl Folder {
         let Some(document) = document else { return Ok(()) };
         match register.state() {
             RoundState::Approved => {}
-            RoundState::Proposed => {
-                // The founding key must be spent before the board runs, or it would later vouch for a lost journal.
-                let Some(founding) = register.read_proposal()? else { return Ok(()) };
-                self.settle(node, &register, &founding.terms, &[], 0)?;
-                register.sync()?;
-                register.mark(APPROVED)?;
-            }
+            RoundState::Proposed if self.spend_founding_key(node, &register)? => {}
             _ => return Ok(()),
+        }
+        if !register.try_has(APPROVED)? {
+            register.mark(APPROVED)?;
         }
         if !needs_acts {
             return Ok(());
@@ -466,78 +471,6 @@ pub(super) fn bears_out(document: &Document, terms: &Terms) -> bool {
     let is_called = matches!(document, Document::Round(round) if round.manifest().series.is_some());
     let named = document.manifest().and_then(|manifest| manifest.register);
     !is_called && named == terms.on.as_ref().map(|on| on.register)
-}
-
-fn claim(item: &ItemFolder, terms: &Terms, known: &Known) -> Result<Claim, FolderError> {
-    Ok(match item.life()?.claim(has_moved(terms, known)) {
-        // Its record proves that the board has run, perhaps without this node.
-        Claim::GivenUp if item.try_has(RECORDED)? => Claim::None,
-        claim => claim,
-    })
-}
-
-fn place(terms: &Terms) -> Option<RegisterId> {
-    terms.on.as_ref().map(|on| on.register)
-}
-
-/// Whether the organiser has since proposed the same vote on another register.
-fn has_moved(terms: &Terms, known: &Known) -> bool {
-    known.iter().any(|(_, other)| corrects(other, terms) && place(other) != place(terms))
-}
-
-impl RegisterFolder {
-    /// Whether every vote that was proposed on it has moved to another register.
-    pub(crate) fn is_abandoned(&self) -> Result<bool, FolderError> {
-        let known = self.node.proposals()?;
-        let mut own = known.iter().filter(|(_, terms)| place(terms) == Some(self.id())).peekable();
-        Ok(own.peek().is_some() && own.all(|(_, terms)| has_moved(terms, &known)))
-    }
-
-    /// Whether a `series` that is in force on its board is counting on this server, which has lost its approval of that
-    /// with its journal. The server would offer its prekeys, and then take no part in any vote.
-    pub fn awaits_return_to(&self, series: Digest, now_ms: u64) -> Result<bool, FolderError> {
-        let series = self.node.item(Kind::Series, series);
-        Ok(series.state() == RoundState::Proposed
-            && (self.has_lost_journal()? || series.try_has(LAPSED)?)
-            && series.read_proposal()?.is_some_and(|it| now_ms <= it.terms.until_ms)
-            && !self.node.identity()?.witness)
-    }
-
-    /// Whether its board may be counting on this node, which has lost its approval with its journal.
-    pub fn awaits_return(&self, now_ms: u64) -> Result<bool, FolderError> {
-        if self.state() != RoundState::Proposed || self.has_journal()? || self.is_shunned() {
-            return Ok(false);
-        }
-        // After its term, a register still holds its records.
-        Ok(now_ms >= self.read()?.file().begin_by_ms
-            && self.is_of_present_federation()?
-            && !self.is_abandoned()?)
-    }
-}
-
-/// Stops a register whose board has approved nothing, once its approved rounds and series are all called off.
-fn stop_if_given_up(item: &ItemFolder, known: &Known) -> Result<(), FolderError> {
-    if item.kind() != Kind::Register || !item.try_has(APPROVED)? {
-        return Ok(());
-    }
-    // An approval by its own id outweighs whatever was called off before.
-    if item.try_has(BEGUN)? || item.try_has(NAMED)? {
-        return Ok(());
-    }
-    let mut claims = Vec::new();
-    for (other, terms) in known {
-        if terms.on.iter().any(|on| on.register.0 == item.digest()) && other.try_has(APPROVED)? {
-            claims.push(claim(other, terms, known)?);
-        }
-    }
-    if claims.is_empty() || claims.iter().any(|&claim| claim != Claim::GivenUp) {
-        return Ok(());
-    }
-    tracing::info!(
-        "register {:.12} stops, since all that was approved on it is called off; its files are kept",
-        item.digest()
-    );
-    item.unmark(&[APPROVED])
 }
 
 /// Whether a round or a series is its vote's latest, and has its cutoff ahead. Without a manifest, only the latest

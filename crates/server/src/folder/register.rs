@@ -18,7 +18,7 @@ use super::{
     Folder, ItemFolder, RoundFolder, Settings, create_private_dir,
     error::{At, FolderError},
     files::{Lock, destroy_seed, list, list_secrets, random_seed, read_if_there, write},
-    item::{APPROVED, LAPSED, REMOVED, RETIRED, ROLL},
+    item::{APPROVED, REMOVED, RETIRED, ROLL},
     one_time_keys::{box_key, read_name},
     round::set_roll_aside,
 };
@@ -38,8 +38,7 @@ const LOST_JOURNAL: &str = "lost-journal";
 /// | `data/` | the board | fetched again |
 /// | `acts/` | what the operator has signed for the board, a file for each round or series | approvals are written again |
 /// | `secrets/` | the prekeys, for rounds that a chair will call. No backup holds them | the node makes new ones |
-/// | `begun` | marks that its board has approved a round | marked again |
-/// | `named` | marks that the operator has approved it by its own id | approve it again |
+/// | `begun` | marks that its board has made a block, so that the node runs it with or without a yes | any peer shows that again |
 /// | `lost-journal` | marks that the node once started without its journal | `parmix extend` may count on a vote that it forgot |
 #[derive(Clone, Debug)]
 pub struct RegisterFolder(ItemFolder);
@@ -177,13 +176,10 @@ impl RegisterFolder {
         if !self.try_has(REMOVED)? {
             return Ok(());
         }
-        // The approval of a series went with its register, or it would start that again with no word of the operator's.
+        // The approval of a series went with its register. If the board has it, the node takes it back from there.
         for id in self.node.ids_of(Kind::Series)? {
             let series = self.node.item(Kind::Series, id);
             if series.proposed_on()? == Some(self.id()) && !series.is_retired() {
-                if series.try_has(APPROVED)? {
-                    series.mark(LAPSED)?;
-                }
                 series.unmark(&[APPROVED])?;
             }
         }

@@ -20,7 +20,7 @@ use super::{
     Folder, ItemFolder, create_private_dir,
     error::{At, FolderError},
     files::{Lock, destroy_seed, list, read_if_there, read_seed, write_json},
-    item::{APPROVED, BEGUN, KEY_RETIRED, REMOVED, RETIRED},
+    item::{APPROVED, BEGUN, KEY_RETIRED, REMOVED, RETIRED, WITHDRAWN},
     settings::Settings,
 };
 use crate::durable::move_durably;
@@ -39,6 +39,7 @@ const OVERDUE_AFTER_MS: u64 = 24 * 3_600_000;
 /// | `data/inputs/` | the inputs, and a checkpoint of the round | built anew from the board |
 /// | `begun` | marks that the board has approved it | marked again |
 /// | `key-retired` | marks that the board has retired the round's key | a node that was away asks the others |
+/// | `withdrawn` | marks that it ended unopened, with no record | the same |
 /// | `recorded` | marks that the operator has shown its whole record | give `parmix retire --record` again |
 /// | `moderation.json` | which comments its page shows | it shows none |
 /// | `consent-TIME.json` | its operator's consent to that later cutoff | run `parmix extend` again |
@@ -202,6 +203,11 @@ impl RoundFolder {
         self.has(KEY_RETIRED)
     }
 
+    /// Whether this node knows that the round was withdrawn, from its own board or from its peers.
+    pub fn is_withdrawn(&self) -> bool {
+        self.has(WITHDRAWN)
+    }
+
     /// Whether the round secret is still here a day after the round should have ended. `ended_cutoff_ms` is the cutoff
     /// of a round that has.
     pub fn is_secret_overdue(
@@ -234,7 +240,7 @@ impl RoundFolder {
         if self.was_approved()? && (self.try_has(REMOVED)? || self.try_has(RETIRED)?) {
             return Err(FolderError::RetiredBackup);
         }
-        self.unmark(&[KEY_RETIRED, RETIRED, REMOVED])
+        self.unmark(&[WITHDRAWN, KEY_RETIRED, RETIRED, REMOVED])
     }
 
     /// The manifest, unless it is missing or damaged.

@@ -18,7 +18,7 @@ use tokio::{
 };
 
 use super::live_rounds::LiveRounds;
-use crate::{Error, folder::FolderError, node::RegisterNode};
+use crate::{Error, exchange::Exchange, folder::FolderError, node::RegisterNode};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// A folder's time of change may be this coarse, so a second change soon after the first need not move it.
@@ -87,6 +87,19 @@ fn read(node: &RegisterNode, rounds: &LiveRounds) -> Result<Vec<SignedAct>, Fold
     }
     let entries = if node.server().is_some() { node.folder.acts_to_post()? } else { Vec::new() };
     Ok(entries.iter().filter_map(|entry: &Bytes| SignedAct::parse(entry).ok()).collect())
+}
+
+/// Follows the node's plan as soon as the board has caught up, since it may hold approvals that the node has lost.
+pub(super) async fn take_back_approvals(
+    node: Arc<RegisterNode>,
+    exchange: Arc<Exchange>,
+) -> Result<(), Error> {
+    while !node.caught_up() {
+        sleep(LOOK_EVERY / 5).await;
+    }
+    // Tidying tries again, and logs its failures.
+    drop(block_in_place(|| exchange.follow_plan()));
+    Ok(())
 }
 
 /// Keeps fresh box keys on the board while a series is approved, so that the chair's call needs nothing of this server.

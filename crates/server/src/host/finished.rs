@@ -159,7 +159,9 @@ impl Finished {
             }
         }
         let is_behind = || match &self.source {
-            Source::Register { register, .. } => !register.caught_up() && register.needs_quorum(),
+            Source::Register { register, .. } => {
+                !register.caught_up() && !self.resources.site.is_resting(register.register.id())
+            }
             Source::OwnBoard(board) => board.lacks_end(),
         };
         while is_behind() {

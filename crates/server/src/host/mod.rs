@@ -1,6 +1,6 @@
 //! The process that a node runs in: its threads, clock, ports, certificate and signals.
 //!
-//! The host decides nothing about a round. It runs each register that its folder shows as approved, and lends it
+//! The host decides nothing about a round. It runs each register that its folder takes part in, and lends it
 //! [`Resources`]. A register runs the rounds that its board approves.
 
 mod acts;

@@ -164,6 +164,9 @@ pub(super) async fn run(
     tasks.spawn(acts::offer_prekeys(node.clone()));
     tasks.spawn(backing::keep_watching(backing, node.clone()));
     tasks.spawn(retiring::destroy_secrets(node.clone()));
+    let exchange = resources.site.exchange.clone();
+    let _running = exchange.add_board(node.clone());
+    tasks.spawn(acts::take_back_approvals(node.clone(), exchange));
     let _listed = http::serve_register(&node, &resources.site, resources.budget, tasks);
 
     let finished = |id| {

@@ -4,10 +4,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use parmix_core::{Event, disk::Disk};
 use parmix_crypto::RoundId;
-use parmix_protocol::{
-    Progress,
-    register::{Listed, Standing},
-};
+use parmix_protocol::Progress;
 use tokio::{task::spawn_blocking, time::sleep};
 
 use crate::{
@@ -63,8 +60,7 @@ pub(super) async fn destroy_secrets(node: Arc<RegisterNode>) -> Result<(), Error
     let mut destroyed = BTreeSet::new();
     loop {
         let (state, mut has_failed) = (node.core.state(), false);
-        let is_in_force = |it: &Listed| it.is_series && it.standing == Standing::Approved;
-        if state.listed().iter().any(is_in_force) {
+        if state.height() > 0 {
             let folder = node.folder.clone();
             spawn_blocking(move || folder.note_begun()).await??;
         }
@@ -78,8 +74,8 @@ pub(super) async fn destroy_secrets(node: Arc<RegisterNode>) -> Result<(), Error
                 continue;
             }
             let (folder, id) = (node.folder.clone(), RoundId(listed.id));
-            let is_aborted = listed.standing == Standing::Aborted;
-            match spawn_blocking(move || folder.end_round(id, is_aborted)).await? {
+            let standing = listed.standing;
+            match spawn_blocking(move || folder.end_round(id, standing)).await? {
                 Ok(()) => drop(destroyed.insert(position)),
                 // The record is served whether or not the secret can be destroyed.
                 Err(error) => {

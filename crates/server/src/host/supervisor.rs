@@ -65,18 +65,15 @@ impl Supervisor {
         // A listing that fails, as for want of file descriptors, is no reason to stop anything.
         let Ok(folders) = self.resources.folder.registers() else { return };
         self.registers.retain(|id, _| folders.iter().any(|folder| folder.id() == *id));
-        let expected = folders.iter().filter(|folder| self.look_at(folder)).map(RegisterFolder::id);
-        let expected = expected.collect();
-        self.resources.site.expect(expected);
+        folders.iter().for_each(|folder| self.look_at(folder));
     }
 
-    /// Returns whether the register should be running.
-    fn look_at(&mut self, folder: &RegisterFolder) -> bool {
+    fn look_at(&mut self, folder: &RegisterFolder) {
         let (id, now, state) = (folder.id(), Instant::now(), folder.state());
         let new =
             || Supervised { run: None, not_before: now, remind_at: None, has_told_of_wait: false };
         let register = self.registers.entry(id).or_insert_with(new);
-        let lacks_files = state == RoundState::Fetching && folder.is_approved();
+        let lacks_files = state == RoundState::Fetching && folder.takes_part();
         if !lacks_files {
             register.remind_at = None;
         } else if now >= *register.remind_at.get_or_insert(now + FETCH_PATIENCE) {
@@ -101,7 +98,6 @@ impl Supervisor {
                         id.0
                     );
                 }
-                return false;
             }
             None if state == RoundState::Approved && now >= register.not_before => {
                 let report = self.report.clone();
@@ -111,7 +107,6 @@ impl Supervisor {
             }
             _ => {}
         }
-        lacks_files || state == RoundState::Approved
     }
 
     fn note_failure(&mut self, id: RegisterId, error: Error) -> Result<(), Error> {

@@ -9,12 +9,8 @@ use parmix_protocol::{
     register::{RegisterId, Series, Standing},
 };
 
-use super::{
-    machine::gauge,
-    monitoring::APPROVALS_NOTICE_MS,
-    site::{Site, Survey},
-};
-use crate::{Error, folder::RoundState, node::RegisterNode};
+use super::{machine::gauge, monitoring::APPROVALS_NOTICE_MS, site::Site};
+use crate::{Error, folder::RoundState, life::Plan, node::RegisterNode};
 
 const LOOK_EVERY: Duration = Duration::from_secs(10);
 
@@ -30,18 +26,13 @@ pub(super) struct Awaited {
 }
 
 impl Awaited {
-    pub(super) fn all(site: &Site, survey: &Survey) -> Vec<Self> {
-        site.expected()
-            .into_iter()
-            .filter_map(|(_, node)| node)
-            .flat_map(|node| Self::on(&node))
-            .chain(
-                survey
-                    .awaiting_roll
-                    .iter()
-                    .filter_map(|(id, it)| Self::on_successor(site, *id, it)),
-            )
-            .collect()
+    pub(super) fn all(site: &Site, plan: &Plan) -> Vec<Self> {
+        let mut all = Vec::from_iter(site.exchange.boards().iter().flat_map(|node| Self::on(node)));
+        for &(successor, id) in &plan.awaiting_roll {
+            let document = site.folder.find_item(id).and_then(|item| item.document().ok());
+            all.extend(document.and_then(|it| Self::on_successor(site, successor, &it)));
+        }
+        all
     }
 
     fn on(node: &RegisterNode) -> Vec<Self> {

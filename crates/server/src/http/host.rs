@@ -17,36 +17,32 @@ use axum::{
     routing::get,
 };
 use futures::TryStreamExt;
-use parmix_api::{LOST_SECRET, ListedRound, NOT_RUNNING, Problem, RoundState};
-use parmix_crypto::{Digest, RoundId};
-use parmix_protocol::{
-    federation::{Kind, OneTimeKey},
-    manifest::Manifest,
-    register::{RegisterId, Standing},
-};
+use parmix_api::{ListedRound, NOT_RUNNING, Problem, RoundState};
+use parmix_crypto::RoundId;
+use parmix_protocol::{federation::OneTimeKey, manifest::Manifest, register::RegisterId};
 use serde::Deserialize;
 use tokio_util::io::StreamReader;
 use tower::ServiceExt;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::{
-    Unavailable,
+    CATCHING_UP, Unavailable,
     approvals::Awaited,
+    machine::gauge,
     monitoring::OPEN_METRICS,
     openapi::{Binary, JSON},
     problem,
-    site::{Entry, Served, Site, Survey},
+    site::{Entry, Served, Site},
 };
-use crate::{exchange::NotStored, folder::FolderError, net::Service, node::RegisterNode, unix_ms};
+use crate::{
+    exchange::NotStored,
+    folder::FolderError,
+    life::{Asked, LiveRound, Plan, Stored, Trouble, plan},
+    net::Service,
+    unix_ms,
+};
 
 type Shared = State<Arc<Site>>;
-
-const OWED_RECORD: &str = "this node is still fetching or checking its part of the record, so restore no other node yet. \
-    If no node has that any more, drop the round with `parmix retire --remove`";
-
-const NO_JOURNAL_YET: &str = "this node has no record of its own votes there, and can rejoin only once the roll has passed \
-    to that register, so restore no other node yet. If the bodies have called off its votes, drop those with \
-    `parmix retire --remove --unfinished`";
 
 pub(super) fn routes() -> OpenApiRouter<Arc<Site>> {
     OpenApiRouter::new()
@@ -78,72 +74,43 @@ impl Site {
     }
 
     /// Anyone may ask for this, so the folder is read once a second at most.
-    fn survey(&self) -> Arc<Survey> {
-        self.survey.get(unix_ms() / 1000, || {
-            let membership = &self.exchange.membership;
-            let is_server = membership.me.index() < membership.federation.server_count();
-            // This is read first, since the mark goes only once the folders below are made.
-            let is_newly_restored = self.folder.is_newly_restored();
-            let mut survey = Survey { is_newly_restored, ..Survey::default() };
-            survey.unfetched.extend(self.exchange.untried_predecessors());
-            for register in self.folder.registers().unwrap_or_default() {
-                if register.is_approved() && register.state() == RoundState::Fetching {
-                    survey.unfetched.push(register.id());
-                } else if register.awaits_return(self.exchange.clock.now_ms()).unwrap_or(false) {
-                    // Until then it cannot know whether the others have declined that register.
-                    survey.unattended.extend((!is_newly_restored).then(|| register.id()));
-                } else if register.state() == RoundState::Approved && register.awaits_succession() {
-                    let approved = register.approved_documents().unwrap_or_default();
-                    survey.awaiting_roll.extend(approved.into_iter().map(|it| (register.id(), it)));
-                    if !register.has_journal().unwrap_or(true)
-                        && !register.is_abandoned().unwrap_or(false)
-                        && !register.is_passed_over().unwrap_or(false)
-                    {
-                        survey.without_journal.push(register.id());
-                    }
-                } else if register.state() == RoundState::Approved {
-                    survey.approved.push(register.id());
-                }
-            }
+    fn stored(&self) -> Arc<Stored> {
+        self.stored.get(unix_ms() / 1000, || {
             let served = BTreeSet::from_iter(self.rounds().into_iter().map(|entry| entry.id));
-            for round in self.folder.rounds().unwrap_or_default() {
-                // Most rounds are these, and their manifests need not be read.
-                if round.is_retired() && served.contains(&round.id()) {
-                    continue;
-                }
-                if round.register().is_none() {
-                    if round.was_approved().unwrap_or(true) && round.state() != RoundState::Removed
-                    {
-                        survey.without_register.push(round.id());
-                    }
-                    continue;
-                }
-                if round.is_retired() {
-                    continue;
-                }
-                if round.has_begun() {
-                    survey.begun.push(round.id());
-                } else if is_server
-                    && round.state() == RoundState::Proposed
-                    && !round.has_secret()
-                    && !round.is_shunned()
-                    && !self.folder.is_replaced(round.id().0).unwrap_or(false)
-                {
-                    survey.without_secret.push(round.id());
-                }
-            }
-            survey
+            let (node, now_ms) = (&self.exchange.membership, self.exchange.clock.now_ms());
+            let mut stored = self.folder.stored(node, now_ms, |id| served.contains(&id));
+            stored.lost_registers = self.exchange.untried_predecessors();
+            stored
         })
     }
 
-    /// Each register that should run, with its node if it does. The supervisor learns of an approval only a moment later.
-    fn boards(&self, survey: &Survey) -> BTreeMap<RegisterId, Option<Arc<RegisterNode>>> {
-        survey.approved.iter().map(|&id| (id, None)).chain(self.expected()).collect()
+    /// The node's plan, with all that its rounds say.
+    pub(super) fn plan(&self) -> Plan {
+        let (stored, mut observed) = (self.stored(), self.exchange.observed());
+        for served in self.live_rounds() {
+            let catching_up = || (!served.node.may_serve()).then(|| CATCHING_UP.0.to_owned());
+            observed.live_rounds.push(LiveRound {
+                id: served.round.id(),
+                register: served.round.manifest().register,
+                trouble: served.node.trouble().or_else(catching_up),
+                is_superseded: served.node.is_superseded(),
+            });
+        }
+        let others = stored.votes.iter().filter(|(_, vote)| vote.lacks_register);
+        observed.owed_records =
+            self.owed_records(&Vec::from_iter(others.map(|(&id, _)| RoundId(id))));
+        plan(&stored, &observed)
     }
 
-    /// The rounds that have begun here and not finished.
+    /// Whether a register's board has nothing left to decide, so that it may never have a quorum again.
+    pub(crate) fn is_resting(&self, register: RegisterId) -> bool {
+        self.resting.get(unix_ms() / 1000, || self.plan().resting).contains(&register)
+    }
+
+    /// The rounds that have begun here, and are neither finished nor known to be withdrawn.
     fn live_rounds(&self) -> Vec<Arc<Served>> {
-        self.running().into_iter().filter(|served| !served.node.is_finished()).collect()
+        let is_live = |it: &Arc<Served>| !it.node.is_finished() && !it.node.folder.is_withdrawn();
+        self.running().into_iter().filter(is_live).collect()
     }
 }
 
@@ -273,74 +240,15 @@ async fn alive() -> &'static str {
     responses((status = OK, body = String), Unavailable),
 )]
 async fn all_ready(State(site): Shared) -> Response {
-    let (mut troubles, survey) = (Vec::new(), site.survey());
-    if survey.is_newly_restored {
-        troubles.push(
-            "this node was restored, and has yet to hear from enough servers what it has lost"
-                .into(),
-        );
-    }
-    for id in &survey.unfetched {
-        troubles.push(format!("register {:.12}: this node is fetching its files", id.0));
-    }
-    for id in &survey.without_journal {
-        troubles.push(format!("register {:.12}: {NO_JOURNAL_YET}", id.0));
-    }
-    troubles.extend(
-        survey.unattended.iter().map(|&id| site.folder.register(id).advice_on_return().to_string()),
-    );
-    let mut live = site.live_rounds();
-    // A round that was given up can hold back no later vote once its register has a successor.
-    live.retain(|served| !served.node.is_superseded());
-    let mut unready = Vec::new();
-    for served in live {
-        let answer = text(ask(&served, "/readyz").await).await;
-        if let Ok(Problem { error }) = serde_json::from_str(&answer) {
-            let line = format!("round {:.12}: {error}", served.round.id());
-            unready.push((served.round.manifest().register, line));
-        }
-    }
-    for (id, node) in site.boards(&survey) {
-        if node.as_ref().is_some_and(|node| node.successor().is_some() && node.trouble().is_some())
-        {
-            unready.retain(|(register, _)| *register != Some(id));
-        }
-        let series = node.as_deref().and_then(unattended_series);
-        troubles.extend(series.map(|id| FolderError::Unattended(Kind::Series, id).to_string()));
-        // An unready round says all that its register would. One that has ended is ready while its board catches up.
-        if unready.iter().all(|(register, _)| *register != Some(id)) {
-            let stopped = || Some("it is starting, or has stopped; see the log".into());
-            let trouble = node.map_or_else(stopped, |node| node.why_unready());
-            troubles.extend(trouble.map(|trouble| format!("register {:.12}: {trouble}", id.0)));
-        }
-    }
-    troubles.extend(unready.into_iter().map(|(_, line)| line));
-    if let owed @ [first, ..] = site.owed_records(&survey.without_register).as_slice() {
-        let more =
-            if owed.len() > 1 { format!(" and {} more", owed.len() - 1) } else { String::new() };
-        troubles.push(format!("round {first:.12}{more}: {OWED_RECORD}"));
-    }
-    for id in &survey.without_secret {
-        troubles.push(format!("round {id:.12}: {LOST_SECRET}"));
-    }
-    if troubles.is_empty() {
+    let plan = site.plan();
+    if plan.troubles.is_empty() {
         // The node serves its other votes meanwhile, so a proposal that waits leaves it ready.
         let notes =
-            String::from_iter(Awaited::all(&site, &survey).iter().map(|it| format!("{it}\n")));
+            String::from_iter(Awaited::all(&site, &plan).iter().map(|it| format!("{it}\n")));
         return format!("ready\n{notes}").into_response();
     }
+    let troubles = Vec::from_iter(plan.troubles.iter().map(Trouble::to_string));
     problem(StatusCode::SERVICE_UNAVAILABLE, troubles.join("; "))
-}
-
-/// A series in force that this server must approve again.
-fn unattended_series(node: &RegisterNode) -> Option<Digest> {
-    if node.core.is_stopped() {
-        return None;
-    }
-    let (state, now_ms) = (node.core.state(), node.clock.now_ms());
-    let in_force =
-        state.listed().iter().filter(|it| it.is_series && it.standing == Standing::Approved);
-    in_force.map(|it| it.id).find(|&id| node.folder.awaits_return_to(id, now_ms).unwrap_or(false))
 }
 
 /// The metrics of every round that is approved and not retired, for Prometheus. The label `round` tells them apart.
@@ -356,11 +264,8 @@ async fn all_metrics(State(site): Shared) -> impl IntoResponse {
         "# HELP {name} Always 1. The label is the program's version.\n# TYPE {name} gauge\n\
          {name}{{version=\"{version}\"}} 1\n"
     )];
-    if let Some(waiting) = site.exchange.waiting_proposals().await {
-        let (name, help) =
-            ("parmix_proposals_waiting", "Proposals that wait for `parmix approve`.");
-        pages.push(format!("# HELP {name} {help}\n# TYPE {name} gauge\n{name} {waiting}\n"));
-    }
+    let (plan, help) = (site.plan(), "Proposals that wait for `parmix approve`");
+    pages.push(gauge("proposals_waiting", "", help, plan.undecided.len() as f64));
     let mut overdue = site.exchange.overdue_secrets().await.unwrap_or_default();
     // A live round says so itself.
     overdue.retain(|&id| site.live_rounds().iter().all(|live| live.round.id() != id));
@@ -376,44 +281,32 @@ async fn all_metrics(State(site): Shared) -> impl IntoResponse {
         let due = certificate.validity().map_or(0, |it| it.renew_at_ms() / 1000);
         pages.push(format!("# HELP {name} {help}\n# TYPE {name} gauge\n{name} {due}\n"));
     }
-    let (name, help) =
-        ("parmix_register_ready", "1 if the register's board runs here, and has a quorum.");
-    let survey = site.survey();
-    let mut boards = BTreeMap::from_iter(survey.unattended.iter().map(|&id| (id, None)));
-    boards.extend(site.boards(&survey));
-    for (id, node) in boards {
-        let awaits = u8::from(node.as_deref().is_some_and(super::monitoring::awaits_founders));
-        let awaiting = "parmix_register_awaiting_approvals";
-        pages.push(format!(
-            "# HELP {awaiting} 1 while its board has not begun, and has over an hour to do so.\n\
-             # TYPE {awaiting} gauge\n{awaiting}{{register=\"{:.12}\"}} {awaits}\n",
-            id.0
-        ));
-        let is_ready = u8::from(
-            node.is_some_and(|it| it.why_unready().is_none() && unattended_series(&it).is_none()),
-        );
-        pages.push(format!(
-            "# HELP {name} {help}\n# TYPE {name} gauge\n{name}{{register=\"{:.12}\"}} {is_ready}\n",
-            id.0
-        ));
+    let boards = site.exchange.boards();
+    for (&id, &is_ready) in &plan.registers {
+        let label = format!("{{register=\"{:.12}\"}}", id.0);
+        let node = boards.iter().find(|node| node.register.id() == id);
+        let awaits = node.is_some_and(|node| super::monitoring::awaits_founders(node));
+        let help = "1 while its board has not begun, and has over an hour to do so";
+        pages.push(gauge("register_awaiting_approvals", &label, help, awaits.into()));
+        let help = "1 if the register's board runs here, and has a quorum";
+        pages.push(gauge("register_ready", &label, help, is_ready.into()));
     }
-    let served = site.rounds();
-    let kept = survey.begun.iter().chain(&survey.without_register);
-    for id in kept.filter(|&&id| served.iter().all(|it| it.id != id)) {
-        let _ = writeln!(all, "parmix_running{{round=\"{id:.12}\"}} 0");
+    let served = BTreeSet::from_iter(site.rounds().into_iter().map(|entry| entry.id.0));
+    for (id, vote) in &site.stored().votes {
+        let is_due = vote.lacks_register || (vote.has_begun && vote.asked == Asked::Nothing);
+        if is_due && !served.contains(id) {
+            let _ = writeln!(all, "parmix_running{{round=\"{id:.12}\"}} 0");
+        }
     }
     for served in site.live_rounds() {
         let _ = writeln!(all, "parmix_running{{round=\"{:.12}\"}} 1", served.round.id());
         pages.push(text(ask(&served, "/metrics").await).await);
     }
-    let has_losses = survey.is_newly_restored
-        || !survey.without_secret.is_empty()
-        || !survey.without_journal.is_empty()
-        || !site.owed_records(&survey.without_register).is_empty();
+    let has_losses = plan.troubles.iter().any(Trouble::is_loss);
     let help = "1 while it lacks a record or a proposal's secret, or has yet to learn what it lost";
-    pages.push(super::machine::gauge("has_losses", "", help, has_losses.into()));
+    pages.push(gauge("has_losses", "", help, has_losses.into()));
     pages.extend(super::machine::metrics(&site));
-    pages.push(Awaited::metric(&Awaited::all(&site, &survey)));
+    pages.push(Awaited::metric(&Awaited::all(&site, &plan)));
     ([(header::CONTENT_TYPE, OPEN_METRICS)], all + &merge_metrics(&pages))
 }
 

@@ -3,25 +3,34 @@
 use std::sync::Arc;
 
 use axum::{Json, extract::State};
-use parmix_api::host::HostStatus;
+use parmix_api::host::{HostStatus, Trouble};
 
 use super::site::Site;
 use crate::{disk::free_bytes, unix_ms};
 
-/// This node's clock, and what its operator has approved.
+/// So that the answer stays short.
+const MAX_TROUBLES: usize = 16;
+
+/// This node's clock, what it takes part in, and why it is not ready.
 #[utoipa::path(get, path = "/v1/node", tag = "host", responses((status = OK, body = HostStatus)))]
 pub(super) async fn host_status(State(site): State<Arc<Site>>) -> Json<HostStatus> {
     let approved = site.approved.get(unix_ms() / HostStatus::MAX_AGE_MS, || {
         let mut items = site.folder.items().unwrap_or_default();
-        items.retain(|item| item.is_approved() && !item.is_retired());
+        items.retain(|item| item.takes_part() && !item.is_retired());
         items.iter().map(|item| item.digest()).collect()
     });
-    let boards = site.expected().into_iter().filter_map(|(_, node)| node);
+    let boards = site.exchange.boards().into_iter();
     let lost = boards.filter(|node| !node.board.health().stranded.is_empty());
+    let troubles = site.plan().troubles.into_iter().take(MAX_TROUBLES).map(|trouble| Trouble {
+        message: trouble.to_string(),
+        needs_operator: trouble.needs_operator(),
+    });
     Json(HostStatus {
         now_ms: site.exchange.clock.now_ms(),
         approved: approved.to_vec(),
         lost: lost.map(|node| node.register.id().0).collect(),
+        troubles: troubles.collect(),
+        refusals: site.exchange.refusals_to_sign(),
     })
 }
 
@@ -49,7 +58,7 @@ pub(super) fn metrics(site: &Site) -> Vec<String> {
     ] {
         pages.push(gauge(name, "", help, value));
     }
-    for node in site.expected().into_iter().filter_map(|(_, node)| node) {
+    for node in site.exchange.boards() {
         let (committee, absent) = (node.register.committee(), node.board.health().unheard.len());
         let is_short = absent > 0 && committee.keys().len() - absent <= committee.quorum();
         pages.push(gauge(

@@ -297,12 +297,7 @@ impl Api {
 
     /// The node, if it may answer.
     fn ready(&self) -> Result<&Arc<Node>, Unavailable> {
-        // The answers' record must be available even if the board never finishes the comments.
-        if self.node.may_answer() || self.node.results.answers.get().is_some() {
-            Ok(&self.node)
-        } else {
-            Err(CATCHING_UP)
-        }
+        if self.node.may_serve() { Ok(&self.node) } else { Err(CATCHING_UP) }
     }
 }
 

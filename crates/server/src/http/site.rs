@@ -19,7 +19,7 @@ use parmix_api::{Problem, bundle, standing};
 use parmix_crypto::RoundId;
 use parmix_protocol::{
     Round, Stage, Submission,
-    federation::{Document, round_name},
+    federation::round_name,
     register::{RegisterId, Standing},
 };
 use tokio::{runtime::Handle, sync::Notify, time::timeout};
@@ -34,6 +34,7 @@ use crate::{
     Error,
     exchange::Exchange,
     folder::{Folder, RoundFolder, RoundState, Settings},
+    life::Stored,
     memory::Budget,
     net::{
         Access, Accounts, InCredit, Lane, Origin, RequestBody, Rights, Route, Season, Service,
@@ -81,10 +82,10 @@ pub(crate) struct Site {
     registers: RwLock<BTreeMap<String, Arc<ServedRegister>>>,
     /// Notified when a round is added to `running`.
     listed: Notify,
-    /// The registers that are approved. Each of them should be running.
-    expected: RwLock<Vec<RegisterId>>,
-    /// What the folder says of its rounds, by the second in which it was read.
-    pub(super) survey: Kept<u64, Survey>,
+    /// The folder's facts, by the second in which they were read.
+    pub(super) stored: Kept<u64, Stored>,
+    /// The boards with nothing left to decide, likewise.
+    pub(super) resting: Kept<u64, BTreeSet<RegisterId>>,
     /// What the operator has approved. Anyone may ask, so the folder is not read each time.
     pub(super) approved: Kept<u64, Vec<parmix_crypto::Digest>>,
     pub(super) line_readers: crate::net::Quota<Origin>,
@@ -150,29 +151,6 @@ pub(crate) struct Listed {
     unlist: fn(&Site, &str),
 }
 
-/// What a node's folder says of the rounds that are not retired.
-#[derive(Default)]
-pub(super) struct Survey {
-    /// Those that the board has approved.
-    pub begun: Vec<RoundId>,
-    /// The proposed rounds in which this server could not work. A server that is restored without a round's
-    /// backup hears of that round as a proposal, although it may be open.
-    pub without_secret: Vec<RoundId>,
-    pub is_newly_restored: bool,
-    /// The approved registers that lack their files.
-    pub unfetched: Vec<RegisterId>,
-    /// The registers that a restored node's operator has yet to approve again.
-    pub unattended: Vec<RegisterId>,
-    /// The registers whose boards should run.
-    pub approved: Vec<RegisterId>,
-    /// What is approved on successors whose boards cannot start yet.
-    pub awaiting_roll: Vec<(RegisterId, Document)>,
-    /// Those successors for which this node has no journal. With too many such nodes, one would never start.
-    pub without_journal: Vec<RegisterId>,
-    /// The rounds of version 3 that it keeps, retired or not.
-    pub without_register: Vec<RoundId>,
-}
-
 /// A line in the host's list of rounds.
 pub(super) struct Entry {
     pub id: RoundId,
@@ -202,11 +180,11 @@ impl Site {
             certificate,
             access,
             running: RwLock::default(),
-            expected: RwLock::default(),
             on_disk: RwLock::default(),
             registers: RwLock::default(),
             listed: Notify::new(),
-            survey: Kept::default(),
+            stored: Kept::default(),
+            resting: Kept::default(),
             approved: Kept::default(),
             line_readers: crate::net::Quota::new(LINE_PERMITS, LINE_PERMITS_PER_ADDRESS),
             findings: Default::default(),
@@ -256,10 +234,6 @@ impl Site {
         self.registers.write().insert(name.clone(), Arc::new(served));
         let unlist = |site: &Self, name: &str| drop(site.registers.write().remove(name));
         Listed { site: self.clone(), name, unlist }
-    }
-
-    pub(crate) fn expect(&self, registers: Vec<RegisterId>) {
-        *self.expected.write() = registers;
     }
 
     /// The round with this name, if it is in memory.
@@ -341,15 +315,8 @@ impl Site {
 
     /// The same, without those that were withdrawn. Whoever has the address of one of those learns so there.
     pub(super) fn offered_rounds(&self) -> Vec<Entry> {
-        let withdrawn = self.standing_as(&[Standing::Withdrawn]);
-        // The organiser can list any id on any board, so only the one that the manifest names counts.
-        let is_withdrawn = |id| {
-            let mut boards = withdrawn.iter().filter(|(round, _)| *round == id);
-            boards.any(|&(_, board)| {
-                self.folder.round(id).register().is_some_and(|it| it.id() == board)
-            })
-        };
-        self.rounds().into_iter().filter(|entry| !is_withdrawn(entry.id)).collect()
+        let is_withdrawn = |entry: &Entry| self.folder.round(entry.id).is_withdrawn();
+        self.rounds().into_iter().filter(|entry| !is_withdrawn(entry)).collect()
     }
 
     /// The ids that have one of these standings on a running register, each with that register.
@@ -378,14 +345,6 @@ impl Site {
         owed.into_iter()
             .filter(|&id| self.folder.round(id).state() != RoundState::Removed)
             .collect()
-    }
-
-    /// Each register that should be running, and its node if it is.
-    pub(super) fn expected(&self) -> Vec<(RegisterId, Option<Arc<RegisterNode>>)> {
-        let registers = self.registers.read();
-        let nodes = || registers.values().map(|served| &served.node);
-        let find = |&id| (id, nodes().find(|node| node.register.id() == id).cloned());
-        self.expected.read().iter().map(find).collect()
     }
 
     /// Whether a live round needs all of this node's link and cores.

@@ -9,7 +9,7 @@ use parmix_crypto::{Digest, RoundId, ServerId, sign::SigningKey};
 use parmix_protocol::{
     Signable, Signed,
     chain::NodeId,
-    register::{Register, RegisterId, Series, Standing},
+    register::{Listed, Register, RegisterId, Series, Standing},
 };
 use tokio::{
     sync::{Notify, mpsc, watch},
@@ -22,6 +22,7 @@ use crate::{
     Error,
     clock::RoundClock,
     folder::{Folder, RegisterFolder},
+    life,
 };
 
 /// The parts of a running register, for the request handlers and for its rounds.
@@ -135,32 +136,28 @@ impl RegisterNode {
         tokio::fs::read(path).await.ok().map(Bytes::from)
     }
 
-    /// Whether the board has anything left to decide. If not, bodies that have left may stop their nodes, and the others
-    /// only serve its records.
-    pub(crate) fn needs_quorum(&self) -> bool {
-        let state = self.core.state();
-        let is_unused =
-            state.listed().iter().all(|it| !it.has_opened && it.standing != Standing::Approved);
-        if is_unused && self.core.height() > 0 && self.folder.is_abandoned().unwrap_or(false) {
-            return false;
+    /// What the node's plan needs to know of this board.
+    pub(crate) fn facts(&self) -> life::Board {
+        let (state, server) = (self.core.state(), self.server());
+        let listing = |listed: &Listed| life::Listing {
+            id: listed.id,
+            is_series: listed.is_series,
+            standing: listed.standing,
+            has_opened: listed.has_opened,
+            has_own_approval: server.is_some_and(|own| state.approvals(listed.id).contains(&own)),
+        };
+        life::Board {
+            height: self.core.height(),
+            trouble: self.trouble(),
+            has_successor: self.successor().is_some(),
+            is_stopped: self.core.is_stopped(),
+            listed: state.listed().iter().map(listing).collect(),
         }
-        let is_over = self.clock.now_ms() > self.register.file().ends_ms
-            && state.live_rounds().next().is_none();
-        let has_left =
-            || self.folder.is_of_present_federation().is_ok_and(|is_present| !is_present);
-        self.successor().is_none()
-            && !self.core.is_stopped()
-            && (self.core.height() == 0 || !(is_over || has_left()))
     }
 
     /// The founded register that has taken this one's place.
     pub(crate) fn successor(&self) -> Option<RegisterId> {
         self.core.state().successor().or(*self.founded_successor.lock())
-    }
-
-    /// The [trouble](Self::trouble), if it makes this node unready.
-    pub(crate) fn why_unready(&self) -> Option<String> {
-        self.trouble().filter(|_| self.needs_quorum())
     }
 
     /// Why the board could take no entry from this node now, in words for its operator.

@@ -14,6 +14,7 @@ use parmix_crypto::{BatchId, ServerId, Step};
 use parmix_protocol::{
     Mix, Progress, Round, Stage, Task,
     chain::NodeId,
+    register::Standing,
     result::{Blame, RemixReport},
 };
 
@@ -111,7 +112,11 @@ impl Node {
             now_ms: self.clock.now_ms(),
             height: snapshot.height,
             stage: progress.stage(),
-            standing: self.standing(),
+            // Its peers may know of a withdrawal that its own board, which nobody runs any more, will never show.
+            standing: self.standing().map(|standing| match standing {
+                Standing::Approved if self.folder.is_withdrawn() => Standing::Withdrawn,
+                standing => standing,
+            }),
             cutoff_ms: self.ledger.cutoff_ms(),
             extension: self.ledger.extension(),
             inputs: progress.inputs(),
@@ -217,6 +222,11 @@ impl Node {
             ended_cutoff_ms,
             self.clock.now_ms(),
         )
+    }
+
+    /// The answers' record must be available even if the board never finishes the comments.
+    pub(crate) fn may_serve(&self) -> bool {
+        self.may_answer() || self.results.answers.get().is_some()
     }
 
     /// A retired round has no secret by design, and one that waits for this operator's approval has lost nothing.

@@ -19,8 +19,9 @@ use std::{
 use anyhow::{Context, Result, bail};
 use futures::future::join_all;
 use parmix_client::{
-    FederationClient,
+    FederationClient, Hosts, excerpt,
     line::{fetch_lineage, post_lineage},
+    printable,
 };
 use parmix_protocol::{
     chain::quorum_for,
@@ -147,9 +148,29 @@ impl Line {
                 "\n  Give it successor.json, from the folder with the roll. It runs `parmix issuer hand-over`."
             }
         };
-        Ok((!self.lineage.is_founded(id)).then(|| {
-            format!("The roll has NOT passed yet, and the desk waits: {missing}.{for_issuer}")
-        }))
+        if self.lineage.is_founded(id) {
+            return Ok(None);
+        }
+        let refusals = self.refusals()?;
+        Ok(Some(format!(
+            "The roll has NOT passed yet, and the desk waits: {missing}.{for_issuer}{refusals}"
+        )))
+    }
+
+    /// A line for each node that says why it will not sign the vote's register.
+    fn refusals(&self) -> Result<String> {
+        let nodes = || self.register.file().nodes();
+        let hosts = Hosts::new(nodes().map(|node| &node.url))?;
+        let (statuses, mut lines) =
+            (block_on(async { Ok(hosts.statuses().await) })?, String::new());
+        for (node, status) in nodes().zip(statuses) {
+            let mut refusals = status.into_iter().flat_map(|status| status.refusals);
+            if let Some(refusal) = refusals.find(|it| it.register == self.register.id().0) {
+                let (name, why) = (printable(&node.name), excerpt(&refusal.why));
+                lines += &format!("\n  {name} REFUSES to sign, since {why}.");
+            }
+        }
+        Ok(lines)
     }
 }
 

@@ -50,3 +50,20 @@ fn a_register_takes_the_nodes_own_vote_and_its_rounds_come_back_only_with_it() {
     assert!(convinces(old, board, 0, &[0]) && !convinces(old, board, 8, &[8, 1, 2]));
     assert!(!convinces(&Document::Round(parties.round), board, 0, &[0, 1, 2]));
 }
+
+#[test]
+fn only_a_quorums_votes_on_a_registers_own_block_make_a_node_join_it() {
+    let parties = Parties::new(Plan { home: parmix_conformance::Home::Register, ..Plan::nine(1) });
+    let (register, other) = (parties.register.unwrap(), Parties::new(Plan::nine(1)).round);
+    let certifies = |board: &Committee, voters: u16| {
+        let keys = Vec::from_iter((0..voters).map(|node| Parties::node_key(NodeId(node))));
+        let block = Block::new(1, board.genesis(), 0, vec![]);
+        let signers = Vec::from_iter((0..voters).map(NodeId).zip(&keys));
+        let certificate = Certificate::sign(board, block.header(), &signers);
+        let finality = Finality { descendants: vec![], anchor: None, certificate };
+        Evidence { file: vec![], blocks: vec![(*block.header(), finality)] }.certifies(&register)
+    };
+    assert!(certifies(register.committee(), 8));
+    assert!(!certifies(register.committee(), 7) && !certifies(other.committee(), 8));
+    assert!(!Evidence { file: vec![], blocks: vec![] }.certifies(&register));
+}

@@ -118,7 +118,7 @@ fn a_declined_round_runs_until_its_board_has_ended_it_and_the_node_has_caught_up
     assert!(round.awaits_removal() && is_kept_by_tidying(&bodies, &round) == [true; 2]);
 
     let (_, held) = run(&register, &sent.round());
-    round.follow_retired_key().unwrap();
+    round.follow_ending(Ending::KeyRetired).unwrap();
     assert_eq!(is_kept_by_tidying(&bodies, &round), [true; 2]);
     drop(held);
     assert_eq!(is_kept_by_tidying(&bodies, &round), [false; 2]);
@@ -131,7 +131,7 @@ fn a_finished_round_is_removed_although_the_node_is_still_writing_to_its_folder(
     let sent = bodies.propose();
     let register = bodies.approve(&sent, 0).register().unwrap();
     let (round, _) = run(&register, &sent.round());
-    round.follow_retired_key().unwrap();
+    round.follow_ending(Ending::KeyRetired).unwrap();
     let blobs = round.data_dir().join("blobs");
     // The deletion must take long enough for a write to fall into it.
     (0..2000).for_each(|number| fs::write(blobs.join(format!("held-{number}")), "").unwrap());
@@ -158,12 +158,12 @@ fn a_round_that_is_aborted_after_its_removal_stays_for_those_who_hold_receipts()
     let register = bodies.approve(&sent, 0).register().unwrap();
     let (round, _) = run(&register, &sent.round());
     round.remove().unwrap();
-    register.end_round(sent.id(), true).unwrap();
+    register.end_round(sent.id(), Standing::Aborted).unwrap();
     assert_eq!(is_kept_by_tidying(&bodies, &round), [true; 2]);
     assert_eq!(round.state(), RoundState::Retired);
 
     round.remove().unwrap();
-    register.end_round(sent.id(), true).unwrap();
+    register.end_round(sent.id(), Standing::Aborted).unwrap();
     assert_eq!(is_kept_by_tidying(&bodies, &round), [false; 2]);
 }
 
@@ -186,16 +186,16 @@ fn only_the_register_that_a_manifest_names_can_end_its_round() {
     let bodies = Bodies::new();
     let (trial, vote) = (bodies.propose(), bodies.propose());
     let [other, round] = [&trial, &vote].map(|sent| bodies.approve(sent, 0));
-    other.register().unwrap().end_round(vote.id(), false).unwrap();
+    other.register().unwrap().end_round(vote.id(), Standing::Retired).unwrap();
     assert!(round.has_secret() && !round.is_key_retired());
 
     // A restored node has the secret before the manifest, and the organiser's terms say nothing.
     let restored = bodies.restored(Some(vote.id()));
     bodies.upload(bodies.bare_terms(vote.id(), trial.register_id()), &restored).unwrap();
-    restored.register(trial.register_id()).end_round(vote.id(), false).unwrap();
+    restored.register(trial.register_id()).end_round(vote.id(), Standing::Retired).unwrap();
     assert!(restored.round(vote.id()).has_secret() && !restored.round(vote.id()).is_key_retired());
 
-    round.register().unwrap().end_round(vote.id(), false).unwrap();
+    round.register().unwrap().end_round(vote.id(), Standing::Retired).unwrap();
     assert!(round.is_secret_gone() && round.is_key_retired());
 }
 
@@ -284,7 +284,7 @@ fn a_restored_node_takes_back_the_finished_rounds_that_its_operator_has_not_remo
     bodies.now_ms += 30 * DAY_MS;
     let [ended, removed] = [(); 2].map(|()| bodies.later(&stale));
     bodies.deliver(&stale, &restored).unwrap();
-    bodies.deliver(&ended, &restored).unwrap().follow_retired_key().unwrap();
+    bodies.deliver(&ended, &restored).unwrap().follow_ending(Ending::KeyRetired).unwrap();
     let round = bodies.deliver(&removed, &restored).unwrap();
     round.retire().and_then(|_| round.remove()).unwrap();
 
@@ -292,7 +292,10 @@ fn a_restored_node_takes_back_the_finished_rounds_that_its_operator_has_not_remo
     for (sent, is_kept) in [(&stale, true), (&ended, true), (&removed, false)] {
         assert_eq!(restored.round(sent.id()).state(), RoundState::Removed);
         let (round, _) = run(&register, &sent.round());
-        register.end_round(sent.id(), false).and_then(|()| restored.tidy(bodies.now_ms)).unwrap();
+        register
+            .end_round(sent.id(), Standing::Retired)
+            .and_then(|()| restored.tidy(bodies.now_ms))
+            .unwrap();
         assert_eq!(round.state() == RoundState::Retired, is_kept);
         assert_eq!(work_of(&round).map(|path| path.exists()), [is_kept; 2]);
     }
@@ -326,7 +329,7 @@ fn a_register_runs_on_although_its_first_vote_ended_without_this_node() {
     let (folder, round) = (&bodies.folders[0], bodies.approve(&bodies.propose(), 0));
     let register = round.register().unwrap();
     let runs = || folder.tidy(bodies.now_ms).is_ok() && register.state() == RoundState::Approved;
-    round.follow_retired_key().unwrap();
+    round.follow_ending(Ending::KeyRetired).unwrap();
     assert!(runs());
     // What a failure between the round's two marks leaves.
     register.unmark(&["approved"]).unwrap();
@@ -336,20 +339,23 @@ fn a_register_runs_on_although_its_first_vote_ended_without_this_node() {
 }
 
 #[test]
-fn a_register_that_never_began_stops_once_its_vote_has_moved_or_its_series_is_removed() {
+fn a_register_stops_with_its_last_vote_only_until_its_board_has_made_a_block() {
     let bodies = Bodies::new();
-    let (folder, old, mut moved) = (&bodies.folders[0], bodies.propose(), bodies.propose());
-    let round = bodies.approve(&old, 0);
-    let on = moved.proposal.terms.on.as_mut().unwrap();
-    (on.vote, on.at_ms) = (old.id().0, 1);
-    bodies.upload(moved.proposal.terms, folder).unwrap();
+    let folder = &bodies.folders[0];
     let state_of = |sent: &Sent| {
         folder.tidy(bodies.now_ms).unwrap();
         folder.register(sent.register_id()).state()
     };
-    assert_eq!(state_of(&old), RoundState::Approved);
-    round.follow_retired_key().unwrap();
-    assert_eq!(state_of(&old), RoundState::Proposed);
+    for (has_run, state) in [(false, RoundState::Proposed), (true, RoundState::Approved)] {
+        let sent = bodies.propose();
+        let round = bodies.approve(&sent, 0);
+        if has_run {
+            folder.join_board(sent.register_id()).unwrap();
+        }
+        assert_eq!(state_of(&sent), RoundState::Approved);
+        round.remove().unwrap();
+        assert_eq!(state_of(&sent), state);
+    }
 
     let sent = bodies.propose();
     let series = bodies.approve_series(&sent);
@@ -357,4 +363,22 @@ fn a_register_that_never_began_stops_once_its_vote_has_moved_or_its_series_is_re
     series.remove().unwrap();
     assert_eq!(state_of(&sent), RoundState::Proposed);
     assert!(list(&folder.register(sent.register_id()).acts_dir()).unwrap().is_empty());
+}
+
+#[test]
+fn a_board_that_has_run_needs_no_yes_and_gives_a_restored_node_no_journal() {
+    let bodies = Bodies::new();
+    let sent = bodies.propose();
+    for (folder, has_journal) in [(bodies.restored(None), false), (bodies.folders[0].clone(), true)]
+    {
+        let round = bodies.deliver(&sent, &folder).unwrap();
+        let register = folder.register(sent.register_id());
+        folder.join_board(register.id()).and_then(|()| folder.tidy(bodies.now_ms)).unwrap();
+        assert!(register.open().is_ok() && !register.is_approved() && !round.is_approved());
+        assert_eq!(register.has_journal().unwrap(), has_journal);
+        assert!(register.acts_to_post().unwrap().is_empty());
+
+        register.remove().and_then(|()| folder.join_board(register.id())).unwrap();
+        assert_eq!(register.state(), RoundState::Removed);
+    }
 }

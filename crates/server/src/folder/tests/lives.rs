@@ -115,12 +115,12 @@ impl World {
                     return;
                 }
                 vote.here.has_finished |= folder.manifest().is_ok();
-                register.end_round(id, false).unwrap();
+                register.end_round(id, Standing::Retired).unwrap();
             }
             5 => {
                 vote.board = Board::Ended;
                 if how < 128 {
-                    folder.follow_retired_key().unwrap();
+                    folder.follow_ending(Ending::KeyRetired).unwrap();
                 }
             }
             8..=11 if register.state() == RoundState::Approved && vote.board != Board::Unlisted => {
@@ -133,12 +133,14 @@ impl World {
                         vote.here.is_owed_secret |= self.restores == 0 && !self.has_new_bodies;
                     }
                 } else if vote.board == Board::Ended {
-                    register.end_round(id, false).unwrap();
+                    register.end_round(id, Standing::Retired).unwrap();
                     (vote.here.held, vote.here.has_finished) = (None, true);
                 }
             }
-            12 | 13 if vote.board == Board::Ended => folder.follow_retired_key().unwrap(),
-            14 => node.register(stranger).end_round(id, false).unwrap(),
+            12 | 13 if vote.board == Board::Ended => {
+                folder.follow_ending(Ending::KeyRetired).unwrap()
+            }
+            14 => node.register(stranger).end_round(id, Standing::Retired).unwrap(),
             15 => drop(bodies.upload(bodies.bare_terms(id, stranger), node)),
             16 => drop(bodies.upload(bodies.stale_terms(id, stranger), node)),
             17 => self.votes.iter_mut().for_each(|vote| vote.here.held = None),
@@ -165,7 +167,7 @@ impl World {
             }
             (2, _, Board::Running) if runs => drop(register.begin_round(&vote.round)),
             (2, _, Board::Ended) if runs && vote.here.has_run => {
-                drop(register.end_round(id, false))
+                drop(register.end_round(id, Standing::Retired))
             }
             (3, Some(_), _) if folder.manifest().is_ok() && folder.proposal().is_some() => {
                 // That is how an operator makes room.

@@ -19,12 +19,12 @@ use parmix_protocol::{
     Round,
     federation::{Document, OnRegister, RoundKeys, SignedTerms, Terms},
     manifest::Manifest,
-    register::Register,
+    register::{Register, Standing},
 };
 use tempfile::TempDir;
 
 use super::*;
-use crate::{clock::Clock, exchange::Exchange, unix_ms};
+use crate::{clock::Clock, exchange::Exchange, life::Ending, unix_ms};
 
 const DAY_MS: u64 = 24 * 3_600_000;
 const WITNESS: usize = 4;

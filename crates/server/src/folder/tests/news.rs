@@ -21,7 +21,7 @@ async fn is_retired_by(peers: [u16; 2], answer: impl Fn(&Bodies, u16, &Sent) -> 
 /// The news of a node whose board has retired the round's key.
 fn news_of(bodies: &Bodies, author: u16, sent: &Sent, asker: u16, nonce: Digest) -> Vec<u8> {
     if !bodies.folders[usize::from(author)].round(sent.id()).is_retired() {
-        bodies.approve(sent, author.into()).follow_retired_key().unwrap();
+        bodies.approve(sent, author.into()).follow_ending(Ending::KeyRetired).unwrap();
     }
     bodies.exchange_at(author.into(), bodies.now_ms).news(NodeId(asker), nonce).unwrap()
 }
@@ -92,7 +92,7 @@ async fn operators_who_retire_a_round_by_hand_retire_it_nowhere_else() {
 async fn peers_that_have_removed_a_round_still_say_that_its_key_is_retired() {
     let removed = |bodies: &Bodies, peer: u16, sent: &Sent| {
         let round = bodies.approve(sent, peer.into());
-        round.follow_retired_key().and_then(|()| round.remove()).unwrap();
+        round.follow_ending(Ending::KeyRetired).and_then(|()| round.remove()).unwrap();
         true_news(bodies, peer, sent)
     };
     assert!(is_retired_by([1, 2], removed).await);

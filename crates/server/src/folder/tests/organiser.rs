@@ -152,14 +152,14 @@ fn a_replaced_declined_or_old_proposal_cannot_be_replayed() {
         order.iter().for_each(|sent| _ = bodies.deliver(sent, folder).unwrap());
         folder.approve(better.id().0, bodies.now_ms).unwrap();
         // The board has withdrawn it.
-        folder.round(replaced.id()).follow_retired_key().unwrap();
+        folder.round(replaced.id()).follow_ending(Ending::KeyRetired).unwrap();
         bodies.deliver(&declined, folder).unwrap().remove().unwrap();
         for sent in [&replaced, &declined] {
             let round = bodies.deliver(sent, folder).unwrap();
             assert!(round.state() == RoundState::Removed && !round.has_secret());
             assert!(folder.approve(sent.id().0, bodies.now_ms).is_err());
             // The manifest of a declined round stays until the board has ended that too.
-            round.follow_retired_key().unwrap();
+            round.follow_ending(Ending::KeyRetired).unwrap();
             let round = bodies.deliver(sent, folder).unwrap();
             assert!(round.state() == RoundState::Removed && !round.manifest_file().exists());
             assert!(folder.approve(sent.id().0, bodies.now_ms).is_err());
@@ -273,9 +273,10 @@ fn a_restored_node_takes_a_new_round_though_many_have_just_ended() {
     bodies.now_ms = ended[0].manifest.times.cutoff_ms + 1;
     let folder = &bodies.folders[0];
     ended.iter().for_each(|sent| _ = bodies.deliver(sent, folder).unwrap());
-    assert_eq!(folder.waiting_proposals(bodies.now_ms).unwrap(), 0);
+    let waiting = || bodies.exchange_at(0, bodies.now_ms).follow_plan().0.undecided.len();
+    assert_eq!(waiting(), 0);
     assert!(bodies.deliver(&bodies.propose(), folder).unwrap().has_secret());
-    assert_eq!(folder.waiting_proposals(bodies.now_ms).unwrap(), 1);
+    assert_eq!(waiting(), 1);
 }
 
 #[test]

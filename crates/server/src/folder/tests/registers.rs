@@ -68,7 +68,7 @@ fn the_board_s_approval_is_not_the_operator_s_and_still_keeps_the_record() {
     let round = bodies.deliver(&bodies.propose(), &bodies.folders[0]).unwrap();
     round.register().unwrap().begin_round(&round.manifest().unwrap()).unwrap();
     assert!(round.has_secret() && round.read().unwrap().round_secret.is_none());
-    round.follow_retired_key().unwrap();
+    round.follow_ending(Ending::KeyRetired).unwrap();
     assert!(round.state() == RoundState::Retired && round.is_secret_gone());
 }
 
@@ -81,7 +81,7 @@ fn a_key_is_destroyed_when_the_board_retires_its_round_though_the_proposal_comes
     let round = register.begin_round(&Round::new(late.manifest.clone()).unwrap()).unwrap();
     let unused = folder.unused_key_file(&late.proposal.terms.keys.of_nodes[0].unwrap());
     assert!(unused.exists());
-    round.follow_retired_key().unwrap();
+    round.follow_ending(Ending::KeyRetired).unwrap();
     assert!(!unused.exists());
     bodies.deliver(&late, folder).unwrap();
     assert!(!unused.exists() && round.is_secret_gone());
@@ -100,7 +100,7 @@ fn a_key_is_destroyed_when_its_round_has_a_secret_already_or_is_retired() {
     let secret = fs::read(round.secret_file()).unwrap();
     offer();
     assert_eq!(fs::read(round.secret_file()).unwrap(), secret);
-    round.follow_retired_key().unwrap();
+    round.follow_ending(Ending::KeyRetired).unwrap();
     offer();
     assert!(round.is_secret_gone());
 }

@@ -57,7 +57,7 @@ async fn a_server_that_never_takes_part_erases_its_key_whenever_it_hears_of_the_
     bodies.deliver(&ignored, folder).unwrap();
     for peer in [1, 2] {
         for sent in [&ignored, &late] {
-            bodies.approve(sent, peer.into()).follow_retired_key().unwrap();
+            bodies.approve(sent, peer.into()).follow_ending(Ending::KeyRetired).unwrap();
         }
         assert_eq!(copies(folder, &ignored).len(), 1);
         bodies.tell_news(&exchange, peer).await;

@@ -1,11 +1,11 @@
-//! What becomes of a register, a round or a series on a node (spec 3.16). The board decides a round's life, and the
-//! folder only follows it.
+//! What a node keeps of a register, a round or a series. The board decides a round's life, and the folder only follows it.
 //!
-//! These rules read no file and no clock. [`following`](super::following) gathers their facts, and carries them out.
+//! A deletion is decided for one item, on facts that are read under the folder's lock: see `folder/following.rs`.
 
 /// What the folder's marks ask for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Asked {
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Asked {
+    #[default]
     Nothing,
     Retire,
     Remove,
@@ -13,7 +13,7 @@ pub(super) enum Asked {
 
 /// How a round stands on the board that its manifest names, as far as this node knows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum OnBoard {
+pub(crate) enum OnBoard {
     /// No board has a say. This is a register, a series or a round of version 3, or its register is removed or has forked.
     NoSay,
     /// The board may yet approve it, or may have done so without this node.
@@ -29,7 +29,7 @@ pub(super) enum OnBoard {
 
 /// What a node keeps, from the least to the most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Keep {
+pub(crate) enum Keep {
     /// The proposal, so that a replay changes nothing.
     Proposal,
     /// The manifest too. A server needs it to ask for an abort or an extension, and a register to list its rounds.
@@ -40,25 +40,14 @@ pub(super) enum Keep {
     All,
 }
 
-/// What something that the operator has approved asks of its register.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Claim {
-    /// The register must run.
-    Run,
-    /// It neither starts the register nor stops it.
-    None,
-    /// It is called off. A register on which nothing has begun stops once all its claims are these, and keeps its files.
-    GivenUp,
-}
-
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Life {
+pub(crate) struct Life {
     pub asked: Asked,
     pub on_board: OnBoard,
 }
 
 impl Life {
-    pub(super) fn keep(self) -> Keep {
+    pub(crate) fn keep(self) -> Keep {
         match (self.asked, self.on_board) {
             (Asked::Nothing, _) => Keep::All,
             // A node votes on whole blocks, so it cannot leave out one of its board's rounds.
@@ -73,15 +62,13 @@ impl Life {
         }
     }
 
-    /// `has_moved` says that the organiser has since proposed the same vote on another register.
-    pub(super) fn claim(self, has_moved: bool) -> Claim {
-        match (self.asked, self.on_board) {
-            (Asked::Nothing, _) => Claim::Run,
-            (_, OnBoard::NoSay | OnBoard::Waiting) => Claim::GivenUp,
-            (_, OnBoard::Ended { .. }) if has_moved => Claim::GivenUp,
-            // The board has run, perhaps without this node, and holds the roll for later votes.
-            (Asked::Retire, _) => Claim::Run,
-            (Asked::Remove, _) => Claim::None,
-        }
+    /// Whether the operator's yes to it is a yes to its register. A board that has run holds the roll for later votes.
+    pub(crate) fn covers_register(self) -> bool {
+        self.asked == Asked::Nothing || (self.asked == Asked::Retire && self.has_reached_board())
+    }
+
+    /// Whether a board is known to have approved or ended it, so that calling it off stops no board.
+    pub(crate) fn has_reached_board(self) -> bool {
+        !matches!(self.on_board, OnBoard::NoSay | OnBoard::Waiting)
     }
 }

@@ -1,6 +1,6 @@
 """A proposal is withdrawn before its board has approved it, and its correction has a new register.
 
-The first approval of the correction posts the withdrawal, and the nodes then leave the old board. The witness has seen
+The first approval of the correction posts the withdrawal, and two bodies then remove the old register. The witness has seen
 the withdrawal, and approves next. In the control it is the first.
 """
 
@@ -18,6 +18,9 @@ with Life() as cluster:
     if not CONTROL:
         cluster.approve(correction, ["n0"])
         until("n4 to see the withdrawal", (cluster.dir / "n4/rounds" / first / "key-retired").exists)
+        for name in "n1", "n2":
+            for id in first, register:
+                cluster.ok("retire", name, "--round", id, "--remove", "--unfinished")
         until("two servers to leave the old board", lambda: not any(cluster.board(register, name) for name in ("n1", "n2")))
     cluster.await_proposal("n4", correction)
     said = cluster.run("approve", "n4", "--round", correction, say="yes\n")

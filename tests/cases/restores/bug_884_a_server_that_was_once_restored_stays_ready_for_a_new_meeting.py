@@ -13,8 +13,6 @@ with Life() as cluster:
     until("the end", (cluster.dir / "n0/rounds" / round / "retired").exists)
     if not CONTROL:
         cluster.lose_disk("n0")
-        until("the register", lambda: cluster.run("approve", "n0", "--round", register, say="yes\n").code == 0)
-        time.sleep(2)
     until("n0 to be ready", lambda: cluster.get("n0", "/readyz"))
     cluster.new_meeting("congress", after="annual", open="in 3h", more='approve_by = "in 2h"')
     series = cluster.propose_series("congress")
