@@ -38,7 +38,7 @@ A successor is still signed only on the operator's yes. A certificate makes a no
 | asked for an approval that it never gave (884) | 23 | 0 |
 | needs a second approval | 275 | 0 |
 | ready outside a board that runs | 206 | 0 |
-| six others, among them that no secret of a live round is destroyed | 0 | 0 |
+| seven others, among them that no secret of a live round is destroyed | 0 | 0 |
 
 The first column is a transcription of the old rules, since those lived inside HTTP handlers and could not be driven. It was written after the new ones, and with the three bugs known, so it shows that the promises can fail, and not that the simulation would have discovered them. The cases with real processes failed on the old program, and pass now.
 With events drawn one by one, 846 never came up in 300 seeds: it needs four in a row during one outage. It took a correction that bodies approve at once, as they do.

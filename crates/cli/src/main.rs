@@ -56,6 +56,14 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    let report_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        if parmix_server::is_for_want_of_a_thread(panic.payload()) {
+            eprintln!("error: {}", parmix_server::NO_THREAD);
+        } else {
+            report_panic(panic);
+        }
+    }));
     // Libraries panic when the system gives them no thread or no random bytes. The cause has been printed by then.
     catch_unwind(run).unwrap_or(ExitCode::FAILURE)
 }

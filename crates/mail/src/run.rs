@@ -101,9 +101,11 @@ impl<A: Addressee, Report: FnMut(&A, &Fate) + Send> Run<'_, A, Report> {
             }
         };
         thread::scope(|scope| {
-            for _ in 0..self.mailer.connections {
-                scope.spawn(work);
+            // A thread that the system refuses only means one connection fewer.
+            for _ in 1..self.mailer.connections {
+                let _ = thread::Builder::new().spawn_scoped(scope, work);
             }
+            work();
         });
         self.progress.lock().failure.take().map_or(Ok(()), Err)
     }

@@ -10,10 +10,11 @@ use crate::{
     constituency::MAX_CONSTITUENCIES,
     encode::canonical_json,
     manifest::round_name,
-    manifest::{Issuing, MAX_ISSUERS, Manifest, ManifestError, NodeInfo, check_board},
+    manifest::{
+        Issuing, MAX_ISSUERS, Manifest, ManifestError, NodeInfo, OtherVersion, check_board,
+    },
     register_id::RegisterId,
-    version::WITH_LINEAGE,
-    version::WITH_REGISTERS,
+    version::{VERSION, WITH_LINEAGE, WITH_REGISTERS},
 };
 
 const LONGEST_TERM_MS: u64 = 366 * 24 * 3_600_000;
@@ -136,6 +137,10 @@ impl Previous {
 pub enum RegisterError {
     #[error("the file cannot be read: {0}")]
     Syntax(String),
+    #[error(
+        "a newer parmix, of protocol version {0}, made it, and this one speaks version {VERSION}; use the newer one"
+    )]
+    Newer(u32),
     #[error("the file was reformatted; use the organiser's file exactly as it was issued")]
     NotCanonical,
     #[error(transparent)]
@@ -160,6 +165,10 @@ pub enum RegisterError {
 pub(crate) fn parse_canonical<T: Serialize + DeserializeOwned>(
     bytes: &[u8],
 ) -> Result<T, RegisterError> {
+    // A later version has fields of its own.
+    if let Some(other) = OtherVersion::of(bytes).filter(|other| other.version > VERSION) {
+        return Err(RegisterError::Newer(other.version));
+    }
     let file =
         serde_json::from_slice(bytes).map_err(|error| RegisterError::Syntax(error.to_string()))?;
     if canonical_json(&file) == bytes { Ok(file) } else { Err(RegisterError::NotCanonical) }

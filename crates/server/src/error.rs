@@ -32,12 +32,14 @@ pub enum Error {
     #[error("cannot start: {0}")]
     Start(io::Error),
     #[error(
-        "the board finalized an invalid block, so more nodes are dishonest than the round \
-         tolerates; keep this folder and tell the organiser: {0}"
+        "the board finalized a block that this program finds invalid. If the other nodes run a newer parmix, upgrade \
+         this one. If not, more nodes are dishonest than the round tolerates: keep this folder and tell the organiser: {0}"
     )]
     BadBlock(FinalizeError),
     #[error("a block that the index of chains names is not on the disk; start the node again")]
     MissingSection,
+    #[error("{}", crate::threads::NO_THREAD)]
+    NoThread,
     #[error("a bug stopped it; please report this, with the lines before it in the log")]
     Panic,
     #[error("a bug stopped it; please report this: {0}")]

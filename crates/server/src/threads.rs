@@ -90,6 +90,19 @@ impl PortThreads {
     }
 }
 
+/// What to tell a person when the system refuses a thread.
+pub const NO_THREAD: &str = "the system refuses this program another thread. End other programs, or raise the limit on \
+    processes (`ulimit -u`, or `TasksMax` for a service)";
+
+/// Whether this is the panic with which tokio, rayon or the standard library answers such a refusal. They have no error
+/// for it where they start a thread by themselves.
+pub fn is_for_want_of_a_thread(panic: &(dyn std::any::Any + Send)) -> bool {
+    const SIGNS: [&str; 3] =
+        ["OS can't spawn worker thread", "ThreadPoolBuildError", "failed to spawn thread"];
+    let message = panic.downcast_ref::<String>();
+    message.is_some_and(|message| SIGNS.iter().any(|sign| message.contains(sign)))
+}
+
 fn port_runtime(name: &str, threads: usize, niceness: i32) -> io::Result<Runtime> {
     // A blocking thread inherits the priority of the worker that starts it, so this one is set and not added.
     let priority = getpriority_process(Some(getpid()))? + niceness;

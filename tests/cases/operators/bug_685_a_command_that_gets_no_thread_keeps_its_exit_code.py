@@ -17,6 +17,8 @@ def under_each_fault(cluster, command):
         print(f"{arguments[0]} with {fault}: exit {said.code}", *(said.err.strip().splitlines()[-3:] if said.code else []))
         if said.code not in range(6):
             panics.append(f"{arguments[0]} with {fault} exits with {said.code}")
+        if fault.startswith("clone") and "panicked" in said.err:
+            panics.append(f"{arguments[0]} with {fault} shows a panic")
 
 
 with Cluster() as cluster:

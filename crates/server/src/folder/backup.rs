@@ -128,6 +128,7 @@ impl Folder {
         let mut damaged = Vec::new();
         if self.key_file().try_exists().at(&self.key_file())? {
             self.check_owner()?;
+            self.check_format()?;
             damaged = self.damaged_secrets(backup, &contents)?;
             // Any backup of the identity can mend the key, but a round runs only in its own federation.
             match self.check_same_federation(&contents) {

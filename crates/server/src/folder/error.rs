@@ -29,6 +29,12 @@ pub enum FolderError {
         "{0} has not joined a federation; run `parmix join` with the organiser's federation.json"
     )]
     NotJoined(PathBuf),
+    #[error(
+        "a newer parmix, of protocol version {1}, has run on {0}, and this one speaks version {own}. It has changed \
+         nothing: install the newer one again",
+        own = parmix_protocol::version::VERSION
+    )]
+    Newer(PathBuf, u32),
     #[error("another process is using {0}; stop it first")]
     InUse(PathBuf),
     #[error(

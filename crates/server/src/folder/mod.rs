@@ -7,6 +7,7 @@
 //! | `public.json` | what the body gives to the organiser, once | restore a backup |
 //! | `federation.json`, `node.toml` | the nodes and the organiser, and local settings | restore a backup |
 //! | `joined/` | a mark for each federation that it has joined | made again |
+//! | `format` | the latest protocol version that has run here, which keeps older programs out | written again |
 //! | `restored` | marks that its peers have yet to tell it what it has lost | it may call itself ready too soon |
 //! | `peers-keys.json` | the one-time keys that other nodes offer | fetched again |
 //! | `backups/` | encrypted backups, for the operator to copy elsewhere | `parmix backup` |
@@ -24,6 +25,7 @@ mod error;
 mod facts;
 mod files;
 mod following;
+mod format;
 mod item;
 mod known;
 mod line;
@@ -305,6 +307,7 @@ impl Folder {
     /// the operator's commands both do.
     fn lock_rounds(&self) -> Result<Lock, FolderError> {
         self.check_owner()?;
+        self.check_format()?;
         let dir = self.dir_of(Kind::Round);
         if !dir.is_dir() {
             create_dir_durably(&dir).at(&dir)?;
@@ -342,6 +345,7 @@ impl Folder {
 
     fn key_seed(&self) -> Result<Seed, FolderError> {
         self.check_owner()?;
+        self.check_format()?;
         read_seed(&self.key_file())?.ok_or_else(|| FolderError::NoKeys(self.0.clone()))
     }
 

@@ -103,6 +103,10 @@ pub fn serve_with(
     let (membership, settings) = (folder.membership()?, folder.settings()?);
     let lock = folder.lock()?;
     upgrade::refuse_unfinished_round(&folder)?;
+    // A node with a full disk still serves what it has.
+    if let Err(error) = folder.note_format() {
+        tracing::warn!(%error, "cannot note this program's version in its folder");
+    }
     let budget = Budget::new(settings.memory_mib);
     budget.apply();
     let cores = std::thread::available_parallelism().map_or(1, usize::from);

@@ -18,7 +18,7 @@ use tokio::{
 use tracing::{Span, span::EnteredSpan};
 
 use super::{Resources, register};
-use crate::{Error, folder::RegisterFolder};
+use crate::{Error, folder::RegisterFolder, threads::is_for_want_of_a_thread};
 
 /// The limit on blocking threads for a register's tasks. Every peer and every blob can ask for one, and on
 /// an overloaded host more threads only add to the load.
@@ -48,7 +48,13 @@ impl Runner {
                 tracing::error_span!("register", id = %format_args!("{:.12}", folder.id().0));
             let run = || span.in_scope(|| run(&folder, &resources, stopped, &failed));
             catch_unwind(AssertUnwindSafe(run))
-                .unwrap_or(Err(Error::Panic))
+                .unwrap_or_else(|panic| {
+                    Err(if is_for_want_of_a_thread(&*panic) {
+                        Error::NoThread
+                    } else {
+                        Error::Panic
+                    })
+                })
                 .unwrap_or_else(&failed);
             crate::memory::release_unused();
         });

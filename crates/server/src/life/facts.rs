@@ -6,7 +6,10 @@ use std::{
 };
 
 use parmix_crypto::{Digest, RoundId};
-use parmix_protocol::register::{RegisterId, Standing};
+use parmix_protocol::{
+    register::{RegisterId, Standing},
+    version::VERSION,
+};
 use serde::{Deserialize, Serialize};
 
 use super::Asked;
@@ -111,6 +114,8 @@ pub(crate) struct Observed {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub(crate) struct Report {
+    /// The protocol version of its program. Releases up to 0.5.0 name none.
+    pub version: u32,
     /// The registers that it runs, and the rounds and series that its operator has approved and that have not ended.
     pub backed: BTreeSet<Digest>,
     /// The rounds whose boards have retired the key.
@@ -122,7 +127,7 @@ pub(crate) struct Report {
 impl Stored {
     /// Its report on those `recent` items that peers may still hold as proposals.
     pub(crate) fn report(&self, recent: &[Digest]) -> Report {
-        let mut report = Report::default();
+        let mut report = Report { version: VERSION, ..Report::default() };
         for &id in recent {
             let register = self.registers.get(&RegisterId(id));
             report.backed.extend(register.is_some_and(Register::is_joined).then_some(id));

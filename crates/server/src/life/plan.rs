@@ -3,7 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use parmix_crypto::{Digest, RoundId};
-use parmix_protocol::register::{RegisterId, Standing};
+use parmix_protocol::{
+    register::{RegisterId, Standing},
+    version::VERSION,
+};
 
 use super::{Asked, Board, LiveRound, Observed, Place, Register, Report, Stored, Trouble, Vote};
 
@@ -36,6 +39,8 @@ pub(crate) enum Ending {
 
 pub(crate) fn plan(stored: &Stored, observed: &Observed) -> Plan {
     let (node, mut plan) = (Node { stored, observed }, Plan::default());
+    let newer = observed.reports.iter().filter(|report| report.version > VERSION);
+    plan.troubles.extend((newer.count() > stored.tolerate).then_some(Trouble::Outdated));
     plan.troubles.extend(stored.is_newly_restored.then_some(Trouble::NewlyRestored));
     plan.troubles.extend(stored.unreadable.iter().cloned().map(Trouble::Unreadable));
     plan.troubles.extend(stored.lost_registers.iter().copied().map(Trouble::Fetching));

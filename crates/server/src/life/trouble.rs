@@ -6,6 +6,8 @@ use parmix_protocol::register::RegisterId;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum Trouble {
+    #[error("other servers run a newer parmix, whose rounds this one cannot follow; upgrade it")]
+    Outdated,
     #[error("this node was restored, and has yet to hear from enough servers what it has lost")]
     NewlyRestored,
     #[error("{0}")]
@@ -56,7 +58,8 @@ impl Trouble {
     pub(crate) fn needs_operator(&self) -> bool {
         matches!(
             self,
-            Self::Unreadable(_)
+            Self::Outdated
+                | Self::Unreadable(_)
                 | Self::Awaited(_)
                 | Self::AwaitedOnSuccessor(_)
                 | Self::LostSecret(_)

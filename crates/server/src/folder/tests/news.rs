@@ -130,3 +130,18 @@ async fn a_lost_round_or_register_is_fetched_again_on_the_word_of_t_plus_one_ser
     }
     assert_eq!(declined.state(), RoundState::Proposed);
 }
+
+#[tokio::test]
+async fn a_node_is_told_to_upgrade_once_t_plus_one_servers_run_a_newer_program() {
+    let bodies = Bodies::new();
+    let exchange = bodies.exchange_at(0, bodies.now_ms);
+    let version = parmix_protocol::version::VERSION + 1;
+    let news = serde_json::json!({"box_keys": [], "proposals": [], "version": version}).to_string();
+    bodies.tell_news(&exchange, 3).await;
+    for (peer, is_enough) in [(1, false), (WITNESS as u16, false), (2, true)] {
+        let answer = bodies.signed_by(peer, news.as_bytes());
+        exchange.read_news(NodeId(peer), NONCE, &answer[..]).await.unwrap();
+        let troubles = exchange.follow_plan().0.troubles;
+        assert_eq!(troubles.contains(&crate::life::Trouble::Outdated), is_enough);
+    }
+}

@@ -20,6 +20,7 @@ pub(super) enum Broken {
     SentToABoardThatNobodyRuns,
     AskedForAnApprovalThatItNeverGave,
     MissesASecretThatNobodyNeeds,
+    ToldByLiarsToUpgrade,
 }
 
 impl World {
@@ -86,6 +87,7 @@ impl World {
                 let is_wanted = self.nodes.iter().any(|node| node.approved.contains(&id.0));
                 self.require(is_wanted, Broken::MissesASecretThatNobodyNeeds);
             }
+            Trouble::Outdated => self.require(false, Broken::ToldByLiarsToUpgrade),
             _ => {}
         }
     }
