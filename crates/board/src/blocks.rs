@@ -2,14 +2,17 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    mem::take,
     sync::Arc,
     time::Duration,
 };
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
+use futures::future::{BoxFuture, FutureExt, OptionFuture};
 use parmix_crypto::Digest;
 use parmix_protocol::chain::{Block, Committee, Finality, Header, NodeId};
+use tokio::sync::oneshot;
 
 use crate::{
     backoff::Backoff,
@@ -38,6 +41,15 @@ pub(crate) struct Blocks {
     pub tasks: Tasks,
     /// Tasks that wait on this are also woken when a block is stored.
     pub received: Watched<Arrivals>,
+    pub writes: Watched<Writes>,
+}
+
+/// What waits for the next sync of the store.
+#[derive(Default)]
+pub(crate) struct Writes {
+    kept: Vec<Arc<Block>>,
+    certified: Vec<(Arc<Block>, Finality)>,
+    waiting: Vec<oneshot::Sender<()>>,
 }
 
 /// What peers have sent and no task has used yet. It is checked only when it is wanted.
@@ -178,23 +190,55 @@ impl Blocks {
         Ok(block)
     }
 
-    /// See [`Store::commit`].
-    pub async fn commit(self: &Arc<Self>, chain: Vec<(Arc<Block>, Finality)>) -> Result<(), Error> {
-        let commit = self.blocking(move |blocks| blocks.store.commit(&chain));
-        self.tasks.timed(Part::SyncFinality, commit).await?;
+    /// Makes `certified` the ends of the next runs, as [`Store::write`] does.
+    pub async fn commit(&self, certified: Vec<(Arc<Block>, Finality)>) -> Result<(), Error> {
+        self.enqueue(|writes| writes.certified.extend(certified)).await?;
         let view = self.store.tip().view;
         self.received.update(|received| received.forget_through(view));
         Ok(())
     }
 
-    /// Makes `block` durable, whether or not it ever becomes final.
-    pub async fn keep(self: &Arc<Self>, block: &Arc<Block>) -> Result<(), Error> {
-        if self.store.header(&block.digest()).is_some() {
-            return Ok(());
+    /// Makes `block` durable, whether or not it ever becomes final. The result need not be awaited.
+    pub fn keep(&self, block: &Arc<Block>) -> impl Future<Output = Result<(), Error>> + use<> {
+        self.keep_all(vec![block.clone()])
+    }
+
+    /// As [`Blocks::keep`].
+    pub fn keep_all(
+        &self,
+        mut blocks: Vec<Arc<Block>>,
+    ) -> impl Future<Output = Result<(), Error>> + use<> {
+        blocks.retain(|block| self.store.header(&block.digest()).is_none());
+        let written =
+            (!blocks.is_empty()).then(|| self.enqueue(|writes| writes.kept.extend(blocks)));
+        OptionFuture::from(written).map(|written| written.unwrap_or(Ok(())))
+    }
+
+    fn enqueue(&self, add: impl FnOnce(&mut Writes)) -> BoxFuture<'static, Result<(), Error>> {
+        let (done, written) = oneshot::channel();
+        self.writes.update(|writes| {
+            add(writes);
+            writes.waiting.push(done);
+        });
+        written.map(|written| written.map_err(|_| Error::Stopped)).boxed()
+    }
+
+    /// Stores all that waits with one sync, again and again. So a slow disk adds a delay, and no backlog.
+    pub async fn write(self: Arc<Self>) -> Result<(), Error> {
+        loop {
+            let next = |writes: &mut Writes| (!writes.waiting.is_empty()).then(|| take(writes));
+            let Writes { mut kept, certified, waiting } = self.writes.until(next).await;
+            kept.retain(|block| self.store.header(&block.digest()).is_none());
+            if !kept.is_empty() || !certified.is_empty() {
+                let part = if kept.is_empty() { Part::SyncFinality } else { Part::SyncBlock };
+                let began = self.tasks.now();
+                self.store.simulated_delay().await;
+                self.blocking(move |blocks| blocks.store.write(&kept, &certified)).await?;
+                self.tasks.spent(part, began);
+            }
+            self.received.wake();
+            waiting.into_iter().for_each(|done| _ = done.send(()));
         }
-        let block = block.clone();
-        let keep = move |blocks: &Self| blocks.store.keep(&block).map(|()| blocks.received.wake());
-        self.tasks.timed(Part::SyncBlock, self.blocking(keep)).await
     }
 
     pub fn request_history(&self, peer: NodeId, first: u64, last: u64) {

@@ -20,7 +20,7 @@ use tokio::sync::{oneshot, watch};
 use crate::{
     app::App,
     config::Config,
-    engine::{PARTITION, VoteFiles, sections_in},
+    engine::VoteFiles,
     error::Error,
     guard::Mark,
     health::Health,
@@ -34,7 +34,7 @@ use crate::{
 };
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
-/// What the engine writes and syncs in a new file of votes, before the first vote.
+/// What release 0.5.0 wrote and synced in a new file of votes, before the first vote.
 const SECTION_HEADER_LEN: u64 = 4096;
 
 /// Marks `journal_dir` as the journal of a key that has never voted in this round.
@@ -69,18 +69,18 @@ fn draft_path(journal_dir: &Path) -> PathBuf {
 /// Copies the mark and each file of votes into a new file, so that what the node reads there is on the disk.
 ///
 /// An earlier run may have ended at a failed sync. Its bytes can still be read, and no further sync of the old
-/// file would store them. The files hold only the last few views.
-fn renew_journal(journal_dir: &Path) -> Result<(), Error> {
+/// file would store them. The files are small.
+fn renew_journal(journal_dir: &Path, votes: &VoteFiles) -> Result<(), Error> {
     let (folder, draft) = (journal_dir.join("board"), draft_path(journal_dir));
     let mark = mark_path(journal_dir);
     renew(&mark, &draft, &fs::read(&mark).map_err(Error::disk(&mark))?)?;
-    let votes = folder.join(PARTITION);
-    let sections = sections_in(&votes).map_err(Error::disk(&votes))?;
-    for (_, section) in &sections {
-        renew(section, &draft, &read_section(section).map_err(Error::disk(section))?)?;
+    let paths = votes.paths()?;
+    for path in &paths {
+        let bytes = if votes.is_log(path) { fs::read(path) } else { read_section(path) };
+        renew(path, &draft, &bytes.map_err(Error::disk(path))?)?;
     }
-    if !sections.is_empty() {
-        sync_folder(&votes)?;
+    if !paths.is_empty() {
+        sync_folder(&votes.folder)?;
     }
     sync_folder(&folder)
 }
@@ -97,8 +97,7 @@ fn renew(path: &Path, draft: &Path, bytes: &[u8]) -> Result<(), Error> {
     }
 }
 
-/// A file whose first sync failed may be unreadable for good. It holds no vote, and the engine begins an empty
-/// one afresh.
+/// A file of release 0.5.0 whose first sync failed may be unreadable for good. It holds no vote, and counts as empty.
 fn read_section(path: &Path) -> io::Result<Vec<u8>> {
     fs::read(path).or_else(|error| {
         let holds_no_vote = fs::metadata(path)?.len() <= SECTION_HEADER_LEN;
@@ -247,13 +246,15 @@ impl Launch {
             .with_worker_threads(2)
             .with_max_blocking_threads(16);
         real::Runner::new(settings).start(|context| async move {
-            let open = || {
-                renew_journal(&config.journal_dir)?;
+            let vote_folder = Box::new(VoteFiles::within(config.journal_dir.join("board")));
+            let open = async {
+                renew_journal(&config.journal_dir, &vote_folder)?;
+                let votes = vote_folder.read(&context).await?;
                 let mark = OsFile::open(&mark_path(&config.journal_dir))?;
                 let genesis = config.committee.genesis();
-                Ok((mark, Store::open(Box::new(blocks), Box::new(synced), genesis)?))
+                Ok((mark, votes, Store::open(Box::new(blocks), Box::new(synced), genesis)?))
             };
-            let (mark, store) = match open() {
+            let (mark, votes, store) = match open.await {
                 Ok(opened) => opened,
                 Err(error) => return error,
             };
@@ -263,16 +264,23 @@ impl Launch {
             let tasks = Tasks::new(context.child("node"));
             let probe = Arc::new(probe);
             let sync_disks = sync_probes(probe.clone(), data_probe, tasks.clone());
-            let parts =
-                Parts { app, keys, store, mark, sync_disks, transport, tasks: tasks.clone() };
+            let parts = Parts {
+                app,
+                keys,
+                store,
+                mark,
+                vote_folder,
+                votes,
+                sync_disks,
+                transport,
+                tasks: tasks.clone(),
+            };
             let replica = Replica::new(&config, parts);
             feed(&replica, &tasks);
             tasks.spawn(probe_disk(probe, tasks.clone()));
             *slot.write() = Arc::downgrade(&replica);
-            let folder = config.journal_dir.join("board");
-            let votes = VoteFiles { storage: context.child("journal"), folder };
             tokio::select! {
-                error = replica.run(context.child("engine"), votes) => error,
+                error = replica.run(context.child("engine")) => error,
                 _ = stopped => Error::Stopped,
             }
         })

@@ -15,7 +15,7 @@ use crate::{
     history::{self, Checked},
     links::{Channel, LAGGING},
     message::{Control, encode},
-    store::Stored,
+    store::{Stored, Tip},
     tasks::Tasks,
     timings::Part,
     votes::Certificates,
@@ -30,6 +30,8 @@ const MAX_UNAPPLIED_BLOCKS: u64 = 8;
 /// The most blocks that are read in one go, and the bytes after which no more are.
 const DELIVERED_TOGETHER: usize = 128;
 const DELIVERED_BYTES: usize = 4 << 20;
+/// The bytes after which no more blocks are made final with one sync.
+const COMMITTED_BYTES: usize = 16 << 20;
 /// The longest wait for one peer's history, in usual timeouts: if it has not said that an answer follows, and if it has.
 const SILENT_PATIENCE: u32 = 4;
 const SENDING_PATIENCE: u32 = 32;
@@ -93,6 +95,15 @@ struct Missing {
     height: Option<u64>,
 }
 
+/// The blocks from the tip to one that has a certificate.
+enum Run {
+    /// All are here, and this is the last.
+    Whole(Arc<Block>),
+    Lacks(Missing),
+    /// The first does not follow the tip. These are its header and the later ones.
+    Forks(Header, Vec<Header>),
+}
+
 impl BlockFollower {
     pub fn applied(&self) -> Applied {
         self.applied.with(|applied| *applied)
@@ -129,12 +140,15 @@ impl BlockFollower {
         Ok(Ancestry { height, pending: pending.into() })
     }
 
-    /// Waits until every block now known to be final is stored, and the app is not far behind.
+    /// Waits until every block now known to be final is stored, and the app is not far behind. No view waits for the sync
+    /// of the last one's proof.
     async fn catch_up(&self) {
-        let final_view = self.certificates.final_view();
+        let (store, (final_view, last)) =
+            (&self.blocks.store, self.certificates.final_view_and_block());
         let is_close = |applied: &mut Applied| {
-            let tip = self.blocks.store.tip();
-            tip.view >= final_view && tip.height <= applied.height + MAX_UNAPPLIED_BLOCKS
+            let (tip, last) = (store.tip(), last.and_then(|last| store.header(&last)));
+            let is_stored = tip.view >= final_view || last.is_some_and(|it| tip.is_parent_of(&it));
+            is_stored && tip.height <= applied.height + MAX_UNAPPLIED_BLOCKS
         };
         self.applied.until_true(is_close).await;
     }
@@ -145,9 +159,8 @@ impl BlockFollower {
         let mut download_through = 0;
         loop {
             let tip = blocks.store.tip();
-            let (digest, certificate) = self.certificates.next_final_after(tip.view).await;
-            let Some(Missing { digest: missing, .. }) = self.advance(digest, certificate).await?
-            else {
+            let finals = self.certificates.finals_after(tip.view).await;
+            let Some(Missing { digest: missing, .. }) = self.advance(finals).await? else {
                 continue;
             };
             // Fetching block by block is for short gaps. The gap is measured to the latest finalization, because the
@@ -197,7 +210,7 @@ impl BlockFollower {
         last.goal.take_if(|(goal, _)| goal.height < first);
         let mut missing = None;
         if let Some((goal, certificate)) = &last.goal {
-            missing = self.advance(goal.digest(), certificate.clone()).await?;
+            missing = self.advance(vec![(goal.digest(), certificate.clone())]).await?;
             if missing.is_none() {
                 return Ok(Outcome::Advanced);
             }
@@ -297,9 +310,8 @@ impl BlockFollower {
             }
             kept.push(block);
         }
-        if is_of_use && !kept.is_empty() {
-            self.blocks.blocking(move |blocks| blocks.store.keep_all(&kept)).await?;
-            self.blocks.received.wake();
+        if is_of_use {
+            self.blocks.keep_all(kept).await?;
         }
         if !certified.is_empty() {
             self.commit(certified).await?;
@@ -370,49 +382,68 @@ impl BlockFollower {
         self.work.notify_one();
     }
 
-    /// Makes the certified block `digest` final with its ancestors, or else returns the newest of them that is missing.
+    /// Makes as many of the `certified` blocks final as it can, in order, with their ancestors and with one sync. If it
+    /// cannot do so for the first, it returns the newest block that is missing for that.
     async fn advance(
         &self,
-        digest: Digest,
-        certificate: Certificate,
+        certified: Vec<(Digest, Certificate)>,
     ) -> Result<Option<Missing>, Error> {
-        let (blocks, tip) = (&self.blocks, self.blocks.store.tip());
-        let Some(certified) = blocks.find(digest).await? else {
-            return Ok(Some(Missing { digest, height: None }));
-        };
-        // A run can be long, so only its headers are held.
-        let (mut oldest, mut descendants) = (*certified.header(), Vec::new());
-        if oldest.height > tip.height + 1 {
-            // Received blocks may be evicted before the rest of the run is here.
-            blocks.keep(&certified).await?;
+        let (mut tip, mut ends, mut bytes) = (self.blocks.store.tip(), Vec::new(), 0);
+        for (digest, certificate) in certified {
+            match self.trace(tip, digest).await? {
+                Run::Whole(end) => {
+                    (tip, bytes) = (Tip::at(end.header()), bytes + end.encoded_len());
+                    ends.push((
+                        end,
+                        Finality { anchor: None, descendants: Vec::new(), certificate },
+                    ));
+                }
+                _ if !ends.is_empty() => break,
+                Run::Lacks(missing) => return Ok(Some(missing)),
+                Run::Forks(header, descendants) => {
+                    let finality = Finality { anchor: None, descendants, certificate };
+                    self.report_fork(FinalHeader { header, finality }).await?;
+                    // The node follows neither side, but stays up so that its app can spread the evidence.
+                    return std::future::pending().await;
+                }
+            }
+            if bytes >= COMMITTED_BYTES {
+                break;
+            }
         }
+        self.commit(ends).await?;
+        Ok(None)
+    }
+
+    /// Follows the block `digest` back to `tip`. The blocks on the way are stored before any later commit.
+    async fn trace(&self, tip: Tip, digest: Digest) -> Result<Run, Error> {
+        let blocks = &self.blocks;
+        let Some(end) = blocks.find(digest).await? else {
+            return Ok(Run::Lacks(Missing { digest, height: None }));
+        };
+        // A run can be long, so only its headers are held, and the blocks that are not stored.
+        let (mut oldest, mut descendants, mut found) = (*end.header(), Vec::new(), Vec::new());
         while oldest.height > tip.height + 1 {
             descendants.push(oldest);
             if let Some(parent) = blocks.store.header(&oldest.parent) {
                 oldest = parent;
             } else if let Some(parent) = blocks.find(oldest.parent).await? {
-                blocks.keep(&parent).await?;
                 oldest = *parent.header();
+                found.push(parent);
             } else {
-                return Ok(Some(Missing {
-                    digest: oldest.parent,
-                    height: Some(oldest.height - 1),
-                }));
+                // Received blocks may be evicted before the rest of the run is here.
+                found.push(end);
+                blocks.keep_all(found).await?;
+                let height = Some(oldest.height - 1);
+                return Ok(Run::Lacks(Missing { digest: oldest.parent, height }));
             }
         }
         if !tip.is_parent_of(&oldest) {
             descendants.reverse();
-            let finality = Finality { anchor: None, descendants, certificate };
-            self.report_fork(FinalHeader { header: oldest, finality }).await?;
-            // The node follows neither side, but stays up so that its app can spread the evidence.
-            return std::future::pending().await;
+            return Ok(Run::Forks(oldest, descendants));
         }
-        self.commit(vec![(
-            certified,
-            Finality { anchor: None, descendants: Vec::new(), certificate },
-        )])
-        .await?;
-        Ok(None)
+        drop(blocks.keep_all(found));
+        Ok(Run::Whole(end))
     }
 
     async fn commit(&self, certified: Vec<(Arc<Block>, Finality)>) -> Result<(), Error> {

@@ -12,7 +12,6 @@ use std::{
 use bytes::Bytes;
 use commonware_codec::DecodeExt;
 use commonware_consensus::Viewable;
-use commonware_runtime::Storage;
 use parking_lot::Mutex;
 use parmix_protocol::chain::{NodeId, quorum_for};
 use rand_core::{CryptoRng, Rng};
@@ -75,9 +74,9 @@ pub(crate) struct JoinState {
 
 impl Joiner {
     /// Returns when the engine may start.
-    pub async fn join<E: Environment, S: Storage>(
+    pub async fn join<E: Environment>(
         &self,
-        context: &mut Context<E, S>,
+        context: &mut Context<E>,
     ) -> Result<Arc<Guard>, Error> {
         let journal = self.read_journal(context).await?;
         self.state.lock().journal_read = true;
@@ -126,9 +125,9 @@ impl Joiner {
     }
 
     /// Asks peers until their answers bound the views in which this node may have forgotten a vote.
-    async fn learn_bound<E: Environment, S: Storage>(
+    async fn learn_bound<E: Environment>(
         &self,
-        survey: &mut Survey<'_, E, S>,
+        survey: &mut Survey<'_, E>,
     ) -> Result<Guard, Error> {
         let nodes = self.keys.in_order().len();
         let grounds = loop {
@@ -265,9 +264,9 @@ impl Joiner {
     }
 
     /// A corrupt journal counts as lost.
-    async fn read_journal<E: Environment, S: Storage>(
+    async fn read_journal<E: Environment>(
         &self,
-        context: &mut Context<E, S>,
+        context: &mut Context<E>,
     ) -> Result<Journal, Error> {
         if let Some(journal) = Journal::read(context, &self.keys, &self.certificates).await? {
             return Ok(journal);
@@ -300,9 +299,9 @@ enum Grounds {
 }
 
 /// The hellos of one start, and what their answers have shown.
-struct Survey<'a, E, S> {
+struct Survey<'a, E> {
     joiner: &'a Joiner,
-    context: &'a mut Context<E, S>,
+    context: &'a mut Context<E>,
     journal: Journal,
     /// `None` while the journal may be lost.
     bound: Option<u64>,
@@ -316,7 +315,7 @@ struct Survey<'a, E, S> {
     has_voted: bool,
 }
 
-impl<E: Environment, S: Storage> Survey<'_, E, S> {
+impl<E: Environment> Survey<'_, E> {
     fn grounds(&self, nodes: usize) -> Option<Grounds> {
         let Joiner { follower, certificates, fewest_peers, .. } = self.joiner;
         // A block that the app has yet to apply may open the next round.

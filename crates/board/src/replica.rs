@@ -8,7 +8,6 @@ use std::{
 
 use bytes::Bytes;
 use commonware_codec::DecodeExt;
-use commonware_runtime::Storage;
 use parking_lot::Mutex;
 use parmix_protocol::chain::NodeId;
 use tokio::sync::Notify;
@@ -20,7 +19,10 @@ use crate::{
     compact::CompactBlocks,
     config::Config,
     demand::{Demand, is_unsettled},
-    engine::{self, AppCalls, Automaton, Context, Environment, Network},
+    engine::{
+        self, AppCalls, Automaton, Context, Environment, Network, Outbox, VoteStorage,
+        vote_log::{Sections, VoteFolder},
+    },
     error::Error,
     follow::BlockFollower,
     guard::{Mark, fewest_peers},
@@ -39,7 +41,8 @@ use crate::{
 
 /// A voting node whose app is this many views behind is catching up again.
 const FAR_BEHIND: u64 = 100;
-/// So is one whose app has lacked a final block for this long, and been given none, as when its disk hangs.
+/// So is one whose votes have waited this long, or whose app has lacked a final block and been given none, as when a
+/// disk hangs.
 const STUCK: Duration = Duration::from_secs(5);
 /// Each view that the engine leaps over without a final block costs it 2 kB.
 const LONGEST_LEAP: u64 = 4096;
@@ -50,6 +53,9 @@ pub(crate) struct Parts {
     pub keys: Arc<Keys>,
     pub store: Store,
     pub mark: Mark,
+    pub vote_folder: Box<dyn VoteFolder>,
+    /// What that folder holds, unless it is damaged.
+    pub votes: Option<Sections>,
     pub sync_disks: SyncDisks,
     pub transport: Box<dyn Transport>,
     pub tasks: Tasks,
@@ -68,6 +74,7 @@ pub(crate) struct Replica {
     backoff: Arc<Backoff>,
     follower: Arc<BlockFollower>,
     automaton: Automaton,
+    votes: Arc<VoteStorage>,
     network: Arc<Network>,
     compact: Arc<CompactBlocks>,
     pacemaker: Arc<Pacemaker>,
@@ -81,7 +88,8 @@ pub(crate) struct Replica {
 
 impl Replica {
     pub fn new(config: &Config, parts: Parts) -> Arc<Self> {
-        let Parts { app, keys, store, mark, sync_disks, transport, tasks } = parts;
+        let Parts { app, keys, store, mark, vote_folder, votes, sync_disks, transport, tasks } =
+            parts;
         let nodes = config.committee.keys().len();
         let timeouts = config.timeouts.for_nodes(nodes);
         let links = Arc::new(Links::new(config.me, nodes, transport, tasks.clone()));
@@ -95,6 +103,7 @@ impl Replica {
             backoff: backoff.clone(),
             tasks: tasks.clone(),
             received: Default::default(),
+            writes: Default::default(),
         });
         let follower = Arc::new(BlockFollower {
             app: app.clone(),
@@ -138,7 +147,9 @@ impl Replica {
             blocks.clone(),
             certificates.clone(),
         ));
-        let network = Arc::new(Network::new(keys, links.clone()));
+        let outbox = Arc::new(Outbox::new(tasks.clone()));
+        let votes = Arc::new(VoteStorage::new(vote_folder, votes, outbox.clone(), tasks.clone()));
+        let network = Arc::new(Network::new(keys, links.clone(), outbox));
         let calls = AppCalls::new(app.clone(), config, tasks.clone());
         let demand = Arc::new(Demand {
             app: calls.clone(),
@@ -170,6 +181,7 @@ impl Replica {
             backoff,
             follower,
             automaton,
+            votes,
             network,
             compact,
             pacemaker,
@@ -179,23 +191,21 @@ impl Replica {
         })
     }
 
-    /// Runs until something fails. `journal` is the storage for the engine's votes.
-    pub async fn run(&self, context: impl Environment, journal: impl Storage) -> Error {
+    /// Runs until something fails.
+    pub async fn run(&self, context: impl Environment) -> Error {
+        self.tasks.spawn(self.blocks.clone().write());
+        self.tasks.spawn(self.network.outbox.clone().release());
         self.tasks.spawn(self.follower.clone().follow());
         self.tasks.spawn(self.follower.clone().deliver());
         self.tasks.spawn(self.follower.clone().announce_lag());
         self.tasks.spawn(self.rivals.clone().compare());
         self.tasks.spawn(self.probe.clone().time_disks());
         let rng = context.child("confirming");
-        let mut context = Context::new(
-            context,
-            journal,
-            self.backoff.clone(),
-            self.pacemaker.clone(),
-            self.tasks.clone(),
-        );
+        let mut context =
+            Context::new(context, self.votes.clone(), self.backoff.clone(), self.pacemaker.clone());
         let take_part = async {
             let guard = self.joiner.join(&mut context).await?;
+            self.tasks.spawn(self.votes.clone().write_behind());
             self.tasks.spawn(self.joiner.clone().wait_out_silence(guard.clone()));
             self.tasks.spawn(self.joiner.clone().confirm(rng));
             self.tasks.spawn(self.heartbeats.clone().send(guard.clone(), self.app.clone()));
@@ -294,6 +304,7 @@ impl Replica {
             Mode::Voting if self.certificates.final_view() > applied.view + FAR_BEHIND => {
                 Mode::CatchingUp
             }
+            Mode::Voting if self.network.outbox.lag() >= STUCK => Mode::CatchingUp,
             Mode::Voting if self.is_stuck_at(applied.view) => Mode::CatchingUp,
             Mode::Voting if !self.joiner.may_vote_after(view) => Mode::Rejoining,
             mode => mode,

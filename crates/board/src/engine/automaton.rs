@@ -64,8 +64,15 @@ impl Automaton {
             || !pending.iter().chain([block]).any(|block| self.follower.app.takes_input(block))
     }
 
-    async fn build(self, view: u64, parent: Digest) -> Result<Option<Payload>, Error> {
+    /// Begins to store a block that the engine is about to vote for. The vote leaves once that is done.
+    fn back(&self, block: &Arc<Block>) {
         let BlockFollower { blocks, tasks, .. } = &*self.follower;
+        self.network.outbox.wait_for(blocks.keep(block));
+        tasks.stopwatch.note_ready(block, tasks.now());
+    }
+
+    async fn build(self, view: u64, parent: Digest) -> Result<Option<Payload>, Error> {
+        let tasks = &self.follower.tasks;
         self.pacemaker.time_to_propose(view).await;
         let Ancestry { height, pending } = self.follower.ancestry(parent).await?;
         self.pacemaker.note_own_proposal(view);
@@ -85,8 +92,7 @@ impl Automaton {
         if !self.may_back(&pending, &block) {
             return Ok(None);
         }
-        blocks.keep(&block).await?;
-        tasks.stopwatch.note_ready(&block, tasks.now());
+        self.back(&block);
         self.network.propose(block.digest(), message);
         Ok(Some(payload(block.digest())))
     }
@@ -111,8 +117,7 @@ impl Automaton {
             let verdict = self.app.call(move |app, now_ms| app.verify(&pending, &judged, now_ms));
             match tasks.timed(Part::Check, verdict).await? {
                 Verdict::Accept => {
-                    blocks.keep(&block).await?;
-                    tasks.stopwatch.note_ready(&block, tasks.now());
+                    self.back(&block);
                     return Ok(Some(true));
                 }
                 Verdict::Reject => return Ok(Some(false)),
@@ -222,7 +227,9 @@ impl Reporter for Automaton {
         let BlockFollower { backoff, certificates, tasks, .. } = &*self.follower;
         let with_block = !matches!(certificate, AnyCertificate::Nullification(_));
         backoff.view_ended(certificate.view().get(), with_block, tasks.now());
-        certificates.learn(certificate);
+        // Peers and members see what the node has learned.
+        let certificates = certificates.clone();
+        self.network.outbox.add(move || certificates.learn(certificate));
         Feedback::Ok
     }
 }

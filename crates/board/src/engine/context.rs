@@ -14,11 +14,13 @@ use commonware_runtime::{
     telemetry::metrics::{Metric, Registered},
 };
 use futures::future::{FutureExt, pending, select};
-use parmix_api::shortage::Shortage;
 use rand_core::{CryptoRng, TryCryptoRng, TryRng};
 
-use super::{NEVER, section::Section};
-use crate::{backoff::Backoff, pacemaker::Pacemaker, tasks::Tasks};
+use super::{
+    NEVER,
+    storage::{Section, VoteStorage},
+};
+use crate::{backoff::Backoff, pacemaker::Pacemaker};
 
 /// The label of the engine's task that votes. It sleeps only to wait for a view's timeout.
 const VOTER: &str = "voter";
@@ -28,40 +30,35 @@ pub(crate) trait Environment: Spawner + Clock + Metrics + CryptoRng {}
 
 impl<E: Spawner + Clock + Metrics + CryptoRng> Environment for E {}
 
-pub(crate) struct Context<E, S> {
+pub(crate) struct Context<E> {
     inner: E,
-    storage: Arc<S>,
+    pub(super) storage: Arc<VoteStorage>,
     backoff: Arc<Backoff>,
     pacemaker: Arc<Pacemaker>,
-    tasks: Tasks,
     is_voter: bool,
 }
 
-impl<E: Environment, S: Storage> Context<E, S> {
+impl<E: Environment> Context<E> {
     pub fn new(
         inner: E,
-        storage: S,
+        storage: Arc<VoteStorage>,
         backoff: Arc<Backoff>,
         pacemaker: Arc<Pacemaker>,
-        tasks: Tasks,
     ) -> Self {
-        Self { inner, storage: Arc::new(storage), backoff, pacemaker, tasks, is_voter: false }
+        Self { inner, storage, backoff, pacemaker, is_voter: false }
     }
 }
 
-impl<E: Environment, S: Storage> Clock for Context<E, S> {
+impl<E: Environment> Clock for Context<E> {
     fn current(&self) -> SystemTime {
         self.backoff.engine_time(self.inner.current())
     }
 
-    fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<E, S> {
+    fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<E> {
         self.inner.sleep(self.backoff.stretched(duration))
     }
 
-    fn sleep_until(
-        &self,
-        time: SystemTime,
-    ) -> impl Future<Output = ()> + Send + 'static + use<E, S> {
+    fn sleep_until(&self, time: SystemTime) -> impl Future<Output = ()> + Send + 'static + use<E> {
         let left = time.duration_since(self.current()).unwrap_or_default();
         let timeout = if left < NEVER / 2 {
             self.sleep(left).left_future()
@@ -79,7 +76,7 @@ impl<E: Environment, S: Storage> Clock for Context<E, S> {
     }
 }
 
-impl<E: Environment, S: Storage> governor::clock::Clock for Context<E, S> {
+impl<E: Environment> governor::clock::Clock for Context<E> {
     type Instant = SystemTime;
 
     fn now(&self) -> SystemTime {
@@ -87,68 +84,31 @@ impl<E: Environment, S: Storage> governor::clock::Clock for Context<E, S> {
     }
 }
 
-impl<E: Environment, S: Storage> governor::clock::ReasonablyRealtime for Context<E, S> {}
+impl<E: Environment> governor::clock::ReasonablyRealtime for Context<E> {}
 
-impl<E: Environment, S: Storage> Storage for Context<E, S> {
-    type Blob = Section<S::Blob>;
+/// The engine uses one partition, and never removes it whole.
+impl<E: Environment> Storage for Context<E> {
+    type Blob = Section;
 
     async fn open_versioned(
         &self,
-        partition: &str,
+        _: &str,
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
-    ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
-        loop {
-            match self.storage.open_versioned(partition, name, versions.clone()).await {
-                Err(error) if is_out_of_files(&error) => self.wait_for_files().await,
-                outcome => {
-                    return outcome.map(|(blob, len, version)| {
-                        (Section::new(blob, len).timed_by(self.tasks.clone()), len, version)
-                    });
-                }
-            }
-        }
+    ) -> Result<(Section, u64, BlobVersion), Error> {
+        self.storage.open(name, versions)
     }
 
-    async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
-        let mut is_retry = false;
-        loop {
-            match self.storage.remove(partition, name).await {
-                Err(error) if is_out_of_files(&error) => self.wait_for_files().await,
-                // The first try removed it, and only could not sync the folder. Nothing rests on a removal.
-                Err(Error::BlobMissing(..) | Error::PartitionMissing(_)) if is_retry => {
-                    return Ok(());
-                }
-                outcome => return outcome,
-            }
-            is_retry = true;
-        }
+    async fn remove(&self, _: &str, name: Option<&[u8]>) -> Result<(), Error> {
+        self.storage.remove(name.unwrap_or_default())
     }
 
-    async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
-        loop {
-            match self.storage.scan(partition).await {
-                Err(error) if is_out_of_files(&error) => self.wait_for_files().await,
-                outcome => return outcome,
-            }
-        }
+    async fn scan(&self, _: &str) -> Result<Vec<Vec<u8>>, Error> {
+        Ok(self.storage.names())
     }
 }
 
-impl<E: Environment, S> Context<E, S> {
-    /// The engine stops at any error of its storage, and running out of descriptors is no reason to stop.
-    async fn wait_for_files(&self) {
-        Shortage::Files.warn("open the vote journal");
-        self.inner.sleep(Duration::from_millis(20)).await;
-    }
-}
-
-fn is_out_of_files(error: &Error) -> bool {
-    let (Error::BlobOpenFailed(.., cause) | Error::Io(cause)) = error else { return false };
-    Shortage::behind(cause.as_ref()).is_some()
-}
-
-impl<E: Environment, S: Storage> Supervisor for Context<E, S> {
+impl<E: Environment> Supervisor for Context<E> {
     fn name(&self) -> Name {
         self.inner.name()
     }
@@ -156,8 +116,7 @@ impl<E: Environment, S: Storage> Supervisor for Context<E, S> {
     fn child(&self, label: &'static str) -> Self {
         let (storage, backoff) = (self.storage.clone(), self.backoff.clone());
         let (pacemaker, is_voter) = (self.pacemaker.clone(), label == VOTER);
-        let tasks = self.tasks.clone();
-        Self { inner: self.inner.child(label), storage, backoff, pacemaker, tasks, is_voter }
+        Self { inner: self.inner.child(label), storage, backoff, pacemaker, is_voter }
     }
 
     fn with_attribute(self, key: &'static str, value: impl std::fmt::Display) -> Self {
@@ -165,7 +124,7 @@ impl<E: Environment, S: Storage> Supervisor for Context<E, S> {
     }
 }
 
-impl<E: Environment, S: Storage> Spawner for Context<E, S> {
+impl<E: Environment> Spawner for Context<E> {
     fn shared(self, blocking: bool) -> Self {
         Self { inner: self.inner.shared(blocking), ..self }
     }
@@ -180,8 +139,8 @@ impl<E: Environment, S: Storage> Spawner for Context<E, S> {
         Fut: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        let Self { inner, storage, backoff, pacemaker, tasks, is_voter } = self;
-        inner.spawn(move |inner| task(Self { inner, storage, backoff, pacemaker, tasks, is_voter }))
+        let Self { inner, storage, backoff, pacemaker, is_voter } = self;
+        inner.spawn(move |inner| task(Self { inner, storage, backoff, pacemaker, is_voter }))
     }
 
     async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {
@@ -193,7 +152,7 @@ impl<E: Environment, S: Storage> Spawner for Context<E, S> {
     }
 }
 
-impl<E: Environment, S: Storage> Metrics for Context<E, S> {
+impl<E: Environment> Metrics for Context<E> {
     fn register<N: Into<String>, H: Into<String>, M: Metric>(
         &self,
         name: N,
@@ -208,7 +167,7 @@ impl<E: Environment, S: Storage> Metrics for Context<E, S> {
     }
 }
 
-impl<E: Environment, S> TryRng for Context<E, S> {
+impl<E: Environment> TryRng for Context<E> {
     type Error = Infallible;
 
     fn try_next_u32(&mut self) -> Result<u32, Infallible> {
@@ -224,4 +183,4 @@ impl<E: Environment, S> TryRng for Context<E, S> {
     }
 }
 
-impl<E: Environment, S> TryCryptoRng for Context<E, S> {}
+impl<E: Environment> TryCryptoRng for Context<E> {}

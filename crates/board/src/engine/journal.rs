@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, num::NonZeroUsize};
 
 use commonware_consensus::{Viewable, simplex::types::Artifact};
 use commonware_runtime::{
-    ReadOptions, Storage, Supervisor,
+    ReadOptions, Supervisor,
     buffer::paged::{self, CacheRef},
 };
 use commonware_storage::journal::{self, segmented::variable};
@@ -16,7 +16,7 @@ use crate::{
     votes::{AnyCertificate, Certificates, Keys, Payload, Scheme, Vote, VoteId},
 };
 
-pub(crate) const PARTITION: &str = "votes";
+pub(super) const PARTITION: &str = "votes";
 pub(super) const BUFFER: NonZeroUsize = NZUsize!(1 << 15);
 
 pub(super) fn page_cache() -> CacheRef {
@@ -33,16 +33,19 @@ pub(crate) struct Journal {
 
 impl Journal {
     /// Reads the votes, and adds the journal's certificates to `certificates`. `None` if it is corrupt.
-    pub async fn read<E: Environment, S: Storage>(
-        context: &mut Context<E, S>,
+    pub async fn read<E: Environment>(
+        context: &mut Context<E>,
         keys: &Keys,
         certificates: &Certificates,
     ) -> Result<Option<Self>, Error> {
+        if context.storage.is_damaged() {
+            return Ok(None);
+        }
         let mut journal = Self::default();
         let artifacts = match replay(context, keys.in_order().len()).await {
             Ok(artifacts) => artifacts,
             Err(error) if is_damage(&error) => {
-                tracing::warn!(%error, "the vote journal cannot be read; starting a new one");
+                tracing::warn!(%error, "the engine cannot read its votes");
                 return Ok(None);
             }
             Err(error) => return Err(Error::Engine(error.to_string())),
@@ -69,11 +72,9 @@ impl Journal {
     }
 
     /// Gives up a corrupt journal, and returns an empty one.
-    pub async fn discard<E: Environment, S: Storage>(
-        context: &Context<E, S>,
-    ) -> Result<Self, Error> {
-        let removed = context.remove(PARTITION, None).await;
-        removed.map(|()| Self::default()).map_err(|error| Error::Engine(error.to_string()))
+    pub async fn discard<E: Environment>(context: &Context<E>) -> Result<Self, Error> {
+        tracing::warn!("the vote journal cannot be read; starting a new one");
+        context.storage.clone().discard().await.map(|()| Self::default())
     }
 
     /// Whether the engine will not contradict `vote`.
@@ -105,8 +106,8 @@ fn as_vote(artifact: Artifact<Scheme, Payload>) -> Option<Vote> {
     }
 }
 
-async fn replay<E: Environment, S: Storage>(
-    context: &Context<E, S>,
+async fn replay<E: Environment>(
+    context: &Context<E>,
     nodes: usize,
 ) -> Result<Vec<Artifact<Scheme, Payload>>, journal::Error> {
     let config = variable::Config {

@@ -5,8 +5,10 @@ mod automaton;
 mod context;
 mod journal;
 mod network;
-mod section;
+mod outbox;
+mod storage;
 mod vote_files;
+pub(crate) mod vote_log;
 
 use std::{sync::Arc, time::Duration};
 
@@ -16,16 +18,18 @@ use commonware_consensus::{
 };
 use commonware_cryptography::Sha256;
 use commonware_parallel::Sequential;
-use commonware_runtime::{Storage, Supervisor};
+use commonware_runtime::Supervisor;
 use commonware_utils::{NZDuration, NZUsize};
 
 pub(crate) use self::{
     app_calls::AppCalls,
     automaton::Automaton,
     context::{Context, Environment},
-    journal::{Journal, PARTITION},
+    journal::Journal,
     network::Network,
-    vote_files::{VoteFiles, sections_in},
+    outbox::Outbox,
+    storage::VoteStorage,
+    vote_files::VoteFiles,
 };
 use crate::{
     error::Error,
@@ -39,8 +43,8 @@ use crate::{
 const NEVER: Duration = Duration::from_hours(24 * 3650);
 
 /// Runs the engine until it stops, and says why.
-pub(crate) async fn run<E: Environment, S: Storage>(
-    context: Context<E, S>,
+pub(crate) async fn run<E: Environment>(
+    context: Context<E>,
     automaton: Automaton,
     guard: Arc<Guard>,
 ) -> Error {

@@ -23,8 +23,9 @@ use commonware_utils::{NZUsize, channel::ring};
 use parking_lot::Mutex;
 use parmix_crypto::Digest;
 use parmix_protocol::chain::NodeId;
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
+use super::outbox::Outbox;
 use crate::{
     links::{Channel, Links},
     votes::{AnyCertificate, Keys, Vote, digest},
@@ -39,6 +40,8 @@ const MAX_RELAYS: usize = 4;
 /// On the resolver's channel an answer is the request's number, of so many bytes, this tag, and a certificate as bytes.
 const REQUEST_ID_LEN: usize = 8;
 const ANSWER_TAG: u8 = 1;
+/// The most messages of a channel that wait for the disk. Retries and answers go on while it hangs, and are dropped.
+const MAX_HELD: usize = 1024;
 
 /// A queued message holds part of its sender's budget, which is what bounds the queues.
 type Queued = (NodeId, Bytes, OwnedSemaphorePermit);
@@ -46,6 +49,7 @@ type Queued = (NodeId, Bytes, OwnedSemaphorePermit);
 /// The network as the engine sees it.
 pub(crate) struct Network {
     pub keys: Arc<Keys>,
+    pub outbox: Arc<Outbox>,
     links: Arc<Links>,
     /// The messages that wait for the engine, by channel.
     queues: [Queue; 3],
@@ -62,12 +66,13 @@ struct Queue {
 }
 
 impl Network {
-    pub fn new(keys: Arc<Keys>, links: Arc<Links>) -> Self {
+    pub fn new(keys: Arc<Keys>, links: Arc<Links>, outbox: Arc<Outbox>) -> Self {
         let queues = std::array::from_fn(|_| {
             let (sender, receiver) = mpsc::unbounded_channel();
             Queue { sender, receiver: Mutex::new(Some(receiver)) }
         });
-        Self { keys, links, queues, nullifying: AtomicBool::new(false), proposed: Mutex::default() }
+        let (nullifying, proposed) = Default::default();
+        Self { keys, outbox, links, queues, nullifying, proposed }
     }
 
     /// Queues a peer's message for the engine.
@@ -100,11 +105,25 @@ impl Network {
     pub(super) fn open(self: &Arc<Self>, channel: Channel) -> (Outbound, Inbound) {
         let queue =
             self.queues.get(channel as usize).and_then(|queue| queue.receiver.lock().take());
-        (Outbound { network: self.clone(), channel }, Inbound { keys: self.keys.clone(), queue })
+        let room = Arc::new(Semaphore::new(MAX_HELD));
+        (
+            Outbound { network: self.clone(), channel, room },
+            Inbound { keys: self.keys.clone(), queue },
+        )
     }
 
     pub(super) fn blocker(self: &Arc<Self>) -> Muter {
         Muter(self.clone())
+    }
+
+    fn send(&self, to: Vec<NodeId>, channel: Channel, bytes: Bytes) {
+        match channel {
+            Channel::Votes => self.send_vote(to, bytes),
+            Channel::Certificates if !self.nullifying.load(Relaxed) => {
+                self.links.send(relays(self.links.me(), to), channel, bytes);
+            }
+            _ => self.links.send(to, channel, bytes),
+        }
     }
 
     /// Sends a vote, and after it the block if this node proposes one.
@@ -127,6 +146,8 @@ impl Network {
 pub(super) struct Outbound {
     network: Arc<Network>,
     channel: Channel,
+    /// For messages in the outbox.
+    room: Arc<Semaphore>,
 }
 
 pub(super) struct Addressed<'a> {
@@ -160,14 +181,13 @@ impl CheckedSender for Addressed<'_> {
     }
 
     fn send(self, message: impl Into<IoBufs> + Send, _urgent: bool) -> Unreliable<Feedback> {
-        let Outbound { network, channel } = self.outbound;
-        let (links, bytes) = (&network.links, Bytes::from(message.into().coalesce()));
-        match channel {
-            Channel::Votes => network.send_vote(self.to, bytes),
-            Channel::Certificates if !network.nullifying.load(Relaxed) => {
-                links.send(relays(links.me(), self.to), *channel, bytes);
-            }
-            _ => links.send(self.to, *channel, bytes),
+        let Outbound { network, channel, room } = self.outbound.clone();
+        let (to, bytes) = (self.to, Bytes::from(message.into().coalesce()));
+        if let Ok(place) = room.try_acquire_owned() {
+            network.outbox.clone().add(move || {
+                network.send(to, channel, bytes);
+                drop(place);
+            });
         }
         Unreliable::new(Feedback::Ok)
     }

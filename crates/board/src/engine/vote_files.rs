@@ -1,35 +1,96 @@
-//! The vote journal's files on a real disk.
+//! The vote journal's folder on a real disk.
 //!
-//! No other node can supply them again. So a name that is not the journal's is passed over, and a damaged journal is
-//! set aside and not deleted.
+//! No other node can supply these votes again. So a name that is not the journal's is passed over, and a damaged journal
+//! is set aside and not deleted.
+//!
+//! Up to release 0.5.0 the folder had one of the library's files for each view. Those are read if there is no
+//! [log](super::vote_log), and are removed once a log holds their votes.
 
 use std::{
     fs, io,
-    ops::RangeInclusive,
     path::{Path, PathBuf},
 };
 
-use commonware_runtime::{BlobVersion, Error, Storage};
+use commonware_runtime::{self as runtime, Blob, ReadOptions, Storage};
 
-use crate::store::sync_folder;
+use super::{
+    journal::PARTITION,
+    vote_log::{Sections, VoteFolder, sections_of},
+};
+use crate::{
+    error::Error,
+    store::{File, OsFile, replace, sync_folder},
+};
 
-/// The library's storage in `folder`, but for listing and removing a whole partition.
-pub(crate) struct VoteFiles<S> {
-    pub storage: S,
+const LOG: &str = "log";
+const DRAFT: &str = "draft";
+
+pub(crate) struct VoteFiles {
+    /// The board's folder in the journal.
+    parent: PathBuf,
     pub folder: PathBuf,
 }
 
-/// The journal's files in `folder`, each with its view. A missing folder has none.
-pub(crate) fn sections_in(folder: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
-    let mut sections = Vec::new();
-    if folder.try_exists()? {
-        for entry in fs::read_dir(folder)? {
-            let entry = entry?;
-            let view = entry.file_name().to_str().and_then(view_of);
-            sections.extend(view.map(|view| (view, entry.path())));
-        }
+impl VoteFiles {
+    pub fn within(parent: PathBuf) -> Self {
+        Self { folder: parent.join(PARTITION), parent }
     }
-    Ok(sections)
+
+    /// The files that hold the votes.
+    pub fn paths(&self) -> Result<Vec<PathBuf>, Error> {
+        Ok(match self.log()? {
+            Some(log) => vec![log],
+            None => self.old_files()?.into_iter().map(|(_, path)| path).collect(),
+        })
+    }
+
+    /// The journal, or `None` if it is damaged. `library` is the library's storage in the parent folder.
+    pub async fn read(&self, library: &impl Storage) -> Result<Option<Sections>, Error> {
+        if let Some(path) = self.log()? {
+            let log = OsFile::open_to_read(&path)?;
+            let bytes = log.len().and_then(|len| log.read(0, len as usize));
+            return Ok(sections_of(&bytes.map_err(Error::disk(path))?));
+        }
+        let mut sections = Sections::new();
+        for (view, path) in self.old_files()? {
+            match read_old_file(library, view).await {
+                Ok(section) => sections.insert(view, section),
+                Err(runtime::Error::BlobCorrupt(..)) => return Ok(None),
+                // The votes may be intact, and cannot be replaced.
+                Err(error) => return Err(Error::disk(path)(io::Error::other(error))),
+            };
+        }
+        Ok(Some(sections))
+    }
+
+    pub fn is_log(&self, path: &Path) -> bool {
+        path == self.folder.join(LOG)
+    }
+
+    fn log(&self) -> Result<Option<PathBuf>, Error> {
+        let path = self.folder.join(LOG);
+        Ok(path.try_exists().map_err(Error::disk(&path))?.then_some(path))
+    }
+
+    fn old_files(&self) -> Result<Vec<(u64, PathBuf)>, Error> {
+        let list = || {
+            let mut files = Vec::new();
+            if self.folder.try_exists()? {
+                for entry in fs::read_dir(&self.folder)? {
+                    let entry = entry?;
+                    let view = entry.file_name().to_str().and_then(view_of);
+                    files.extend(view.map(|view| (view, entry.path())));
+                }
+            }
+            Ok(files)
+        };
+        list().map_err(Error::disk(&self.folder))
+    }
+}
+
+async fn read_old_file(library: &impl Storage, view: u64) -> Result<Vec<u8>, runtime::Error> {
+    let (file, len) = library.open(PARTITION, &view.to_be_bytes()).await?;
+    Ok(file.read_at(0, len as usize, ReadOptions::default()).await?.coalesce().as_ref().to_vec())
 }
 
 fn view_of(name: &str) -> Option<u64> {
@@ -37,7 +98,7 @@ fn view_of(name: &str) -> Option<u64> {
 }
 
 /// Renames `folder` to the first free name of the form `votes.damaged-1`.
-fn set_aside(folder: &Path) -> io::Result<PathBuf> {
+fn rename_aside(folder: &Path) -> io::Result<PathBuf> {
     let mut number = 1;
     loop {
         let aside = folder.with_extension(format!("damaged-{number}"));
@@ -48,75 +109,108 @@ fn set_aside(folder: &Path) -> io::Result<PathBuf> {
     }
 }
 
-impl<S: Storage> Storage for VoteFiles<S> {
-    type Blob = S::Blob;
-
-    async fn open_versioned(
-        &self,
-        partition: &str,
-        name: &[u8],
-        versions: RangeInclusive<BlobVersion>,
-    ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
-        self.storage.open_versioned(partition, name, versions).await
-    }
-
-    async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
-        if name.is_some() {
-            return self.storage.remove(partition, name).await;
+impl VoteFolder for VoteFiles {
+    fn begin_file(&self, bytes: &[u8]) -> Result<Box<dyn File>, Error> {
+        if self.log()?.is_none() {
+            fs::create_dir_all(&self.folder).map_err(Error::disk(&self.folder))?;
+            sync_folder(&self.parent)?;
         }
-        let folder = self.folder.join(partition);
-        let aside = set_aside(&folder)?;
-        tracing::warn!("the damaged vote journal is kept in {}", aside.display());
-        sync_folder(&self.folder).map_err(io::Error::other)?;
-        // The library forgets what it knows of a partition only when it removes one.
-        fs::create_dir(folder)?;
-        self.storage.remove(partition, None).await
+        let path = self.folder.join(LOG);
+        replace(&path, &self.folder.join(DRAFT), bytes)?;
+        // This syncs the folder.
+        let log = OsFile::open(&path)?;
+        for (_, old) in self.old_files()? {
+            // One that stays is never read again.
+            let _ = fs::remove_file(old);
+        }
+        Ok(Box::new(log))
     }
 
-    /// The library's own listing calls the whole partition corrupt for one name that it does not know.
-    async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
-        let sections = sections_in(&self.folder.join(partition))?;
-        Ok(sections.into_iter().map(|(view, _)| view.to_be_bytes().to_vec()).collect())
+    fn set_aside(&self) -> Result<(), Error> {
+        let aside = rename_aside(&self.folder).map_err(Error::disk(&self.folder))?;
+        tracing::warn!("the damaged vote journal is kept in {}", aside.display());
+        sync_folder(&self.parent)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use commonware_runtime::{Runner, tokio as real};
+    use commonware_runtime::{Runner, WriteOptions, tokio as real};
 
     use super::*;
+    use crate::engine::vote_log::VoteLog;
 
-    /// Runs `test` on a journal whose only section is that of view 7.
-    fn with_one_section(test: impl AsyncFnOnce(&VoteFiles<real::Context>, &Path)) {
+    const OLD_FILE: &str = "0000000000000007";
+
+    fn only(view: u64) -> Option<Sections> {
+        Some([(view, b"votes".to_vec())].into())
+    }
+
+    fn begin_log(files: &VoteFiles, view: u64) {
+        VoteLog::begin(files, &[(view, Some(b"votes".to_vec()))].into()).unwrap();
+    }
+
+    /// Runs `test` on a folder in which the library has left a file for view 7.
+    fn with_an_old_file(test: impl AsyncFnOnce(&VoteFiles, &real::Context)) {
         let dir = tempfile::tempdir().unwrap();
         let settings = real::Config::new().with_storage_directory(dir.path());
-        real::Runner::new(settings).start(|storage| async {
-            let files = VoteFiles { storage, folder: dir.path().into() };
-            drop(files.open("votes", &7u64.to_be_bytes()).await.unwrap());
-            test(&files, &dir.path().join("votes")).await;
+        real::Runner::new(settings).start(|library| async move {
+            let (file, _) = library.open(PARTITION, &7u64.to_be_bytes()).await.unwrap();
+            file.write_at(0, b"votes".to_vec(), WriteOptions::SYNC).await.unwrap();
+            drop(file);
+            test(&VoteFiles::within(dir.path().into()), &library).await;
         });
     }
 
     #[test]
-    fn names_that_are_not_the_journals_are_passed_over() {
-        with_one_section(async |files, votes| {
+    fn names_that_are_not_the_journals_are_passed_over_and_stay() {
+        with_an_old_file(async |files, library| {
             let copies = ["._0000000000000007", "0000000000000007.bak", "000000000000000A"];
-            for name in [".DS_Store", "abcd", "+000000000000007"].into_iter().chain(copies) {
-                fs::write(votes.join(name), "litter").unwrap();
-            }
-            fs::create_dir(votes.join("@eaDir")).unwrap();
-            assert_eq!(files.scan("votes").await.unwrap(), [7u64.to_be_bytes()]);
+            let names = [[".DS_Store", "abcd", "+000000000000007"], copies].concat();
+            names.iter().for_each(|name| fs::write(files.folder.join(name), "litter").unwrap());
+            fs::create_dir(files.folder.join("@eaDir")).unwrap();
+            assert_eq!(files.read(library).await.unwrap(), only(7));
+            begin_log(files, 8);
+            assert_eq!(files.read(library).await.unwrap(), only(8));
+            assert!(names.iter().all(|name| files.folder.join(name).exists()));
+        });
+    }
+
+    #[test]
+    fn old_files_count_until_a_log_is_in_place_and_never_after() {
+        with_an_old_file(async |files, library| {
+            let old = files.folder.join(OLD_FILE);
+            let bytes = fs::read(&old).unwrap();
+            fs::write(files.folder.join(DRAFT), "cut short").unwrap();
+            assert_eq!(files.read(library).await.unwrap(), only(7));
+            begin_log(files, 8);
+            assert!(!old.exists());
+            fs::write(&old, bytes).unwrap();
+            assert_eq!(files.read(library).await.unwrap(), only(8));
         });
     }
 
     #[test]
     fn each_damaged_journal_is_kept_and_a_new_one_begins() {
-        with_one_section(async |files, votes| {
-            for (view, aside) in [(7, "damaged-1"), (8, "damaged-2")] {
-                files.remove("votes", None).await.unwrap();
-                assert!(votes.with_extension(aside).join(format!("{view:016x}")).is_file());
-                assert!(files.scan("votes").await.unwrap().is_empty());
-                drop(files.open("votes", &8u64.to_be_bytes()).await.unwrap());
+        with_an_old_file(async |files, library| {
+            for (name, aside) in [(OLD_FILE, "damaged-1"), (LOG, "damaged-2")] {
+                OsFile::open(&files.folder.join(name)).unwrap().write(0, b"damage").unwrap();
+                assert_eq!(files.read(library).await.unwrap(), None);
+                files.set_aside().unwrap();
+                assert!(files.folder.with_extension(aside).join(name).is_file());
+                assert_eq!(files.read(library).await.unwrap(), Some(Sections::new()));
+                begin_log(files, 8);
+            }
+        });
+    }
+
+    #[test]
+    fn a_file_that_cannot_be_read_is_an_error_and_no_sign_of_damage() {
+        with_an_old_file(async |files, library| {
+            for name in ["0000000000000008", LOG] {
+                fs::create_dir_all(files.folder.join(name).join("so that it has a length"))
+                    .unwrap();
+                assert!(matches!(files.read(library).await, Err(Error::Disk { .. })), "{name}");
             }
         });
     }

@@ -22,13 +22,13 @@ const GAP: Duration = Duration::from_millis(2);
 
 /// The waits from an entry's offer until the quickest node has applied it.
 #[derive(Debug)]
-struct Waits {
-    p50: Duration,
-    p99: Duration,
-    longest: Duration,
+pub struct Waits {
+    pub p50: Duration,
+    pub p99: Duration,
+    pub longest: Duration,
 }
 
-async fn steady_load(world: &mut World, seconds: u64) -> Waits {
+pub async fn steady_load(world: &mut World, seconds: u64) -> Waits {
     load(world, seconds, 1).await
 }
 
@@ -38,7 +38,7 @@ async fn load(world: &mut World, seconds: u64, gaps: usize) -> Waits {
 }
 
 /// Also calls `disturb` in every gap.
-async fn disturbed_load(
+pub async fn disturbed_load(
     world: &mut World,
     seconds: u64,
     gaps: usize,

@@ -188,7 +188,7 @@ fn a_node_catches_up_across_a_run_of_fifteen_thousand_blocks_with_one_certificat
         }
         let certificate = finalization(world, run.last().unwrap(), last.view - 1);
         for process in world.running() {
-            process.node.blocks.store.keep_all(&run).unwrap();
+            process.node.blocks.store.write(&run, &[]).unwrap();
             process.node.receive(NodeId(0), Channel::Certificates, certificate.clone());
         }
         world.finalize(6000, A_WHILE).await;

@@ -11,6 +11,7 @@ mod long_absence;
 mod network;
 mod quiet;
 mod referee;
+mod slow_disks;
 mod world;
 
 use std::{

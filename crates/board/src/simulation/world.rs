@@ -56,6 +56,8 @@ pub struct Machine {
     pub config: Config,
     pub journal: Folder,
     pub data: Folder,
+    /// How long each sync takes, from the next start on.
+    pub sync_takes: Duration,
     pub liar: Option<Arc<Liar>>,
     pub process: Option<Process>,
     /// It has lost a folder, and has not voted since.
@@ -84,7 +86,16 @@ pub fn simulate<T>(seed: u64, nodes: usize, scenario: impl AsyncFnOnce(&mut Worl
             let config = counter::config(me, vec![String::new(); nodes], Path::new(""));
             let (journal, data) = (Folder::empty(), Folder::empty());
             Mark(Box::new(journal.file("mark"))).set(Some(0)).unwrap();
-            Machine { config, journal, data, liar: None, process: None, recovering: false }
+            let sync_takes = Duration::ZERO;
+            Machine {
+                config,
+                journal,
+                data,
+                sync_takes,
+                liar: None,
+                process: None,
+                recovering: false,
+            }
         };
         let mut world = World {
             began: context.current(),
@@ -141,18 +152,22 @@ impl World {
             transport = lab::tamper(transport, &keys, machine.config.me, liar.clone());
         }
         let tasks = Tasks::new(context.child("node"));
+        machine.journal.set_delay(machine.sync_takes, &tasks);
+        machine.data.set_delay(machine.sync_takes, &tasks);
         let parts = Parts {
             app: app.clone(),
             keys,
             store: machine.open_store(&machine.data),
             mark: Mark(Box::new(machine.journal.file("mark"))),
+            vote_folder: Box::new(machine.journal.clone()),
+            votes: Some(machine.journal.votes().expect("a power cut has damaged the journal")),
             sync_disks: self.sync_disks(&machine.journal, self.network.disk_lag(index), &tasks),
             transport,
             tasks,
         };
         let node = Replica::new(&machine.config, parts);
-        let (running, journal) = (node.clone(), machine.journal.clone());
-        let task = context.spawn(|context| async move { running.run(context, journal).await });
+        let running = node.clone();
+        let task = context.spawn(|context| async move { running.run(context).await });
         let owed_view = self.well_known_view();
         self.machines[index].process =
             Some(Process { node, app, task, judged: 0, owed_view, _power: power });
@@ -164,7 +179,7 @@ impl World {
             let (journal, slowness) = (journal.clone(), tasks.sleep(*sync_time.lock() + lag));
             Box::pin(async move {
                 slowness.await;
-                journal.wait_while_hanging().await;
+                journal.wait_for_sync().await;
                 Ok(())
             })
         })

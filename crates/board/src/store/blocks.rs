@@ -14,6 +14,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use parmix_crypto::Digest;
 use parmix_protocol::chain::{Block, Certificate, Finality, Header};
@@ -49,13 +50,15 @@ pub(crate) struct Store {
     index: Mutex<Index>,
 }
 
+type Named = BTreeMap<Digest, (Header, Place)>;
+
 struct Index {
     tip: Tip,
     /// The final blocks and the proofs of their runs, from height 1.
     finals: Vec<(Place, Place)>,
     /// By height, the headers of the final blocks that are not the first of their runs.
     descendants: BTreeMap<u64, Header>,
-    named: BTreeMap<Digest, (Header, Place)>,
+    named: Named,
     /// The blocks written last, newest first.
     cache: VecDeque<(Arc<Block>, Place)>,
     /// The last checkpoint and the tip that it has, or else the file's start and the genesis.
@@ -99,6 +102,11 @@ impl Store {
             index.replay(place, record).ok_or(Error::OtherRound)
         })?;
         Ok(Self { log, index: Mutex::new(index) })
+    }
+
+    /// See [`File::simulated_delay`].
+    pub fn simulated_delay(&self) -> BoxFuture<'static, ()> {
+        self.log.simulated_delay()
     }
 
     pub fn tip(&self) -> Tip {
@@ -168,50 +176,53 @@ impl Store {
         Block::from_bytes(bytes).map(Arc::new).map_err(|_| self.log.corrupt())
     }
 
-    /// Makes `block` durable, whether or not it ever becomes final.
-    pub fn keep(&self, block: &Arc<Block>) -> Result<(), Error> {
-        self.keep_all(std::slice::from_ref(block))
-    }
-
-    /// As [`Store::keep`], with one sync.
-    pub fn keep_all(&self, blocks: &[Arc<Block>]) -> Result<(), Error> {
-        let mut batch = self.log.batch()?;
-        let push = |block| Some((block, self.push_if_new(&mut batch, Arc::as_ref(block))?));
-        let places = Vec::from_iter(blocks.iter().filter_map(push));
-        if !places.is_empty() {
-            batch.write_and_sync()?;
-        }
-        for (block, place) in places {
-            self.index.lock().add(block, place);
-        }
-        Ok(())
-    }
-
-    /// Makes `blocks` the ends of the next runs, durably. Their proofs must have been checked, and the blocks
-    /// between them must be stored.
-    pub fn commit(&self, blocks: &[(Arc<Block>, Finality)]) -> Result<(), Error> {
+    /// Durably stores `kept`, whether or not they ever become final, and makes `certified` the ends of the next runs.
+    /// The proofs must have been checked, and the blocks between them must be stored or among `kept`.
+    pub fn write(
+        &self,
+        kept: &[Arc<Block>],
+        certified: &[(Arc<Block>, Finality)],
+    ) -> Result<(), Error> {
         let mut batch = self.log.batch()?;
         let mut tip = self.tip();
         let checkpoint = self.push_checkpoint_if_due(&mut batch).map(|place| (place, tip));
-        let mut places = Vec::new();
-        for (block, finality) in blocks {
-            self.index.lock().between(tip, block.header()).ok_or(Error::Fork(tip.height))?;
-            tip = Tip::at(block.header());
-            let new = self.push_if_new(&mut batch, block);
-            places.push((block, new, batch.push(&encode(&(FINAL, block.digest(), finality)))));
+        let (mut new, mut records) = (Named::new(), Vec::new());
+        let steps = kept.iter().map(|block| (block, None));
+        for (block, finality) in steps.chain(certified.iter().map(|(block, it)| (block, Some(it))))
+        {
+            let (digest, header) = (block.digest(), *block.header());
+            let is_new = self.header(&digest).is_none() && !new.contains_key(&digest);
+            let place = is_new.then(|| batch.push(&encode(&(BLOCK, block))));
+            new.extend(place.map(|place| (digest, (header, place))));
+            if finality.is_some() {
+                self.index.lock().between(tip, &header, &new).ok_or(Error::Fork(tip.height))?;
+                tip = Tip::at(&header);
+            }
+            records.push((
+                block,
+                place,
+                finality.map(|it| batch.push(&encode(&(FINAL, digest, it)))),
+            ));
         }
         batch.write_and_sync()?;
         let mut index = self.index.lock();
-        for (block, new, proof) in places {
-            if let Some(place) = new {
+        for (block, place, proof) in records {
+            if let Some(place) = place {
                 index.add(block, place);
             }
-            index.finalize(&block.digest(), proof).ok_or_else(|| self.log.corrupt())?;
+            if let Some(proof) = proof {
+                index.finalize(&block.digest(), proof).ok_or_else(|| self.log.corrupt())?;
+            }
         }
         let Some(checkpoint) = checkpoint else { return Ok(()) };
         index.checkpointed = checkpoint;
         drop(index);
         self.log.set_bookmark(checkpoint.0)
+    }
+
+    /// As [`Store::write`], with no other blocks.
+    pub fn commit(&self, certified: &[(Arc<Block>, Finality)]) -> Result<(), Error> {
+        self.write(&[], certified)
     }
 
     /// `batch` must be empty, since the index knows only of synced records.
@@ -223,10 +234,6 @@ impl Store {
         let record = encode(&(CHECKPOINT, index.checkpoint()));
         // Liars can make a run of any length.
         (record.len() <= MAX_RECORD_LEN).then(|| batch.push(&record))
-    }
-
-    fn push_if_new(&self, batch: &mut Batch, block: &Block) -> Option<Place> {
-        self.header(&block.digest()).is_none().then(|| batch.push(&encode(&(BLOCK, block))))
     }
 
     fn places(&self, height: u64) -> Option<(Place, Place)> {
@@ -243,7 +250,7 @@ impl Store {
 }
 
 impl Tip {
-    fn at(header: &Header) -> Self {
+    pub fn at(header: &Header) -> Self {
         Self { height: header.height, view: header.view, digest: header.digest() }
     }
 
@@ -322,11 +329,11 @@ impl Index {
         self.cache.iter().find(|(_, at)| *at == place).map(|(block, _)| block.clone())
     }
 
-    /// The stored blocks between `tip` and its descendant `last`, oldest first, unless one is missing.
-    fn between(&self, tip: Tip, last: &Header) -> Option<Vec<(Header, Place)>> {
+    /// The blocks between `tip` and its descendant `last`, oldest first, unless one is neither stored nor `new`.
+    fn between(&self, tip: Tip, last: &Header, new: &Named) -> Option<Vec<(Header, Place)>> {
         let (mut between, mut child) = (Vec::new(), *last);
         while !tip.is_parent_of(&child) {
-            let (parent, place) = *self.named.get(&child.parent)?;
+            let (parent, place) = *self.named.get(&child.parent).or(new.get(&child.parent))?;
             if parent.height <= tip.height || child.height.checked_sub(1) != Some(parent.height) {
                 return None;
             }
@@ -339,7 +346,9 @@ impl Index {
 
     fn finalize(&mut self, digest: &Digest, proof: Place) -> Option<()> {
         let (before, last) = (self.tip, *self.named.get(digest)?);
-        for (header, block) in self.between(before, &last.0)?.into_iter().chain([last]) {
+        for (header, block) in
+            self.between(before, &last.0, &Named::new())?.into_iter().chain([last])
+        {
             self.finals.push((block, proof));
             if !before.is_parent_of(&header) {
                 self.descendants.insert(header.height, header);
@@ -399,7 +408,7 @@ mod tests {
         let (folder, chain) = (Folder::empty(), chain_of(135, 200_000));
         let store = open(&folder);
         for run in chain.chunks(3) {
-            store.keep_all(&[run[0].0.clone(), run[1].0.clone()]).unwrap();
+            store.write(&[run[0].0.clone(), run[1].0.clone()], &[]).unwrap();
             store.commit(&run[2..]).unwrap();
         }
         (folder, stored(&store))
@@ -435,7 +444,7 @@ mod tests {
         let (folder, chain) = (Folder::empty(), chain(300));
         let store = open(&folder);
         for next in &chain {
-            store.keep(&next.0).unwrap();
+            store.write(std::slice::from_ref(&next.0), &[]).unwrap();
             store.commit(std::slice::from_ref(next)).unwrap();
         }
         assert!(folder.file("blocks").len().unwrap() < 300 * 1500);
@@ -446,7 +455,7 @@ mod tests {
     fn a_run_is_stored_with_one_proof_and_each_of_its_blocks_gets_its_own() {
         let (folder, chain) = (Folder::empty(), chain(300));
         let store = open(&folder);
-        store.keep_all(&Vec::from_iter(chain.iter().map(|(block, _)| block.clone()))).unwrap();
+        store.write(&Vec::from_iter(chain.iter().map(|(block, _)| block.clone())), &[]).unwrap();
         let ends = [1, 298, 300];
         store.commit(&ends.map(|height| chain[height - 1].clone())).unwrap();
         assert!(folder.file("blocks").len().unwrap() < 300 * 1500);

@@ -7,6 +7,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use futures::future::{BoxFuture, FutureExt, ready};
 use rustix::fs::{Advice, fadvise};
 
 use crate::Error;
@@ -24,6 +25,11 @@ pub(crate) trait File: Send + Sync {
     fn sync(&self) -> io::Result<()>;
     /// Asks that later reads come from the disk. It skips what has yet to be synced, and a system may ignore it.
     fn drop_cache(&self) -> io::Result<()>;
+
+    /// The time that a sync takes in a simulation, where no call can block. Writers await it before each sync.
+    fn simulated_delay(&self) -> BoxFuture<'static, ()> {
+        ready(()).boxed()
+    }
 }
 
 /// A real file.

@@ -13,6 +13,7 @@ use std::{io, ops::Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use parking_lot::{Mutex, MutexGuard};
 use parmix_crypto::Digest;
 
@@ -120,6 +121,10 @@ impl Log {
             let _ = self.set_bookmark(Place::FIRST);
         }
         record?.map(Bytes::from).ok_or_else(|| self.corrupt())
+    }
+
+    pub fn simulated_delay(&self) -> BoxFuture<'static, ()> {
+        self.file.simulated_delay()
     }
 
     pub fn corrupt(&self) -> Error {

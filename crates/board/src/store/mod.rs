@@ -7,7 +7,7 @@ mod log;
 pub(crate) mod simulated;
 mod stored;
 
-pub(crate) use blocks::Store;
+pub(crate) use blocks::{Store, Tip};
 pub(crate) use file::{File, OsFile, replace, sync_folder};
 pub(crate) use log::store_again;
 pub use stored::Stored;

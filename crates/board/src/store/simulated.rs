@@ -5,25 +5,29 @@
 use std::{
     collections::BTreeMap,
     io,
-    ops::{Range, RangeInclusive},
+    ops::Range,
     path::Path,
     sync::{
         Arc,
         atomic::{AtomicI64, Ordering::SeqCst},
     },
+    time::Duration,
 };
 
-use commonware_runtime::{
-    Blob, BlobVersion, Error, Handle, IoBufs, IoBufsMut, ReadOptions, Storage, WriteOptions,
-};
+use futures::future::{BoxFuture, FutureExt};
 use parking_lot::Mutex;
 use parmix_crypto::Digest;
 use rand::{Rng, RngExt};
 
 use super::{Store, file::File};
-use crate::watched::Watched;
+use crate::{
+    Error,
+    engine::vote_log::{Sections, VoteFolder, sections_of},
+    tasks::Tasks,
+    watched::Watched,
+};
 
-type Name = (String, Vec<u8>);
+const VOTES: &str = "votes";
 
 /// What it takes to be rid of a failed sync's bytes, or to store them after all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,10 +47,10 @@ pub struct Folder {
     cache: Cache,
     /// Whether nothing more is done to a file after the first failure.
     kills: bool,
-    files: Arc<Mutex<BTreeMap<Name, MemoryFile>>>,
+    files: Arc<Mutex<BTreeMap<String, MemoryFile>>>,
     /// How many more writes and syncs succeed.
     fuse: Arc<AtomicI64>,
-    hangs: Arc<Watched<bool>>,
+    pace: Arc<Watched<Pace>>,
 }
 
 #[derive(Clone)]
@@ -55,7 +59,21 @@ pub struct MemoryFile {
     kills: bool,
     content: Arc<Mutex<Content>>,
     fuse: Arc<AtomicI64>,
-    hangs: Arc<Watched<bool>>,
+    pace: Arc<Watched<Pace>>,
+}
+
+#[derive(Default)]
+struct Pace {
+    hangs: bool,
+    /// How long a sync takes, and by whose clock.
+    delay: Option<(Duration, Tasks)>,
+}
+
+async fn wait_for_sync(pace: Arc<Watched<Pace>>) {
+    if let Some((delay, tasks)) = pace.with(|pace| pace.delay.clone()) {
+        tasks.sleep(delay).await;
+    }
+    pace.until_true(|pace| !pace.hangs).await;
 }
 
 #[derive(Default)]
@@ -91,8 +109,8 @@ impl Change {
 impl Folder {
     pub fn empty() -> Self {
         let fuse = Arc::new(AtomicI64::new(i64::MAX));
-        let hangs = Arc::new(Watched::new(false));
-        Self { cache: Cache::Misleading, kills: true, files: Arc::default(), fuse, hangs }
+        let (files, pace) = Default::default();
+        Self { cache: Cache::Misleading, kills: true, files, fuse, pace }
     }
 
     pub fn with_cache(cache: Cache) -> Self {
@@ -104,25 +122,39 @@ impl Folder {
         Self { kills: false, ..Self::empty() }
     }
 
-    pub fn open_store(&self, genesis: Digest) -> Result<Store, crate::Error> {
+    pub fn open_store(&self, genesis: Digest) -> Result<Store, Error> {
         Store::open(Box::new(self.file("blocks")), Box::new(self.file("synced")), genesis)
     }
 
     pub fn file(&self, name: &str) -> MemoryFile {
-        self.open_or_create((name.into(), Vec::new()))
+        let (cache, kills, fuse) = (self.cache, self.kills, self.fuse.clone());
+        let pace = self.pace.clone();
+        let new = || MemoryFile { cache, kills, content: Arc::default(), fuse, pace };
+        self.files.lock().entry(name.into()).or_insert_with(new).clone()
+    }
+
+    /// The vote journal, unless it is damaged.
+    pub fn votes(&self) -> Option<Sections> {
+        let log = self.files.lock().get(VOTES).cloned();
+        log.map_or(Some(Sections::new()), |log| sections_of(&log.content.lock().readable))
     }
 
     pub fn fail_after(&self, operations: i64) {
         self.fuse.store(operations, SeqCst);
     }
 
-    /// Makes the engine's syncs wait, or lets them go on.
+    /// Makes syncs wait, or lets them go on.
     pub fn set_hanging(&self, is_on: bool) {
-        self.hangs.update(|hangs| *hangs = is_on);
+        self.pace.update(|pace| pace.hangs = is_on);
     }
 
-    pub async fn wait_while_hanging(&self) {
-        self.hangs.until_true(|hangs| !*hangs).await;
+    /// Makes each sync take `delay`, by the clock of `tasks`.
+    pub fn set_delay(&self, delay: Duration, tasks: &Tasks) {
+        self.pace.with(|pace| pace.delay = (!delay.is_zero()).then(|| (delay, tasks.clone())));
+    }
+
+    pub async fn wait_for_sync(&self) {
+        wait_for_sync(self.pace.clone()).await;
     }
 
     pub fn is_failing(&self) -> bool {
@@ -158,17 +190,10 @@ impl Folder {
             let mut synced = content.synced.clone();
             let pending = content.failed.iter().chain(&content.unsynced);
             pending.filter_map(&mut survives).for_each(|c| c.apply(&mut synced));
-            *copy.open_or_create(name.clone()).content.lock() =
+            *copy.file(name).content.lock() =
                 Content { readable: synced.clone(), synced, ..Content::default() };
         }
         copy
-    }
-
-    fn open_or_create(&self, name: Name) -> MemoryFile {
-        let (cache, kills, fuse) = (self.cache, self.kills, self.fuse.clone());
-        let hangs = self.hangs.clone();
-        let new = || MemoryFile { cache, kills, content: Arc::default(), fuse, hangs };
-        self.files.lock().entry(name).or_insert_with(new).clone()
     }
 }
 
@@ -243,6 +268,10 @@ impl File for MemoryFile {
         Ok(())
     }
 
+    fn simulated_delay(&self) -> BoxFuture<'static, ()> {
+        wait_for_sync(self.pace.clone()).boxed()
+    }
+
     fn drop_cache(&self) -> io::Result<()> {
         if self.cache == Cache::Misleading {
             let Content { readable, synced, unsynced, misplaced, .. } = &mut *self.content.lock();
@@ -254,71 +283,24 @@ impl File for MemoryFile {
     }
 }
 
-/// The engine panics at a failed write, so it is left waiting for the crash that follows instead.
-async fn or_hang(result: io::Result<()>) -> Result<(), Error> {
-    if result.is_err() { std::future::pending().await } else { Ok(()) }
-}
-
-impl Blob for MemoryFile {
-    async fn read_at_buf(
-        &self,
-        offset: u64,
-        len: usize,
-        _: impl Into<IoBufsMut> + Send,
-        options: ReadOptions,
-    ) -> Result<IoBufsMut, Error> {
-        self.read_at(offset, len, options).await
+impl VoteFolder for Folder {
+    fn begin_file(&self, bytes: &[u8]) -> Result<Box<dyn File>, Error> {
+        self.files.lock().remove("draft");
+        let file = self.file("draft");
+        let begin = || {
+            file.write(0, bytes)?;
+            file.sync()?;
+            // One step for the new name, which fails without effect, and one for the sync of the folder.
+            file.burn()?;
+            self.files.lock().insert(VOTES.into(), file.clone());
+            file.burn()
+        };
+        begin().map_err(Error::disk(VOTES))?;
+        Ok(Box::new(file))
     }
 
-    async fn read_at(&self, offset: u64, len: usize, _: ReadOptions) -> Result<IoBufsMut, Error> {
-        self.read(offset, len).map(Into::into).map_err(|_| Error::BlobInsufficientLength)
-    }
-
-    async fn write_at(
-        &self,
-        offset: u64,
-        bytes: impl Into<IoBufs> + Send,
-        options: WriteOptions,
-    ) -> Result<(), Error> {
-        or_hang(self.write(offset, bytes.into().coalesce().as_ref())).await?;
-        if options.contains(WriteOptions::SYNC) { Blob::sync(self).await } else { Ok(()) }
-    }
-
-    async fn resize(&self, len: u64) -> Result<(), Error> {
-        or_hang(self.truncate(len)).await
-    }
-
-    async fn sync(&self) -> Result<(), Error> {
-        self.hangs.until_true(|hangs| !*hangs).await;
-        or_hang(File::sync(self)).await
-    }
-
-    async fn start_sync(&self) -> Handle<()> {
-        Handle::ready(Blob::sync(self).await)
-    }
-}
-
-impl Storage for Folder {
-    type Blob = MemoryFile;
-
-    async fn open_versioned(
-        &self,
-        partition: &str,
-        name: &[u8],
-        versions: RangeInclusive<BlobVersion>,
-    ) -> Result<(MemoryFile, u64, BlobVersion), Error> {
-        let file = self.open_or_create((partition.into(), name.into()));
-        Ok((file.clone(), file.len()?, *versions.end()))
-    }
-
-    async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
-        let removed = |(p, n): &Name| p == partition && name.is_none_or(|name| name == n);
-        self.files.lock().retain(|name, _| !removed(name));
+    fn set_aside(&self) -> Result<(), Error> {
+        self.files.lock().remove(VOTES);
         Ok(())
-    }
-
-    async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
-        let files = self.files.lock();
-        Ok(files.keys().filter(|(p, _)| p == partition).map(|(_, name)| name.clone()).collect())
     }
 }

@@ -93,11 +93,11 @@ impl Certificates {
         self.known.until_true(|known| view_of(&known.finalization) >= view).await;
     }
 
-    /// Waits for the lowest final block above `view`. Those at or below it are forgotten.
-    pub async fn next_final_after(&self, view: u64) -> (Digest, Certificate) {
+    /// Waits for final blocks above `view`, and returns them in order. Those at or below it are forgotten.
+    pub async fn finals_after(&self, view: u64) -> Vec<(Digest, Certificate)> {
         let next = |known: &mut Known| {
             known.waiting = known.waiting.split_off(&(view + 1));
-            known.waiting.values().next().cloned()
+            (!known.waiting.is_empty()).then(|| known.waiting.values().cloned().collect())
         };
         self.known.until(next).await
     }

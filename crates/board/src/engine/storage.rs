@@ -1,0 +1,219 @@
+//! The engine's storage: its sections in memory, written behind it to the [vote log](super::vote_log).
+//!
+//! On a disk of its own the engine would make and remove a file for each view, and wait for ten syncs. Here its sync only
+//! takes a place in the [`Outbox`], and one sync of the log serves all that has gathered.
+
+use std::{collections::BTreeSet, mem::take, ops::RangeInclusive, sync::Arc, time::Duration};
+
+use commonware_runtime::{
+    self as runtime, Blob, BlobVersion, Handle, IoBufs, IoBufsMut, ReadOptions, WriteOptions,
+};
+use parmix_api::shortage::Shortage;
+
+use super::{
+    outbox::Outbox,
+    vote_log::{Changes, Sections, VoteFolder, VoteLog},
+};
+use crate::{error::Error, tasks::Tasks, timings::Part, watched::Watched};
+
+/// How long to wait for a file descriptor.
+const SHORTAGE_PAUSE: Duration = Duration::from_millis(20);
+
+pub(crate) struct VoteStorage {
+    state: Watched<State>,
+    folder: Box<dyn VoteFolder>,
+    outbox: Arc<Outbox>,
+    tasks: Tasks,
+}
+
+#[derive(Default)]
+struct State {
+    sections: Sections,
+    is_damaged: bool,
+    /// The views whose sections differ from those that were last given to the log.
+    changed: BTreeSet<u64>,
+    /// How many syncs the engine has asked for, and how many of those the log has served.
+    asked: u64,
+    served: u64,
+}
+
+/// One section, which the engine takes for a file.
+pub(crate) struct Section {
+    storage: Arc<VoteStorage>,
+    view: u64,
+}
+
+impl VoteStorage {
+    /// `found` is what `folder` durably holds, or `None` if that is damaged.
+    pub fn new(
+        folder: Box<dyn VoteFolder>,
+        found: Option<Sections>,
+        outbox: Arc<Outbox>,
+        tasks: Tasks,
+    ) -> Self {
+        let is_damaged = found.is_none();
+        let state = State { sections: found.unwrap_or_default(), is_damaged, ..State::default() };
+        Self { state: Watched::new(state), folder, outbox, tasks }
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.state.with(|state| state.is_damaged)
+    }
+
+    /// Gives up a damaged journal. The engine must not have started.
+    pub async fn discard(self: Arc<Self>) -> Result<(), Error> {
+        self.state.with(|state| *state = State::default());
+        self.tasks.clone().blocking(move || self.folder.set_aside()).await
+    }
+
+    /// Serves the engine's syncs for as long as it runs.
+    pub async fn write_behind(self: Arc<Self>) -> Result<(), Error> {
+        let mut log: Option<VoteLog> = None;
+        loop {
+            self.state.until_true(|state| state.asked > state.served).await;
+            let (began, open) = (self.tasks.now(), log.filter(|log| !log.is_full()));
+            let (asked, changes) =
+                self.state.with(|state| (state.asked, state.take_changes(open.is_none())));
+            let written = match open {
+                Some(open) => {
+                    open.file().simulated_delay().await;
+                    self.tasks.blocking(move || open.append(&changes)).await?
+                }
+                None => self.begin_log(changes).await?,
+            };
+            log = Some(written);
+            self.tasks.spent(Part::SyncVote, began);
+            self.state.update(|state| state.served = asked);
+        }
+    }
+
+    /// Running out of descriptors is no reason to stop.
+    async fn begin_log(self: &Arc<Self>, all: Changes) -> Result<VoteLog, Error> {
+        let all = Arc::new(all);
+        loop {
+            let (storage, all) = (self.clone(), all.clone());
+            match self.tasks.blocking(move || Ok(VoteLog::begin(&*storage.folder, &all))).await? {
+                Err(Error::Disk { cause, .. }) if Shortage::behind(&*cause).is_some() => {
+                    Shortage::Files.warn("open the vote journal");
+                    self.tasks.sleep(SHORTAGE_PAUSE).await;
+                }
+                Err(error) => return Err(error),
+                Ok(log) => {
+                    log.file().simulated_delay().await;
+                    return Ok(log);
+                }
+            }
+        }
+    }
+
+    /// The section that the engine calls `name`, and its length. It is made if it is missing.
+    pub(super) fn open(
+        self: &Arc<Self>,
+        name: &[u8],
+        versions: RangeInclusive<BlobVersion>,
+    ) -> Result<(Section, u64, BlobVersion), runtime::Error> {
+        let view = view_named(name)?;
+        let len = self.state.with(|state| state.sections.entry(view).or_default().len());
+        Ok((Section { storage: self.clone(), view }, len as u64, *versions.end()))
+    }
+
+    /// This goes to the log with the next sync. Nothing rests on a removal.
+    pub(super) fn remove(&self, name: &[u8]) -> Result<(), runtime::Error> {
+        let view = view_named(name)?;
+        self.state.with(|state| {
+            state.sections.remove(&view);
+            state.changed.insert(view);
+        });
+        Ok(())
+    }
+
+    pub(super) fn names(&self) -> Vec<Vec<u8>> {
+        self.state.with(|state| state.sections.keys().map(|it| it.to_be_bytes().into()).collect())
+    }
+}
+
+fn view_named(name: &[u8]) -> Result<u64, runtime::Error> {
+    let name = name.try_into().map_err(|_| runtime::Error::WriteFailed)?;
+    Ok(u64::from_be_bytes(name))
+}
+
+impl State {
+    fn take_changes(&mut self, for_new_file: bool) -> Changes {
+        let mut views = take(&mut self.changed);
+        if for_new_file {
+            views = self.sections.keys().copied().collect();
+        }
+        views.into_iter().map(|view| (view, self.sections.get(&view).cloned())).collect()
+    }
+}
+
+impl Section {
+    fn change(&self, change: impl FnOnce(&mut Vec<u8>)) {
+        self.storage.state.with(|state| {
+            change(state.sections.entry(self.view).or_default());
+            state.changed.insert(self.view);
+        });
+    }
+}
+
+impl Blob for Section {
+    async fn read_at_buf(
+        &self,
+        offset: u64,
+        len: usize,
+        _: impl Into<IoBufsMut> + Send,
+        options: ReadOptions,
+    ) -> Result<IoBufsMut, runtime::Error> {
+        self.read_at(offset, len, options).await
+    }
+
+    async fn read_at(
+        &self,
+        offset: u64,
+        len: usize,
+        _: ReadOptions,
+    ) -> Result<IoBufsMut, runtime::Error> {
+        let read = |state: &mut State| {
+            Some(state.sections.get(&self.view)?.get(offset as usize..)?.get(..len)?.to_vec())
+        };
+        self.storage.state.with(read).map(Into::into).ok_or(runtime::Error::BlobInsufficientLength)
+    }
+
+    async fn write_at(
+        &self,
+        offset: u64,
+        bytes: impl Into<IoBufs> + Send,
+        options: WriteOptions,
+    ) -> Result<(), runtime::Error> {
+        let bytes = bytes.into().coalesce();
+        let place = offset as usize..offset as usize + bytes.len();
+        self.change(|section| {
+            section.resize(section.len().max(place.end), 0);
+            section.splice(place, bytes.as_ref().iter().copied());
+        });
+        if options.contains(WriteOptions::SYNC) { self.sync().await } else { Ok(()) }
+    }
+
+    async fn resize(&self, len: u64) -> Result<(), runtime::Error> {
+        self.change(|section| section.resize(len as usize, 0));
+        Ok(())
+    }
+
+    async fn sync(&self) -> Result<(), runtime::Error> {
+        let ask = |state: &mut State| {
+            state.asked += u64::from(!state.changed.is_empty());
+            state.asked
+        };
+        let (asked, storage) = (self.storage.state.update(ask), self.storage.clone());
+        self.storage.outbox.wait_for(async move {
+            storage.state.until_true(|state| state.served >= asked).await;
+            Ok(())
+        });
+        self.storage.outbox.room().await;
+        Ok(())
+    }
+
+    async fn start_sync(&self) -> Handle<()> {
+        Handle::ready(self.sync().await)
+    }
+}
