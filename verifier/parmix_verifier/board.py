@@ -10,7 +10,7 @@ from .hashing import chain, chain_to_link, tagged
 
 WHOLE_MAGIC, SHORT_MAGIC = b"parmix v3 board\n", b"parmix v3 short\n"
 ANCHORED = 2**64 - 1
-MAX_ENTRIES, MAX_ENTRY_BYTES, MAX_BODY_BYTES = 16_384, 262_144, 1_048_576
+MAX_ENTRIES, MAX_ENTRY_BYTES, MAX_BODY_BYTES = 65_536, 262_144, 4_194_304
 
 
 @dataclass(frozen=True)

@@ -31,8 +31,8 @@ pub trait App: Send + Sync + 'static {
     /// soon votes to skip a leader who makes none, so whatever waits here must be gossiped to all.
     fn work(&self, pending: &[Arc<Block>], now_ms: u64) -> Work;
 
-    /// The content of this node's next block, within the size limits.
-    fn propose(&self, pending: &[Arc<Block>], now_ms: u64) -> Proposal;
+    /// The content of this node's next block, within the limits of the format and within `room` bytes.
+    fn propose(&self, pending: &[Arc<Block>], now_ms: u64, room: usize) -> Proposal;
 
     /// For each digest, the entry with that plain hash, if it waits for a block here and is of a kind
     /// that gossip brings to every node. Such entries are not sent again in large blocks.

@@ -18,7 +18,7 @@ use crate::{
     backoff::Backoff,
     error::Error,
     history,
-    links::{Channel, Links},
+    links::{Channel, Links, MAX_MESSAGE_BYTES},
     message::{Control, encode},
     read_ahead::ReadAhead,
     store::Store,
@@ -78,6 +78,9 @@ impl Arrivals {
         if let Ok(header) = Header::deserialize(&mut bytes.as_ref()) {
             let blocks = self.blocks.entry(from).or_default();
             blocks.truncate(BLOCKS_PER_PEER - 1);
+            let held =
+                |blocks: &VecDeque<Arrival>| blocks.iter().map(|it| it.bytes.len()).sum::<usize>();
+            while held(blocks) + bytes.len() > MAX_MESSAGE_BYTES && blocks.pop_back().is_some() {}
             blocks.push_front(Arrival { view: header.view, digest: header.digest(), bytes });
         }
     }
@@ -372,5 +375,8 @@ mod tests {
         (1..100).for_each(|height| arrivals.add_block(NodeId(2), encode(&block(height))));
         assert_eq!(arrivals.copies(block(0).digest()).count(), 1);
         assert_eq!(arrivals.blocks[&NodeId(2)].len(), BLOCKS_PER_PEER);
+        let large = Block::new(1, Digest::default(), 0, vec![vec![0; 3 << 20].into()]);
+        (0..2).for_each(|_| arrivals.add_block(NodeId(2), encode(&large)));
+        assert_eq!(arrivals.blocks[&NodeId(2)].len(), 1);
     }
 }

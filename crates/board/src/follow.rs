@@ -4,7 +4,9 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parmix_crypto::Digest;
-use parmix_protocol::chain::{Block, Certificate, FinalHeader, Finality, Fork, Header, NodeId};
+use parmix_protocol::chain::{
+    BASE_BLOCK_BYTES, Block, Certificate, FinalHeader, Finality, Fork, Header, NodeId,
+};
 use tokio::sync::Notify;
 
 use crate::{
@@ -255,7 +257,7 @@ impl BlockFollower {
             tracing::debug!(peer = %from, first, blocks = history.len(), ?took, "fetched history");
             // A peer that answers slowly or a block at a time must not set the pace.
             let bytes: usize = history.iter().map(|(block, _)| block.encoded_len()).sum();
-            let generous = history.len() >= 64 || bytes >= Block::MAX_LEN / 2;
+            let generous = history.len() >= 64 || bytes >= BASE_BLOCK_BYTES / 2;
             let has_advanced = self.take(history, missing, &mut last.goal).await?;
             if has_advanced {
                 last.took = if from == peer { took } else { took.saturating_add(last.took) };

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use parmix_crypto::Digest;
-use parmix_protocol::chain::{Block, Certificate, Committee, MAX_BLOCK_BYTES};
+use parmix_protocol::chain::{BASE_BLOCK_BYTES, Block, Certificate, Committee};
 
 use crate::{
     error::Error,
@@ -31,7 +31,7 @@ pub(crate) fn read(store: &Store, first: u64, last: u64) -> Result<(History, Opt
             let Some((block, certificate)) = store.encoded_final(height)? else { break };
             len += block.len() + encode(&certificate).len();
             let count = history.len() + run.len();
-            if count > 0 && (len > MAX_BLOCK_BYTES || count == MAX_BLOCKS) {
+            if count > 0 && (len > BASE_BLOCK_BYTES || count == MAX_BLOCKS) {
                 is_whole = false;
                 break;
             }

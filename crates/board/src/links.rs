@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// The longest message that [`Board::send`](crate::Board::send) passes on.
-pub const MAX_GOSSIP_BYTES: usize = MAX_MESSAGE_BYTES;
+pub const MAX_GOSSIP_BYTES: usize = 5 << 18;
 /// A full block, with room for its proof.
 pub(crate) const MAX_MESSAGE_BYTES: usize = Block::MAX_LEN + (1 << 18);
 /// How long the engine does not hear a peer that it has caught misbehaving.
@@ -58,7 +58,8 @@ impl Channel {
         match self {
             Self::Votes => 256,
             Self::Certificates | Self::Resolver | Self::Control => 1 << 15,
-            Self::Blocks | Self::History | Self::Gossip | Self::Compact => MAX_MESSAGE_BYTES,
+            Self::Gossip => MAX_GOSSIP_BYTES,
+            Self::Blocks | Self::History | Self::Compact => MAX_MESSAGE_BYTES,
         }
     }
 
@@ -75,8 +76,8 @@ impl Channel {
     /// How many bytes may wait to be sent to one peer, for the channels with large messages.
     fn backlog(self) -> Option<usize> {
         match self {
-            Self::Blocks | Self::Gossip | Self::Compact => Some(4 * MAX_MESSAGE_BYTES),
-            Self::History => Some(2 * MAX_MESSAGE_BYTES),
+            Self::Gossip => Some(4 * MAX_GOSSIP_BYTES),
+            Self::Blocks | Self::History | Self::Compact => Some(2 * MAX_MESSAGE_BYTES),
             _ => None,
         }
     }
@@ -289,14 +290,14 @@ mod tests {
         deterministic::Runner::default().start(|context| async move {
             let (queued, tasks) = (Arc::new(Mutex::new(Vec::new())), Tasks::new(context));
             let links = Links::new(NodeId(0), 3, Box::new(queued.clone()), tasks);
-            let large = Bytes::from(vec![0; Block::MAX_LEN]);
+            let large = Bytes::from(vec![0; 1 << 20]);
             let accepted = |peer, channel| {
                 let before = queued.lock().len();
                 (0..100).for_each(|_| links.send([NodeId(peer)], channel, large.clone()));
                 queued.lock().len() - before
             };
             assert_eq!(accepted(1, Channel::Gossip), 4);
-            assert_eq!([accepted(1, Channel::Blocks), accepted(2, Channel::Gossip)], [4, 4]);
+            assert_eq!([accepted(1, Channel::Blocks), accepted(2, Channel::Gossip)], [8, 4]);
             queued.lock().clear();
             assert_eq!(accepted(1, Channel::Gossip), 4);
 

@@ -27,7 +27,7 @@ use std::{
 
 use commonware_consensus::Viewable;
 use parmix_crypto::Digest;
-use parmix_protocol::chain::NodeId;
+use parmix_protocol::chain::{BASE_BLOCK_BYTES, MAX_BLOCK_BYTES, NodeId};
 
 use crate::{
     backoff::Backoff,
@@ -44,6 +44,8 @@ const MARGIN: u32 = 3;
 const MAX_GROWTH: f64 = 16.0;
 /// Each view that ends with a block multiplies the short timeout's growth by this.
 const DECAY: f64 = 0.98;
+/// Each view that ends with a block multiplies the board's known throughput by this, unless it shows more.
+const THROUGHPUT_DECAY: f64 = 0.95;
 const SMALL_BLOCK_BYTES: usize = 1 << 15;
 /// After a rest this long, whatever made views slow is taken to be over. A board that owes a block never pauses so long.
 const LULL: Duration = Duration::from_secs(5);
@@ -103,6 +105,8 @@ struct State {
     last_entries: u64,
     /// What the short timeout is multiplied by, at least 1.
     growth: f64,
+    /// The most bytes a second that a view has lately carried, or 0 if a leader has failed since.
+    throughput: f64,
     reputation: Reputation,
     peers: Vec<Peer>,
 }
@@ -111,6 +115,7 @@ impl State {
     /// The large blocks of key generation, or of a surge, must not set the pace for the ballots after a lull.
     fn forget_load(&mut self) {
         self.peers.iter_mut().for_each(|peer| peer.view_took = peer.small_view_took);
+        self.throughput = 0.0;
         // If the timeout was too short for them, the leaders who missed it were not to blame.
         if self.growth > 1.0 {
             (self.growth, self.reputation) = (1.0, Reputation::new(self.peers.len()));
@@ -169,6 +174,7 @@ impl Pacemaker {
             proposed: None,
             last_entries: 0,
             growth: 1.0,
+            throughput: 0.0,
             reputation: Reputation::new(nodes),
             peers: (0..nodes).map(peer).collect(),
         };
@@ -210,6 +216,18 @@ impl Pacemaker {
             is_due || current > view
         };
         self.state.until_true(is_time).await;
+    }
+
+    /// How many bytes this node may put in a block: what the board can carry in half of a view's time.
+    ///
+    /// After a pause, a leader that took all that the format allows would outlast a timeout that small blocks have set.
+    /// So would the next, and the backlog would grow while honest leaders were skipped.
+    pub fn room(&self) -> usize {
+        self.state.with(|state| {
+            let time = self.measured_timeout(state).min(self.timeouts.view) / 2;
+            let bytes = state.throughput * time.as_secs_f64();
+            (bytes as usize).clamp(BASE_BLOCK_BYTES, MAX_BLOCK_BYTES)
+        })
     }
 
     /// Whether the leader of `view` has failed lately, and gets no chance in it.
@@ -301,7 +319,11 @@ impl Pacemaker {
             if let Some((since, _)) = due.filter(|_| view == current)
                 && let Some(peer) = state.peers.get_mut(leader.index())
             {
-                peer.view_took = Some(self.tasks.since(since));
+                let took = self.tasks.since(since);
+                peer.view_took = Some(took);
+                let shown =
+                    len.unwrap_or(0) as f64 / took.max(self.timeouts.block_gap).as_secs_f64();
+                state.throughput = (state.throughput * THROUGHPUT_DECAY).max(shown);
                 self.tasks.spent(Part::View, since);
                 if len.is_some_and(|len| len <= SMALL_BLOCK_BYTES) {
                     peer.small_view_took = peer.view_took;
@@ -329,6 +351,7 @@ impl Pacemaker {
             if (was_owed || was_late) && self.treatment(state, view) != Treatment::Skip {
                 let leader = self.keys.leader(view);
                 tracing::debug!(view, %leader, "a leader failed");
+                state.throughput = 0.0;
                 if state.reputation.note_failure(leader, view) {
                     state.growth = (state.growth * 2.0).min(MAX_GROWTH);
                 }
@@ -382,13 +405,17 @@ impl Pacemaker {
     }
 
     fn short_timeout(&self, state: &State) -> Option<Duration> {
+        let short = self.measured_timeout(state).mul_f64(state.growth);
+        Some(short).filter(|short| *short < self.timeouts.view)
+    }
+
+    fn measured_timeout(&self, state: &State) -> Duration {
         // Faulty leaders can stretch their own views, so the longest are left out.
         let mut times: Vec<_> = state.peers.iter().filter_map(|peer| peer.view_took).collect();
         times.sort_unstable();
         let usual = times.iter().nth_back(state.reputation.tolerated());
         let measured = usual.map(|usual| self.timeouts.view.min(*usual) * MARGIN);
-        let short = measured.unwrap_or(self.timeouts.unmeasured()).max(self.timeouts.shortest());
-        Some(short.mul_f64(state.growth)).filter(|short| *short < self.timeouts.view)
+        measured.unwrap_or(self.timeouts.unmeasured()).max(self.timeouts.shortest())
     }
 
     fn treatment(&self, state: &State, view: u64) -> Treatment {

@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
-use parmix_protocol::chain::{Block, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES};
+use parmix_protocol::chain::Block;
 
 /// Something that takes time in a view. The first two are whole views, and the others are parts of them, which may overlap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,13 +20,13 @@ pub enum Part {
     WaitForBlock,
     /// Checking another node's block.
     Check,
-    /// Storing a block before the vote for it.
+    /// A sync of the store that holds a block which is not final yet.
     SyncBlock,
-    /// Storing a vote before it is sent.
+    /// A sync of the vote journal.
     SyncVote,
     /// From when this node was ready to vote for a block until that had a quorum's votes.
     WaitForVotes,
-    /// Storing the proof that blocks are final.
+    /// A sync of the store that only makes blocks final.
     SyncFinality,
     /// Giving a final block to the app.
     Apply,
@@ -59,7 +59,7 @@ pub struct Spent {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Timings {
     parts: [Spent; NAMES.len()],
-    /// How many of the blocks that it has built or accepted were within a twentieth of a limit on size.
+    /// How many of the blocks that it has built or accepted were within a twentieth of the room that it would give a block.
     pub full_blocks: u64,
 }
 
@@ -95,11 +95,9 @@ impl Stopwatch {
         }
     }
 
-    /// Notes that this node has stored `block`, and can vote for it.
-    pub fn note_ready(&self, block: &Block, now: SystemTime) {
-        let is_near = |size: usize, limit: usize| size >= limit - limit / 20;
-        let is_full = is_near(block.encoded_len(), MAX_BLOCK_BYTES)
-            || is_near(block.header().count as usize, MAX_BLOCK_ENTRIES);
+    /// Notes that this node can vote for `block` once that is stored, and would have given it `room` bytes.
+    pub fn note_ready(&self, block: &Block, room: usize, now: SystemTime) {
+        let is_full = block.encoded_len() >= room - room / 20;
         self.timings.lock().full_blocks += u64::from(is_full);
         *self.ready.lock() = Some((block.header().view, now));
     }
@@ -118,12 +116,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_block_is_full_by_its_bytes_or_by_its_entries() {
-        for (entries, len, full_blocks) in [(4, 200_000, 0), (5, 200_000, 1), (16_000, 1, 1)] {
-            let block = Block::new(1, Digest::of(b""), 0, vec![vec![0; len].into(); entries]);
+    fn a_block_is_full_if_it_takes_nearly_all_its_room() {
+        for (entries, room, full_blocks) in [(4, 1 << 20, 0), (5, 1 << 20, 1), (5, 2 << 20, 0)] {
+            let block = Block::new(1, Digest::of(b""), 0, vec![vec![0; 200_000].into(); entries]);
             let stopwatch = Stopwatch::default();
-            stopwatch.note_ready(&block, SystemTime::UNIX_EPOCH);
-            assert_eq!(stopwatch.read().full_blocks, full_blocks, "{entries} of {len} bytes");
+            stopwatch.note_ready(&block, room, SystemTime::UNIX_EPOCH);
+            assert_eq!(stopwatch.read().full_blocks, full_blocks, "{entries} in {room} bytes");
         }
     }
 }

@@ -26,7 +26,7 @@ use crate::{
 };
 
 /// A piece, the block that fills it, and room for a usual proof of finality.
-const USUAL_LIMIT: u64 = 3 * PIECE_BYTES;
+const USUAL_LIMIT: u64 = 2 * PIECE_BYTES + parmix_protocol::chain::MAX_BLOCK_BYTES as u64;
 /// After days of blocks that were not final, such a proof is far longer.
 const LONGEST_LIMIT: u64 = 32 << 20;
 /// Pieces are handed over together up to this length, since the verifier shares each page among its cores.

@@ -68,7 +68,7 @@ impl Automaton {
     fn back(&self, block: &Arc<Block>) {
         let BlockFollower { blocks, tasks, .. } = &*self.follower;
         self.network.outbox.wait_for(blocks.keep(block));
-        tasks.stopwatch.note_ready(block, tasks.now());
+        tasks.stopwatch.note_ready(block, self.pacemaker.room(), tasks.now());
     }
 
     async fn build(self, view: u64, parent: Digest) -> Result<Option<Payload>, Error> {
@@ -77,8 +77,9 @@ impl Automaton {
         let Ancestry { height, pending } = self.follower.ancestry(parent).await?;
         self.pacemaker.note_own_proposal(view);
         let (compact, ancestors) = (self.compact.clone(), pending.clone());
+        let room = self.pacemaker.room();
         let block = self.app.call(move |app, now_ms| {
-            let content = app.propose(&ancestors, now_ms);
+            let content = app.propose(&ancestors, now_ms, room);
             let block = Arc::new(
                 Block::new(height, parent, content.time_ms, content.entries).in_view(view),
             );

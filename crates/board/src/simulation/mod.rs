@@ -5,6 +5,7 @@
 
 mod compact;
 mod faults;
+mod large_blocks;
 mod latency;
 mod liar;
 mod long_absence;

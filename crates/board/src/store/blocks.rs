@@ -36,6 +36,7 @@ const CHECKPOINT_EVERY_BYTES: u64 = 8 << 20;
 /// How far below the tip blocks can still be found by their digest.
 const NAMED_DEPTH: u64 = 128;
 const CACHED_BLOCKS: usize = 24;
+const CACHED_BYTES: usize = 24 << 20;
 
 /// The last final block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -323,6 +324,10 @@ impl Index {
         self.named.insert(block.digest(), (*block.header(), place));
         self.cache.truncate(CACHED_BLOCKS - 1);
         self.cache.push_front((block.clone(), place));
+        while self.cache.iter().map(|(block, _)| block.encoded_len()).sum::<usize>() > CACHED_BYTES
+        {
+            self.cache.pop_back();
+        }
     }
 
     fn cached_at(&self, place: Place) -> Option<Arc<Block>> {

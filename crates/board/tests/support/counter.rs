@@ -13,9 +13,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use parmix_board::{App, Config, Proposal, Timeouts, Verdict, Work};
 use parmix_crypto::{Digest, RoundId, sign::SigningKey};
-use parmix_protocol::chain::{
-    Block, Committee, ENTRY_OVERHEAD, Fork, Header, MAX_BLOCK_BYTES, NodeId, quorum_for,
-};
+use parmix_protocol::chain::{Block, Committee, ENTRY_OVERHEAD, Fork, Header, NodeId, quorum_for};
 
 const ENTRY_LEN: usize = 330;
 
@@ -95,16 +93,16 @@ impl App for Counter {
         }
     }
 
-    fn propose(&self, pending: &[Arc<Block>], now_ms: u64) -> Proposal {
+    fn propose(&self, pending: &[Arc<Block>], now_ms: u64, room: usize) -> Proposal {
         let waiting = self.next(pending)..self.offered.load(SeqCst);
-        let fitting = waiting.take(MAX_BLOCK_BYTES / (ENTRY_LEN + ENTRY_OVERHEAD));
+        let fitting = waiting.take(room / (ENTRY_LEN + ENTRY_OVERHEAD));
         Proposal { time_ms: now_ms, entries: fitting.map(entry).collect() }
     }
 
     fn gossiped(&self, digests: &[Digest]) -> Vec<Option<Bytes>> {
         let (every, applied) = (self.gossip_misses_every.load(SeqCst), self.entries());
         let waiting =
-            (applied..self.offered.load(SeqCst)).take(if every == 0 { 0 } else { 10_000 });
+            (applied..self.offered.load(SeqCst)).take(if every == 0 { 0 } else { 40_000 });
         let held = waiting.filter(|number| !(number + self.me).is_multiple_of(every)).map(entry);
         let held: HashMap<_, _> = held.map(|entry| (Digest::of(&entry), entry)).collect();
         digests.iter().map(|digest| held.get(digest).cloned()).collect()

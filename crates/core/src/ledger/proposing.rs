@@ -7,7 +7,7 @@ use parmix_crypto::Digest;
 use parmix_protocol::{
     Draft, Entry, Progress, SignedChange, Stage,
     chain::{
-        Block, ENTRY_OVERHEAD, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_ENTRY_BYTES, Proposal, Work,
+        BASE_BLOCK_BYTES, Block, ENTRY_OVERHEAD, MAX_BLOCK_ENTRIES, MAX_ENTRY_BYTES, Proposal, Work,
     },
     register::SignedAct,
 };
@@ -111,7 +111,7 @@ impl Ledger {
             copies: Vec::new(),
             takes_marks: true,
             opening: None,
-            room: MAX_BLOCK_BYTES,
+            room: BASE_BLOCK_BYTES,
         };
         let empty = Proposal { time_ms: now_ms, entries: Vec::new() };
         self.draft_section(pending, now_ms, &alone).map_or(empty, |drafted| drafted.content)

@@ -7,7 +7,7 @@ use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{
     Action, SignedChange,
     chain::{
-        self, Block, ENTRY_OVERHEAD, Header, MARKER_BYTES, MAX_BLOCK_BYTES, MAX_ENTRY_BYTES,
+        self, BASE_BLOCK_BYTES, Block, ENTRY_OVERHEAD, Header, MARKER_BYTES, MAX_ENTRY_BYTES,
         Proposal, Work,
     },
     register::{Act, SignedAct},
@@ -21,7 +21,7 @@ use super::{
 use crate::ledger::FromRegister;
 
 /// The room for acts in one block, so that a long manifest delays no ballot.
-const ACT_BYTES: usize = MAX_BLOCK_BYTES / 4;
+const ACT_BYTES: usize = BASE_BLOCK_BYTES / 4;
 /// The most older changes that one block copies. With the acts and the new changes, they fit in any block.
 const MAX_BACKLOG: usize = 1024;
 /// The most copies of new changes in one block, over all pending rounds.
@@ -61,11 +61,17 @@ impl RegisterCore {
             .fold(own, Work::sooner)
     }
 
-    /// The content of this node's block after `pending`.
-    pub fn propose(&self, pending: &[Arc<Block>], clock_ms: u64) -> UnsavedVote<Proposal> {
+    /// The content of this node's block after `pending`, within `room` bytes. That is at least [`BASE_BLOCK_BYTES`].
+    pub fn propose(
+        &self,
+        pending: &[Arc<Block>],
+        clock_ms: u64,
+        room: usize,
+    ) -> UnsavedVote<Proposal> {
         let board = self.board();
-        let sections =
-            self.leaders_tip(&board, pending).and_then(|tip| self.draft_sections(tip, clock_ms));
+        let sections = self
+            .leaders_tip(&board, pending)
+            .and_then(|tip| self.draft_sections(tip, clock_ms, room));
         let entries =
             chain::join(sections.iter().flatten().map(|(chain, section)| (*chain, section)));
         let cores = board.cores.values().cloned().collect();
@@ -82,7 +88,12 @@ impl RegisterCore {
     }
 
     /// `None` if a final block has overtaken `tip`.
-    fn draft_sections(&self, mut tip: Tip, clock_ms: u64) -> Option<Vec<(Digest, Block)>> {
+    fn draft_sections(
+        &self,
+        mut tip: Tip,
+        clock_ms: u64,
+        room: usize,
+    ) -> Option<Vec<(Digest, Block)>> {
         let parent = tip.state.tip();
         let mut own = self.draft_own(&mut tip, clock_ms);
         let (mut rounds, mut sections) = (live_rounds(&tip.state), Vec::new());
@@ -92,7 +103,7 @@ impl RegisterCore {
         rounds.retain(|&id| busy.contains(&id) || is_pending(&tip.state, id));
         let mut copies = tip.copies(&own, clock_ms);
         let taken = MARKER_BYTES + room_for(&own.entries) + room_for(copies.values().flatten());
-        let mut room = MAX_BLOCK_BYTES.saturating_sub(taken + rounds.len() * SECTION_BYTES);
+        let mut room = room.saturating_sub(taken + rounds.len() * SECTION_BYTES);
 
         for id in rounds {
             let Some(round) = tip.rounds.get(&id) else { continue };

@@ -268,7 +268,11 @@ impl Net {
 
     /// What a node would propose if its clock showed `clock_ms`.
     pub fn proposal(&self, leader: usize, clock_ms: u64) -> Block {
-        let proposal = self.nodes[leader].core.propose(&self.pending, clock_ms).save().unwrap();
+        let proposal = self.nodes[leader]
+            .core
+            .propose(&self.pending, clock_ms, parmix_protocol::chain::BASE_BLOCK_BYTES)
+            .save()
+            .unwrap();
         Block::new(self.next_height(), Digest::default(), proposal.time_ms, proposal.entries)
     }
 

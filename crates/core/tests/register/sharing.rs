@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parmix_conformance::Plan;
 use parmix_core::disk::{Disk, Note};
 use parmix_protocol::{
-    chain::{self, MAX_BLOCK_BYTES, Verdict},
+    chain::{self, BASE_BLOCK_BYTES, Verdict},
     register::Standing,
 };
 
@@ -34,7 +34,7 @@ fn a_flood_of_ballots_leaves_room_for_every_other_chain() {
     // The register's section has the changes, and a fact for each mark.
     assert_eq!((counts[0], &counts[2..]), (106, &[101; 6][..]));
     assert!(
-        block.encoded_len() > MAX_BLOCK_BYTES * 7 / 10,
+        block.encoded_len() > BASE_BLOCK_BYTES * 7 / 10,
         "ballots waited beside {} bytes",
         block.encoded_len()
     );

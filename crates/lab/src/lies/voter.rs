@@ -120,9 +120,9 @@ impl App for Voter {
         self.honest.work(pending, now_ms)
     }
 
-    fn propose(&self, pending: &[Arc<Block>], now_ms: u64) -> Proposal {
+    fn propose(&self, pending: &[Arc<Block>], now_ms: u64, room: usize) -> Proposal {
         let height = pending.last().map_or(self.height(), |block| block.header().height) + 1;
-        let honest = self.honest.propose(pending, now_ms);
+        let honest = self.honest.propose(pending, now_ms, room);
         false_proposal(&self.liars(), height, honest, |chain| self.next_section(chain, pending))
     }
 

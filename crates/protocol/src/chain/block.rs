@@ -13,9 +13,11 @@ use parmix_crypto::Digest;
 use super::{ChainError, Extent, Tree, tree::leaves};
 
 /// The most that a block's entries may take, each counted with [`ENTRY_OVERHEAD`].
-pub const MAX_BLOCK_BYTES: usize = 1 << 20;
+pub const MAX_BLOCK_BYTES: usize = 4 << 20;
+/// What a leader may always fill. It takes more only while views show that links and cores have time for that.
+pub const BASE_BLOCK_BYTES: usize = 1 << 20;
 /// The most entries in a block. Entries of 60 bytes or more reach [`MAX_BLOCK_BYTES`] first.
-pub const MAX_BLOCK_ENTRIES: usize = 1 << 14;
+pub const MAX_BLOCK_ENTRIES: usize = 1 << 16;
 /// The longest entry.
 pub const MAX_ENTRY_BYTES: usize = 1 << 18;
 /// The bytes that give an entry's length.

@@ -17,7 +17,8 @@ mod tree;
 mod tests;
 
 pub use block::{
-    Block, ENTRY_OVERHEAD, Header, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_ENTRY_BYTES,
+    BASE_BLOCK_BYTES, Block, ENTRY_OVERHEAD, Header, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES,
+    MAX_ENTRY_BYTES,
 };
 pub use certificate::{Anchor, Certificate, Finality, Inclusion};
 pub use committee::{Committee, NodeId, overlap_for, quorum_for};

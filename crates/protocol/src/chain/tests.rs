@@ -91,10 +91,17 @@ fn a_descendants_certificate_makes_only_its_own_ancestors_final() {
 }
 
 #[test]
+fn a_block_may_have_65_536_entries_and_4_mib() {
+    let block = Block::new(1, Digest::default(), 0, vec![vec![0; 60].into(); 65_536]);
+    assert_eq!(block.encoded_len(), Header::LEN + 4_194_304);
+    assert_eq!(Block::from_bytes(&borsh::to_vec(&block).unwrap().into()), Ok(block));
+}
+
+#[test]
 fn oversized_blocks_do_not_decode() {
     let longest = Bytes::from(vec![0; MAX_ENTRY_BYTES]);
     let too_long = Bytes::from(vec![0; MAX_ENTRY_BYTES + 1]);
-    for entries in [vec![too_long], vec![longest; 4], vec![Bytes::new(); MAX_BLOCK_ENTRIES + 1]] {
+    for entries in [vec![too_long], vec![longest; 16], vec![Bytes::new(); MAX_BLOCK_ENTRIES + 1]] {
         let block = Block::new(1, Digest::default(), 0, entries);
         assert_eq!(block.check_size(), Err(ChainError::TooLarge));
         let bytes = borsh::to_vec(&block).unwrap().into();

@@ -210,9 +210,10 @@ impl BoardApp {
         core: &RegisterCore,
         pending: &[Arc<Block>],
         now_ms: u64,
+        room: usize,
     ) -> Result<Proposal, Error> {
         self.backing.refresh(core)?;
-        let proposal = core.propose(pending, now_ms).save().map_err(Error::from_disk)?;
+        let proposal = core.propose(pending, now_ms, room).save().map_err(Error::from_disk)?;
         // Read after the draft, it is at worst too high, which only keeps the note for longer.
         let height = pending.last().map_or(0, |last| last.header().height).max(core.height()) + 1;
         let may_back = self.backing.may_back(core, height, &proposal.entries)?;
@@ -295,9 +296,9 @@ impl App for BoardApp {
         self.core.get().map_or(Work::None, |core| core.work(pending, now_ms))
     }
 
-    fn propose(&self, pending: &[Arc<Block>], now_ms: u64) -> Proposal {
+    fn propose(&self, pending: &[Arc<Block>], now_ms: u64, room: usize) -> Proposal {
         let Some(core) = self.core.get() else { return Proposal::default() };
-        self.unless_failed(self.draft(core, pending, now_ms)).unwrap_or_default()
+        self.unless_failed(self.draft(core, pending, now_ms, room)).unwrap_or_default()
     }
 
     fn gossiped(&self, digests: &[Digest]) -> Vec<Option<Bytes>> {

@@ -133,7 +133,7 @@ impl App for Eavesdropper {
         Work::None
     }
 
-    fn propose(&self, _: &[Arc<Block>], time_ms: u64) -> Proposal {
+    fn propose(&self, _: &[Arc<Block>], time_ms: u64, _: usize) -> Proposal {
         Proposal { time_ms, entries: Vec::new() }
     }
 

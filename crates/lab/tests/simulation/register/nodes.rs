@@ -188,7 +188,10 @@ impl World {
         let entries = if self.is_liar(leader) && self.dice.percent(60) {
             self.replay(height)?
         } else if core.work(&pending, self.clock_ms).is_waiting() {
-            core.propose(&pending, self.clock_ms).save().unwrap().entries
+            core.propose(&pending, self.clock_ms, parmix_protocol::chain::BASE_BLOCK_BYTES)
+                .save()
+                .unwrap()
+                .entries
         } else {
             return None;
         };

@@ -1,0 +1,56 @@
+//! Boards that are offered more than blocks of the base size can carry.
+//!
+//! `cargo test -p parmix-board --lib large_blocks:: -- --nocapture` prints the figures.
+
+use std::time::Duration;
+
+use parmix_protocol::chain::Header;
+
+use super::world::{World, simulate};
+
+const MS: Duration = Duration::from_millis(1);
+/// How many of the app's entries fill a block of the base size, and one of the largest.
+const BASE_ENTRIES: u32 = 3139;
+const MOST_ENTRIES: u32 = 12_557;
+
+/// The blocks that take a backlog of so many entries, how long that takes, and how many views were lost meanwhile.
+async fn drain(world: &mut World, entries: u64) -> (Vec<Header>, Duration, u64) {
+    let (before, began) = (world.referee.board.len(), world.now());
+    world.finalize(entries, Duration::from_secs(120)).await;
+    let blocks = world.referee.board[before..].to_vec();
+    let lost = blocks.windows(2).map(|pair| pair[1].view - pair[0].view - 1).sum();
+    let (took, counts) = (world.now() - began, Vec::from_iter(blocks.iter().map(|it| it.count)));
+    println!("{took:.2?}, {lost} views lost: {counts:?}");
+    (blocks, took, lost)
+}
+
+async fn start_lightly_loaded(world: &mut World, delay: Duration) {
+    world.network.delay = delay;
+    world.start_all();
+    for _ in 0..12 {
+        world.finalize(1, Duration::from_secs(60)).await;
+    }
+}
+
+#[test]
+fn distant_nodes_on_wide_links_take_a_backlog_in_the_largest_blocks() {
+    simulate(0, 4, async |world| {
+        start_lightly_loaded(world, 60 * MS).await;
+        let (blocks, took, lost) = drain(world, 100_000).await;
+        assert_eq!((blocks[0].count, lost), (BASE_ENTRIES, 0));
+        assert!(blocks.iter().any(|block| block.count == MOST_ENTRIES));
+        // Blocks of the base size would take 32 views of 120 ms.
+        assert!(took < 2000 * MS, "{took:?}");
+    });
+}
+
+/// These blocks are sent whole, at 100 Mbit/s. One of the largest would outlast the timeout that small ones have set.
+#[test]
+fn a_backlog_on_narrow_links_costs_no_leader_its_view() {
+    simulate(0, 4, async |world| {
+        world.network.link_bytes_a_second = 12.5e6;
+        start_lightly_loaded(world, 20 * MS).await;
+        let (blocks, _, lost) = drain(world, 100_000).await;
+        assert!(lost == 0 && blocks.iter().any(|block| block.count > BASE_ENTRIES));
+    });
+}
