@@ -24,7 +24,7 @@ pub(crate) type Checked = (Arc<Block>, Option<Certificate>);
 /// The answer to a peer that lacks the blocks `first..=last`, and the height to ask for next if whole runs filled it.
 pub(crate) fn read(store: &Store, first: u64, last: u64) -> Result<(History, Option<u64>), Error> {
     let (mut history, mut len, mut next) = (History::new(), 0, first);
-    while let Some(end) = store.end_of_run(next) {
+    while let Some(end) = store.end_of_run(next)? {
         let mut run = History::new();
         let mut is_whole = end <= last;
         for height in (next..=end.min(last)).rev() {

@@ -5,10 +5,13 @@
 //! are a *run*, and their proofs are put together when they are wanted. Nothing is visible here
 //! before it is synced.
 //!
-//! Now and then a *checkpoint* records where the blocks are, so that a start reads only those and what follows the last.
+//! Now and then a *checkpoint* records where the blocks are that have become final since the one before. A start reads
+//! only the checkpoints and what follows the last. They are also the index of old blocks, so memory holds only their places.
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    iter::once,
+    mem::replace,
     sync::Arc,
 };
 
@@ -22,6 +25,7 @@ use parmix_protocol::chain::{Block, Certificate, Finality, Header};
 use super::{
     file::File,
     log::{Batch, Log, MAX_RECORD_LEN, Place},
+    span::Span,
 };
 use crate::{Error, message::encode};
 
@@ -35,6 +39,8 @@ const CHECKPOINT: u8 = 2;
 const CHECKPOINT_EVERY_BYTES: u64 = 8 << 20;
 /// How far below the tip blocks can still be found by their digest.
 const NAMED_DEPTH: u64 = 128;
+/// How many checkpoints stay decoded, for readers who go through old blocks in order.
+const CACHED_SPANS: usize = 4;
 const CACHED_BLOCKS: usize = 24;
 const CACHED_BYTES: usize = 24 << 20;
 
@@ -55,10 +61,12 @@ type Named = BTreeMap<Digest, (Header, Place)>;
 
 struct Index {
     tip: Tip,
-    /// The final blocks and the proofs of their runs, from height 1.
-    finals: Vec<(Place, Place)>,
-    /// By height, the headers of the final blocks that are not the first of their runs.
-    descendants: BTreeMap<u64, Header>,
+    /// The blocks that have become final since the last checkpoint.
+    recent: Span,
+    /// Each checkpoint's place and the height of its tip, in order.
+    checkpoints: Vec<(Place, u64)>,
+    /// The checkpoints read last, newest first.
+    spans: VecDeque<Span>,
     named: Named,
     /// The blocks written last, newest first.
     cache: VecDeque<(Arc<Block>, Place)>,
@@ -74,6 +82,16 @@ struct Checkpoint {
     finals: Vec<(Place, Place)>,
     descendants: Vec<Header>,
     named: Vec<(Header, Place)>,
+}
+
+impl Checkpoint {
+    fn decode(record: &[u8]) -> Option<Self> {
+        Self::try_from_slice(record.strip_prefix(&[CHECKPOINT])?).ok()
+    }
+
+    fn into_span(self) -> Span {
+        Span { after: self.previous.1.height, finals: self.finals, descendants: self.descendants }
+    }
 }
 
 impl Store {
@@ -132,9 +150,8 @@ impl Store {
     }
 
     /// The height at which the run ends that holds the final block at `height`.
-    pub fn end_of_run(&self, height: u64) -> Option<u64> {
-        let (_, proof) = self.places(height)?;
-        Some(self.index.lock().finals.partition_point(|(_, other)| *other <= proof) as u64)
+    pub fn end_of_run(&self, height: u64) -> Result<Option<u64>, Error> {
+        self.in_span(height, |span| span.end_of_run(height))
     }
 
     /// The encoding of the final block at `height`, with its own certificate if it has one.
@@ -142,9 +159,9 @@ impl Store {
         &self,
         height: u64,
     ) -> Result<Option<(Bytes, Option<Certificate>)>, Error> {
-        let Some((block, proof)) = self.places(height) else { return Ok(None) };
+        let Some((block, proof)) = self.places(height)? else { return Ok(None) };
         let mut certificate = None;
-        if self.end_of_run(height) == Some(height) {
+        if self.end_of_run(height)? == Some(height) {
             let (_, finality) = self.proof(proof)?;
             certificate = finality.descendants.is_empty().then_some(finality.certificate);
         }
@@ -153,22 +170,17 @@ impl Store {
 
     /// The final block at `height`.
     pub fn block_at(&self, height: u64) -> Result<Option<Arc<Block>>, Error> {
-        let Some((place, _)) = self.places(height) else { return Ok(None) };
+        let Some((place, _)) = self.places(height)? else { return Ok(None) };
         let cached = self.index.lock().cached_at(place);
         cached.map_or_else(|| self.decode(&self.content(place)?), Ok).map(Some)
     }
 
     /// The final block at `height`, with its proof.
     pub fn final_block(&self, height: u64) -> Result<Option<(Arc<Block>, Finality)>, Error> {
-        let (Some((_, proof)), Some(end)) = (self.places(height), self.end_of_run(height)) else {
-            return Ok(None);
-        };
+        let find = |span: &Span| Some((span.places(height)?.1, span.later_in_run(height)?));
+        let Some((proof, later)) = self.in_span(height, find)? else { return Ok(None) };
         let (_, mut finality) = self.proof(proof)?;
-        if height < end {
-            let index = self.index.lock();
-            let later = index.descendants.range(height + 1..=end).map(|(_, header)| *header);
-            finality.descendants.splice(..0, later);
-        }
+        finality.descendants.splice(..0, later);
         Ok(self.block_at(height)?.map(|block| (block, finality)))
     }
 
@@ -186,7 +198,7 @@ impl Store {
     ) -> Result<(), Error> {
         let mut batch = self.log.batch()?;
         let mut tip = self.tip();
-        let checkpoint = self.push_checkpoint_if_due(&mut batch).map(|place| (place, tip));
+        let checkpoint = certified.first().and_then(|_| self.push_checkpoint_if_due(&mut batch));
         let (mut new, mut records) = (Named::new(), Vec::new());
         let steps = kept.iter().map(|block| (block, None));
         for (block, finality) in steps.chain(certified.iter().map(|(block, it)| (block, Some(it))))
@@ -207,6 +219,9 @@ impl Store {
         }
         batch.write_and_sync()?;
         let mut index = self.index.lock();
+        if let Some(place) = checkpoint {
+            index.note_checkpoint(place);
+        }
         for (block, place, proof) in records {
             if let Some(place) = place {
                 index.add(block, place);
@@ -215,10 +230,8 @@ impl Store {
                 index.finalize(&block.digest(), proof).ok_or_else(|| self.log.corrupt())?;
             }
         }
-        let Some(checkpoint) = checkpoint else { return Ok(()) };
-        index.checkpointed = checkpoint;
         drop(index);
-        self.log.set_bookmark(checkpoint.0)
+        checkpoint.map_or(Ok(()), |place| self.log.set_bookmark(place))
     }
 
     /// As [`Store::write`], with no other blocks.
@@ -237,8 +250,31 @@ impl Store {
         (record.len() <= MAX_RECORD_LEN).then(|| batch.push(&record))
     }
 
-    fn places(&self, height: u64) -> Option<(Place, Place)> {
-        self.index.lock().finals.get(usize::try_from(height.checked_sub(1)?).ok()?).copied()
+    fn places(&self, height: u64) -> Result<Option<(Place, Place)>, Error> {
+        self.in_span(height, |span| span.places(height))
+    }
+
+    /// Looks at the span that holds the final block at `height`. No lock is held while a checkpoint is read.
+    fn in_span<T>(
+        &self,
+        height: u64,
+        look: impl FnOnce(&Span) -> Option<T>,
+    ) -> Result<Option<T>, Error> {
+        let index = self.index.lock();
+        if let Some(span) = once(&index.recent).chain(&index.spans).find(|it| it.holds(height)) {
+            return Ok(look(span));
+        }
+        let first_with = index.checkpoints.partition_point(|(_, tip)| *tip < height);
+        let Some(&(place, _)) = index.checkpoints.get(first_with).filter(|_| height > 0) else {
+            return Ok(None);
+        };
+        drop(index);
+        let checkpoint = Checkpoint::decode(&self.log.read(place)?);
+        let span = checkpoint.ok_or_else(|| self.log.corrupt())?.into_span();
+        let (found, spans) = (look(&span), &mut self.index.lock().spans);
+        spans.truncate(CACHED_SPANS - 1);
+        spans.push_front(span);
+        Ok(found)
     }
 
     fn content(&self, place: Place) -> Result<Bytes, Error> {
@@ -263,45 +299,44 @@ impl Tip {
 impl Index {
     fn new(genesis: Digest) -> Self {
         let tip = Tip { height: 0, view: 0, digest: genesis };
-        let (finals, descendants, named, cache) = Default::default();
-        Self { tip, finals, descendants, named, cache, checkpointed: (Place::FIRST, tip) }
+        let (recent, checkpoints, spans, named, cache) = Default::default();
+        Self { tip, recent, checkpoints, spans, named, cache, checkpointed: (Place::FIRST, tip) }
     }
 
     /// The index at the checkpoint `last`, unless that or an earlier one is damaged.
     fn restore(file: &dyn File, last: Place, genesis: Digest) -> Option<Self> {
-        let (mut checkpoints, mut place) = (Vec::new(), last);
-        while place != Place::FIRST {
-            let record = Log::peek(file, place)?;
+        let read = |place| Checkpoint::decode(&Log::peek(file, place)?);
+        let (mut index, Checkpoint { tip, named, .. }) = (Self::new(genesis), read(last)?);
+        let mut next = (last, tip);
+        while next != index.checkpointed {
             let checkpoint =
-                Checkpoint::try_from_slice(record.strip_prefix(&[CHECKPOINT])?).ok()?;
-            let previous = Some(checkpoint.previous.0).filter(|previous| *previous < place)?;
-            checkpoints.push((place, checkpoint));
-            place = previous;
+                read(next.0).filter(|it| it.tip == next.1 && it.previous.0 < next.0)?;
+            index.checkpoints.push((next.0, checkpoint.tip.height));
+            next = checkpoint.previous;
         }
-        let mut index = Self::new(genesis);
-        let mut named = Vec::new();
-        for (place, checkpoint) in checkpoints.into_iter().rev() {
-            if checkpoint.previous != index.checkpointed {
-                return None;
-            }
-            index.finals.extend(checkpoint.finals);
-            index.descendants.extend(checkpoint.descendants.iter().map(|it| (it.height, *it)));
-            (index.tip, index.checkpointed) = (checkpoint.tip, (place, checkpoint.tip));
-            named = checkpoint.named;
-        }
+        index.checkpoints.reverse();
+        (index.tip, index.checkpointed, index.recent.after) = (tip, (last, tip), tip.height);
         index.named.extend(named.into_iter().map(|(it, place)| (it.digest(), (it, place))));
         Some(index)
     }
 
     fn checkpoint(&self) -> Checkpoint {
-        let known = self.checkpointed.1.height;
         Checkpoint {
             previous: self.checkpointed,
             tip: self.tip,
-            finals: self.finals.iter().skip(known as usize).copied().collect(),
-            descendants: self.descendants.range(known + 1..).map(|(_, it)| *it).collect(),
+            finals: self.recent.finals.clone(),
+            descendants: self.recent.descendants.clone(),
             named: self.named.values().copied().collect(),
         }
+    }
+
+    /// Notes that the synced record at `place` is a checkpoint of the index as it stands.
+    fn note_checkpoint(&mut self, place: Place) {
+        self.checkpointed = (place, self.tip);
+        self.checkpoints.push((place, self.tip.height));
+        let span = replace(&mut self.recent, Span { after: self.tip.height, ..Span::default() });
+        self.spans.truncate(CACHED_SPANS - 1);
+        self.spans.push_front(span);
     }
 
     fn replay(&mut self, place: Place, record: &[u8]) -> Option<()> {
@@ -313,7 +348,7 @@ impl Index {
             }
             (&FINAL, mut proof) => self.finalize(&Digest::deserialize(&mut proof).ok()?, place),
             (&CHECKPOINT, _) => {
-                self.checkpointed = (place, self.tip);
+                self.note_checkpoint(place);
                 Some(())
             }
             _ => None,
@@ -354,9 +389,9 @@ impl Index {
         for (header, block) in
             self.between(before, &last.0, &Named::new())?.into_iter().chain([last])
         {
-            self.finals.push((block, proof));
+            self.recent.finals.push((block, proof));
             if !before.is_parent_of(&header) {
-                self.descendants.insert(header.height, header);
+                self.recent.descendants.push(header);
             }
         }
         self.tip = Tip::at(&last.0);
@@ -397,15 +432,36 @@ mod tests {
         (1..).map_while(|height| store.final_block(height).unwrap()).collect()
     }
 
+    /// A block every 100 ms for six hours, in runs of two, each with a ballot.
     #[test]
-    #[should_panic(expected = "bug 37: memory grows with the blocks")]
-    fn known_issue_37_a_store_holds_no_more_in_memory_for_ten_times_the_blocks() {
-        let places_held = |blocks| {
-            let store = open(&Folder::empty());
-            chain(blocks).chunks(1).for_each(|next| store.commit(next).unwrap());
-            store.index.lock().finals.len()
+    fn a_store_holds_no_more_in_memory_for_six_hours_of_blocks_than_for_two() {
+        let (folder, chain) = (Folder::empty(), chain_of(216_000, 600));
+        let bytes_held = |store: &Store| {
+            let index = store.index.lock();
+            let spans = once(&index.recent).chain(&index.spans);
+            spans.map(|it| size_of_val(&*it.finals) + size_of_val(&*it.descendants)).sum::<usize>()
+                + size_of_val(&*index.checkpoints)
+                + index.named.len() * size_of::<(Digest, Header, Place)>()
         };
-        assert!(places_held(10_000) <= places_held(1000), "bug 37: memory grows with the blocks");
+        let (store, mut most_held) = (open(&folder), [0; 3]);
+        for (part, most) in chain.chunks(72_000).zip(&mut most_held) {
+            for run in part.chunks(2) {
+                store.write(std::slice::from_ref(&run[0].0), &run[1..]).unwrap();
+                *most = bytes_held(&store).max(*most);
+            }
+        }
+        assert!(most_held[2] < most_held[0] + 10_000 && most_held[2] < 4 << 20, "{most_held:?}");
+        for store in [store, open(&folder.synced())] {
+            for first in (0..100).map(|step| step * 104_729 % 108_000 * 2) {
+                let (block, finality) = store.final_block(first as u64 + 1).unwrap().unwrap();
+                assert_eq!(block, chain[first].0);
+                assert_eq!(finality.descendants, [*chain[first + 1].0.header()]);
+            }
+            assert!(bytes_held(&store) < 4 << 20);
+            assert!(
+                store.block_at(0).unwrap().is_none() && store.block_at(216_001).unwrap().is_none()
+            );
+        }
     }
 
     /// A store with three checkpoints, and runs of three blocks.

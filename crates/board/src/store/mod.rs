@@ -5,6 +5,7 @@ mod file;
 mod log;
 #[cfg(test)]
 pub(crate) mod simulated;
+mod span;
 mod stored;
 
 pub(crate) use blocks::{Store, Tip};
