@@ -98,6 +98,6 @@ pub use health::{Health, Mode};
 pub use links::MAX_GOSSIP_BYTES;
 pub use mesh::can_be_called;
 pub use names::resolve;
-pub use port::{Listening, Port, listen};
+pub use port::{Listening, Port, connect_to_any, listen};
 pub use store::Stored;
 pub use timings::{Part, Spent, Timings};

@@ -3,6 +3,8 @@
 use std::{
     convert::Infallible,
     hash::{BuildHasher, RandomState},
+    iter::once,
+    mem::take,
     net::{IpAddr, Ipv6Addr, SocketAddr},
     sync::LazyLock,
     time::{Duration, Instant, SystemTime},
@@ -14,13 +16,14 @@ use commonware_runtime::{
     telemetry::metrics::{Metric, Registered},
     tokio::Context,
 };
+use parking_lot::Mutex;
 use parmix_api::shortage::warn_if_short;
 use parmix_crypto::RoundId;
 use rand_core::{TryCryptoRng, TryRng};
 use tokio::{io::AsyncWriteExt, net::TcpStream, sync::mpsc};
 
 use super::{
-    Call, Port,
+    Call, Port, connect_to_any,
     handshakes::{Handshakes, host_of},
     socket::{Sink, Stream, split},
 };
@@ -29,6 +32,8 @@ use crate::names::resolve;
 pub(crate) struct PortContext {
     inner: Context,
     line: Line,
+    /// The addresses of the name that was last looked up here. Each call has a context of its own.
+    found: Mutex<Vec<IpAddr>>,
 }
 
 /// One round's use of the port.
@@ -45,7 +50,7 @@ pub(crate) struct Listener {
 
 impl PortContext {
     pub fn new(inner: Context, port: Port, round: RoundId) -> Self {
-        Self { inner, line: Line { port, round } }
+        Self { inner, line: Line { port, round }, found: Mutex::default() }
     }
 }
 
@@ -58,8 +63,11 @@ impl Network for PortContext {
     }
 
     async fn dial(&self, address: SocketAddr) -> Result<(Sink, Stream), Error> {
+        // The library has drawn one of a name's addresses, which may be a dead one.
+        let others = take(&mut *self.found.lock()).into_iter().filter(|ip| *ip != address.ip());
+        let addresses = once(address).chain(others.map(|ip| SocketAddr::new(ip, address.port())));
         let dial = async {
-            let mut socket = TcpStream::connect(address).await?;
+            let mut socket = connect_to_any(addresses.collect()).await?;
             socket.write_all(&self.line.round.0.0).await?;
             split(socket, None)
         };
@@ -99,7 +107,9 @@ fn alias_of(caller: SocketAddr) -> SocketAddr {
 
 impl Resolver for PortContext {
     async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
-        resolve(host).await.map_err(|error| Error::ResolveFailed(error.to_string()))
+        let found = resolve(host).await.map_err(|error| Error::ResolveFailed(error.to_string()))?;
+        self.found.lock().clone_from(&found);
+        Ok(found)
     }
 }
 
@@ -138,7 +148,7 @@ impl Supervisor for PortContext {
     }
 
     fn child(&self, label: &'static str) -> Self {
-        Self { inner: self.inner.child(label), line: self.line.clone() }
+        Self { inner: self.inner.child(label), line: self.line.clone(), found: Mutex::default() }
     }
 
     fn with_attribute(self, key: &'static str, value: impl std::fmt::Display) -> Self {
@@ -161,8 +171,8 @@ impl Spawner for PortContext {
         Fut: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        let Self { inner, line } = self;
-        inner.spawn(move |inner| task(Self { inner, line }))
+        let Self { inner, line, found } = self;
+        inner.spawn(move |inner| task(Self { inner, line, found }))
     }
 
     async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {
@@ -209,10 +219,34 @@ impl TryCryptoRng for PortContext {}
 
 #[cfg(test)]
 mod tests {
-    use commonware_runtime::Listener as _;
+    use commonware_runtime::{Listener as _, Runner, tokio as real};
     use commonware_utils::{IpAddrExt, net::SubnetMask};
+    use parmix_crypto::Digest;
 
     use super::*;
+
+    #[test]
+    fn a_call_to_a_dead_address_of_a_name_goes_on_to_its_others() {
+        let dir = tempfile::tempdir().unwrap();
+        real::Runner::new(real::Config::new().with_storage_directory(dir.path())).start(
+            |inner| async {
+                let live = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+                let dead = SocketAddr::from(([127, 0, 0, 2], live.local_addr().unwrap().port()));
+                let _dead = drop_packets_at(dead);
+                let context = PortContext::new(inner, Port::default(), RoundId(Digest::default()));
+                context.resolve("127.0.0.1").await.unwrap();
+                assert!(context.dial(dead).await.is_ok() && live.accept().is_ok());
+            },
+        );
+    }
+
+    /// A listener whose queue is full, so that the kernel drops further calls without an answer.
+    fn drop_packets_at(address: SocketAddr) -> (socket2::Socket, std::net::TcpStream) {
+        let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None);
+        let socket = socket.unwrap();
+        socket.bind(&address.into()).and_then(|()| socket.listen(0)).unwrap();
+        (socket, std::net::TcpStream::connect(address).unwrap())
+    }
 
     #[tokio::test]
     async fn neighbours_share_no_ration_of_calls_and_one_host_has_only_one() {

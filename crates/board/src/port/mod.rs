@@ -4,6 +4,7 @@
 //! board. The id only routes: the handshake that follows authenticates both ends, for that round alone.
 
 mod context;
+mod dial;
 mod handshakes;
 mod listen;
 mod patience;
@@ -19,6 +20,7 @@ use std::{
 };
 
 pub(crate) use context::PortContext;
+pub use dial::connect_to_any;
 pub(crate) use handshakes::MAX_HANDSHAKES;
 pub use listen::listen;
 use parking_lot::Mutex;
