@@ -18,7 +18,7 @@ use crate::{
     guard::Guard,
     links::{Channel, Links},
     message::{Control, Heartbeat, encode},
-    pacemaker::Pacemaker,
+    pacemaker::{Pacemaker, Position},
     tasks::Tasks,
     votes::Certificates,
 };
@@ -80,14 +80,7 @@ impl Heartbeats {
                 self.tasks.sleep(BUSY - in_view).await;
                 continue;
             }
-            let (final_view, final_block) = self.certificates.final_view_and_block();
-            let heartbeat = Heartbeat {
-                view: position.view,
-                final_view,
-                final_block,
-                is_due: position.due.is_some(),
-                silent_through: guard.bound(),
-            };
+            let heartbeat = self.at(position, &guard);
             self.keep(self.links.me(), heartbeat);
             let message = encode(&Control::Heartbeat(heartbeat));
             let is_resting = !heartbeat.is_due && position.view > guard.bound();
@@ -99,6 +92,22 @@ impl Heartbeats {
             }
             self.tasks.sleep(INTERVAL).await;
         }
+    }
+
+    /// Adds a heartbeat in each view whose leader is late. It runs for as long as the engine does.
+    pub async fn send_when_overdue(self: Arc<Self>, guard: Arc<Guard>) -> Result<(), Error> {
+        loop {
+            let position = self.pacemaker.overdue().await;
+            let message = encode(&Control::Heartbeat(self.at(position, &guard)));
+            self.links.send(self.links.others(), Channel::Control, message);
+            self.pacemaker.moved_from(position).await;
+        }
+    }
+
+    fn at(&self, position: Position, guard: &Guard) -> Heartbeat {
+        let (final_view, final_block) = self.certificates.final_view_and_block();
+        let (view, is_due) = (position.view, position.due.is_some());
+        Heartbeat { view, final_view, final_block, is_due, silent_through: guard.bound() }
     }
 
     pub fn hear(&self, from: NodeId, heartbeat: Heartbeat) {

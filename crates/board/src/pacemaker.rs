@@ -14,6 +14,7 @@
 //! |---|---|
 //! | the leader's reputation says to skip it | no wait |
 //! | so many peers have voted to nullify, and for no block, that none can get a quorum | no wait |
+//! | the leader has given no sign of life since before the last view that ran out of time | no wait |
 //! | the leader has given no sign of life in this view or the one before | a third of the timeout |
 //! | otherwise | the timeout: three times what views have lately taken |
 //!
@@ -101,6 +102,9 @@ struct State {
     expired: Option<SystemTime>,
     /// When the view's block was proposed.
     proposed: Option<SystemTime>,
+    /// The latest view in which this node waited for the whole timeout. Every live node has spoken in it: see
+    /// [`Pacemaker::overdue`].
+    waited_out: u64,
     /// The latest view that ended with a block that has entries.
     last_entries: u64,
     /// What the short timeout is multiplied by, at least 1.
@@ -172,6 +176,7 @@ impl Pacemaker {
             position: Position { view: 1, entered: tasks.now(), tip: None, due: None },
             expired: None,
             proposed: None,
+            waited_out: 0,
             last_entries: 0,
             growth: 1.0,
             throughput: 0.0,
@@ -202,6 +207,25 @@ impl Pacemaker {
     /// Waits until the engine is in a view that rests.
     pub async fn resting(&self) -> Position {
         self.state.until(|state| state.position.due.is_none().then_some(state.position)).await
+    }
+
+    /// Waits until a view has gone through half of its time without a proposal, and returns the position in it. A node
+    /// then shows that it is alive, so that one timeout is enough to find all the leaders who have failed together.
+    pub async fn overdue(&self) -> Position {
+        loop {
+            let due = |state: &mut State| {
+                let (since, _) = state.position.due?;
+                let left = (self.timeout(state) / 2).saturating_sub(self.tasks.since(since));
+                Some((state.position, left))
+            };
+            let (position, left) = self.state.until(due).await;
+            if self.tasks.within(left, self.moved_from(position)).await.is_none() {
+                if self.state.with(|state| state.proposed.is_none()) {
+                    return position;
+                }
+                self.moved_from(position).await;
+            }
+        }
     }
 
     pub async fn moved_from(&self, position: Position) {
@@ -341,6 +365,9 @@ impl Pacemaker {
             let Position { view: current, tip, due, .. } = state.position;
             if let Some((since, _)) = due.filter(|_| view == current) {
                 self.tasks.spent(Part::LostView, since);
+                if self.tasks.since(since) >= self.timeout(state) {
+                    state.waited_out = view;
+                }
             }
             // A leader has failed only if it owed a block, and had time for one. If being skipped by others counted,
             // it would never be forgiven. A block that came too late counts against it too.
@@ -394,14 +421,19 @@ impl Pacemaker {
         if self.treatment(state, view) == Treatment::Skip {
             return Duration::ZERO;
         }
-        let timeout = self.short_timeout(state).unwrap_or_else(|| self.backoff.current());
-        let leader = state.peers.get(self.keys.leader(view).index());
-        let is_absent = leader.is_some_and(|leader| leader.alive_in < view - 1);
-        if is_absent {
-            timeout.min(self.backoff.for_absent(self.keys.leader(view))) / MARGIN
+        let leader = self.keys.leader(view);
+        let alive_in = state.peers.get(leader.index()).map_or(0, |leader| leader.alive_in);
+        if alive_in < state.waited_out {
+            Duration::ZERO
+        } else if alive_in < view - 1 {
+            self.timeout(state).min(self.backoff.for_absent(leader)) / MARGIN
         } else {
-            timeout
+            self.timeout(state)
         }
+    }
+
+    fn timeout(&self, state: &State) -> Duration {
+        self.short_timeout(state).unwrap_or_else(|| self.backoff.current())
     }
 
     fn short_timeout(&self, state: &State) -> Option<Duration> {

@@ -209,6 +209,7 @@ impl Replica {
             self.tasks.spawn(self.joiner.clone().wait_out_silence(guard.clone()));
             self.tasks.spawn(self.joiner.clone().confirm(rng));
             self.tasks.spawn(self.heartbeats.clone().send(guard.clone(), self.app.clone()));
+            self.tasks.spawn(self.heartbeats.clone().send_when_overdue(guard.clone()));
             self.tasks.spawn(self.demand.clone().watch());
             self.tasks.spawn(self.probe.clone().ping());
             Err::<Infallible, _>(engine::run(context, self.automaton.clone(), guard).await)

@@ -645,8 +645,7 @@ fn after_a_power_cut_the_wait_for_a_block_is_in_proportion_to_the_disks_pace() {
 /// The member's first server is one of the three, so the ballot comes a hedge late. The relay and the member's own
 /// trips come on top.
 #[test]
-#[should_panic(expected = "bug 832: three nodes that are cut off")]
-fn known_issue_832_entries_are_final_within_a_second_when_three_nodes_40_ms_away_are_cut_off() {
+fn entries_are_final_within_a_second_when_three_nodes_40_ms_away_are_cut_off() {
     const HEDGE: Duration = Duration::from_millis(300);
     with_three_in_a_row(async |world, three| {
         world.network.delay = Duration::from_millis(40);
@@ -655,7 +654,8 @@ fn known_issue_832_entries_are_final_within_a_second_when_three_nodes_40_ms_away
             world.network.cut.extend((0..11).flat_map(|peer| [(node, peer), (peer, node)]));
         }
         let waits = steady_load(world, 2).await;
+        println!("three cut off: {waits:?}");
         let is_soon = HEDGE + waits.p99 < Duration::from_secs(1);
-        assert!(is_soon, "bug 832: three nodes that are cut off cost over a second: {waits:?}");
+        assert!(is_soon, "three nodes that are cut off cost over a second: {waits:?}");
     });
 }
