@@ -49,6 +49,7 @@ pub use net::Access;
 pub use node::{Driver, Node, WatchedLedger};
 pub use open_files::make_room_for_files;
 pub use parmix_board::can_be_called;
+pub use parmix_board::connect_to_any;
 pub use parmix_board::listen;
 pub use threads::{NO_THREAD, is_for_want_of_a_thread};
 pub use time_source::{TimeFault, check_time, is_real, is_trial};

@@ -45,10 +45,7 @@ use parmix_server::{
 };
 use rustix::process::{Resource, getrlimit};
 use serde::Serialize;
-use tokio::{
-    net::{TcpStream, lookup_host},
-    time::timeout,
-};
+use tokio::{net::lookup_host, time::timeout};
 
 use super::{
     place::{NodeDir, in_one_line},
@@ -443,7 +440,7 @@ async fn call(address: &str) -> Call {
         return Call::NoName;
     };
     let (is_slow, found) = (began.elapsed() > WAIT, Vec::from_iter(found));
-    match timeout(WAIT, TcpStream::connect(&found[..])).await {
+    match timeout(WAIT, parmix_server::connect_to_any(found)).await {
         Ok(Ok(_)) if is_slow => Call::SlowName,
         Ok(Ok(_)) => Call::Answered,
         _ => Call::Unanswered,

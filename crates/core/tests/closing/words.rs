@@ -8,7 +8,7 @@ use parmix_core::{
 };
 use parmix_protocol::{
     Submission,
-    chain::{ENTRY_OVERHEAD, MAX_BLOCK_BYTES},
+    chain::{BASE_BLOCK_BYTES, ENTRY_OVERHEAD},
 };
 use rayon::prelude::*;
 
@@ -171,7 +171,7 @@ fn a_ballot_whose_rival_is_on_the_board_is_decided() {
 /// The queue is emptied in time, but the member whom it turned away is in none.
 #[test]
 fn a_full_queue_in_the_first_half_spoils_the_word() {
-    let block_len = MAX_BLOCK_BYTES / (Submission::len(Net::new(1).play.round()) + ENTRY_OVERHEAD);
+    let block_len = BASE_BLOCK_BYTES / (Submission::len(Net::new(1).play.round()) + ENTRY_OVERHEAD);
     let members = Quotas::of(Net::new(1).play.round()).own as u32;
     let mut net = Net::of(Plan { auto_extend_ms: ALLOWANCE, ..Plan::nine(members + 1) });
     net.run_until(CLOSE, &ALL);

@@ -26,7 +26,7 @@ use tokio::sync::{mpsc, watch};
 
 use super::{
     backing::Backing,
-    checkpoint::{Checkpoint, Checkpoints, runs},
+    checkpoint::{Checkpoint, Checkpoints},
     followed::{Common, Followed},
     kept_inputs::RoundCheckpoint,
     live_rounds::LiveRounds,
@@ -267,12 +267,11 @@ impl BoardApp {
 
     fn checkpoint_at(&self, block: &Block) -> Checkpoint {
         let rounds = self.rounds.all();
-        let of_rounds =
-            rounds.iter().map(|round| (round.folder.id().0, runs(&round.heights.to_vec())));
+        let of_rounds = rounds.iter().map(|round| (round.folder.id().0, round.heights.runs()));
         Checkpoint {
             height: block.header().height,
             block: block.digest(),
-            live: of_rounds.chain([(self.register.id().0, runs(&self.heights.to_vec()))]).collect(),
+            live: of_rounds.chain([(self.register.id().0, self.heights.runs())]).collect(),
             finished: self.finished.lock().clone(),
         }
     }

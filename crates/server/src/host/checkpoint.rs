@@ -64,12 +64,6 @@ impl Checkpoints {
     }
 }
 
-/// Ascending heights as runs. A chain has a section in nearly every block while it takes ballots.
-pub(super) fn runs(heights: &[u64]) -> Vec<Range<u64>> {
-    let runs = heights.chunk_by(|height, next| height + 1 == *next);
-    runs.filter_map(|run| Some(*run.first()?..run.last()? + 1)).collect()
-}
-
 pub(super) fn read_checked<T: BorshDeserialize>(path: &Path) -> Option<T> {
     let bytes = fs::read(path).ok()?;
     let (checksum, content) = bytes.split_first_chunk()?;
@@ -85,7 +79,7 @@ pub(super) fn write_checked(path: &Path, value: &impl BorshSerialize) -> io::Res
 fn a_checkpoint_with_any_byte_changed_is_not_believed() {
     let dir = tempfile::tempdir().unwrap();
     let checkpoints = Checkpoints::open(dir.path()).unwrap();
-    let live = [(Digest::of(b"register"), runs(&[1, 2, 7]))].into();
+    let live = [(Digest::of(b"register"), vec![1..3, 7..8])].into();
     let checkpoint = Checkpoint { height: 9, live, ..Checkpoint::default() };
     checkpoints.save(&checkpoint).unwrap();
     assert_eq!(checkpoints.last(), Some(checkpoint));

@@ -1,6 +1,6 @@
 //! One chain of a register's board, which a round's tasks use as if it were a board of their own (spec 5.2).
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use parking_lot::RwLock;
 use parmix_board::{Board, Health, Stored};
@@ -10,20 +10,41 @@ use parmix_protocol::chain::{Block, Finality, Section, split};
 use tokio::task::spawn_blocking;
 
 /// The height of the block that holds each of a chain's sections, from the first.
+///
+/// A chain has a section in nearly every block while it takes ballots, so the heights are kept as runs.
 #[derive(Clone, Default)]
-pub(crate) struct Heights(Arc<RwLock<Vec<u64>>>);
+pub(crate) struct Heights(Arc<RwLock<Vec<Run>>>);
+
+struct Run {
+    /// How many sections come before it.
+    after: u64,
+    heights: Range<u64>,
+}
 
 impl Heights {
     pub(crate) fn push(&self, height: u64) {
-        self.0.write().push(height);
+        let mut runs = self.0.write();
+        match runs.last_mut() {
+            Some(last) if last.heights.end == height => last.heights.end += 1,
+            last => {
+                let after = last.map_or(0, |it| it.after + (it.heights.end - it.heights.start));
+                runs.push(Run { after, heights: height..height + 1 });
+            }
+        }
+    }
+
+    pub(crate) fn runs(&self) -> Vec<Range<u64>> {
+        self.0.read().iter().map(|run| run.heights.clone()).collect()
     }
 
     pub(crate) fn to_vec(&self) -> Vec<u64> {
-        self.0.read().clone()
+        self.runs().into_iter().flatten().collect()
     }
 
     fn of_section(&self, number: u64) -> Option<u64> {
-        self.0.read().get(usize::try_from(number.checked_sub(1)?).ok()?).copied()
+        let runs = self.0.read();
+        let run = runs.get(runs.partition_point(|run| run.after < number).checked_sub(1)?)?;
+        run.heights.start.checked_add(number - 1 - run.after).filter(|it| run.heights.contains(it))
     }
 }
 
@@ -103,4 +124,19 @@ impl Chain {
 
 pub(crate) fn section_of(block: &Block, chain: Digest) -> Option<Section> {
     split(block).ok()?.into_iter().find(|section| section.chain == chain)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn consecutive_heights_take_one_run_and_each_section_finds_its_block() {
+        let (heights, all) =
+            (Heights::default(), Vec::from_iter((3..6).chain([8]).chain(10..1000)));
+        all.iter().for_each(|&height| heights.push(height));
+        assert_eq!(heights.runs(), [3..6, 8..9, 10..1000]);
+        assert_eq!(Vec::from_iter((1..).map_while(|number| heights.of_section(number))), all);
+        assert_eq!([0, u64::MAX].map(|number| heights.of_section(number)), [None, None]);
+    }
 }
