@@ -32,6 +32,8 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 
 - [valid-blocks](valid-blocks.md): a block holds only valid entries, so that one certificate is a receipt
 - [board-engine-and-store](board-engine-and-store.md): consensus from a library, and blocks in a file of our own
+- [one-vote-log](one-vote-log.md): one file for the votes, an engine that waits for no disk, and a slow node that keeps up (bug 912)
+- [larger-blocks](larger-blocks.md): blocks of 4 MiB, which a leader fills only as far as a view has time for
 - [board-timeouts](board-timeouts.md): skipping a dead leader quickly, and a slow one never
 - [slowest-receipts](slowest-receipts.md): short timeouts, leader reputation and hedged requests; and why not a board without leaders
 - [a-quiet-board](a-quiet-board.md): no timer until a block is due, heartbeats for all else that blocks did, and how long ballots gather
@@ -299,7 +301,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [34](bug-34-rankings-in-memory.md), fixed: a ranked question outgrew a node's memory
 - [35](bug-35-the-auditors-memory.md), fixed: the auditor needed more than 1 GiB
 - [36](bug-36-revocations-fill-memory.md), fixed: one issuer's revocations fill every node's memory
-- [37](bug-37-a-long-absence.md), fixed in part: a node that was cut off for days runs out of memory when its link returns
+- [37](bug-37-a-long-absence.md), fixed: a node that was cut off for days runs out of memory when its link returns
 - [38](bug-38-a-timeout-for-each-small-batch.md), fixed: one liar held up a round with many constituencies
 - [39](bug-39-junk-fills-disks.md), fixed: liars filled honest disks with junk
 - [40](bug-40-remixes-in-turn.md), fixed in part: remixes come a few at a time
@@ -795,7 +797,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [829](bug-829-faults-in-turn.md), fixed: faults in turn move the cutoff
 - [830](bug-830-an-unnamed-liar.md), open: a liar with false tallies can go unnamed
 - [831](bug-831-many-batches.md), fixed: many batches on few cores repeat work
-- [832](bug-832-three-nodes-cut-off.md), open: receipts take over a second with three nodes cut off
+- [832](bug-832-three-nodes-cut-off.md), fixed: receipts took over a second with three nodes cut off
 - [846](bug-846-a-missed-correction.md), fixed: a node that missed a corrected list keeps the replaced round
 - [847](bug-847-a-look-up-with-two-pseudonyms.md), fixed: a look-up by the specification of 0.4.0 was refused
 - [848](bug-848-all-restored-after-approve-by.md), fixed: a round never opens if every node is restored after `approve_by`
@@ -836,6 +838,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [905](bug-905-a-tie-by-an-earlier-stage.md), fixed: a Scottish tie for a seat was told falsely
 - [906](bug-906-the-printed-report.md), fixed: the printed report lost columns, and the terminal overstated the crowd
 - [907](bug-907-a-search-that-denied.md), fixed: the search denied comments that were there
+- [915](bug-915-a-dead-second-address.md), fixed: a name's dead second address delayed a node's return
 - [914](bug-914-a-log-that-nobody-reads.md), fixed: a log that nobody read stopped a node
 - [918](bug-918-small-falsehoods-of-the-pages.md), fixed in part: small falsehoods and dead ends of the pages
 - [887](bug-887-a-false-help-text.md), fixed: the help of `submit` offered a way that is refused

@@ -17,7 +17,7 @@ use tokio::sync::oneshot;
 use crate::{
     backoff::Backoff,
     error::Error,
-    history,
+    history::{self, size_in_answers},
     links::{Channel, Links, MAX_MESSAGE_BYTES},
     message::{Control, encode},
     read_ahead::ReadAhead,
@@ -58,6 +58,8 @@ pub(crate) struct Arrivals {
     blocks: BTreeMap<NodeId, VecDeque<Arrival>>,
     /// The peers that have been asked for history, and whose answers have not been read.
     history: BTreeMap<NodeId, Reply>,
+    /// How long each peer has said that its last answer is.
+    announced: BTreeMap<NodeId, u32>,
     ahead: Option<ReadAhead>,
 }
 
@@ -280,8 +282,9 @@ impl Blocks {
         }
     }
 
-    pub fn note_history_follows(&self, from: NodeId, more: Option<u64>) {
+    pub fn note_history_follows(&self, from: NodeId, more: Option<u64>, len: u32) {
         self.received.with(|received| {
+            received.announced.insert(from, len);
             if let Some(ahead) = received.ahead_with(from) {
                 ahead.note_more(more);
             } else if let Some(reply @ Reply::Awaited) = received.history.get_mut(&from) {
@@ -297,6 +300,12 @@ impl Blocks {
             received.ahead_with(peer).is_some()
                 || matches!(received.history.get(&peer), Some(Reply::Follows))
         })
+    }
+
+    /// How many answers of the usual size `peer` has said that its last one amounts to. Only a large block makes it more than one.
+    pub fn announced_size(&self, peer: NodeId) -> u32 {
+        let len = self.received.with(|received| received.announced.get(&peer).copied());
+        size_in_answers(len.unwrap_or(0) as usize)
     }
 
     /// Waits for an answer of any peer that was asked, however long ago. It is unchecked.
@@ -328,8 +337,9 @@ impl Blocks {
         let links = self.links.clone();
         self.serve(peer, Channel::History, move |store| {
             let (answer, more) = history::read(store, first, last)?;
-            links.send_control(peer, &Control::HistoryFollows { more });
-            Ok(Some(encode(&answer)))
+            let answer = encode(&answer);
+            links.send_control(peer, &Control::HistoryFollows { more, len: answer.len() as u32 });
+            Ok(Some(answer))
         });
     }
 

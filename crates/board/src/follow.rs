@@ -75,6 +75,7 @@ pub(crate) struct Ancestry {
 #[derive(Default)]
 struct Download {
     good_peer: Option<NodeId>,
+    /// For an answer of the usual size.
     took: Duration,
     /// The end of a run that is being fetched backwards.
     goal: Option<(Header, Certificate)>,
@@ -158,7 +159,9 @@ impl BlockFollower {
     /// Stores every block that the node knows to be final, in order.
     pub async fn follow(self: Arc<Self>) -> Result<(), Error> {
         let (blocks, mut download) = (&self.blocks, Download::default());
-        let mut download_through = 0;
+        // What was missed before the start is not on its way, and a few views can hold many megabytes.
+        self.certificates.final_view_above(self.stored_view()).await;
+        let mut download_through = self.certificates.final_view();
         loop {
             let tip = blocks.store.tip();
             let finals = self.certificates.finals_after(tip.view).await;
@@ -240,7 +243,8 @@ impl BlockFollower {
             let is_sending = is_heard && blocks.history_follows(peer);
             let patience = if is_sending { SENDING_PATIENCE } else { SILENT_PATIENCE };
             let limit = last.took.saturating_mul(2).clamp(timeout, timeout * patience);
-            let left = limit.saturating_sub(self.tasks.since(asked));
+            let size = if is_sending { blocks.announced_size(peer) } else { 1 };
+            let left = (limit * size).saturating_sub(self.tasks.since(asked));
             if left.is_zero() {
                 last.took = last.took.max(limit);
                 return Ok(if is_sending || !is_heard {
@@ -252,8 +256,9 @@ impl BlockFollower {
             let Some((from, answer)) = self.tasks.within(left, blocks.next_history()).await else {
                 continue;
             };
+            let size = history::size_in_answers(answer.len());
             let history = self.check(answer, missing).await?;
-            let took = self.tasks.since(asked);
+            let took = self.tasks.since(asked) / size;
             tracing::debug!(peer = %from, first, blocks = history.len(), ?took, "fetched history");
             // A peer that answers slowly or a block at a time must not set the pace.
             let bytes: usize = history.iter().map(|(block, _)| block.encoded_len()).sum();

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use parmix_crypto::Digest;
-use parmix_protocol::chain::{BASE_BLOCK_BYTES, Block, Certificate, Committee};
+use parmix_protocol::chain::{BASE_BLOCK_BYTES, Block, Certificate, Committee, MAX_BLOCK_BYTES};
 
 use crate::{
     error::Error,
@@ -20,6 +20,11 @@ const MAX_BLOCKS: usize = 256;
 
 /// A block that is known to be final, and its certificate if it has one of its own.
 pub(crate) type Checked = (Arc<Block>, Option<Certificate>);
+
+/// How many answers of the usual size an answer of `len` bytes amounts to, and so how much longer it may take.
+pub(crate) fn size_in_answers(len: usize) -> u32 {
+    ((len.min(MAX_BLOCK_BYTES) + BASE_BLOCK_BYTES / 2) / BASE_BLOCK_BYTES).max(1) as u32
+}
 
 /// The answer to a peer that lacks the blocks `first..=last`, and the height to ask for next if whole runs filled it.
 pub(crate) fn read(store: &Store, first: u64, last: u64) -> Result<(History, Option<u64>), Error> {

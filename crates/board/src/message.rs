@@ -29,6 +29,8 @@ pub(crate) enum Control {
     HistoryFollows {
         /// The height after that history, if the sender has more.
         more: Option<u64>,
+        /// Its length in bytes.
+        len: u32,
     },
     /// Asks for a [`Control::Pong`] with this number.
     Ping(u64),

@@ -126,6 +126,12 @@ impl State {
         }
     }
 
+    /// Since when the leader has owed a block. A view that is due only for a finalization may yet rest again.
+    fn owed_since(&self) -> Option<SystemTime> {
+        let is_owed = |(_, cause): &(_, Cause)| !matches!(cause, Cause::Finality | Cause::Skip);
+        self.position.due.filter(is_owed).map(|(since, _)| since)
+    }
+
     /// If more peers are busy than can be faulty, an honest one knows of work that has not reached this node.
     fn are_peers_busy(&self) -> bool {
         let busy = self.peers.iter().filter(|peer| peer.busy_in >= self.position.view);
@@ -214,7 +220,7 @@ impl Pacemaker {
     pub async fn overdue(&self) -> Position {
         loop {
             let due = |state: &mut State| {
-                let (since, _) = state.position.due?;
+                let since = state.owed_since()?;
                 let left = (self.timeout(state) / 2).saturating_sub(self.tasks.since(since));
                 Some((state.position, left))
             };
@@ -365,7 +371,8 @@ impl Pacemaker {
             let Position { view: current, tip, due, .. } = state.position;
             if let Some((since, _)) = due.filter(|_| view == current) {
                 self.tasks.spent(Part::LostView, since);
-                if self.tasks.since(since) >= self.timeout(state) {
+                let is_unproposed = state.owed_since().is_some() && state.proposed.is_none();
+                if is_unproposed && self.tasks.since(since) >= self.timeout(state) {
                     state.waited_out = view;
                 }
             }

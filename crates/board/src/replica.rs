@@ -251,8 +251,8 @@ impl Replica {
                 Ok(Control::WantHistory { first, last }) => {
                     self.blocks.serve_history(from, first, last)
                 }
-                Ok(Control::HistoryFollows { more }) => {
-                    self.blocks.note_history_follows(from, more)
+                Ok(Control::HistoryFollows { more, len }) => {
+                    self.blocks.note_history_follows(from, more, len)
                 }
                 Ok(Control::Heartbeat(heartbeat)) => {
                     // The stored block counts. A node that lost its journal has its certificates from its peers.

@@ -217,3 +217,55 @@ impl Blob for Section {
         Handle::ready(self.sync().await)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        io,
+        sync::atomic::{AtomicU8, Ordering::SeqCst},
+    };
+
+    use commonware_runtime::{Runner, deterministic};
+
+    use super::*;
+    use crate::store::{File, simulated::Folder};
+
+    /// A folder in which the first three tries to make a file find no descriptor.
+    struct ShortOfFiles(Folder, AtomicU8);
+
+    impl VoteFolder for ShortOfFiles {
+        fn begin_file(&self, bytes: &[u8]) -> Result<Box<dyn File>, Error> {
+            if self.1.fetch_add(1, SeqCst) < 3 {
+                return Err(Error::disk("votes")(io::Error::from(rustix::io::Errno::MFILE)));
+            }
+            self.0.begin_file(bytes)
+        }
+
+        fn set_aside(&self) -> Result<(), Error> {
+            self.0.set_aside()
+        }
+    }
+
+    #[test]
+    fn the_log_keeps_old_sections_through_new_files_and_a_shortage_of_descriptors() {
+        deterministic::Runner::default().start(|context| async move {
+            let (tasks, folder) = (Tasks::new(context), Folder::empty());
+            let (outbox, old) = (Arc::new(Outbox::new(tasks.clone())), (1, b"old".to_vec()));
+            let short = Box::new(ShortOfFiles(folder.clone(), 0.into()));
+            let found = Some([old.clone()].into());
+            let storage = Arc::new(VoteStorage::new(short, found, outbox.clone(), tasks.clone()));
+            tasks.spawn(outbox.release());
+            tasks.spawn(storage.clone().write_behind());
+            for view in 2..500_u64 {
+                let version = BlobVersion::new(0);
+                let (section, ..) = storage.open(&view.to_be_bytes(), version..=version).unwrap();
+                section.write_at(0, vec![view as u8; 4096], WriteOptions::SYNC).await.unwrap();
+                tasks.sleep(Duration::from_millis(100)).await;
+                let expected = [old.clone(), (view, vec![view as u8; 4096])].into();
+                assert_eq!(folder.synced().votes(), Some(expected));
+                assert!(folder.file("votes").len().unwrap() < 1 << 20);
+                storage.remove(&view.to_be_bytes()).unwrap();
+            }
+        });
+    }
+}

@@ -11,7 +11,7 @@ use super::{
     latency::{disturbed_load, steady_load},
     world::{World, simulate},
 };
-use crate::Part;
+use crate::{Mode, Part};
 
 const MS: Duration = Duration::from_millis(1);
 
@@ -92,4 +92,24 @@ fn power_cuts_on_slow_disks_make_no_node_contradict_itself() {
             world.finalize(5, Duration::from_secs(60)).await;
         });
     });
+}
+
+#[test]
+fn no_vote_for_a_block_leaves_while_either_disk_hangs_and_the_node_says_so() {
+    for is_journal in [false, true] {
+        simulate(0, 4, async |world| {
+            world.start_all();
+            world.finalize(1, Duration::from_secs(60)).await;
+            world.pass(Duration::from_secs(2)).await;
+            let (machine, last_view) = (&world.machines[0], world.referee.last_view[0]);
+            let disk = if is_journal { &machine.journal } else { &machine.data }.clone();
+            disk.set_hanging(true);
+            steady_load(world, 6).await;
+            assert_eq!(world.referee.last_view[0], last_view);
+            assert_eq!(world.running().next().unwrap().node.health().mode, Mode::CatchingUp);
+            disk.set_hanging(false);
+            world.crash(1);
+            world.finalize(1, Duration::from_secs(10)).await;
+        });
+    }
 }

@@ -15,7 +15,7 @@ use parmix_core::{
 use parmix_crypto::{Digest, RoundId, RoundSecret, ServerId};
 use parmix_protocol::{
     Progress, Round, State,
-    chain::{self, Block, NodeId, Verdict},
+    chain::{self, BASE_BLOCK_BYTES, Block, NodeId, Verdict},
     register::{Register, RegisterState},
 };
 
@@ -270,7 +270,7 @@ impl Net {
     pub fn proposal(&self, leader: usize, clock_ms: u64) -> Block {
         let proposal = self.nodes[leader]
             .core
-            .propose(&self.pending, clock_ms, parmix_protocol::chain::BASE_BLOCK_BYTES)
+            .propose(&self.pending, clock_ms, BASE_BLOCK_BYTES)
             .save()
             .unwrap();
         Block::new(self.next_height(), Digest::default(), proposal.time_ms, proposal.entries)

@@ -210,5 +210,5 @@ fn register_view_timings(registry: &mut Registry, timings: Timings) {
         seconds,
     );
     let full_blocks = ConstCounter::new(timings.full_blocks);
-    registry.register("full_blocks", "Blocks within a twentieth of a limit on size", full_blocks);
+    registry.register("full_blocks", "Blocks that took nearly all of their room", full_blocks);
 }

@@ -9,7 +9,7 @@ use parmix_core::register::UnsavedVote;
 use parmix_lab::lies::{false_proposal, shown_block};
 use parmix_protocol::{
     Progress,
-    chain::{Block, NodeId, split},
+    chain::{BASE_BLOCK_BYTES, Block, NodeId, split},
 };
 
 use super::World;
@@ -93,7 +93,9 @@ impl World {
             }
             return self.after(GAP_MS, move |world| world.lead(began_ms));
         }
-        let Some(mut proposal) = self.save_vote(leader, core.propose(&pending, clock_ms)) else {
+        let Some(mut proposal) =
+            self.save_vote(leader, core.propose(&pending, clock_ms, BASE_BLOCK_BYTES))
+        else {
             return self.next_view(SKIP_MS);
         };
         let (height, parent) = pending

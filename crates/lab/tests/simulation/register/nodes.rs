@@ -14,7 +14,7 @@ use parmix_core::{
 use parmix_crypto::RoundId;
 use parmix_protocol::{
     Roll, Round, SignedChange, State,
-    chain::{self, Block, NodeId, Verdict},
+    chain::{self, BASE_BLOCK_BYTES, Block, NodeId, Verdict},
     register::RegisterState,
 };
 
@@ -188,10 +188,7 @@ impl World {
         let entries = if self.is_liar(leader) && self.dice.percent(60) {
             self.replay(height)?
         } else if core.work(&pending, self.clock_ms).is_waiting() {
-            core.propose(&pending, self.clock_ms, parmix_protocol::chain::BASE_BLOCK_BYTES)
-                .save()
-                .unwrap()
-                .entries
+            core.propose(&pending, self.clock_ms, BASE_BLOCK_BYTES).save().unwrap().entries
         } else {
             return None;
         };

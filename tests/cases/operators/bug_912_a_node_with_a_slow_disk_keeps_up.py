@@ -1,4 +1,4 @@
-"""A node with a slow disk keeps up with the board. While it does not, it must name no sound node as the cause, and that is asserted.
+"""A node with a slow disk keeps up with the board, and names no sound node as the cause of any wait.
 
 From the opening on, each sync of server 0 takes 200 ms more. The other ten nodes are well, and publish the result. The control
 adds nothing to a sync. All nodes' folders are in memory, so that the host's own disk plays no part. It needs a C compiler, and
