@@ -89,6 +89,11 @@ impl Timeouts {
         self.view / 8 + self.block_gap * 4
     }
 
+    /// How long the votes to finalize a block have, before another block is made to do their work.
+    pub(crate) fn for_finality(&self) -> Duration {
+        self.view / 4
+    }
+
     /// The short timeout until enough views have been timed.
     pub(crate) fn unmeasured(&self) -> Duration {
         self.view / 4

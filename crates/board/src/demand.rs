@@ -105,7 +105,7 @@ impl Demand {
                     // leader saw the proposal earlier, so by that it could make this view due, and nullify it, alone.
                     let left = match tip {
                         Some(tip) if is_for_finality => {
-                            self.timeouts.gather.saturating_sub(tasks.since(tip.notarized))
+                            self.timeouts.for_finality().saturating_sub(tasks.since(tip.notarized))
                         }
                         _ => left_of(self.timeouts.gather),
                     };

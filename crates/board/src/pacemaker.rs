@@ -132,6 +132,10 @@ impl State {
         self.position.due.filter(is_owed).map(|(since, _)| since)
     }
 
+    fn is_silent(&self, node: usize) -> bool {
+        self.peers.get(node).is_some_and(|peer| peer.alive_in < self.waited_out)
+    }
+
     /// If more peers are busy than can be faulty, an honest one knows of work that has not reached this node.
     fn are_peers_busy(&self) -> bool {
         let busy = self.peers.iter().filter(|peer| peer.busy_in >= self.position.view);
@@ -430,7 +434,7 @@ impl Pacemaker {
         }
         let leader = self.keys.leader(view);
         let alive_in = state.peers.get(leader.index()).map_or(0, |leader| leader.alive_in);
-        if alive_in < state.waited_out {
+        if state.is_silent(leader.index()) {
             Duration::ZERO
         } else if alive_in < view - 1 {
             self.timeout(state).min(self.backoff.for_absent(leader)) / MARGIN
@@ -458,7 +462,7 @@ impl Pacemaker {
     }
 
     fn treatment(&self, state: &State, view: u64) -> Treatment {
-        state.reputation.treatment(self.keys.leader(view), view)
+        state.reputation.treatment(self.keys.leader(view), view, |node| state.is_silent(node))
     }
 
     fn note_peer(&self, from: NodeId, change: impl FnOnce(&mut Peer)) {

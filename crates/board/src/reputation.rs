@@ -44,15 +44,21 @@ impl Reputation {
         self.0.len() - quorum_for(self.0.len())
     }
 
-    pub fn treatment(&self, leader: NodeId, view: u64) -> Treatment {
+    /// Nodes that are silent count as the worst, so that while three are, no node skips one of the eight that it needs.
+    pub fn treatment(
+        &self,
+        leader: NodeId,
+        view: u64,
+        is_silent: impl Fn(usize) -> bool,
+    ) -> Treatment {
         let Some(record) = self.0.get(leader.index()).filter(|record| record.failed_last) else {
             return Treatment::Usual;
         };
         // Among equals, the one that failed longest ago is the likeliest to have recovered.
-        let is_worse = |other: &&Record| {
-            other.failed_last && (other.level, other.failed_in) > (record.level, record.failed_in)
-        };
-        if self.0.iter().filter(is_worse).count() >= self.tolerated() {
+        let rank = |node, it: &Record| (is_silent(node), it.failed_last, it.level, it.failed_in);
+        let own = rank(leader.index(), record);
+        let worse = self.0.iter().enumerate().filter(|(node, other)| rank(*node, other) > own);
+        if worse.count() >= self.tolerated() {
             return Treatment::Usual;
         }
         // Trials depend on the view alone, so nodes that disagree on a level still share the rarer
@@ -94,7 +100,7 @@ mod tests {
     fn wasted(mut fails: impl FnMut() -> bool) -> usize {
         let (mut reputation, leader) = (Reputation::new(11), NodeId(0));
         let wastes = |rotation: &u64| {
-            if reputation.treatment(leader, 11 * rotation) == Treatment::Skip {
+            if reputation.treatment(leader, 11 * rotation, |_| false) == Treatment::Skip {
                 return false;
             }
             let failed = fails();
@@ -124,7 +130,11 @@ mod tests {
         for (node, view) in (0..11).chain([4, 6, 9]).zip(1..) {
             reputation.note_failure(NodeId(node), view);
         }
-        let is_usual = |node: &u16| reputation.treatment(NodeId(*node), 0) == Treatment::Usual;
-        assert_eq!(Vec::from_iter((0..11).filter(|node| !is_usual(node))), [4, 6, 9]);
+        let skipped_if_silent = |silent: &[usize]| {
+            let treatment = |node| reputation.treatment(NodeId(node), 0, |it| silent.contains(&it));
+            Vec::from_iter((0..11).filter(|node| treatment(*node) != Treatment::Usual))
+        };
+        assert_eq!(skipped_if_silent(&[]), [4, 6, 9]);
+        assert_eq!(skipped_if_silent(&[0, 1]), [0, 1, 9]);
     }
 }
