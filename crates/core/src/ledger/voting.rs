@@ -37,19 +37,15 @@ impl Ledger {
         now_ms: u64,
     ) -> Result<Progress, Verdict> {
         let applied = self.try_apply(pending, block)?;
+        let entries = applied.block.entries();
         // Or else a lying leader could pad the round's record with every block of its register.
-        let is_idle = applied.block.entries().is_empty() && applied.passed_ms.is_none();
+        let is_idle = entries.is_empty() && applied.passed_ms.is_none();
         if is_idle && self.round.manifest().register.is_some() {
             return Err(Verdict::Reject);
         }
         // Liars must not keep a majority's consents for a time when the blob is back. Voters allow twice the age
         // that leaders do, so that their clocks need not agree.
-        if applied
-            .block
-            .entries()
-            .iter()
-            .any(|entry| has_lapsed(entry, 2 * CONSENT_LIFE_MS, now_ms))
-        {
+        if entries.iter().any(|entry| has_lapsed(entry, 2 * CONSENT_LIFE_MS, now_ms)) {
             return Err(Verdict::Reject);
         }
         match self.intake.lock().timeliness(block, &applied, now_ms) {
@@ -121,15 +117,13 @@ impl Ledger {
 
 impl Intake {
     fn timeliness(&mut self, block: &Block, applied: &Applied, now_ms: u64) -> Verdict {
-        let board = applied.block.progress();
+        let (board, entries) = (applied.block.progress(), applied.block.entries());
         self.closing.follow(board);
         // A leader can date its block as it likes, so only this keeps a late entry out. The cutoff is the board's, since
         // an extension that is not on it may yet lose to the seal (spec: Ballots and changes).
         let tolerance_ms = board.round().manifest().times.tolerance_ms;
         let is_late = now_ms > board.cutoff_ms() + tolerance_ms;
-        if is_late
-            && applied.block.entries().iter().any(|entry| !matches!(entry, Entry::Statement(_)))
-        {
+        if is_late && entries.iter().any(|entry| !matches!(entry, Entry::Statement(_))) {
             return Verdict::Reject;
         }
         // A series' least window runs from the time of the opening's section, so a leader must not backdate that.
