@@ -50,7 +50,7 @@ def name(task: Event | None) -> str:
 
 
 def began(event: Event) -> float:
-    return event["t"] - sum(event.get(part, 0) for part in ("took_ms", "transfer_ms", "store_ms")) / 1000
+    return float(event["t"] - sum(event.get(part, 0) for part in ("took_ms", "transfer_ms", "store_ms")) / 1000)
 
 
 @dataclass
@@ -65,7 +65,7 @@ class Cpu:
         # An idle process gives no readings, so what it used after a gap was used at the gap's end.
         start = max(low["t"], high["t"] - 0.2)
         share = max(0, t - start) / (high["t"] - start) if high["t"] > start else 0
-        return (low["cpu_ms"] + share * (high["cpu_ms"] - low["cpu_ms"])) / 1000
+        return float(low["cpu_ms"] + share * (high["cpu_ms"] - low["cpu_ms"])) / 1000
 
     def cores(self, start: float, end: float) -> float:
         return (self.at(end) - self.at(start)) / (end - start)
@@ -85,6 +85,8 @@ def print_busy(events: list[Event], end: float, slice_s: float) -> None:
     used = sum(cpu.at(end) - cpu.at(0) for cpu in cpus.values())
     print(f"result at {end:.2f} s; servers used {used:.0f} s of CPU, and were {busy(list(cores), 0, end):.0f}% busy:", end="")
     print("".join(f" {busy([node], 0, end):.0f}" for node in cores))
+    jobs = [it for it in events if it["event"] == "job" and it["t"] > 0 and it["job"] == "Permute"]
+    print("by server, shuffles/seconds of CPU:", *(f"{sum(it['node'] == node for it in jobs)}/{cpus[node].at(end) - cpus[node].at(0):.0f}" for node in cores))
     last = max(end, auditor.samples[-1]["t"]) if auditor else end
     if auditor:
         print(f"verdict at {last:.2f} s; the auditor used {auditor.at(last) - auditor.at(0):.0f} s of CPU")
@@ -153,11 +155,11 @@ def print_critical_path(events: list[Event], is_whole: bool) -> None:
         if it["event"] == "job" and it["task"]:
             it["is_first"] = it["task"]["kind"] == "share" or it["task"].get("step") == phase_steps
     effect = max((it for it in events if it["event"] == "accepted" and it["node"] == 0), key=lambda it: it["t"])
-    totals: Counter[str] = Counter()
+    totals: dict[str, float] = defaultdict(float)
     path = []
     while True:
         task = effect.get("task") or effect["work"]["task"]
-        what = effect.get("job", effect["event"])
+        what = str(effect.get("job", effect["event"]))
         path.append(f"{began(effect):7.3f} to {effect['t']:7.3f}  node {effect['node']}  {what} {name(task)} {effect.get('lane', '')}")
         disk_ms = effect.get("read_ms", 0) + effect.get("write_ms", 0)
         totals[what] += (effect.get("took_ms", 0) - disk_ms + effect.get("transfer_ms", 0)) / 1000
@@ -168,7 +170,7 @@ def print_critical_path(events: list[Event], is_whole: bool) -> None:
             break
         totals[found[1]] += max(0, began(effect) - found[0]["t"])
         effect = found[0]
-    print("\ncritical path: " + ", ".join(f"{what} {seconds:.2f}" for what, seconds in totals.most_common() if seconds))
+    print("\ncritical path: " + ", ".join(f"{what} {seconds:.2f}" for what, seconds in sorted(totals.items(), key=lambda it: -it[1]) if seconds))
     if is_whole:
         print("\n".join(reversed(path)))
 
