@@ -47,6 +47,10 @@ With `n0` slow, six more failed, and all were the tests' races:
 | 896 | It moved the clocks before the board had the correction, so the old round opened | It waits for the correction |
 | 1010 | Our new case took the nodes to stay on the board until their operators left it | It waits for them to leave |
 
+With `n2` slow, and those changes, 408 of 409 passed. Case 470 met bug 1010, which has since been mended.
+Of the 131 tests of the guides, with one node in four slow, one failed: in `at_once` of `desks.rs`, either copy of a desk may win a race, and the test read the first copy's answer. It now reads that of the first which is not stale.
+The rehearsals in Rust, the browser tests and the cases that need cores of their own were **not** tried in this way.
+
 By reading we found the same in these. No assertion changed.
 
 - Windows that only hold a set-up are now 30 to 45 s, from 10 to 25: in 601, 605, 627, 630, 777, 807, 821 and 884.

@@ -66,7 +66,9 @@ fn at_once(federation: &mut Federation, desks: [&Desk; 2], commands: [&str; 2]) 
     let first: [Value; 2] = [0, 1].map(|desk| run(desk, 3));
     assert!(first.iter().any(|said| said["state"] == "unknown"), "{first:?}");
     // The later command may rightly send nothing, while the earlier one's serial number is not on the board.
-    let why = first[0]["why"].as_str().unwrap();
+    // Either copy may have lost an earlier race, and be stale.
+    let earlier = first.iter().find(|said| said["state"] != "stale").unwrap();
+    let why = earlier["why"].as_str().unwrap();
     assert!(
         why.contains("a change may yet be made") && !why.contains("agree on"),
         "nothing was sent: {first:?}"

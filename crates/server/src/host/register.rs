@@ -6,7 +6,10 @@ use parmix_board::{Board, Config, Timeouts};
 use parmix_core::job::JobError;
 use parmix_crypto::sign::SigningKey;
 use parmix_protocol::{chain::NodeId, manifest::NodeInfo};
-use tokio::sync::{mpsc, watch};
+use tokio::{
+    sync::{mpsc, watch},
+    task::JoinSet,
+};
 use tracing::Instrument;
 
 use super::{
@@ -20,7 +23,6 @@ use super::{
     own_sections::OwnSections,
     retiring,
     round::{RunningRound, watch_store},
-    runner::Tasks,
 };
 use crate::{
     Error,
@@ -42,6 +44,8 @@ impl Drop for Stopper {
         }
     }
 }
+
+pub(super) type Tasks = JoinSet<Result<(), Error>>;
 
 /// Aborts the tasks before the board is stopped, which may take long.
 struct Aborter<'a>(&'a mut Tasks);

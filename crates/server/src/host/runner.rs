@@ -13,11 +13,13 @@ use std::{
 use tokio::{
     runtime::{Builder, Runtime},
     sync::oneshot,
-    task::JoinSet,
 };
 use tracing::{Span, span::EnteredSpan};
 
-use super::{Resources, register};
+use super::{
+    Resources,
+    register::{self, Tasks},
+};
 use crate::{Error, folder::RegisterFolder, threads::is_for_want_of_a_thread};
 
 /// The limit on blocking threads for a register's tasks. Every peer and every blob can ask for one, and on
@@ -87,8 +89,6 @@ fn run(
         }
     })
 }
-
-pub(super) type Tasks = JoinSet<Result<(), Error>>;
 
 /// Ends the tasks of `work` before their runtime. One that is in `block_in_place` runs on to its next wait, and would
 /// panic there if the timers were gone. Dropping the runtime then waits for the blocking jobs that have begun.
