@@ -83,13 +83,18 @@ fn main() -> Result<(), Box<dyn Error>> {
         let points = backend.decode(&words).ok_or("a point was refused")?;
         let few_points = backend.decode(words.iter().take(8)).ok_or("a point was refused")?;
         let table = backend.table(&RISTRETTO_BASEPOINT_POINT);
-        let operations: [(_, Operation); 5] = [
+        let operations: [(_, Operation); 6] = [
             ("mask", &|it| drop(black_box(backend.mask(&points, it, &table)))),
             ("secret sum", &|it| {
                 drop(black_box(backend.secret_sums(&[it.as_slice().into()], [&points])))
             }),
             ("multiples", &|it| drop(black_box(backend.multiples(&few_points, it.split_at(2).0)))),
             ("keys", &|it| drop(black_box(backend.edwards_base_multiples(it)))),
+            ("scalars", &|it| {
+                let vector = it.as_slice().into();
+                let squares = backend.scalar_products(&vector, &vector);
+                black_box(backend.dot_scalars(&[(&squares, &vector)]));
+            }),
             ("control", &|it| _ = black_box(backend.sum(it, [&points]))),
         ];
         for (name, operation) in operations {

@@ -235,15 +235,9 @@ fn read_all(
     blobs.iter().map(|held| Ok(named(held.blob, read(held.blob)?)?)).collect()
 }
 
-/// Bytes from the operating system. A browser's module has none, and checks each shuffle alone.
 fn random_coin() -> Option<[u8; 16]> {
-    #[cfg(not(target_family = "wasm"))]
-    {
-        let mut coin = [0; 16];
-        getrandom::fill(&mut coin).ok().map(|()| coin)
-    }
-    #[cfg(target_family = "wasm")]
-    None
+    let mut coin = [0; 16];
+    getrandom::fill(&mut coin).ok().map(|()| coin)
 }
 
 fn is_accepted(mix: &Mix, offered: &Offered) -> bool {
