@@ -129,6 +129,9 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [who-verifies](who-verifies.md): T+1 checks of a shuffle against everyone checking everything
 - [batch-count](batch-count.md): more batches than servers gain nothing, and why not even after deaths
 - [scaling-with-servers](scaling-with-servers.md): what stopped a server's work falling as 1/M, and what still does
+- [groths-argument](groths-argument.md): short masks and a retry halve the prover, for 4 bytes a row
+- [fewer-products](fewer-products.md): shares that no quorum divides, one sum for each layer, scalars in lanes; and why the CPU is not halved
+- [steps-not-taken-in-the-mix](steps-not-taken-in-the-mix.md): doubled points, masks made ahead and limbs of 52 bits, as patches
 - [relayed-proof](relayed-proof.md): one proof for a whole phase, measured as a prototype, and why it is off
 
 ## Members and auditors

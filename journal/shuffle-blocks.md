@@ -1,6 +1,6 @@
 # Bayer–Groth with eight blocks in place of one
 
-2027-01-05. In force, but version 4 proves wide rows [with two blocks](tuning-the-arithmetic.md#two-blocks).
+2027-01-05. Replaced by [Groth's argument](groths-argument.md). Version 4 proves wide rows [with two blocks](tuning-the-arithmetic.md#two-blocks).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # The shuffle proof and its shape
 
-2027-01-04. In force for the choice of Bayer–Groth. The proof now has [eight blocks](shuffle-blocks.md), and is made in [constant time](constant-time.md).
+2027-01-04. Replaced by [Groth's argument](groths-argument.md). Records of versions 3 and 4 have this proof, with [eight blocks](shuffle-blocks.md).
 
 **The problem.** Every ballot is shuffled eight times, and each shuffle is verified by three more servers before the next may
 start, so this proof is most of the time from cutoff to result. The targets for a ciphertext of six points: proving within 40
