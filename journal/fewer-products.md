@@ -66,6 +66,12 @@ The first version gained half as much, since the compiler kept the sums in memor
 - Sorting a sum's digits one lane at a time, so that the scatter stays in the cache: 5.1% of a check before, and 4.9% after.
 - Folding columns with private weights before a check, and combs of five teeth for shares: no gain by count.
 
+## In nodes
+
+One pair of rehearsals had 40,000 ballots with full comments, with all 11 nodes and the auditor on three cores. The new tree also had the day's first changes to intake, and no hints.
+From the cutoff on the servers took 73 s of CPU before and 54 s after, and their threads for shuffles and checks 32 s and 22 s. The auditor took 5.5 s and 4.6 s, with no cascades, since only a saved record got those then.
+That record was checked in 2.1 s and 1.3 s. Every promise held. At this size over half of the CPU is the runtime and the kernel, so it says little about 2.4 million.
+
 ## What is left
 
 Of the 262 µs, checks are 96, shares 50, re-encrypting 41, proving 41, and combining and claims 34. Half of a check is square roots, which only hints remove.

@@ -15,6 +15,7 @@ use zeroize::Zeroizing;
 use super::{
     Mixed, Shape, groth, permutation,
     prover::{Prover, slices, split},
+    shape::MASK_BITS,
     verifier::Verifier,
 };
 use crate::{
@@ -243,8 +244,7 @@ fn a_relayed_phase_takes_under_four_fifths_of_the_bytes() -> Result<()> {
         let (context, mut proofs) = (transcript("apart", 0), Vec::new());
         for server in &phase.servers {
             let randomness = context.private([&server.secret.0[..]]);
-            proofs
-                .push(groth::prove(&context, &randomness, key, &server.mixed, groth::MASK_BITS)?.0);
+            proofs.push(groth::prove(&context, &randomness, key, &server.mixed, MASK_BITS)?.0);
         }
         let (proving, mut input) = (lap(), &phase.first);
         for (Server { mixed, .. }, proof) in phase.servers.iter().zip(&proofs) {

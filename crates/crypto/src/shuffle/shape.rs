@@ -1,7 +1,11 @@
 //! How a batch is cut into blocks, and how long that makes the proof.
 
-use super::groth::RESPONSE;
 use crate::{PublicKey, elgamal::Argument, group::WORD};
+
+/// Masks and responses are below 2 to this power. It makes twelve digits of 13 bits in a verifier's sum.
+pub(super) const MASK_BITS: u32 = 155;
+/// The size of a response.
+pub(super) const RESPONSE: usize = MASK_BITS.div_ceil(8) as usize;
 
 /// The Hadamard product argument needs two vectors.
 const FEWEST_BLOCKS: usize = 2;
