@@ -179,3 +179,16 @@ fn split_code(line: &str) -> Option<(u16, &str)> {
         code.bytes().all(|byte| byte.is_ascii_digit()) && !rest.starts_with(char::is_numeric);
     Some((code.parse().ok().filter(|_| is_code)?, rest))
 }
+
+#[cfg(test)]
+#[test]
+fn an_address_that_drops_packets_holds_up_the_next_for_seconds_only() {
+    let listeners = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let [full, open] = listeners.each_ref().map(|listener| listener.local_addr().unwrap());
+    // The kernel drops packets once the backlog is full. It goes on holding callers that have hung up.
+    while TcpStream::connect_timeout(&full, Duration::from_secs(1)).is_ok() {}
+    let began = std::time::Instant::now();
+    let connection = Connection::open(&[full, open]).unwrap();
+    assert_eq!(connection.socket.peer_addr().unwrap(), open);
+    assert!(began.elapsed() < Duration::from_secs(45));
+}
