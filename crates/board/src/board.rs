@@ -179,6 +179,11 @@ impl Board {
         self.replica()?.blocks.blocking(move |blocks| blocks.store.block_at(height)).await.ok()?
     }
 
+    /// Whether its [`health`](Self::health) says `Voting`. This is cheap enough to ask for every request.
+    pub fn is_voting(&self) -> bool {
+        self.replica().is_some_and(|replica| replica.mode() == crate::Mode::Voting)
+    }
+
     /// How the board is doing. A board that has ended is never `Voting`.
     pub fn health(&self) -> Health {
         self.replica().map(|replica| replica.health()).unwrap_or_default()

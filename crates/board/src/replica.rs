@@ -295,13 +295,10 @@ impl Replica {
         self.tasks.since(*since) >= STUCK
     }
 
-    pub fn health(&self) -> Health {
-        let lately = self.backoff.current() + Duration::from_secs(2);
-        let unheard =
-            self.links.others().filter(|n| !self.links.heard_within(*n, lately)).collect();
+    pub fn mode(&self) -> Mode {
         let (view, applied) = (self.certificates.view(), self.follower.applied());
         let joined = self.joiner.state.lock().mode;
-        let mode = match joined {
+        match joined {
             Mode::Voting if self.certificates.final_view() > applied.view + FAR_BEHIND => {
                 Mode::CatchingUp
             }
@@ -309,7 +306,14 @@ impl Replica {
             Mode::Voting if self.is_stuck_at(applied.view) => Mode::CatchingUp,
             Mode::Voting if !self.joiner.may_vote_after(view) => Mode::Rejoining,
             mode => mode,
-        };
+        }
+    }
+
+    pub fn health(&self) -> Health {
+        let lately = self.backoff.current() + Duration::from_secs(2);
+        let unheard =
+            self.links.others().filter(|n| !self.links.heard_within(*n, lately)).collect();
+        let (view, applied) = (self.certificates.view(), self.follower.applied());
         let not_voting =
             self.links.others().filter(|n| !self.links.voted_within(*n, lately)).collect();
         // Far from its last final block the board pauses between blocks, and that is no rest.
@@ -317,7 +321,7 @@ impl Replica {
         // Nor is the others' rest any use to a node that lacks their last block.
         let rests = !is_block_owed && applied.view >= self.certificates.final_view();
         Health {
-            mode,
+            mode: self.mode(),
             view,
             height: applied.height,
             last_seen_resting: self.heartbeats.last_seen_resting().filter(|_| rests),

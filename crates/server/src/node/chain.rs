@@ -114,6 +114,10 @@ impl Chain {
         }
     }
 
+    pub(crate) fn is_voting(&self) -> bool {
+        matches!(self, Self::Sections { board, .. } if board.is_voting())
+    }
+
     pub(crate) fn health(&self) -> Health {
         match self {
             Self::Sections { board, .. } => board.health(),

@@ -95,7 +95,7 @@ impl Driver {
 
     /// Whether the node has caught up with the board, and so votes.
     pub(crate) fn caught_up(&self) -> bool {
-        self.chain.health().mode == Mode::Voting
+        self.chain.is_voting()
     }
 
     pub(crate) fn carry_out(&self, effects: Effects) {
