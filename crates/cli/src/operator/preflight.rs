@@ -29,7 +29,7 @@ use parmix_protocol::{
 use parmix_record::Size;
 use parmix_server::{
     MOST_IO_THREADS,
-    capacity::{self, Capacity},
+    capacity::{self, Capacity, Machine},
     check_time,
     disk::free_bytes,
     durable::write_durably,
@@ -62,8 +62,8 @@ const LOOK_UP_WAIT: Duration = Duration::from_secs(20);
 const SAMPLE_ROWS: usize = 4096;
 const SLOW_SYNC: Duration = Duration::from_millis(50);
 const SLOW_MIX_S: f64 = 600.0;
-/// 2.4 million members peak at about 500 a second, and one of nine servers should be able to take half of that.
-const ENOUGH_MEMBERS_PER_SECOND: f64 = 250.0;
+/// 2.4 million members peak at about 500 a second.
+const ENOUGH_MEMBERS_PER_SECOND: f64 = 500.0;
 /// For the logs, the changes to the roll, and whatever else does not follow the turnout.
 const SPARE_BYTES: u64 = 1 << 30;
 const ENOUGH_FILES: u64 = 16_384;
@@ -133,7 +133,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         ("sync", sync(&folder)),
         ("files", Ok(open_files())),
         ("time", Ok(time_source(&membership, &settings))),
-        ("members", members(&folder, &settings).await),
+        ("members", members(&folder, &membership, &settings).await),
     ];
     findings.push(("clock", clock(&folder, &membership).await));
     if running {
@@ -624,25 +624,36 @@ fn open_files() -> Finding {
     grade(limit >= ENOUGH_FILES, Grade::Warn, fact, "raise the limit, as the systemd unit does")
 }
 
-/// How many browsers a second the public port can serve.
-async fn members(folder: &Folder, settings: &Settings) -> Result<Finding> {
+/// How many members a second a vote can have, as far as this node goes.
+async fn members(folder: &Folder, node: &Membership, settings: &Settings) -> Result<Finding> {
     let certificate =
         settings.tls.as_ref().and_then(|tls| Certificate::load(folder.path(), tls).ok());
     let cores = std::thread::available_parallelism()?.get();
     let threads = settings.threads.unwrap_or(cores).clamp(1, cores.min(MOST_IO_THREADS));
-    let Capacity { per_member, members_per_second } =
-        tokio::task::spawn_blocking(move || capacity::measure(certificate, threads)).await??;
+    let (federation, path) = (&node.federation, folder.path().to_owned());
+    let (servers, down) = (federation.server_count(), usize::from(federation.tolerate));
+    let share = if node.me.index() < servers { 1.0 / (servers - down) as f64 } else { 0.0 };
+    let nodes = federation.nodes.len();
+    let measure =
+        move || capacity::measure(Machine { certificate, threads, folder: &path, share, nodes });
+    let Capacity { cores, disk, link } = tokio::task::spawn_blocking(measure).await??;
     let floods = if settings.port.proxies.is_empty() {
         "A flood of handshakes that outruns it at the close extends the vote, unless nginx is in front"
     } else {
         "Floods of handshakes fall on its proxy"
     };
+    let [by_cores, by_disk, by_link] =
+        [cores, disk, link].map(|rate| (rate / 100.0).round() * 100.0);
     let fact = format!(
-        "this machine can take about {:.0} members a second; each costs it {per_member:.1?}. {floods}",
-        (members_per_second / 10.0).round() * 10.0
+        "with {down} of the servers down, the vote can have about {by_cores} members a second by this machine's cores, \
+         {by_disk} by its disk, and {by_link} by each 100 Mbit/s of its link. {floods}"
     );
-    let advice = "more cores would help, and so would a certificate with a P-256 key";
-    Ok(grade(members_per_second >= ENOUGH_MEMBERS_PER_SECOND, Grade::Warn, fact, advice))
+    let advice = if disk < cores {
+        "use an SSD"
+    } else {
+        "more cores would help, and so would a certificate with a P-256 key"
+    };
+    Ok(grade(cores.min(disk) >= ENOUGH_MEMBERS_PER_SECOND, Grade::Warn, fact, advice))
 }
 
 /// Times a small shuffle under a throwaway key, and scales it to this server's part of the mix.
