@@ -54,10 +54,10 @@ const SPARE_SHARE: usize = 8;
 const BACK_LINE_SHARE: usize = 2;
 /// Handshakes that may have been let in and not yet begun, for each thread.
 const TURNS_PER_THREAD: usize = 2;
-/// While fresh callers wait, so many more are accepted for each handshake. Resetting them then takes about half of
-/// the threads' time. With fewer, more callers are left to their kernels, which go on connecting for a minute, also
-/// when the ballot has long been counted elsewhere. Those handshakes then crowd out the end of a backlog.
-const FRESH_PER_HANDSHAKE: usize = 20;
+/// While fresh callers wait, so many more are accepted for each handshake, and the kernel drops the rest for far less
+/// than a reset costs. With twenty, resets took half of the threads' time. With one, the queue would show no overload.
+/// See journal/one-connection-a-member.md.
+const FRESH_PER_HANDSHAKE: usize = 2;
 /// The most other callers that are accepted for each turn. It is far more, since they must not fill the kernel's
 /// backlog ahead of members.
 const OTHERS_PER_TURN: usize = 128;
