@@ -110,7 +110,9 @@ function scriptOf(root: string, name: Name): string {
   if (name === "public" || name === "console")
     return withoutErrorTexts(bundle(root, entry, define));
   const mangleProps = new RegExp(`^(${privateNames(bundle(root, entry, define)).join("|")})$`);
-  const script = withoutErrorTexts(bundle(root, entry, define, { mangleProps }));
+  // A field that is declared with no value would keep its long name.
+  const tsconfigRaw = { compilerOptions: { useDefineForClassFields: false } };
+  const script = withoutErrorTexts(bundle(root, entry, define, { mangleProps, tsconfigRaw }));
   return shortened(withNumberedKeys(withoutEnsuredTexts(root, script), keys));
 }
 
@@ -119,11 +121,17 @@ function shortened(code: string): string {
   const unused = code.replace(/new (Type|Range)?Error\((?!\))/g, "$&0&&");
   // Nothing in the pages reads a function's `length`, or uses a plain one as a class.
   const compress = { passes: 2, keep_fargs: false, unsafe_arrows: true };
-  return minify_sync(unused, { module: true, ecma: 2020, compress }).code!;
+  const short = minify_sync(unused, { module: true, ecma: 2020, compress }).code!;
+  // Nor does anything ask for an error's kind.
+  return short
+    .replace(/new (Type|Range)?Error\(0\)/g, "Error()")
+    .replace(/\bBigInt\((\d+)\)/g, "$1n");
 }
 
 /** A tab keeps these across a reload, which may bring another build. */
 const STORED_NAMES = ["orderSeed"];
+/** The pages' own commonest names of one word. No API has them, and no text has a blank for one. */
+const OWN_NAMES = ["credential", "knowledge", "manifest", "timing", "unfinished", "withdrawals"];
 const CAMEL_CASE = /\b[a-z]+[A-Z]\w*/g;
 
 /** The names of the language and the browser, from the compiler's declarations. The API's have no capitals. */
@@ -142,7 +150,7 @@ function privateNames(code: string): string[] {
     ...platformNames(),
     ...spelt.flatMap((text) => text.split(/\W/)),
   ]);
-  return [...new Set(code.match(CAMEL_CASE))].filter((name) => !kept.has(name));
+  return [...new Set(code.match(CAMEL_CASE))].filter((name) => !kept.has(name)).concat(OWN_NAMES);
 }
 
 /** Names each string by its place in `keys`, which `member/text.ts` takes too, so that a page spells no key twice. */

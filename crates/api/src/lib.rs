@@ -96,6 +96,18 @@ pub struct NoBallot {
     /// The candidates on the member's own ballot who have withdrawn.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub withdrawn: Vec<Candidate>,
+    /// In a large round: proof that T + 1 servers have just found it open.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub assured: Option<Assured>,
+}
+
+/// What T + 1 servers have signed in the last few seconds.
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct Assured {
+    /// Every candidate who has withdrawn, in any constituency.
+    pub withdrawn: Vec<Candidate>,
+    /// The signatures, in ascending order of the servers.
+    pub by: Vec<parmix_protocol::Signed<parmix_protocol::Assurance>>,
 }
 
 /// What one issuer has done with a member's slot on the roll.

@@ -26,6 +26,22 @@ impl Client {
         plan: Plan,
         stop: impl Future<Output = ()>,
         ask: impl FnMut(ServerId) -> F,
+        judge: impl FnMut(ServerId, Answer) -> Result<Result<T, R>, NodeError>,
+    ) -> Result<(ServerId, Result<T, R>), Failures>
+    where
+        R: Ord + Clone + ToString,
+        F: Future<Output = Result<Answer, NodeError>>,
+    {
+        self.ask_with_grace(plan, || 0, stop, ask, judge).await
+    }
+
+    /// The same, with a hedge that is put off by `grace_ms`.
+    pub(crate) async fn ask_with_grace<T, R, F>(
+        &self,
+        plan: Plan,
+        grace_ms: impl Fn() -> i64,
+        stop: impl Future<Output = ()>,
+        ask: impl FnMut(ServerId) -> F,
         mut judge: impl FnMut(ServerId, Answer) -> Result<Result<T, R>, NodeError>,
     ) -> Result<(ServerId, Result<T, R>), Failures>
     where
@@ -51,13 +67,14 @@ impl Client {
         let (began, hedge_ms) = (Instant::now(), plan.hedge_ms);
         let until_close_ms = || {
             // Liars alone may have borne out a slow clock, so the close may have come by the hedge.
-            let in_doubt = (!self.has_honest_time()).then(|| hedge_ms - millis(began.elapsed()));
+            let until_hedge_ms = hedge_ms.saturating_add(grace_ms()) - millis(began.elapsed());
+            let in_doubt = (!self.has_honest_time()).then_some(until_hedge_ms);
             Some(self.until_close_ms().min(in_doubt.unwrap_or(i64::MAX)))
         };
         let mut schedule = Schedule::new(plan);
         tokio::select! {
             biased;
-            ending = schedule.run(until_close_ms, ask, hear) => return Ok(ending),
+            ending = schedule.run(until_close_ms, &grace_ms, ask, hear) => return Ok(ending),
             () = stop => {}
         }
         let mut failures = Failures::default();

@@ -3,10 +3,10 @@
 use std::{error::Error as _, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use parmix_api::{Problem, shortage::Shortage};
+use parmix_api::{Problem, bundle::FRAME_TYPE, shortage::Shortage};
 use reqwest::{
     Certificate, RequestBuilder, Response, StatusCode,
-    header::{ACCEPT_RANGES, CONTENT_TYPE, RANGE},
+    header::{ACCEPT, ACCEPT_RANGES, CONTENT_TYPE, RANGE},
     redirect,
 };
 use tokio::{
@@ -16,6 +16,7 @@ use tokio::{
 
 use crate::{Error, NodeError, Options, excerpt, receipt_limit::ReceiptLimit};
 
+pub(crate) const BINARY: &str = "application/octet-stream";
 /// Enough for a refusal, an error or a short answer.
 pub(crate) const SMALL: usize = 1 << 18;
 /// Each byte received extends a request's deadline by this much, times the number of downloads that share the link.
@@ -194,7 +195,8 @@ impl Endpoint {
 
     pub async fn post(&self, path: &str, kind: &str, body: Bytes) -> Result<Answer, NodeError> {
         let _connection = self.connection().await?;
-        self.receipt(self.begin_post(path, kind, body).await?).await
+        let request = self.http.post(format!("{}{path}", self.url));
+        self.receipt(self.begin(request.header(CONTENT_TYPE, kind).body(body)).await?).await
     }
 
     /// Waits for a free connection, but gives up before the next node is asked: a post that is sent
@@ -204,15 +206,11 @@ impl Endpoint {
         permit.ok().and_then(Result::ok).ok_or(NodeError::Slow)
     }
 
-    /// Posts, and waits for the head of the response. The caller must hold a [`connection`](Self::connection).
-    pub async fn begin_post(
-        &self,
-        path: &str,
-        kind: &str,
-        body: Bytes,
-    ) -> Result<Response, NodeError> {
-        let request = self.http.post(format!("{}{path}", self.url));
-        self.begin(request.header(CONTENT_TYPE, kind).body(body)).await
+    /// Posts submissions whose answers may come as frames, and waits for the head of the response. The caller must
+    /// hold a [`connection`](Self::connection).
+    pub async fn begin_submitting(&self, path: &str, body: Bytes) -> Result<Response, NodeError> {
+        let request = self.http.post(format!("{}{path}", self.url)).header(ACCEPT, FRAME_TYPE);
+        self.begin(request.header(CONTENT_TYPE, BINARY).body(body)).await
     }
 
     async fn begin(&self, request: RequestBuilder) -> Result<Response, NodeError> {

@@ -7,7 +7,8 @@ use crate::schedule::BALLOT_HEDGE_MS;
 /// How long a client waits, and for what.
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// With no answer to a submission after this long, T more servers are asked.
+    /// If a submission's first server is silent for this long, T more are asked; sooner, if it is usually quick.
+    /// One that says that it holds the submission gets this long again.
     pub hedge: Duration,
     /// The longest pause before a node is asked again, for all but a submission and the opening.
     pub retry: Duration,

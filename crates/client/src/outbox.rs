@@ -26,17 +26,40 @@ use tokio::{
 
 use crate::{
     NodeError, Options,
-    http::{Answer, Endpoint, by},
+    http::{Answer, BINARY, Endpoint, by},
 };
 
-const BINARY: &str = "application/octet-stream";
 /// The pause after a request is this long for each request that is open. The slower a server answers, the
 /// larger its bundles are, so its connections grow only with the square root of its delay.
 const PAUSE_PER_REQUEST: Duration = Duration::from_micros(500);
 /// The longest pause is a small part of the hedge.
 const LONGEST_PAUSE: Duration = Duration::from_millis(20);
 
-type Reply = oneshot::Sender<Result<Answer, NodeError>>;
+/// The way back to whoever waits for a submission's answer.
+struct Reply {
+    answer: oneshot::Sender<Result<Answer, NodeError>>,
+    /// Is set once the server says that it holds the submission.
+    is_held: Arc<AtomicBool>,
+}
+
+/// How long a server takes to say that it holds a request's submissions, estimated as TCP does it (RFC 6298).
+#[derive(Clone, Copy)]
+struct RoundTrip {
+    mean: Duration,
+    deviation: Duration,
+}
+
+impl RoundTrip {
+    fn after(earlier: Option<Self>, sample: Duration) -> Self {
+        let Some(Self { mean, deviation }) = earlier else {
+            return Self { mean: sample, deviation: sample / 2 };
+        };
+        Self {
+            mean: (7 * mean + sample) / 8,
+            deviation: (3 * deviation + mean.abs_diff(sample)) / 4,
+        }
+    }
+}
 
 /// The submissions that wait to be sent to one server.
 pub(crate) struct Outbox {
@@ -47,21 +70,42 @@ pub(crate) struct Outbox {
     queue: Mutex<Option<VecDeque<(Bytes, Reply)>>>,
     open_requests: AtomicU32,
     refuses_bundles: AtomicBool,
+    round_trip: Mutex<Option<RoundTrip>>,
 }
 
 impl Outbox {
     pub fn new(server: Endpoint, options: Options, submission_len: usize) -> Arc<Self> {
-        let (queue, open_requests, refuses_bundles) = Default::default();
-        Arc::new(Self { server, options, submission_len, queue, open_requests, refuses_bundles })
+        let (queue, open_requests, refuses_bundles, round_trip) = Default::default();
+        Arc::new(Self {
+            server,
+            options,
+            submission_len,
+            queue,
+            open_requests,
+            refuses_bundles,
+            round_trip,
+        })
+    }
+
+    /// For how long the server may be silent before others are asked. A busy one gets longer, since hedges would only
+    /// add to the load.
+    pub fn longest_silence(&self) -> Duration {
+        let hedge = self.options.hedge;
+        let usual = self.round_trip.lock().map_or(hedge, |it| it.mean + 4 * it.deviation);
+        hedge.min(usual.saturating_add(hedge / 3))
     }
 
     /// What the server answers to a submission. If this is dropped early enough, the submission is not sent.
-    pub async fn send(self: Arc<Self>, bytes: Bytes) -> Result<Answer, NodeError> {
+    pub async fn send(
+        self: Arc<Self>,
+        bytes: Bytes,
+        is_held: Arc<AtomicBool>,
+    ) -> Result<Answer, NodeError> {
         if bytes.len() != self.submission_len {
             return self.server.post("/v1/submissions", BINARY, bytes).await;
         }
         let (reply, answer) = oneshot::channel();
-        self.enqueue(bytes, reply);
+        self.enqueue(bytes, Reply { answer: reply, is_held });
         answer.await.unwrap_or(Err(NodeError::Slow))
     }
 
@@ -92,11 +136,17 @@ impl Outbox {
         }
     }
 
+    fn note_round_trip(&self, sample: Duration) {
+        let mut round_trip = self.round_trip.lock();
+        *round_trip = Some(RoundTrip::after(*round_trip, sample));
+    }
+
     /// Takes up to `most` submissions that are still wanted, oldest first.
     fn take(&self, most: usize) -> Vec<(Bytes, Reply)> {
         let mut queue = self.queue.lock();
         let oldest = std::iter::from_fn(|| queue.as_mut()?.pop_front());
-        let taken = Vec::from_iter(oldest.filter(|(_, reply)| !reply.is_closed()).take(most));
+        let taken =
+            Vec::from_iter(oldest.filter(|(_, reply)| !reply.answer.is_closed()).take(most));
         if taken.is_empty() {
             *queue = None;
         }
@@ -119,7 +169,7 @@ impl Outbox {
         for (bytes, reply) in submissions.into_iter().zip(replies.unanswered) {
             match reply {
                 Some(reply) if is_refused => self.enqueue(bytes, reply),
-                Some(reply) => drop(reply.send(for_the_rest.clone())),
+                Some(reply) => drop(reply.answer.send(for_the_rest.clone())),
                 None => {}
             }
         }
@@ -134,13 +184,19 @@ impl Outbox {
     ) -> Result<Answer, NodeError> {
         let is_bundle = submissions.len() > 1;
         let path = if is_bundle { "/v1/bundles" } else { "/v1/submissions" };
-        let head = self.server.begin_post(path, BINARY, submissions.concat().into());
+        let began = Instant::now();
+        let head = self.server.begin_submitting(path, submissions.concat().into());
         let response = replies.while_wanted(head).await?;
-        if is_bundle && response.status().is_success() {
+        let status = response.status();
+        if status == StatusCode::ACCEPTED || (is_bundle && status.is_success()) {
+            self.note_round_trip(began.elapsed());
+            for reply in replies.unanswered.iter().flatten() {
+                reply.is_held.store(true, Relaxed);
+            }
             replies
                 .read_frames(&self.server, response, Instant::now() + self.options.timeout)
                 .await?;
-            return Err(NodeError::lie("it left a submission of a bundle unanswered"));
+            return Err(NodeError::lie("it left a submission unanswered"));
         }
         replies.while_wanted(self.server.receipt(response)).await
     }
@@ -161,7 +217,7 @@ impl Replies {
     ) -> Result<T, NodeError> {
         let abandoned = async {
             for reply in self.unanswered.iter_mut().flatten() {
-                reply.closed().await;
+                reply.answer.closed().await;
             }
             sleep(self.grace).await;
         };
@@ -198,7 +254,22 @@ impl Replies {
     fn deliver(&mut self, Frame { index, status, body }: Frame) -> Option<()> {
         let status = StatusCode::from_u16(status).ok()?;
         let reply = self.unanswered.get_mut(usize::from(index))?.take()?;
-        drop(reply.send(Ok(Answer { status, body: Bytes::copy_from_slice(body) })));
+        drop(reply.answer.send(Ok(Answer { status, body: Bytes::copy_from_slice(body) })));
         Some(())
     }
+}
+
+#[cfg(test)]
+#[test]
+fn a_quick_server_may_be_silent_for_a_round_trip_and_100_ms_and_an_uneven_one_for_the_hedge() {
+    let silence_ms = |samples_ms: &[u64]| {
+        let options = Options::default();
+        let server = Endpoint::all(&["http://127.0.0.1:1".into()], &options).unwrap().remove(0);
+        let outbox = Outbox::new(server, options, 1);
+        for &sample_ms in samples_ms.repeat(50).iter() {
+            outbox.note_round_trip(Duration::from_millis(sample_ms));
+        }
+        outbox.longest_silence().as_millis()
+    };
+    assert_eq!([silence_ms(&[]), silence_ms(&[40]), silence_ms(&[40, 200])], [300, 140, 300]);
 }

@@ -1,6 +1,14 @@
 //! Sending one submission to the servers until there is an answer that can be checked.
 
-use std::{future::pending, pin::pin, time::Duration};
+use std::{
+    future::pending,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use parmix_crypto::{Digest, MemberId, ServerId};
@@ -53,10 +61,13 @@ impl Client {
         };
         let (round, bytes) = (self.round(), &bytes);
         let member = Submission::parse(round, bytes.clone()).map_or(MemberId(0), |it| it.member());
-        let plan = Plan::new(round, member, first, millis(self.0.options.hedge));
+        let (hedge, is_held) = (self.0.options.hedge, &Arc::<AtomicBool>::default());
+        let silence = self.0.outboxes.get(first.index()).map_or(hedge, |it| it.longest_silence());
+        let plan = Plan::new(round, member, first, millis(silence));
+        let grace_ms = || if is_held.load(Relaxed) { millis(hedge) } else { 0 };
         let post = |server: ServerId| async move {
             let outbox = self.0.outboxes.get(server.index()).ok_or(NodeError::Slow)?;
-            let answer = outbox.clone().send(bytes.clone()).await;
+            let answer = outbox.clone().send(bytes.clone(), is_held.clone()).await;
             // A server may hang up on bytes that are too long, and so cannot say why.
             if bytes.len() > Submission::len(round) {
                 return Ok(Answer { status: StatusCode::PAYLOAD_TOO_LARGE, body: Bytes::new() });
@@ -97,7 +108,7 @@ impl Client {
                 () = learn_time => {}
             }
         };
-        match self.ask_by_plan(plan, stop, post, judge).await {
+        match self.ask_with_grace(plan, grace_ms, stop, post, judge).await {
             Ok((_, ending)) => ending.unwrap_or_else(Outcome::Refused),
             Err(failures) => Outcome::Unknown(failures),
         }

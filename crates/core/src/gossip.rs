@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parmix_crypto::Digest;
 use parmix_protocol::{
-    Consent, GiveUp, Signed, SignedChange, Statement, Submission, Word,
+    Assurance, Consent, GiveUp, Signed, SignedChange, Statement, Submission, Word,
     chain::{Fork, NodeId},
     register::SignedAct,
 };
@@ -49,6 +49,8 @@ pub enum Gossip {
     Presences(Vec<u8>),
     /// The sender, a server, misses this many members.
     Missing(u32),
+    /// The sender, a server, finds the round open.
+    Assurance(Signed<Assurance>),
 }
 
 /// A message as it travels on a register's board: the id of its chain comes first.

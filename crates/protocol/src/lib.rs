@@ -16,6 +16,7 @@
 //! ```
 
 pub mod anonymity;
+pub mod assurance;
 pub mod ballot;
 pub mod chain;
 pub mod early;
@@ -57,6 +58,7 @@ mod state;
 mod submission;
 mod task;
 
+pub use assurance::Assurance;
 pub use ballot::{Track, constituency};
 pub use change::{Action, Change, IssuerId, Mark, Pseudonym, RequestId, SignedChange, Stamp, Stub};
 pub use entry::{DEAL_PART_BYTES, Entry, GiveUp, MAX_REASON_BYTES, Statement};

@@ -13,6 +13,8 @@ pub const WITH_REGISTERS: RangeInclusive<u32> = 4..=VERSION;
 
 /// What a member's page signs to say that it is there, or has left.
 pub const PRESENCE_TAG: &str = "parmix v5 presence";
+/// A server's word to pages that a round is open.
+pub const ASSURANCE_TAG: &str = "parmix v5 assurance";
 /// A server's word that it was well. It names a close, whatever waiting has made of the cutoff.
 pub const WORD_TAG: &str = "parmix v5 well";
 /// The first version whose successors carry their own proof, and need no handover on the old board.

@@ -27,7 +27,7 @@ export class Knowledge {
   known: Known = UNKNOWN;
   #askAtMs = soon(ASK_MS);
   #waitMs = ASK_MS;
-  #askedAtMs = 0;
+  #askedAtMs = -1;
   #epochMs = Date.now() - performance.now();
   readonly #ticking = setInterval(() => this.#tick(), TICK_MS);
 
@@ -38,10 +38,15 @@ export class Knowledge {
     private readonly changed: () => void,
   ) {}
 
+  /** Whether the page still goes by its own clock alone. */
+  get isUnasked(): boolean {
+    return this.servers.isPresumed && this.#askedAtMs < 0;
+  }
+
   get outlook(): Outlook {
     const { clock, cutoff } = this.servers;
     const [{ is }, nowMs] = [this.known, clock.nowMs()];
-    if (is === "open") return nowMs < cutoff.closeMs ? "open" : "late";
+    if (is === "open" || this.isUnasked) return nowMs < cutoff.closeMs ? "open" : "late";
     return nowMs < cutoff.closeMs ? "unknown" : "unknownLate";
   }
 

@@ -1,6 +1,6 @@
 // The ballot page. The member's credential follows the # of its address, or is typed.
 
-import { ensure } from "../crypto/bytes.ts";
+import { ensure, equalBytes } from "../crypto/bytes.ts";
 import { follow } from "../member/following.ts";
 import { builtIn, speakFor } from "../member/round.ts";
 import { offerOthers, reloadQuietly } from "../member/screen.ts";
@@ -10,6 +10,7 @@ import { checkCode } from "./changed.ts";
 import { earlierVotes } from "./earlier.ts";
 import { obtainCredential } from "./entering.ts";
 import { farewell } from "./farewell.ts";
+import { presumed } from "./presuming.ts";
 import { forgetDraft, forgetLastVisit } from "./storage.ts";
 import { Visit } from "./vote.ts";
 
@@ -26,17 +27,25 @@ addEventListener("pageshow", ({ persisted }) => {
 const { register, round: ready, manifest } = builtIn();
 ensure(register, "a round of version 3 takes no more ballots");
 forgetLastVisit();
-void obtainCredential({ line: register.line, manifest }).then((credential) => {
+void obtainCredential({ line: register.line, manifest }).then(async (credential) => {
   const servers = new RegisterServers(register, credential.member, ready);
   let visit: Visit | undefined;
   let last: Visit | undefined;
-  const present = (round: Round, firstServer: number) => {
+  const present = (round: Round, firstServer: number, isPresumed = false) => {
     speakFor(round.manifest);
     offerOthers(() => earlierVotes(servers, round, credential.member));
     if (!last || !visit?.wasMissed) last = visit;
+    // The page may have presumed this very round open too soon.
+    if (last && equalBytes(last.servers.round.id, round.id)) last = undefined;
     visit = new Visit(round, credential, firstServer, farewell(last, round, credential, servers));
+    if (isPresumed) visit.servers.presume();
     void visit.begin();
     return visit;
   };
-  follow(servers, present, (round) => checkCode(round, credential));
+  follow(
+    servers,
+    present,
+    (round) => checkCode(round, credential),
+    await presumed(ready, credential.member),
+  );
 });

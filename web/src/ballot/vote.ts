@@ -11,10 +11,10 @@ import {
   restate,
   show,
   showWaiting,
+  working,
 } from "../member/screen.ts";
 import { answers, codeCard } from "../member/summary.ts";
 import { t } from "../member/text.ts";
-import type { Manner } from "../net/lookup.ts";
 import { Presence } from "../net/presence.ts";
 import { Servers } from "../net/servers.ts";
 import { TIMING } from "../net/timing.ts";
@@ -37,7 +37,7 @@ import { showOutcome } from "./outcome.ts";
 import { ballotForm } from "./questions.ts";
 import { type Draft, forgetDraft, keepDraft, keptDraft } from "./storage.ts";
 
-/** One round's part of a member's visit. It is made only for a certified opening, and signs for no other round. */
+/** One round's part of a member's visit. It signs only once that round's opening is certified, and for no other. */
 export class Visit implements Shown {
   readonly servers: Servers;
   private readonly credential: Credential;
@@ -81,7 +81,8 @@ export class Visit implements Shown {
     if (this.#casting.showStoredReceipt()) return;
     const fetching = this.servers.key();
     // One liar's "no ballot" must not make the page say that a ballot in the box is unconfirmed.
-    await this.#consult(this.#casting.hasSent ? "full" : "quick");
+    if (!this.servers.isPresumed)
+      await this.#consult(this.#knowledge.ask(this.#casting.hasSent ? "full" : "quick"));
     if (!this.#casting.hasSent) await this.#admitIgnorance();
     if (this.#casting.isOutOfHand) return;
     const choose = async () => this.#choose(await obtainKey(this.servers, fetching, this.#show));
@@ -97,7 +98,8 @@ export class Visit implements Shown {
   async leave(): Promise<void> {
     await this.#casting.awaitOutcome();
     this.#casting.end();
-    forgetDraft();
+    // A round that the page has presumed open may yet open.
+    if (this.servers.hasProof) forgetDraft();
     showWaiting(() => t("loading.vote"));
   }
 
@@ -112,10 +114,10 @@ export class Visit implements Shown {
   }
 
   /** Waits a little for the servers' word on this member. The look-up goes on after that. */
-  async #consult(manner: Manner): Promise<void> {
+  async #consult(asking: Promise<void>): Promise<void> {
     showWaiting(() => t("loading.member"));
     const waited = new Promise((over) => setTimeout(over, this.servers.timing.lookUpMs));
-    await Promise.race([this.#knowledge.ask(manner), waited]);
+    await Promise.race([asking, waited]);
   }
 
   /** After the close, a blank ballot would itself say that voting is open. So it waits for an answer, or a press. */
@@ -187,7 +189,8 @@ export class Visit implements Shown {
     this.#hasOffered = true;
     this.#presence.reach("ballot");
     const keep = () => keepDraft(this.credential, this.#draft);
-    const askMore = () => void this.#consult("full").then(() => this.#choose(key));
+    const askMore = () =>
+      void this.#consult(this.#knowledge.ask("full")).then(() => this.#choose(key));
     // The order must survive a reload even before there is an answer.
     if (allQuestions(form).some((question) => question.random_order)) keep();
     this.#show(() => ({
@@ -203,10 +206,10 @@ export class Visit implements Shown {
           this.#constituency,
           this.#draft,
           keep,
-          () => this.#review(key),
+          () => void this.#review(key),
           this.#notices.withdrawals,
         ),
-        this.#notices.unused(() => button("plain", t("unused.ask"), askMore)),
+        this.#notices.unused((label) => button("plain", label, askMore)),
         this.#notices.smallPrint(),
         limits(this.round),
       ],
@@ -214,7 +217,9 @@ export class Visit implements Shown {
   }
 
   /** The ballot is encrypted, and its code shown, before the page can know if it will be tested. */
-  #review(key: PublicKey): void {
+  async #review(key: PublicKey): Promise<void> {
+    // A member who has yet to hear whether they can vote, and for whom, must not be offered Cast first.
+    if (this.#knowledge.isUnasked) await this.#consult(this.#connect());
     const { form } = this.round.manifest;
     const sealed = new SealedBallot(this.round, key, this.credential, this.#draft);
     const change = () => this.#choose(key);
@@ -224,21 +229,25 @@ export class Visit implements Shown {
       change();
     };
     const test = () => offerTest(sealed, { show: this.#show, change, restart });
+    const { isPresumed } = this.servers;
+    const withdrawals = () => this.#notices.withdrawalsIn(this.#draft, this.#constituency);
     this.#hasReviewed = true;
-    this.#connect();
+    void this.#connect();
     this.#show(() => ({
       title: t("review.title"),
       back: change,
       body: [
         h("p", { class: "lead" }, t("review.lead")),
         answers(form, this.#constituency, this.#draft),
+        // This member may have chosen from a list that was out of date, and must not miss that.
+        isPresumed && withdrawals(),
         actions(
           button("primary", t("review.cast"), () => void this.#cast(sealed, change)),
           button("plain", t("review.change"), change),
         ),
         // Above the buttons, a warning that comes or goes would hold them up.
         this.#notices.warning(),
-        this.#notices.withdrawalsIn(this.#draft, this.#constituency),
+        !isPresumed && withdrawals(),
         codeCard(
           sealed.code,
           t("review.codeHint"),
@@ -249,13 +258,19 @@ export class Visit implements Shown {
   }
 
   /** Finds a server that works, and opens the ballot's connection to it, while the member reads. */
-  #connect(): void {
+  async #connect(): Promise<void> {
     if (performance.now() - this.#connectedAtMs < this.servers.timing.keepMs) return;
     this.#connectedAtMs = performance.now();
-    void this.#knowledge.ask("keep").then(() => this.#presence.reach("review"));
+    await this.#knowledge.ask("keep");
+    this.#presence.reach("review");
   }
 
   async #cast(sealed: SealedBallot, change: () => void): Promise<void> {
+    if (!this.servers.hasProof) {
+      this.#show(() => ({ title: t("send.title"), body: working(t("send.text")) }));
+      await new Promise<void>((proven) => (this.servers.onProof = proven));
+      if (this.#casting.isOutOfHand) return;
+    }
     // Another tab may have sent a ballot meanwhile, and only the first counts.
     if (this.#casting.refuseIfCast() || this.#casting.showUnconfirmed(change)) return;
     await this.#casting.send(sealed.cast());

@@ -1,6 +1,6 @@
 // Which of a register's rounds a page shows, and what it says until there is one.
 
-import { toHex } from "../crypto/bytes.ts";
+import { equalBytes, toHex } from "../crypto/bytes.ts";
 import { Prospects } from "../net/prospects.ts";
 import type { RegisterServers } from "../net/register.ts";
 import type { Servers } from "../net/servers.ts";
@@ -39,11 +39,13 @@ export interface Void {
   note: () => Child;
 }
 
-/** Calls `present` with the latest round that has opened, and then with each later one. Between them, it has the member's code checked. */
+/** Calls `present` with the latest round that has opened, and then with each later one. Between them, it has the member's code checked.
+ * A `presumed` round is presented at once, and the page then rests as if the servers had just named it. */
 export function follow(
   register: RegisterServers,
-  present: (round: Round, first: number) => Shown,
+  present: (round: Round, first: number, isPresumed?: boolean) => Shown,
   checkCode: (round: Round) => Promise<Void | undefined>,
+  presumed?: Round,
 ): void {
   const watch = new Watch(register, () => void update());
   const spread = Math.random();
@@ -70,16 +72,17 @@ export function follow(
       voided = undefined;
       const { signal } = (fetching = new AbortController());
       prospects = latest.round ? undefined : new Prospects(register, signal);
+      if (shown && !(latest.round && equalBytes(latest.round, shown.servers.round.id)))
+        [leaving, shown] = [shown.leave(), undefined];
       if (!latest.round) return lookAhead();
-      if (shown) leaving = shown.leave();
-      shown = undefined;
       const round = await register.round(latest.round, signal, watch.first);
       await leaving;
       if (signal.aborted) return;
       // A page that sits through a meeting's votes must not ask for the agenda after each.
       if (!round!.manifest.series || watch.isDecided) prospects = new Prospects(register, signal);
       tellAhead(round);
-      shown = present(round!, watch.first ?? register.order[0]!);
+      shown ??= present(round!, watch.first ?? register.order[0]!);
+      shown.servers.prove();
     }
     shown?.servers.hearOfWithdrawals(latest.withdrawnIn);
     if (shown?.servers.hear(latest.closeMs, watch.isDecided)) shown.learn();
@@ -126,7 +129,7 @@ export function follow(
   }
 
   function isResting(): boolean {
-    if (!shown || shown.servers.round.manifest.series) return false;
+    if (!shown || shown.servers.round.manifest.series || shown.servers.isInDoubt) return false;
     const shareMs = shown.servers.round.manifest.members * REST_PER_MEMBER_MS;
     const restMs = Math.min(Math.max(SHORTEST_REST_MS, shareMs), LONGEST_REST_MS);
     // This clock, unlike the page's own, goes on while the device sleeps.
@@ -143,6 +146,10 @@ export function follow(
 
   showWaiting(() => t("loading.vote"));
   const unheard = setTimeout(showUnheard, register.timing.lookUpMs);
+  if (presumed) {
+    clearTimeout(unheard);
+    [shown, lookedAtMs] = [present(presumed, register.order[0]!, true), Date.now()];
+  }
   addEventListener("visibilitychange", pace);
   setInterval(() => {
     unheardMs = document.hidden || isResting() || watch.isCurrent ? 0 : unheardMs + TICK_MS;

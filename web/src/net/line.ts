@@ -25,6 +25,8 @@ export function lineTo(url: string): Line {
 
 /** The way to one node. */
 class Line {
+  /** The least time that the head of an answer has taken. The round trip is no longer. */
+  quickestMs = Infinity;
   /** The requests since its last answer, oldest first, but for those that were refused or reset. */
   #unanswered: { sentMs: number }[] = [];
   #probing: Promise<unknown> | undefined;
@@ -39,6 +41,7 @@ class Line {
     try {
       const answer = await response;
       this.#unanswered = [];
+      this.quickestMs = Math.min(this.quickestMs, Math.floor(performance.now() - own.sentMs));
       return answer;
     } catch (error) {
       if (!dropped.aborted) this.#unanswered = this.#unanswered.filter((other) => other !== own);

@@ -3,10 +3,12 @@
 // "Yes" comes with a receipt, so one server is enough. One is also enough to let a member go on, if it
 // only bears out the page's own clock. Whatever would turn them away takes T+1.
 
-import { ensure } from "../crypto/bytes.ts";
+import { attempt, ensure, fromHex } from "../crypto/bytes.ts";
 import type { NoBallot } from "../protocol/api.ts";
+import { checkAssured } from "../protocol/assurance.ts";
 import { type Changed, type Credential, changeTo, isChanged } from "../protocol/credential.ts";
-import { type Receipt, checkReceipt } from "../protocol/receipt.ts";
+import { constituencyOf } from "../protocol/form.ts";
+import { type Receipt, checkOpening, checkReceipt } from "../protocol/receipt.ts";
 import type { Round } from "../protocol/round.ts";
 import { CLOSELY_MS, type Clock, ROUGHLY_MS } from "./clock.ts";
 import type { Cutoff } from "./cutoff.ts";
@@ -16,7 +18,7 @@ import type { Withdrawals } from "./withdrawals.ts";
 
 const MINUTE_MS = 60_000;
 
-/** A page has only rounds that have opened, so a server that says "not-open" is behind, or lying. */
+/** A server that says "not-open" is behind or lying, unless the page has presumed wrongly. Only a watch can show that. */
 type Voting = "open" | "closed";
 
 /** All that a page can know of a member. */
@@ -43,6 +45,11 @@ export interface RoundState {
   clock: Clock;
   cutoff: Cutoff;
   withdrawals: Withdrawals;
+  /** Whether the page shows the round on its own clock's word. One server must then bring T+1 assurances. */
+  isPresumed: boolean;
+  /** Whether the page holds the proof of the opening. */
+  hasProof: boolean;
+  prove(): void;
 }
 
 /** What one server says of a member who has no ballot. */
@@ -52,6 +59,8 @@ interface Word {
   aheadMs: number;
   cutoffMs: number;
   withdrawn: string[];
+  /** Whether the page knows without this server that no withdrawal or abort is being hidden. */
+  isBacked: boolean;
 }
 
 const knownFrom = (standing: Word["standing"], isAgreed: boolean): Known =>
@@ -88,13 +97,27 @@ export class Inquiry {
   }
 
   #read(answer: Answer): Word {
-    const { clock, cutoff, withdrawals } = this.state;
-    const { voting: said, halves, now_ms, extension, withdrawn } = json<NoBallot>(answer);
+    const { round, clock, cutoff, withdrawals, isPresumed, hasProof } = this.state;
+    const {
+      voting: said,
+      halves,
+      now_ms,
+      extension,
+      withdrawn,
+      opened,
+      assured,
+    } = json<NoBallot>(answer);
     const voting = this.manner === "early" ? "open" : said;
     ensure(
       (voting === "open" || voting === "closed") && Number.isSafeInteger(now_ms),
       "not an answer",
     );
+    if (voting === "open" && !hasProof) {
+      checkOpening(round, fromHex(opened!));
+      this.state.prove();
+    }
+    const gone = isPresumed && attempt(() => checkAssured(round, assured!, clock.nowMs()));
+    if (gone) withdrawals.assure(gone, constituencyOf(round.manifest, this.member));
     const aheadMs = now_ms - Date.now();
     clock.hear(aheadMs);
     const change = this.credential && changeTo(this.credential, halves);
@@ -105,17 +128,18 @@ export class Inquiry {
       aheadMs,
       cutoffMs: cutoff.shownBy(extension),
       withdrawn: withdrawals.shownBy(withdrawn),
+      isBacked: !isPresumed || !!gone,
     };
   }
 
   /** Whether a server says only what the page took to be so. */
-  #isPlain({ standing, aheadMs, cutoffMs }: Word, tookMs: number): boolean {
+  #isPlain({ standing, aheadMs, cutoffMs, isBacked }: Word, tookMs: number): boolean {
     // Once any server has told of a withdrawal, a liar must not end the look-up by denying it.
     if ([...this.#words.values()].some(({ withdrawn }) => withdrawn.length > 0)) return false;
     const { clock, cutoff } = this.state;
     const nowMs = clock.nowMs();
     if (nowMs >= cutoff.atMs || cutoffMs > cutoff.atMs) return false;
-    if (standing !== "open") return false;
+    if (standing !== "open" || !isBacked) return false;
     const slackMs = cutoff.atMs - nowMs < MINUTE_MS ? CLOSELY_MS : ROUGHLY_MS;
     // The server read its clock at some moment of the request.
     const theirsMs = Date.now() + aheadMs;

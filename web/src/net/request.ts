@@ -10,6 +10,8 @@ export interface Request {
   mostBytes: number;
   /** Hears that the answer was longer than `mostBytes`. */
   onTooLong?: () => void;
+  /** Hears that the server holds the ballot, and will answer once the board has decided. */
+  onHeld?: () => void;
   /** Has the browser send it even if the page is closed meanwhile. */
   outlivesPage?: boolean;
 }
@@ -27,18 +29,26 @@ export interface Answer {
 
 export const OK = 200;
 export const NOT_FOUND = 404;
-const PARTIAL = 206;
+const [ACCEPTED, PARTIAL] = [202, 206];
+/** The answer then follows the head, as a frame: two bytes of 0, its status, its length and its body. */
+const TAKES_FRAME = { accept: "application/vnd.parmix.frame" };
+const FRAME_HEAD_BYTES = 8;
 
 /**
  * The only way in which the members' pages reach a node. When it asks for a range, Chromium refuses a
  * compressed answer. Otherwise a liar could send one that unpacks for hours and yields no byte, which
  * stops all of that browser's networking, even after the request is cancelled.
  */
-export async function fetchUncompressed(url: string, options: RequestInit, from = 0, end?: number) {
+export async function fetchUncompressed(
+  url: string,
+  options: RequestInit & { headers?: Record<string, string> },
+  from = 0,
+  end?: number,
+) {
   // With no content type, and a range of this form, a request to another origin needs no preflight.
   const { status, body, headers } = await fetch(url, {
     ...options,
-    headers: { range: `bytes=${from}-${end === undefined ? "" : end - 1}` },
+    headers: { ...options.headers, range: `bytes=${from}-${end === undefined ? "" : end - 1}` },
     credentials: "omit",
     cache: "no-store",
     redirect: "error",
@@ -82,7 +92,7 @@ export async function request(
 
 async function send(
   url: string,
-  { body, mostBytes, onTooLong, outlivesPage }: Request,
+  { body, mostBytes, onTooLong, onHeld, outlivesPage }: Request,
   timeoutMs: number,
   cancelled: AbortSignal | undefined,
   unfinished: Unfinished,
@@ -104,12 +114,16 @@ async function send(
     ensure(unfinished.count < MAX_UNFINISHED, "too many of its answers never ended");
     const fetched = fetchUncompressed(url, {
       ...(body && { method: "POST", body: body.slice() }),
+      // Behind a proxy that drops the mark of a plain answer, each that is held would count as unfinished.
+      ...(onHeld && !unfinished.count && { headers: TAKES_FRAME }),
       ...(outlivesPage && { keepalive: true }),
       signal: dropped.signal,
     });
     const response = await lineTo(url).carry(fetched, dropped.signal);
     mayBePacked = !response.isPlain;
     if (mayBePacked) unfinished.count++;
+    const isFramed = onHeld && response.status === ACCEPTED;
+    if (isFramed) onHeld();
     const parts: Uint8Array[] = [];
     const reader = response.body?.getReader();
     for (let part, length = 0; (part = (await reader?.read())?.value); parts.push(part)) {
@@ -120,11 +134,14 @@ async function send(
       }
       ensure(length <= mostBytes, "the answer is too long");
     }
+    const bytes = concat(...parts);
+    if (isFramed)
+      return { status: bytes[2]! + 256 * bytes[3]!, bytes: bytes.slice(FRAME_HEAD_BYTES) };
     const retryMs = 1000 * Number(response.headers.get("retry-after"));
     const dateMs = Date.parse(response.headers.get("date") ?? "");
     const told = { ...(retryMs > 0 && { retryMs }), ...(dateMs > 0 && { dateMs }) };
     const meeting = response.headers.get("parmix-meeting") === "over" && { hasAdjourned: true };
-    return { status: response.status, bytes: concat(...parts), ...told, ...meeting };
+    return { status: response.status, bytes, ...told, ...meeting };
   } finally {
     if (mayBePacked && !dropped.signal.aborted) unfinished.count--;
     clearTimeout(timer);

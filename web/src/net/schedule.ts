@@ -15,6 +15,8 @@ export interface Plan {
   closingMs: number;
   /** How long the first server has before more are asked. */
   hedgeMs: number;
+  /** Has it call one new server at a time, a hedge apart. In an overload a page must win one handshake, and no more. */
+  isSparing?: boolean;
 }
 
 /** A request to make now. */
@@ -45,6 +47,8 @@ export class Schedule {
   closeMs = Infinity;
   /** How late the caller's timers may fire. */
   lateMs = 0;
+  /** Puts the hedge off. A liar can say that it holds a ballot too, so nothing else changes. */
+  graceMs = 0;
   #queue: number[];
   readonly #longestMs: number;
   /** The server of each open request, oldest first. */
@@ -99,20 +103,25 @@ export class Schedule {
       // These begin no pause, which would delay the servers that are spared.
       const swept = this.#queue.filter((server) => !spared.includes(server));
       turns.push(...swept.map((server) => this.#ask(server)));
+      // They may have taken the place of a hedge that was put off, and a pause may then be over.
+      turns.push(...this.poll(nowMs, random));
     }
     return turns;
   }
 
   /** Notes that a request has ended with no outcome. */
-  end(request: number): void {
-    if (this.#open.delete(request)) this.#wanted = Math.min(this.plan.threshold, this.#made + 1);
+  end(request: number, isRefused = false): void {
+    // One server may well be down. If a second fails too, they are more likely overloaded.
+    const isPaused = this.plan.isSparing && this.#made > 1 && !isRefused;
+    if (this.#open.delete(request) && !isPaused)
+      this.#wanted = Math.min(this.plan.threshold, this.#made + 1);
   }
 
   /** Notes that a request was refused, and returns whether T+1 servers have now given this reason. */
   refuse(nowMs: number, request: number, reason: string): boolean {
     const server = this.#open.get(request);
     if (server === undefined) return false;
-    this.end(request);
+    this.end(request, true);
     const refusers = (this.#refusers.get(reason) ?? new Set<number>()).add(server);
     this.#refusers.set(reason, refusers);
     // The requests that are under way usually complete the refusal, so they get time to.
@@ -127,7 +136,9 @@ export class Schedule {
   }
 
   #unhurriedMs(): number {
-    if (this.#made < this.plan.threshold) return this.plan.hedgeMs;
+    const { threshold, hedgeMs, isSparing } = this.plan;
+    if (this.#made < threshold)
+      return isSparing ? this.#lastMs + clamp(hedgeMs, 1, this.#longestMs) : hedgeMs + this.graceMs;
     if (this.#lastMs >= this.closeMs) return Infinity;
     const pauseMs = clamp(this.#lastMs, this.timing.shortestPauseMs, this.#longestMs);
     const drawnMs = Math.floor((pauseMs * (RANDOM_RANGE + this.#random)) / (2 * RANDOM_RANGE));

@@ -11,8 +11,9 @@ import type { Round } from "../protocol/round.ts";
 import { Clock } from "./clock.ts";
 import { Cutoff } from "./cutoff.ts";
 import { type Errand, deliver } from "./delivery.ts";
+import { lineTo } from "./line.ts";
 import { Inquiry, type Known, type Manner, UNKNOWN } from "./lookup.ts";
-import { ReceiptLimit, type Unfinished, json, request } from "./request.ts";
+import { ReceiptLimit, type Request, type Unfinished, json, request } from "./request.ts";
 import { Schedule, orderOf } from "./schedule.ts";
 import { survey } from "./survey.ts";
 import { DEFAULT_CLOSING_MS, TIMING } from "./timing.ts";
@@ -48,6 +49,13 @@ export class Servers {
   /** Which of the two it is, once T+1 servers have said that too. */
   isAborted: boolean | undefined;
   onAborted = () => {};
+  /** Whether the page shows the round on its own clock's word. */
+  isPresumed = false;
+  /** Whether it holds the proof of the opening. It signs nothing before. */
+  hasProof = true;
+  onProof = () => {};
+  /** The servers that have answered a look-up, and brought no such proof. */
+  readonly #doubters = new Set<number>();
   /** The server to ask first. */
   #first: number;
   /** How long the latest answer to a look-up took. */
@@ -68,6 +76,20 @@ export class Servers {
     this.unfinished = rememberedUnfinished(round, round.manifest.servers.length);
     this.#receiptLimit = new ReceiptLimit(round.threshold);
     this.#first = first;
+  }
+
+  presume(): void {
+    [this.isPresumed, this.hasProof] = [true, false];
+  }
+
+  prove(): void {
+    this.hasProof = true;
+    this.onProof();
+  }
+
+  /** Whether only a watch of the register can show what has become of a round that the page has presumed open. */
+  get isInDoubt(): boolean {
+    return !this.hasProof && this.#doubters.size >= this.round.threshold;
   }
 
   /** Takes what a watch of the register knows of this round, and returns whether any of it is new. */
@@ -130,14 +152,18 @@ export class Servers {
       this.isClosed ||= reason === "closed";
       return { kind: "refused", reason };
     };
-    // An answer on a new connection takes three round trips, and a receipt on an open one takes one.
-    const hedgeMs = Math.min(timing.hedgeMs + Math.floor(this.#answerMs / 2), timing.latestHedgeMs);
-    const send = this.#sender("/v1/submissions", body);
-    return deliver(
-      this.#schedule(hedgeMs),
-      { send, judge, failed, closeInMs: this.#closeInMs },
-      stopped,
+    const { quickestMs } = lineTo(round.manifest.servers[this.order()[0]!]!.url);
+    const hedgeMs = Math.min(
+      quickestMs + Math.floor(timing.hedgeMs / 3),
+      // The look-up may be the only answer so far, and have taken three round trips on a new connection.
+      timing.hedgeMs + Math.floor(this.#answerMs / 2),
+      timing.latestHedgeMs,
     );
+    const schedule = this.#schedule(hedgeMs);
+    const onHeld = () =>
+      (schedule.graceMs = Math.min(timing.hedgeMs, timing.latestHedgeMs - hedgeMs));
+    const send = this.#sender("/v1/submissions", { body, onHeld });
+    return deliver(schedule, { send, judge, failed, closeInMs: this.#closeInMs }, stopped);
   }
 
   get isLooking(): boolean {
@@ -154,7 +180,9 @@ export class Servers {
     this.stopLooking();
     const looking = (this.#looking = new AbortController());
     const inquiry = new Inquiry(this, member, manner, credential);
-    const schedule = this.#schedule(timing.silenceMs);
+    // The ballot waits for this one, which is the member's first request.
+    const isFirst = !this.hasProof && manner !== "full";
+    const schedule = this.#schedule(timing.silenceMs, isFirst);
     const stopIn = (ms: number) => setTimeout(() => looking.abort(), ms);
     const limit = withinMs && stopIn(withinMs);
     let settling: ReturnType<typeof stopIn> | undefined;
@@ -174,7 +202,8 @@ export class Servers {
         if (inquiry.agreed) settling ??= stopIn(timing.lookUpMs);
         return known;
       },
-      closeInMs: () => Infinity,
+      failed: ({ server, answer }) => answer && this.#doubters.add(server),
+      closeInMs: () => (this.hasProof ? Infinity : this.#closeInMs()),
     };
     const known = await deliver(schedule, errand, looking.signal);
     [limit, settling].forEach((timer) => clearTimeout(timer));
@@ -212,15 +241,18 @@ export class Servers {
   /** The servers as they would be asked now. */
   order = () => orderOf(this.member, this.round.manifest.servers.length, this.#first);
 
-  #schedule(hedgeMs: number): Schedule {
+  #schedule(hedgeMs: number, isSparing = false): Schedule {
     const { threshold } = this.round;
     const closingMs = this.cutoff.closingMs || DEFAULT_CLOSING_MS;
-    return new Schedule({ order: this.order(), threshold, closingMs, hedgeMs }, this.timing);
+    return new Schedule(
+      { order: this.order(), threshold, closingMs, hedgeMs, isSparing },
+      this.timing,
+    );
   }
 
-  #sender(path: string, body?: Uint8Array): Errand<unknown>["send"] {
+  #sender(path: string, more?: Partial<Request>): Errand<unknown>["send"] {
     return (server, cancelled) => {
-      const question = { ...(body && { body }), ...this.#receiptLimit.of(server) };
+      const question = { ...more, ...this.#receiptLimit.of(server) };
       const url = this.round.manifest.servers[server]!.url + path;
       return request(url, question, this.timing.timeoutMs, cancelled, this.unfinished[server]);
     };

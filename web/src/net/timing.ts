@@ -12,7 +12,7 @@ export const TIMING = {
   /** The time between the two looks at a round that seems to be given up. */
   lookAgainMs: 5_000,
 
-  /** A ballot goes to T+1 servers after this long, plus half the time of the last look-up's answer. */
+  /** A ballot goes to T+1 servers after a round trip and a third of this. A server that holds it gets this long more. */
   hedgeMs: 300,
   latestHedgeMs: 1_000,
   /** The bounds on the pause before each further request, apart from its random factor. */

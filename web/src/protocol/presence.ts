@@ -24,8 +24,11 @@ export function signPresence(credential: Credential, atMs: number, attendance: A
   return concat(unsigned, ...halves.map((half) => sign(half.signingSeed, digest)));
 }
 
+export const isLarge = ({ members, issuing }: Manifest) =>
+  members + issuing.late_members > SMALL_ROLL;
+
 /** From which screen on a page says that it is here. Servers that may not wait need no presence. */
-export function presentFrom({ times, members, issuing }: Manifest) {
-  if (!times.auto_extend_ms) return undefined;
-  return members + issuing.late_members <= SMALL_ROLL ? "ballot" : "review";
+export function presentFrom(manifest: Manifest) {
+  if (!manifest.times.auto_extend_ms) return undefined;
+  return isLarge(manifest) ? "review" : "ballot";
 }

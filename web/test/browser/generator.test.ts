@@ -1,4 +1,4 @@
-// The browsers of a rehearsal must cost a server what real ones do. So Chromium and the lab each cast a
+// The browsers of a rehearsal must cost a server what real ones do. So Chromium, Firefox and the lab each cast a
 // ballot through the same taps, and must make the same connections and the same requests.
 
 import assert from "node:assert/strict";
@@ -6,6 +6,8 @@ import { spawn } from "node:child_process";
 import { X509Certificate, createHash } from "node:crypto";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
+import { createServer } from "node:http";
+import { type AddressInfo, connect } from "node:net";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -16,25 +18,29 @@ import { checkKey } from "../../src/protocol/receipt.ts";
 import { SealedBallot } from "../../src/protocol/sealed.ts";
 import { DESKTOP, device, heading, launch, press } from "../support/browser.ts";
 import { Cluster, PATIENCE_MS, PROGRAMS, until } from "../support/cluster.ts";
+import * as either from "../support/either.ts";
 import { cast, review } from "../support/member.ts";
-import { type Silence, type Tap, tap } from "../support/tap.ts";
+import { DELAY_MS, type Silence, type Tap, tap } from "../support/tap.ts";
 
 const SERVERS = ["North", "South", "East", "West"];
 const BALLOT = { choices: [[0], [], [], []], comment: "" };
 /** Members whose numbers leave this remainder ask the servers in the order 1, 0, 3, 2. */
 const [MODULUS, REMAINDER, FIRST] = [8, 5, 1];
-/** Its pages are present from the review on. */
+/** Its pages ask nothing until the review, and are present from then on. */
 const LARGE_ROLL = 2_001;
-/** If a ballot's answer takes longer than this, the page may soon hedge because this host is slow. */
-const PROMPT_MS = 350;
+/** A page hedges 100 ms after the taps' delay, or 400 ms if its server holds the ballot. A slow host may bring that about. */
+const [PROMPT_MS, PROMPT_RECEIPT_MS] = [DELAY_MS - 50, DELAY_MS + 250];
 
-const cluster = new Cluster();
+const [large, small] = [new Cluster(), new Cluster()];
+/** The one on which the present test votes. */
+let cluster: Cluster;
 
-before(() => {
-  const round = { servers: SERVERS, witnesses: [], tolerate: 1, members: LARGE_ROLL };
-  return cluster.start({ ...round, comments: "together", tls: true, autoExtend: "30m" });
+before(async () => {
+  const round = { servers: SERVERS, witnesses: [], tolerate: 1, tls: true };
+  await large.start({ ...round, comments: "together", members: LARGE_ROLL, autoExtend: "30m" });
+  await small.start({ ...round, comments: "together", members: 128 });
 });
-after(() => cluster.stop());
+after(() => Promise.all([large.stop(), small.stop()]));
 
 const tls = () => ({
   cert: readFileSync(cluster.path("tls.pem")),
@@ -43,6 +49,19 @@ const tls = () => ({
 
 const nextMember = () =>
   cluster.credential((text) => readCredential(text).member % MODULUS === REMAINDER);
+
+async function newTaps(t: TestContext, silenceOf?: (server: number) => Silence | undefined) {
+  const ports = cluster.urls.map((url) => Number(new URL(url).port));
+  const taps = await Promise.all(
+    ports.map((port, server) => tap(port, tls(), silenceOf?.(server))),
+  );
+  t.after(() => taps.forEach((it) => it.close()));
+  return taps;
+}
+
+/** A person reads the review for longer than its look-up and its presence take. */
+const isLastBeforeCast = (url: string) =>
+  cluster === large ? url.includes("/v1/presence") : /members.*keep/.test(url);
 
 async function openInChromium(t: TestContext, taps: Tap[]) {
   const rules = taps.map(
@@ -62,14 +81,40 @@ async function openInChromium(t: TestContext, taps: Tap[]) {
 
 async function chromiumVotes(t: TestContext, taps: Tap[]): Promise<void> {
   const page = await openInChromium(t, taps);
-  // A person reads the review for longer than its look-up and its presence take.
-  const lookedUp = page.waitForEvent("requestfinished", (it) => it.url().includes("/v1/presence"));
+  const lookedUp = page.waitForEvent("requestfinished", (it) => isLastBeforeCast(it.url()));
   await review(page, BALLOT);
   await lookedUp;
   await cast(page);
 }
 
-async function labVotes(t: TestContext, taps: Tap[], think_ms = 4000): Promise<void> {
+/** Firefox cannot be told to map a port, so it reaches the taps through a proxy. */
+async function firefoxVotes(t: TestContext, taps: Tap[]): Promise<void> {
+  const proxy = createServer().on("connect", ({ url }, client) => {
+    const found = taps[cluster.urls.findIndex((it) => new URL(it).host === url)];
+    if (!found) return client.destroy();
+    const server = connect(found.port, "127.0.0.1");
+    client.write("HTTP/1.1 200 OK\r\n\r\n");
+    client.on("error", () => server.destroy()).pipe(server);
+    server.on("error", () => client.destroy()).pipe(client);
+  });
+  await once(proxy.unref().listen(0, "127.0.0.1"), "listening");
+  const browser = await either.launchEither(
+    "firefox",
+    undefined,
+    (proxy.address() as AddressInfo).port,
+  );
+  t.after(() => browser.close());
+  const page = await browser.newPage();
+  let hasLookedUp = false;
+  page.on("requestfinished", (it) => (hasLookedUp ||= isLastBeforeCast(it.url())));
+  await page.goto(cluster.link(nextMember()));
+  await either.press(page, "Review my ballot");
+  await until("the review has asked", async () => hasLookedUp);
+  await either.press(page, "Cast my ballot");
+  await until("it is cast", async () => /confirmed$/.test(await either.textOf(page, "#standing")));
+}
+
+async function labVotes(t: TestContext, taps: Tap[], think_ms = 8_000): Promise<void> {
   const { round } = cluster;
   const certificate = await (await fetch(`${cluster.urls[0]}/v1/key`)).arrayBuffer();
   const key = checkKey(round, new Uint8Array(certificate));
@@ -100,11 +145,7 @@ async function labVotes(t: TestContext, taps: Tap[], think_ms = 4000): Promise<v
 
 /** For each server, what each connection to it offered and asked. */
 async function trace(t: TestContext, votes: typeof labVotes, silence?: Silence) {
-  const ports = cluster.urls.map((url) => Number(new URL(url).port));
-  const taps = await Promise.all(
-    ports.map((port, server) => tap(port, tls(), server === FIRST ? silence : undefined)),
-  );
-  t.after(() => taps.forEach((it) => it.close()));
+  const taps = await newTaps(t, (server) => (server === FIRST ? silence : undefined));
   await votes(t, taps);
 
   const live = taps.filter((_, server) => !silence || server !== FIRST);
@@ -113,7 +154,8 @@ async function trace(t: TestContext, votes: typeof labVotes, silence?: Silence) 
     .filter(({ line }) => line.endsWith("/submissions"))
     .sort((a, b) => a.atMs - b.atMs);
   const promptUntilMs = ballot!.atMs + PROMPT_MS;
-  const isPrompt = (ballot!.answeredAtMs ?? Infinity) < promptUntilMs;
+  const { answeredAtMs = Infinity, endedAtMs = Infinity } = ballot!;
+  const isPrompt = answeredAtMs < promptUntilMs && endedAtMs < ballot!.atMs + PROMPT_RECEIPT_MS;
   const counts = ({ atMs }: { atMs: number }) => isPrompt || atMs < promptUntilMs;
   return taps.map(({ connections }) =>
     connections.filter(counts).map(({ hello, isResumed, requests }) => ({
@@ -127,18 +169,23 @@ async function trace(t: TestContext, votes: typeof labVotes, silence?: Silence) 
 }
 
 /** With each, the connections that only ask for the opening, and the most that all else may take. */
-const CASES: [string, Silence | undefined, number, number][] = [
-  ["in a healthy round", undefined, 1, 2],
-  ["when the member's first server is silent", "always", 2, 3],
-  ["when that server resets every connection", "resets", 2, 4],
-  ["when that server swallows the ballot", "at the ballot", 1, 3],
+const CASES: [Cluster, string, Silence | undefined, number, number][] = [
+  [large, "in a healthy round", undefined, 0, 1],
+  [large, "when the member's first server is silent", "always", 0, 2],
+  [large, "when that server resets every connection", "resets", 0, 3],
+  [large, "when that server swallows the ballot", "at the ballot", 0, 2],
+  [small, "in a healthy round", undefined, 1, 2],
+  [small, "when the member's first server is silent", "always", 2, 3],
+  [small, "when that server resets every connection", "resets", 2, 4],
+  [small, "when that server swallows the ballot", "at the ballot", 1, 3],
 ];
 
 const isForOpening = ({ requests }: { requests: string[] }) =>
   requests.length === 1 && requests[0]!.includes("/v1/opening");
 
-for (const [when, silence, forOpening, mostConnections] of CASES) {
-  test(`the lab's browsers connect and ask as Chromium does, ${when}`, async (t) => {
+for (const [roll, when, silence, forOpening, mostConnections] of CASES) {
+  test(`on a ${roll === large ? "large" : "small"} roll, the lab's browsers connect and ask as Chromium does, ${when}`, async (t) => {
+    cluster = roll;
     const chromium = await trace(t, chromiumVotes, silence);
     t.diagnostic(JSON.stringify(chromium.map((it) => it.map(({ requests }) => requests))));
     assert.deepEqual(await trace(t, labVotes, silence), chromium);
@@ -147,13 +194,19 @@ for (const [when, silence, forOpening, mostConnections] of CASES) {
   });
 }
 
+for (const [roll, when, silence] of CASES) {
+  // How often a browser tries again after a reset is its own affair.
+  if (roll !== large || silence === "resets") continue;
+  test(`on a large roll, they also connect and ask as Firefox does, ${when}`, async (t) => {
+    cluster = roll;
+    const requestsOf = async (votes: typeof labVotes) =>
+      (await trace(t, votes, silence)).map((it) => it.map(({ requests }) => requests));
+    assert.deepEqual(await requestsOf(labVotes), await requestsOf(firefoxVotes));
+  });
+}
+
 test("in an overload, both send the ballot on the first connection that is ready", async (t) => {
-  const ports = cluster.urls.map((url) => Number(new URL(url).port));
-  const newTaps = async () => {
-    const taps = await Promise.all(ports.map((port) => tap(port, tls())));
-    t.after(() => taps.forEach((it) => it.close()));
-    return taps;
-  };
+  cluster = small;
   const overloadAfterArrival = async (taps: Tap[]) => {
     const requests = () => taps.flatMap((it) => it.connections).flatMap((it) => it.requests);
     await until("the member is looked up", async () =>
@@ -169,7 +222,7 @@ test("in an overload, both send the ballot on the first connection that is ready
     ).join("\n");
   const expected = /^POST \/v1\/submissions$/;
 
-  const chromium = await newTaps();
+  const chromium = await newTaps(t);
   const page = await openInChromium(t, chromium);
   await overloadAfterArrival(chromium);
   await review(page, BALLOT);
@@ -181,7 +234,7 @@ test("in an overload, both send the ballot on the first connection that is ready
   assert.match(lines(chromium), expected);
 
   // The lab has asked every server 5 s after Cast. Nothing shows that, so this goes by the clock.
-  const [lab, thinkMs] = [await newTaps(), 8_000];
+  const [lab, thinkMs] = [await newTaps(t), 8_000];
   await Promise.all([
     labVotes(t, lab, thinkMs),
     overloadAfterArrival(lab),
@@ -189,3 +242,11 @@ test("in an overload, both send the ballot on the first connection that is ready
   ]);
   assert.match(lines(lab), expected);
 });
+
+// Past capacity, a port that spends handshakes on anything but ballots counts a fraction of what it could.
+for (const [who, votes] of Object.entries({ Chromium: chromiumVotes, "the lab": labVotes })) {
+  test(`in ${who}, a member who wins a single handshake has a receipt`, async (t) => {
+    cluster = large;
+    await votes(t, await newTaps(t, (server) => (server === 2 ? "resets but one" : "resets")));
+  });
+}

@@ -8,8 +8,12 @@ export const BROWSERS = ["chromium", "firefox"] as const;
 
 export type BrowserName = (typeof BROWSERS)[number];
 
-/** A browser that is given a `profile` leaves it behind, with its saved session. */
-export function launchEither(name: BrowserName, profile?: string): Promise<Browser> {
+/** A browser that is given a `profile` leaves it behind, with its saved session. With a `proxyPort`, Firefox sends HTTPS there, and takes any certificate. */
+export function launchEither(
+  name: BrowserName,
+  profile?: string,
+  proxyPort?: number,
+): Promise<Browser> {
   const both = {
     timeout: PATIENCE_MS,
     protocolTimeout: PATIENCE_MS,
@@ -20,8 +24,20 @@ export function launchEither(name: BrowserName, profile?: string): Promise<Brows
     const extraPrefsFirefox = {
       "intl.accept_languages": "en-GB",
       ...(profile && { "browser.sessionstore.interval": 500 }),
+      ...(proxyPort && {
+        "network.proxy.type": 1,
+        "network.proxy.ssl": "127.0.0.1",
+        "network.proxy.ssl_port": proxyPort,
+        "network.proxy.allow_hijacking_localhost": true,
+      }),
     };
-    return launch({ ...both, browser: "firefox", executablePath, extraPrefsFirefox });
+    return launch({
+      ...both,
+      acceptInsecureCerts: !!proxyPort,
+      browser: "firefox",
+      executablePath,
+      extraPrefsFirefox,
+    });
   }
   const executablePath = installed("CHROMIUM", ["chromium", "chromium-browser", "google-chrome"]);
   const args = ["--no-sandbox", "--disable-gpu", "--accept-lang=en-GB"];

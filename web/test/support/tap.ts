@@ -4,15 +4,16 @@ import { once } from "node:events";
 import { type AddressInfo, type Socket, createConnection, createServer } from "node:net";
 import { type TLSSocket, type TlsOptions, connect, createServer as secure } from "node:tls";
 
-/** How a server fails: it never shakes hands, it sheds each connection, or it swallows the ballot.
- * One that never shakes hands can be woken. */
-export type Silence = "always" | "resets" | "at the ballot";
+/** How a server fails: it never shakes hands, it sheds each connection or all but the first, or it swallows
+ * the ballot. One that never shakes hands can be woken. */
+export type Silence = "always" | "resets" | "resets but one" | "at the ballot";
 
 export interface Connection {
   atMs: number;
   hello?: Hello;
   isResumed?: boolean;
-  requests: { atMs: number; line: string; answeredAtMs?: number }[];
+  /** An answer may begin well before it ends. */
+  requests: { atMs: number; line: string; answeredAtMs?: number; endedAtMs?: number }[];
 }
 
 /** The parts of a ClientHello that decide what a server must do. */
@@ -31,6 +32,9 @@ export interface Tap {
   fallSilent(): void;
   close(): void;
 }
+
+/** Each request but a ballot is held up for this long. A page then takes its hedges for those of a distant server. */
+export const DELAY_MS = 300;
 
 let taps = 0;
 
@@ -54,7 +58,8 @@ export async function tap(nodePort: number, tls: TlsOptions, silence?: Silence):
     connections.set(socket.remotePort!, connection);
     hold(socket).once("data", (bytes) => {
       connection.hello = readHello(bytes);
-      if (silence === "resets") socket.resetAndDestroy();
+      const isShed = silence === "resets" || (silence === "resets but one" && connections.size > 1);
+      if (isShed) socket.resetAndDestroy();
       else waiting.push((socket.pause().unshift(bytes), socket));
       if (silence !== "always") wake();
     });
@@ -78,10 +83,15 @@ function carry(client: TLSSocket, node: TLSSocket, { requests }: Connection, sil
   client.on("data", (bytes: Buffer) => {
     const head = /^([A-Z]+) \S*(\/v1\/\S+) HTTP/.exec(bytes.toString("latin1"));
     if (head) requests.push({ atMs: performance.now(), line: `${head[1]} ${head[2]}` });
-    if (silence !== "at the ballot" || !requests.at(-1)?.line.endsWith("/submissions"))
-      node.write(bytes);
+    if (!requests.at(-1)?.line.endsWith("/submissions"))
+      setTimeout(() => node.write(bytes), DELAY_MS);
+    else if (silence !== "at the ballot") node.write(bytes);
   });
-  node.on("data", () => (requests.at(-1)!.answeredAtMs ??= performance.now()));
+  node.on("data", () => {
+    const request = requests.at(-1)!;
+    request.endedAtMs = performance.now();
+    request.answeredAtMs ??= request.endedAtMs;
+  });
   node.pipe(client);
   client.on("close", () => node.destroy());
 }

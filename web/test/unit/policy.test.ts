@@ -14,6 +14,7 @@ interface Step {
   request?: number;
   reason?: string;
   close_ms?: number;
+  grace_ms?: number;
   final?: boolean;
   ask?: number[];
   cancel?: number[];
@@ -22,14 +23,15 @@ interface Step {
 
 for (const trace of delivery.traces) {
   test(`the schedule follows the trace: ${trace.name}`, () => {
-    const { threshold, closing_ms: closingMs, hedge_ms: hedgeMs } = trace;
+    const { threshold, closing_ms: closingMs, hedge_ms: hedgeMs, sparing: isSparing } = trace;
     const order = [...Array(trace.servers).keys()];
-    const schedule = new Schedule({ order, threshold, closingMs, hedgeMs });
+    const schedule = new Schedule({ order, threshold, closingMs, hedgeMs, isSparing });
     schedule.closeMs = trace.close_ms ?? Infinity;
     let drawn = 0;
     const random = () => trace.random[drawn++ % trace.random.length]!;
     for (const step of trace.steps as Step[]) {
       if (step.event === "close") schedule.closeMs = step.close_ms!;
+      if (step.event === "held") schedule.graceMs = step.grace_ms!;
       if (step.event === "failed") schedule.end(step.request!);
       if (step.event === "refused") {
         assert.equal(schedule.refuse(step.at_ms, step.request!, step.reason!), step.final);

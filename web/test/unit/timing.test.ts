@@ -2,13 +2,15 @@
 
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
+import { toHex, utf8 } from "../../src/crypto/bytes.ts";
 import type { Manner } from "../../src/net/lookup.ts";
 import { Servers } from "../../src/net/servers.ts";
 import { orderOf } from "../../src/net/schedule.ts";
 import { blankBallot } from "../../src/protocol/form.ts";
 import { SealedBallot } from "../../src/protocol/sealed.ts";
 import * as pretend from "../support/pretend.ts";
-import { type Reply, busy, no, ok, serve, wordOf } from "../support/serve.ts";
+import { openingEntry } from "../support/register.ts";
+import { type Reply, busy, held, no, ok, serve, wordOf } from "../support/serve.ts";
 
 const { FORM, certify, credential, key, manifest, refusal, round } = pretend;
 
@@ -27,7 +29,7 @@ const unused = (more = {}) => {
 /** A member whose first server is number 0, and whose device shows `leftMs` before the close. */
 class Visit {
   readonly servers: Servers;
-  reply: (server: number) => Reply | Promise<Reply> = () => unused();
+  reply: (server: number, takesFrame: boolean) => Reply | Promise<Reply> = () => unused();
   #nowMs = 0;
   #requests: [ms: number, server: number][] = [];
 
@@ -42,12 +44,12 @@ class Visit {
     t.mock.timers.enable({ apis: ["setTimeout", "Date"], now: CLOSE_MS - leftMs });
     t.mock.method(performance, "now", () => this.#nowMs);
     t.mock.method(Math, "random", () => 0.9999);
-    serve(t, (server, _, url) => {
+    serve(t, (server, _, url, takesFrame) => {
       // A silent server here holds requests, as one does while the board is down. It still answers a probe.
       // line.test.ts has the servers that no packet reaches.
       if (url.includes("/v1/key")) return ok(new Uint8Array());
       this.#requests.push([this.#nowMs, server]);
-      return this.reply(server);
+      return this.reply(server, takesFrame);
     });
   }
 
@@ -56,6 +58,10 @@ class Visit {
       this.servers.lookUp(7, manner, { credential }),
     );
     return { found: outcome && wordOf(outcome), isCertain: Object(outcome).isAgreed, asked };
+  }
+
+  timedLookUp(forMs: number) {
+    return this.#runFor(forMs, () => this.servers.lookUp(7, "keep", { credential }));
   }
 
   /** What a ballot has done after `forMs`, or by its outcome. */
@@ -83,11 +89,16 @@ const silent = () => "silent" as const;
 const down = () => "down" as const;
 const after = (ms: number, reply: () => Reply) => () =>
   new Promise<Reply>((answer) => setTimeout(() => answer(reply()), ms));
+const holds = () => held(new Promise(() => {}));
+const holdsBehindProxy = (_: number, takesFrame: boolean) =>
+  takesFrame ? held(new Promise(() => {}), false) : silent();
+const holdsFor = (ms: number, status: number, body: Uint8Array) => () =>
+  held(new Promise((answer) => setTimeout(answer, ms, [status, body])));
 
 test("in a healthy round, a member asks one server, and its word is not taken as certain", async (t) => {
   const visit = new Visit(t);
   assert.deepEqual(await visit.lookUp(), { found: "open", isCertain: false, asked: [0] });
-  assert.deepEqual((await visit.cast(after(275, () => ok(receipt)))).asked, [0]);
+  assert.deepEqual((await visit.cast(holdsFor(375, 200, receipt))).asked, [0]);
 });
 
 test("every member asks every server, and a failed server's members spread over six others", () => {
@@ -123,7 +134,7 @@ test("no one server can turn a member away, or set the clock that they see, or m
     visit.reply = (server) => unused(server === 0 ? lie : {});
     assert.deepEqual(await visit.lookUp(), { found: "open", isCertain: false, asked: [0, 1] });
     assert.equal(visit.servers.cutoff.closeMs - visit.servers.clock.nowMs(), HOUR_MS);
-    assert.deepEqual((await visit.cast(silent, 275)).asked, [1]);
+    assert.deepEqual((await visit.cast(holds, 375)).asked, [1]);
   }
 });
 
@@ -150,9 +161,9 @@ test("no number of servers takes back a certified opening", async (t) => {
   assert.equal((await visit.lookUp()).found, "open");
 });
 
-test("silence brings in T more servers by the measured time, and always within a second", async (t) => {
+test("silence brings in T more servers after a round trip and 100 ms, and always within a second", async (t) => {
   for (const [answerMs, hedgeMs] of [
-    [150, 375],
+    [150, 250],
     [600, 600],
     [3_000, 1_000],
   ] as const) {
@@ -161,6 +172,30 @@ test("silence brings in T more servers by the measured time, and always within a
     await visit.lookUp();
     assert.deepEqual((await visit.cast(silent, 1_000)).times, [0, hedgeMs, hedgeMs, hedgeMs]);
   }
+});
+
+test("a server that says that it holds the ballot gains 300 ms, and never more than the first second", async (t) => {
+  for (const [answerMs, hedgeMs] of [
+    [150, 550],
+    [600, 900],
+    [3_000, 1_000],
+  ] as const) {
+    const visit = new Visit(t);
+    visit.reply = after(answerMs, unused);
+    await visit.lookUp();
+    assert.deepEqual((await visit.cast(holds, 1_000)).times, [0, hedgeMs, hedgeMs, hedgeMs]);
+  }
+});
+
+test("what a server holds and then answers counts as its answer", async (t) => {
+  const refused = (server: number) => utf8(JSON.stringify(refusal(server, submission, "closed")));
+  const cast = await new Visit(t).cast((server) => holdsFor(25, 422, refused(server))());
+  assert.deepEqual(
+    [cast.outcome, cast.asked],
+    [{ kind: "refused", reason: "closed" }, [0, 1, 2, 3]],
+  );
+  const undecided = await new Visit(t).cast(holdsFor(25, 503, utf8("{}")), 100);
+  assert.deepEqual([undecided.outcome, undecided.times], [undefined, [0, 25, 50, 75]]);
 });
 
 test("T servers that are down, busy or refuse do not delay a ballot", async (t) => {
@@ -186,7 +221,7 @@ function longestGap(
 const PASS_MS = 0.4 * PERIOD_MS + TICK_MS;
 
 test("from the close on, every server is asked in each half period, however old the ballot is", async (t) => {
-  for (const fault of [silent, down, busy]) {
+  for (const fault of [silent, down, busy, holds, holdsBehindProxy]) {
     for (const leftMs of [0, 250, 1_600, 5_000, 60_000]) {
       const forMs = leftMs + 3 * PERIOD_MS;
       const gapMs = longestGap(await new Visit(t, leftMs).cast(fault, forMs), leftMs, forMs);
@@ -313,7 +348,7 @@ test("with no answer there is no outcome, and a fifth server is asked within 1.5
   const { outcome, times, asked } = await visit.cast(silent, 120_000);
   assert.equal(outcome, undefined);
   assert.deepEqual(asked.slice(0, 9), [0, 1, 2, 3, 4, 5, 6, 7, 8]);
-  assert.deepEqual(times.slice(0, 5), [0, 300, 300, 300, 1_300]);
+  assert.deepEqual(times.slice(0, 5), [0, 100, 100, 100, 1_100]);
   assert.ok(times.at(-1)! >= 120_000 - 2_500, "the page gave up");
 });
 
@@ -323,6 +358,117 @@ test("a look-up goes past any number of failed servers", async (t) => {
       const visit = new Visit(t);
       visit.reply = (server) => (server < failed ? fault() : ok(receipt));
       assert.equal((await visit.lookUp("quick", failed > 3 ? 15_000 : 1_000)).found, "voted");
+    }
+  }
+});
+
+const opened = toHex(certify(openingEntry(1)));
+const SIGNERS = [2, 4, 5, 8];
+/** What an honest server says in a large round. */
+const assuring = (more = {}) =>
+  unused({ opened, assured: pretend.assured(Date.now(), SIGNERS), ...more });
+
+/** A page that has shown its ballot without asking. */
+function presuming(t: TestContext, leftMs = HOUR_MS): Visit {
+  const visit = new Visit(t, leftMs);
+  visit.servers.presume();
+  return visit;
+}
+
+test("a page that has presumed its round open needs one server, if that brings T+1 assurances", async (t) => {
+  const visit = presuming(t);
+  const gone: [number, number, number][] = [
+    [-1, 0, 1],
+    [0, 1, 2],
+    [5, 2, 0],
+  ];
+  visit.reply = () => assuring({ assured: pretend.assured(Date.now(), SIGNERS, gone) });
+  assert.deepEqual(await visit.lookUp("keep"), { found: "open", isCertain: false, asked: [0] });
+  const { withdrawals, hasProof } = visit.servers;
+  const believed = gone.map(([place, ...named]) => withdrawals.has(place >= 0, ...named));
+  assert.deepEqual([hasProof, believed], [true, [true, true, false]]);
+});
+
+test("T servers cannot hide a withdrawal from such a page, whatever they make of the assurances", async (t) => {
+  const whole = () => pretend.assured(Date.now(), SIGNERS, [[-1, 0, 1]]);
+  const other = { ...round, id: new Uint8Array(32) };
+  const lies: Record<string, () => unknown> = {
+    none: () => undefined,
+    "their own": () => pretend.assured(Date.now(), [0, 1, 2]),
+    "one of theirs twice": () => pretend.assured(Date.now(), [0, 1, 2, 2]),
+    "a witness's": () => pretend.assured(Date.now(), [0, 1, 2, 9]),
+    "old ones": () => pretend.assured(Date.now() - 20_001, SIGNERS),
+    "another round's": () => pretend.assured(Date.now(), SIGNERS, [], other),
+    "an empty list": () => ({ ...whole(), withdrawn: [] }),
+    "a number that hashes alike": () => ({
+      ...whole(),
+      withdrawn: [{ question: 2 ** 32, option: "1.5" }],
+    }),
+  };
+  for (const [name, lie] of Object.entries(lies)) {
+    const visit = presuming(t);
+    visit.reply = (server) => assuring({ assured: server < 3 ? lie() : whole() });
+    assert.equal((await visit.lookUp("keep")).found, "open");
+    assert.ok(visit.servers.withdrawals.has(false, 0, 1), name);
+  }
+});
+
+test("nor can they hide that its round has closed or is aborted, or stop it while it is open", async (t) => {
+  const closed = presuming(t);
+  const old = pretend.assured(Date.now() - 20_001, SIGNERS);
+  closed.reply = (server) =>
+    server < 3 ? assuring({ assured: old }) : unused({ voting: "closed" });
+  assert.equal((await closed.lookUp("keep")).found, "closed");
+  for (const lie of [
+    () => unused({ voting: "closed" }),
+    () => unused({ voting: "not-open" }),
+    busy,
+  ]) {
+    const open = presuming(t);
+    open.reply = (server) => (server < 3 ? lie() : assuring());
+    assert.equal((await open.lookUp("keep")).found, "open");
+    assert.ok(open.servers.hasProof && !open.servers.isInDoubt);
+  }
+});
+
+test("such a page has no proof from any server's word, and watches the register once T+1 have none", async (t) => {
+  const forged = toHex(certify(openingEntry(1), round.quorum - 1));
+  for (const more of [{ opened: undefined }, { opened: forged }, { voting: "not-open" }]) {
+    const visit = presuming(t);
+    visit.reply = () => assuring(more);
+    assert.equal((await visit.lookUp("keep", 3_000)).found, undefined);
+    assert.ok(!visit.servers.hasProof && visit.servers.isInDoubt);
+  }
+});
+
+test("without assurances it believes T+1 servers", async (t) => {
+  const visit = presuming(t);
+  visit.reply = () => unused({ opened });
+  assert.deepEqual(await visit.lookUp("keep"), {
+    found: "open",
+    isCertain: true,
+    asked: [0, 1, 2, 3],
+  });
+});
+
+test("a page that is turned away before it has a connection calls one server at a time, after a pause", async (t) => {
+  for (const [fault, times] of [
+    [silent, [0, 1_000, 2_000, 3_000]],
+    [down, [0, 0, 1_000, 2_000]],
+  ] as const) {
+    const visit = presuming(t);
+    visit.reply = fault;
+    assert.deepEqual((await visit.timedLookUp(5_000)).times.slice(0, 4), times);
+    assert.ok(!visit.servers.isInDoubt);
+  }
+});
+
+test("from the close on, the look-up for which a ballot waits asks every server in each half period", async (t) => {
+  for (const fault of [silent, down, busy]) {
+    for (const leftMs of [0, 250, 5_000]) {
+      const [visit, forMs] = [presuming(t, leftMs), leftMs + 2 * PERIOD_MS];
+      visit.reply = fault;
+      assert.ok(longestGap(await visit.timedLookUp(forMs), leftMs, forMs) <= PASS_MS);
     }
   }
 });

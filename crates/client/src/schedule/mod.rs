@@ -11,7 +11,8 @@ use parmix_protocol::{Round, manifest::DEFAULT_CLOSING_MS};
 
 pub use run::Heard;
 
-/// The least hedge for a ballot. It leaves time for a receipt within a second from the servers that are asked then.
+/// How much longer a ballot waits for a server that holds it. A third of this is how long a server may be silent,
+/// beyond a round trip.
 pub const BALLOT_HEDGE_MS: i64 = 300;
 /// The hedge for a look-up, which begins with a handshake. It is also the longest for a ballot.
 pub const LOOK_UP_HEDGE_MS: i64 = 1000;
@@ -51,6 +52,9 @@ pub struct Schedule<R> {
     queue: VecDeque<ServerId>,
     threshold: usize,
     hedge_ms: i64,
+    /// What is added to the hedge, since a server has said that it holds the ballot.
+    grace_ms: i64,
+    is_sparing: bool,
     longest_ms: i64,
     short_ms: i64,
     close_ms: Option<i64>,
@@ -101,6 +105,8 @@ impl<R: Ord + Clone> Schedule<R> {
             queue: order.into(),
             threshold,
             hedge_ms,
+            grace_ms: 0,
+            is_sparing: false,
             longest_ms,
             short_ms: short_ms.clamp(1, longest_ms),
             close_ms: None,
@@ -112,6 +118,18 @@ impl<R: Ord + Clone> Schedule<R> {
             refusers: BTreeMap::new(),
             sweep: Sweep::NotCalledFor,
         }
+    }
+
+    /// Has it call one new server at a time, a hedge apart. This is for a page's first request, which in an overload
+    /// must win one handshake and no more.
+    #[must_use]
+    pub fn sparing(self) -> Self {
+        Self { is_sparing: true, ..self }
+    }
+
+    /// Puts the hedge off by so long. A liar can say that it holds a ballot too, so nothing else changes.
+    pub fn set_grace(&mut self, grace_ms: i64) {
+        self.grace_ms = grace_ms;
     }
 
     /// Sets or moves the close. It is negative if it came before the first request.
@@ -149,6 +167,8 @@ impl<R: Ord + Clone> Schedule<R> {
             self.sweep = Sweep::Done;
             // These begin no pause, which would delay the servers that were passed over.
             requests.extend(servers.into_iter().map(|server| self.ask(server)));
+            // They may have taken the place of a hedge that was put off, and a pause may then be over.
+            requests.extend(self.poll(now_ms, random));
         }
         requests
     }
@@ -163,7 +183,12 @@ impl<R: Ord + Clone> Schedule<R> {
 
     /// Notes that a request has ended with no answer that could be checked.
     pub fn failed(&mut self, request: usize) {
+        // One server may well be down. If a second fails too, they are more likely overloaded.
+        let wanted = self.wanted;
         self.end(request);
+        if self.is_sparing && self.made > 1 {
+            self.wanted = wanted;
+        }
     }
 
     /// Notes that the server of a request has refused. True if T + 1 servers have now given this reason.
@@ -188,8 +213,10 @@ impl<R: Ord + Clone> Schedule<R> {
     /// When the next server's turn comes.
     fn due_ms(&self) -> i64 {
         let range = i64::from(RANDOM_RANGE);
-        let unhurried_ms = if self.made < self.threshold {
-            self.hedge_ms
+        let unhurried_ms = if self.made < self.threshold && self.is_sparing {
+            self.last_ms + self.hedge_ms.clamp(1, self.longest_ms)
+        } else if self.made < self.threshold {
+            self.hedge_ms.saturating_add(self.grace_ms)
         } else if self.is_closing(self.last_ms) {
             i64::MAX
         } else {

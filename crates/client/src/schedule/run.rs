@@ -22,10 +22,11 @@ impl<R: Ord + Clone> Schedule<R> {
     /// Makes requests with `ask` until `judge` finds an outcome, or the same refusal from T + 1 servers. Returns
     /// that, with the server whose answer ended it. Dropping the future cancels the requests.
     ///
-    /// `until_close_ms` says how far off the close is just now, if there is one.
+    /// `until_close_ms` says how far off the close is just now, if there is one, and `grace_ms` what the hedge has gained.
     pub async fn run<T, F: Future>(
         &mut self,
         until_close_ms: impl Fn() -> Option<i64>,
+        grace_ms: impl Fn() -> i64,
         mut ask: impl FnMut(ServerId) -> F,
         mut judge: impl FnMut(ServerId, F::Output) -> Heard<T, R>,
     ) -> (ServerId, Result<T, R>) {
@@ -37,6 +38,7 @@ impl<R: Ord + Clone> Schedule<R> {
             if let Some(left_ms) = until_close_ms() {
                 self.set_close(now_ms.saturating_add(left_ms));
             }
+            self.set_grace(grace_ms());
             for request in self.poll(now_ms, || rand::random_range(0..RANDOM_RANGE)) {
                 let (answer, handle) = abortable(ask(request.server));
                 open.push(async move { (request, answer.await) });

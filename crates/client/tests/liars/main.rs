@@ -269,6 +269,19 @@ async fn one_hedge_gets_past_every_silent_server() {
     assert_eq!(nodes.asked()[3..], [0; 5]);
 }
 
+#[tokio::test]
+async fn servers_that_only_say_that_they_hold_a_ballot_do_not_keep_it_from_one_that_does() {
+    let nodes = Nodes::start(|request| {
+        let mut response = match request.node {
+            0..4 => unfinished(vec![0; 2]),
+            _ => say(honest_frame(0, &request.body)),
+        }?;
+        *response.status_mut() = StatusCode::ACCEPTED;
+        Some(response)
+    });
+    assert_receipt(&nodes.await.client_with(hedging()), input(0)).await;
+}
+
 /// A clock that stands a second after the close.
 fn closing() -> SystemTime {
     SystemTime::UNIX_EPOCH + Duration::from_millis(PLAY.round().manifest().times.close_ms + 1000)

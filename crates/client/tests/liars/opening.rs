@@ -30,8 +30,15 @@ fn proof(play: &Play, time_ms: u64) -> Option<String> {
 }
 
 fn no_ballot(voting: Voting, now_ms: u64, opened: Option<String>) -> Option<Response> {
-    let answer =
-        NoBallot { voting, halves: vec![], now_ms, extension: None, opened, withdrawn: vec![] };
+    let answer = NoBallot {
+        voting,
+        halves: vec![],
+        now_ms,
+        extension: None,
+        opened,
+        withdrawn: vec![],
+        assured: None,
+    };
     say((StatusCode::NOT_FOUND, Json(answer)))
 }
 

@@ -153,6 +153,7 @@ impl World {
             ("members", Some(at)) => {
                 let (voting, opened) = (Voting::Open, self.opening(at).receipt);
                 let answer = NoBallot {
+                    assured: None,
                     voting,
                     halves: vec![],
                     now_ms: 0,

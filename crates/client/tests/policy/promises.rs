@@ -14,6 +14,9 @@ struct Run {
     threshold: usize,
     closing_ms: i64,
     hedge_ms: i64,
+    /// What the hedge gains as the first request leaves.
+    grace_ms: i64,
+    is_sparing: bool,
     close_ms: i64,
     /// Each timer fires up to this late.
     lateness_ms: i64,
@@ -30,14 +33,24 @@ fn runs() -> impl Strategy<Value = Run> {
     let times = (closing_ms, 300..=1000i64, prop_oneof![-500..=2000i64, -20_000..=60_000i64]);
     let lateness_ms = prop_oneof![Just(0), 0..=200i64];
     let answers = (prop_oneof![Just(0), Just(100), 0..=100u32], prop_oneof![1..9i64, 1..30_000i64]);
-    (sizes, times, lateness_ms, answers, any::<u64>()).prop_map(
-        |((servers, threshold), (closing_ms, hedge_ms, close_ms), lateness_ms, answers, seed)| {
-            let (silent, slowest_answer_ms) = answers;
+    let manner = prop_oneof![Just((0, false)), (0..=300i64, Just(false)), Just((0, true))];
+    (sizes, times, lateness_ms, answers, manner, any::<u64>()).prop_map(
+        |(
+            (servers, threshold),
+            (closing_ms, hedge_ms, close_ms),
+            lateness_ms,
+            answers,
+            manner,
+            seed,
+        )| {
+            let ((silent, slowest_answer_ms), (grace_ms, is_sparing)) = (answers, manner);
             Run {
                 servers,
                 threshold,
                 closing_ms,
                 hedge_ms,
+                grace_ms,
+                is_sparing,
                 close_ms,
                 lateness_ms,
                 silent,
@@ -58,6 +71,10 @@ impl Run {
         let Self { threshold, closing_ms, hedge_ms, .. } = *self;
         let order = Vec::from_iter((0..self.servers as u16).map(ServerId));
         let mut schedule = Schedule::new(Plan { order, threshold, closing_ms, hedge_ms });
+        if self.is_sparing {
+            schedule = schedule.sparing();
+        }
+        schedule.set_grace(self.grace_ms);
         schedule.set_close(self.close_ms);
         let mut rng = ChaCha8Rng::seed_from_u64(self.seed);
         let first_liar = rng.random_range(0..self.servers);
@@ -117,7 +134,9 @@ proptest! {
 
     #[test]
     fn an_honest_server_is_asked_by_the_hedge(run in runs()) {
-        let by_ms = run.hedge_ms + run.lateness_ms;
+        let hedges = if run.is_sparing { run.threshold as i64 - 1 } else { 1 };
+        let by_ms = hedges * (run.hedge_ms + run.lateness_ms) + run.grace_ms;
+        prop_assume!(by_ms <= run.end_ms());
         let asked = BTreeSet::from_iter(run.requests().iter().filter(|it| it.0 <= by_ms).map(|it| it.1));
         prop_assert!(asked.len() >= run.threshold);
     }

@@ -13,6 +13,7 @@ enum Event {
     Failed(usize),
     Refused(usize, &'static str),
     Close(i64),
+    Held(i64),
     Timer,
 }
 
@@ -20,6 +21,8 @@ enum Event {
 #[derive(Clone, Copy)]
 enum Server {
     Silent,
+    /// It says that it holds the ballot, and no more.
+    Holds(i64),
     Fails(i64),
     Refuses(i64, &'static str),
 }
@@ -30,6 +33,7 @@ struct Case {
     threshold: usize,
     closing_ms: i64,
     hedge_ms: i64,
+    is_sparing: bool,
     close_ms: Option<i64>,
     /// When the close moves, and where to.
     moves: Vec<(i64, i64)>,
@@ -45,6 +49,7 @@ fn case(name: &'static str, servers: &[Server], close_ms: Option<i64>, until_ms:
         threshold: 4,
         closing_ms: 10_000,
         hedge_ms: 300,
+        is_sparing: false,
         close_ms,
         moves: vec![],
         tick_ms: 1,
@@ -53,12 +58,13 @@ fn case(name: &'static str, servers: &[Server], close_ms: Option<i64>, until_ms:
 }
 
 fn cases() -> Vec<Case> {
-    use Server::{Fails, Refuses, Silent};
+    use Server::{Fails, Holds, Refuses, Silent};
     let (silent, down, closed) = ([Silent; 9], [Fails(7); 9], Refuses(41, "closed"));
     let liar = |reason| Refuses(3, reason);
     let three_silent = [Silent, Silent, Silent, closed, closed, Silent, closed, closed, closed];
     let liars = [liar("closed"), liar("closed"), liar("closed"), Silent, Fails(90), Silent, Silent];
     let differing = [liar("malformed"), liar("revoked"), Silent, closed, closed, closed, closed];
+    let sparing = |case| Case { hedge_ms: 1000, is_sparing: true, ..case };
     vec![
         case("silence, long before the close", &silent, Some(3_600_000), 29_000),
         case("every server is down, with no close", &down, None, 20_000),
@@ -90,6 +96,11 @@ fn cases() -> Vec<Case> {
             closing_ms: 3_600_000,
             ..case("a long period", &[Fails(7); 4], Some(9000), 29_000)
         },
+        case("every server holds it, across the close", &[Holds(50); 9], Some(6000), 12_000),
+        sparing(case("a first look-up in silence", &silent, None, 9000)),
+        sparing(case("a first look-up that is turned away", &down, None, 9000)),
+        sparing(case("a first look-up across the close", &down, Some(1500), 6000)),
+        sparing(case("a first look-up that is refused", &three_silent, None, 9000)),
     ]
 }
 
@@ -97,6 +108,9 @@ fn play(case: &Case) -> Value {
     let Case { threshold, closing_ms, hedge_ms, close_ms, tick_ms, .. } = *case;
     let order = Vec::from_iter((0..case.servers.len() as u16).map(ServerId));
     let mut schedule = Schedule::new(Plan { order, threshold, closing_ms, hedge_ms });
+    if case.is_sparing {
+        schedule = schedule.sparing();
+    }
     close_ms.inspect(|&close_ms| schedule.set_close(close_ms));
     // By time, and then by the number of the request.
     let mut coming = BTreeMap::new();
@@ -109,6 +123,10 @@ fn play(case: &Case) -> Value {
             Event::Close(close_ms) => {
                 schedule.set_close(close_ms);
                 json!({"event": "close", "close_ms": close_ms})
+            }
+            Event::Held(grace_ms) => {
+                schedule.set_grace(grace_ms);
+                json!({"event": "held", "grace_ms": grace_ms})
             }
             Event::Failed(request) => {
                 schedule.failed(request);
@@ -129,6 +147,7 @@ fn play(case: &Case) -> Value {
             coming.retain(|&(_, number), _| Some(number) != request.replaces);
             let (took_ms, answer) = match case.servers[request.server.index()] {
                 Server::Silent => continue,
+                Server::Holds(ms) => (ms, Event::Held(300)),
                 Server::Fails(ms) => (ms, Event::Failed(request.number)),
                 Server::Refuses(ms, reason) => (ms, Event::Refused(request.number, reason)),
             };
@@ -147,7 +166,7 @@ fn play(case: &Case) -> Value {
     }
     json!({
         "name": case.name, "servers": case.servers.len(), "threshold": threshold, "closing_ms": closing_ms,
-        "hedge_ms": hedge_ms, "close_ms": close_ms, "random": RANDOM, "steps": steps,
+        "hedge_ms": hedge_ms, "sparing": case.is_sparing, "close_ms": close_ms, "random": RANDOM, "steps": steps,
     })
 }
 

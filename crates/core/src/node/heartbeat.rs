@@ -41,6 +41,9 @@ impl Core {
         if let Some(announcement) = announcement {
             send.push(Outgoing::to_all(Gossip::Downloads(announcement)));
         }
+        if caught_up && let Some(assurance) = self.assure(now) {
+            send.push(Outgoing::to_all(Gossip::Assurance(assurance)));
+        }
         // Nodes that cannot see the fork themselves must stop decrypting too.
         if let Some(evidence) = fork::evidence(self.disk.as_ref()) {
             send.push(Outgoing::to_all(Gossip::Fork(evidence.into())));

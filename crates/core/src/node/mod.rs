@@ -2,6 +2,7 @@
 //!
 //! All its methods are on this page. The files beside it hold the longer ones' bodies.
 
+mod assurances;
 mod effects;
 mod events;
 mod health;
@@ -14,6 +15,7 @@ mod unsaved;
 
 use std::{io, sync::Arc};
 
+use assurances::Assurances;
 pub use effects::{Assignments, Effects, ExtensionStatus};
 pub use events::{Event, Request, Vitals};
 pub use health::Health;
@@ -23,7 +25,8 @@ use notices::Notices;
 use parking_lot::{Mutex, MutexGuard};
 use parmix_crypto::sign::SigningKey;
 use parmix_protocol::{
-    BadBlock, Consent, Entry, Presence, Reason, Roll, Signed, State, Submission,
+    Assurance, BadBlock, Consent, Entry, Presence, Progress, Reason, Roll, Signed, State,
+    Submission,
     chain::{Block, NodeId, Proposal, Verdict, Work},
 };
 pub use unsaved::Unsaved;
@@ -73,6 +76,7 @@ pub struct Core {
     peers: Mutex<Peers>,
     clocks: Mutex<ClockCheck>,
     notices: Mutex<Notices>,
+    assurances: Mutex<Assurances>,
     mixer: Option<Mutex<Mixer>>,
 }
 
@@ -99,6 +103,7 @@ impl Core {
             clocks: Mutex::new(ClockCheck::new(&round, me)),
             peers: Mutex::new(Peers::new(round, me)),
             notices: Mutex::default(),
+            assurances: Mutex::default(),
             mixer,
         })
     }
@@ -171,6 +176,11 @@ impl Core {
     /// If it is forged.
     pub fn attend(&self, presence: &Presence, now: Now) -> Result<bool, Reason> {
         self.ledger.attend(presence, now)
+    }
+
+    /// T + 1 servers' recent assurances that the round is open, with the withdrawals that `board` has.
+    pub fn assurances(&self, board: &Progress, clock_ms: u64) -> Option<Vec<Signed<Assurance>>> {
+        self.fresh_assurances(board, clock_ms)
     }
 
     /// Saves who is present, so that a restart in an outage does not hide it. Call it every

@@ -3,6 +3,7 @@
 #![cfg(test)]
 
 mod allowance;
+mod assurances;
 mod changes;
 mod extensions;
 mod holding_back;

@@ -22,7 +22,14 @@ pub enum Verdict {
 /// Like the page, this never gives up.
 pub async fn send(page: &Page<'_>, bytes: &Bytes) -> Verdict {
     let took_ms = page.answer_took.get().as_millis() as i64;
-    let mut schedule = page.schedule(LOOK_UP_HEDGE_MS.min(BALLOT_HEDGE_MS + took_ms / 2));
+    let quickest = page.network.quickest(page.first.get().index());
+    let silence_ms = quickest.map_or(i64::MAX, |it| it.as_millis() as i64 + BALLOT_HEDGE_MS / 3);
+    let hedge_ms = silence_ms.min(BALLOT_HEDGE_MS + took_ms / 2).min(LOOK_UP_HEDGE_MS);
+    let grace_ms = || {
+        let grace_ms = BALLOT_HEDGE_MS.min(LOOK_UP_HEDGE_MS - hedge_ms);
+        if page.network.is_acknowledged() { grace_ms } else { 0 }
+    };
+    let mut schedule = page.schedule(hedge_ms);
     let post = |server| page.fetch(server, "/v1/submissions", Some(bytes));
     let judge = |server, reply: Result<Reply>| {
         // No page makes such bytes, and a server may hang up on them without signing a refusal.
@@ -31,7 +38,7 @@ pub async fn send(page: &Page<'_>, bytes: &Bytes) -> Verdict {
         }
         reply.and_then(|reply| check(page, server, bytes, reply)).unwrap_or(Heard::Failure)
     };
-    let (_, ending) = schedule.run(|| Some(page.until_close_ms()), post, judge).await;
+    let (_, ending) = schedule.run(|| Some(page.until_close_ms()), grace_ms, post, judge).await;
     ending.unwrap_or_else(Verdict::Refused)
 }
 

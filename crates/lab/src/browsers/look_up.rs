@@ -1,12 +1,15 @@
 //! The page's question whether its member has voted, and whether voting is open.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use anyhow::{Result, bail, ensure};
 use hyper::StatusCode;
-use parmix_api::{NoBallot, Voting};
+use parmix_api::{Assured, NoBallot, Voting};
 use parmix_client::schedule::{Heard, LOOK_UP_HEDGE_MS};
-use parmix_protocol::Submission;
+use parmix_protocol::{Submission, assurance};
 use tokio::time::Instant;
 
 use super::{network::Reply, page::Page};
@@ -23,6 +26,8 @@ pub enum Occasion {
     Arrival,
     /// The review is shown, and the ballot will need a connection.
     Review,
+    /// The review is shown on a page that has presumed its round to be open. This is its first request.
+    Confirmation,
     /// The ballot waits for the proof of the opening.
     Cast,
     /// It needs the word of T+1 servers.
@@ -35,11 +40,14 @@ struct Word {
     /// The cutoff, with any valid extension that the server showed.
     cutoff_ms: u64,
     is_on_time: bool,
+    /// Whether it came with T + 1 servers' assurances.
+    is_assured: bool,
 }
 
 /// Runs one look-up, and leaves what it learns in the page. Returns the standing, if T+1 servers agreed on one.
 pub async fn look_up(page: &Page<'_>, occasion: Occasion) -> Option<Voting> {
-    let query = if matches!(occasion, Occasion::Review | Occasion::Cast) { "?keep" } else { "" };
+    let query =
+        if matches!(occasion, Occasion::Arrival | Occasion::Certainty) { "" } else { "?keep" };
     let path = format!("/v1/members/{}{query}", page.member);
     let ask = async |server| {
         page.note_asked(server);
@@ -54,14 +62,20 @@ pub async fn look_up(page: &Page<'_>, occasion: Occasion) -> Option<Voting> {
         let Some(word) = word else { return Heard::Outcome(()) };
         let is_enough = match occasion {
             Occasion::Arrival | Occasion::Review => is_plain(page, &word),
+            Occasion::Confirmation => is_plain(page, &word) && word.is_assured,
             Occasion::Cast => word.voting == Voting::Open,
             Occasion::Certainty => false,
         };
         cutoffs_ms.insert(server, word.cutoff_ms);
         if is_enough { Heard::Outcome(()) } else { Heard::Refusal(word.voting) }
     };
-    let until_close_ms = || (occasion == Occasion::Cast).then(|| page.until_close_ms());
-    let (server, ending) = page.schedule(LOOK_UP_HEDGE_MS).run(until_close_ms, ask, judge).await;
+    let hurries = matches!(occasion, Occasion::Confirmation | Occasion::Cast);
+    let until_close_ms = || hurries.then(|| page.until_close_ms());
+    let mut schedule = page.schedule(LOOK_UP_HEDGE_MS);
+    if occasion == Occasion::Confirmation {
+        schedule = schedule.sparing();
+    }
+    let (server, ending) = schedule.run(until_close_ms, || 0, ask, judge).await;
     page.first.set(server);
 
     let mut cutoffs_ms = Vec::from_iter(cutoffs_ms.into_values());
@@ -79,16 +93,17 @@ fn check(page: &Page<'_>, reply: &Reply, began: Instant) -> Result<Option<Word>>
         let receipt = page.site.check_receipt(&reply.body)?;
         let member = Submission::parse(round, receipt.entry.into()).map(|it| it.member().0);
         ensure!(member == Ok(page.member), "the receipt is another member's");
-        page.has_proof.set(true);
+        page.has_proof.send_replace(true);
         return Ok(None);
     }
-    let NoBallot { voting, now_ms, extension, opened, .. } = serde_json::from_slice(&reply.body)?;
+    let NoBallot { voting, now_ms, extension, opened, assured, .. } =
+        serde_json::from_slice(&reply.body)?;
     let (now, said) = (Instant::now(), page.site.instant(now_ms));
     page.told_ahead.update(|ahead| ahead.max(said - now));
     if voting == Voting::Open {
         let Some(opened) = opened else { bail!("it has no proof of the opening") };
         page.site.check_opened(&opened)?;
-        page.has_proof.set(true);
+        page.has_proof.send_replace(true);
     }
     let known_ms = page.cutoff_ms.get();
     let news = extension.filter(|it| it.cutoff_ms > known_ms && it.check(round).is_ok());
@@ -97,7 +112,22 @@ fn check(page: &Page<'_>, reply: &Reply, began: Instant) -> Result<Option<Word>>
         voting,
         cutoff_ms: news.map_or(known_ms, |extension| extension.cutoff_ms),
         is_on_time: began <= said + error && said <= now + error,
+        is_assured: assured.is_some_and(|assured| is_assured(page, &assured)),
     }))
+}
+
+fn is_assured(page: &Page<'_>, Assured { withdrawn, by }: &Assured) -> bool {
+    let (site, withdrawn, now) = (page.site, assurance::hash_of(withdrawn), Instant::now());
+    let accepted = Duration::from_millis(assurance::ACCEPTED_MS);
+    let mut servers = BTreeSet::new();
+    for signed in by {
+        let at = site.instant(signed.body.at_ms);
+        let is_fresh = (at - now).max(now - at) <= accepted;
+        if is_fresh && signed.body.withdrawn == withdrawn && site.is_authentic(signed) {
+            servers.insert(signed.server);
+        }
+    }
+    servers.len() >= site.round.threshold()
 }
 
 /// Whether an answer says only what the page expected, so that one server's word is enough.

@@ -6,7 +6,7 @@ use std::{
     net::{Ipv4Addr, SocketAddr},
     sync::{
         Arc,
-        atomic::{AtomicU32, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -18,11 +18,15 @@ use hyper::{
     Method, Request, Response, StatusCode,
     body::Incoming,
     client::conn::{http1, http2},
-    header::{CONNECTION, HOST, HeaderName, HeaderValue},
+    header::{ACCEPT, CONNECTION, HOST, HeaderName, HeaderValue},
 };
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use parking_lot::Mutex;
-use tokio::{sync::oneshot, time::timeout};
+use parmix_api::bundle::{FRAME_TYPE, Frame};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, timeout},
+};
 use tokio_rustls::{
     TlsConnector,
     client::TlsStream,
@@ -44,7 +48,7 @@ const HUNG_UP: [io::ErrorKind; 2] = [io::ErrorKind::ConnectionReset, io::ErrorKi
 pub const MAX_OPENING: usize = 6;
 const MAX_ANSWER_BYTES: usize = 4 << 20;
 /// What Chromium sends with each of the page's requests.
-const HEADERS: [(&str, &str); 13] = [
+const HEADERS: [(&str, &str); 12] = [
     ("pragma", "no-cache"),
     ("cache-control", "no-cache"),
     ("sec-ch-ua-platform", "\"Android\""),
@@ -55,7 +59,6 @@ const HEADERS: [(&str, &str); 13] = [
     ),
     ("sec-ch-ua", "\"Chromium\";v=\"143\", \"Not A(Brand\";v=\"24\""),
     ("sec-ch-ua-mobile", "?1"),
-    ("accept", "*/*"),
     ("origin", "https://vote.example.org"),
     ("sec-fetch-site", "cross-site"),
     ("sec-fetch-mode", "cors"),
@@ -89,6 +92,8 @@ pub struct Network {
     source: Option<Ipv4Addr>,
     servers: Vec<Arc<Mutex<Pool>>>,
     opened: Arc<AtomicU32>,
+    /// Whether a server has said that it holds the ballot.
+    is_acknowledged: AtomicBool,
 }
 
 /// A browser's connections to one server that no request is using.
@@ -102,6 +107,8 @@ struct Pool {
     waiting: VecDeque<oneshot::Sender<Result<Connection>>>,
     /// Holds this server's session tickets, so that a later connection of the same visit can resume.
     tls: Option<Arc<ClientConfig>>,
+    /// The least time that the head of an answer has taken. The page measures it.
+    quickest: Option<Duration>,
 }
 
 enum Connection {
@@ -122,7 +129,14 @@ impl Pool {
 impl Network {
     pub fn new(internet: Arc<Internet>, browser: u64, source: Option<Ipv4Addr>) -> Self {
         let servers = internet.servers.iter().map(|_| Arc::default()).collect();
-        Self { internet, browser, source, servers, opened: Arc::default() }
+        Self {
+            internet,
+            browser,
+            source,
+            servers,
+            opened: Arc::default(),
+            is_acknowledged: false.into(),
+        }
     }
 
     /// How many connections this browser has begun.
@@ -130,10 +144,19 @@ impl Network {
         self.opened.load(Relaxed)
     }
 
+    /// The round trip to `server` is no longer than this.
+    pub fn quickest(&self, server: usize) -> Option<Duration> {
+        self.servers.get(server)?.lock().quickest
+    }
+
+    pub fn is_acknowledged(&self) -> bool {
+        self.is_acknowledged.load(Relaxed)
+    }
+
     /// A GET, or with a `body` a POST. Dropping the future closes an HTTP/1.1 connection that it is using.
     pub async fn fetch(&self, server: usize, path: &str, body: Option<&Bytes>) -> Result<Reply> {
         let under = if path.starts_with("/v1/") { self.internet.round_path.as_str() } else { "" };
-        let path = &format!("{under}{path}");
+        let (path, began) = (&format!("{under}{path}"), Instant::now());
         loop {
             let (mut connection, was_idle) = self.take_connection(server).await?;
             if let Connection::Http2(shared) = &connection {
@@ -149,14 +172,26 @@ impl Network {
                 }
                 Err(error) => return Err(error),
             };
-            let (head, body) = response.into_parts();
+            let ((head, body), took) = (response.into_parts(), began.elapsed());
+            self.with_pool(server, |pool| {
+                pool.quickest = pool.quickest.into_iter().chain([took]).min()
+            });
+            let is_framed = head.status == StatusCode::ACCEPTED;
+            self.is_acknowledged.fetch_or(is_framed, Relaxed);
             let body = Limited::new(body, MAX_ANSWER_BYTES).collect().await;
             let body = body.map_err(|error| anyhow!(error))?.to_bytes();
             let is_closing = head.headers.get(CONNECTION).is_some_and(|value| value == "close");
             if matches!(connection, Connection::Http1(_)) && !is_closing {
                 self.with_pool(server, |pool| pool.offer(Ok(connection)));
             }
-            return Ok(Reply { status: head.status, body });
+            if !is_framed {
+                return Ok(Reply { status: head.status, body });
+            }
+            let (frame, _) = Frame::read(&body).ok_or_else(|| anyhow!("its frame is cut short"))?;
+            return Ok(Reply {
+                status: frame.status.try_into()?,
+                body: body.slice_ref(frame.body),
+            });
         }
     }
 
@@ -272,6 +307,7 @@ impl Connection {
             request =
                 request.header(HeaderName::from_static(name), HeaderValue::from_static(value));
         }
+        request = request.header(ACCEPT, if body.is_some() { FRAME_TYPE } else { "*/*" });
         let body = Full::new(body.cloned().unwrap_or_default());
         match self {
             Self::Http1(sender) => {

@@ -14,13 +14,18 @@ use parmix_client::{
     schedule::{Plan, Schedule},
 };
 use parmix_crypto::{Digest, MemberId, ServerId};
-use parmix_protocol::{Receipt, Round, chain::Inclusion};
-use tokio::time::{Instant, sleep_until, timeout};
+use parmix_protocol::{Assurance, Receipt, Round, Signed, assurance, chain::Inclusion};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep_until, timeout},
+};
 
 use super::network::{Network, Reply};
 use crate::clock::Clock;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// A page that is opened this long before its round waits by its own clock.
+const EARLY_MS: i64 = 60_000;
 
 /// What all the pages of one process share.
 pub struct Site {
@@ -47,7 +52,7 @@ pub struct Page<'a> {
     /// The most that a time which a server told was ahead of the device's.
     pub told_ahead: Cell<Duration>,
     /// Whether it holds a checked proof of the opening.
-    pub has_proof: Cell<bool>,
+    pub has_proof: watch::Sender<bool>,
 }
 
 impl Site {
@@ -74,6 +79,13 @@ impl Site {
         Ok(())
     }
 
+    /// Checks an assurance's signature, but each only once.
+    pub fn is_authentic(&self, signed: &Signed<Assurance>) -> bool {
+        let name = Digest::of(&borsh::to_vec(signed).unwrap_or_default());
+        let is_known = self.certified.borrow().contains(&name);
+        is_known || (signed.check(&self.round).is_ok() && self.certified.borrow_mut().insert(name))
+    }
+
     /// The instant `ms` after open.
     pub fn after_open(&self, ms: i64) -> Instant {
         self.clock.at(ms).into()
@@ -98,8 +110,15 @@ impl<'a> Page<'a> {
             base_cutoff_ms: Cell::new(site.round.manifest().times.cutoff_ms),
             answer_took: Cell::default(),
             told_ahead: Cell::default(),
-            has_proof: Cell::new(false),
+            has_proof: watch::Sender::new(false),
         }
+    }
+
+    /// Whether a page that is opened at `at_ms` shows its ballot without asking.
+    pub fn presumes_opening(&self, at_ms: i64) -> bool {
+        let times = self.site.round.manifest().times;
+        let close_ms = (times.cutoff_ms - times.closing_ms()).saturating_sub(times.open_ms) as i64;
+        assurance::are_given_in(&self.site.round) && (-EARLY_MS..close_ms).contains(&at_ms)
     }
 
     pub fn schedule<R: Ord + Clone>(&self, hedge_ms: i64) -> Schedule<R> {

@@ -6,6 +6,7 @@
 use std::{
     io::{self, BufWriter, Write},
     net::{Ipv4Addr, SocketAddr},
+    pin::pin,
     rc::Rc,
     sync::{Arc, mpsc},
     thread,
@@ -15,6 +16,7 @@ use std::{
 use anyhow::{Context, Result};
 use base64::{Engine, engine::general_purpose::STANDARD};
 use bytes::Bytes;
+use futures::{FutureExt, future::FusedFuture};
 use parmix_api::Voting;
 use parmix_client::Credential;
 use parmix_crypto::ServerId;
@@ -187,7 +189,9 @@ impl Worker {
         let network = Network::new(self.internet.clone(), number, source);
         let page = Page::open(site, network, member, ServerId(via));
         if is_abandoned {
-            _ = timeout_at(site.after_open(at_ms), self.prepare(&page, at_ms, credential)).await;
+            let mut sent_ms = 0.0;
+            let prepare = self.prepare(&page, at_ms, credential, &mut sent_ms);
+            _ = timeout_at(site.after_open(at_ms), prepare).await;
             return;
         }
         let mut answer = Answer { sent_ms: at_ms as f64, ..Answer::default() };
@@ -200,7 +204,7 @@ impl Worker {
         let gives_up = site.after_open(stop_ms(at_ms, self.job.last_cutoff_ms));
         let visit = async {
             let vote = async {
-                self.prepare(&page, at_ms, credential).await;
+                self.prepare(&page, at_ms, credential, &mut answer.sent_ms).await;
                 self.cast(&page, &bytes, &mut answer.sent_ms).await
             };
             tokio::select! {
@@ -230,13 +234,22 @@ impl Worker {
         sleep(LINGER).await;
     }
 
-    /// From opening the link until the member presses Cast.
-    async fn prepare(&self, page: &Page<'_>, at_ms: i64, credential: Option<Credential>) {
+    /// From opening the link until the ballot can leave. It notes in `sent_ms` when the member pressed Cast.
+    async fn prepare(
+        &self,
+        page: &Page<'_>,
+        at_ms: i64,
+        credential: Option<Credential>,
+        sent_ms: &mut f64,
+    ) {
         let site = &self.site;
         let [review_at, cast_at] =
             [at_ms - REVIEW_MS.min(self.job.think_ms / 2), at_ms].map(|ms| site.after_open(ms));
         let (show, mut shown) = watch::channel(Screen::Loading);
         let read = async {
+            if page.presumes_opening(at_ms - self.job.think_ms) {
+                return self.read_unasked(page, [review_at, cast_at], &show, sent_ms).await;
+            }
             ask_for_opening(page).await;
             // The member waits for no look-up, and each gives way to the next.
             for (occasion, screen, until) in [
@@ -246,11 +259,12 @@ impl Worker {
                 if Instant::now() < until {
                     _ = timeout_at(until, look_up(page, occasion)).await;
                 }
-                if Instant::now() < until && page.has_proof.get() {
+                if Instant::now() < until && *page.has_proof.borrow() {
                     show.send_replace(screen);
                 }
                 sleep_until(until).await;
             }
+            *sent_ms = site.clock.now_ms();
         };
         let be_present = async {
             if let Some((credential, from)) = credential.zip(present_from(&site.round))
@@ -267,12 +281,43 @@ impl Worker {
         }
     }
 
+    /// The same for a page that asks nothing until the review. Its one look-up goes on past Cast, until it brings the
+    /// proof of the opening.
+    async fn read_unasked(
+        &self,
+        page: &Page<'_>,
+        [review_at, cast_at]: [Instant; 2],
+        show: &watch::Sender<Screen>,
+        sent_ms: &mut f64,
+    ) {
+        let site = &self.site;
+        let confirm = async {
+            sleep_until(review_at.max(site.after_open(0)).min(cast_at)).await;
+            look_up(page, Occasion::Confirmation).await;
+            if Instant::now() < cast_at && *page.has_proof.borrow() {
+                show.send_replace(Screen::Review);
+            }
+        };
+        let mut confirm = pin!(confirm.fuse());
+        _ = timeout_at(cast_at, &mut confirm).await;
+        sleep_until(cast_at).await;
+        *sent_ms = site.clock.now_ms();
+        let mut proof = page.has_proof.subscribe();
+        if !confirm.is_terminated() {
+            tokio::select! {
+                biased;
+                () = confirm => {}
+                _ = proof.wait_for(|&has_proof| has_proof) => {}
+            }
+        }
+    }
+
     /// From Cast to the verdict. A page that finds a receipt, or hears that voting has closed, would not get here.
     /// This one does, since the workload says that the bytes are sent.
     async fn cast(&self, page: &Page<'_>, bytes: &Bytes, sent_ms: &mut f64) -> Verdict {
         let site = &self.site;
-        *sent_ms = site.clock.now_ms();
-        while !page.has_proof.get() && look_up(page, Occasion::Cast).await == Some(Voting::NotOpen)
+        while !*page.has_proof.borrow()
+            && look_up(page, Occasion::Cast).await == Some(Voting::NotOpen)
         {
             // The page signs nothing before the opening. Its member presses Cast again then.
             sleep_until(site.after_open(0).max(Instant::now() + CAST_AGAIN)).await;

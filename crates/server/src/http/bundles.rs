@@ -146,7 +146,7 @@ pub(super) async fn submit(
                 Err(reason) => Ok(Decision::Refused(reason)),
             };
             let answer = async { intake::answer(&api, origin, &bytes, decision?).await }.await;
-            let (status, body) = answer.unwrap_or_else(unavailable);
+            let (status, body) = answer.unwrap_or_else(intake::in_frame);
             api.traffic.note("/v1/submissions", status, began);
             (index, status, body)
         });
@@ -160,11 +160,6 @@ pub(super) async fn submit(
         Ok::<_, Infallible>(chunk)
     });
     Ok((StatusCode::OK, Body::from_stream(chunks)))
-}
-
-fn unavailable(Unavailable(why): Unavailable) -> (StatusCode, Vec<u8>) {
-    let problem = serde_json::to_vec(&Problem { error: why.to_owned() });
-    (StatusCode::SERVICE_UNAVAILABLE, problem.unwrap_or_default())
 }
 
 /// Checks the submissions together, pools them, and returns what became of each.

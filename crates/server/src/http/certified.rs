@@ -27,6 +27,8 @@ const OLD_READS: usize = 2;
 
 struct Certified {
     block: Arc<Block>,
+    /// The block's length, which takes a pass over its entries.
+    len: usize,
     tree: Tree,
     finality: Finality,
 }
@@ -85,7 +87,7 @@ impl Certifier {
             return Some(cell.clone());
         }
         newest.entry(height).or_default();
-        let len = |cell: &OnceCell<Certified>| cell.get().map_or(0, |it| it.block.encoded_len());
+        let len = |cell: &OnceCell<Certified>| cell.get().map_or(0, |it| it.len);
         let mut bytes: usize = newest.values().map(|cell| len(cell)).sum();
         while newest.len() > CACHED_BLOCKS || bytes > self.cache_bytes {
             let Some((_, oldest)) = newest.pop_first() else { break };
@@ -98,7 +100,7 @@ impl Certifier {
 impl Certified {
     async fn load(chain: &Chain, height: u64) -> Option<Self> {
         let (block, finality) = chain.finalized(height).await?;
-        Some(Self { tree: block.tree(), block, finality })
+        Some(Self { len: block.encoded_len(), tree: block.tree(), block, finality })
     }
 
     fn receipt(&self, index: u32) -> Option<Receipt> {

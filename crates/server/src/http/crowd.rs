@@ -18,9 +18,8 @@ use std::{
 };
 
 use axum::{
-    Extension,
     body::{Body, HttpBody},
-    extract::{MatchedPath, Request, State},
+    extract::Request,
     http::header,
     middleware::Next,
     response::{IntoResponse, Response},
@@ -31,7 +30,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use super::{Api, BUSY, Origin, Permit, Quota, Shared};
+use super::{Api, BUSY, Origin, Permit, Quota};
 use crate::net::InCredit;
 
 const PAGES: [&str; 6] =
@@ -375,21 +374,20 @@ impl Api {
 }
 
 /// Holds back the answers that are for the public.
-pub(super) async fn pace(
-    State(api): Shared,
-    route: MatchedPath,
-    origin: Option<Extension<Origin>>,
-    request: Request,
-    next: Next,
-) -> Response {
+pub(super) async fn pace(api: &Arc<Api>, route: &str, request: Request, next: Next) -> Response {
     if request.extensions().get::<InCredit>().is_some() {
         return next.run(request).await;
     }
     // A request with no origin is the host's own.
-    let Some(Extension(origin)) = origin.filter(|_| PAGES.contains(&route.as_str())) else {
+    let Some(&origin) = request.extensions().get::<Origin>().filter(|_| PAGES.contains(&route))
+    else {
         let response = next.run(request).await;
-        let is_download = DOWNLOADS.contains(&route.as_str()) && response.status().is_success();
-        return if is_download { response.map(|body| paced_download(body, api)) } else { response };
+        let is_download = DOWNLOADS.contains(&route) && response.status().is_success();
+        return if is_download {
+            response.map(|body| paced_download(body, api.clone()))
+        } else {
+            response
+        };
     };
     let Some(waiting) = api.crowd.join(origin) else {
         // Refusals must have a bound too. The reader has to come through the door again, which has one.

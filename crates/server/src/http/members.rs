@@ -6,7 +6,7 @@ use axum::{
     http::StatusCode,
     response::{IntoResponse, Response},
 };
-use parmix_api::{HalfState, NoBallot, Voting};
+use parmix_api::{Assured, HalfState, NoBallot, Voting};
 use parmix_crypto::MemberId;
 use parmix_protocol::outcome::Candidate;
 
@@ -47,8 +47,11 @@ pub(super) async fn member(
     let own = progress.round().constituencies().of(MemberId(member));
     let on_ballot = |it: &&Candidate| it.constituency.is_none() || it.constituency == own;
     let withdrawn = progress.withdrawn().iter().filter(on_ballot).copied().collect();
-    let answer =
-        NoBallot { voting, halves, now_ms, extension: node.ledger.extension(), opened, withdrawn };
+    let assured = opened.as_ref().and_then(|_| node.core.assurances(&progress, now_ms));
+    let assured =
+        assured.map(|by| Assured { withdrawn: progress.withdrawn().iter().copied().collect(), by });
+    let extension = node.ledger.extension();
+    let answer = NoBallot { voting, halves, now_ms, extension, opened, withdrawn, assured };
     Ok((StatusCode::NOT_FOUND, Json(answer)).into_response())
 }
 

@@ -39,9 +39,9 @@ use std::{
 
 use axum::{
     Json, Router,
-    extract::State,
+    extract::{MatchedPath, Request, State},
     http::{HeaderValue, StatusCode, header},
-    middleware,
+    middleware::{self, Next},
     response::{IntoResponse, Response},
     routing::get,
 };
@@ -167,12 +167,13 @@ fn any_origin() -> CorsLayer {
 
 /// Makes `router` fit for the public port. The uplink's layer is the outer one, since the other answers by itself.
 fn for_the_public(router: Router) -> Router {
-    let router = router.layer(middleware::map_response(say_if_plain));
-    router.layer(any_origin()).layer(middleware::from_fn(crowd::share_uplink))
+    // Each layer clones all those inside it for every request, so one does two jobs.
+    let outer = async |request, next| say_if_plain(crowd::share_uplink(request, next).await);
+    router.layer(any_origin()).layer(middleware::from_fn(outer))
 }
 
 /// A page's script must know that an answer is not compressed, and a liar can hide that header from it.
-async fn say_if_plain(mut response: Response) -> Response {
+fn say_if_plain(mut response: Response) -> Response {
     let headers = response.headers_mut();
     let kind = headers.get(header::CONTENT_TYPE);
     if !kind.is_some_and(|kind| kind.as_bytes().starts_with(b"text/html")) {
@@ -212,10 +213,21 @@ pub(crate) fn router(node: &Arc<Node>, site: &Site) -> Router {
     let api = Arc::new(api);
     let router = Router::from(routes())
         .route("/", get(pages::public))
-        .route_layer(middleware::from_fn_with_state(api.clone(), crowd::pace))
-        .route_layer(middleware::from_fn_with_state(api.clone(), monitoring::count))
+        .route_layer(middleware::from_fn_with_state(api.clone(), pace_and_count))
         .with_state(api);
     for_the_public(router)
+}
+
+async fn pace_and_count(
+    State(api): Shared,
+    route: MatchedPath,
+    request: Request,
+    next: Next,
+) -> Response {
+    let began = Instant::now();
+    let response = crowd::pace(&api, route.as_str(), request, next).await;
+    api.traffic.note(route.as_str(), response.status(), began);
+    response
 }
 
 /// Each handler's annotation gives both its route and its description, so the two cannot differ.

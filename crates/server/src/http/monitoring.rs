@@ -4,9 +4,8 @@ use std::{sync::atomic::AtomicU64, time::Instant};
 
 use axum::{
     Json,
-    extract::{MatchedPath, Request, State},
+    extract::State,
     http::{StatusCode, header::CONTENT_TYPE},
-    middleware::Next,
     response::{IntoResponse, Response},
 };
 use parmix_api::{Mirror, Problem, Status};
@@ -52,18 +51,6 @@ impl Traffic {
         let labels = [("route", route.to_owned()), ("status", status.as_str().to_owned())];
         self.answers.get_or_create(&labels).inc();
     }
-}
-
-pub(super) async fn count(
-    State(api): Shared,
-    route: MatchedPath,
-    request: Request,
-    next: Next,
-) -> Response {
-    let start = Instant::now();
-    let response = next.run(request).await;
-    api.traffic.note(route.as_str(), response.status(), start);
-    response
 }
 
 /// Whether the node has caught up and has lost nothing, the board moves, and the node's clock is right.

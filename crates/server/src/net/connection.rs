@@ -113,6 +113,10 @@ impl Shed {
 #[derive(Clone, Copy)]
 pub(crate) struct InCredit;
 
+/// Marks an answer whose client will soon ask again. Its connection is kept if that evicts nobody.
+#[derive(Clone, Copy)]
+pub(crate) struct Sequel;
+
 /// Where one request goes.
 pub(crate) struct Route {
     pub(crate) router: Router,
@@ -322,7 +326,11 @@ impl Connection {
         let standing = self.standing(route.lane, now);
         let is_kept = match route.lane {
             Lane::Intake { has_sequel } => {
-                caller.is_listed() || ((has_sequel || is_spared) && !standing.is_debtor())
+                // If more come round than the table holds, each would be evicted just before its next request.
+                let comes_round = response.extensions().get::<Sequel>().is_some()
+                    && self.tables.intake.has_room_to_spare();
+                let is_wanted = has_sequel || is_spared || comes_round;
+                caller.is_listed() || (is_wanted && !standing.is_debtor())
             }
             Lane::Watching { has_sequel } => {
                 caller.is_listed() || (has_sequel && (has_waited || !standing.is_debtor()))

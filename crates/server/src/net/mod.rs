@@ -29,7 +29,7 @@ mod waits;
 pub use access::Access;
 pub(crate) use access::Rights;
 pub(crate) use accounts::{Accounts, Cost, Origin};
-pub(crate) use connection::{InCredit, Lane, RequestBody, Route, Season, Service, Shed};
+pub(crate) use connection::{InCredit, Lane, RequestBody, Route, Season, Sequel, Service, Shed};
 pub(crate) use door::{Door, connection_limit};
 pub(crate) use quota::{Permit, Quota};
 pub(crate) use spare::Spare;

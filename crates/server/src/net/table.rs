@@ -102,6 +102,11 @@ impl Table {
         }
     }
 
+    /// Whether a quarter of the places are free.
+    pub(super) fn has_room_to_spare(&self) -> bool {
+        4 * self.places.lock().open <= 3 * self.capacity
+    }
+
     fn has_many_leaving(&self, places: &Places) -> bool {
         places.leaving > self.capacity / LEAVING_SHARE
     }
