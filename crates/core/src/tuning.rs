@@ -122,6 +122,8 @@ pub mod routes {
 pub mod timeout {
     /// The time that any delivery excuses, however small its batch: an honest server syncs its disk for each.
     pub const LEAST_EXCUSED_MS: u64 = 250;
+    /// What a small job costs is learned from so many of each server's. That is twice as many as it runs side by side.
+    pub const JOBS_FOR_PACE: u64 = 32;
     /// The least timeout. It covers a few slow blocks, however small the work.
     pub const FLOOR_MS: u64 = 1500;
     /// A server may be this many times slower than the median server. Honest machines differ that much.
@@ -131,13 +133,14 @@ pub mod timeout {
     /// Nor does a batch then get more than this many times what the stated speeds give. They know nothing of
     /// queues, of links that have not been used, or of servers that share a host.
     pub const UNMEASURED_SLACK: u64 = 16;
-    /// An offer may wait this many check timeouts, so that a second set of checkers can try to fetch it.
+    /// An offer may wait this many check timeouts, so that a second set of checkers can try to fetch it. As many checkers
+    /// must be late with it.
     pub const CHECKS_PER_OFFER: u64 = 2;
     /// Timeouts run this many times slower while the node is congested, since repeated work would add to the
     /// congestion. They still run, so liars who cause congestion only postpone their own timeout.
     pub const CONGESTED_SLOWDOWN: u64 = 4;
     /// Timeouts run this many times slower when the work of more than T authors is late as well, which points
-    /// to the links. They do not stop, because liars can cause the same signs by delaying their checks.
+    /// to the links, or when more than T servers are nearly late. They do not stop, because liars can cause the same signs by delaying their checks.
     pub const OVERLOADED_SLOWDOWN: u64 = 16;
 }
 
@@ -162,6 +165,13 @@ pub mod small {
     pub const MAX_POINTS: u64 = 1 << 14;
     /// The jobs of one queue that are handed to the driver at a time. They must last until the next poll.
     pub const JOBS_AT_ONCE: usize = 64;
+    /// So many tracks have duties at a time, for each server. Most of a small track's time is spent waiting for blocks, so
+    /// with fewer the cores would idle on slow links.
+    pub const TRACKS_PER_SERVER: usize = 32;
+    /// A block waits for one statement for so many tracks that are under way, unless it has waited long.
+    pub const TRACKS_PER_STATEMENT: usize = 4;
+    /// It never waits for more statements than this.
+    pub const ENOUGH_STATEMENTS: usize = 64;
     /// How often a server that lacks nothing looks whether it has lost a blob. With few batches it looks at every poll.
     pub const LOOK_FOR_LOSSES_MS: u64 = 1000;
 }

@@ -52,9 +52,15 @@ impl Entry {
         parts.find_map_first(|(part, entries)| {
             let submissions = Vec::from_iter(entries.iter().filter_map(|it| it.submission()));
             let cleared = Submission::are_authentic(&submissions, roll, board);
+            let statements = Vec::from_iter(entries.iter().filter_map(|entry| match entry {
+                Self::Statement(signed) => Some(signed),
+                _ => None,
+            }));
+            let are_signed = crate::Signed::are_authentic(&statements, board.round());
             let numbered = (part * Submission::CHECKED_TOGETHER..).zip(entries);
             numbered
                 .filter(|(_, entry)| !cleared || entry.submission().is_none())
+                .filter(|(_, entry)| !(are_signed && matches!(entry, Self::Statement(_))))
                 .find_map(|(at, entry)| Some((at, entry.authenticate(roll, board).err()?)))
         })
     }

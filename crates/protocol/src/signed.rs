@@ -3,11 +3,14 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use parmix_crypto::{
     Digest, RoundId, ServerId,
-    sign::{Signature, SigningKey, VerifyingKey},
+    sign::{self, Signature, SigningKey, VerifyingKey},
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{Round, encode::encode, register::Register};
+
+/// Fewer signatures than this are quicker to check one by one.
+const FEWEST_TOGETHER: usize = 4;
 
 /// A kind of thing that servers sign.
 pub trait Signable: BorshSerialize {
@@ -55,10 +58,26 @@ impl<T: Signable> Signed<T> {
 
     /// Checks the signature against the manifest.
     pub fn check(&self, round: &Round) -> Result<(), Forged> {
+        self.check_with(round.id(), self.key_in(round))
+    }
+
+    /// Whether each passes [`Self::check`]. Many together take a fraction of the work.
+    pub fn are_authentic(all: &[&Self], round: &Round) -> bool {
+        if all.len() < FEWEST_TOGETHER {
+            return all.iter().all(|one| one.check(round).is_ok());
+        }
+        let signing = |one: &&Self| {
+            let digest = signed_digest(round.id(), one.server, &one.body);
+            Some((*one.key_in(round)?, digest.0, one.signature))
+        };
+        let signings: Option<Vec<_>> = all.iter().map(signing).collect();
+        signings.is_some_and(|signings| sign::verify_all(&signings).is_ok())
+    }
+
+    fn key_in<'a>(&self, round: &'a Round) -> Option<&'a VerifyingKey> {
         let may_sign =
             round.server_key(self.server).is_some() || self.body.is_open_to_witnesses(round);
-        let signer = round.node(self.server.into()).filter(|_| may_sign);
-        self.check_with(round.id(), signer.map(|node| &node.key))
+        round.node(self.server.into()).filter(|_| may_sign).map(|node| &node.key)
     }
 
     /// Checks the signature of something that was signed for a register.

@@ -17,17 +17,17 @@ struct Unchecked {
 }
 
 impl Ledger {
-    /// Checks and pools a statement. Returns whether it is authentic.
-    pub(crate) fn hear_statement(&self, from: NodeId, signed: Signed<Statement>) -> bool {
-        if self.statements.lock().contains(&signed) {
-            return true;
+    /// Checks and pools statements, and returns whether all are authentic. If not, none is pooled.
+    pub(crate) fn hear_statements(&self, from: NodeId, all: &[Signed<Statement>]) -> bool {
+        let new = {
+            let pool = self.statements.lock();
+            Vec::from_iter(all.iter().filter(|signed| !pool.contains(signed)))
+        };
+        let are_authentic = Signed::are_authentic(&new, &self.round);
+        for signed in new.into_iter().filter(|_| are_authentic) {
+            self.pool_statement(signed.clone(), from == signed.server.into());
         }
-        let authentic = signed.check(&self.round).is_ok();
-        if authentic {
-            let from_author = from == signed.server.into();
-            self.pool_statement(signed, from_author);
-        }
-        authentic
+        are_authentic
     }
 
     /// Takes servers' words. Returns whether an honest node could have sent them.

@@ -5,7 +5,7 @@ use std::{cell::LazyCell, collections::HashSet, sync::Arc};
 use bytes::Bytes;
 use parmix_crypto::Digest;
 use parmix_protocol::{
-    Draft, Entry, Progress, SignedChange, Stage,
+    Draft, Entry, Mix, Progress, SignedChange, Stage,
     chain::{
         BASE_BLOCK_BYTES, Block, ENTRY_OVERHEAD, MAX_BLOCK_ENTRIES, MAX_ENTRY_BYTES, Proposal, Work,
     },
@@ -15,6 +15,7 @@ use parmix_protocol::{
 use super::{Ledger, Snapshot, above, intake::Intake};
 use crate::WallTime;
 use crate::closing::Period;
+use crate::tuning::small::{ENOUGH_STATEMENTS, TRACKS_PER_STATEMENT};
 
 /// With this many submissions waiting, a block is made at once. So leaders who pass submissions over can
 /// delay only this many.
@@ -80,8 +81,11 @@ impl Ledger {
         let entries = pending.clone().flat_map(|block| block.entries());
         let proposed = LazyCell::new(|| HashSet::<&[u8]>::from_iter(entries.map(Bytes::as_ref)));
         let is_new = |bytes: &Bytes| !proposed.contains(bytes.as_ref());
-        if self.statements.lock().valid().any(|waiting| is_new(&waiting.bytes)) {
-            return Work::Urgent;
+        let enough = enough_statements(&progress);
+        match self.statements.lock().valid().filter(|it| is_new(&it.bytes)).take(enough).count() {
+            0 => {}
+            waiting if waiting < enough => return Work::Gather,
+            _ => return Work::Urgent,
         }
         // What is pooled after the cutoff waits for an extension, and is no leader's fault.
         let idle = deadline.map_or(Work::None, Work::At);
@@ -208,6 +212,13 @@ impl Ledger {
 /// A change that races with a ballot which could go in the same block waits, so that the ballot wins.
 fn loses_to_ballot(change: &SignedChange, draft: &Draft, intake: &Intake) -> bool {
     draft.progress().stage() == Stage::Intake && intake.pool.any_of(change.body.member).is_some()
+}
+
+/// With this many statements waiting, a block is made at once. A block costs every node as much as dozens of statements do, and
+/// while many tracks are under way, the others keep the servers busy.
+fn enough_statements(progress: &Progress) -> usize {
+    let tracks = progress.sealed_mix().map_or(0, Mix::tracks_under_way);
+    (tracks / TRACKS_PER_STATEMENT).clamp(1, ENOUGH_STATEMENTS)
 }
 
 fn may_gather(waiting: usize, progress: &Progress, now_ms: u64) -> bool {

@@ -16,7 +16,11 @@ const MAX_PER_AUTHOR_PER_TICK: usize = 4;
 
 /// At most two offers for each task and author, none larger than an honest one.
 #[derive(Default)]
-pub(super) struct Sightings(BTreeMap<OfferId, Sighting>);
+pub(super) struct Sightings {
+    watched: BTreeMap<OfferId, Sighting>,
+    /// Lone offers that are on the board. There is nothing to pass on until a second one is noted.
+    on_board: BTreeMap<OfferId, Sighting>,
+}
 
 #[derive(Default)]
 struct Sighting {
@@ -39,10 +43,15 @@ impl Sightings {
     pub(super) fn note(&mut self, progress: &Progress, signed: &Signed<Statement>) {
         let (Statement::Offer(offer), Some(mix)) = (&signed.body, progress.mix()) else { return };
         let id = OfferId { task: offer.task, author: signed.server };
-        let seen = self.0.get(&id).map_or(&[][..], |sighting| &sighting.offers);
+        let seen = self
+            .watched
+            .get(&id)
+            .or(self.on_board.get(&id))
+            .map_or(&[][..], |sighting| &sighting.offers);
         let is_new = seen.len() < 2 && seen.iter().all(|(other, _)| other != offer);
         if is_new && mix.is_for_this_board(offer) && is_small(mix, offer) {
-            let sighting = self.0.entry(id).or_default();
+            let sighting =
+                self.watched.entry(id).or_insert(self.on_board.remove(&id).unwrap_or_default());
             sighting.offers.push((offer.clone(), signed.signature));
             (sighting.times_sent, sighting.next_ms) = (0, 0);
         }
@@ -53,13 +62,17 @@ impl Sightings {
         let mut due = Due::default();
         let Some(mix) = progress.mix() else { return due };
         // Offers of an attempt that a remix has replaced are no evidence any more.
-        self.0.retain(|id, sighting| {
+        self.watched.retain(|id, sighting| {
             now_ms < sighting.next_ms
                 || (!progress.blamed().contains_key(&id.author)
                     && mix.attempt_of(id.task.batch()).is_some())
         });
+        self.on_board.extend(self.watched.extract_if(.., |&id, sighting| {
+            let is_first = |offer| mix.offer(id).is_some_and(|first| first.offer() == offer);
+            matches!(sighting.offers.as_slice(), [(only, _)] if is_first(only))
+        }));
         let mut exposed = BTreeSet::new();
-        for (&id, sighting) in &mut self.0 {
+        for (&id, sighting) in &mut self.watched {
             if now_ms < sighting.next_ms {
                 continue;
             }
@@ -70,13 +83,6 @@ impl Sightings {
                     due.evidence.push(TwoOffers { author: id.author, offers: offers.clone() });
                 }
             } else {
-                if let [(only, _)] = sighting.offers.as_slice()
-                    && mix.offer(id).is_some_and(|first| first.offer() == only)
-                {
-                    // It is on the board, so there is nothing to pass on until a second one is noted.
-                    sighting.next_ms = u64::MAX;
-                    continue;
-                }
                 let sent = due.offers.iter().filter(|signed| signed.server == id.author).count();
                 let has_stray = sighting.offers.iter().any(|(offer, _)| is_stray(mix, id, offer));
                 if !has_stray || sent >= MAX_PER_AUTHOR_PER_TICK {

@@ -22,10 +22,9 @@ impl Core {
             return self.nothing_to_save(effects);
         }
         let is_honest = match borsh::from_slice(&message) {
-            Ok(Gossip::Statement(signed)) => self.hear_statement(from, signed, &mut effects),
+            Ok(Gossip::Statement(signed)) => self.hear_statements(from, vec![signed], &mut effects),
             Ok(Gossip::Statements(all)) => {
-                all.len() <= MAX_STATEMENTS
-                    && all.into_iter().all(|signed| self.hear_statement(from, signed, &mut effects))
+                all.len() <= MAX_STATEMENTS && self.hear_statements(from, all, &mut effects)
             }
             Ok(Gossip::Changes(changes)) => {
                 effects.wake_board = true;
@@ -68,20 +67,20 @@ impl Core {
         self.nothing_to_save(effects)
     }
 
-    /// Returns whether the statement is authentic.
-    fn hear_statement(
+    /// Returns whether the statements are authentic.
+    fn hear_statements(
         &self,
         from: NodeId,
-        signed: Signed<Statement>,
+        all: Vec<Signed<Statement>>,
         effects: &mut Effects,
     ) -> bool {
-        let is_authentic = self.ledger.hear_statement(from, signed.clone());
-        if is_authentic {
-            effects.review_plan |= matches!(signed.body, Statement::Offer(_));
-            effects.statements.push(signed);
+        let are_authentic = self.ledger.hear_statements(from, &all);
+        if are_authentic {
+            effects.review_plan |= all.iter().any(|it| matches!(it.body, Statement::Offer(_)));
+            effects.statements.extend(all);
             effects.wake_board = true;
         }
-        is_authentic
+        are_authentic
     }
 
     pub(super) fn hear_fork(&self, from: NodeId, evidence: Box<Fork>) -> Unsaved<Effects> {

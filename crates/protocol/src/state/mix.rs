@@ -7,6 +7,7 @@
 //! From an [early seal](crate::early) until the real coin, the mix is *early*: it has only early batches, and releases nothing.
 
 mod attempt;
+mod attempts;
 mod confirming;
 mod exposing;
 mod judging;
@@ -27,6 +28,7 @@ use parmix_crypto::{
     shuffle,
 };
 
+use self::attempts::{Attempts, Condition};
 pub use self::{attempt::Attempt, confirming::ToConfirm, remixing::Remixed, track::MixTrack};
 use super::Offered;
 use crate::{
@@ -40,7 +42,7 @@ pub struct Mix {
     round: Arc<Round>,
     coin: Digest,
     /// The latest attempt at each track. A copy of the mix shares those that it does not change.
-    attempts: Vec<Arc<Attempt>>,
+    attempts: Attempts,
     /// How many numbers the early and the late batches have taken.
     first_number: usize,
     /// For each further batch number of the first attempts, the position of its track. Later attempts repeat that pattern.
@@ -102,7 +104,7 @@ impl Mix {
         Self {
             round,
             coin,
-            attempts,
+            attempts: Attempts::new(&attempts),
             first_number: plans.first().map_or(0, |plan| plan.layout.first_batch().index()),
             track_of_batch: track_of_batch.into(),
             remixes: Vec::new(),
@@ -122,14 +124,34 @@ impl Mix {
 
     /// The attempts that have changed since an `earlier` state of this mix. Two states share all others.
     pub fn changed_since(&self, earlier: Option<&Self>) -> impl Iterator<Item = &Attempt> {
-        let mut before = earlier.into_iter().flat_map(Self::attempts);
-        self.attempts()
-            .filter(move |&attempt| !before.next().is_some_and(|old| std::ptr::eq(old, attempt)))
+        self.attempts.changed_since(earlier.map(|earlier| &earlier.attempts))
+    }
+
+    /// The first attempt that has a shuffle still to be accepted.
+    pub fn first_unshuffled(&self) -> Option<&Attempt> {
+        self.attempts.all_in(Condition::Unshuffled).next()
+    }
+
+    /// The first attempt that may not be decrypted yet.
+    pub fn first_unreleased(&self) -> Option<&Attempt> {
+        self.attempts.all_in(Condition::Unreleased).next()
+    }
+
+    /// The first attempt that has an output still to be accepted.
+    pub fn first_unpublished(&self) -> Option<&Attempt> {
+        self.attempts.all_in(Condition::Unpublished).next()
+    }
+
+    /// How many tracks of questions are being shuffled, or else decrypted.
+    pub fn tracks_under_way(&self) -> usize {
+        let is_shuffling = self.group_is(true, Condition::Unshuffled);
+        let condition = if is_shuffling { Condition::Unshuffled } else { Condition::Unpublished };
+        self.attempts.count(condition) - usize::from(self.group_is(false, condition))
     }
 
     /// The attempt that `batch` belongs to, unless a remix has replaced it.
     pub fn attempt_of(&self, batch: BatchId) -> Option<&Attempt> {
-        self.attempts.get(self.position_of(batch)?).map(Arc::as_ref)
+        self.attempts.get(self.position_of(batch)?)
     }
 
     /// Every track, in order.
@@ -144,7 +166,7 @@ impl Mix {
 
     /// The track that `batch` belongs to. For a batch that the mix lacks, it is the first.
     pub fn track_of(&self, batch: BatchId) -> &MixTrack {
-        self.attempt_of(batch).or(self.attempts().next()).expect("a form has a track").track()
+        self.attempt_of(batch).or_else(|| self.attempts.get(0)).expect("a form has a track").track()
     }
 
     /// Whether it has only early batches, since the real coin is not open yet.
@@ -199,7 +221,7 @@ impl Mix {
 
     /// Every [unsettled](Attempt::unsettled_offers) offer.
     pub fn unsettled_offers(&self) -> impl Iterator<Item = &Offered> {
-        self.attempts().flat_map(Attempt::unsettled_offers)
+        self.attempts.all_in(Condition::Unsettled).flat_map(Attempt::unsettled_offers)
     }
 
     /// Every offer for one task.
@@ -249,19 +271,18 @@ impl Mix {
 
     /// Whether every output of every track is accepted.
     pub fn is_complete(&self) -> bool {
-        self.attempts().all(Attempt::is_published)
+        self.first_unpublished().is_none()
     }
 
     /// Whether every output of every track of questions is accepted.
     pub(super) fn answers_are_published(&self) -> bool {
-        !self.is_early && self.questions().all(Attempt::is_published)
+        !self.is_early && !self.group_is(true, Condition::Unpublished)
     }
 
     /// The mix as the answers' record has it. The comments are the last track, so the others keep their positions.
     pub(super) fn without_comments(&self) -> Self {
-        let mut answers = self.clone();
-        answers.attempts.retain(|attempt| attempt.has_questions());
-        answers
+        let questions = self.attempts.iter().filter(|attempt| attempt.has_questions());
+        Self { attempts: Attempts::new(&Vec::from_iter(questions.cloned())), ..self.clone() }
     }
 
     /// Whether offers for `task` are wanted now: its input is accepted, and it is not.
@@ -381,13 +402,21 @@ impl Mix {
         }
     }
 
-    fn questions(&self) -> impl Iterator<Item = &Attempt> {
-        self.attempts().filter(|attempt| attempt.has_questions())
+    /// Whether any track of questions, or else the comments' track, is in `condition`. The comments come last.
+    fn group_is(&self, has_questions: bool, condition: Condition) -> bool {
+        if has_questions {
+            return self.attempts.all_in(condition).next().is_some_and(Attempt::has_questions);
+        }
+        let comments = self.attempts().next_back().filter(|last| !last.has_questions());
+        comments.is_some_and(|comments| condition.holds_for(comments))
     }
 
-    fn attempt_mut(&mut self, batch: BatchId) -> Option<&mut Arc<Attempt>> {
-        let position = self.position_of(batch)?;
-        self.attempts.get_mut(position)
+    fn change_attempt<T>(
+        &mut self,
+        batch: BatchId,
+        change: impl FnOnce(&mut Arc<Attempt>) -> T,
+    ) -> Option<T> {
+        self.attempts.change(self.position_of(batch)?, change)
     }
 
     /// Where in `attempts` the one with `batch` is.

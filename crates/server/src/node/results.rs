@@ -194,19 +194,20 @@ impl Results {
         &self,
         far_enough: fn(&Progress) -> bool,
     ) -> Result<Arc<Progress>, Error> {
-        let mut blocks = self.ledger.subscribe();
+        let (mut blocks, mut seen) = (self.ledger.subscribe(), None);
         loop {
             let progress = blocks.borrow_and_update().progress.clone();
             if far_enough(&progress) {
                 return Ok(progress);
             }
-            self.fetch_all(tallies(&progress)).await?;
+            self.fetch_all(tallies(&progress, seen.as_ref())).await?;
+            seen = progress.mix().cloned();
             let _ = blocks.changed().await;
         }
     }
 
     async fn add_up(&self, progress: &Arc<Progress>, at_seal: Usage) -> Result<Published, Error> {
-        self.fetch_all(tallies(progress)).await?;
+        self.fetch_all(tallies(progress, None)).await?;
         self.compare_attempts(progress).await?;
         loop {
             let (files, threads, ended) =
@@ -273,9 +274,11 @@ impl Results {
     }
 }
 
-fn tallies(progress: &Progress) -> Vec<Held> {
+/// The accepted tallies of the tracks that have changed since the mix was `seen`.
+fn tallies(progress: &Progress, seen: Option<&Mix>) -> Vec<Held> {
     let Some(mix) = progress.mix() else { return Vec::new() };
-    mix.batch_ids().filter_map(|batch| mix.tally(batch)).collect()
+    let batches = mix.changed_since(seen).flat_map(|attempt| attempt.track().layout().batch_ids());
+    batches.filter_map(|batch| mix.tally(batch)).collect()
 }
 
 fn outputs(progress: &Progress) -> Vec<Held> {

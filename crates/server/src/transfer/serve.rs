@@ -1,6 +1,6 @@
 //! Serving blobs to other nodes: from their files, or from memory while they are still arriving.
 
-use std::{io, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 use axum::{
     Router,
@@ -13,6 +13,7 @@ use axum::{
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use hex::FromHex;
+use parking_lot::Mutex;
 use parmix_core::{Core, disk::Disk, peers::Pieces, tuning::download::REQUESTS_PER_PEER};
 use parmix_crypto::{Digest, sign::Signature};
 use parmix_protocol::{Blob, Round, chain::NodeId};
@@ -32,6 +33,8 @@ struct Service {
     arriving: Arc<Arriving>,
     stored: Stored,
     quota: Quota<NodeId>,
+    /// Each peer's last true pass, so that thousands of small requests cost one check of a signature.
+    passes: Mutex<BTreeMap<NodeId, Digest>>,
 }
 
 #[derive(Deserialize)]
@@ -46,7 +49,8 @@ pub(crate) fn router(core: Arc<Core>, files: Arc<Files>, arriving: Arc<Arriving>
     let quota = Quota::new(usize::MAX, 2 * REQUESTS_PER_PEER);
     let stored = Stored::new(files.clone());
     let (round, me) = (core.ledger().round().clone(), core.ledger().me());
-    let service = Arc::new(Service { core, round, me, files, arriving, stored, quota });
+    let passes = Mutex::default();
+    let service = Arc::new(Service { core, round, me, files, arriving, stored, quota, passes });
     Router::new().route("/blobs/{digest}", get(pieces)).with_state(service)
 }
 
@@ -87,9 +91,15 @@ async fn pieces(
 impl Service {
     fn sender(&self, headers: &HeaderMap) -> Option<NodeId> {
         let (from, signature) = headers.get(PASS_HEADER)?.to_str().ok()?.split_once(' ')?;
-        let (from, signature) = (NodeId(from.parse().ok()?), FromHex::from_hex(signature).ok()?);
-        let signed = pass_digest(self.round.id(), from, self.me);
-        self.round.node(from)?.key.verify(&signed.0, &Signature(signature)).ok().map(|()| from)
+        let (from, signature) = (NodeId(from.parse().ok()?), <[u8; 64]>::from_hex(signature).ok()?);
+        // Hashes are compared, so that the time taken tells a stranger nothing of the pass.
+        let pass = Digest::of(&signature);
+        if self.passes.lock().get(&from) != Some(&pass) {
+            let signed = pass_digest(self.round.id(), from, self.me);
+            self.round.node(from)?.key.verify(&signed.0, &Signature(signature)).ok()?;
+            self.passes.lock().insert(from, pass);
+        }
+        Some(from)
     }
 }
 

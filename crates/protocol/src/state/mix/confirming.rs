@@ -12,7 +12,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use parmix_crypto::{BatchId, Digest, ServerId};
 
-use super::{Attempt, Mix};
+use super::{Attempt, Condition, Mix};
 use crate::{Invalid, Task, encode::encode};
 
 /// A group of tracks whose decryption waits for confirmations.
@@ -38,14 +38,14 @@ impl Mix {
             return waiting;
         }
         for has_questions in [true, false] {
-            let group =
-                Vec::from_iter(self.attempts().filter(|it| it.has_questions() == has_questions));
-            let is_mixed = group.iter().all(|attempt| attempt.is_shuffled());
-            let is_released = group.iter().all(|attempt| attempt.may_decrypt);
+            let is_mixed = !self.group_is(has_questions, Condition::Unshuffled);
+            let is_released = !self.group_is(has_questions, Condition::Unreleased);
             // The comments wait for the answers, so that the board up to those holds no decrypted comment.
             if !is_mixed || is_released || !(has_questions || self.answers_were_published) {
                 continue;
             }
+            let group =
+                Vec::from_iter(self.attempts().filter(|it| it.has_questions() == has_questions));
             let digest = self.digest_of(&group);
             let alone = |&it: &&Attempt| (it.track.layout().first_batch(), self.digest_of(&[it]));
             waiting.push(ToConfirm {
@@ -84,17 +84,15 @@ impl Mix {
 
     /// Draws the consequences of an accepted offer or a confirmation. A remix takes none of them back.
     pub(super) fn release_for_decryption(&mut self) {
-        let questions_are_mixed = !self.is_early && self.questions().all(Attempt::is_shuffled);
+        let questions_are_mixed = !self.is_early && !self.group_is(true, Condition::Unshuffled);
         self.questions_were_mixed |= questions_are_mixed;
         self.answers_were_published |= self.answers_are_published();
         for group in self.to_confirm() {
             if group.confirmed_by.len() < self.round.confirmations_needed() {
                 continue;
             }
-            for attempt in &mut self.attempts {
-                if group.attempts.iter().any(|&(batch, _)| attempt.track.layout().contains(batch)) {
-                    Arc::make_mut(attempt).may_decrypt = true;
-                }
+            for (batch, _) in group.attempts {
+                self.change_attempt(batch, |attempt| Arc::make_mut(attempt).may_decrypt = true);
             }
         }
     }

@@ -147,10 +147,14 @@ impl Mix {
             }
         }
         let threshold = self.round.threshold();
-        let Some(attempt) = self.attempt_mut(task.batch()).map(Arc::make_mut) else { return };
-        attempt.store(offered, threshold);
+        self.change_attempt(task.batch(), |attempt| {
+            let attempt = Arc::make_mut(attempt);
+            attempt.store(offered, threshold);
+            if is_accepted {
+                attempt.accept(OfferId { task, author });
+            }
+        });
         if is_accepted {
-            attempt.accept(OfferId { task, author });
             self.release_for_decryption();
         }
     }

@@ -80,9 +80,10 @@ impl Mix {
             return Err(Invalid::OutOfTurn);
         }
         let all_batches = self.track_of_batch.len() as u32;
-        let attempt = self.attempt_mut(loss.batch).ok_or(Invalid::NotRecorded)?;
+        let attempt = self.attempt_of(loss.batch).ok_or(Invalid::NotRecorded)?;
         let track = attempt.track.next_attempt(all_batches).ok_or(Invalid::OutOfTurn)?;
-        let replaced = std::mem::replace(attempt, Attempt::begin(track));
+        let replace = |attempt: &mut _| std::mem::replace(attempt, Attempt::begin(track));
+        let replaced = self.change_attempt(loss.batch, replace).ok_or(Invalid::NotRecorded)?;
         let servers = remix.0.iter().map(|consent| consent.server).collect();
         self.remixes.push(Arc::new(Remixed { height, lost, servers, replaced }));
         Ok(())
