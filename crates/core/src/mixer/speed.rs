@@ -6,7 +6,7 @@ use super::Mixer;
 use crate::{peers::Contact, tuning::repeat::STATEMENT_MS};
 
 /// A shuffle is as much work as this many checks.
-const CHECKS_PER_SHUFFLE: u64 = 5;
+const CHECKS_PER_SHUFFLE: u64 = 3;
 
 impl Mixer {
     /// The statement, if it is time to send it. It waits until a closing period before the seal, so that it also shows who is alive.
