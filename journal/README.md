@@ -92,6 +92,8 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [a-member-tries-registers](a-member-tries-registers.md): 2,000 pages behind one address, and rounds that change under a member
 - [a-heap-for-each-thread](a-heap-for-each-thread.md): a series' memory grew in glibc's 200 heaps
 - [a-long-roll-on-a-node](a-long-roll-on-a-node.md): a start that does not read the roll, and peers that send it in turn
+- [no-bundles](no-bundles.md): why small tracks share no statement in the record, and what a small track costs
+- [a-chain-of-named-outputs](a-chain-of-named-outputs.md): a meeting's timeline, and the checked model of a design that is not built yet
 - [a-meetings-timeline](a-meetings-timeline.md): a meeting's wait was four proofs on two threads each, one after another; and why a series' first receipts are slow
 - [catching-up-at-the-links-rate](catching-up-at-the-links-rate.md): reading ahead, and sending a lagging node less
 - [resuming-a-round](resuming-a-round.md): a checkpoint made of the blocks without their ballots, over files that only grow
@@ -843,6 +845,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [906](bug-906-the-printed-report.md), fixed: the printed report lost columns, and the terminal overstated the crowd
 - [907](bug-907-a-search-that-denied.md), fixed: the search denied comments that were there
 - [915](bug-915-a-dead-second-address.md), fixed: a name's dead second address delayed a node's return
+- [913](bug-913-a-queue-is-no-lateness.md), fixed: with hundreds of constituencies, honest servers repeated each other's shuffles
 - [914](bug-914-a-log-that-nobody-reads.md), fixed: a log that nobody read stopped a node
 - [918](bug-918-small-falsehoods-of-the-pages.md), fixed in part: small falsehoods and dead ends of the pages
 - [887](bug-887-a-false-help-text.md), fixed: the help of `submit` offered a way that is refused

@@ -8,7 +8,7 @@ use parmix_crypto::{ServerId, Step};
 use parmix_protocol::{Held, Mix, OfferId, Offered, Progress, Task, layout::Layout};
 
 use super::Mixer;
-use crate::scheduler::{Duty, current};
+use crate::scheduler::Duty;
 
 /// Blobs, with the task that they are wanted for and this server's place in the line for it. The place of
 /// an author is 0, and its checkers follow.
@@ -18,7 +18,7 @@ impl Mixer {
     /// `expected` is `mix` with the offers that are on their way to the board.
     pub(super) fn wanted(&self, progress: &Progress, mix: &Mix, expected: &Mix) -> Vec<Held> {
         let mut wants = self.for_duties(progress, expected);
-        for attempt in current(mix).attempts() {
+        for attempt in self.scheduler.open_tracks(mix) {
             wants.extend(self.for_second_phase(progress, mix, attempt.track().layout()));
         }
         wants.extend(self.for_combining(progress, expected));
@@ -93,7 +93,8 @@ impl Mixer {
             (combiners.first() == Some(&self.me))
                 .then(|| (task, 0, shares.flat_map(Offered::held).collect()))
         };
-        mix.due().filter_map(want).collect()
+        let due = self.scheduler.open_tracks(mix).flat_map(|attempt| mix.due_in(attempt));
+        due.filter_map(want).collect()
     }
 
     /// This server's place, from 1 to T, among those who are first called to check an offer.

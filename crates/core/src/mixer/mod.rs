@@ -181,6 +181,11 @@ impl Mixer {
         plan
     }
 
+    /// See [`Scheduler::walks`].
+    pub fn walks(&self) -> u64 {
+        self.scheduler.walks()
+    }
+
     /// Takes the outcome of a job.
     ///
     /// # Errors

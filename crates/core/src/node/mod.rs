@@ -270,6 +270,11 @@ impl Core {
         }
     }
 
+    /// A measure of the work that its plans have taken: see [`Scheduler::walks`](crate::scheduler::Scheduler::walks).
+    pub fn planning_work(&self) -> u64 {
+        self.mixer.as_ref().map_or(0, |mixer| mixer.lock().walks())
+    }
+
     /// Locks the part that steers downloads, and returns it with the time to give to its methods.
     pub fn peers(&self, now: Now) -> (MutexGuard<'_, Peers>, u64) {
         let mut peers = self.peers.lock();

@@ -8,6 +8,7 @@ pub(super) type Calls = BTreeMap<ServerId, Call>;
 
 /// A server is waited for twice: until it delivers, and then, if it delivered an offer, until the offer
 /// is accepted or used.
+#[derive(Clone)]
 pub(super) struct Call {
     pub(super) at_ms: u64,
     /// Whether the server's offer or verdict is on the board.
@@ -76,6 +77,10 @@ impl Call {
             self.waited_ms += counted_ms;
             self.total_ms += counted_ms;
         }
+    }
+
+    pub(super) fn excuse(&mut self, excused_ms: u64) {
+        self.waited_ms = self.waited_ms.saturating_sub(excused_ms);
     }
 
     pub(super) fn deliver(&mut self) {

@@ -23,7 +23,7 @@ use crate::tuning::delay::{FREE_MS, FREE_PERCENT, LIMIT_FLOOR_MS};
 
 #[derive(Default)]
 pub(super) struct Demotions {
-    pub(super) timed_out: BTreeSet<(ServerId, Queue)>,
+    timed_out: BTreeSet<(ServerId, Queue)>,
     /// Those whose total delay is over the limit, or who have starved too many.
     slowest: BTreeSet<ServerId>,
     total_ms: BTreeMap<ServerId, u64>,
@@ -34,6 +34,8 @@ pub(super) struct Demotions {
     /// How long duties usually take from the call.
     usual: BTreeMap<Queue, Times>,
     speeds: Speeds,
+    /// How often a server has been demoted or restored.
+    changes: u64,
 }
 
 impl Demotions {
@@ -41,10 +43,23 @@ impl Demotions {
         self.timed_out.contains(&(server, queue)) || self.slowest.contains(&server)
     }
 
+    pub(super) fn changes(&self) -> u64 {
+        self.changes
+    }
+
+    pub(super) fn demote(&mut self, server: ServerId, queue: Queue) {
+        self.changes += u64::from(self.timed_out.insert((server, queue)));
+    }
+
+    pub(super) fn restore(&mut self, server: ServerId, queue: Queue) {
+        self.changes += u64::from(self.timed_out.remove(&(server, queue)));
+    }
+
     /// A server that said it was fast has more seats, and each would cost a timeout. So its first demotes it.
     pub(super) fn note_timeout(&mut self, server: ServerId) {
         if self.speeds.get(server) > 1.0 {
-            self.timed_out.extend([(server, Queue::Making), (server, Queue::Checking)]);
+            self.demote(server, Queue::Making);
+            self.demote(server, Queue::Checking);
         }
     }
 
@@ -115,12 +130,13 @@ impl Demotions {
             }
         }
         worst.extend(over.into_iter().rev().map(|(&server, _)| server));
-        self.slowest.clear();
+        let before = std::mem::take(&mut self.slowest);
         for server in worst {
             if self.slowest.len() < max_demoted {
                 self.slowest.insert(server);
             }
         }
+        self.changes += u64::from(self.slowest != before);
     }
 
     pub(super) fn begin_group(&mut self, speeds: Speeds) {
@@ -129,6 +145,6 @@ impl Demotions {
     }
 }
 
-fn is_weighed(duty: Duty, call: &Call) -> bool {
+pub(super) fn is_weighed(duty: Duty, call: &Call) -> bool {
     !call.is_starved && matches!(duty.task(), Task::Shuffle { .. })
 }

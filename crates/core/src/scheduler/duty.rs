@@ -2,15 +2,17 @@
 
 use std::{
     cell::LazyCell,
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
 };
 
 use parmix_crypto::{ServerId, Step};
-use parmix_protocol::{Mix, OfferId, Offered, Progress, Task};
+use parmix_protocol::{Attempt, Mix, OfferId, Offered, Progress, Task};
 
 use super::{
     group::{current, is_spare},
     routes::last_step_by,
+    window::Window,
 };
 
 /// Something that the round needs from some server.
@@ -82,11 +84,16 @@ pub(super) fn needed(progress: &Progress, mix: &Mix, duty: Duty) -> usize {
 }
 
 /// The tasks that can be done now, and the offers that still need judging.
-pub(super) fn open_duties(progress: &Progress, mix: &Mix) -> BTreeSet<Duty> {
+pub(super) fn open_duties(
+    progress: &Progress,
+    mix: &Mix,
+    window: &Window,
+    strays: &StrayShares,
+) -> BTreeSet<Duty> {
     let threshold = progress.round().threshold();
     let unblamed = |server| !progress.blamed().contains_key(&server);
-    let group = current(mix);
-    let due = group.attempts().chain(group.beside()).flat_map(|attempt| mix.due_in(attempt));
+    let due =
+        window.attempts(mix).chain(current(mix).beside()).flat_map(|attempt| mix.due_in(attempt));
     let to_do = due.filter(|&task| match task {
         Task::Output { batch } => {
             let shares = mix.offers_for(Task::Share { batch });
@@ -99,7 +106,7 @@ pub(super) fn open_duties(progress: &Progress, mix: &Mix) -> BTreeSet<Duty> {
         let id @ OfferId { task, author } = offered.id();
         let needs_vouches = || {
             !matches!(task, Task::Share { .. })
-                && (group.contains(task.batch()) || is_spare(mix, task))
+                && (window.contains(mix, task.batch()) || is_spare(mix, task))
                 && mix.is_due(task)
         };
         let needs_verdict = match task {
@@ -108,7 +115,7 @@ pub(super) fn open_duties(progress: &Progress, mix: &Mix) -> BTreeSet<Duty> {
         };
         unblamed(author) && (needs_verdict || needs_vouches())
     });
-    let strays = stray_shares(mix)
+    let strays = (strays.0.values().filter_map(|&id| mix.offer(id)))
         .filter(|share| share.vouchers().len() < threshold && unblamed(share.id().author));
     to_do
         .map(Duty::Do)
@@ -153,18 +160,23 @@ pub(super) fn beaten_shuffles(
 
 /// One share of each server that has given any outside its committees. No combiner may ever look at those,
 /// so one is checked, and a liar gets named. Once a check of one has begun, that one stays the choice.
-fn stray_shares(mix: &Mix) -> impl Iterator<Item = &Offered> {
-    let mut chosen = BTreeMap::new();
-    for task in mix.batch_ids().map(|batch| Task::Share { batch }) {
-        let committee = LazyCell::new(|| committee(mix, task).0);
-        for share in mix.offers_for(task).filter(|share| !committee.contains(&share.id().author)) {
-            let best = chosen.entry(share.id().author).or_insert(share);
-            if share.vouchers().len() > best.vouchers().len() {
-                *best = share;
+#[derive(Default)]
+pub(super) struct StrayShares(BTreeMap<ServerId, OfferId>);
+
+impl StrayShares {
+    pub(super) fn update(&mut self, mix: &Mix, changed: &[&Attempt]) {
+        let rank = |share: &Offered| (share.vouchers().len(), Reverse(share.id()));
+        let batches = changed.iter().flat_map(|attempt| attempt.track().layout().batch_ids());
+        for task in batches.map(|batch| Task::Share { batch }) {
+            let committee = LazyCell::new(|| committee(mix, task).0);
+            for share in mix.offers_for(task).filter(|it| !committee.contains(&it.id().author)) {
+                let chosen = self.0.entry(share.id().author).or_insert(share.id());
+                if mix.offer(*chosen).map(rank) < Some(rank(share)) {
+                    *chosen = share.id();
+                }
             }
         }
     }
-    chosen.into_values()
 }
 
 /// The servers that have shuffled a task's batch in the task's phase, and how many are still to come after

@@ -19,13 +19,14 @@ pub struct Group<'a> {
 /// The group that servers work on: that of the first track that is not published. While an embargo holds the
 /// questions back after their last shuffle, they go on to the comments.
 pub fn current(mix: &Mix) -> Group<'_> {
-    let has_work = |attempt: &&Attempt| {
-        if mix.is_early() {
-            return !attempt.has_passed_phase_one();
-        }
-        if mix.is_embargoed() { !attempt.is_shuffled() } else { !attempt.is_published() }
+    let first = if mix.is_early() {
+        mix.attempts().find(|attempt| !attempt.has_passed_phase_one())
+    } else if mix.is_embargoed() {
+        mix.first_unshuffled()
+    } else {
+        mix.first_unpublished()
     };
-    let first = mix.attempts().find(has_work).or(mix.attempts().next_back());
+    let first = first.or_else(|| mix.attempts().next_back());
     let has_questions = first.is_some_and(Attempt::has_questions);
     Group { mix, has_questions }
 }
@@ -52,18 +53,6 @@ impl<'a> Group<'a> {
         let were_begun =
             !self.mix.is_early() && comments.track().layout().early_batches().len() > 0;
         (self.has_questions && were_begun).then_some(comments)
-    }
-
-    /// Every batch of those.
-    pub fn batch_ids(self) -> impl Iterator<Item = BatchId> {
-        self.attempts().flat_map(|attempt| attempt.track().layout().all_batches())
-    }
-
-    /// Whether `batch` is one of those.
-    pub fn contains(self, batch: BatchId) -> bool {
-        self.mix
-            .attempt_of(batch)
-            .is_some_and(|attempt| attempt.has_questions() == self.has_questions)
     }
 }
 

@@ -10,7 +10,6 @@ use parmix_protocol::{Mix, OfferId, Progress, Task, layout::Layout};
 
 use super::{
     Duty,
-    group::Group,
     routes::{Routes, starting_at},
     speeds::Speeds,
 };
@@ -33,8 +32,9 @@ impl Order {
 
     /// Stand-ins alone would hand all the batches of failed neighbours to one server, and with them their later steps
     /// and their decryption to the few after it. Spreading them needs agreement on who has failed, so that is read
-    /// from the board and not from heartbeats.
-    pub(super) fn update(&mut self, progress: &Progress, mix: &Mix) {
+    /// from the board and not from heartbeats. Returns whether any route may have changed.
+    pub(super) fn update(&mut self, progress: &Progress, mix: &Mix) -> bool {
+        let before = self.in_phase_one.len();
         for layout in std::mem::take(&mut self.in_phase_one) {
             match self.passed_over(mix, layout) {
                 None => self.in_phase_one.push(layout),
@@ -51,6 +51,7 @@ impl Order {
                 Some(_) => {}
             }
         }
+        self.in_phase_one.len() < before
     }
 
     /// Every server that may do a duty, in the order in which they are called.
@@ -71,12 +72,17 @@ impl Order {
         starting_at(self.routes.of(mix, duty.task()), first).filter(eligible).collect()
     }
 
-    /// Of the offers that an author made out of turn at the step of `id`, the task of the one to check. One such offer
+    /// Of the offers that an author made out of turn for `batches` at the step of `id`, the task of the one to check. One such offer
     /// of each server is checked at each step, so that a liar gets named. Every node picks the same one: the first
     /// that is still open, and none once one of them has been accepted.
-    pub(super) fn spot_check(&self, mix: &Mix, id: OfferId) -> Option<Task> {
+    pub(super) fn spot_check(
+        &self,
+        mix: &Mix,
+        id: OfferId,
+        batches: impl Iterator<Item = BatchId>,
+    ) -> Option<Task> {
         let mut first_open = None;
-        for batch in Group::of(mix, id.task.batch()).batch_ids() {
+        for batch in batches {
             let task = match id.task {
                 Task::Shuffle { step, .. } => Task::Shuffle { batch, step },
                 _ => Task::Output { batch },

@@ -4,22 +4,21 @@
 //! that waits knows within seconds. A checker that reports a stalled download is replaced. The author is demoted only
 //! after T+1 such reports.
 
-use std::collections::BTreeMap;
-
 use parmix_crypto::ServerId;
 use parmix_protocol::{Mix, OfferId, Offered, Task};
 
-use super::{Calls, Duty, Scheduler};
+use super::{Duty, Scheduler};
 
 impl Scheduler {
     /// Doubts each checker that is starved of its offer, and each share that its combiner is starved of.
-    pub(super) fn note_starved(&mut self, mix: &Mix, duties: &mut BTreeMap<Duty, Calls>) {
+    pub(super) fn note_starved(&mut self, mix: &Mix) {
         let is_starved = |server: ServerId, offered: &Offered| {
             let mut blobs = offered.offer().blobs.iter();
             blobs.any(|&blob| self.contact.starved.contains(&(server.into(), blob)))
         };
         let mut withheld: Vec<(OfferId, ServerId)> = Vec::new();
-        for (&duty, calls) in duties.iter_mut() {
+        let has_reports = !self.contact.starved.is_empty();
+        for (&duty, calls) in self.duties.iter_mut().take_while(|_| has_reports) {
             for (&server, call) in calls.iter_mut().filter(|(_, call)| call.is_pending()) {
                 let needed: Vec<_> = match duty {
                     Duty::Check(id) => mix.offer(id).into_iter().collect(),
@@ -42,7 +41,7 @@ impl Scheduler {
             self.demotions.starved_by.entry(author).or_default().insert(server);
             // Nobody vouches for a share, so its combiner's report is all the evidence that there can be.
             if matches!(task, Task::Share { .. })
-                && let Some(calls) = duties.get_mut(&Duty::Do(task))
+                && let Some(calls) = self.duties.get_mut(&Duty::Do(task))
                 && let Some(call) = calls.get_mut(&author)
             {
                 call.is_late = true;

@@ -12,7 +12,7 @@ use super::{
     speeds,
 };
 use crate::tuning::timeout::{
-    FLOOR_MS, LEAST_EXCUSED_MS, SLACK, UNMEASURED_MS_PER_ROW, UNMEASURED_SLACK,
+    FLOOR_MS, JOBS_FOR_PACE, LEAST_EXCUSED_MS, SLACK, UNMEASURED_MS_PER_ROW, UNMEASURED_SLACK,
 };
 
 const POINT_BYTES: u64 = 32;
@@ -29,6 +29,16 @@ pub(super) struct Timeouts {
     checks: Times,
     /// When each batch's latest shuffle was offered.
     offered_ms: BTreeMap<BatchId, u64>,
+    /// Each server's first small jobs.
+    first_jobs: BTreeMap<ServerId, FirstJobs>,
+    /// The usual time from one of those to the next.
+    pace_ms: u64,
+}
+
+struct FirstJobs {
+    called_ms: u64,
+    count: u64,
+    took_ms: u64,
 }
 
 impl Timeouts {
@@ -81,14 +91,27 @@ impl Timeouts {
         }
     }
 
-    /// How much waiting a delivery excuses: all if its batch is large, and otherwise that batch's part of a timeout.
+    /// Notes that `server` has delivered a small job. Only its first few count: it has a queue then, whatever liars do, and
+    /// the heaviest tracks come first.
+    pub(super) fn note_small(&mut self, mix: &Mix, server: ServerId, called_ms: u64, now_ms: u64) {
+        let first =
+            self.first_jobs.entry(server).or_insert(FirstJobs { called_ms, count: 0, took_ms: 0 });
+        if first.count < JOBS_FOR_PACE {
+            (first.count, first.took_ms) = (first.count + 1, now_ms - first.called_ms);
+            let paces = self.first_jobs.values().map(|first| first.took_ms / first.count);
+            self.pace_ms = usual(paces.collect(), usize::from(mix.phase_steps()) - 1).unwrap_or(0);
+        }
+    }
+
+    /// How much waiting a delivery excuses: all if its batch is large, and otherwise that batch's part of a timeout, and what any job costs.
     /// A whole timeout for each small batch would let one liar hold up a round with many constituencies for hours.
     pub(super) fn excused_ms(&self, mix: &Mix, duty: Duty) -> u64 {
         if self.learns_from(mix, duty) {
             return u64::MAX;
         }
         let weight = weight(mix, duty.task().batch());
-        LEAST_EXCUSED_MS + self.limit_ms(duty.queue()).saturating_mul(weight) / self.max_weight
+        let part_ms = self.limit_ms(duty.queue()).saturating_mul(weight) / self.max_weight;
+        LEAST_EXCUSED_MS.max(SLACK * self.pace_ms) + part_ms
     }
 
     /// A shorter timeout: the usual time of a shuffle plus [`FLOOR_MS`], once that time is known.
@@ -123,16 +146,19 @@ impl Times {
         self.usual_ms
     }
 
-    /// The usual time is the median of the servers' own medians, so a server that delivers often counts
-    /// once. It is never one of the quickest `liars`, who could otherwise make honest servers look late.
+    /// The usual time is that of the servers' own medians, so a server that delivers often counts once.
     fn note_among(&mut self, server: ServerId, took_ms: u64, liars: usize) {
         let own = self.sorted_ms.entry(server).or_default();
         own.insert(own.partition_point(|&other| other < took_ms), took_ms);
         let medians = self.sorted_ms.values().filter_map(|own| own.get(own.len() / 2).copied());
-        let mut medians: Vec<_> = medians.collect();
-        medians.sort_unstable();
-        self.usual_ms = medians.get(liars.max(medians.len() / 2)).copied();
+        self.usual_ms = usual(medians.collect(), liars);
     }
+}
+
+/// The median of one time for each server. It is never one of the quickest `liars`, who could otherwise make honest servers look late.
+fn usual(mut times_ms: Vec<u64>, liars: usize) -> Option<u64> {
+    times_ms.sort_unstable();
+    times_ms.get(liars.max(times_ms.len() / 2)).copied()
 }
 
 #[cfg(test)]
