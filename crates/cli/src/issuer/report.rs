@@ -90,8 +90,8 @@ impl<'a> Reporter<'a> {
                 let mut words = format!("{} ({})", self.news, self.place(slot));
                 if is_repeat {
                     words = format!(
-                        "keeps THE SAME code, and NOTHING WAS VOIDED. If it is lost too, or someone else may have seen it, \
-                         run `parmix issuer reissue`. This was done BEFORE: the member {words}"
+                        "{words}. This was done BEFORE, so it is THE SAME code as then. Send it, unless the member has it. If \
+                         they have lost it too, or someone else may have seen it, run `parmix issuer reissue`"
                     );
                     fields.insert("left_over".into(), json!(true));
                 } else if credential.version() > 1 + u8::from(slot.0 >= self.desk.people().count())

@@ -162,6 +162,20 @@ fn no_change_is_made_that_the_log_cannot_take() {
 }
 
 #[test]
+fn resuming_a_reissue_that_reached_the_board_says_that_the_letter_is_void_and_to_send_the_code() {
+    let (federation, organiser) = invited_vote(toml::Table::new());
+    let letter = &links(&organiser, "letters")["1"];
+    organiser.expect(1, "parmix issuer reissue 1 --patience 500 > /dev/full");
+    let said = organiser.expect(0, "parmix issuer resume");
+    assert!(said.contains("1 has a new credential, and any old one no longer works"), "{said}");
+    assert!(said.contains("Send it") && !said.contains("NOTHING WAS VOIDED"), "{said}");
+    open(&federation);
+    assert!(!votes(&organiser, &[letter]));
+    let shown = said.lines().find_map(|line| line.strip_prefix("  Link  ")).unwrap();
+    assert!(votes(&organiser, &[shown]));
+}
+
+#[test]
 fn a_second_loss_voids_the_first_replacement_and_resuming_a_reissue_voids_nothing_more() {
     let (mut federation, organiser) = invited_vote(toml::toml! { reissues = 5 });
     stall(&mut federation);
