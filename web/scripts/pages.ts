@@ -7,6 +7,7 @@ import { fileURLToPath } from "node:url";
 import { type BuildOptions, buildSync } from "esbuild";
 import { minify_sync } from "terser";
 import LANGUAGES from "../src/strings/languages.json";
+import { merged } from "./wordings.ts";
 
 export const WEB = fileURLToPath(new URL("..", import.meta.url));
 
@@ -96,11 +97,10 @@ function scriptOf(root: string, name: Name): string {
     JSON.parse(readFileSync(join(root, `src/strings/${file}.json`), "utf8"));
   const keys = Object.keys(read(`member.${LANGUAGES[0]}`)).filter((key) => canName(code, key));
   // A page compresses best if each language's words are together.
-  const texts = LANGUAGES.map((tag) =>
-    [read(`member.${tag}`), read(`member.messages.${tag}`)].map((words) =>
-      keys.map((key) => words[key] ?? "").join("|"),
-    ),
-  );
+  const texts = LANGUAGES.map((tag) => {
+    const [usual, twins] = [read(`member.${tag}`), read(`member.messages.${tag}`)];
+    return keys.map((key) => merged(usual[key]!, twins[key])).join("|");
+  });
   const words = { keys: keys.join("|"), texts };
   const worker = name === "audit" ? bundle(root, "src/audit/worker.ts") : "";
   const define = { MEMBER_WORDS: JSON.stringify(words), WORKER_SCRIPT: JSON.stringify(worker) };
@@ -112,8 +112,13 @@ function scriptOf(root: string, name: Name): string {
   const mangleProps = new RegExp(`^(${privateNames(bundle(root, entry, define)).join("|")})$`);
   // A field that is declared with no value would keep its long name.
   const tsconfigRaw = { compilerOptions: { useDefineForClassFields: false } };
-  const script = withoutErrorTexts(bundle(root, entry, define, { mangleProps, tsconfigRaw }));
-  return shortened(withNumberedKeys(withoutEnsuredTexts(root, script), keys));
+  const script = withoutErrorTexts(bundle(root, entry, {}, { mangleProps, tsconfigRaw }));
+  const short = shortened(
+    withNumberedKeys(withoutEnsuredTexts(root, withoutSquareRoots(script)), keys),
+  );
+  // In the middle of the code, the words would put its first half out of gzip's reach.
+  const last = `function words(){return{keys:"${words.keys}",texts:${JSON.stringify(texts)}}}`;
+  return `${short.replace("MEMBER_WORDS", "words()")};${last}`;
 }
 
 /** Terser drops what is left of errors' messages, and picks names that compress better than esbuild's. */
@@ -162,6 +167,13 @@ const withNumberedKeys = (code: string, keys: string[]) =>
 /** Empties the literal with which an error's message begins. Those are mostly the libraries', and no member sees one. */
 const withoutErrorTexts = (code: string) =>
   code.replace(/(?<=new (Type|Range)?Error\()("[^"\\]*"|'[^'\\]*'|`[^`\\]*`)(?=[)+])/g, '""');
+
+/**
+ * Drops the library's square root for any field, which takes four algorithms with it. Only a curve that has no root
+ * of its own would call it, and Curve25519 has one.
+ */
+const withoutSquareRoots = (code: string) =>
+  code.replace(/\bsqrt\([\w$]+\)\{let [\w$]+=[\w$]+\.get\(this\);[^{}]*\}/, "");
 
 /** Drops the sentences that our own code gives to `ensure`, likewise. */
 function withoutEnsuredTexts(root: string, code: string): string {

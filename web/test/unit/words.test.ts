@@ -3,6 +3,8 @@ import { readFileSync, readdirSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { WEB } from "../../scripts/pages.ts";
+import { merged } from "../../scripts/wordings.ts";
+import { wordingOf } from "../../src/member/twins.ts";
 import { splitLinks } from "../../src/ui/links.ts";
 import { OF_VOTES } from "../support/member.ts";
 
@@ -45,6 +47,16 @@ test("a round with no questions has no string that speaks of ballots or votes", 
       .map(([key]) => `give ${key} a wording about messages, in src/strings/${twin}`);
   });
   assert.deepEqual(faults, []);
+});
+
+test("each of the members' strings and its twin come out of a page as they went in", () => {
+  for (const tag of ["en", "fr"]) {
+    const twins = read(`member.messages.${tag}.json`);
+    for (const [key, usual] of Object.entries(read(`member.${tag}.json`))) {
+      const both = merged(usual, twins[key]);
+      assert.deepEqual([wordingOf(both, false), wordingOf(both, true)], [usual, twins[key] ?? ""]);
+    }
+  }
 });
 
 const links = (text: string) => splitLinks(text).flatMap(({ href }) => href ?? []);
