@@ -105,7 +105,11 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [version-3-on-separate-machines](version-3-on-separate-machines.md): version 3 on separate machines
 - [decryption-after-three-losses](decryption-after-three-losses.md): why the survivors' work cannot follow their speed
 - [second-copies-in-a-rush](second-copies-in-a-rush.md): slow receipts during a catch-up came from relays; a ration was built and left out
-- [several-votes](several-votes.md): a slot for each vote and one link for all; built, unreviewed, and kept as a patch
+- [several-votes](several-votes.md): a slot for each vote and one link for all; built, unreviewed, and replaced by the next two
+- [weights-by-bloc](weights-by-bloc.md): a weight belongs to a track and never to a ballot; exact shares; what a short bloc does
+- [electorates-and-proxies](electorates-and-proxies.md): both are lists in the manifest, and a holder's code is a second key to the member's slot
+- [a-chair-for-one-vote](a-chair-for-one-vote.md): one round stays open from the post into the hall
+- [room-on-the-ballot-page](room-on-the-ballot-page.md): what saved 3 kB of the compressed page, and what did not
 - [three-runs-on-separate-machines](three-runs-on-separate-machines.md): the large rounds again, on new seeds
 - [what-a-correction-inherits](what-a-correction-inherits.md): withdrawals and marks for paper, as rules of the board
 - [allocators-and-receipts](allocators-and-receipts.md): more heaps and jemalloc gain little for their memory, so four heaps stay; and 5,000 browsers a second exhaust one host's memory

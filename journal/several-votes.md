@@ -1,6 +1,6 @@
 # Several votes for one member
 
-2027-01-08. In force.
+2027-01-08. Not in force: [weights](weights-by-bloc.md) and [proxies](electorates-and-proxies.md) were built in another way.
 
 **This is built, and is not in 0.4.0.** It changes the manifest, the link and `roll.map`, was ready only after those formats were frozen, and has had no review.
 [The patch](../bench/results/several-votes.patch) applies to commit `9d30f1da`, and has the code, the tests, the specification and a guide. The rest of this entry describes that patch.

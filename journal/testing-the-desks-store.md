@@ -26,7 +26,7 @@ Smaller ones:
 ## After the fixes
 
 The scenarios and the random kills were played again on the mended build ([bug 932](one-desk-one-store.md)), and none of the five came back. Conflicts are listed once.
-What stays: an `import` settles a conflict without showing the rival, and the last two small faults (933).
+What stays: an `import` settles a conflict without showing the rival, and the last two small faults (933). Of those, `resume` has since stopped saying that an old code still works.
 
 ## What held
 

@@ -56,15 +56,24 @@ class Census:
             home.inputs += 1
             home.late_inputs += member in home.late_slots
         self._min_inputs = manifest["min_inputs"]
+        self.blocs = manifest["form"].get("weighting", {}).get("blocs", [])
 
     def home(self, member):
         """The number of this slot's constituency."""
         return bisect_right(self._ends, member) % len(self.all)
 
-    def pool(self):
+    def of_bloc(self, bloc: dict[str, Any]) -> list[Constituency]:
+        return [self.all[number] for number in bloc["constituencies"]]
+
+    def alike(self) -> list[list[Constituency]]:
+        """The constituencies that may share a common track: all of them, or each bloc that has an input."""
+        blocs = [own for own in map(self.of_bloc, self.blocs) if any(one.inputs for one in own)]
+        return blocs if self.blocs else [self.all]
+
+    def pool(self, among=None):
         """The short constituencies and as many of the largest others as they need. It may still be too small."""
-        pool = [one for one in self.all if one.is_short]
-        others = sorted((one for one in self.all if not one.is_short), key=lambda one: (-one.count, one.number))
+        pool = [one for one in among or self.all if one.is_short]
+        others = sorted((one for one in among or self.all if not one.is_short), key=lambda one: (-one.count, one.number))
         floor = 0
         if any(one.inputs for one in pool):
             floor = 2 * sum(one.inputs for one in self.all) // 5 + max(one.need for one in pool)
@@ -74,4 +83,9 @@ class Census:
 
     @property
     def has_too_few(self):
-        return not hides_its_members(self.pool()) or sum(one.count for one in self.all) < self._min_inputs
+        is_exposed = any(map(self._is_short, self.blocs)) if self.blocs else not hides_its_members(self.pool())
+        return is_exposed or sum(one.count for one in self.all) < self._min_inputs
+
+    def _is_short(self, bloc: dict[str, Any]) -> bool:
+        own = self.of_bloc(bloc)
+        return not bloc.get("open") and own in self.alike() and sum(one.count for one in own) < bloc["min_inputs"]

@@ -25,6 +25,7 @@ def wanted(manifest: dict[str, Any], rows: int, unit: int) -> int:
 
 def inputs_and_known(manifest: dict[str, Any], census: Any, group: list[Any]) -> tuple[int, int]:
     inputs, known = sum(one.inputs for one in group), sum(min(one.assumed_known, one.inputs) for one in group)
+    known = max([known, *(min(it["assumed_known"], inputs) for it in census.blocs if census.of_bloc(it) == group)])
     return inputs, max(known, manifest["assumed_known"]) if len(group) == len(census.all) else known
 
 

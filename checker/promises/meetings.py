@@ -1,6 +1,8 @@
 """Annual meetings: uneven constituencies, rules and an embargo, while nodes fail or lie."""
 
 from functools import partial
+from random import Random
+from typing import Any
 
 from .deadlines import crowd_the_period
 from .rehearsal import is_good, witnesses_of
@@ -193,3 +195,40 @@ def small_regions(_):
     settings = SMALL | {"window_s": 4, "comments": "apart", "reveal_s": 6, "batches": 8}
     four = partial(divide, shares=(60, 5, 25, 10), margins={1: -1})
     return Scenario([], settings, 600, wiped_after_result=[1], operate=restart, divide=four)
+
+
+def weigh(random: Random, settings: dict[str, Any], by_shares: bool = False) -> dict[str, Any]:
+    """Three blocs in two colleges. The first has a pool of its own, and the last is open."""
+    divided = divide(random, settings, shares=(50, 5, 35, 10), margins={1: -1})
+    secret = {"assumed_known": 10, "min_inputs": 20}
+    blocs = [
+        {"constituencies": [0, 1], "weight": 1, "college": 0} | secret,
+        {"constituencies": [2], "weight": 3, "college": 1} | secret,
+        {"constituencies": [3], "weight": 40, "college": 0, "open": True, "assumed_known": 0, "min_inputs": 1},
+    ]
+    colleges: list[dict[str, Any]] = [{"name": "Investors"}, {"name": "Borrowers"}]
+    half = {"needs": "more_than", "share": {"numerator": 1, "denominator": 2}, "of": "votes"}
+    also = [half | {"college": 0, "of": "roll"}, half | {"college": 1}, half | {"by_head": True}]
+    motion, *elections = divided["wording"]["questions"]
+    motion["rule"] = {"decides": {"motion": half}, "also": also}
+    for election in elections:
+        election["rule"] = {"decides": {"seats": 2}}
+        if by_shares or "ranked" in election["kind"]:
+            del election["rule"]
+    for college, numerator in zip(colleges, (2, 1)) if by_shares else ():
+        college["share"] = {"numerator": numerator, "denominator": 3}
+    return divided | {"weighting": {"blocs": blocs, "colleges": colleges}}
+
+
+@scenario
+def shares_and_liars(random: Random) -> Scenario:
+    """Colleges with fixed shares, while two servers lie and a third loses its data."""
+    a, b, c = random.sample(range(9), 3)
+    faults = liar(a, "censor", "forge", "false-tally", "false-attest") + liar(b, "tag@step:1", "false-attest")
+    faults += [fault("kill", c, "step:1", 0, 1, disk="empty")]
+    return Scenario(faults, {"window_s": 20}, 5000, divide=partial(weigh, by_shares=True))
+
+
+@scenario
+def small_weights(_: Random) -> Scenario:
+    return Scenario([fault("kill", 2, "open", 1)], SMALL | {"window_s": 4}, 600, divide=weigh)

@@ -32,6 +32,8 @@ def the_constituencies_are_the_workloads(run):
     wanted = run.round.get("constituencies", [])
     if run.record.manifest["form"].get("by_constituency", False) != run.round.get("by_constituency", False):
         yield "the manifest and the workload differ on results by constituency"
+    if run.record.manifest["form"].get("weighting") != run.round.get("weighting"):
+        yield "the manifest and the workload differ on weights"
     if len(wanted) != len(listed(run)):
         yield f"the manifest has {len(listed(run))} constituencies, not {len(wanted)}"
     for one, it in zip(listed(run), wanted):
@@ -51,7 +53,8 @@ def the_tracks_of_a_column_share_no_input_and_leave_none_out(run):
     common = [it for it in said_tracks(run) if it["track"] in COMMON]
     local = [it for it in said_tracks(run) if it["track"] == "local"]
     with_questions = [one for one in listed(run) if one.questions]
-    for name, said, wanted in (("common", common, listed(run)), ("local", local, with_questions)):
+    mixed = sorted((one for alike in run.record.census.alike() for one in alike), key=lambda one: one.number)
+    for name, said, wanted in (("common", common, mixed), ("local", local, with_questions)):
         if sorted(number for it in said for number in it["constituencies"]) != [one.number for one in wanted]:
             yield f"the {name} tracks do not hold each constituency once"
         if sum(it["inputs"] for it in said) != sum(one.inputs for one in wanted):
@@ -61,6 +64,9 @@ def the_tracks_of_a_column_share_no_input_and_leave_none_out(run):
 @everywhere("T")
 def every_published_track_has_its_crowd(run):
     for it in said_tracks(run):
+        # A whole bloc has a least crowd of its own, without which the round must abort.
+        if it["track"] in COMMON and any(it["constituencies"] == bloc["constituencies"] for bloc in run.record.census.blocs):
+            continue
         if it["outcome"] == "published" and not hides_its_members([listed(run)[n] for n in it["constituencies"]]):
             yield f"the {it['track']} of constituencies {it['constituencies']} were published with too few inputs"
 

@@ -94,10 +94,10 @@ def settings_of(questions, comment_bytes=0):
 def columns(record):
     """Each track's name, its constituencies and its settings, in order."""
     form, census = record.manifest["form"], record.census
-    is_apart, groups = form["comments"] == "apart", [census.all]
-    if form.get("by_constituency"):
-        pool = census.pool()
-        groups = [[one] for one in census.all if one not in pool] + [pool] * bool(pool)
+    is_apart, groups = form["comments"] == "apart", []
+    for alike in census.alike():
+        pool = census.pool(alike) if form.get("by_constituency") else alike
+        groups += [[one] for one in alike if one not in pool] + [pool] * bool(pool)
     common = settings_of(form["questions"], 0 if is_apart else form["comment_bytes"])
     for group in sorted(groups, key=lambda group: group[0].number):
         yield "answers" if is_apart else "ballots", group, common
@@ -112,7 +112,7 @@ def first_attempts(record):
     manifest, census, early = record.manifest, record.census, early_work(record)
     everybody = sum(one.inputs for one in census.all)
     planned = [] if census.has_too_few else list(columns(record))
-    whole = ("comments",) if manifest["form"].get("by_constituency") else (*COMMON, "comments")
+    whole = ("comments",) if manifest["form"].get("by_constituency") or census.blocs else (*COMMON, "comments")
     split, numbers = {name: {} for name, *_ in planned if name in whole}, count()
     for sizes in early.early_sizes, early.late_sizes:
         for first_sizes in split.values():

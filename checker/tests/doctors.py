@@ -978,3 +978,9 @@ def comments_among_the_answers_blobs(run):
 @regional(serving.followers_verify_the_records_result)
 def no_record_of_the_answers(run):
     run.commands[-1]["code"] = 1
+
+
+@caught_by(outcomes.the_declared_outcomes_follow_from_the_ballots_and_the_rules, "small-weights")
+def count_a_weighted_motion_by_head(run):
+    majorities = run.record.result["declarations"][0]["majorities"]
+    majorities[0] = majorities[-1]

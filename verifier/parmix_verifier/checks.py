@@ -91,7 +91,7 @@ def confirm(state, receipt):
     if state.log.p:
         entry = shortened(entry, state.log.p)
     require(entry in state.inputs, "it is valid but is not in this record, so a quorum signed two boards")
-    return member_of(entry)
+    return state.manifest.voters.member_and_signer(member_of(entry))[0]
 
 
 def _check_entries(state, in_parallel):
@@ -148,7 +148,8 @@ def _replay(state):
 
 def _check_submission(state, submission, place):
     if reason := submission_failure(state.manifest, state.roll, state.keys.encryption, submission, state.log.p):
-        signers = [{"member": member_of(submission)}] if reason in ("bad-point", "bad-proof") else []
+        _, signer = state.manifest.voters.member_and_signer(member_of(submission))
+        signers = [{"member": signer}] if reason in ("bad-point", "bad-proof") else []
         raise Flaw("entry", f"{place} is not authentic: {reason}", signers)
 
 

@@ -1,10 +1,11 @@
 """Constituencies, and the slots that each has (3.4)."""
 
 from bisect import bisect_right
-from itertools import accumulate
+from itertools import accumulate, pairwise
 from typing import NamedTuple
 
 from .errors import require
+from .voters import Voters
 
 
 class Constituency(NamedTuple):
@@ -31,3 +32,8 @@ class Constituencies(list):
 
     def number_of(self, slot):
         return bisect_right(self._ends, slot) % len(self)
+
+    def electors_among(self, voters: Voters) -> tuple[list[int], list[int]]:
+        """How many of each one's slots are electors': on the roll, and late."""
+        counts = [voters.below(end) - voters.below(start) for start, end in pairwise([0, *self._ends])]
+        return counts[: len(self)], counts[len(self) :]

@@ -47,19 +47,20 @@ def submission_failure(manifest, roll, key, submission, p=None):
     """The first reason why a submission is not authentic, or None."""
     if len(submission) != submission_length(manifest, p) or not is_submission(submission):
         return "malformed"
-    member, versions = member_of(submission), versions_of(manifest, submission)
+    member, signer = manifest.voters.member_and_signer(member_of(submission))
+    versions = versions_of(manifest, submission)
     if max(versions) > LAST_VERSION:
         return "malformed"
-    if not all(roll.is_possible(member, version) for version in versions):
+    if not all(roll.is_possible(signer, version) for version in versions):
         return "not-on-roll"
-    if any(version > roll.version(member, issuer) for issuer, version in enumerate(versions)):
+    if any(version > roll.version(signer, issuer) for issuer, version in enumerate(versions)):
         return "early"
     head, words, tail = cut(submission)
     shown, chained = (words[:-32], chain_to_link(words)) if p else (words, chain(words))
     signatures_at = -64 * len(versions)
     message = tagged("parmix v3 submission signature", manifest.round + head + chained + tail[:signatures_at])
     for issuer, signature in enumerate(pieces(tail[signatures_at:], 64)):
-        if not signatures.is_valid(roll.key(member, issuer, versions[issuer]), message, signature):
+        if not signatures.is_valid(roll.key(signer, issuer, versions[issuer]), message, signature):
             return "bad-signature"
     failure = encryption_failure(manifest.round, key, member, shown, chained, tail[:64])
     return failure and f"bad-{failure}"
@@ -125,8 +126,8 @@ def read_opening(entry: bytes) -> int:
 def read_close(manifest: Manifest, entry: bytes) -> int:
     """The time of an authentic `Close` (5.5)."""
     require(len(entry) == 106 and entry[1] == 8, "it is malformed")
-    require(manifest.register is not None and manifest.series, "the round has no chair")
-    _check_act(manifest, entry, "chair", manifest.series["chair"])
+    require(manifest.register is not None and manifest.chair, "the round has no chair")
+    _check_act(manifest, entry, "chair", manifest.chair[0])
     return int.from_bytes(entry[34:42], "little")
 
 

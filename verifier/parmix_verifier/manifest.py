@@ -14,6 +14,8 @@ from .errors import Refused, require
 from .group import IDENTITY, is_point
 from .hashing import tagged
 from .signatures import is_strong
+from .voters import Voters
+from .weighting import Weighting, check_rules
 from .wordings import is_languages, is_line, is_prose, is_text
 
 VERSIONS = (3, 4, 5)
@@ -71,9 +73,23 @@ def _shape(languages):
     u16, u32, u64 = _unsigned(16), _unsigned(32), _unsigned(64)
     line, prose = partial(is_line, languages), partial(is_prose, languages)
     share = {"numerator": u32, "denominator": u32}
-    motion = {"needs": _among("more_than", "at_least"), "share": share, "of": _among("votes", "ballots", "roll")}
+    motion = {
+        "needs": _among("more_than", "at_least"),
+        "share": share,
+        "of": _among("votes", "ballots", "roll"),
+        "college": _Optional(u16),
+        "by_head": _Optional(_is_true),
+    }
+    bloc = {
+        "constituencies": [u16],
+        "weight": u32,
+        "college": _Optional(u16),
+        "open": _Optional(_is_true),
+        **dict.fromkeys(["assumed_known", "min_inputs"], u32),
+    }
     rule = {
         "decides": _either({"motion": motion}, {"seats": u16}),
+        "also": _optional_unless_empty([motion]),
         "least_turnout": _Optional(_either({"members": u32}, {"share": share})),
         "method": _Optional(_among("scottish")),
         "reserved": _optional_unless_empty([{"category": line, "seats": u16, "options": [u16]}]),
@@ -101,6 +117,9 @@ def _shape(languages):
         **dict.fromkeys(["register", "line"], _Optional(_hex)),
         "series": _Optional({"id": _hex, "number": u32, "chair": _hex, "least_window_ms": u64, "notice_ms": u64}),
         **dict.fromkeys(["follows", "withdrawals"], _Optional(_hex)),
+        "chair": _Optional({"key": _hex, "from_ms": u64, "notice_ms": u64}),
+        "electors": _Optional({"who": line, "members": u32, "slots": is_text}),
+        "proxies": _Optional({"most_each": u32, "held": [[u32]]}),
         "tolerate": u16,
         "servers": [_node(_hex)],
         "witnesses": [_node(_among(None))],
@@ -110,6 +129,9 @@ def _shape(languages):
             "comments": _among("together", "apart"),
             "constituencies": _optional_unless_empty([constituency]),
             "by_constituency": _Optional(_is_true),
+            "weighting": _Optional(
+                {"blocs": [bloc], "colleges": _optional_unless_empty([{"name": line, "share": _Optional(share)}])}
+            ),
         },
         "members": u32,
         "roll": _hex,
@@ -290,5 +312,36 @@ class Manifest:
         require(1 <= self.batches <= 512 and self.min_cell >= 1, "`batches` or `min_cell` is out of range")
         whole = Constituency(self.members, self.late_members, self.assumed_known, self.min_inputs)
         self.constituencies = Constituencies(m["form"], whole)
+        self._read_rule_book(m)
 
         self.setup = Setup(self.round, self.tolerate, self.form.width, tuple(box_keys))
+
+    def _read_rule_book(self, m: dict[str, Any]) -> None:
+        """Part 6."""
+        form, times = m["form"], m["times"]
+        slots = [one.members + one.late_members for one in self.constituencies if self.constituencies.are_listed]
+        self.weighting = Weighting(form["weighting"], slots) if "weighting" in form else None
+        self.voters = Voters(m, self.members + self.late_members)
+        common = [one.rule for one in self.form.common.form.questions if one.rule]
+        local = [one.rule for columns in self.form.local.values() for one in columns.form.questions if one.rule]
+        check_rules(common, self.weighting)
+        check_rules(local, None)
+        of_register = m.keys() & {"chair", "electors", "proxies"}
+        is_new = of_register or self.weighting or any(len(rule.motions) > 1 for rule in common + local)
+        require(self.version >= 5 or not is_new, "one of its fields needs version 5")
+        require(self.register or not of_register, "one of its fields needs a register")
+
+        # The key that can close it, its earliest close, and its least window.
+        self.chair = (self.series["chair"], self.open, self.series["least_window_ms"]) if self.series else None
+        if chair := m.get("chair"):
+            require(not self.series and not self.reveal, "it has a chair beside a series or an embargo")
+            require(is_strong(bytes.fromhex(chair["key"])), "the chair's key is not strong")
+            is_between = max(self.open, self.early_seal or 0) < chair["from_ms"] < self.close
+            has_lengths = 1000 <= chair["notice_ms"] < 2**52 and times["tolerance_ms"] >= 1000
+            require(is_between and has_lengths, "the chair's times are out of range")
+            self.chair = chair["key"], chair["from_ms"], (chair["from_ms"] - self.open) // 2
+
+    def entitled(self) -> list[int]:
+        """How many may vote in each constituency, before any change."""
+        on_roll, late = self.constituencies.electors_among(self.voters)
+        return [a + b for a, b in zip(on_roll, late, strict=True)] if self.voters.has_own else on_roll

@@ -68,7 +68,10 @@ def check_series(manifest: Manifest, data: bytes) -> None:
     """The manifest must already fit its register, which decides its nodes."""
     s, m = parse_series(data), manifest.fields
     _check_terms(s)
-    require(_smallest_round(s["template"], m).form.width <= s["width"], "its width leaves no room for a question")
+    smallest = _smallest_round(s["template"], m)
+    require(smallest.form.width <= s["width"], "its width leaves no room for a question")
+    is_guarded = _is_crowded(smallest) or s["announce_ms"] >= LEAST_ANNOUNCE_MS
+    require(is_guarded, "it has neither a large crowd nor an announcement")
 
     number, opens, closes = m["series"]["number"], m["times"]["open_ms"], m["times"]["close_ms"]
     words = {field: m[field] for field in ("title", "description") if field in m}
@@ -98,6 +101,17 @@ def check_series(manifest: Manifest, data: bytes) -> None:
     require(called == m, "the round differs from it in more than its wording and times")
 
 
+def _is_crowded(template: Manifest) -> bool:
+    """Whether each track that can be decrypted, and is secret, must hold over two fifths of those who may vote in it."""
+    entitled, blocs = template.entitled(), template.weighting.blocs if template.weighting else []
+    crowds = [(template.assumed_known, sum(entitled))]
+    crowds += [(bloc.assumed_known, sum(entitled[c] for c in bloc.constituencies)) for bloc in blocs if not bloc.open]
+    if template.constituencies.are_counted_apart:
+        are_open = {bloc.constituencies[0] for bloc in blocs if bloc.open}
+        crowds += [(one.assumed_known, entitled[c]) for c, one in enumerate(template.constituencies) if c not in are_open]
+    return all(known >= 2 * members // 5 for known, members in crowds)
+
+
 def _sort(question: Json) -> Json:
     """A question's kind and rule, with the numbers that go with its options as 0."""
     kind, rule = question["kind"], question.get("rule")
@@ -116,12 +130,9 @@ def _check_terms(s: Json) -> None:
     require(is_strong(bytes.fromhex(s["chair"])), "the chair's key is not strong")
     require(all(len(span) == 2 and span[0] < span[1] < 2**52 for span in s["hours"]), "its hours are out of order")
     require(LEAST_LENGTH_MS <= min(lengths) and max(*lengths, s["announce_ms"]) < 2**52, "a length is out of range")
-    crowds = [template, *(parts if "by_constituency" in form else [])]
-    is_crowded = all(crowd["assumed_known"] >= 2 * crowd["members"] // 5 for crowd in crowds)
-    require(is_crowded or s["announce_ms"] >= LEAST_ANNOUNCE_MS, "it has neither a large crowd nor an announcement")
     require("reveal_ms" not in times and "early_seal_ms" not in times, "it has an embargo or an early seal")
     require(not any(part.get("questions") for part in [form, *parts]), "it has questions of its own")
-    require("series" not in template and "follows" not in template, "it follows a round or a series")
+    require(not template.keys() & {"series", "follows", "chair"}, "it follows a round or a series, or has a chair")
 
 
 def _smallest_round(template: Json, m: Json) -> Manifest:

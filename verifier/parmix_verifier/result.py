@@ -10,6 +10,10 @@ from .tally import tally
 def result_of(state, outcome, counts):
     """`counts` has the counted rows of each track that is published."""
     result = {"round": state.manifest.round.hex(), "inputs": len(state.inputs)}
+    if by_proxy := sum(state.turnout.by_proxy):
+        result["by_proxy"] = by_proxy
+    if state.manifest.voters.has_own:
+        result["electorate"] = sum(state.roll.electorates())
     if state.manifest.constituencies.are_listed:
         result["constituencies"] = _constituencies(state.turnout, state.roll.electorates())
     if outcome.ending == "published":
@@ -32,7 +36,7 @@ def _constituencies(turnout, electorates):
         {
             "electorate": electorate,
             "inputs": turnout.inputs[c],
-            "late_inputs": turnout.inputs[c] - turnout.counts[c],
+            "late_inputs": turnout.inputs[c] - turnout.counts[c] - turnout.by_proxy[c],
             "short": turnout.is_short(c),
         }
         for c, electorate in enumerate(electorates)
@@ -68,7 +72,11 @@ def _published(state, mixes, counts):
     if mixes[-1].track.kind == "comments":
         result["comments"] = reports[mixes[-1].track]
 
-    declarations = _declarations(state, None, form.common.form, result["tally"], sum(electorates))
+    weighting, by_bloc = state.manifest.weighting, []
+    for bloc in weighting.blocs if weighting else []:
+        own = sum((counts[track] for track in common if track.constituencies[0] in bloc.constituencies), Counter())
+        by_bloc.append((tally(form.common.form, own), sum(electorates[c] for c in bloc.constituencies)))
+    declarations = _declarations(state, None, form.common.form, result["tally"], sum(electorates), weighting, by_bloc)
     for c, track in local.items():
         of_track = _declarations(state, c, track.form, reports[track]["tally"], electorates[c])
         declarations += [{"constituency": c, **declaration} for declaration in of_track]
@@ -96,9 +104,9 @@ def _aborted_track(constituency, turnout):
     return named | {"outcome": "aborted", "reason": "too-few-inputs"}
 
 
-def _declarations(state, constituency, form, counted, electorate):
+def _declarations(state, constituency, form, counted, electorate, *weighed):
     rules = {number: one.rule for number, one in enumerate(form.questions) if one.rule}
-    return [rule.declare(n, counted, electorate, state.withdrawn[constituency, n]) for n, rule in rules.items()]
+    return [rule.declare(n, counted, electorate, state.withdrawn[constituency, n], *weighed) for n, rule in rules.items()]
 
 
 def check_agrees(stored, computed, place="result"):

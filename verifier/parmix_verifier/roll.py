@@ -50,6 +50,12 @@ class Roll:
         require(not self.is_revoked(member), f"member {member} is revoked")
         require(member not in self.on_paper, f"member {member} votes on paper")
 
+    def check_may_vote(self, member: int) -> None:
+        require(member in self.manifest.voters, f"member {member} is no elector")
+        require(not self.is_late(member) or self._is_added(member), f"slot {member} is empty")
+        require(not self.is_revoked(member), f"member {member} is revoked")
+        require(member not in self.on_paper, f"member {member} votes on paper")
+
     def apply(self, change):
         if change.action == "move":
             self._apply(change._replace(action="revoke", pseudonym=None))
@@ -95,6 +101,7 @@ class Roll:
         self.revoked.add((member, issuer))
 
     def _mark(self, member, issuer):
+        require(member in self.manifest.voters, f"member {member} is no elector")
         require(self.marks[issuer] < self.manifest.paper, "the issuer has used all its marks")
         require(not self.is_late(member) or self._is_added(member), "not every issuer has added the slot")
         self.marks[issuer] += 1
@@ -124,6 +131,8 @@ class Roll:
 
     def electorates(self):
         """That of each constituency (4.2)."""
-        every = self.manifest.constituencies
-        added, revoked = (Counter(map(every.number_of, slots)) for slots in (self.added_slots(), self.revoked_slots()))
-        return [one.members + added[number] - revoked[number] for number, one in enumerate(every)]
+        every, voters = self.manifest.constituencies, self.manifest.voters
+        changed = self.added_slots(), self.revoked_slots()
+        added, revoked = (Counter(every.number_of(slot) for slot in slots if slot in voters) for slots in changed)
+        on_roll, _ = every.electors_among(voters)
+        return [members + added[number] - revoked[number] for number, members in enumerate(on_roll)]

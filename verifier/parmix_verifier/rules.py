@@ -1,15 +1,10 @@
 """A question's rule, and the outcome that it declares (4.5)."""
 
-from fractions import Fraction
-from math import ceil, floor
+from math import ceil
 
 from .errors import require
 from .seats import Seats
-
-
-def _share(share):
-    require(1 <= share["numerator"] <= share["denominator"] <= 10**6, "a rule's share is out of range")
-    return Fraction(share["numerator"], share["denominator"])
+from .weighting import Returns, majority, share_of
 
 
 class Rule:
@@ -18,10 +13,12 @@ class Rule:
     def __init__(self, rule, kind, options):
         self.is_ranked = kind == "ranked"
         self.motion, self.seats = rule["decides"].get("motion"), rule["decides"].get("seats")
+        self.motions = ([self.motion] if self.motion else []) + rule.get("also", [])
+        require(len(self.motions) <= (128 if self.motion else 0), "a rule has too many majorities")
+        for motion in self.motions:
+            require(share_of(motion["share"]) < 1 or motion["needs"] == "at_least", "a motion needs more than all")
         if self.motion:
-            self.share = _share(self.motion["share"])
             require(kind == "one" and options in (2, 3), "a motion is not a choice of one among two or three")
-            require(self.share < 1 or self.motion["needs"] == "at_least", "a motion needs more than all")
         else:
             require(1 <= self.seats < options, "a rule's `seats` is out of range")
         self.method, self.reserved = rule.get("method"), rule.get("reserved", [])
@@ -30,7 +27,7 @@ class Rule:
         least = rule.get("least_turnout", {})
         require(least.get("members") != 0, "a rule's least turnout is 0")
         self.least_members = least.get("members", 0)
-        self.least_share = _share(least["share"]) if "share" in least else 0
+        self.least_share = share_of(least["share"]) if "share" in least else 0
 
     def _check_reserved(self, options):
         listed = [option for one in self.reserved for option in one["options"]]
@@ -40,27 +37,36 @@ class Rule:
             require(1 <= one["seats"] <= len(one["options"]), "a category's `seats` is out of range")
             require(one["options"] == sorted(one["options"]), "a category's options are out of order")
 
-    def declare(self, number, tally, electorate, withdrawn=()):
-        """The declaration for question `number` of this tally."""
+    def declare(self, number, tally, electorate, withdrawn=(), weighting=None, by_bloc=()):
+        """The declaration for question `number` of this tally. A `weighting` comes with each bloc's tally and electorate."""
         counts, turnout = tally["questions"][number]["counts"], tally["ballots"] + tally["spoiled"]
         least = self.least_members or ceil(electorate * self.least_share)
+        returns = [Returns(counts, tally["ballots"], electorate)]
+        if weighting:
+            returns = [
+                Returns(own["questions"][number]["counts"], own["ballots"], entitled, bloc.weight, bloc.college)
+                for bloc, (own, entitled) in zip(weighting.blocs, by_bloc, strict=True)
+            ]
         if turnout < least:
             finding = {"finding": "inquorate", "needed": least}
         elif self.motion:
-            bases = {"votes": counts[0] + counts[1], "ballots": tally["ballots"], "roll": electorate}
-            finding = self._decide_motion(counts[0], bases[self.motion["of"]])
+            finding = self._decide_motion(returns, weighting)
         elif self.is_ranked:
             finding = {"finding": "transferable"}
+        elif weighting and weighting.has_weights:
+            weighted = [sum(one.weight * one.counts[option] for one in returns) for option in range(len(counts))]
+            finding = {"weighted": weighted, **self._fill_seats(weighted, withdrawn)}
         else:
             finding = self._fill_seats(counts, withdrawn)
         if withdrawn:
             finding["withdrawn"] = sorted(withdrawn)
         return {"question": number, "electorate": electorate, "turnout": turnout, **finding}
 
-    def _decide_motion(self, votes, base):
-        exactly = base * self.share
-        needed = floor(exactly) + 1 if self.motion["needs"] == "more_than" else max(1, ceil(exactly))
-        return {"finding": "carried" if votes >= needed else "lost", "votes": votes, "base": base, "needed": needed}
+    def _decide_motion(self, returns, weighting):
+        each = [majority(motion, returns, weighting.shares if weighting else []) for motion in self.motions]
+        lacking = [one for one in each if one["votes"] < one["needed"]]
+        listed = {"majorities": each} if weighting or len(each) > 1 else {}
+        return {**listed, "finding": "lost" if lacking else "carried", **(lacking or each)[0]}
 
     def _fill_seats(self, counts, withdrawn):
         able = {option for option, count in enumerate(counts) if count > 0 and option not in withdrawn}

@@ -98,7 +98,7 @@ class State:
 
     def _early_columns(self):
         form = self.manifest.form
-        common = [] if self.manifest.constituencies.are_counted_apart else [form.common]
+        common = [] if self.manifest.constituencies.are_counted_apart or self.manifest.weighting else [form.common]
         return common + ([form.comments] if form.comments else [])
 
     def _advance(self):
@@ -113,15 +113,17 @@ class State:
         require(self.announced, "the key is not announced")
         require(self.manifest.open <= self.time, "the round is not open")
         require(not self.manifest.register or self.opened is not None, "the round has had no opening")
-        member, versions = member_of(submission), versions_of(self.manifest, submission)
+        member, signer = self.manifest.voters.member_and_signer(member_of(submission))
+        versions = versions_of(self.manifest, submission)
         self._check_open_to(member)
-        self.roll.check_in_force(member, versions)
+        self.roll.check_in_force(signer, versions)
+        self.roll.check_may_vote(member)
         require(randomness_of(submission) not in self.randomness, "an earlier input has its randomness")
         self.members.add(member)
         self.randomness.add(randomness_of(submission))
         constituency = self.manifest.constituencies.number_of(member)
         self.inputs.append(offset, constituency)
-        self.turnout.add(constituency, self.roll.is_late(member))
+        self.turnout.add(constituency, self.roll.is_late(member), signer != member)
         self.inputs_with_new_keys += any(versions)
 
     def change(self, change, index: int):
@@ -153,7 +155,8 @@ class State:
         if self.opened is None or self.seal is not None or self.ending is not None:
             raise Refused("the round is not open")
         require(not self.is_brought_forward and not self.extensions, "the close has been moved already")
-        require(self.opened + m.series["least_window_ms"] <= close < m.close, "it is too early, or no earlier")
+        _, earliest, least_window = m.chair
+        require(max(earliest, self.opened + least_window) <= close < m.close, "it is too early, or no earlier")
         self.cutoff, self.is_brought_forward = close + m.cutoff - m.close, True
 
     def withdraw(self, constituency: int | None, number: int, option: int) -> None:

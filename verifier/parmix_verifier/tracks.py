@@ -8,15 +8,17 @@ from .layout import Layout, want
 
 
 class Turnout:
-    """For each constituency, its inputs, and its count, which leaves out those of late slots."""
+    """For each constituency, its inputs, and its count, which leaves out those of late slots and those by proxy."""
 
     def __init__(self, constituencies):
         self.constituencies = constituencies
         self.inputs, self.counts = [0] * len(constituencies), [0] * len(constituencies)
+        self.by_proxy = [0] * len(constituencies)
 
-    def add(self, constituency, is_late):
+    def add(self, constituency, is_late, is_by_proxy=False):
         self.inputs[constituency] += 1
-        self.counts[constituency] += not is_late
+        self.counts[constituency] += not is_late and not is_by_proxy
+        self.by_proxy[constituency] += is_by_proxy
 
     def is_short(self, constituency):
         return self.counts[constituency] < self.constituencies[constituency].min_inputs
@@ -41,13 +43,14 @@ class Track:
         return bytes([KINDS.index(self.kind)]) + u16(self.constituencies[0]) + u32(attempt)
 
 
-def pool_of(turnout):
+def pool_of(turnout, among=None):
     """The pool in ascending order, or None if not even all constituencies give the crowd that it needs."""
     every = turnout.constituencies
     crowds = [max(0, count - one.assumed_known) for count, one in zip(turnout.counts, every, strict=True)]
     needs = [one.min_inputs - one.assumed_known for one in every]
-    pool = [c for c in range(len(every)) if turnout.is_short(c)]
-    outside = sorted((-turnout.counts[c], c) for c in range(len(every)) if not turnout.is_short(c))
+    among = among or range(len(every))
+    pool = [c for c in among if turnout.is_short(c)]
+    outside = sorted((-turnout.counts[c], c) for c in among if not turnout.is_short(c))
     floor = 0
     if any(turnout.inputs[c] for c in pool):
         floor = 2 * sum(turnout.inputs) // 5 + max(needs[c] for c in pool)
@@ -60,14 +63,34 @@ def pool_of(turnout):
     return None if lacks_crowd() else sorted(pool)
 
 
+def _common_groups(manifest, turnout):
+    """The constituencies of each common track, or None if some cannot be hidden."""
+
+    def divided(every, pool):
+        if not manifest.constituencies.are_counted_apart:
+            return [every]
+        return [[c] for c in every if c not in pool] + ([pool] if pool else [])
+
+    if not manifest.weighting:
+        pool = pool_of(turnout)
+        return None if pool is None else sorted(divided(list(range(len(manifest.constituencies))), pool))
+    groups = []
+    for bloc in manifest.weighting.blocs:
+        own = bloc.constituencies
+        if not any(turnout.inputs[c] for c in own):
+            continue
+        if not bloc.open and sum(turnout.counts[c] for c in own) < bloc.min_inputs:
+            return None
+        pool = pool_of(turnout, own)
+        groups += divided(own, own if pool is None else pool)
+    return sorted(groups)
+
+
 def tracks_of(manifest, turnout, fixed_batches=()):
     """The tracks in order, or None if there are too few inputs. An early seal has fixed the batches of some kinds."""
-    pool, form, every = pool_of(turnout), manifest.form, list(range(len(manifest.constituencies)))
-    if pool is None or sum(turnout.counts) < manifest.min_inputs:
+    form, every, groups = manifest.form, list(range(len(manifest.constituencies))), _common_groups(manifest, turnout)
+    if groups is None or sum(turnout.counts) < manifest.min_inputs:
         return None
-    groups = [every]
-    if manifest.constituencies.are_counted_apart:
-        groups = sorted([[c] for c in every if c not in pool] + ([pool] if pool else []))
     planned = [(form.common, group) for group in groups]
     planned += [(columns, [c]) for c, columns in form.local.items() if not turnout.is_short(c)]
     if form.comments:
@@ -84,10 +107,14 @@ def tracks_of(manifest, turnout, fixed_batches=()):
 
 def inputs_and_known(manifest, turnout, constituencies):
     inputs = sum(turnout.inputs[c] for c in constituencies)
-    known = sum(min(manifest.constituencies[c].assumed_known, turnout.inputs[c]) for c in constituencies)
+    in_person = {c: turnout.inputs[c] - turnout.by_proxy[c] for c in constituencies}
+    known = sum(min(manifest.constituencies[c].assumed_known, in_person[c]) for c in constituencies)
+    for bloc in manifest.weighting.blocs if manifest.weighting else []:
+        if bloc.constituencies == list(constituencies):
+            known = max(known, min(bloc.assumed_known, sum(in_person.values())))
     if len(constituencies) == len(manifest.constituencies):
         known = max(known, manifest.assumed_known)
-    return inputs, known
+    return inputs, known + sum(turnout.by_proxy[c] for c in constituencies)
 
 
 def _layout(manifest, turnout, constituencies):

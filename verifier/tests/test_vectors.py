@@ -24,6 +24,7 @@ from parmix_verifier.roll import Roll
 from parmix_verifier.rules import Rule
 from parmix_verifier.tally import tally_blob
 from parmix_verifier.tracks import Turnout, pool_of, tracks_of
+from parmix_verifier.weighting import Weighting
 from parmix_verifier.winners import winners
 
 from .forge import form, issuing, manifest_text
@@ -428,6 +429,14 @@ class Vectors(unittest.TestCase):
                 failures = {entries.submission_failure(manifest, roll, x(v["key"]), one, p) for one in submissions}
                 self.assertEqual(failures, {None})
             self.assertEqual([board.shortened(entry, short_points) for entry in blocks[0]], blocks[1])
+
+    def test_weights(self) -> None:
+        for case in vectors("weights")["cases"]:
+            by_bloc = [(bloc["tally"], bloc["electorate"]) for bloc in case["returns"]]
+            weighting = Weighting(case["weighting"], [electorate for _, electorate in by_bloc])
+            rule = Rule(case["question"]["rule"], "one", len(case["question"]["options"]))
+            declared = rule.declare(0, case["tally"], case["electorate"], (), weighting, by_bloc)
+            self.assertEqual(declared, case["declaration"], case["name"])
 
     def test_outcomes(self):
         def rule_of(question):

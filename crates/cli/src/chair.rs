@@ -23,7 +23,7 @@ use crate::{
 pub enum Command {
     /// Put a vote to the members
     Call(CallArgs),
-    /// Close the open vote as soon as the series allows
+    /// Close the open vote as soon as its notice and its earliest close allow
     Close {
         /// The vote's number, so that no later vote is closed in its place [default: the latest]
         number: Option<u32>,

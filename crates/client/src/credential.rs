@@ -138,11 +138,25 @@ impl Credential {
         plaintext: &[u8],
         seed: &[u8; 32],
     ) -> parmix_crypto::Result<Bytes> {
+        self.submission_for(self.member, other, key, plaintext, seed)
+    }
+
+    /// The same for `member`, who is this credential's own or else one whose proxy it holds.
+    pub fn submission_for(
+        &self,
+        member: MemberId,
+        other: Option<&Self>,
+        key: &RoundKey,
+        plaintext: &[u8],
+        seed: &[u8; 32],
+    ) -> parmix_crypto::Result<Bytes> {
         let mut halves = Vec::from_iter([self].into_iter().chain(other));
         halves.sort_by_key(|half| half.issuer);
         let halves = Vec::from_iter(halves.iter().map(|half| (half.version, half.signing_key())));
-        let body = encrypt(key.round, key, self.member, plaintext, seed)?;
-        Ok(Submission::sign_with(key.round, self.member, &halves, &body))
+        let body = encrypt(key.round, key, member, plaintext, seed)?;
+        let named =
+            if member == self.member { member } else { parmix_protocol::proxies::by_proxy(member) };
+        Ok(Submission::sign_with(key.round, named, &halves, &body))
     }
 
     /// What follows the `#` of a link: 72 characters. It is secret, which is why there is no `Display`.

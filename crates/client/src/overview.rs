@@ -53,7 +53,7 @@ impl Views<'_> {
         // Signatures are not enough: liars can complete an extension, and keep it from every honest node.
         let cutoff_of = |view: &Status| {
             let mut unextended_ms = round.manifest().times.cutoff_ms;
-            if round.manifest().series.is_some() {
+            if round.manifest().early_close().is_some() {
                 // A chair may have brought it forward.
                 unextended_ms = unextended_ms.min(view.cutoff_ms);
             }

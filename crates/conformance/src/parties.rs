@@ -59,6 +59,8 @@ pub struct Plan {
     pub comments: Comments,
     pub constituencies: &'static [Region],
     pub by_constituency: bool,
+    /// A last change to the form, such as a weighting.
+    pub amend: fn(&mut Form),
 }
 
 /// A constituency of a played round.
@@ -112,6 +114,7 @@ impl Plan {
         comments: Comments::Together,
         constituencies: &[],
         by_constituency: false,
+        amend: |_| (),
     };
 
     /// Four constituencies with 8, 2, 3 and 4 inputs, and results for each. The second is short, and is pooled with the
@@ -178,7 +181,7 @@ impl Plan {
             Some((decides, least_turnout))
         }
         let half = Fraction { numerator: 1, denominator: 2 };
-        let motion = Motion { needs: Comparison::MoreThan, share: half, of: Base::Votes };
+        let motion = Motion::new(Comparison::MoreThan, half, Base::Votes);
         let quorum = Turnout::Share(Fraction { numerator: 3, denominator: 4 });
         let rules = [
             rule(Decides::Motion(motion), None),
@@ -219,13 +222,16 @@ impl Plan {
                 questions: if region.options > 0 { vec![local] } else { vec![] },
             }
         };
-        Form {
+        let mut form = Form {
             questions,
             comment_bytes: self.comment_bytes,
             comments: self.comments,
             constituencies: (0..).zip(self.constituencies).map(constituency).collect(),
             by_constituency: self.by_constituency,
-        }
+            weighting: None,
+        };
+        (self.amend)(&mut form);
+        form
     }
 
     /// What a member votes, but for local questions. Member 4 spoils their ballot, and member 5 leaves it blank.
@@ -308,6 +314,9 @@ impl Parties {
             series: None,
             follows: None,
             withdrawals: None,
+            chair: None,
+            electors: None,
+            proxies: None,
             languages: vec![],
             title: plan.title.into(),
             description: None,

@@ -276,7 +276,7 @@ fn divided(sealed: &[Sealed], by_constituency: bool) -> (Round, Vec<Turnout>) {
             min_inputs,
             questions: if number == 2 { vec![] } else { vec![question] },
         });
-        turnout.push(Turnout { inputs, late_inputs });
+        turnout.push(Turnout { inputs, late_inputs, by_proxy: 0 });
     }
     manifest.members = 100_000 * sealed.len() as u32;
     manifest.issuing.late_members = 10 * sealed.len() as u32;

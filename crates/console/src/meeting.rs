@@ -44,7 +44,8 @@ pub struct Sitting {
     reports: Vec<u32>,
     /// Why the latest vote's verification cannot begin, such as a full disk.
     trouble: Option<String>,
-    rules: Allowed,
+    /// Absent if this chair closes one vote, and calls none.
+    rules: Option<Allowed>,
 }
 
 /// What the bodies have approved, in the words of the table `[series]`.
@@ -67,7 +68,9 @@ impl Allowed {
                 Turnout::Members(_) => turnout.to_string(),
             });
             match (rule.decides, sort.kind, rule.method) {
-                (Decides::Motion(majority), ..) => allowed.majorities.push(majority.to_string()),
+                (Decides::Motion(_), ..) => {
+                    allowed.majorities.push(rule.carried_by(series.template.form.colleges()))
+                }
                 (_, Kind::One, _) => allowed.elections.push("one"),
                 (_, Kind::UpTo { .. }, _) => allowed.elections.push("several"),
                 (_, Kind::Ranked { .. }, None) => allowed.elections.push("meek"),
@@ -115,7 +118,7 @@ impl Meeting {
         };
         let numbers = 1..=latest.as_ref().map_or(0, |state| state.number);
         let reports = numbers.filter(|&number| self.report(number).is_some()).collect();
-        let rules = Allowed::by(self.chair.series().file());
+        let rules = self.chair.series().map(|series| Allowed::by(series.file()));
         Ok(Sitting { now_ms: unix_ms(), latest, count, reports, trouble, rules })
     }
 
@@ -160,6 +163,6 @@ impl Meeting {
 
     /// A corrected series numbers its votes from 1 again.
     fn task(&self, number: u32) -> String {
-        format!("count-{:.16}-{number}", self.chair.series().id())
+        format!("count-{:.16}-{number}", self.chair.id())
     }
 }

@@ -14,7 +14,7 @@ use utoipa::ToSchema;
 use crate::problem::Problem;
 
 /// The settings that name files or folders, at any depth.
-const PATHS: [&str; 5] = ["federation", "register", "members", "words", "options_from"];
+const PATHS: [&str; 6] = ["federation", "register", "members", "proxies", "words", "options_from"];
 /// The settings that say who the members are.
 const OF_THE_LIST: [&str; 5] =
     ["members", "id_column", "constituency_column", "member_count", "register"];

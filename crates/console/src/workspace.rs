@@ -51,6 +51,8 @@ pub struct Listed {
     pub name: String,
     title: String,
     is_meeting: bool,
+    /// True for a meeting, and for a vote that stays open into one.
+    has_chair: bool,
     is_proposed: bool,
     has_letters: bool,
     /// False for a later vote on another's codes, and once the desk's secrets are destroyed.
@@ -77,10 +79,11 @@ impl Workspace {
 
     pub fn list(&self) -> Result<Vec<Listed>> {
         let (root, mut all) = (Folder::silent(&self.root), Vec::new());
-        for votes::Listed { name, title, is_meeting, step } in votes::list(&root)? {
+        for votes::Listed { name, title, is_meeting, has_chair, step } in votes::list(&root)? {
             all.push(Listed {
                 title: title.unwrap_or_else(|| name.clone()),
                 is_meeting,
+                has_chair,
                 is_proposed: step >= Step::Proposed,
                 has_letters: step >= Step::Invited,
                 has_desk: has_desk(&root.within(&name))?,

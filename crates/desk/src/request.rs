@@ -101,6 +101,20 @@ pub enum Turnout {
     HalfAdded,
     /// They have no vote any more.
     Revoked,
+    /// The round has its own electorate, which leaves them out.
+    LeftOut,
+}
+
+impl Turnout {
+    /// The same, for a slot that a round's electorate may leave out.
+    #[must_use]
+    pub fn among_electors(self, is_elector: bool) -> Self {
+        if !is_elector && matches!(self, Self::NotYet | Self::Abstained) {
+            Self::LeftOut
+        } else {
+            self
+        }
+    }
 }
 
 /// Why a request has no effect.

@@ -157,6 +157,7 @@ pub fn form(round: &workload::Round) -> Form {
         comments: round.comments,
         constituencies,
         by_constituency: round.by_constituency && !round.constituencies.is_empty(),
+        weighting: round.weighting.clone(),
     }
 }
 
@@ -373,6 +374,9 @@ impl<'a> Organiser<'a> {
             series: None,
             follows: None,
             withdrawals: None,
+            chair: None,
+            electors: None,
+            proxies: None,
             languages: vec![],
             title: settings.wording.as_ref().map_or("A rehearsal", |it| &it.title).into(),
             description: None,

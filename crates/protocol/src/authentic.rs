@@ -29,9 +29,9 @@ impl Entry {
             Self::Opening(_) | Self::Inherited(_) => Ok(()),
             Self::Close(close) => {
                 let manifest = board.round().manifest();
-                let (register, series) =
-                    manifest.register.zip(manifest.series).ok_or(Reason::OutsideSeries)?;
-                Ok(close.check(register, &series.chair)?)
+                let (register, terms) =
+                    manifest.register.zip(manifest.early_close()).ok_or(Reason::OutsideSeries)?;
+                Ok(close.check(register, &terms.chair.key)?)
             }
             Self::Withdrawal(withdrawal) => {
                 let manifest = board.round().manifest();
@@ -110,7 +110,10 @@ impl Submission {
         round: RoundId,
         signings: &mut Vec<Signing>,
     ) -> Result<(), Invalid> {
-        push_signings(self.member(), self.versions(), self.signed(round), roll, board, signings)
+        if self.is_by_proxy() {
+            board.credentials().knows_parties(self)?;
+        }
+        push_signings(self.signer(), self.versions(), self.signed(round), roll, board, signings)
     }
 }
 

@@ -100,8 +100,8 @@ impl Consent {
     pub fn check(self, round: &Round) -> Result<(), BadExtension> {
         let times = round.manifest().times;
         // A chair may have brought the cutoff forward.
-        let is_called = round.manifest().series.is_some();
-        if self.cutoff_ms <= if is_called { times.open_ms } else { times.cutoff_ms } {
+        let earliest_ms = round.manifest().early_close().map(|terms| terms.chair.from_ms);
+        if self.cutoff_ms <= earliest_ms.unwrap_or(times.cutoff_ms) {
             return Err(BadExtension::NotLater);
         }
         if self.cutoff_ms > times.latest_cutoff_ms {

@@ -20,6 +20,7 @@ pub mod assurance;
 pub mod ballot;
 pub mod chain;
 pub mod early;
+pub mod electors;
 pub mod federation;
 pub mod layout;
 pub mod manifest;
@@ -27,6 +28,7 @@ pub mod outcome;
 pub mod partition;
 pub mod plaintexts;
 pub mod presence;
+pub mod proxies;
 pub mod register;
 pub mod result;
 pub mod store;
@@ -59,7 +61,7 @@ mod submission;
 mod task;
 
 pub use assurance::Assurance;
-pub use ballot::{Track, constituency};
+pub use ballot::{Track, constituency, weighting};
 pub use change::{Action, Change, IssuerId, Mark, Pseudonym, RequestId, SignedChange, Stamp, Stub};
 pub use entry::{DEAL_PART_BYTES, Entry, GiveUp, MAX_REASON_BYTES, Statement};
 pub use extension::{BadExtension, Consent, Extension, ExtensionState, ServerSignature, Word};
@@ -81,3 +83,7 @@ pub use state::{
 };
 pub use submission::{MAX_VERSION, Submission};
 pub use task::{Blob, Held, Offer, OfferId, Task, TaskInput, TwoOffers, concat};
+
+fn is_zero<N: Default + PartialEq>(number: &N) -> bool {
+    *number == N::default()
+}

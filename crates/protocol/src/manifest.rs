@@ -10,9 +10,13 @@ use crate::{
     ballot::Form,
     chain::overlap_for,
     constituency::{Constituencies, Constituency, MAX_CONSTITUENCIES},
+    electors::{Electors, Slots},
     encode::canonical_json,
+    is_zero,
+    proxies::Proxies,
     register_id::RegisterId,
     text::{Lines, Text, TextError, check_languages},
+    version::WITH_RULE_BOOKS,
 };
 
 /// The default for [`Times::closing_ms`].
@@ -110,6 +114,15 @@ pub struct Manifest {
     /// The register's organiser, if they may put on the board that a candidate has withdrawn.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub withdrawals: Option<VerifyingKey>,
+    /// Who may bring its close forward, if it stays open into a meeting.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub chair: Option<Chair>,
+    /// Who may vote in it, if not all members may.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub electors: Option<Electors>,
+    /// Who may cast a ballot for whom.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub proxies: Option<Proxies>,
     /// T, the number of dishonest servers tolerated.
     pub tolerate: u16,
     /// The nodes that mix and hold key shares.
@@ -233,10 +246,6 @@ pub struct Times {
     pub reveal_ms: u64,
 }
 
-pub(crate) fn is_zero<N: Default + PartialEq>(number: &N) -> bool {
-    *number == N::default()
-}
-
 impl Times {
     /// The cutoff that gives members the whole window if the round opens at `opened_ms`, as far as the latest cutoff
     /// allows. There is none if `base_cutoff_ms` loses under a tenth of the window, since members have been told the close.
@@ -340,6 +349,25 @@ pub enum ManifestError {
     Register,
     #[error("the early seal must come after the opening and before the close")]
     EarlySeal,
+    #[error(
+        "weights, several majorities, an electorate, proxies and a chair need protocol version {WITH_RULE_BOOKS}, and \
+         the last three a register"
+    )]
+    RuleBook,
+    #[error(
+        "the electorate's slots are not in their one form, are not the register's, or are too scattered to list"
+    )]
+    Electors,
+    #[error(
+        "each proxy must be that of another member who may vote, within its holder's limit, and no holder may have given \
+         their own"
+    )]
+    Proxies,
+    #[error(
+        "a chair's earliest close must come after the opening and any early seal, and before the close; it needs a second of \
+         notice and of tolerance, and no embargo or series"
+    )]
+    Chair,
 }
 
 /// The most batches, up to `most`, at which each pair of batches still exchanges `min_cell`
@@ -363,6 +391,37 @@ pub struct InSeries {
     pub least_window_ms: u64,
     /// The series' `notice_ms`.
     pub notice_ms: u64,
+}
+
+/// The shortest window, notice and tolerance under a chair, so that no promise hangs on less than a second.
+pub const LEAST_LENGTH_MS: u64 = 1000;
+
+/// The chair of the meeting into which a round stays open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Chair {
+    /// Signs the close.
+    pub key: VerifyingKey,
+    /// The earliest close. Members are told that they can vote until then.
+    pub from_ms: u64,
+    /// The least time from a `Close` to the close that it sets.
+    pub notice_ms: u64,
+}
+
+/// The terms on which a chair can close a round, be it of a series or not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct EarlyClose {
+    /// The chair's.
+    pub chair: Chair,
+    /// The least time from the real opening to the close.
+    pub least_window_ms: u64,
+}
+
+impl EarlyClose {
+    /// The earliest close of a round that opened at `opened_ms`.
+    pub fn earliest_ms(self, opened_ms: u64) -> u64 {
+        self.chair.from_ms.max(opened_ms.saturating_add(self.least_window_ms))
+    }
 }
 
 /// All that can be said of a manifest of another protocol version.
@@ -437,6 +496,43 @@ impl Manifest {
         self.version < VERSION
     }
 
+    /// How a chair can close it, if one can.
+    pub fn early_close(&self) -> Option<EarlyClose> {
+        let open_ms = self.times.open_ms;
+        if let Some(InSeries { chair: key, least_window_ms, notice_ms, .. }) = self.series {
+            let chair = Chair { key, from_ms: open_ms, notice_ms };
+            return Some(EarlyClose { chair, least_window_ms });
+        }
+        // A round that opens just before the meeting must not be closed on its first few voters.
+        let least_window_ms = self.chair?.from_ms.saturating_sub(open_ms) / 2;
+        Some(EarlyClose { chair: self.chair?, least_window_ms })
+    }
+
+    /// How many may vote in it, before any change to the roll.
+    pub fn entitled(&self) -> u32 {
+        self.electors.as_ref().map_or(self.members, |electors| electors.members)
+    }
+
+    /// The same for each constituency that it lists.
+    pub fn entitled_by_constituency(&self) -> Vec<u32> {
+        let (slots, mut entitled) = (self.elector_slots(), Vec::new());
+        let (mut on_roll, mut late) = (0..0u32, 0..self.members);
+        for &Constituency { members, late_members, .. } in &self.form.constituencies {
+            on_roll = on_roll.end..on_roll.end.saturating_add(members);
+            late = late.end..late.end.saturating_add(late_members);
+            let count = |slots: &Slots| {
+                slots.count_in(on_roll.clone()).saturating_add(slots.count_in(late.clone()))
+            };
+            entitled.push(slots.as_ref().map_or(members, count));
+        }
+        entitled
+    }
+
+    /// The slots of its own electorate, if it has a valid one.
+    pub fn elector_slots(&self) -> Option<Slots> {
+        self.electors.as_ref()?.read(self.members.saturating_add(self.issuing.late_members))
+    }
+
     /// Servers, then witnesses.
     pub fn nodes(&self) -> impl Iterator<Item = &NodeInfo> {
         self.servers.iter().chain(&self.witnesses)
@@ -479,6 +575,9 @@ impl Manifest {
         let names = constituencies.iter().map(|constituency| (&constituency.name, Lines::One));
         let rules = self.form.all_questions().flat_map(|question| &question.rule);
         let categories = rules.flat_map(|rule| &rule.reserved).map(|it| (&it.category, Lines::One));
+        let colleges = self.form.colleges().iter().map(|college| &college.name);
+        let groups = colleges.chain(self.electors.iter().map(|electors| &electors.who));
+        let names = names.chain(groups.map(|name| (name, Lines::One)));
         texts.chain(names).chain(categories).chain(self.help.iter().map(|it| (it, Lines::Many)))
     }
 
@@ -563,7 +662,39 @@ impl Manifest {
         if times.early_seal_ms != 0 && !early_seals.contains(&times.early_seal_ms) {
             return Err(ManifestError::EarlySeal);
         }
-        self.check_constituencies()
+        self.check_constituencies()?;
+        self.check_rule_book()
+    }
+
+    fn check_rule_book(&self) -> Result<(), ManifestError> {
+        let mut rules = self.form.all_questions().flat_map(|question| &question.rule);
+        let is_on_register =
+            self.chair.is_some() || self.electors.is_some() || self.proxies.is_some();
+        let is_new = is_on_register
+            || self.form.weighting.is_some()
+            || rules.any(|rule| !rule.also.is_empty());
+        if (is_new && self.version < WITH_RULE_BOOKS) || (is_on_register && self.register.is_none())
+        {
+            return Err(ManifestError::RuleBook);
+        }
+        let slots = self.elector_slots();
+        if slots.is_some() != self.electors.is_some() {
+            return Err(ManifestError::Electors);
+        }
+        let may_vote = |member| slots.as_ref().is_none_or(|slots| slots.contains(member));
+        let slot_count = self.members + self.issuing.late_members;
+        if self.proxies.as_ref().is_some_and(|proxies| !proxies.fit(slot_count, may_vote)) {
+            return Err(ManifestError::Proxies);
+        }
+        let Some(Chair { key, from_ms, notice_ms }) = self.chair else { return Ok(()) };
+        let times = self.times;
+        let fits = key.is_strong()
+            && (times.open_ms.max(times.early_seal_ms) + 1..times.close_ms).contains(&from_ms)
+            && (LEAST_LENGTH_MS..1 << 52).contains(&notice_ms)
+            && times.tolerance_ms >= LEAST_LENGTH_MS
+            && times.reveal_ms == 0
+            && self.series.is_none();
+        if fits { Ok(()) } else { Err(ManifestError::Chair) }
     }
 
     fn check_constituencies(&self) -> Result<(), ManifestError> {

@@ -4,12 +4,13 @@
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
+use num_bigint::BigUint;
 use serde::{Deserialize, Serialize};
 
 pub use crate::ballot::{
     rule::{
-        Base, Comparison, Decides, Fraction, MAX_DENOMINATOR, Method, Motion, Reserved, Rule,
-        RuleError, Turnout,
+        Base, Comparison, Decides, Fraction, MAX_DENOMINATOR, MAX_MAJORITIES, Method, Motion,
+        Reserved, Rule, RuleError, Turnout,
     },
     seats::{Candidate, Seating},
 };
@@ -17,7 +18,11 @@ use crate::{
     ballot::{Kind, Question},
     constituency::ConstituencyId,
     tally::{QuestionTally, Tally},
+    weighting::{Ratio, Weighting},
 };
+
+/// A majority by the colleges' shares has this times its own denominator as its base, so that it needs a whole number.
+const SHARES_SCALE: u64 = 1_000_000;
 
 /// What one question has decided.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -34,6 +39,12 @@ pub struct Declaration {
     /// The options that withdrew, in ascending order. The tally still has their votes, but they fill no seat.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub withdrawn: Vec<u16>,
+    /// The numbers for each of a motion's majorities, if it needs several or the round has a weighting.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub majorities: Vec<Majority>,
+    /// Each option's votes by weight, in an election in which some ballots carry several.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub weighted: Vec<u64>,
     /// What follows by its rule.
     #[serde(flatten)]
     pub finding: Finding,
@@ -48,9 +59,9 @@ pub enum Finding {
         /// How many had to.
         needed: u64,
     },
-    /// The motion has its majority.
+    /// The motion has all its majorities. These are the numbers of the first.
     Carried(Majority),
-    /// It has not.
+    /// It has not. These are the numbers of the first that it lacks.
     Lost(Majority),
     /// The seats go to the options with the most votes.
     Elected {
@@ -74,6 +85,25 @@ pub struct Majority {
     pub needed: u64,
 }
 
+/// The ballots for some questions, which all count alike: those of a bloc, or else everybody's.
+#[derive(Clone, Debug)]
+pub struct Returns {
+    /// Their tally. Its rankings play no part.
+    pub tally: Tally,
+    /// How many were entitled to cast one.
+    pub electorate: u64,
+}
+
+/// One question's part of some [`Returns`], and how it counts.
+#[derive(Clone, Copy)]
+struct Counted<'a> {
+    counts: &'a [u64],
+    ballots: u64,
+    electorate: u64,
+    weight: u64,
+    college: Option<u16>,
+}
+
 impl Declaration {
     /// The declarations of those `questions` that have a rule. `tally` counts all who answered them.
     pub fn all(
@@ -92,22 +122,54 @@ impl Declaration {
             if let Some(finding) =
                 Finding::of(asked, counted, &withdrawn, tally.ballots, turnout, electorate)
             {
+                let majorities =
+                    finding.several_majorities(asked, counted, tally.ballots, electorate);
                 declarations.push(Self {
                     constituency,
                     question,
                     electorate,
                     turnout,
                     withdrawn,
+                    majorities,
+                    weighted: Vec::new(),
                     finding,
                 });
             }
         }
         declarations
     }
+
+    /// Decides a common question anew, from the returns of each bloc. The quorum is of members, and so stays as it is.
+    pub fn weigh(&mut self, question: &Question, weighting: &Weighting, returns: &[Returns]) {
+        let mut parts = Vec::new();
+        for (bloc, Returns { tally, electorate }) in weighting.blocs.iter().zip(returns) {
+            parts.push(Counted {
+                counts: tally.questions.get(self.question).map_or(&[], |it| &it.counts),
+                ballots: tally.ballots,
+                electorate: *electorate,
+                weight: bloc.weight.into(),
+                college: bloc.college,
+            });
+        }
+        match self.finding {
+            Finding::Carried(_) | Finding::Lost(_) => {
+                self.majorities = majorities(question, &parts, Some(weighting));
+                self.finding = decide(&self.majorities);
+            }
+            Finding::Elected { .. } if weighting.has_weights() => {
+                let votes =
+                    |option| parts.iter().map(|part| part.weight * part.count(option)).sum();
+                self.weighted = (0..question.options.len()).map(votes).collect();
+                self.finding = elect(question, &self.weighted, &self.withdrawn);
+            }
+            Finding::Elected { .. } | Finding::Inquorate { .. } | Finding::Transferable => {}
+        }
+    }
 }
 
 impl Finding {
-    /// What a question's rule makes of its counts, if it has a rule. `turnout` is `ballots` with the spoiled ones.
+    /// What a question's rule makes of its counts, if it has a rule and all ballots count alike. `turnout` is `ballots` with
+    /// the spoiled ones.
     pub fn of(
         question: &Question,
         counted: &QuestionTally,
@@ -122,25 +184,106 @@ impl Finding {
             return Some(Self::Inquorate { needed });
         }
         Some(match (rule.decides, question.kind) {
-            (Decides::Motion(motion), _) => decide(motion, counted, ballots, electorate),
+            (Decides::Motion(_), _) => {
+                decide(&majorities(question, &[Counted::alike(counted, ballots, electorate)], None))
+            }
             (Decides::Seats(_), Kind::One | Kind::UpTo { .. }) => {
                 elect(question, &counted.counts, withdrawn)
             }
             (Decides::Seats(_), Kind::Ranked { .. }) => Self::Transferable,
         })
     }
+
+    /// The numbers behind a finding of [`Finding::of`], if it is about a motion that needs several majorities.
+    pub fn several_majorities(
+        &self,
+        question: &Question,
+        counted: &QuestionTally,
+        ballots: u64,
+        electorate: u64,
+    ) -> Vec<Majority> {
+        let all = majorities(question, &[Counted::alike(counted, ballots, electorate)], None);
+        let is_decided = matches!(self, Self::Carried(_) | Self::Lost(_));
+        if is_decided && all.len() > 1 { all } else { Vec::new() }
+    }
 }
 
-fn decide(motion: Motion, counted: &QuestionTally, ballots: u64, electorate: u64) -> Finding {
-    let count = |option: usize| counted.counts.get(option).copied().unwrap_or(0);
-    let (votes, against) = (count(0), count(1));
-    let base = match motion.of {
-        Base::Votes => votes + against,
-        Base::Ballots => ballots,
-        Base::Roll => electorate,
+impl Majority {
+    /// Whether the votes in favour are enough.
+    pub fn holds(self) -> bool {
+        self.votes >= self.needed
+    }
+}
+
+impl<'a> Counted<'a> {
+    fn alike(counted: &'a QuestionTally, ballots: u64, electorate: u64) -> Self {
+        Self { counts: &counted.counts, ballots, electorate, weight: 1, college: None }
+    }
+
+    fn count(self, option: usize) -> u64 {
+        self.counts.get(option).copied().unwrap_or(0)
+    }
+}
+
+fn decide(majorities: &[Majority]) -> Finding {
+    match majorities.iter().find(|majority| !majority.holds()) {
+        Some(&lacking) => Finding::Lost(lacking),
+        None => Finding::Carried(*majorities.first().expect("a motion needs a majority")),
+    }
+}
+
+fn majorities(
+    question: &Question,
+    parts: &[Counted<'_>],
+    weighting: Option<&Weighting>,
+) -> Vec<Majority> {
+    let mut majorities = Vec::new();
+    for motion in question.rule.iter().flat_map(Rule::majorities) {
+        let (votes, base) = match weighting.filter(|it| motion.is_by_shares(it)) {
+            Some(weighting) => by_shares(motion, parts, weighting),
+            None => votes_and_base(motion, parts),
+        };
+        majorities.push(Majority { votes, base, needed: motion.needed(base) });
+    }
+    majorities
+}
+
+fn votes_and_base(motion: Motion, parts: &[Counted<'_>]) -> (u64, u64) {
+    let (mut votes, mut base) = (0, 0);
+    for part in parts.iter().filter(|it| motion.college.is_none() || it.college == motion.college) {
+        let weight = if motion.by_head { 1 } else { part.weight };
+        votes += weight * part.count(0);
+        base += weight
+            * match motion.of {
+                Base::Votes => part.count(0) + part.count(1),
+                Base::Ballots => part.ballots,
+                Base::Roll => part.electorate,
+            };
+    }
+    (votes, base)
+}
+
+/// Each college divides its share as its own votes are divided. The share of one whose base is 0 falls away.
+fn by_shares(motion: Motion, parts: &[Counted<'_>], weighting: &Weighting) -> (u64, u64) {
+    let (mut in_favour, mut cast) = (Ratio::zero(), Ratio::zero());
+    for (position, college) in (0..).zip(&weighting.colleges) {
+        let (votes, base) = votes_and_base(Motion { college: Some(position), ..motion }, parts);
+        if let Some(share) = college.share.filter(|_| base > 0) {
+            in_favour.add(share, votes, base);
+            cast.add(share, 1, 1);
+        }
+    }
+    let base = SHARES_SCALE * u64::from(motion.share.denominator);
+    let (above, below) = (in_favour.above * cast.below * base, in_favour.below * cast.above);
+    if below == BigUint::ZERO {
+        return (0, base);
+    }
+    // The motion's share of this base is whole. So rounding in this direction never changes the outcome.
+    let votes = match motion.needs {
+        Comparison::AtLeast => above / below,
+        Comparison::MoreThan => (above + &below - 1u8) / below,
     };
-    let majority = Majority { votes, base, needed: motion.needed(base) };
-    if votes >= majority.needed { Finding::Carried(majority) } else { Finding::Lost(majority) }
+    (votes.try_into().unwrap_or(u64::MAX), base)
 }
 
 /// Seats go by the most votes, to each option for which one is left. An option is elected if it gets one in every order

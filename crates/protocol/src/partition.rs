@@ -2,7 +2,8 @@
 //!
 //! No column of an input is in two tracks. If it were, the difference of their tallies would show the votes of those
 //! who are in only one. A constituency that is *short* of inputs gets no track of its own. Its common answers go into
-//! a pool with others', and its local answers are never decrypted.
+//! a pool with others', and its local answers are never decrypted. With a [weighting](crate::weighting), each bloc
+//! is divided by itself.
 
 use std::cmp::Reverse;
 
@@ -13,6 +14,7 @@ use crate::{
     constituency::{Constituencies, Constituency, ConstituencyId, Turnout},
     early::EarlyPlan,
     layout::Layout,
+    weighting::Bloc,
 };
 
 /// One track, before the coin has assigned its inputs to its batches.
@@ -38,16 +40,31 @@ pub fn tracks(round: &Round, turnout: &[Turnout]) -> Option<Vec<TrackPlan>> {
     if turnout.iter().map(|it| it.counted()).sum::<u32>() < manifest.min_inputs {
         return None;
     }
-    let pool = pool(constituencies, turnout)?;
     let everybody = everybody(round);
+    let common = match &manifest.form.weighting {
+        Some(weighting) => {
+            let of_blocs = weighting.blocs.iter().map(|bloc| groups_of(round, bloc, turnout));
+            of_blocs.collect::<Option<Vec<_>>>()?.concat()
+        }
+        None => {
+            let pool = pool(constituencies, turnout)?;
+            if manifest.form.by_constituency {
+                alone_or_pooled(&everybody, &pool)
+            } else {
+                vec![everybody.clone()]
+            }
+        }
+    };
 
     let mut tracks = Vec::new();
     for &kind in manifest.form.tracks() {
         let groups = match kind {
-            Track::Ballots | Track::Answers if manifest.form.by_constituency => {
-                alone_or_pooled(&everybody, &pool)
+            Track::Ballots | Track::Answers => {
+                let mut groups = common.clone();
+                groups.sort_unstable();
+                groups
             }
-            Track::Ballots | Track::Answers | Track::Comments => vec![everybody.clone()],
+            Track::Comments => vec![everybody.clone()],
             Track::Local => with_local_tracks(constituencies, turnout),
         };
         for group in groups {
@@ -56,6 +73,24 @@ pub fn tracks(round: &Round, turnout: &[Turnout]) -> Option<Vec<TrackPlan>> {
         }
     }
     Some(tracks)
+}
+
+/// The constituencies of each common track of a bloc, unless it has too few inputs to hide them.
+fn groups_of(round: &Round, bloc: &Bloc, turnout: &[Turnout]) -> Option<Vec<Vec<ConstituencyId>>> {
+    let own = || bloc.constituencies.iter().filter_map(|id| turnout.get(id.index()));
+    if own().all(|it| it.inputs == 0) {
+        return Some(Vec::new());
+    }
+    if !bloc.open && own().map(|it| it.counted()).sum::<u32>() < bloc.min_inputs {
+        return None;
+    }
+    if bloc.open || !round.manifest().form.by_constituency {
+        return Some(vec![bloc.constituencies.clone()]);
+    }
+    let is_own = |id| bloc.constituencies.binary_search(&id).is_ok();
+    // The whole bloc has its crowd, so it can serve as the pool.
+    let pool = pool_among(round.constituencies(), turnout, is_own);
+    Some(alone_or_pooled(&bloc.constituencies, pool.as_ref().unwrap_or(&bloc.constituencies)))
 }
 
 /// What an early seal at this `turnout` fixes, unless there is nothing to mix early.
@@ -104,7 +139,7 @@ pub fn follow_early_work(tracks: &mut [TrackPlan], early: &[Layout], late_batche
 fn early_kinds(round: &Round) -> impl Iterator<Item = Track> {
     let form = &round.manifest().form;
     form.tracks().iter().copied().filter(|kind| match kind {
-        Track::Ballots | Track::Answers => !form.by_constituency,
+        Track::Ballots | Track::Answers => !form.is_divided(),
         Track::Local => false,
         Track::Comments => true,
     })
@@ -117,8 +152,19 @@ fn everybody(round: &Round) -> Vec<ConstituencyId> {
 /// The short constituencies, and as many of the largest others as it takes to hide them, in ascending order. It is
 /// empty if none is short, and `None` if not even all together are enough.
 pub fn pool(constituencies: &Constituencies, turnout: &[Turnout]) -> Option<Vec<ConstituencyId>> {
+    pool_among(constituencies, turnout, |_| true)
+}
+
+fn pool_among(
+    constituencies: &Constituencies,
+    turnout: &[Turnout],
+    may_join: impl Fn(ConstituencyId) -> bool,
+) -> Option<Vec<ConstituencyId>> {
     let (mut pool, mut others) = (Pool::default(), Vec::new());
     for ((id, constituency), &turnout) in constituencies.iter().zip(turnout) {
+        if !may_join(id) {
+            continue;
+        }
         if is_short(constituency, turnout) {
             pool.add(id, constituency, turnout);
         } else {
@@ -149,7 +195,7 @@ struct Pool {
     members: Vec<ConstituencyId>,
     /// Whether anybody voted in it, if only from a late slot.
     has_inputs: bool,
-    /// Its inputs that are not from late slots.
+    /// Its inputs that are neither from late slots nor by proxy.
     counted: u32,
     /// The inputs that an attacker is not assumed to know.
     unknown: u32,
@@ -218,15 +264,22 @@ fn inputs_and_known(
     turnout: &[Turnout],
     constituencies: &[ConstituencyId],
 ) -> (u32, u32) {
-    let (mut inputs, mut assumed_known) = (0, 0);
+    let (mut inputs, mut assumed_known, mut by_proxy) = (0, 0, 0);
     for ((id, constituency), turnout) in round.constituencies().iter().zip(turnout) {
         if constituencies.binary_search(&id).is_ok() {
             inputs += turnout.inputs;
-            assumed_known += constituency.assumed_known.min(turnout.inputs);
+            by_proxy += turnout.by_proxy;
+            assumed_known += constituency.assumed_known.min(turnout.inputs - turnout.by_proxy);
         }
     }
-    if constituencies.len() == round.constituencies().count() {
-        assumed_known = assumed_known.max(round.manifest().assumed_known);
+    let manifest = round.manifest();
+    let mut blocs = manifest.form.weighting.iter().flat_map(|weighting| &weighting.blocs);
+    if let Some(bloc) = blocs.find(|bloc| bloc.constituencies == constituencies) {
+        assumed_known = assumed_known.max(bloc.assumed_known.min(inputs - by_proxy));
     }
-    (inputs, assumed_known)
+    if constituencies.len() == round.constituencies().count() {
+        assumed_known = assumed_known.max(manifest.assumed_known);
+    }
+    // A holder is one person, so their further ballots hide nobody.
+    (inputs, assumed_known.saturating_add(by_proxy))
 }

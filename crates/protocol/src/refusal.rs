@@ -81,6 +81,8 @@ pub enum Reason {
     IssuersDiffer,
     #[error("it may bring back a candidate who has withdrawn")]
     NotShortlisted,
+    #[error("this member is not in this vote's electorate")]
+    NotAnElector,
 }
 
 /// One server's word, from final state, that a submission or a change is refused. T+1 that agree are final.

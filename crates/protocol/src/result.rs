@@ -11,10 +11,12 @@ use crate::{
     Task, Track,
     anonymity::{self, Scenario},
     constituency::ConstituencyId,
+    is_zero,
     manifest::Manifest,
-    outcome::{Candidate, Declaration},
+    outcome::{Candidate, Declaration, Returns},
     partition::is_short,
     tally::Tally,
+    weighting::Bloc,
 };
 
 /// The content of `result.json`.
@@ -24,6 +26,12 @@ pub struct RoundResult {
     pub round: RoundId,
     /// The submissions that the board admitted.
     pub inputs: u32,
+    /// Those of them that the holders of proxies cast.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub by_proxy: u32,
+    /// How many were entitled to vote, if the round has its own electorate.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub electorate: Option<u32>,
     /// The turnout of each constituency, if the manifest lists any.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub constituencies: Vec<ConstituencyReport>,
@@ -49,11 +57,11 @@ pub struct RoundResult {
 /// The turnout of one constituency.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct ConstituencyReport {
-    /// Its members on the roll, with those added and without those revoked.
+    /// Its members on the roll, with those added and without those who are revoked or no electors.
     pub electorate: u32,
     /// Its submissions that the board admitted.
     pub inputs: u32,
-    /// Those of them that came from late slots, which do not count towards its `min_inputs`.
+    /// Those of them that members cast from late slots, which do not count towards its `min_inputs`.
     pub late_inputs: u32,
     /// Whether it has fewer than its `min_inputs`.
     pub short: bool,
@@ -173,12 +181,6 @@ pub struct Extended {
     pub cutoff_ms: u64,
     /// Who signed it.
     pub servers: Vec<ServerId>,
-}
-
-/// How many members are entitled to take part: the roll's, with those added and without those revoked.
-pub fn electorate(on_roll: u32, changes: Option<&Changes>) -> u32 {
-    let (added, revoked) = changes.map_or((0, 0), |changes| (changes.added, changes.revoked));
-    on_roll.saturating_add(added).saturating_sub(revoked)
 }
 
 impl From<&Extension> for Extended {
@@ -423,6 +425,8 @@ impl RoundResult {
         let result = Self {
             round,
             inputs,
+            by_proxy: progress.turnout().iter().map(|it| it.by_proxy).sum(),
+            electorate: progress.round().electors().map(|_| progress.credentials().entitled()),
             declarations: Vec::new(),
             constituencies: ConstituencyReport::all(progress),
             outcome,
@@ -450,7 +454,42 @@ impl RoundResult {
                 ));
             }
         }
+        if let Some(weighting) = &manifest.form.weighting {
+            let returns = weighting.blocs.iter().map(|bloc| self.returns_of(manifest, bloc));
+            let returns = Vec::from_iter(returns);
+            for declaration in declarations.iter_mut().filter(|it| it.constituency.is_none()) {
+                if let Some(question) = manifest.form.questions.get(declaration.question) {
+                    declaration.weigh(question, weighting, &returns);
+                }
+            }
+        }
         Self { declarations, ..self }
+    }
+
+    /// What a bloc answered to the common questions.
+    pub fn returns_of(&self, manifest: &Manifest, bloc: &Bloc) -> Returns {
+        let tracks = match &self.outcome {
+            Outcome::Published { by_track, .. } => by_track.as_slice(),
+            Outcome::Aborted { .. } => &[],
+        };
+        let is_own = |track: &&TrackReport| {
+            let first = track.constituencies.first();
+            track.track.is_common() && first.is_some_and(|id| bloc.constituencies.contains(id))
+        };
+        let tallies = tracks.iter().filter(is_own).filter_map(TrackReport::tally);
+        let none = Tally::new(&manifest.form).without_rankings();
+        let reports =
+            bloc.constituencies.iter().filter_map(|id| self.constituencies.get(id.index()));
+        Returns {
+            tally: tallies.map(Tally::without_rankings).fold(none, Tally::merge),
+            electorate: reports.map(|report| u64::from(report.electorate)).sum(),
+        }
+    }
+
+    /// How many were entitled to vote: the round's own electors, or the roll with those added and without those revoked.
+    pub fn entitled(&self, manifest: &Manifest) -> u32 {
+        let (added, revoked) = self.changes.as_ref().map_or((0, 0), |it| (it.added, it.revoked));
+        self.electorate.unwrap_or(manifest.members.saturating_add(added).saturating_sub(revoked))
     }
 
     /// The options that withdrew from a common question, or from a constituency's own.
@@ -462,7 +501,7 @@ impl RoundResult {
 
     /// How many were entitled to answer the common questions, and then each constituency's own.
     pub fn electorates(&self, manifest: &Manifest) -> Vec<(Option<ConstituencyId>, u32)> {
-        let mut all = vec![(None, electorate(manifest.members, self.changes.as_ref()))];
+        let mut all = vec![(None, self.entitled(manifest))];
         for (id, report) in (0..).zip(&self.constituencies) {
             all.push((Some(ConstituencyId(id)), report.electorate));
         }

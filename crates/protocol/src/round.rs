@@ -14,6 +14,7 @@ use crate::{
     ballot::{Ballot, BallotError, Comments},
     chain::{Committee, Extent, NodeId, overlap_for, quorum_for},
     constituency::Constituencies,
+    electors::Slots,
     manifest::{Manifest, ManifestError, NodeInfo, OtherVersion, witnesses_fit},
     register::RegisterId,
 };
@@ -22,6 +23,7 @@ use crate::{
 pub struct Round {
     manifest: Manifest,
     constituencies: Constituencies,
+    electors: Option<Arc<Slots>>,
     committee: Committee,
     setup: Setup,
     /// The hash of the deal that was last checked for each dealer, and the verdict on it.
@@ -48,7 +50,15 @@ impl Round {
             box_keys: manifest.servers.iter().filter_map(|node| node.box_key).collect(),
         };
         let constituencies = manifest.constituencies();
-        Ok(Self { manifest, constituencies, committee, setup, checked_deals: Mutex::default() })
+        let electors = manifest.elector_slots().map(Arc::new);
+        Ok(Self {
+            manifest,
+            constituencies,
+            electors,
+            committee,
+            setup,
+            checked_deals: Mutex::default(),
+        })
     }
 
     /// Reads and checks `manifest.json`. Only the canonical form is taken, so that no two parsers can
@@ -100,6 +110,27 @@ impl Round {
     /// Its constituencies. If the manifest lists none, there is one that holds everybody.
     pub fn constituencies(&self) -> &Constituencies {
         &self.constituencies
+    }
+
+    /// The slots of its own electorate, if it has one.
+    pub fn electors(&self) -> Option<&Arc<Slots>> {
+        self.electors.as_ref()
+    }
+
+    /// Whether it has its own electorate, and that leaves this slot out.
+    pub fn leaves_out(&self, member: MemberId) -> bool {
+        self.electors.as_ref().is_some_and(|slots| !slots.contains(member))
+    }
+
+    /// The members whose proxies this one holds.
+    pub fn held_by(&self, holder: MemberId) -> impl Iterator<Item = MemberId> {
+        let all = self.manifest.proxies.iter().flat_map(|proxies| &proxies.held);
+        all.filter(move |&&[_, own]| own == holder.0).map(|&[member, _]| MemberId(member))
+    }
+
+    /// Who holds this member's proxy.
+    pub fn holder_of(&self, member: MemberId) -> Option<MemberId> {
+        self.manifest.proxies.as_ref()?.holder_of(member)
     }
 
     /// The one plaintext of a member's ballot.

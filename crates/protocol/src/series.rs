@@ -10,17 +10,17 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Round,
     ballot::{Kind, Question},
+    constituency::ConstituencyId,
     encode::{canonical_json, encode},
-    manifest::{InSeries, Manifest, Times},
+    manifest::{InSeries, LEAST_LENGTH_MS, Manifest, Times},
     outcome::{Decides, Rule},
     register_file::{Register, RegisterError, parse_canonical},
     register_id::RegisterId,
     text::Text,
     version::WITH_REGISTERS,
+    weighting::Bloc,
 };
 
-/// The shortest window, notice and tolerance of a series, so that no promise hangs on less than a second.
-pub const LEAST_LENGTH_MS: u64 = 1000;
 /// The shortest announcement that can stand in for a large least crowd.
 pub const LEAST_ANNOUNCE_MS: u64 = 60_000;
 /// The longest wording of a call.
@@ -136,14 +136,24 @@ impl SeriesFile {
     /// Whether every track that can be decrypted must hold more than two fifths of its members.
     pub fn needs_a_crowd(&self) -> bool {
         let is_large = |known: u32, members: u32| u64::from(known) >= 2 * u64::from(members) / 5;
-        let Manifest { assumed_known, members, form, .. } = &self.template;
-        let mut apart = form.constituencies.iter().filter(|_| form.by_constituency);
-        is_large(*assumed_known, *members)
-            && apart.all(|part| is_large(part.assumed_known, part.members))
+        let Manifest { assumed_known, form, .. } = &self.template;
+        let entitled = self.template.entitled_by_constituency();
+        let mut apart = (0..=u16::MAX).map(ConstituencyId).zip(&form.constituencies).zip(&entitled);
+        let mut blocs = form.weighting.iter().flat_map(|weighting| &weighting.blocs);
+        let members_of = |bloc: &Bloc| {
+            let own = bloc.constituencies.iter().filter_map(|id| entitled.get(id.index()));
+            own.fold(0u32, |sum, &members| sum.saturating_add(members))
+        };
+        is_large(*assumed_known, self.template.entitled())
+            && blocs.all(|bloc| bloc.open || is_large(bloc.assumed_known, members_of(bloc)))
+            && (!form.by_constituency
+                || apart.all(|((id, part), &members)| {
+                    form.is_open(id) || is_large(part.assumed_known, members)
+                }))
     }
 
     fn check(&self) -> Result<(), RegisterError> {
-        let Manifest { form, times, series, follows, .. } = &self.template;
+        let Manifest { form, times, series, follows, chair, .. } = &self.template;
         let lengths = [self.least_window_ms, self.notice_ms, times.tolerance_ms];
         let mut all_times = self.hours.iter().flatten().chain(&lengths).chain([&self.announce_ms]);
         let rules = [
@@ -170,6 +180,7 @@ impl SeriesFile {
             ("it can have no early seal", times.early_seal_ms == 0),
             ("it can have no questions of its own", !form.has_questions()),
             ("it can follow no round or series", series.is_none() && follows.is_none()),
+            ("its template can have no chair", chair.is_none()),
             ("it can have no box keys", self.template.nodes().all(|node| node.box_key.is_none())),
         ];
         if let Some((rule, _)) = rules.into_iter().find(|(_, holds)| !holds) {

@@ -4,6 +4,8 @@
 //! added up, so neither issuer can choose its key to cancel the other's.
 //!
 //! The signatures take the ciphertext by its digest, so they hold for a [short](Extent) submission too.
+//!
+//! The holder of a proxy adds [`BY_PROXY`] to the member, and gives the versions and the signatures of their own credential.
 
 use std::ops::Range;
 
@@ -14,7 +16,7 @@ use parmix_crypto::{
     submission::{self as encrypted, Encrypted},
 };
 
-use crate::{Reason, Round, chain::Extent, manifest::MAX_ISSUERS};
+use crate::{Reason, Round, chain::Extent, manifest::MAX_ISSUERS, proxies::BY_PROXY};
 
 /// The highest version that a half can reach. A submission has seven bits for it.
 pub const MAX_VERSION: u8 = 127;
@@ -27,6 +29,7 @@ const SIGNATURE_LEN: usize = 64;
 pub struct Submission {
     bytes: Bytes,
     member: MemberId,
+    signer: MemberId,
     versions: [u8; MAX_ISSUERS],
     issuers: u8,
     randomness: [u8; 32],
@@ -91,8 +94,14 @@ impl Submission {
         if !fits || bytes.len() != Self::len_in(round, extent) {
             return Err(Reason::Malformed);
         }
+        let named = MemberId(u32::from_le_bytes(member));
+        let giver = named.0.checked_sub(BY_PROXY).map(MemberId);
+        // Any other such number is beyond the roll of a round with proxies, and is refused as that.
+        let by_proxy = giver.and_then(|giver| Some((giver, round.holder_of(giver)?)));
+        let (member, signer) = by_proxy.unwrap_or((named, named));
         Ok(Self {
-            member: MemberId(u32::from_le_bytes(member)),
+            member,
+            signer,
             versions,
             issuers: issuers as u8,
             randomness,
@@ -128,9 +137,19 @@ impl Submission {
         })
     }
 
-    /// Who it claims to be from.
+    /// Whose slot it is for.
     pub fn member(&self) -> MemberId {
         self.member
+    }
+
+    /// Whose credential it claims to be signed with: the member's, or that of the holder of their proxy.
+    pub fn signer(&self) -> MemberId {
+        self.signer
+    }
+
+    /// Whether it claims to be from the holder of its member's proxy.
+    pub fn is_by_proxy(&self) -> bool {
+        self.signer != self.member
     }
 
     /// The version of each half of the credential that it claims to be signed with.

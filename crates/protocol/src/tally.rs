@@ -150,7 +150,7 @@ impl Tally {
             sum += bytes(&constituency.questions, members);
             regional += bytes(&form.questions, members);
         }
-        sum + if form.by_constituency { regional } else { 0 }
+        sum + if form.is_divided() { regional } else { 0 }
     }
 
     /// A copy whose size does not grow with the turnout.

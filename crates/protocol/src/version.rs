@@ -19,6 +19,8 @@ pub const ASSURANCE_TAG: &str = "parmix v5 assurance";
 pub const WORD_TAG: &str = "parmix v5 well";
 /// The first version whose successors carry their own proof, and need no handover on the old board.
 pub const WITH_LINEAGE: u32 = 5;
+/// The first version with weights, several majorities, a round's own electorate, a chair for one round, and proxies.
+pub const WITH_RULE_BOOKS: u32 = 5;
 
 /// What an issuer or a node signs to found a successor (spec 5.8).
 pub const ENDORSEMENT_TAG: &str = "parmix v5 endorsement";

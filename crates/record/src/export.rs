@@ -31,7 +31,7 @@ pub fn counts_csv(form: &Form, tally: &Tally, by_track: &[TrackReport]) -> Strin
     for track in by_track {
         let (scope, local) = match track.track {
             Track::Local => ("local", track.constituencies.first().copied()),
-            _ if form.by_constituency => ("region", None),
+            _ if form.is_divided() => ("region", None),
             _ => continue,
         };
         let listed =

@@ -76,6 +76,8 @@ impl Election {
     fn count_in(&self, round: RoundId, coin: Digest) -> Count {
         let (constituency, finding) = (None, Finding::Transferable);
         let result = RoundResult {
+            by_proxy: 0,
+            electorate: None,
             round,
             inputs: 0,
             constituencies: vec![],
@@ -88,6 +90,8 @@ impl Election {
                 by_track: vec![],
             },
             declarations: vec![Declaration {
+                majorities: vec![],
+                weighted: vec![],
                 constituency,
                 question: 0,
                 electorate: 0,

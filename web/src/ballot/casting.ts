@@ -94,7 +94,7 @@ export class Casting {
     this.end();
     const sent = this.#stored.submission.read();
     const { round } = this.servers;
-    const changed = changeTo(this.credential, versionsOf(round, receipt.entry));
+    const changed = !receipt.isProxy && changeTo(this.credential, versionsOf(round, receipt.entry));
     if (sent && this.#isFor(sent, receipt)) this.#confirm(receipt, "earlier");
     else if (changed) showChanged(round, changed, true);
     else this.#showReceipt(receipt, "elsewhere");

@@ -6,13 +6,16 @@ import { builtIn, speakFor } from "../member/round.ts";
 import { offerOthers, reloadQuietly } from "../member/screen.ts";
 import { RegisterServers } from "../net/register.ts";
 import type { Round } from "../protocol/round.ts";
+import { slotsOf } from "../protocol/voters.ts";
 import { checkCode } from "./changed.ts";
 import { earlierVotes } from "./earlier.ts";
 import { obtainCredential } from "./entering.ts";
 import { farewell } from "./farewell.ts";
 import { presumed } from "./presuming.ts";
-import { forgetDraft, forgetLastVisit } from "./storage.ts";
+import { forgetDraft, forgetLastVisit, storedReceipt } from "./storage.ts";
 import { Visit } from "./vote.ts";
+import { proxyPicker } from "./voters.ts";
+import { showOwner } from "./whose.ts";
 
 // A second link opened in this tab must not inherit anything from the first.
 addEventListener("hashchange", () => location.reload());
@@ -37,10 +40,33 @@ void obtainCredential({ line: register.line, manifest }).then(async (credential)
     if (!last || !visit?.wasMissed) last = visit;
     // The page may have presumed this very round open too soon.
     if (last && equalBytes(last.servers.round.id, round.id)) last = undefined;
-    visit = new Visit(round, credential, firstServer, farewell(last, round, credential, servers));
-    if (isPresumed) visit.servers.presume();
-    void visit.begin();
-    return visit;
+    const { member } = credential;
+    const [before, slots] = [
+      farewell(last, round, credential, servers),
+      slotsOf(round.manifest, member),
+    ];
+    const enter = (slot: number) => {
+      showOwner(member, () => proxyPicker(round, member, slots, slot, (next) => void move(next)));
+      visit = new Visit(
+        round,
+        { ...credential, member: slot, isProxy: slot !== member },
+        firstServer,
+        before,
+      );
+      if (isPresumed) visit.servers.presume();
+      void visit.begin();
+    };
+    // Whoever leaves the round also takes the picker off the screen, so no move can follow that.
+    const leave = () => (showOwner(member), visit!.leave());
+    const move = (slot: number) => leave().then(() => enter(slot));
+    enter(slots.find((slot) => !storedReceipt(round, slot)) ?? slots[0] ?? member);
+    return {
+      get servers() {
+        return visit!.servers;
+      },
+      learn: () => visit!.learn(),
+      leave,
+    };
   };
   follow(
     servers,

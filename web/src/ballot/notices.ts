@@ -36,11 +36,16 @@ export class Notices {
     return this.#follow(h("div"), () => {
       const { cutoff, clock, round } = this.knowledge.servers;
       const plannedMs = closeOf(round.manifest);
-      const lead = clock.nowMs() < cutoff.closeMs ? "choose.lead" : "choose.passed";
+      const isAhead = clock.nowMs() < cutoff.closeMs;
       const further =
         cutoff.closeMs > plannedMs &&
         note("calm", t("choose.extended", { cutoff: moment(plannedMs) }));
-      return [h("p", { class: "lead" }, t(lead, { cutoff: moment(cutoff.closeMs) })), further];
+      const { chair } = round.manifest;
+      const isChairs = chair && isAhead && !cutoff.isBroughtForward && !further;
+      const said = t(isChairs ? "choose.chair" : isAhead ? "choose.lead" : "choose.passed", {
+        cutoff: moment(isChairs ? chair.from_ms : cutoff.closeMs),
+      });
+      return [h("p", { class: "lead" }, said), further];
     });
   }
 
@@ -73,6 +78,13 @@ export class Notices {
       const { outlook, servers, isUnasked } = this.knowledge;
       const { isChecked, isAgreed } = servers.clock;
       const early = this.#isClosingEarly() && h("strong", {}, t("left.early"));
+      // The latest close would promise time that a chair can take away.
+      if (
+        servers.round.manifest.chair &&
+        !servers.cutoff.isBroughtForward &&
+        this.#leftMs() > HURRY_MS
+      )
+        return;
       if (!(isChecked || isUnasked) || (outlook !== "open" && outlook !== "late")) return early;
       const seconds = Math.floor(this.#leftMs() / 1000);
       const left = early
@@ -128,6 +140,7 @@ export class Notices {
       const times = { close: moment(closeMs, "2-digit"), cutoff: moment(atMs, "2-digit") };
       const { manifest } = this.knowledge.servers.round;
       const [plannedMs, allowedMs] = [closeOf(manifest), manifest.times.auto_extend_ms ?? 0];
+      if (manifest.chair && !this.knowledge.servers.cutoff.isBroughtForward) return;
       const mayExtend = allowedMs > 0 && closeMs <= plannedMs;
       return [
         closeMs < atMs && t("choose.times", times),

@@ -19,7 +19,8 @@ export async function presumed(ready: Round | undefined, member: number) {
   const { submission, receipt } = memberStorage({ round: ready.id, member });
   const { open_ms } = ready.manifest.times;
   const earlyMs = open_ms - Date.now();
-  const isOutside = earlyMs > EARLY_MS || Date.now() >= closeOf(ready.manifest);
+  const isOutside =
+    earlyMs > EARLY_MS || Date.now() >= (ready.manifest.chair?.from_ms ?? closeOf(ready.manifest));
   if (isOutside || submission.read() || receipt.read()) return undefined;
   if (earlyMs > 0) {
     const body = () => h("p", {}, t("early.note", { open: moment(open_ms) }));

@@ -2,7 +2,6 @@
 
 import {
   type Choice,
-  type Form,
   type Question,
   byKind,
   isRanked,
@@ -16,7 +15,7 @@ import { majorityOf, reservedOf } from "../ui/outcome.ts";
 import { optionTitle, prose, spoken, words } from "../ui/wording.ts";
 import { t } from "../member/text.ts";
 import { checkComment, commentField } from "./comment.ts";
-import { commentCrowd, commonIntro, localIntro } from "./crowd.ts";
+import { type Asking, commentCrowd, commonIntro, homeOf, localIntro } from "./crowd.ts";
 import type { Notices } from "./notices.ts";
 import { inShownOrder } from "./order.ts";
 import type { Draft } from "./storage.ts";
@@ -25,24 +24,31 @@ import type { Draft } from "./storage.ts";
 const LONG_DESCRIPTION = 140;
 
 export function ballotForm(
-  form: Form,
+  manifest: Asking,
   constituency: number,
   draft: Draft,
   changed: () => void,
   done: () => void,
   withdrawals?: Notices["withdrawals"],
 ): HTMLElement {
+  const { form } = manifest;
   const submit = (event: Event) => {
     event.preventDefault();
     if (checkComment(form, draft.comment)) done();
   };
-  const own = form.constituencies?.[constituency];
+  const own = homeOf(manifest, constituency);
   const ask = (questions: Question[], prefix: string, answers: number[][] = []) =>
     questions.map((question, n) =>
-      fieldset(question, `${prefix}${n}`, answers[n]!, draft.orderSeed, (rows) =>
-        withdrawals?.(question, [prefix === "local", n], [...rows.keys()], (it) =>
-          strike(rows[it]!),
-        ),
+      fieldset(
+        question,
+        majorityOf(t, question, prefix === "q" ? form.weighting : undefined),
+        `${prefix}${n}`,
+        answers[n]!,
+        draft.orderSeed,
+        (rows) =>
+          withdrawals?.(question, [prefix === "local", n], [...rows.keys()], (it) =>
+            strike(rows[it]!),
+          ),
       ),
     );
   return h(
@@ -66,6 +72,7 @@ function strike(row: HTMLElement): void {
 
 function fieldset(
   question: Question,
+  rule: string,
   name: string,
   answer: number[],
   seed: string,
@@ -73,7 +80,6 @@ function fieldset(
 ): HTMLElement {
   const kind = byKind(question, { one: "one", up_to: "upTo", ranked: "ranked" } as const);
   const seats = seatsOf(question);
-  const rule = majorityOf(t, question);
   const hint = [
     t(`choose.${kind}`, { max: mostChoices(question) }),
     seats && t("choose.seats", { seats }),

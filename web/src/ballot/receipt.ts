@@ -9,6 +9,7 @@ import type { Servers } from "../net/servers.ts";
 import type { Receipt } from "../protocol/receipt.ts";
 import type { Round } from "../protocol/round.ts";
 import { ballotCode } from "../protocol/submission.ts";
+import { holderOf } from "../protocol/voters.ts";
 import { button, h, note } from "../ui/dom.ts";
 import { showOutcome } from "./outcome.ts";
 
@@ -17,13 +18,20 @@ export type Source = "now" | "earlier" | "elsewhere";
 
 export function showReceipt(servers: Servers, receipt: Receipt, from: Source, forget: () => void) {
   const { round } = servers;
+  const holder = holderOf(round.manifest, receipt.member);
   const draw = (): Screen => ({
     standing: from === "elsewhere" ? "used" : "cast",
     title: t(from === "elsewhere" ? "used.title" : "receipt.cast"),
     body: [
       h("p", { class: "lead" }, receiptFacts(round, receipt)),
       // Browsers drop what they store, so a ballot that this one does not know is usually the member's own.
-      from === "elsewhere" && note("calm", t("used.text")),
+      from === "elsewhere" &&
+        note(
+          "calm",
+          holder === undefined
+            ? t("used.text")
+            : t("proxy.used", { member: String(receipt.isProxy ? holder : receipt.member) }),
+        ),
       from === "earlier" && note("calm", t("receipt.firstStands")),
       receiptCard(round, receipt),
       // Before the cutoff there is no result to ask for, and the servers may be at their busiest.

@@ -159,7 +159,8 @@ export function forgetWaitingLinks(): void {
 
 export const forgetMember = eraseTab;
 
-const ownerOf = ({ round, signingSeed }: Half) => toHex(hash(concat(round, signingSeed)));
+const ownerOf = ({ round, signingSeed, member }: Half) =>
+  toHex(hash(concat(round, signingSeed))) + member;
 
 /** A ballot that is being filled in, and the seed of the order in which its options are shown. */
 export type Draft = Ballot & { orderSeed: string };

@@ -23,11 +23,13 @@ import type { Credential } from "../protocol/credential.ts";
 import { blankBallot, constituencyOf } from "../protocol/form.ts";
 import type { Round } from "../protocol/round.ts";
 import { SealedBallot } from "../protocol/sealed.ts";
+import { electorsAmong } from "../protocol/voters.ts";
 import { button, h, note } from "../ui/dom.ts";
 import { moment } from "../ui/language.ts";
 import { prose, words } from "../ui/wording.ts";
 import { Casting } from "./casting.ts";
 import { showChanged } from "./changed.ts";
+import { homeOf, openNote } from "./crowd.ts";
 import type { Farewell } from "./farewell.ts";
 import { Knowledge } from "./knowledge.ts";
 import { Notices } from "./notices.ts";
@@ -36,6 +38,7 @@ import { newOrderSeed } from "./order.ts";
 import { showOutcome } from "./outcome.ts";
 import { ballotForm } from "./questions.ts";
 import { type Draft, forgetDraft, keepDraft, keptDraft } from "./storage.ts";
+import { electorsNote, givenNote } from "./voters.ts";
 
 /** One round's part of a member's visit. It signs only once that round's opening is certified, and for no other. */
 export class Visit implements Shown {
@@ -68,7 +71,11 @@ export class Visit implements Shown {
     this.#knowledge = new Knowledge(this.servers, credential, () => this.#follow());
     this.#notices = new Notices(this.#knowledge);
     this.#casting = new Casting(this.#knowledge, credential, entered.round, this.#notices);
-    this.#presence = new Presence(this.servers, credential, () => !this.#casting.isOutOfHand);
+    this.#presence = new Presence(
+      this.servers,
+      credential,
+      () => !this.#casting.isOutOfHand && !credential.isProxy,
+    );
     this.#constituency = constituencyOf(round.manifest, credential.member);
     this.#draft = keptDraft(credential) ?? this.#blankDraft(newOrderSeed());
   }
@@ -78,6 +85,18 @@ export class Visit implements Shown {
   }
 
   async begin(): Promise<void> {
+    const { manifest } = this.round;
+    if (!electorsAmong(manifest, this.credential.member)) {
+      this.#casting.end();
+      return showOutcome(this.servers, () => ({
+        title: t("electors.title"),
+        body: [
+          electorsNote(manifest),
+          h("p", {}, t("electors.advice")),
+          newsCard(this.servers, false),
+        ],
+      }));
+    }
     if (this.#casting.showStoredReceipt()) return;
     const fetching = this.servers.key();
     // One liar's "no ballot" must not make the page say that a ballot in the box is unconfirmed.
@@ -185,7 +204,8 @@ export class Visit implements Shown {
   };
 
   #choose(key: PublicKey): void {
-    const { title, description, form } = this.round.manifest;
+    const { manifest } = this.round;
+    const { title, description, form } = manifest;
     this.#hasOffered = true;
     this.#presence.reach("ballot");
     const keep = () => keepDraft(this.credential, this.#draft);
@@ -198,11 +218,13 @@ export class Visit implements Shown {
       body: [
         this.#notices.earlier(this.before),
         prose(description),
+        electorsNote(manifest),
+        givenNote(manifest, this.credential),
         this.#notices.close(),
         this.#notices.warning(),
         allQuestions(form).length === 0 && senderNote(this.round),
         ballotForm(
-          form,
+          manifest,
           this.#constituency,
           this.#draft,
           keep,
@@ -238,6 +260,7 @@ export class Visit implements Shown {
       back: change,
       body: [
         h("p", { class: "lead" }, t("review.lead")),
+        openNote(homeOf(this.round.manifest, this.#constituency)),
         answers(form, this.#constituency, this.#draft),
         // This member may have chosen from a list that was out of date, and must not miss that.
         isPresumed && withdrawals(),

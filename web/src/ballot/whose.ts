@@ -2,7 +2,7 @@
 
 import { actions, nameOwner, reloadQuietly, show } from "../member/screen.ts";
 import { t } from "../member/text.ts";
-import { button, h } from "../ui/dom.ts";
+import { type Child, button, h } from "../ui/dom.ts";
 import { forgetMember, forgetWaitingLinks } from "./storage.ts";
 
 /** Leaves nothing in this tab for the next member, and asks for their code. No page can erase the history. */
@@ -12,9 +12,9 @@ export function startAfresh(): void {
   reloadQuietly();
 }
 
-/** Puts the member's number, and a way out for anyone else, at the top of every later screen. */
-export function showOwner(member: number): void {
-  nameOwner((isSending) =>
+/** Puts the member's number, and a way out for anyone else, at the top of every later screen. `more` follows them. */
+export function showOwner(member: number, more?: () => Child): void {
+  nameOwner((isSending) => [
     h(
       "div",
       { class: "owner" },
@@ -22,7 +22,8 @@ export function showOwner(member: number): void {
       // Starting afresh would stop a ballot that is still on its way.
       !isSending && button("plain", t("whose.afresh"), startAfresh),
     ),
-  );
+    !isSending && more?.(),
+  ]);
 }
 
 /**

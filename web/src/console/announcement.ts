@@ -14,7 +14,7 @@ export function verdict({ is_aborted, awaits_paper }: Announcement): Child {
 }
 
 export function declared(question: Declared): Child {
-  const { title, constituency, outcome, options, votes, chose, is_ranked } = question;
+  const { title, constituency, outcome, options, votes, chose, is_ranked, is_weighted } = question;
   const line = (count: number, option: number) =>
     h(
       "li",
@@ -30,6 +30,7 @@ export function declared(question: Declared): Child {
     title && h("h3", {}, constituency && [foreign(constituency), ": "], foreign(title)),
     outcome && [h("p", { class: "outcome" }, outcome.headline), hint(outcome.reason)],
     h("ul", { class: "chart" }, votes.map(line)),
+    is_weighted && hint("These are ballots, before weights or shares."),
     is_ranked && hint("These are the first preferences. The report has the whole count."),
   );
 }

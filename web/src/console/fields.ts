@@ -5,7 +5,7 @@ import { type Child, h } from "../ui/dom.ts";
 const PLACES: Record<string, string> = {
   id_column: "“Membership number”, under Members",
   constituency_column: "“Region”, under Members",
-  member_count: "“How many members?”, under Members",
+  member_count: "“How many members?”, under Members, or for a later vote under Details",
   candidate_count: "“How many candidates?”, below the file of candidates",
   address_columns: "“The postal address”, under Members",
   email_column:
@@ -14,6 +14,10 @@ const PLACES: Record<string, string> = {
   fewest_ballots: "“Fewest ballots to open”, under Details",
   ballot_page: "“The ballot page”, under Details",
   checker_page: "“The checker”, under Details",
+  electorate: "“Who are they?”, under Details",
+  proxy_count: "“How many proxies?”, under Details",
+  most_proxies: "“Most for one holder”, under Details",
+  chair_closes_from: "“The chair may stop it from”, under Details",
   roles: "the box “I have checked”, below the motion's options. Put them in order first",
 };
 

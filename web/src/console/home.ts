@@ -12,7 +12,7 @@ const WORK: Record<Role, { page: string; suits: (vote: Listed) => boolean; none:
   clerk: { page: "desk", suits: (vote) => vote.has_desk, none: "No codes have been sent yet." },
   chair: {
     page: "chair",
-    suits: (vote) => vote.is_meeting && vote.is_proposed,
+    suits: (vote) => vote.has_chair && vote.is_proposed,
     none: "No meeting has been proposed yet.",
   },
 };

@@ -2,7 +2,7 @@
 
 import { bar } from "../ui/counts.ts";
 import { type Child, fill, foreign, h, note } from "../ui/dom.ts";
-import { number, share } from "../ui/language.ts";
+import { moment, number, share } from "../ui/language.ts";
 import { declared, verdict } from "./announcement.ts";
 import { get, linkTo, post, votePath } from "./api.ts";
 import {
@@ -23,6 +23,8 @@ import { type Screen, href, redraw, update, whileShown } from "./screen.ts";
 
 const POLL_MS = 500;
 const TICK_MS = 200;
+/** A longer one would push the result off a wall. */
+const LONG_TITLE = 80;
 const STALLED =
   "The servers have stopped. This vote is not over, and may be extended. Keep your page open.";
 const WITHDRAWN = "This vote was withdrawn, since the meeting was ended before it opened.";
@@ -43,10 +45,7 @@ export function chair(name: string, menu: Child): Screen {
     next = (latest?.number ?? 0) + 1;
     // Another series may allow other things.
     if (offered !== JSON.stringify(rules))
-      fill(
-        calling,
-        callCard(path, rules, () => next),
-      );
+      fill(calling, rules && callCard(path, rules, () => next));
     offered = JSON.stringify(rules);
     const [canClose, hasFailed] = [latest?.stage === "intake", count?.state === "failed"];
     // Drawing the buttons again with every ballot would take the focus from them.
@@ -135,9 +134,15 @@ function latestVote(path: string, follow?: (sitting: Sitting) => void): HTMLElem
 
 /** The countdown under its label, until the opening or the close is due. */
 function timeOf(sitting: Sitting, nowMs: number): Record<string, string> | undefined {
-  const { open_ms = 0, close_ms = 0, stage } = sitting.latest ?? {};
+  const { open_ms = 0, close_ms = 0, stage, earliest_close_ms } = sitting.latest ?? {};
   const [label, endMs] = stage === "intake" ? ["Closes in", close_ms] : ["Opens in", open_ms];
   if (!isUnderWay(sitting) || nowMs >= endMs) return;
+  if (stage === "intake" && earliest_close_ms && !sitting.latest?.is_closing) {
+    const isChairs = nowMs >= earliest_close_ms;
+    return {
+      "Open until": isChairs ? "the chair closes it" : `${moment(earliest_close_ms)} at least`,
+    };
+  }
   const seconds = Math.ceil((endMs - nowMs) / 1000);
   return { [label]: `${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, "0")}` };
 }
@@ -154,9 +159,19 @@ function awaited(sitting: Sitting, hasCountdown: boolean): Child {
 
 function draw(sitting: Sitting, time?: Record<string, string>): Child {
   const { latest, count } = sitting;
-  if (!latest) return h("h2", {}, "No vote has been called yet");
+  if (!latest)
+    return h(
+      "h2",
+      {},
+      sitting.rules ? "No vote has been called yet" : "The bodies have yet to approve the vote",
+    );
   const { voted, electorate } = latest;
-  const heading = h("h2", {}, `Vote ${latest.number}: `, foreign(latest.title));
+  const heading = h(
+    "h2",
+    { class: latest.title.length > LONG_TITLE && "long" },
+    sitting.rules && `Vote ${latest.number}: `,
+    foreign(latest.title),
+  );
   if (latest.is_withdrawn) return [heading, note("warn", WITHDRAWN)];
   const isTurnoutKnown = electorate > 0;
   const turnout =

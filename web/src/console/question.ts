@@ -43,7 +43,10 @@ const MAJORITIES: [string, string][] = [
   ["more than half of the roll", "More than half of all members"],
 ];
 
-const linesOf = ({ value }: HTMLTextAreaElement) =>
+export const WRITING_A_RULE =
+  "Such as: at least 3/4 of the votes in Savers and more than half of the votes in Borrowers. Add “by head” to leave weights aside.";
+
+export const linesOf = ({ value }: HTMLTextAreaElement) =>
   value
     .split("\n")
     .map((line) => line.trim())
@@ -162,7 +165,12 @@ export function editor(asked: Asked, regions?: Regions, series?: Allowed): Edito
   const rule = asked.carried_by;
   const isUsual = !rule || MAJORITIES.some(([value]) => value === rule);
   const offered: [string, string][] = isUsual ? MAJORITIES : [[rule, rule], ...MAJORITIES];
-  const majority = select(allowed?.majorities ?? offered, rule);
+  const majority = select(
+    allowed?.majorities ?? [...offered, ["", "Another rule, or several"]],
+    rule,
+  );
+  const written = input("", { required: true });
+  const ofWritten = field("The rule", written, WRITING_A_RULE);
   const seats = input(asked.seats ?? 1, { type: "number", min: 1 });
   // The usual limit is shown as empty, so that it follows any change of the kind, the seats or the options.
   const limit = asked.rank_up_to ?? asked.choose_up_to ?? 1;
@@ -229,6 +237,7 @@ export function editor(asked: Asked, regions?: Regions, series?: Allowed): Edito
     ofCandidates.hidden = nominated.disabled = !isLocal.checked;
     isLocal.setCustomValidity(isLocal.checked && !candidates ? "Upload their file first." : "");
     ofMotion.hidden = order.hidden = kind.value !== "motion";
+    ofWritten.hidden = written.disabled = kind.value !== "motion" || !!majority.value;
     ofOptions.hidden = options.disabled = isLocal.checked;
     ofChoice.hidden = kind.value === "motion";
     ofElection.hidden = ["motion", "poll"].includes(kind.value);
@@ -242,6 +251,7 @@ export function editor(asked: Asked, regions?: Regions, series?: Allowed): Edito
   }
   isLocal.addEventListener("change", follow);
   kind.addEventListener("change", follow);
+  majority.addEventListener("change", follow);
   options.addEventListener("input", () => {
     isOrderSure.checked = false;
     follow();
@@ -256,7 +266,7 @@ export function editor(asked: Asked, regions?: Regions, series?: Allowed): Edito
     };
     const rules: Record<keyof typeof KINDS, Partial<Asked>> = {
       motion: {
-        carried_by: majority.value,
+        carried_by: majority.value || written.value.trim(),
         roles: isOrderSure.checked ? ROLES.slice(0, titles.length) : undefined,
       },
       poll: { choose_up_to: most.valueAsNumber || undefined },
@@ -301,6 +311,7 @@ export function editor(asked: Asked, regions?: Regions, series?: Allowed): Edito
   const fields = [
     field("The question", title, "This is also its name in totals that are counted by hand."),
     row(field("Kind", kind), ofMotion),
+    !series && ofWritten,
     (places.length > 0 || isLocal.checked) &&
       ticked(isLocal, "Each region has its own candidates, from a file"),
     ofCandidates,

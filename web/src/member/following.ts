@@ -17,7 +17,7 @@ const TICK_MS = 1_000;
 /** A page that comes back into view has heard the servers within this long. */
 const USUAL_MS = 3_000;
 /**
- * Outside a series, only an abort can bring news before the cutoff. So a page rests for as long as the servers
+ * Until a chair can close the vote, only an abort can bring news before the cutoff. So a page rests for as long as the servers
  * need if the whole roll looks, and up to as long again. `parmix propose` allows no rerun that could fit into that.
  */
 const [SHORTEST_REST_MS, REST_PER_MEMBER_MS, LONGEST_REST_MS] = [60_000, 1, 600_000];
@@ -130,7 +130,10 @@ export function follow(
 
   function isResting(): boolean {
     if (!shown || shown.servers.round.manifest.series || shown.servers.isInDoubt) return false;
-    const shareMs = shown.servers.round.manifest.members * REST_PER_MEMBER_MS;
+    const { chair, members } = shown.servers.round.manifest;
+    if (chair && shown.servers.clock.nowMs() > chair.from_ms - chair.notice_ms - SHORTEST_REST_MS)
+      return false;
+    const shareMs = members * REST_PER_MEMBER_MS;
     const restMs = Math.min(Math.max(SHORTEST_REST_MS, shareMs), LONGEST_REST_MS);
     // This clock, unlike the page's own, goes on while the device sleeps.
     return !isOver(shown) && Math.abs(Date.now() - lookedAtMs) < restMs * (1 + spread);

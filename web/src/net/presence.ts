@@ -54,11 +54,12 @@ export class Presence {
   #step = (): void => {
     clearTimeout(this.#timer);
     if (!this.isUncast()) return this.#listening.abort();
-    const { clock, cutoff } = this.servers;
+    const { clock, cutoff, round } = this.servers;
     const untilCloseMs = cutoff.closeMs - clock.nowMs();
     const untilLeavingMs = untilCloseMs + (this.#spread * cutoff.closingMs) / 4;
+    const untilEarliestMs = (round.manifest.chair?.from_ms ?? cutoff.closeMs) - clock.nowMs();
     const isInView = !document.hidden && !this.#isUnloading;
-    const isHere = isInView && untilLeavingMs > 0 && untilCloseMs <= LEAD_MS;
+    const isHere = isInView && untilLeavingMs > 0 && untilEarliestMs <= LEAD_MS;
     const attendance = isHere ? "here" : "left";
     const isNews = attendance !== (this.#said ?? "left");
     // A presence that a fast clock has dated could be kept, and shown at the close.

@@ -40,6 +40,7 @@ export type {
   TrackReport,
   TrackResult,
   TurnedAway,
+  Weighting,
 } from "./schema.ts";
 
 export interface Titled {
@@ -110,3 +111,7 @@ export function mostChoices({ kind }: Question): number {
   if (kind === "one") return 1;
   return "ranked" in kind ? kind.ranked.max : kind.up_to.max;
 }
+
+/** All the majorities that a motion needs. Any other question has none. */
+export const majoritiesOf = ({ rule }: Question) =>
+  rule && "motion" in rule.decides ? [rule.decides.motion, ...(rule.also ?? [])] : [];

@@ -37,6 +37,8 @@ export interface Half {
 /** The right to submit: the first issuer's half, and the second's if there is one. */
 export interface Credential extends Half {
   second?: Half;
+  /** Whether the keys are not those of `member`, but of the holder of their proxy. */
+  isProxy?: boolean;
 }
 
 export const halvesOf = (credential: Credential): Half[] =>
@@ -53,6 +55,7 @@ export function changeTo(credential: Credential, slot: Partial<HalfState>[]): Ch
   const halves = halvesOf(credential);
   if (halves.some(({ issuer }) => slot[issuer]?.paper === true)) return "on-paper";
   if (halves.every(({ issuer }) => slot[issuer]?.revoked === true)) return "revoked";
+  if (credential.isProxy) return;
   const old = halves.find(({ issuer, version }) => version < (slot[issuer]?.version ?? 0));
   return old && (old.issuer === 0 ? "replaced-first" : "replaced-second");
 }

@@ -28,7 +28,7 @@ export const isLarge = ({ members, issuing }: Manifest) =>
   members + issuing.late_members > SMALL_ROLL;
 
 /** From which screen on a page says that it is here. Servers that may not wait need no presence. */
-export function presentFrom(manifest: Manifest) {
-  if (!manifest.times.auto_extend_ms) return undefined;
-  return isLarge(manifest) ? "review" : "ballot";
+export function presentFrom({ times, members, issuing, electors }: Manifest) {
+  if (!times.auto_extend_ms) return undefined;
+  return (electors?.members ?? members + issuing.late_members) <= SMALL_ROLL ? "ballot" : "review";
 }

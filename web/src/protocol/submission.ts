@@ -7,6 +7,7 @@ import { tagged } from "../crypto/hash.ts";
 import { SIGNATURE_LEN, sign } from "../crypto/signature.ts";
 import { ALPHABET, type Credential, halvesOf } from "./credential.ts";
 import type { Round } from "./round.ts";
+import { BY_PROXY } from "./voters.ts";
 
 const CODE_LEN = 24;
 const HEAD_LEN = 1 + 4;
@@ -18,12 +19,19 @@ const TAIL_LENS = [PROOF_LEN + SIGNATURE_LEN, PROOF_LEN + 1 + 2 * SIGNATURE_LEN]
 export interface Unsigned {
   member: number;
   body: Uint8Array;
+  /** Whether it names the keys of the holder of that member's proxy. */
+  isProxy?: boolean;
 }
 
 export function signSubmission(credential: Credential, body: Uint8Array): Uint8Array {
-  const { version, member, second } = credential;
+  const { version, member, second, isProxy } = credential;
   const versions = Uint8Array.from(second ? [second.version] : []);
-  const unsigned = concat(Uint8Array.of(2 * version), u32(member), body, versions);
+  const unsigned = concat(
+    Uint8Array.of(2 * version),
+    u32(member + (isProxy ? BY_PROXY : 0)),
+    body,
+    versions,
+  );
   const digest = signedDigest(credential.round, unsigned, versions.length);
   return concat(unsigned, ...halvesOf(credential).map((half) => sign(half.signingSeed, digest)));
 }
@@ -58,10 +66,11 @@ function withChain(bytes: Uint8Array, tail: number): Uint8Array {
 export function readSubmission(round: Round, bytes: Uint8Array): Unsigned {
   const reader = new Reader(bytes);
   ensure(reader.u8() % 2 === 0, "not a submission");
-  const unsigned = { member: reader.u32(), body: reader.take(bodyLength(round.width)) };
+  const [named, body] = [reader.u32(), reader.take(bodyLength(round.width))];
+  const isProxy = named >= BY_PROXY && !!round.manifest.proxies;
   reader.take(round.manifest.issuing.issuers.length * (1 + SIGNATURE_LEN) - 1);
   reader.end();
-  return unsigned;
+  return isProxy ? { member: named - BY_PROXY, body, isProxy } : { member: named, body };
 }
 
 /** The version that a submission names for each half. */

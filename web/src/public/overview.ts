@@ -76,11 +76,14 @@ export function stages(manifest: Manifest, status: Status, currency: Currency): 
     open: moment(times.open_ms),
     cutoff: moment(closeOf(manifest, status.cutoff_ms)),
   };
+  const earliestMs = status.cutoff_ms === times.cutoff_ms && manifest.chair?.from_ms;
   const isDueLater = times.reveal_ms !== undefined && BEFORE_DECRYPTION.includes(phase);
   const sentence = h(
     "p",
     { class: "lead" },
-    t(`phase.${headline(status, currency)}`, values),
+    earliestMs && headline(status, currency) === "intake"
+      ? t("phase.chair", { cutoff: moment(earliestMs) })
+      : t(`phase.${headline(status, currency)}`, values),
     isDueLater && [" ", h("strong", {}, t("phase.due", { reveal: moment(times.reveal_ms!) }))],
   );
   if (phase === "aborted" || STAGE_OF[phase] === "result") return sentence;

@@ -25,8 +25,10 @@ const SETTLED_MS = 300_000;
 
 /** For how long an answer in this phase can be relied on. A chair can end a vote long before its planned cutoff. */
 export function holdsForMs(manifest: Manifest | undefined, phase: Phase | undefined): number {
-  if (!manifest?.series || phase !== "intake") return Infinity;
-  return manifest.series.notice_ms + manifest.times.cutoff_ms - closeOf(manifest);
+  const terms = manifest?.series ?? manifest?.chair;
+  if (!manifest || !terms || phase !== "intake") return Infinity;
+  const untilEarliestMs = (manifest.chair?.from_ms ?? 0) - Date.now();
+  return Math.max(terms.notice_ms, untilEarliestMs) + manifest.times.cutoff_ms - closeOf(manifest);
 }
 
 /** The longest wait that does not sleep through the opening or the end of the embargo. If one is overdue, the waits grow again. */

@@ -101,7 +101,11 @@ export function page(manifest: Manifest, { round, node }: Status): Page {
       if (result?.outcome === "published") {
         // Only what these draw, so that the comments' result does not close what the reader has opened.
         const { tally, declarations = [], constituencies = [], by_track = [] } = result;
-        const decided = { declarations, elected: elected ?? [] };
+        const decided = {
+          declarations,
+          elected: elected ?? [],
+          weighting: manifest.form.weighting,
+        };
         outcome.update(true);
         counted.update({ ...decided, tally, onPaper: result.changes?.on_paper ?? 0 });
         regional.update({ ...decided, constituencies, by_track });

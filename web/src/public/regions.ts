@@ -70,7 +70,9 @@ function regionsOf({ form }: Manifest, { constituencies = [], by_track = [] }: R
   return constituencies.map((report, number) => {
     const { name, questions = [] } = form.constituencies![number]!;
     const own = by_track.filter((track) => track.constituencies.includes(number));
-    const common = own.find(({ track }) => form.by_constituency && track !== "local");
+    const common = own.find(
+      ({ track }) => (form.by_constituency || form.weighting) && track !== "local",
+    );
     const local = own.find(({ track }) => track === "local");
     return { ...report, number, name: words(name), questions, common, local };
   });

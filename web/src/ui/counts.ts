@@ -5,23 +5,27 @@ import {
   type Declaration,
   type Question,
   type Tally,
+  type Weighting,
   byKind,
   mostChoices,
   seatsOf,
 } from "../protocol/api.ts";
 import { type Child, h } from "./dom.ts";
 import { number, percent, share } from "./language.ts";
-import { type Outcome, type OutcomeKey, outcomeOf } from "./outcome.ts";
+import { type Outcome, type OutcomeKey, isWeighted, outcomeOf } from "./outcome.ts";
 import { optionTitle, spoken, words } from "./wording.ts";
 
 type Kind = "one" | "upTo" | "ranked" | "first";
-type Key = OutcomeKey | `result.${Kind | "totals" | "of" | "blank" | "counts" | "online"}`;
+type Key =
+  OutcomeKey | `result.${Kind | "totals" | "of" | "blank" | "counts" | "online" | "unweighted"}`;
 type Translate = (key: Key, values?: Record<string, string | number>) => string;
 
 /** What the round's questions have decided. */
 export interface Decided {
   declarations?: Declaration[];
   elected?: Count[];
+  /** The form's, which applies to the common questions. */
+  weighting?: Weighting | null;
 }
 
 /** The outcome of each of these questions that has one. Local questions name their `constituency`. */
@@ -29,7 +33,7 @@ export function outcomes(
   t: Translate,
   questions: Question[],
   tally: Tally | undefined,
-  { declarations = [], elected = [] }: Decided,
+  { declarations = [], elected = [], weighting }: Decided,
   constituency?: number,
 ): (Outcome | undefined)[] {
   return questions.map((question, n) => {
@@ -37,7 +41,17 @@ export function outcomes(
       it.question === n && it.constituency === constituency;
     const declared = declarations.find(isOfIt);
     const counts = tally?.questions[n]?.counts ?? [];
-    return declared && outcomeOf(t, question, declared, counts, elected.find(isOfIt));
+    return (
+      declared &&
+      outcomeOf(
+        t,
+        question,
+        declared,
+        counts,
+        elected.find(isOfIt),
+        constituency === undefined ? weighting : null,
+      )
+    );
   });
 }
 
@@ -75,7 +89,12 @@ export function charts(
   return [
     found.some(Boolean) && h("p", { class: "hint" }, t("result.online")),
     questions.map(card),
-    h("p", { class: "hint" }, t("result.totals", { ballots, spoiled })),
+    h(
+      "p",
+      { class: "hint" },
+      t("result.totals", { ballots, spoiled }),
+      constituency === undefined && isWeighted(decided.weighting) && [" ", t("result.unweighted")],
+    ),
   ];
 }
 

@@ -6,6 +6,8 @@ import {
   type Fraction,
   type Motion,
   type Question,
+  type Weighting,
+  majoritiesOf,
   partsOf,
   seatsOf,
 } from "../protocol/api.ts";
@@ -20,6 +22,7 @@ export type OutcomeKey = `result.${
   | "majority"
   | Motion["needs"]
   | `base.${Motion["of"]}`
+  | `by${"Head" | "Weight" | "Shares"}`
   | "inquorate"
   | "quorum"
   | "winners"
@@ -55,11 +58,14 @@ export function outcomeOf(
   declared: Declaration,
   counts: number[],
   count?: Count,
+  weighting?: Weighting | null,
 ): Outcome {
-  const outcome = findingOf(t, question, declared, counts, count);
+  const outcome = findingOf(t, question, declared, declared.weighted ?? counts, count, weighting);
   const names = namesOf(question, declared.withdrawn ?? []);
   const reasons = [
     outcome.reason,
+    declared.weighted &&
+      `${listed(declared.weighted.map((votes, n) => `${namesOf(question, [n])} ${number(votes)}`))} (${t("result.byWeight")}).`,
     reservedOf(t, question),
     names && t("result.withdrawn", { names }),
   ];
@@ -83,6 +89,7 @@ function findingOf(
   declared: Declaration,
   counts: number[],
   count?: Count,
+  weighting?: Weighting | null,
 ): Outcome {
   const names = (options: number[]) =>
     options.map((option, n) => [n > 0 && "; ", optionTitle(question.options[option]!)]);
@@ -95,10 +102,19 @@ function findingOf(
     }
     case "carried":
     case "lost": {
-      const { votes, base, needed } = declared;
-      const rule = majorityOf(t, question);
-      const reason = t("result.majority", { votes, base, needed, rule });
-      return { headline: t(`result.${declared.finding}`), reason };
+      const reasons = majoritiesOf(question).map((motion, n) => {
+        const { votes, base, needed } = declared.majorities?.[n] ?? declared;
+        const said = (part: number) =>
+          isByShares(motion, weighting) ? percent(part / base) : part;
+        const rule = inWords(t, motion, weighting);
+        return t("result.majority", {
+          votes: said(votes),
+          base: said(base),
+          needed: said(needed),
+          rule,
+        });
+      });
+      return { headline: t(`result.${declared.finding}`), reason: reasons.join(" ") };
     }
     case "elected": {
       const { elected, tied } = declared;
@@ -148,10 +164,25 @@ function findingOf(
 }
 
 /** What a motion needs, or nothing for another kind of question. */
-export function majorityOf(t: Translate, { rule }: Question): string {
-  if (!rule || !("motion" in rule.decides)) return "";
-  const { needs, share, of } = rule.decides.motion;
-  return `${t(`result.${needs}`, { share: fraction(share) })} ${t(`result.base.${of}`)}`;
+export const majorityOf = (t: Translate, question: Question, weighting?: Weighting | null) =>
+  listed(majoritiesOf(question).map((motion) => inWords(t, motion, weighting)));
+
+/** Whether ballots do not all count alike. */
+export const isWeighted = (weighting?: Weighting | null) =>
+  weighting?.colleges?.[0]?.share || weighting?.blocs.some((bloc) => bloc.weight > 1);
+
+const isByShares = ({ college, by_head }: Motion, weighting?: Weighting | null) =>
+  college == null && !by_head && weighting?.colleges?.[0]?.share;
+
+function inWords(t: Translate, motion: Motion, weighting?: Weighting | null): string {
+  const { needs, share, of, college, by_head } = motion;
+  const how = by_head ? "Head" : isByShares(motion, weighting) ? "Shares" : "Weight";
+  const notes = [
+    college != null && words(weighting!.colleges![college]!.name),
+    isWeighted(weighting) && t(`result.by${how}`),
+  ].filter(Boolean);
+  const more = notes.length > 0 ? ` (${notes.join(", ")})` : "";
+  return `${t(`result.${needs}`, { share: fraction(share) })} ${t(`result.base.${of}`)}${more}`;
 }
 
 /** Never rounded: two thirds is not 66.7%. */

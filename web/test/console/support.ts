@@ -112,8 +112,10 @@ export class Caller {
 /** The bodies' operators, with their commands. */
 export class Bodies {
   readonly dir = scratch();
-  readonly names = ["North", "South", "Isles"];
   readonly origins: string[] = [];
+  readonly #nodes = new Map<string, ChildProcess>();
+
+  constructor(readonly names = ["North", "South", "Isles"]) {}
 
   /** Returns each body's public.json, as a file to upload. */
   async init() {
@@ -137,6 +139,7 @@ export class Bodies {
       const log = openSync(join(this.dir, `${name}.log`), "w");
       const words = ["serve", name, "--clock-offset-file", "offset", "--stop-on-failure"];
       children.push(spawn(PARMIX, words, { cwd: this.dir, stdio: ["ignore", log, log] }));
+      this.#nodes.set(name, children.at(-1)!);
     }
     for (const origin of this.origins) {
       await until("a node listens", () => fetch(`${origin}/healthz`).catch(() => undefined));
@@ -157,6 +160,8 @@ export class Bodies {
       await until(`${name} approves`, async () => parmix(this.dir, "approve", name).status === 0);
     }
   }
+
+  kill = (name: string) => kill(this.#nodes.get(name)!);
 
   moveClocks = (ms: number) => writeFileSync(join(this.dir, "offset"), String(ms));
 }

@@ -175,7 +175,9 @@ async fn carry_out_and_report(
     if matches!(order.change, Change::Paper(_)) && carried.outcomes.iter().any(Result::is_err) {
         eprintln!("Hand out paper only where a line below says HAND OUT.");
     }
-    let reporter = Reporter { news, hosts: carried.hosts.as_ref(), ..Reporter::of(&counter) };
+    let can_add = matches!(order.change, Change::Add(_));
+    let reporter =
+        Reporter { can_add, news, hosts: carried.hosts.as_ref(), ..Reporter::of(&counter) };
     let exit = reporter.show(output, carried.outcomes)?;
     carried.letters.context(
         "the changes are made, but their letters are not written. Mend this, and run `parmix issuer resume`",

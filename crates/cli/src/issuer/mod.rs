@@ -80,6 +80,15 @@ async fn look_up(args: &args::Args) -> Result<ExitCode> {
     let LookedUp { map, list, terms, round, outcomes, is_aborted } =
         look_up::look_up(&here(), &args.visit(Effect::Nothing)).await?;
     let round = round.as_deref();
-    Reporter { desk: &map.0, list: &list, terms, round, is_aborted, news: "", hosts: None }
-        .show(args.output, outcomes)
+    Reporter {
+        desk: &map.0,
+        list: &list,
+        terms,
+        round,
+        is_aborted,
+        can_add: false,
+        news: "",
+        hosts: None,
+    }
+    .show(args.output, outcomes)
 }

@@ -25,6 +25,8 @@ pub struct Reporter<'a> {
     pub round: Option<&'a Round>,
     /// No ballot of an aborted round counts.
     pub is_aborted: bool,
+    /// Whether the command adds members, and so has `--other-person`.
+    pub can_add: bool,
     /// What a new code means.
     pub news: &'a str,
     /// Codes are shown only with this.
@@ -42,6 +44,7 @@ impl<'a> Reporter<'a> {
             terms: counter.terms(),
             round,
             is_aborted: false,
+            can_add: false,
             news: "",
             hosts: None,
         }
@@ -158,6 +161,9 @@ impl<'a> Reporter<'a> {
             Turnout::HalfAdded => {
                 ("not-voted", format!("cannot {vote} until the second issuer adds them"))
             }
+            Turnout::LeftOut => {
+                ("left-out", "is a member, but not in this vote's electorate".into())
+            }
             Turnout::Revoked => ("revoked", "is revoked".into()),
         }
     }
@@ -195,6 +201,10 @@ impl<'a> Reporter<'a> {
         let Terms { ballot, cast, number, .. } = self.terms;
         match refusal {
             Refusal::Stranger => "there is no such member; check the id, or use `parmix issuer add`".into(),
+            Refusal::OtherSpelling(other) if !self.can_add => format!(
+                "there is no such member, but there is one with the id {}. If that is who you mean, use that id",
+                printable(&String::from_utf8_lossy(&other))
+            ),
             Refusal::OtherSpelling(other) => format!(
                 "there is a member {}, who may be the same person, and must not get two votes. If so, use that id. \
                  Only if they are two people, add this one with --other-person",

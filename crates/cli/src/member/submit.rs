@@ -54,6 +54,9 @@ pub struct Args {
     /// In a round with two issuers: the link or the code from the other one, or - for the next line
     #[arg(long, value_name = "LINK", allow_hyphen_values = true)]
     and: Option<String>,
+    /// Cast the ballot of the member with this voter number, whose proxy you hold. Give each ballot its own --receipt
+    #[arg(long = "for", value_name = "NUMBER")]
+    giver: Option<u32>,
     /// Once for each question, in order: an option's text, or option numbers such as 3,1 (see
     /// `parmix explain`); "" leaves it blank. Where options are numbers, '#2' is the second and =2 the one called 2
     #[arg(long, value_name = "CHOICES")]
@@ -98,7 +101,8 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
     let Terms { ballot, cast, .. } = Terms::of(round.manifest());
     round.check_witnesses().context(format!("this round would not keep your {ballot} secret"))?;
     require_whole(round, &credential, other.as_ref())?;
-    let is_own = |submission: &Submission| submission.member() == credential.member();
+    let member = whose_ballot(round, credential.member(), args.giver)?;
+    let is_own = |submission: &Submission| submission.member() == member;
 
     // A second run waits here, and then finds what the first has left.
     let waiting = if args.receipt.exists() { None } else { Some(Waiting::beside(&args.receipt)?) };
@@ -125,9 +129,8 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
     if waiting.submission()?.is_some_and(is_void) {
         waiting.clear()?;
     }
-    let given =
-        if args.resend { None } else { Some(self::ballot(round, credential.member(), &args)?) };
-    let plaintext = given.as_ref().map(|given| round.encode(credential.member(), given));
+    let given = if args.resend { None } else { Some(self::ballot(round, member, &args)?) };
+    let plaintext = given.as_ref().map(|given| round.encode(member, given));
     let plaintext = plaintext.transpose()?.map(Zeroizing::new);
     let saved = waiting.submission()?.map(|saved| {
         Submission::parse(round, saved)
@@ -149,7 +152,7 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
     ensure!(saved.is_some() || plaintext.is_some(), none_waits());
 
     let is_cast = if saved.is_some() { "may NOT be" } else { "is NOT" };
-    let opening = await_opening(&client, credential.member(), patience).await;
+    let opening = await_opening(&client, member, patience).await;
     let is_proved = matches!(opening, Ok(Opening::Proved { .. }));
     if !is_proved && fate::is_called_off(&client).await {
         waiting.clear_any()?;
@@ -175,14 +178,19 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
         saved
     } else {
         let plaintext = plaintext.with_context(none_waits)?;
-        let bytes =
-            credential.submission_with(other.as_ref(), key, &plaintext, &*files::random_seed()?)?;
+        let bytes = credential.submission_for(
+            member,
+            other.as_ref(),
+            key,
+            &plaintext,
+            &*files::random_seed()?,
+        )?;
         let submission = Submission::parse(round, bytes)?;
         waiting.keep(&halves, &submission, &plaintext)?;
         submission
     };
     if let Some(given) = &given {
-        show_choices(round, credential.member(), given);
+        show_choices(round, member, given);
     }
     let outcome = client.cast_until(submission.bytes().clone(), first, give_up(&client, patience));
     let outcome = outcome.await;
@@ -192,6 +200,36 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
         return fate::show_called_off(args.output, round);
     }
     conclude(outcome, &client, &submission, &waiting, &args).await
+}
+
+/// The slot to cast for. Fails if the round would refuse it, and says what its ballot's sender should know first.
+fn whose_ballot(round: &Round, own: MemberId, giver: Option<u32>) -> Result<MemberId> {
+    let (member, manifest) = (giver.map_or(own, MemberId), round.manifest());
+    let held = Vec::from_iter(round.held_by(own).map(|member| member.to_string())).join(", ");
+    ensure!(
+        member == own || round.holder_of(member) == Some(own),
+        "you do not hold the proxy of voter number {member} in this vote. You hold {}",
+        if held.is_empty() { "none" } else { &held }
+    );
+    if member == own && !held.is_empty() {
+        eprintln!("You also hold the proxies of voter numbers {held}. Cast each with --for.");
+    }
+    if let Some(electors) = manifest.electors.as_ref().filter(|_| round.leaves_out(member)) {
+        bail!(
+            "nothing was sent, since this vote is only for: {}. You are not listed among them. If that is a mistake, tell \
+             the organiser now",
+            printable(&electors.who)
+        );
+    }
+    if let Some(holder) = round.holder_of(own).filter(|_| member == own) {
+        eprintln!(
+            "Voter number {holder} holds your proxy. Whichever of you casts first has cast your ballot."
+        );
+    }
+    if round.constituencies().of(member).is_some_and(|id| manifest.form.is_open(id)) {
+        eprintln!("This constituency votes openly, so this ballot is NOT secret.");
+    }
+    Ok(member)
 }
 
 /// A client of the round that the member has named. It is never simply the one that is open, since the answers may

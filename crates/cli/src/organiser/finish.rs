@@ -51,7 +51,9 @@ pub fn run_in(folder: &Folder, mirrors: &[String], output: Output) -> Result<Exi
         Verdict::GivenUp(code) => return Ok(code),
     };
     let (Declaration { verified, totals, .. }, items) = (&declaration, declaration.items()?);
-    let (is_aborted, is_chaired) = (declaration.is_aborted(), round.manifest().series.is_some());
+    let is_aborted = declaration.is_aborted();
+    let is_chaired =
+        round.manifest().early_close().is_some() && !folder.has(parmix_office::plan::FILE)?;
     verify::print_result(verified, &items, output)?;
     let names = declaration.write(folder)?.join(", ");
     // By now the outcomes have scrolled off the screen.

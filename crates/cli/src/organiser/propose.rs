@@ -109,7 +109,7 @@ fn send(ready: &Ready, output: Output) -> Result<ExitCode> {
     } else {
         "Next: `parmix invite`.".to_owned()
     };
-    if document.kind() == Kind::Series {
+    if chair_folder::is_needed_by(document) {
         next += &format!(" Give the folder {} to the chair, privately.", chair_folder::FOLDER);
     }
     let what = document.kind().noun();

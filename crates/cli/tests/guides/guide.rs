@@ -9,7 +9,8 @@ use std::{
 
 use rustix::process::{Pid, Signal, kill_process};
 
-const GUIDES: [&str; 8] = [
+const GUIDES: [&str; 9] = [
+    include_str!("../../../../docs/general-meeting.md"),
     include_str!("../../../../docs/mail.md"),
     include_str!("../../../../docs/elections.md"),
     include_str!("../../../../docs/changing-bodies.md"),

@@ -14,6 +14,7 @@ mod desks;
 mod ending;
 mod extending;
 mod federation;
+mod general_meeting;
 mod guide;
 mod interruptions;
 mod issuers;
@@ -297,6 +298,7 @@ fn every_command_in_the_guides_is_followed_here_unless_it_needs_root() {
         include_str!("changes.rs"),
         include_str!("desks.rs"),
         include_str!("federation.rs"),
+        include_str!("general_meeting.rs"),
         include_str!("issuers.rs"),
         include_str!("mail.rs"),
         include_str!("meeting.rs"),

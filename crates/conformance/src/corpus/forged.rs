@@ -39,6 +39,7 @@ pub fn cases() -> Vec<Case> {
         .chain(super::speeds::forged())
         .chain(super::divided::forged())
         .chain(super::early::forged())
+        .chain(super::meetings::forged())
         .collect()
 }
 

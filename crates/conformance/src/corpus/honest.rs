@@ -88,6 +88,7 @@ pub fn cases() -> Vec<Case> {
     cases.extend(super::stored::honest());
     cases.extend(super::divided::honest());
     cases.extend(super::early::honest());
+    cases.extend(super::meetings::honest());
     cases
 }
 

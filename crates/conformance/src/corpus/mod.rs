@@ -7,6 +7,7 @@ mod divided;
 mod early;
 mod forged;
 mod honest;
+mod meetings;
 mod registered;
 mod remixed;
 mod rulebook;

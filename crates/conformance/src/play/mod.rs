@@ -24,6 +24,7 @@ use parmix_protocol::{
     manifest::Manifest,
     outcome::Candidate,
     partition::{self, TrackPlan},
+    proxies,
     register::Act,
     result::RemixReport,
 };
@@ -241,6 +242,11 @@ impl Play {
 
     /// The same, signed with the keys of these versions.
     pub fn submission_at(&self, member: u32, attempt: u32, versions: &[u8]) -> Bytes {
+        self.submission_by(member, member, attempt, versions)
+    }
+
+    /// The same with the keys of `signer`. If that is another member, it claims to be by proxy.
+    pub fn submission_by(&self, signer: u32, member: u32, attempt: u32, versions: &[u8]) -> Bytes {
         let (member, form) = (MemberId(member), &self.round().manifest().form);
         let ballot = self.parties.ballot(member);
         // A record must count an empty message, though no client sends one by mistake.
@@ -266,10 +272,12 @@ impl Play {
             plaintext[30 * columns.start..30 * columns.end].fill(0);
         }
         let seed = Parties::seed(&format!("attempt {attempt}"), member.0);
-        let half = |(issuer, &version)| (version, Parties::half_key(member, issuer, version));
+        let half =
+            |(issuer, &version)| (version, Parties::half_key(MemberId(signer), issuer, version));
         let (round, halves) = (self.round().id(), Vec::from_iter((0..).zip(versions).map(half)));
         let body = encrypt(round, self.key(), member, &plaintext, &seed).unwrap();
-        Submission::sign_with(round, member, &halves, &body)
+        let named = if signer == member.0 { member } else { proxies::by_proxy(member) };
+        Submission::sign_with(round, named, &halves, &body)
     }
 
     /// Posts a block of submissions, and counts them as inputs.
@@ -294,7 +302,12 @@ impl Play {
     }
 
     fn submit_all(&mut self, members: std::ops::Range<u32>) -> &mut Self {
-        let members = members.into_par_iter().rev();
+        let is_due = |&member: &u32| {
+            let has_voted = self.round().holder_of(MemberId(member)).is_some()
+                && self.inputs.iter().any(|input| input.member().0 == member);
+            !has_voted && !self.round().leaves_out(MemberId(member))
+        };
+        let members = members.into_par_iter().rev().filter(is_due);
         let submissions: Vec<_> = members.map(|member| self.submission(member, 0)).collect();
         for block in submissions.chunks((submissions.len() / 100).clamp(5, 200)) {
             self.submit(block);
@@ -424,11 +437,14 @@ impl Play {
     pub fn turnout(&self) -> Vec<Turnout> {
         let constituencies = self.round().constituencies();
         let mut turnout = vec![Turnout::default(); constituencies.count()];
-        for member in self.inputs.iter().map(Submission::member) {
+        for input in &self.inputs {
+            let member = input.member();
             let id = constituencies.of(member).unwrap_or_default();
             let is_late = constituencies.late_slots(id).contains(&member.0);
             turnout[id.index()].inputs += 1;
-            turnout[id.index()].late_inputs += u32::from(is_late && !self.counts_late_slots);
+            turnout[id.index()].late_inputs +=
+                u32::from(is_late && !input.is_by_proxy() && !self.counts_late_slots);
+            turnout[id.index()].by_proxy += u32::from(input.is_by_proxy());
         }
         turnout
     }

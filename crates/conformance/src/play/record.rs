@@ -20,27 +20,33 @@ impl Play {
     /// The result as the play works it out: published if any batch has an output.
     pub fn result(&self) -> RoundResult {
         let outcome = self.published().unwrap_or_else(|| self.aborted());
-        let result = RoundResult {
-            declarations: Vec::new(),
-            round: self.round().id(),
-            inputs: self.inputs.len() as u32,
-            constituencies: self.constituency_reports(),
-            outcome,
-            blamed: Blame::all(&self.blamed),
-            extensions: self.extensions.iter().map(Into::into).collect(),
-            changes: self.changes.clone(),
-            remixes: self.remixes.clone(),
-        };
+        let result =
+            RoundResult {
+                declarations: Vec::new(),
+                round: self.round().id(),
+                inputs: self.inputs.len() as u32,
+                by_proxy: self.turnout().iter().map(|it| it.by_proxy).sum(),
+                electorate: self.round().manifest().electors.as_ref().map(|it| {
+                    it.members.saturating_add_signed(self.electorate_changes.values().sum())
+                }),
+                constituencies: self.constituency_reports(),
+                outcome,
+                blamed: Blame::all(&self.blamed),
+                extensions: self.extensions.iter().map(Into::into).collect(),
+                changes: self.changes.clone(),
+                remixes: self.remixes.clone(),
+            };
         result.declared(self.round().manifest(), &self.withdrawn)
     }
 
     fn constituency_reports(&self) -> Vec<ConstituencyReport> {
         let mut reports = Vec::new();
+        let entitled = self.round().manifest().entitled_by_constituency();
         let listed = &self.round().manifest().form.constituencies;
         for (position, (constituency, turnout)) in listed.iter().zip(self.turnout()).enumerate() {
             let change = self.electorate_changes.get(&position).copied().unwrap_or(0);
             reports.push(ConstituencyReport {
-                electorate: constituency.members.saturating_add_signed(change),
+                electorate: entitled[position].saturating_add_signed(change),
                 inputs: turnout.inputs,
                 late_inputs: turnout.late_inputs,
                 short: turnout.counted() < constituency.min_inputs,

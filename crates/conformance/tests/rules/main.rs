@@ -10,6 +10,7 @@ mod ending;
 mod intake;
 mod keygen;
 mod manifest;
+mod meetings;
 mod mixing;
 mod remix;
 mod resuming;

@@ -154,10 +154,17 @@ pub async fn remove_totals(officer: Officer, Path(vote): Path<String>) -> Answer
     blocking(move || Ok(remove_durably(&folder.path(TOTALS))?)).await
 }
 
-/// Each upload of candidates has a number of its own, so it changes no question until one is saved with its name.
-fn is_of_candidates(name: &str) -> bool {
-    let number = name.strip_prefix("candidates-").and_then(|rest| rest.strip_suffix(".csv"));
-    number.is_some_and(|number| number.parse::<u64>().is_ok())
+/// Each upload of candidates, electors or proxies has a number of its own, so it changes nothing until a setting is saved
+/// with its name.
+fn is_numbered_list(name: &str) -> bool {
+    let parts = name.split_once('-').and_then(|(kind, rest)| Some((kind, rest.split_once('.')?)));
+    parts.is_some_and(|(kind, (number, extension))| {
+        let is_known = matches!(
+            (kind, extension),
+            ("candidates", "csv") | ("electors" | "proxies", "csv" | "xlsx" | "xlsm")
+        );
+        is_known && number.parse::<u64>().is_ok()
+    })
 }
 
 /// These uploads decide who may vote, and so are fixed once there are letters.
@@ -166,7 +173,7 @@ fn is_of_the_roll(name: &str) -> bool {
 }
 
 fn check_upload(folder: &Folder, name: &str) -> Result<(), Problem> {
-    if name == TOTALS || is_of_candidates(name) {
+    if name == TOTALS || is_numbered_list(name) {
         Ok(())
     } else if !is_of_the_roll(name) {
         Err(Problem::invalid("That kind of file cannot be used. Save it as .xlsx or as CSV."))

@@ -188,7 +188,10 @@ impl Ledger {
                 intake.pool.remove_member(input.member());
             }
             for change in entries.iter().filter_map(Entry::change) {
-                intake.pool.drop_refused(change.body.member, &state);
+                let changed = change.body.member;
+                for member in self.round.held_by(changed).chain([changed]) {
+                    intake.pool.drop_refused(member, &state);
+                }
             }
             intake.changes.retain(|change| state.allows(&change.body).is_ok());
             intake.closing.note_block(block.header().time_ms);

@@ -107,7 +107,7 @@ impl Deadline {
             }
             Act::Close { round, close_ms } => {
                 let manifest = state.round(*round)?.manifest();
-                let latest_ms = close_ms.saturating_sub(manifest.series?.notice_ms);
+                let latest_ms = close_ms.saturating_sub(manifest.early_close()?.chair.notice_ms);
                 Some(Self { latest_ms, tolerance_ms: manifest.times.tolerance_ms })
             }
             _ => None,

@@ -223,6 +223,7 @@ impl Shape {
             members,
             constituencies: self.divide(members),
             by_constituency: self.by_constituency,
+            weighting: None,
             window_s: self.window_s,
             closing_s: self.closing_s,
             servers: self.servers,

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use parmix_crypto::ServerId;
-use parmix_protocol::{ballot::Comments, manifest::Manifest};
+use parmix_protocol::{ballot::Comments, manifest::Manifest, weighting::Bloc};
 
 /// A constituency, as far as the promises depend on it.
 #[derive(Clone, Debug, Default)]
@@ -39,6 +39,8 @@ pub struct Terms {
     pub regions: Vec<Region>,
     /// Whether the common questions are counted in each.
     pub by_constituency: bool,
+    /// The constituencies that count alike, if not all do.
+    pub blocs: Vec<Bloc>,
     /// With fewer inputs the round must abort.
     pub min_inputs: u32,
     /// The manifest's `batches`.
@@ -75,6 +77,7 @@ impl Terms {
             comments: manifest.form.comments,
             regions: regions(manifest),
             by_constituency: manifest.form.by_constituency,
+            blocs: manifest.form.weighting.iter().flat_map(|it| it.blocs.clone()).collect(),
             min_inputs: manifest.min_inputs,
             most_batches: manifest.batches,
             batch_rows: manifest.batch_rows,

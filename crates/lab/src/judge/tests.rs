@@ -86,6 +86,7 @@ impl History {
             comments: Comments::Together,
             regions: vec![Region { slots: 0..256, ..Region::default() }],
             by_constituency: false,
+            blocs: Vec::new(),
             min_inputs: self.min_inputs,
             most_batches: 1,
             batch_rows: 0,

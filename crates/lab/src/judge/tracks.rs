@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::BTreeSet, ops::Range};
 
-use parmix_protocol::{Track, ballot::Comments};
+use parmix_protocol::{Track, ballot::Comments, weighting::Bloc};
 
 use super::terms::{Region, Terms};
 
@@ -35,7 +35,8 @@ impl Early {
     pub fn of(terms: &Terms, voters: &BTreeSet<u32>, slots: u32) -> Option<Self> {
         let common =
             if terms.comments == Comments::Apart { Track::Answers } else { Track::Ballots };
-        let mut kinds = Vec::from_iter((!terms.by_constituency).then_some(common));
+        let mut kinds =
+            Vec::from_iter((!terms.by_constituency && terms.blocs.is_empty()).then_some(common));
         kinds.extend((terms.comments == Comments::Apart).then_some(Track::Comments));
         let (inputs, assumed) = whole(terms, voters);
         let roomy = wanted(terms, (3 * inputs / 2).min(slots.into()), terms.most_batches.into());
@@ -122,15 +123,28 @@ pub(super) fn expected(
     early: Option<&Early>,
 ) -> (Vec<Expected>, bool) {
     let sealed = sealed(terms, voters);
-    let (pool, everybody) = (pool(&sealed), BTreeSet::from_iter(0..sealed.len()));
-    let too_few =
-        pool.is_none() || sealed.iter().map(|it| it.on_roll).sum::<u32>() < terms.min_inputs;
-    let pool = pool.unwrap_or(everybody.clone());
-
-    let mut common = BTreeSet::from([everybody.clone()]);
-    if terms.by_constituency {
-        common = (&everybody - &pool).into_iter().map(|alone| [alone].into()).collect();
+    let everybody = BTreeSet::from_iter(0..sealed.len());
+    let on_roll = |regions: &BTreeSet<usize>| -> u32 {
+        regions.iter().filter_map(|&it| sealed.get(it)).map(|it| it.on_roll).sum()
+    };
+    let mut too_few = on_roll(&everybody) < terms.min_inputs;
+    let mut common = BTreeSet::new();
+    let mut divide = |regions: &BTreeSet<usize>| {
+        let pool = pool(&sealed, regions).filter(|_| terms.by_constituency);
+        let pool = pool.unwrap_or(regions.clone());
+        common.extend((regions - &pool).into_iter().map(|alone| BTreeSet::from([alone])));
         common.extend((!pool.is_empty()).then_some(pool));
+    };
+    if terms.blocs.is_empty() {
+        too_few |= pool(&sealed, &everybody).is_none();
+        divide(&everybody);
+    }
+    for bloc in &terms.blocs {
+        let regions = regions_of(bloc);
+        if sealed.iter().any(|it| it.inputs > 0 && regions.contains(&it.number)) {
+            too_few |= !bloc.open && on_roll(&regions) < bloc.min_inputs;
+            divide(&regions);
+        }
     }
     let kind = if terms.comments == Comments::Apart { Track::Answers } else { Track::Ballots };
     let mut groups = Vec::from_iter(common.into_iter().map(|regions| (kind, regions)));
@@ -158,12 +172,16 @@ pub(super) fn expected(
     (tracks, too_few)
 }
 
-/// The shortest list that has every short constituency, then the largest others, and hides each as it was promised.
+fn regions_of(bloc: &Bloc) -> BTreeSet<usize> {
+    bloc.constituencies.iter().map(|id| id.index()).collect()
+}
+
+/// Among some `regions`, the shortest list that has every short constituency, then the largest others, and hides each as it was promised.
 /// Unless it has all, it also leaves the short ones' voters their crowd when two fifths of all inputs are taken out.
-fn pool(sealed: &[Sealed<'_>]) -> Option<BTreeSet<usize>> {
-    let mut ranked = Vec::from_iter(sealed);
+fn pool(sealed: &[Sealed<'_>], regions: &BTreeSet<usize>) -> Option<BTreeSet<usize>> {
+    let mut ranked = Vec::from_iter(sealed.iter().filter(|it| regions.contains(&it.number)));
     ranked.sort_by_key(|it| (!it.is_short(), Reverse(it.on_roll)));
-    let short = Vec::from_iter(sealed.iter().filter(|it| it.is_short()));
+    let short = Vec::from_iter(ranked.iter().copied().filter(|it| it.is_short()));
     let hostile = sealed.iter().map(|it| u64::from(it.inputs)).sum::<u64>() * 2 / 5;
     let resists = |pool: &[&Sealed<'_>]| {
         let on_roll: u64 = pool.iter().map(|it| u64::from(it.on_roll)).sum();
@@ -175,7 +193,7 @@ fn pool(sealed: &[Sealed<'_>]) -> Option<BTreeSet<usize>> {
         let crowd: u32 =
             pool.iter().map(|it| it.on_roll.saturating_sub(it.region.assumed_known)).sum();
         pool.iter().all(|it| crowd + it.region.assumed_known >= it.region.min_inputs)
-            && (pool.len() == sealed.len() || resists(pool))
+            && (pool.len() == regions.len() || resists(pool))
     };
     let pool = (short.len()..=ranked.len()).filter_map(|len| ranked.get(..len)).find(is_enough)?;
     Some(pool.iter().map(|it| it.number).collect())
@@ -184,7 +202,10 @@ fn pool(sealed: &[Sealed<'_>]) -> Option<BTreeSet<usize>> {
 fn inputs_and_known(terms: &Terms, sealed: &[Sealed<'_>], regions: &BTreeSet<usize>) -> (u32, u32) {
     let own = || sealed.iter().filter(|it| regions.contains(&it.number));
     let inputs: u32 = own().map(|it| it.inputs).sum();
-    let mut known = own().map(|it| it.inputs.min(it.region.assumed_known)).sum();
+    let mut known: u32 = own().map(|it| it.inputs.min(it.region.assumed_known)).sum();
+    if let Some(bloc) = terms.blocs.iter().find(|bloc| regions_of(bloc) == *regions) {
+        known = known.max(bloc.assumed_known.min(inputs));
+    }
     if regions.len() == sealed.len() {
         known = terms.assumed_known.max(known);
     }

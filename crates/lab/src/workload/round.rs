@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use parmix_protocol::{
     ballot::{self, Comments},
     manifest::{DEFAULT_CLOSING_MS, witnesses_fit},
+    weighting::Weighting,
 };
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +42,9 @@ pub struct Round {
     /// Whether the common questions' results are given for each constituency.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub by_constituency: bool,
+    /// The constituencies' weights and colleges, as a manifest has them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub weighting: Option<Weighting>,
     /// Board-only nodes. By default, as many as bring the board to 3T+2, or as the witness rule allows.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub witnesses: Option<u16>,

@@ -15,6 +15,8 @@ use parmix_server::unix_ms;
 use super::{CLOSING_SLACK_MS, Chair, Listed, OPENING_SLACK_MS, UNCERTAIN, Which};
 use crate::output::utc;
 
+/// A chair who closes a vote at most this much too soon gets its earliest close.
+const EARLY_CLOSE_MS: u64 = 60_000;
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// How long to wait for an opening that is due, or for servers that are a few blocks behind.
 const PATIENCE: Duration = Duration::from_millis(3 * OPENING_SLACK_MS);
@@ -35,9 +37,17 @@ impl Chair {
         if standing != Standing::Open {
             return Ok(over);
         }
-        let (rules, times) = (self.series.file(), round.manifest().times);
-        let earliest_ms = self.board.0.opened_ms(round.id()).await? + rules.least_window_ms;
-        let wanted_ms = earliest_ms.max(unix_ms() + rules.notice_ms + CLOSING_SLACK_MS);
+        let (terms, times) =
+            (round.manifest().early_close().context("it has no chair")?, round.manifest().times);
+        let earliest_ms = terms.earliest_ms(self.board.0.opened_ms(round.id()).await?);
+        let soonest_ms = unix_ms() + terms.chair.notice_ms + CLOSING_SLACK_MS;
+        // A close cannot be taken back, so a slip of the hand weeks ahead must not end the vote before the hall has met.
+        ensure!(
+            self.series().is_some() || earliest_ms <= soonest_ms + EARLY_CLOSE_MS,
+            "nothing was closed: members can vote until {} at least. Close it then",
+            utc(earliest_ms)
+        );
+        let wanted_ms = earliest_ms.max(soonest_ms);
         let (mut is_sooner, is_posted) = (false, wanted_ms < times.close_ms);
         if is_posted {
             let act = Act::Close { round: round.id(), close_ms: wanted_ms };

@@ -5,7 +5,8 @@
 use std::fs::{self, File};
 
 use anyhow::{Context, Result};
-use parmix_crypto::Digest;
+use parmix_crypto::{Digest, sign::VerifyingKey};
+use parmix_protocol::{manifest::Chair, register::RegisterId};
 use parmix_server::{
     durable::{create_dir_durably, move_durably},
     unix_ms,
@@ -70,11 +71,18 @@ impl VoteFolders<'_> {
     }
 }
 
+/// What stands for a series, in the folders of one vote that stays open into a meeting. Its reruns are numbered on.
+pub(super) fn single_vote(register: RegisterId, chair: VerifyingKey) -> Digest {
+    Digest::of(&[register.0.0, chair.0].concat())
+}
+
 /// The series whose vote a folder holds, and that vote's manifest.
 fn owner_of(folder: &Folder) -> Option<(Digest, Vec<u8>)> {
     #[derive(Deserialize)]
     struct Called {
-        series: Named,
+        series: Option<Named>,
+        register: Option<RegisterId>,
+        chair: Option<Chair>,
     }
     #[derive(Deserialize)]
     struct Named {
@@ -83,7 +91,11 @@ fn owner_of(folder: &Folder) -> Option<(Digest, Vec<u8>)> {
     // The record comes first, since release 0.4.0 put a second series' manifest beside the first one's record.
     [folder.within(RECORD), folder.clone()].iter().find_map(|place| {
         let manifest = place.read(MANIFEST).ok()?;
-        Some((serde_json::from_slice::<Called>(&manifest).ok()?.series.id, manifest))
+        let Called { series, register, chair } = serde_json::from_slice(&manifest).ok()?;
+        Some((
+            series.map(|it| it.id).or_else(|| Some(single_vote(register?, chair?.key)))?,
+            manifest,
+        ))
     })
 }
 

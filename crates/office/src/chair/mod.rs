@@ -1,7 +1,8 @@
 //! The chair's work: calling a series' votes, closing them, and following them.
 //!
-//! The chair's folder holds the chair's key, `series.json` and `register.json`. Which vote is under way is read from the
-//! board, so a copy of the folder on a spare machine can take over at any moment.
+//! The chair's folder holds the chair's key, `register.json` and `series.json`. For a vote that stays open into a meeting
+//! it has that vote's `manifest.json` instead, and its chair calls nothing. Which vote is under way is read from the board,
+//! so a copy of the folder on a spare machine can take over at any moment.
 
 mod closing;
 mod folders;
@@ -15,7 +16,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use parmix_api::register::RegisterStatus;
 use parmix_client::{Error, Failures, printable};
-use parmix_crypto::{RoundId, sign::SigningKey};
+use parmix_crypto::{Digest, RoundId, sign::SigningKey};
 use parmix_protocol::{
     Round, Stage,
     register::{Call, Register, Series, Standing},
@@ -29,7 +30,7 @@ use crate::{
     Folder, Refusal,
     blocking::block_on,
     board::{Board, Said},
-    files::{self, RESULT, SERIES},
+    files::{self, MANIFEST, RESULT, SERIES},
     organiser::chair_folder::KEY,
     output::utc,
     plan::Vote,
@@ -69,6 +70,10 @@ pub struct State {
     pub open_ms: u64,
     /// The close in force, which the chair or an extension may have moved.
     pub close_ms: u64,
+    /// The earliest close, as members were told it, of a vote that stays open into a meeting.
+    pub earliest_close_ms: Option<u64>,
+    /// Whether its close is no longer the manifest's.
+    pub is_closing: bool,
     pub voted: u32,
     /// 0 if the servers do not hold the vote.
     pub electorate: u32,
@@ -121,6 +126,31 @@ fn callable_in(status: &RegisterStatus, series: &Series) -> Vec<(RoundId, Standi
     rounds
 }
 
+/// What the bodies have put in a chair's charge.
+enum Charge {
+    Series(Box<Series>),
+    /// One vote of the organiser's, by one of its rounds.
+    Vote(RoundId),
+}
+
+impl Charge {
+    /// The rounds that may be the chair's, oldest first.
+    fn rounds_in(&self, status: &RegisterStatus) -> Vec<(RoundId, Standing)> {
+        let own = match self {
+            Self::Series(series) => return callable_in(status, series),
+            Self::Vote(round) => status.item(round.0).and_then(|item| item.vote),
+        };
+        let of_vote = status.rounds.iter().filter(|item| own.is_some() && item.vote == own);
+        let is_held = |standing| {
+            !matches!(standing, Standing::Proposed | Standing::Void | Standing::Withdrawn)
+        };
+        of_vote
+            .filter(|item| is_held(item.standing))
+            .map(|it| (RoundId(it.id), it.standing))
+            .collect()
+    }
+}
+
 fn no_list() -> Error {
     Failures::default().of("a list of rounds that enough others confirm")
 }
@@ -128,7 +158,7 @@ fn no_list() -> Error {
 pub struct Chair {
     folder: Folder,
     register: Arc<Register>,
-    series: Series,
+    charge: Charge,
     key: SigningKey,
     board: Board,
 }
@@ -136,21 +166,42 @@ pub struct Chair {
 impl Chair {
     /// `folder` is the chair's own.
     pub fn open(folder: &Folder) -> Result<Self> {
-        ensure!(folder.has(SERIES)? && folder.has(KEY)?, Refusal::NoChair);
-        let register = Arc::new(folder.register()?);
-        let (series, key) = (folder.series()?, files::read_key(&folder.path(KEY))?);
-        ensure!(key.public() == series.file().chair, "{KEY} is not the key of this series' chair");
-        Ok(Self { folder: folder.clone(), board: Board::of(&register)?, register, series, key })
+        ensure!(
+            folder.has(KEY)? && (folder.has(SERIES)? || folder.has(MANIFEST)?),
+            Refusal::NoChair
+        );
+        let (register, key) = (Arc::new(folder.register()?), files::read_key(&folder.path(KEY))?);
+        let (chair, charge) = if folder.has(SERIES)? {
+            let series = folder.series()?;
+            (Some(series.file().chair), Charge::Series(series.into()))
+        } else {
+            let round = folder.round()?;
+            (round.manifest().chair.map(|chair| chair.key), Charge::Vote(round.id()))
+        };
+        ensure!(chair == Some(key.public()), "{KEY} is not the key of this meeting's chair");
+        Ok(Self { folder: folder.clone(), board: Board::of(&register)?, register, charge, key })
     }
 
-    /// What the bodies have approved.
-    pub fn series(&self) -> &Series {
-        &self.series
+    /// What the bodies have approved, if this chair calls votes.
+    pub fn series(&self) -> Option<&Series> {
+        match &self.charge {
+            Charge::Series(series) => Some(series),
+            Charge::Vote(_) => None,
+        }
+    }
+
+    /// What its votes' numbers count within.
+    pub fn id(&self) -> Digest {
+        self.series()
+            .map_or_else(|| folders::single_vote(self.register.id(), self.key.public()), Series::id)
     }
 
     /// Puts a vote to the members. Given a `number`, it refuses unless the vote would get that one.
     pub fn call(&self, vote: &Vote, length_ms: u64, number: Option<u32>) -> Result<Called> {
-        block_on(self.post_call(vote, length_ms, number))
+        let series = self.series().context(
+            "this folder is for closing one vote. To call others, use the chair's folder of the meeting",
+        )?;
+        block_on(self.post_call(series, vote, length_ms, number))
     }
 
     /// Closes a vote as soon as the series allows.
@@ -164,7 +215,7 @@ impl Chair {
             // A screen asks again at once, and must keep moving in an outage. So the first T + 1 do here.
             let rounds = self
                 .board
-                .ask(|it| callable_in(it, &self.series))
+                .ask(|it| self.charge.rounds_in(it))
                 .await
                 .agreed()
                 .ok_or_else(no_list)?;
@@ -182,6 +233,8 @@ impl Chair {
                 is_stalled: false,
                 open_ms: times.open_ms,
                 close_ms: times.close_ms,
+                earliest_close_ms: round.manifest().chair.map(|chair| chair.from_ms),
+                is_closing: false,
                 voted: 0,
                 electorate: 0,
             };
@@ -202,6 +255,7 @@ impl Chair {
                 stage: status.stage,
                 is_stalled: status.stalled.is_some(),
                 close_ms: status.cutoff_ms.saturating_sub(times.closing_ms()),
+                is_closing: status.cutoff_ms != times.cutoff_ms,
                 voted: status.inputs,
                 electorate: status.electorate,
                 ..as_called
@@ -243,11 +297,17 @@ impl Chair {
     }
 
     fn folders(&self) -> VoteFolders<'_> {
-        VoteFolders { chair: &self.folder, series: self.series.id() }
+        VoteFolders { chair: &self.folder, series: self.id() }
     }
 
-    async fn post_call(&self, vote: &Vote, length_ms: u64, meant: Option<u32>) -> Result<Called> {
-        let rules = self.series.file();
+    async fn post_call(
+        &self,
+        series: &Series,
+        vote: &Vote,
+        length_ms: u64,
+        meant: Option<u32>,
+    ) -> Result<Called> {
+        let rules = series.file();
         ensure!(
             !rules.template.is_outdated(),
             "this series is of an earlier protocol version, so its votes would not open. Have the bodies end it \
@@ -259,7 +319,7 @@ impl Chair {
             "in this series a vote is open for {} s at least",
             rules.least_window_ms / 1000
         );
-        let number = self.next_number().await?;
+        let number = self.next_number(series).await?;
         ensure!(
             meant.is_none_or(|meant| meant == number),
             "nothing was called, since the meeting has gone on meanwhile. Look at its latest vote first"
@@ -281,9 +341,9 @@ impl Chair {
         );
         let close_ms = open_ms.saturating_add(length_ms.max(least_ms)).min(end_ms);
         self.check_room(close_ms + rules.template.times.closing_ms()).await?;
-        let call = Call::new(self.series.id(), number, open_ms, close_ms, &wording);
+        let call = Call::new(series.id(), number, open_ms, close_ms, &wording);
         // The board would refuse the same, without saying why.
-        self.series.round(&self.register, &call, &[])?;
+        series.round(&self.register, &call, &[])?;
         let round = match self.board.0.call(call, &self.key).await.context(UNCERTAIN)? {
             Ok(client) => client.round().id(),
             Err(reason) => bail!("the board refuses the call: {reason}"),
@@ -312,12 +372,12 @@ impl Chair {
     }
 
     /// Fails unless the board would take a call now. So a call that is repeated after a lost answer makes no second vote.
-    async fn next_number(&self) -> Result<u32> {
-        let id = self.series.id();
+    async fn next_number(&self, own: &Series) -> Result<u32> {
+        let id = own.id();
         // One answer has both the number and the standing of the vote before it. The board refuses an old number.
         let said = self.board.ask(|status| {
             let series = status.item(id).map(|series| (series.standing, series.next_call));
-            (series, callable_in(status, &self.series), status.stage % 2 == 1)
+            (series, callable_in(status, own), status.stage % 2 == 1)
         });
         let (series, rounds, is_one_open) = said.await.agreed().context(
             "too few servers run this series; see that the bodies have approved it and that their nodes are up",
@@ -362,14 +422,14 @@ impl Chair {
     }
 
     async fn vote(&self, which: Which) -> Result<Listed> {
-        let rounds = lists::newest(&self.board.0, |it| callable_in(it, &self.series))
+        let rounds = lists::newest(&self.board.0, |it| self.charge.rounds_in(it))
             .await
             .ok_or_else(no_list)?;
         self.find(&rounds, which).await
     }
 
     async fn find(&self, rounds: &[(RoundId, Standing)], which: Which) -> Result<Listed> {
-        for &(id, standing) in rounds.iter().rev() {
+        for (position, &(id, standing)) in rounds.iter().enumerate().rev() {
             if matches!(which, Which::Round(wanted) if wanted != id) {
                 continue;
             }
@@ -378,10 +438,20 @@ impl Chair {
                 Err(_) if standing == Standing::Withdrawn => continue,
                 client => client?.round().clone(),
             };
-            if let Some(own) = round.manifest().series.filter(|of| of.id == self.series.id())
-                && !matches!(which, Which::Number(wanted) if wanted != own.number)
+            let manifest = round.manifest();
+            let number = match &self.charge {
+                Charge::Series(series) => {
+                    manifest.series.filter(|of| of.id == series.id()).map(|of| of.number)
+                }
+                Charge::Vote(_) => manifest
+                    .chair
+                    .filter(|it| it.key == self.key.public())
+                    .map(|_| position as u32 + 1),
+            };
+            if let Some(number) = number
+                && !matches!(which, Which::Number(wanted) if wanted != number)
             {
-                return Ok(Listed { number: own.number, round, standing });
+                return Ok(Listed { number, round, standing });
             }
         }
         bail!(Refusal::NoSuchVote)

@@ -13,7 +13,7 @@ use parmix_api::{
 use parmix_client::{Client, RegisterClient};
 use parmix_crypto::MemberId;
 use parmix_desk::{Ask, Desk, Done, Heard, InRound, Job, Refusal, Request, Step, Turnout};
-use parmix_protocol::{Action, Credentials, Place};
+use parmix_protocol::{Action, Credentials, Place, SignedChange, register::Register};
 use serde::Serialize;
 
 use crate::Folder;
@@ -39,7 +39,7 @@ impl Attendance {
     pub async fn fetch(folder: &Folder, register: &RegisterClient, round: &Client) -> Result<Self> {
         let stretches = stretches(folder, register, round).await?;
         // The changes come second, so that they hold the addition of every late member who has voted.
-        Ok(Self { stretches, ..Self::of_roll(register).await? })
+        Ok(Self { stretches, changes: changes(register, Some(round), usize::MAX).await? })
     }
 
     /// The same for a round that has closed with this `status`, without the changes that came after it.
@@ -52,12 +52,20 @@ impl Attendance {
         let stretches = stretches(folder, register, round).await?;
         let marks: usize = stretches.iter().map(|stretch| stretch.marks.len()).sum();
         let with_marks: usize = status.roll_changes.iter().map(|&count| count as usize).sum();
-        Ok(Self { stretches, changes: changes(register, with_marks.saturating_sub(marks)).await? })
+        Ok(Self {
+            stretches,
+            changes: changes(register, Some(round), with_marks.saturating_sub(marks)).await?,
+        })
     }
 
     /// With no round, it shows only who may vote.
     pub(super) async fn of_roll(register: &RegisterClient) -> Result<Self> {
-        Ok(Self { stretches: Vec::new(), changes: changes(register, usize::MAX).await? })
+        Ok(Self { stretches: Vec::new(), changes: changes(register, None, usize::MAX).await? })
+    }
+
+    /// The same from a desk's own copy of the changes.
+    pub(super) fn after(register: &Register, changes: &[SignedChange]) -> Self {
+        Self { stretches: Vec::new(), changes: applied(register, None, changes, usize::MAX) }
     }
 
     /// The slot of the member with this normalised id, and what has become of it.
@@ -74,7 +82,9 @@ impl Attendance {
                     Heard::Findings(inquiry.answer(&self.changes, 0, 0))
                 }
                 Step::LookUp(slot) => Heard::Slot(self.in_round(slot)),
-                Step::End(Ok(Done::Found { slot, turnout })) => return Ok((slot, turnout)),
+                Step::End(Ok(Done::Found { slot, turnout })) => {
+                    return Ok((slot, turnout.among_electors(self.changes.is_elector(slot))));
+                }
                 Step::End(Err(refusal)) => return Err(refusal),
                 Step::LookUpMark(_) | Step::Send(_) | Step::End(Ok(_)) => {
                     unreachable!("a look-up changes nothing")
@@ -126,10 +136,24 @@ async fn stretches(
 }
 
 /// The register's changes, as far as they have at `most` so many additions and revocations.
-async fn changes(register: &RegisterClient, most: usize) -> Result<Credentials> {
-    let file = register.register().file();
-    let (mut changes, mut count) = (Credentials::of_register(file.members, &file.issuing), 0);
-    for (index, change) in (0..).zip(register.changes().await?) {
+async fn changes(
+    register: &RegisterClient,
+    round: Option<&Client>,
+    most: usize,
+) -> Result<Credentials> {
+    Ok(applied(register.register(), round, &register.changes().await?, most))
+}
+
+fn applied(
+    register: &Register,
+    round: Option<&Client>,
+    all: &[SignedChange],
+    most: usize,
+) -> Credentials {
+    let (file, electors) = (register.file(), round.and_then(|it| it.round().electors().cloned()));
+    let (mut changes, mut count) =
+        (Credentials::of_register(file.members, &file.issuing).among(electors), 0);
+    for (index, change) in (0..).zip(all) {
         count += change
             .body
             .parts()
@@ -138,7 +162,7 @@ async fn changes(register: &RegisterClient, most: usize) -> Result<Credentials> 
         if count > most {
             break;
         }
-        changes.apply(&change, Place { height: 0, index });
+        changes.apply(change, Place { height: 0, index });
     }
-    Ok(changes)
+    changes
 }

@@ -81,7 +81,13 @@ async fn one_by_one(folder: &Folder, counter: &Counter) -> Vec<Result<Done, Setb
     let (done, total) = (AtomicU64::new(0), requests.len() as u64);
     let outcomes = each(requests, async |request| {
         folder.advance("members", done.fetch_add(1, Relaxed) + 1, total);
-        counter.carry_out(request).await
+        match (counter.carry_out(request).await?, &counter.round) {
+            (Done::Found { slot, turnout }, Some(client)) => Ok(Done::Found {
+                slot,
+                turnout: turnout.among_electors(!client.round().leaves_out(slot)),
+            }),
+            (done, _) => Ok(done),
+        }
     });
     outcomes.await
 }

@@ -14,6 +14,7 @@ pub mod copies;
 pub mod credentials;
 pub mod desk;
 mod desk_list;
+pub mod entitlement;
 pub mod forget;
 pub mod import;
 pub mod ledger;

@@ -153,12 +153,18 @@ impl<'a> Values<'a> {
             opens => self.time(times.open_ms)?,
             due => Some(times.reveal_ms).filter(|&ms| ms > 0).map(|ms| self.time(ms)).transpose()?,
             closes => self.close(cutoff_ms)?,
-            latest => Some(latest_ms).filter(|&ms| ms > cutoff_ms).map(|ms| self.time(ms)).transpose()?,
+            latest => Some(latest_ms).filter(|&ms| ms > cutoff_ms && self.occasion.manifest.chair.is_none()).map(|ms| self.time(ms)).transpose()?,
         })
     }
 
     /// The close. If the organiser chose the cutoff and not the close, the letter keeps the hour that was chosen.
     fn close(&self, cutoff_ms: u64) -> Result<String> {
+        if let Some(chair) = self.occasion.manifest.chair {
+            return Ok(format!(
+                "{} at least, when the meeting's chair can close it",
+                self.time(chair.from_ms)?
+            ));
+        }
         let period_ms = self.occasion.manifest.times.closing_ms();
         if cutoff_ms.is_multiple_of(MINUTE_MS) && !period_ms.is_multiple_of(MINUTE_MS) {
             let seconds = period_ms.div_ceil(1000);

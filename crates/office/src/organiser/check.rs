@@ -13,8 +13,8 @@ use super::{draft::Draft, explain::Explanation, office, pages, propose};
 pub use crate::plan::About;
 use crate::{
     Folder,
-    issuer::{letters, members::Members},
-    plan::{self, Ingredients, Part, Plan, RollSummary},
+    issuer::{entitlement, letters, members::Members},
+    plan::{self, Ingredients, Lists, Part, Plan, RollSummary},
     table,
 };
 
@@ -52,7 +52,8 @@ pub fn check(folder: &Folder) -> Checked {
 pub fn preview(folder: &Folder) -> Result<Manifest> {
     let plan = Plan::read(folder)?;
     let (federation, parts) = (office::read_federation(&plan)?, read_list(&plan)?.1);
-    Ok(Draft::trial(&plan, &Trial::new(&plan, federation, parts).ingredients())?.manifest().clone())
+    let trial = Trial::new(&plan, federation, parts, entitlement::lists(&plan)?);
+    Ok(Draft::trial(&plan, &trial.ingredients())?.manifest().clone())
 }
 
 impl Checked {
@@ -67,7 +68,9 @@ impl Checked {
             self.unless_fault(About::Letters, letters::preview(&plan, list));
         }
         let federation = self.unless_fault(About::Federation, office::read_federation(&plan))?;
-        let trial = Trial::new(&plan, federation, parts);
+        let lists = self.unless_fault(About::List, entitlement::lists(&plan)).unwrap_or_default();
+        self.members = lists.electors.as_ref().map(|it| it.count_in(0..u32::MAX)).or(self.members);
+        let trial = Trial::new(&plan, federation, parts, lists);
         for (about, error) in self.unless_fault(About::Plan, plan.faults(&trial.ingredients()))? {
             self.add(about, &error);
         }
@@ -129,10 +132,11 @@ struct Trial {
     federation: Federation,
     keys: RoundKeys,
     roll: RollSummary,
+    lists: Lists,
 }
 
 impl Trial {
-    fn new(plan: &Plan, federation: Federation, parts: Vec<Part>) -> Self {
+    fn new(plan: &Plan, federation: Federation, parts: Vec<Part>, lists: Lists) -> Self {
         let names = [&plan.issuer].into_iter().chain(&plan.second_issuer).cloned();
         let issuers = names.zip(1..).map(|(name, seed)| IssuerInfo {
             name,
@@ -144,11 +148,12 @@ impl Trial {
             federation,
             keys: RoundKeys { salt: nothing, of_nodes },
             roll: RollSummary { issuers: issuers.collect(), parts, people: nothing },
+            lists,
         }
     }
 
     fn ingredients(&self) -> Ingredients<'_> {
-        let Self { federation, keys, roll } = self;
-        Ingredients { federation, keys, roll, roll_digest: roll.people, now_ms: unix_ms() }
+        let Self { federation, keys, roll, lists } = self;
+        Ingredients { federation, keys, roll, roll_digest: roll.people, lists, now_ms: unix_ms() }
     }
 }

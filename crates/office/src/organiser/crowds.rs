@@ -24,8 +24,10 @@ pub fn write_constituencies(f: &mut fmt::Formatter<'_>, manifest: &Manifest) -> 
     }
     writeln!(f, "\nThe {} constituencies", form.constituencies.len())?;
     writeln!(f, "   members   late  short under  least crowd  own questions")?;
-    for constituency in &form.constituencies {
-        let Constituency { name, members, late_members, min_inputs, questions, .. } = constituency;
+    for (constituency, members) in
+        form.constituencies.iter().zip(manifest.entitled_by_constituency())
+    {
+        let Constituency { name, late_members, min_inputs, questions, .. } = constituency;
         let (crowd, questions, name) = (crowd(constituency), questions.len(), printable(name));
         writeln!(
             f,
@@ -39,7 +41,7 @@ pub fn write_constituencies(f: &mut fmt::Formatter<'_>, manifest: &Manifest) -> 
              of ballots is counted together with the largest others: if it has any ballot, until they hold over two\n  \
              fifths of all. So if even one is short, the largest constituencies lose their own results for these questions."
         )?;
-    } else {
+    } else if form.weighting.is_none() {
         writeln!(f, "  The common questions are counted for all members together.")?;
     }
     if form.has_local_questions() {
@@ -67,19 +69,21 @@ pub fn warnings(round: &Round) -> Vec<String> {
     let form = &manifest.form;
     let (mut small, mut at_risk, mut quorums) = (Vec::new(), Vec::new(), Vec::new());
     for question in &form.questions {
-        if has_quorum_below(question, manifest.members, manifest.min_inputs) {
+        if has_quorum_below(question, manifest.entitled(), manifest.min_inputs) {
             quorums.push(format!("\"{}\"", printable(&question.title)));
         }
     }
-    for constituency in &form.constituencies {
-        let Constituency { name, members, min_inputs, questions, .. } = constituency;
+    for ((id, constituency), members) in
+        round.constituencies().iter().zip(&manifest.entitled_by_constituency())
+    {
+        let Constituency { name, min_inputs, questions, .. } = constituency;
         let name = printable(name);
-        if !form.by_constituency && questions.is_empty() {
+        if (!form.by_constituency && questions.is_empty()) || form.is_open(id) || *members == 0 {
             continue;
         }
         // A round is counted from half of its lowest turnout, so twice its share is that turnout.
         let needed = percent(*min_inputs, *members);
-        if needed > (2.0 * percent(manifest.min_inputs, manifest.members)).min(100.0) {
+        if needed > (2.0 * percent(manifest.min_inputs, manifest.entitled())).min(100.0) {
             at_risk.push(format!("{name} ({needed:.0}%)"));
         }
         if crowd(constituency) < SMALL_CROWD {
@@ -123,12 +127,15 @@ pub fn warnings(round: &Round) -> Vec<String> {
 /// Whether the round aborts at this turnout, in percent, although that is well above its own `min_inputs`.
 fn no_pool_suffices_at(round: &Round, share: u32) -> bool {
     let mut turnout = Vec::new();
-    for (_, constituency) in round.constituencies().iter() {
-        let inputs = (f64::from(constituency.members) * f64::from(share) / 100.0).round() as u32;
-        turnout.push(Turnout { inputs, late_inputs: 0 });
+    let mut entitled = round.manifest().entitled_by_constituency();
+    entitled.resize(round.constituencies().count(), round.manifest().entitled());
+    for members in entitled {
+        let inputs = (f64::from(members) * f64::from(share) / 100.0).round() as u32;
+        turnout.push(Turnout { inputs, ..Turnout::default() });
     }
     let in_all: u32 = turnout.iter().map(|it| it.inputs).sum();
     in_all / 2 >= round.manifest().min_inputs
+        && round.manifest().form.weighting.is_none()
         && partition::pool(round.constituencies(), &turnout).is_none()
 }
 

@@ -26,7 +26,10 @@ use crate::{
     blocking::block_on,
     board::{Board, Said},
     files::{self, REGISTER},
-    issuer::roll::{ROLL_FILE, SUMMARY_FILE},
+    issuer::{
+        entitlement,
+        roll::{ROLL_FILE, SUMMARY_FILE},
+    },
     output::utc,
     plan::{self, Ingredients, Plan, RollSummary},
 };
@@ -312,6 +315,7 @@ fn unplaced(plan: &Plan, office: &Office, keys: &RoundKeys, now_ms: u64) -> Resu
         keys,
         roll: &summary(plan)?,
         roll_digest: files::open_roll(&plan.home().join(ROLL_FILE))?.name().0,
+        lists: &entitlement::lists(plan)?,
         now_ms,
     });
     manifest.with_context(plan::cannot_use)
@@ -331,7 +335,10 @@ fn placed(
 ) -> Result<Document> {
     let has_election = manifest.form.all_questions().any(|question| question.seats().is_some());
     let withdrawals = (plan.withdrawals && has_election).then_some(register.file().organiser);
-    let manifest = Manifest { follows, withdrawals, ..on(manifest, register) };
+    let mut manifest = Manifest { follows, withdrawals, ..on(manifest, register) };
+    if let Some(terms) = &mut manifest.chair {
+        terms.key = chair(&plan.folder)?;
+    }
     let checked = || -> Result<Document> {
         let document = match &plan.series {
             Some(rules) => {

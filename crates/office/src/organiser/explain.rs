@@ -21,6 +21,7 @@ use serde::Serialize;
 
 use super::{
     crowds::{self, SMALL_CROWD},
+    rule_book,
     wording::{self, Wording},
 };
 use crate::{
@@ -111,9 +112,13 @@ impl Explanation {
             survives_down: (nodes - quorum).min(of.server_count() - servers_needed),
             warnings: vec![],
         };
-        explanation.warnings =
-            [explanation.weaknesses(), crowds::warnings(&of), wording::warnings(of.manifest())]
-                .concat();
+        explanation.warnings = [
+            explanation.weaknesses(),
+            crowds::warnings(&of),
+            rule_book::warnings(&of),
+            wording::warnings(of.manifest()),
+        ]
+        .concat();
         explanation
     }
 
@@ -169,15 +174,15 @@ impl Explanation {
                 ),
             ),
             (
-                crowd >= SMALL_CROWD && crowd < manifest.members / SMALL_SHARE,
+                crowd >= SMALL_CROWD && crowd < manifest.entitled() / SMALL_SHARE,
                 format!(
                     "The lowest turnout is tiny for a roll of {}: an attacker who keeps others out can leave a \
                      member among {crowd} of them. Check that it is not set too low.",
-                    manifest.members
+                    manifest.entitled()
                 ),
             ),
             (
-                manifest.min_inputs > manifest.members,
+                manifest.min_inputs > manifest.entitled(),
                 "More must take part than are on the roll, so the round is sure to abort.".into(),
             ),
             (
@@ -223,7 +228,18 @@ impl Explanation {
     fn write_times_and_wording(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (manifest, times) = (self.of.manifest(), self.of.manifest().times);
         writeln!(f, "  Opens           {}", self.time(times.open_ms))?;
-        if times.closing_ms() > 0 {
+        if let Some(chair) = manifest.chair {
+            writeln!(
+                f,
+                "  Open until      {} at least, the time that members are told\n  \
+                 The chair       whose key begins {:.16}, can close it from then on, with {} s of notice\n  \
+                 Close           {}, if the chair does not",
+                self.time(chair.from_ms),
+                chair.key,
+                chair.notice_ms as f64 / 1000.0,
+                self.time(times.close_ms)
+            )?;
+        } else if times.closing_ms() > 0 {
             writeln!(
                 f,
                 "  Close           {}, the time that members are told",
@@ -281,8 +297,9 @@ impl Explanation {
             let quorum =
                 rule.least_turnout.map(|it| format!(", with a quorum of {it}")).unwrap_or_default();
             match rule.decides {
-                Decides::Motion(motion) => {
-                    writeln!(f, "  A motion        carried by {motion}{quorum}")?
+                Decides::Motion(_) => {
+                    let majorities = printable(&rule.carried_by(manifest.form.colleges()));
+                    writeln!(f, "  A motion        carried by {majorities}{quorum}")?
                 }
                 Decides::Seats(_) => writeln!(f, "  An election     by {how}{quorum}")?,
             }
@@ -394,6 +411,7 @@ impl fmt::Display for Explanation {
         writeln!(f, "{}\n{what} {id}\n", printable(&manifest.title))?;
         let Issuing { issuers, late_members, reissues, paper } = &manifest.issuing;
         writeln!(f, "  Members         {}, and up to {late_members} added late", manifest.members)?;
+        rule_book::write_voters(f, manifest)?;
         let revocations = manifest.most_revocations();
         for IssuerInfo { name, key } in issuers {
             let name = printable(name);
@@ -419,6 +437,7 @@ impl fmt::Display for Explanation {
             None => self.write_times_and_wording(f)?,
         }
         crowds::write_constituencies(f, manifest)?;
+        rule_book::write_weighting(f, &self.of)?;
         writeln!(f, "\nThe nodes")?;
         for (id, node) in self.of.nodes().zip(manifest.nodes()) {
             let role = if node.box_key.is_some() { "server " } else { "witness" };

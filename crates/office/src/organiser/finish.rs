@@ -68,6 +68,8 @@ pub struct Declared {
     outcome: Option<Sentence>,
     /// Whether the votes are only first preferences.
     is_ranked: bool,
+    /// Whether they are ballots, to which weights or shares are then applied.
+    is_weighted: bool,
     options: Vec<String>,
     /// For each option. There are none if the question was never opened.
     votes: Vec<u64>,
@@ -83,6 +85,7 @@ impl Declared {
             constituency: item.constituency.map(|id| declare::names(round, &[id])),
             outcome: item.outcome(),
             is_ranked: matches!(item.question.kind, Kind::Ranked { .. }),
+            is_weighted: item.is_weighted(),
             options: item.question.options.iter().map(|it| it.title.to_string()).collect(),
             votes: counts.map(|counts| counts.tally.counts.clone()).unwrap_or_default(),
             chose: counts.map_or(0, |counts| counts.chose()),
@@ -139,7 +142,7 @@ pub fn verify(
     if !is_chaired && let Ok(register) = folder.register() {
         Board::of(&register.into())?.refuse_if_withdrawn(round.id().0)?;
     }
-    if !is_chaired && unix_ms() < cutoff_ms {
+    if round.manifest().early_close().is_none() && unix_ms() < cutoff_ms {
         folder.say(format!(
             "The cutoff is at {}. This waits for the result. If you stop it, it goes on from there next time.",
             utc(cutoff_ms)
@@ -164,7 +167,9 @@ pub fn verify(
 /// Where the help desk of the round in `folder` works.
 fn desk_folder(folder: &Folder, round: &parmix_protocol::Round) -> Folder {
     // A chair's vote is in chair/votes/N, unless the chair has taken that folder elsewhere.
-    let meeting = round.manifest().series.map(|_| folder.within("../../.."));
+    let meeting =
+        round.manifest().early_close().filter(|_| !folder.path(crate::plan::FILE).exists());
+    let meeting = meeting.map(|_| folder.within("../../.."));
     let is_of_round = |it: &Folder| it.register().is_ok_and(|it| Some(it.line()) == round.line());
     let own = meeting.filter(is_of_round).unwrap_or_else(|| folder.clone());
     // A later vote on a register has its help desk in the first one's folder.

@@ -32,6 +32,18 @@ const OF_THE_ROLL: [&str; 10] = [
     "words",
 ];
 
+/// The settings that only a later vote can have.
+const OF_A_LATER_VOTE: &str = r#"
+# If only some members may vote: who they are, as the others will read it; their list; and their number.
+#electorate = "Delegates who registered by 1 March"
+#members = "delegates.csv"
+#member_count = 300
+# Proxies: a list of the members who gave one, with a column "holder"; their number; and the most for one holder.
+#proxies = "proxies.csv"
+#proxy_count = 12
+#most_proxies = 2
+"#;
+
 /// One of the folder's files.
 #[derive(Serialize)]
 pub struct Made {
@@ -104,6 +116,7 @@ fn plan_after(earlier: &Path, folder: &Path, template: &str) -> Result<String> {
     for (setting, value) in &shared {
         text += &format!("{setting} = {value}\n");
     }
+    text += OF_A_LATER_VOTE;
     // A setting goes with the comment above it.
     let mut comment = "\n".to_owned();
     for line in template.split_inclusive('\n') {
@@ -120,8 +133,9 @@ fn plan_after(earlier: &Path, folder: &Path, template: &str) -> Result<String> {
         }
     }
     // These go last and under headings of their own, since no table can be added to an inline one.
-    if let Some(tables) = old.get("constituency") {
-        let tables = toml::Table::from_iter([("constituency".to_owned(), tables.clone())]);
+    let mut tables = old.clone();
+    tables.retain(|name, _| ["constituency", "college"].contains(&name));
+    if !tables.is_empty() {
         text += &format!("\n# From the earlier vote.\n{tables}");
     }
     Ok(text)

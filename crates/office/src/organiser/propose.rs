@@ -363,8 +363,8 @@ impl Ready {
 
     /// Sends it to every node. `heard` is told each one's answer as it comes.
     pub fn send(&self, heard: impl FnMut(&NodeAnswer)) -> Result<Sent> {
-        if let Document::Series(series) = self.document() {
-            chair_folder::equip(&self.plan.folder, self.register(), series)?;
+        if chair_folder::is_needed_by(self.document()) {
+            chair_folder::equip(&self.plan.folder, self.register(), self.document())?;
         }
         let changes = self.line.as_ref().map_or(Ok(Vec::new()), Line::changes)?;
         let sent = block_on(send(self, &changes, heard))?;

@@ -20,6 +20,8 @@ pub struct Listed {
     /// `None` while its plan cannot be read.
     pub title: Option<String>,
     pub is_meeting: bool,
+    /// True for a meeting, and for a vote that stays open into one.
+    pub has_chair: bool,
     pub step: Step,
 }
 
@@ -44,8 +46,9 @@ pub fn list(root: &Folder) -> Result<Vec<Listed>> {
         if folder.path(plan::FILE).is_file() {
             let plan = Plan::read(&folder).ok();
             let is_meeting = plan.as_ref().is_some_and(|plan| plan.series.is_some());
+            let has_chair = plan.as_ref().is_some_and(Plan::has_chair);
             let title = plan.map(|plan| plan.title.to_string());
-            votes.push(Listed { name, title, is_meeting, step: step(&folder)? });
+            votes.push(Listed { name, title, is_meeting, has_chair, step: step(&folder)? });
         }
     }
     votes.sort_by(|one, other| one.name.cmp(&other.name));

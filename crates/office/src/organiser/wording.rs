@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, fmt};
 
 use parmix_protocol::{
-    ballot::{Comments, Kind, Question},
+    ballot::{Comments, Form, Kind, Question},
     constituency::Constituency,
     manifest::Manifest,
     outcome::Decides,
@@ -23,7 +23,7 @@ impl fmt::Display for Wording<'_> {
         let Manifest { title, description, help, form, .. } = self.0;
         write_titled(f, "  ", title, description.as_ref())?;
         for (number, question) in (1..).zip(&form.questions) {
-            write_question(f, &format!("Question {number}"), question)?;
+            write_question(f, &format!("Question {number}"), question, Some(form))?;
         }
         // A name that is the same in all languages is whole in the table of constituencies.
         let has_words =
@@ -32,8 +32,18 @@ impl fmt::Display for Wording<'_> {
             writeln!(f, "  In the constituency")?;
             write_text(f, "    ", "", &constituency.name)?;
             for (number, question) in (1..).zip(&constituency.questions) {
-                write_question(f, &format!("Local question {number}"), question)?;
+                write_question(f, &format!("Local question {number}"), question, None)?;
             }
+        }
+        let colleges = form.colleges().iter().map(|college| ("The college", &college.name));
+        let electors = self
+            .0
+            .electors
+            .iter()
+            .map(|it| ("Members who are left out read that it is for", &it.who));
+        for (what, text) in colleges.chain(electors).filter(|(_, text)| text.wordings().len() > 1) {
+            writeln!(f, "  {what}")?;
+            write_text(f, "    ", "", text)?;
         }
         if self.0.withdrawals.is_some() {
             writeln!(
@@ -59,7 +69,12 @@ impl fmt::Display for Wording<'_> {
     }
 }
 
-fn write_question(f: &mut fmt::Formatter<'_>, name: &str, question: &Question) -> fmt::Result {
+fn write_question(
+    f: &mut fmt::Formatter<'_>,
+    name: &str,
+    question: &Question,
+    form: Option<&Form>,
+) -> fmt::Result {
     let mut how = match question.kind {
         Kind::One => "choose one".into(),
         Kind::UpTo { max } => format!("choose up to {max}"),
@@ -85,7 +100,7 @@ fn write_question(f: &mut fmt::Formatter<'_>, name: &str, question: &Question) -
         writeln!(f, "  Roles: {}.", Vec::from_iter(roles).join(", "))?;
     }
     match &question.rule {
-        Some(rule) => writeln!(f, "  Outcome: {}", visible(&rule.in_words(question))),
+        Some(rule) => writeln!(f, "  Outcome: {}", visible(&rule.in_words(question, form))),
         None => writeln!(f, "  Outcome: none is declared. The result gives only the counts."),
     }
 }

@@ -8,12 +8,14 @@ use parmix_protocol::{
     constituency::{self, Constituencies, Constituency},
     partition,
     text::Text,
+    weighting::Weighting,
 };
 use serde::Deserialize;
 
 use super::{
-    LEAST_CHANGES, Part, Plan, RollSummary,
-    questions::namesake,
+    LEAST_CHANGES, Lists, Part, Plan, RollSummary,
+    blocs::Standing,
+    naming::namesake,
     turnout::{Limits, Turnout},
 };
 use crate::{names, output::some_of};
@@ -29,35 +31,35 @@ pub struct Overrides {
     lowest_turnout: Option<Turnout>,
     fewest_ballots: Option<u32>,
     late_members: Option<u32>,
+    weight: Option<u32>,
+    pub(super) share: Option<String>,
+    #[serde(default)]
+    open: bool,
 }
 
 /// How the members are divided, and what follows for the round as a whole.
 pub struct Division {
     /// Empty if the round has none.
     pub constituencies: Vec<Constituency>,
+    pub weighting: Option<Weighting>,
     pub limits: Limits,
-    /// The lowest turnout, in members.
-    pub expected: u32,
     pub late_members: u32,
 }
 
 impl Plan {
     /// `local` has the questions of each part of the roll.
-    pub(super) fn divide(&self, roll: &RollSummary, local: Vec<Vec<Question>>) -> Result<Division> {
+    pub(super) fn divide(
+        &self,
+        roll: &RollSummary,
+        lists: &Lists,
+        local: Vec<Vec<Question>>,
+    ) -> Result<Division> {
         ensure!(
             self.lowest_turnout.is_some() || self.fewest_ballots.is_some(),
             "say how few members might take part, as in lowest_turnout = \"20%\"; take the lowest that you \
              have seen in a vote like this one"
         );
-        let mut overrides = BTreeMap::new();
-        for (name, own) in &self.constituency {
-            let earlier = overrides.insert(self.find_constituency(roll, name)?, own);
-            ensure!(
-                earlier.is_none(),
-                "{:?} has two tables of settings; make them one",
-                name.trim()
-            );
-        }
+        let overrides = self.overrides(roll)?;
         refuse_slips(&roll.parts, |at| overrides.contains_key(&at))?;
         let is_divided = self.constituency_column.is_some();
         ensure!(is_divided || !self.results_by_constituency, "set constituency_column too");
@@ -68,24 +70,50 @@ impl Plan {
 
         let (mut constituencies, mut tiny, mut at_lowest) = (Vec::new(), Vec::new(), Vec::new());
         let (mut expected_in_all, mut late_in_all, none) = (0, 0u32, Overrides::default());
-        for (at, (Part { name, members }, questions)) in roll.parts.iter().zip(local).enumerate() {
+        let mut standings = Vec::new();
+        for (at, (part @ Part { name, members }, questions)) in
+            roll.parts.iter().zip(local).enumerate()
+        {
             let own = overrides.get(&at).copied().unwrap_or(&none);
+            ensure!(
+                own.weight != Some(0),
+                "the weight of {name:?} must be 1 or more; to leave its members out, give the vote an electorate"
+            );
+            ensure!(
+                !own.open || own.fewest_ballots.is_none(),
+                "{name:?} votes openly, and so is counted however few vote; take its fewest_ballots out"
+            );
+            let (entitled, in_person) = lists.voters_in(at, *members);
             let turnout = own.lowest_turnout.as_ref().or(self.lowest_turnout.as_ref());
-            let expected = turnout.map_or(Ok(0), |turnout| turnout.of(*members))?;
+            let expected = turnout.map_or(Ok(0), |turnout| turnout.of(in_person))?;
             // A constituency that gets no count of its own hides among all members, however small it is.
             let is_counted_apart = self.results_by_constituency || !questions.is_empty();
             let fewest = own.fewest_ballots.or(self.fewest_ballots.filter(|_| is_counted_apart));
-            let limits = Limits::new(expected, fewest);
-            if is_counted_apart && limits.are_tiny() && fewest.is_none() {
-                tiny.push(format!("{name:?} ({expected} of {members})"));
+            let limits = if own.open { Limits::NONE } else { Limits::new(expected, fewest) };
+            if is_counted_apart
+                && !own.open
+                && entitled > 0
+                && limits.are_tiny()
+                && fewest.is_none()
+            {
+                tiny.push(format!("{name:?} ({expected} of {entitled})"));
             }
+            standings.push(Standing {
+                name,
+                weight: own.weight.unwrap_or(1),
+                is_open: own.open,
+                fewest_ballots: own.fewest_ballots,
+                entitled,
+                in_person,
+                expected,
+            });
             let usual_late = (members / 100).max(LEAST_CHANGES);
             let late_members = own.late_members.or(self.late_members).unwrap_or(usual_late);
             expected_in_all += expected;
-            at_lowest.push(constituency::Turnout { inputs: expected, late_inputs: 0 });
+            at_lowest.push(constituency::Turnout { inputs: expected, ..Default::default() });
             late_in_all = late_in_all.checked_add(late_members).context("too many late_members")?;
             constituencies.push(Constituency {
-                name: own.title.as_ref().map_or_else(|| name.clone().into(), |it| self.text(it)),
+                name: self.title_of(part, Some(own)),
                 members: *members,
                 late_members,
                 assumed_known: limits.assumed_known,
@@ -96,12 +124,14 @@ impl Plan {
 
         self.check_titles(roll, &constituencies)?;
 
+        let weighting = self.weighting(&standings, self.colleges(roll)?)?;
+        let entitled: u32 = standings.iter().map(|part| part.entitled).sum();
         let limits = Limits::new(expected_in_all, self.fewest_ballots);
+        // Each bloc has been judged by itself.
         ensure!(
-            !limits.are_tiny() || self.fewest_ballots.is_some(),
-            "at the lowest turnout only {expected_in_all} of {} members take part, which is too few to hide \
-             anyone well; to go ahead, say how few ballots may be opened, as in fewest_ballots = 5",
-            roll.members()
+            !limits.are_tiny() || self.fewest_ballots.is_some() || weighting.is_some(),
+            "at the lowest turnout only {expected_in_all} of {entitled} members take part, which is too few to hide \
+             anyone well; to go ahead, say how few ballots may be opened, as in fewest_ballots = 5"
         );
         ensure!(
             tiny.is_empty(),
@@ -113,7 +143,7 @@ impl Plan {
         roll.members().checked_add(late_in_all).context("too many late_members")?;
         if !is_divided {
             constituencies.clear();
-        } else if expected_in_all >= limits.min_inputs {
+        } else if weighting.is_none() && expected_in_all >= limits.min_inputs {
             // Half of `fewest_ballots` is assumed known in each constituency, which can leave no crowd at all.
             let all = Constituencies::new(constituencies.clone());
             ensure!(
@@ -124,10 +154,37 @@ impl Plan {
         }
         Ok(Division {
             constituencies,
-            limits,
-            expected: expected_in_all,
+            weighting,
+            limits: self.guarded(limits, expected_in_all, entitled),
             late_members: late_in_all,
         })
+    }
+
+    /// Each table of settings, by the position of its constituency.
+    pub(super) fn overrides(&self, roll: &RollSummary) -> Result<BTreeMap<usize, &Overrides>> {
+        let mut overrides = BTreeMap::new();
+        for (name, own) in &self.constituency {
+            let earlier = overrides.insert(self.find_constituency(roll, name)?, own);
+            ensure!(
+                earlier.is_none(),
+                "{:?} has two tables of settings; make them one",
+                name.trim()
+            );
+        }
+        Ok(overrides)
+    }
+
+    pub(super) fn title_of(&self, part: &Part, own: Option<&Overrides>) -> Text {
+        let title = own.and_then(|own| own.title.as_ref());
+        title.map_or_else(|| part.name.clone().into(), |it| self.text(it))
+    }
+
+    /// The `usual` limits of a crowd, or in a series any higher ones with which its votes need no announcement.
+    pub(super) fn guarded(&self, usual: Limits, expected: u32, entitled: u32) -> Limits {
+        match &self.series {
+            Some(rules) if !self.results_by_constituency => rules.limits(usual, expected, entitled),
+            _ => usual,
+        }
     }
 
     /// Totals and commands name a constituency by its title, which must therefore mean no other.

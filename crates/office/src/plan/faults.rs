@@ -1,10 +1,14 @@
 //! Each part of a plan judged by itself, so that one mistake hides no other.
 
 use anyhow::{Error, Result};
-use parmix_protocol::{Round, manifest::Manifest};
+use parmix_protocol::{
+    Round,
+    manifest::Manifest,
+    outcome::{Decides, Motion},
+};
 use serde::Serialize;
 
-use super::{Ingredients, Part, Plan, RollSummary, questions::Asked};
+use super::{Ingredients, Lists, Part, Plan, RollSummary, questions::Asked};
 
 /// The part of a vote's folder that a problem is in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, utoipa::ToSchema)]
@@ -35,20 +39,33 @@ impl Plan {
         }];
         let plain_roll = &RollSummary { issuers: roll.issuers.clone(), parts, people: roll.people };
         let plain = Self { languages: self.languages.clone(), ..toml::from_str(PLAINEST)? };
-        let plain = plain.manifest(&Ingredients { roll: plain_roll, ..*ingredients })?;
+        let plain = plain.manifest(&Ingredients {
+            roll: plain_roll,
+            lists: &Lists::default(),
+            ..*ingredients
+        })?;
 
+        let (now_ms, key) = (ingredients.now_ms, ingredients.federation.organiser);
         let mut outcomes = vec![
-            (About::Times, self.times(ingredients.now_ms).map(drop)),
+            (
+                About::Times,
+                self.times(now_ms).and_then(|times| self.chair(times, key, now_ms)).map(drop),
+            ),
             (About::Pages, self.hosts(&plain).map(drop)),
         ];
-        for asked in self.question.iter().filter(|asked| has_list || !asked.is_local()) {
+        let has_tables = !(self.college.is_empty() && self.constituency.is_empty());
+        let needs_list = has_tables || !self.places_named().is_empty();
+        let has_colleges = has_list && self.colleges(roll).is_ok();
+        let can_judge =
+            |asked: &&Asked| if needs_list { has_colleges } else { has_list || !asked.is_local() };
+        for asked in self.question.iter().filter(can_judge) {
             outcomes.push((About::Questions, self.try_question(asked, roll, plain.clone())));
         }
         if has_list || (self.lowest_turnout.is_none() && self.fewest_ballots.is_none()) {
             let local = self
                 .questions(&self.question, roll)
                 .map_or(vec![Vec::new(); roll.parts.len()], |(_, local)| local);
-            outcomes.push((About::Turnout, self.divide(roll, local).map(drop)));
+            outcomes.push((About::Turnout, self.divide(roll, ingredients.lists, local).map(drop)));
         }
         Ok(outcomes
             .into_iter()
@@ -67,6 +84,13 @@ impl Plan {
             return Ok(());
         };
         manifest.form.questions = common;
+        // The plain manifest has no colleges or weights for a majority to name.
+        for rule in manifest.form.questions.iter_mut().flat_map(|question| &mut question.rule) {
+            if let Decides::Motion(Motion { needs, share, of, .. }) = rule.decides {
+                (rule.decides, rule.also) =
+                    (Decides::Motion(Motion::new(needs, share, of)), Vec::new());
+            }
+        }
         Round::new(manifest).map(drop).map_err(|error| {
             Error::new(error).context(format!("in the question {title:?}, taken alone"))
         })

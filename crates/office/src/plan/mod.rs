@@ -1,8 +1,11 @@
 //! `round.toml`: the one file that an organiser writes, and the manifest that follows from it.
 
+mod blocs;
 mod candidates;
+mod colleges;
 mod constituencies;
 mod faults;
+mod lists;
 mod naming;
 mod obeyed;
 mod questions;
@@ -24,7 +27,7 @@ use parmix_protocol::{
     ballot::{Comments, Form},
     federation::{Federation, RoundKeys},
     manifest::{
-        DEFAULT_MIN_CELL, IssuerInfo, Issuing, Manifest, VERSION, default_batch_rows,
+        DEFAULT_MIN_CELL, IssuerInfo, Issuing, Manifest, Times, VERSION, default_batch_rows,
         default_one_batch_rows,
     },
     text::Text,
@@ -38,6 +41,7 @@ use self::{
 };
 pub use self::{
     faults::About,
+    lists::Lists,
     naming::{Naming, option_called},
     roles::Role,
     series::Vote,
@@ -81,6 +85,11 @@ pub struct Plan {
     pub series: Option<series::Rules>,
     pub members: Option<Members>,
     pub member_count: Option<usize>,
+    /// Who `members` are, in a later vote that is only for them.
+    electorate: Option<Text>,
+    proxies: Option<PathBuf>,
+    proxy_count: Option<usize>,
+    most_proxies: Option<u32>,
     pub address_columns: Option<Vec<String>>,
     #[serde(default = "usual_id_column")]
     pub id_column: String,
@@ -95,6 +104,8 @@ pub struct Plan {
     results_by_constituency: bool,
     #[serde(default)]
     constituency: BTreeMap<String, Overrides>,
+    #[serde(default)]
+    college: BTreeMap<String, colleges::Table>,
     #[serde(default = "usual_issuer")]
     pub issuer: String,
     // With a second issuer, neither alone can vote for members who abstain. Off, since it takes a
@@ -120,6 +131,9 @@ pub struct Plan {
 
     open: toml::Value,
     close: Option<toml::Value>,
+    /// From then on a chair may close the vote, and `close` is only the latest.
+    chair_closes_from: Option<toml::Value>,
+    chair_notice: Option<String>,
     closing_period: Option<String>,
     /// In place of `close`, which is then a closing period earlier.
     cutoff: Option<toml::Value>,
@@ -205,6 +219,7 @@ pub struct Ingredients<'a> {
     pub keys: &'a RoundKeys,
     pub roll: &'a RollSummary,
     pub roll_digest: Digest,
+    pub lists: &'a Lists,
     /// The moment from which times such as "in 2h" count.
     pub now_ms: u64,
 }
@@ -243,20 +258,22 @@ impl Plan {
         )
     }
 
+    /// Whether a chair calls its votes, or closes it.
+    pub fn has_chair(&self) -> bool {
+        self.series.is_some() || self.chair_closes_from.is_some()
+    }
+
     /// The folder that holds the register and its roll.
     pub fn home(&self) -> PathBuf {
         self.folder.path(self.register.as_deref().unwrap_or(Path::new(".")))
     }
 
     pub fn manifest(&self, ingredients: &Ingredients<'_>) -> Result<Manifest> {
-        let &Ingredients { federation, keys, roll, roll_digest, now_ms } = ingredients;
+        let &Ingredients { federation, keys, roll, roll_digest, lists, now_ms } = ingredients;
         let (members, (questions, local)) = (roll.members(), self.questions(&self.question, roll)?);
-        let Division { constituencies, limits, expected, late_members } =
-            self.divide(roll, local)?;
-        let Limits { min_inputs, assumed_known } = match &self.series {
-            Some(rules) if !self.results_by_constituency => rules.limits(limits, expected, members),
-            _ => limits,
-        };
+        let Division { constituencies, weighting, limits, late_members } =
+            self.divide(roll, lists, local)?;
+        let Limits { min_inputs, assumed_known } = limits;
         let issuing = Issuing {
             issuers: roll.issuers.clone(),
             late_members,
@@ -269,14 +286,20 @@ impl Plan {
             comments: Comments::Together,
             constituencies,
             by_constituency: self.results_by_constituency,
+            weighting,
         };
         let has_both = (form.has_questions() || self.series.is_some()) && self.comment_bytes > 0;
         form.comments =
             self.comments.unwrap_or(if has_both { Comments::Apart } else { Comments::Together });
         let (servers, witnesses) = keys.nodes(federation);
-        let slots = members.saturating_add(issuing.late_members);
+        let electors = self.electors(lists);
+        let slots =
+            electors.as_ref().map_or(members.saturating_add(issuing.late_members), |it| it.members);
         let mut times = self.times(now_ms)?;
-        times.early_seal_ms = self.early_seal_ms(&form, slots, times)?;
+        let chair = self.chair(times, federation.organiser, now_ms)?;
+        let until_ms = chair.map_or(times.close_ms, |chair| chair.from_ms);
+        times.early_seal_ms =
+            self.early_seal_ms(&form, slots, Times { close_ms: until_ms, ..times })?;
         // An organiser who names the batches gets so many, whatever their size.
         let unless_named = |rows| if self.batches.is_some() { 0 } else { rows };
         Ok(Manifest {
@@ -286,6 +309,9 @@ impl Plan {
             series: None,
             follows: None,
             withdrawals: None,
+            chair,
+            electors,
+            proxies: self.proxies(lists),
             title: self.text(&self.title),
             description: self.description.as_ref().map(|text| self.text(text)),
             help: self.help.as_ref().map(|text| self.text(text)),

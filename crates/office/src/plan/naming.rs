@@ -1,6 +1,6 @@
 //! How a person says which question or option they mean.
 
-use std::{convert::Infallible, str::FromStr};
+use std::{collections::HashSet, convert::Infallible, str::FromStr};
 
 use anyhow::{Context, Result, ensure};
 use parmix_protocol::{
@@ -81,4 +81,22 @@ pub fn option_called(choices: &[Choice], title: &str) -> Result<u16> {
         .with_context(|| format!("no option is called {title:?}; give its whole title"))?;
     ensure!(called.next().is_none(), "several options are called {title:?}");
     Ok(option)
+}
+
+/// A wording that two of these titles share in one language. Their translations must be sorted.
+pub fn namesake<'a>(
+    titles: impl Iterator<Item = &'a Text>,
+    languages: &[String],
+) -> Option<&'a str> {
+    let mut seen = HashSet::new();
+    for title in titles {
+        // A title that is not translated has its one wording in every language.
+        let wordings = title.wordings().into_iter().cycle().take(languages.len().max(1));
+        for (language, (_, wording)) in wordings.enumerate() {
+            if !seen.insert((language, names::key(wording))) {
+                return Some(wording);
+            }
+        }
+    }
+    None
 }

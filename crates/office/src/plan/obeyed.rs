@@ -17,7 +17,8 @@ const OF_THE_ROLL: [&str; 8] = [
     "printed_letters",
     "term_ends",
 ];
-const USE_THE_DESK: &str = "To change who may vote, use the help desk in that folder. For other members altogether, begin \
+const USE_THE_DESK: &str = "If only some of them may vote in this one, say who, as in electorate = \"Registered delegates\", \
+                            and name their list as members. To change the roll, use the help desk in that folder. For other members altogether, begin \
                             a vote with codes of its own";
 
 impl Plan {
@@ -50,14 +51,21 @@ impl Plan {
         let first = Self::read(&Folder::silent(&home)).map(|plan| plan.written).unwrap_or_default();
         let differs =
             |name: &&str| self.written.get(*name).is_some_and(|own| first.get(*name) != Some(own));
-        let mut idle = Vec::from_iter(self.members.is_some().then_some("members"));
-        idle.extend(OF_THE_ROLL.into_iter().filter(differs));
+        let has_electorate = self.electorate.is_some();
+        let mut idle =
+            Vec::from_iter((self.members.is_some() && !has_electorate).then_some("members"));
+        let fixed =
+            OF_THE_ROLL.into_iter().filter(|&name| !has_electorate || name != "member_count");
+        idle.extend(fixed.filter(differs));
         ensure!(
             idle.is_empty(),
             "this vote has the members and the letters of {}, so it cannot obey {}; take that out of {FILE}. {USE_THE_DESK}",
             home.display(),
             idle.join(", ")
         );
+        if has_electorate {
+            return Ok(());
+        }
         let usual = std::path::Path::new(MEMBERS_FILE);
         let workbooks = WORKBOOK_EXTENSIONS.iter().copied().flatten();
         for name in workbooks.map(|kind| usual.with_extension(kind)).chain([usual.into()]) {

@@ -1,28 +1,24 @@
 //! The questions as an organiser writes them: common ones, and those that only some constituencies are asked.
 
-use std::{
-    collections::HashSet,
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use parmix_protocol::{
     ballot::{Choice, Form, Kind, Question},
     outcome::{Decides, Method, Reserved, Rule},
     text::Text,
+    weighting::College,
 };
 use serde::Deserialize;
 
 use super::{
     Plan, RollSummary,
     candidates::Columns,
-    naming::{is_called, option_called},
+    colleges,
+    naming::{is_called, namesake, option_called},
     roles::{self, Roles},
 };
-use crate::{
-    names,
-    table::{Key, Problems, Stated, Table},
-};
+use crate::table::{Key, Problems, Stated, Table};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -44,7 +40,7 @@ pub struct Asked {
     #[serde(default)]
     random_order: bool,
     seats: Option<u16>,
-    carried_by: Option<String>,
+    pub(super) carried_by: Option<String>,
     roles: Option<Roles>,
     quorum: Option<String>,
     method: Option<Counting>,
@@ -102,16 +98,24 @@ impl Plan {
         roll: &RollSummary,
     ) -> Result<(Vec<Question>, Vec<Vec<Question>>)> {
         let (mut common, mut local) = (Vec::new(), vec![Vec::new(); roll.parts.len()]);
+        let colleges = &self.colleges(roll)?.list;
         for asked in all {
             let context = || format!("in the question {:?}", &*asked.title);
             let Some(options) = self.local_options(asked, roll).with_context(context)? else {
-                common.push(asked.question(&asked.slate(), &self.languages).with_context(context)?);
+                common.push(
+                    asked
+                        .question(&asked.slate(), &self.languages, colleges)
+                        .with_context(context)?,
+                );
                 continue;
             };
             for (questions, options) in local.iter_mut().zip(options) {
                 if !options.choices.is_empty() {
-                    questions
-                        .push(asked.question(&options, &self.languages).with_context(context)?);
+                    questions.push(
+                        asked
+                            .question(&options, &self.languages, colleges)
+                            .with_context(context)?,
+                    );
                 }
             }
         }
@@ -278,12 +282,12 @@ impl Asked {
     }
 
     /// The question, which must be one that every member is asked.
-    pub(super) fn for_all(&self, languages: &[String]) -> Result<Question> {
+    pub(super) fn for_all(&self, languages: &[String], colleges: &[College]) -> Result<Question> {
         ensure!(
             !self.is_local(),
             "a chair asks every member the same; leave out options_from and only_in"
         );
-        self.question(&self.slate(), languages)
+        self.question(&self.slate(), languages, colleges)
     }
 
     fn slate(&self) -> Slate {
@@ -294,6 +298,7 @@ impl Asked {
         &self,
         slate @ Slate { choices, .. }: &Slate,
         languages: &[String],
+        colleges: &[College],
     ) -> Result<Question> {
         ensure!(
             self.options_from.is_some()
@@ -327,20 +332,26 @@ impl Asked {
             ensure!(self.roles.is_none(), "roles goes with carried_by");
         }
         let description = self.description.as_ref().map(sort);
-        let rule = self.rule(slate, languages)?;
+        let rule = self.rule(slate, languages, colleges)?;
         let (title, random_order) = (sort(&self.title), self.random_order);
         Ok(Question { title, description, options, kind, rule, random_order })
     }
 
     /// There is no default majority: only the organisation's own rules can say what carries a motion.
-    fn rule(&self, slate: &Slate, languages: &[String]) -> Result<Option<Rule>> {
+    fn rule(
+        &self,
+        slate: &Slate,
+        languages: &[String],
+        colleges: &[College],
+    ) -> Result<Option<Rule>> {
         ensure!(self.reserved.is_empty() || self.seats.is_some(), "reserved goes with seats");
         ensure!(
             self.method.is_none() || self.seats.and(self.rank_up_to).is_some(),
             "method goes with seats and rank_up_to"
         );
+        let least_turnout = self.quorum.as_deref().map(str::parse).transpose()?;
         let decides = match (&self.carried_by, self.seats) {
-            (Some(majority), None) => Decides::Motion(majority.parse()?),
+            (Some(text), None) => return colleges::motion(text, colleges, least_turnout).map(Some),
             (None, Some(seats)) => Decides::Seats(seats),
             (Some(_), Some(_)) => {
                 bail!("give carried_by for a motion or seats for an election, not both")
@@ -350,18 +361,13 @@ impl Asked {
                 return Ok(None);
             }
         };
-        let least_turnout = self.quorum.as_deref().map(str::parse).transpose()?;
         let method = (self.method == Some(Counting::Scottish)).then_some(Method::Scottish);
         let reserved = self
             .reserved
             .iter()
             .filter_map(|category| category.among(slate, languages).transpose());
-        Ok(Some(Rule {
-            decides,
-            least_turnout,
-            method,
-            reserved: reserved.collect::<Result<_>>()?,
-        }))
+        let reserved = reserved.collect::<Result<_>>()?;
+        Ok(Some(Rule { method, reserved, ..Rule::new(decides, least_turnout) }))
     }
 }
 
@@ -373,24 +379,6 @@ pub(super) fn refuse_one_title_twice(questions: &[Question]) -> Result<()> {
         );
     }
     Ok(())
-}
-
-/// A wording that two of these titles share in one language. Their translations must be [`sorted`].
-pub fn namesake<'a>(
-    titles: impl Iterator<Item = &'a Text>,
-    languages: &[String],
-) -> Option<&'a str> {
-    let mut seen = HashSet::new();
-    for title in titles {
-        // A title that is not translated has its one wording in every language.
-        let wordings = title.wordings().into_iter().cycle().take(languages.len().max(1));
-        for (language, (_, wording)) in wordings.enumerate() {
-            if !seen.insert((language, names::key(wording))) {
-                return Some(wording);
-            }
-        }
-    }
-    None
 }
 
 /// A text with its translations in the order of `languages`, as a manifest must have them.

@@ -3,16 +3,18 @@
 use anyhow::{Context, Result, ensure};
 use parmix_crypto::sign::VerifyingKey;
 use parmix_protocol::{
-    ballot::Kind,
+    ballot::{Form, Kind},
     manifest::Manifest,
-    outcome::{Decides, Fraction, Method, Rule},
+    outcome::{Decides, Fraction, Method, Motion, Rule},
     register::{LEAST_ANNOUNCE_MS, SeriesFile, Sort, Wording},
     text::Text,
+    weighting::WeightingError,
 };
 use serde::Deserialize;
 use serde_json::json;
 
 use super::{
+    colleges,
     questions::{Asked, refuse_one_title_twice, sorted},
     roles,
     turnout::Limits,
@@ -33,7 +35,7 @@ pub struct Rules {
     most_votes: Option<u32>,
     #[serde(default)]
     breaks: Vec<[String; 2]>,
-    majorities: Option<Vec<String>>,
+    pub(super) majorities: Option<Vec<String>>,
     elections: Option<Vec<Election>>,
     quorum: Option<String>,
 }
@@ -89,7 +91,7 @@ impl Rules {
             announce_ms: 0,
             width: 0,
             most_rounds: self.most_votes.unwrap_or(100),
-            sorts: self.sorts()?,
+            sorts: self.sorts(&template.form)?,
             template,
         };
         let least_ms = if file.needs_a_crowd() { 0 } else { LEAST_ANNOUNCE_MS };
@@ -103,11 +105,15 @@ impl Rules {
         Ok(file)
     }
 
-    fn sorts(&self) -> Result<Vec<Sort>> {
+    fn sorts(&self, form: &Form) -> Result<Vec<Sort>> {
         let quorum = self.quorum.as_deref().map(str::parse).transpose()?;
         let mut sorts = vec![Sort { kind: Kind::One, rule: None }];
         for majority in self.majorities.as_deref().unwrap_or(&[USUAL_MAJORITY.into()]) {
-            let rule = Rule::new(Decides::Motion(majority.parse()?), quorum);
+            let rule = colleges::motion(majority, form.colleges(), quorum)?;
+            ensure!(
+                form.weighting.is_some() || rule.majorities().all(|motion| !motion.by_head),
+                "this meeting has no weights, so every vote is by head; leave those words out of majorities"
+            );
             sorts.push(Sort { kind: Kind::One, rule: Some(rule) });
         }
         for election in self.elections.as_deref().unwrap_or(&[Election::One, Election::Several]) {
@@ -117,6 +123,10 @@ impl Rules {
                 Election::Meek => (Kind::Ranked { max: 0 }, None),
                 Election::Scottish => (Kind::Ranked { max: 0 }, Some(Method::Scottish)),
             };
+            if form.weighting.as_ref().is_some_and(|it| !it.allows_election(kind)) {
+                ensure!(self.elections.is_none(), WeightingError::Election);
+                continue;
+            }
             // A question that only counts decides nothing, so it needs no approval of its own.
             for rule in [None, Some(Rule { method, ..Rule::new(Decides::Seats(0), quorum) })] {
                 let sort = Sort { kind, rule };
@@ -153,13 +163,14 @@ impl Vote {
         let (languages, mut questions) = (&series.template.languages, Vec::new());
         let quorum = series.sorts.iter().find_map(|sort| sort.rule.as_ref()?.least_turnout);
         for (number, asked) in (1..).zip(&self.question) {
-            let mut question =
-                asked.for_all(languages).with_context(|| format!("in question {number}"))?;
+            let mut question = asked
+                .for_all(languages, series.template.form.colleges())
+                .with_context(|| format!("in question {number}"))?;
             if let Some(rule) = &mut question.rule {
                 rule.least_turnout = rule.least_turnout.or(quorum);
                 let mut approved = series.sorts.iter().flat_map(|sort| &sort.rule);
                 if let Some(approved) = approved.find(|it| is_same_majority(it, rule)) {
-                    rule.decides = approved.decides;
+                    (rule.decides, rule.also) = (approved.decides, approved.also.clone());
                 }
             }
             questions.push(question);
@@ -170,12 +181,16 @@ impl Vote {
     }
 }
 
-/// Whether two rules ask for one majority, however it is written.
+/// Whether two rules ask for the same majorities, however those are written.
 fn is_same_majority(one: &Rule, other: &Rule) -> bool {
-    let (Decides::Motion(one), Decides::Motion(other)) = (one.decides, other.decides) else {
-        return false;
-    };
     let scaled = |a: Fraction, b: Fraction| u64::from(a.numerator) * u64::from(b.denominator);
-    (one.needs, one.of) == (other.needs, other.of)
-        && scaled(one.share, other.share) == scaled(other.share, one.share)
+    let is_among = |one: Motion, rule: &Rule| {
+        rule.majorities().any(|other| {
+            Motion { share: other.share, ..one } == other
+                && scaled(one.share, other.share) == scaled(other.share, one.share)
+        })
+    };
+    matches!(one.decides, Decides::Motion(_))
+        && one.majorities().all(|motion| is_among(motion, other))
+        && other.majorities().all(|motion| is_among(motion, one))
 }

@@ -2,7 +2,8 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use jiff::{Span, SpanRelativeTo, tz::TimeZone};
-use parmix_protocol::manifest::{DEFAULT_CLOSING_MS, DEFAULT_TOLERANCE_MS, Times};
+use parmix_crypto::sign::VerifyingKey;
+use parmix_protocol::manifest::{Chair, DEFAULT_CLOSING_MS, DEFAULT_TOLERANCE_MS, Times};
 use parmix_protocol::{ballot::Form, manifest::default_early_seal_ms};
 
 use super::Plan;
@@ -21,6 +22,8 @@ const LONGEST_DEALING_MS: u64 = 72 * HOUR_MS;
 /// Half of the closing period must be enough for a receipt while three nodes are faulty.
 const SHORTEST_CLOSING_MS: u64 = 4000;
 const MEETING_CLOSING_MS: u64 = 5000;
+/// Members who vote from afar do not hear the chair, so they get longer than a hall does.
+const CHAIR_NOTICE_MS: u64 = 30_000;
 const USUAL_TERM_MS: u64 = 366 * 24 * HOUR_MS;
 /// With a longer closing period, an hour of `auto_extend` would have no room for [`LEAST_PERIODS`].
 const LONGEST_CLOSING_MS: u64 = HOUR_MS / LEAST_PERIODS;
@@ -62,6 +65,37 @@ impl Plan {
             auto_extend_ms,
             reveal_ms,
         })
+    }
+
+    /// The chair who may close a round with these `times`. `key` stands in until a proposal has drawn the chair's own.
+    pub(super) fn chair(
+        &self,
+        times: Times,
+        key: VerifyingKey,
+        now_ms: u64,
+    ) -> Result<Option<Chair>> {
+        let Some(from) = &self.chair_closes_from else {
+            ensure!(
+                self.chair_notice.is_none(),
+                "chair_notice goes with chair_closes_from; set that, or take it out"
+            );
+            return Ok(None);
+        };
+        ensure!(
+            self.series.is_none(),
+            "a meeting's chair can close each of its votes; take chair_closes_from out"
+        );
+        ensure!(
+            times.reveal_ms == 0,
+            "a vote that a chair closes is counted at once; take embargo_until out"
+        );
+        let from_ms = time(from, now_ms)?;
+        ensure!(
+            times.open_ms < from_ms && from_ms < times.close_ms,
+            "chair_closes_from must be after the opening, and before close, which is then the latest that the vote can end"
+        );
+        let notice_ms = self.chair_notice.as_deref().map_or(Ok(CHAIR_NOTICE_MS), duration)?;
+        Ok(Some(Chair { key, from_ms, notice_ms }))
     }
 
     /// The early seal of a round with these `times` and `slots`.

@@ -15,13 +15,16 @@ pub enum Turnout {
     Share(String),
 }
 
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Limits {
     pub min_inputs: u32,
     pub assumed_known: u32,
 }
 
 impl Limits {
+    /// Those of a constituency that votes openly.
+    pub const NONE: Self = Self { min_inputs: 1, assumed_known: 0 };
+
     /// The limits for a crowd of which at least `expected` take part. Half leaves room for an organiser who hoped
     /// for too much. An attacker is assumed to have cast or recognized half of that half.
     pub fn new(expected: u32, fewest_ballots: Option<u32>) -> Self {

@@ -6,11 +6,12 @@ use anyhow::{Context, Result, ensure};
 use parmix_protocol::{
     Progress, Round, Track,
     anonymity::Figures,
-    ballot::Question,
+    ballot::{Form, Question},
     constituency::ConstituencyId,
-    outcome::{Finding, Majority},
+    outcome::{Declaration, Finding, Majority, Motion, Rule},
     result::{Outcome, RoundResult},
     tally::Tally,
+    weighting::Weighting,
 };
 use parmix_stv::Count;
 use serde::Serialize;
@@ -26,6 +27,9 @@ pub struct Item<'a> {
     pub number: usize,
     #[serde(skip)]
     pub question: &'a Question,
+    /// The round's form, if it is a common question.
+    #[serde(skip)]
+    pub form: Option<&'a Form>,
     pub electorate: u64,
     /// The options that withdrew. Totals that were counted by hand give them no seat either.
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -49,6 +53,11 @@ pub struct Decided {
     pub counts: Counts,
     #[serde(flatten)]
     pub finding: Option<Finding>,
+    /// As in a [`Declaration`].
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub majorities: Vec<Majority>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub weighted: Vec<u64>,
     /// For seats that are filled by single transferable vote, unless that count failed.
     pub transfers: Option<Count>,
     /// Why that count failed.
@@ -77,6 +86,7 @@ pub fn items<'a>(round: &'a Round, result: &RoundResult) -> Vec<Item<'a>> {
                 constituency,
                 number,
                 question,
+                form: constituency.is_none().then_some(form),
                 electorate: electorate.into(),
                 withdrawn: result.withdrawn(constituency, number).into(),
                 on_paper: (constituency.is_none() || on_paper == 0).then_some(on_paper.into()),
@@ -87,6 +97,14 @@ pub fn items<'a>(round: &'a Round, result: &RoundResult) -> Vec<Item<'a>> {
             };
             let counts = tally.and_then(|tally| counts_of(tally, number));
             item.online = counts.map(|counts| item.decide(counts));
+            let is_own =
+                |it: &&Declaration| (it.constituency, it.question) == (constituency, number);
+            let weighed =
+                result.declarations.iter().find(is_own).filter(|_| item.weighting().is_some());
+            if let Some((online, declared)) = item.online.as_mut().zip(weighed.cloned()) {
+                (online.finding, online.majorities, online.weighted) =
+                    (Some(declared.finding), declared.majorities, declared.weighted);
+            }
             items.push(item);
         }
     }
@@ -129,6 +147,10 @@ fn attach(round: &Round, items: &mut [Item<'_>], totals: &Added) -> Result<()> {
         item.online.is_some(),
         "that question was aborted, since too few voted online in its constituency. Take the table out"
     );
+    ensure!(
+        item.weighting().is_none(),
+        "that question is counted by weight or by college, and totals by hand say nothing of those. Take the table out"
+    );
     let earlier = item.added.insert(totals.from, totals.counts(item.question)?);
     ensure!(earlier.is_none(), "that question has totals from there already; give their sum");
     Ok(())
@@ -165,6 +187,18 @@ pub fn names(round: &Round, ids: &[ConstituencyId]) -> String {
     Vec::from_iter(listed.map(|constituency| &*constituency.name)).join(" + ")
 }
 
+/// The same for a common track, with how its ballots count.
+pub fn weighted_names(round: &Round, ids: &[ConstituencyId]) -> String {
+    let weighting = round.manifest().form.weighting.as_ref();
+    let mut notes = Vec::new();
+    if let Some(bloc) = ids.first().and_then(|&id| weighting?.bloc_of(id)) {
+        notes.extend((bloc.weight != 1).then(|| format!("{} votes a ballot", bloc.weight)));
+        notes.extend(bloc.open.then(|| "voting openly".to_owned()));
+    }
+    let notes = if notes.is_empty() { String::new() } else { format!(" ({})", notes.join(", ")) };
+    names(round, ids) + &notes
+}
+
 pub fn counts_of(tally: &Tally, question: usize) -> Option<Counts> {
     let counted = tally.questions.get(question)?.clone();
     Some(Counts { ballots: tally.ballots, spoiled: tally.spoiled, tally: counted })
@@ -199,6 +233,33 @@ pub const ABORTED: &str = "Too few voted in this constituency to keep their answ
                            question was never decrypted.";
 
 impl Item<'_> {
+    fn weighting(&self) -> Option<&Weighting> {
+        self.form?.weighting.as_ref()
+    }
+
+    /// Whether its counts are of ballots that do not all count alike.
+    pub fn is_weighted(&self) -> bool {
+        self.weighting().is_some_and(|it| it.has_weights() || it.has_shares())
+    }
+
+    /// The numbers behind each of a motion's majorities.
+    fn majorities_in_words(&self, decided: &Decided, decisive: Majority) -> String {
+        let all = if decided.majorities.is_empty() { &[decisive][..] } else { &decided.majorities };
+        let motions = self.question.rule.iter().flat_map(Rule::majorities);
+        let said = motions.zip(all).map(|(motion @ Motion { needs, share, .. }, majority)| {
+            let Majority { votes, base, needed } = *majority;
+            let (how, part) =
+                (self.weighting().map(|it| motion.counted_how(it)), percent(votes, base));
+            let how = how.unwrap_or_default();
+            if self.weighting().is_some_and(|it| motion.is_by_shares(it)) {
+                format!("{part} were in favour{how}, and it needed {needs} {share}.")
+            } else {
+                format!("{votes} of {base} were in favour ({part}){how}, and it needed {needed}.")
+            }
+        });
+        Vec::from_iter(said).join(" ")
+    }
+
     /// Whether so few ballots are on paper that their totals show how the marked members voted.
     pub fn exposes_paper(&self) -> bool {
         let paper = self.added.get(&Counted::Paper).map_or(0, Counts::turnout);
@@ -227,7 +288,10 @@ impl Item<'_> {
             transfers = count.ok();
         }
         let transfers = transfers.map(|count| Count { constituency: self.constituency, ..count });
-        Decided { counts, finding, transfers, failure }
+        let majorities = finding.as_ref().map_or(Vec::new(), |it| {
+            it.several_majorities(self.question, &counts.tally, counts.ballots, self.electorate)
+        });
+        Decided { counts, finding, majorities, weighted: Vec::new(), transfers, failure }
     }
 
     /// Checks the added totals against the record, and declares the outcome of the sum.
@@ -290,12 +354,7 @@ impl Item<'_> {
             [] => "Nobody is elected".to_owned(),
             _ => format!("Elected: {}", list(options)),
         };
-        let numbers = |Majority { votes, base, needed }: &Majority| {
-            format!(
-                "{votes} of {base} were in favour ({}), and it needed {needed}.",
-                percent(*votes, *base)
-            )
-        };
+        let numbers = |majority: &Majority| self.majorities_in_words(decided, *majority);
         let (headline, mut reason) = match decided.finding.as_ref()? {
             Finding::Inquorate { needed } => {
                 let turnout = decided.counts.turnout();
@@ -311,7 +370,11 @@ impl Item<'_> {
                 let seats = count(open, "seat");
                 let ties = super::ties::separate(
                     self.question,
-                    &decided.counts.tally.counts,
+                    if decided.weighted.is_empty() {
+                        &decided.counts.tally.counts
+                    } else {
+                        &decided.weighted
+                    },
                     winners,
                     tied,
                 );
@@ -347,6 +410,12 @@ impl Item<'_> {
                 ),
             },
         };
+        if !decided.weighted.is_empty() {
+            let each = self.question.options.iter().zip(&decided.weighted);
+            let each =
+                Vec::from_iter(each.map(|(option, votes)| format!("{} {votes}", &*option.title)));
+            reason = format!("Votes by weight: {}. {reason}", each.join("; ")).trim_end().into();
+        }
         if !self.withdrawn.is_empty() {
             reason = format!("{reason} Withdrew: {}.", list(&self.withdrawn)).trim_start().into();
         }

@@ -10,7 +10,7 @@ use parmix_protocol::{
     anonymity::Scenario,
     ballot::Kind,
     constituency::ConstituencyId,
-    result::{Outcome, RoundResult, TrackOutcome, TrackReport, electorate},
+    result::{Outcome, RoundResult, TrackOutcome, TrackReport},
 };
 use parmix_record::Verified;
 use serde_json::{Value, json};
@@ -32,7 +32,7 @@ pub fn html(verified: &Verified, added: &[Added], log: &Log) -> Result<String> {
     let (progress, result) = (verified.record().progress(), verified.result());
     let (round, manifest) = (progress.round(), progress.round().manifest());
     let items = declare::items_with(progress, result, added)?;
-    let entitled = electorate(manifest.members, result.changes.as_ref());
+    let entitled = result.entitled(manifest);
     let times = progress.times();
     let context = json!({
         "title": &*manifest.title,
@@ -51,6 +51,12 @@ pub fn html(verified: &Verified, added: &[Added], log: &Log) -> Result<String> {
         "sealed": progress.seal().is_some(),
         "on_roll": manifest.members,
         "entitled": entitled,
+        "electorate": manifest.electors.as_ref().map(|electors| &*electors.who),
+        "proxies": manifest.proxies.as_ref().map(|it| {
+            json!({"lodged": it.held.len(), "holders": it.counts().len(), "most": it.most_each, "cast": result.by_proxy})
+        }),
+        "shares": Vec::from_iter(manifest.form.colleges().iter().filter_map(|it| Some((&*it.name, it.share?.to_string())))),
+        "earliest_close": manifest.chair.map(|chair| time(chair.from_ms)),
         "inputs": result.inputs,
         "turnout": percent(result.inputs.into(), entitled.into()),
         "proofs": progress.recorded().len(),
@@ -127,8 +133,8 @@ fn question(round: &Round, result: &RoundResult, item: &Item<'_>) -> Value {
         "title": &*question.title,
         "options": Vec::from_iter(question.options.iter().map(|option| &*option.title)),
         "has_columns": fits_in_columns(question.options.iter().map(|option| &*option.title), result.inputs),
-        "how": how,
-        "rule": question.rule.as_ref().map(|rule| rule.in_words(question)),
+        "how": if item.is_weighted() { how + " The first table gives ballots, before weights or shares." } else { how },
+        "rule": question.rule.as_ref().map(|rule| rule.in_words(question, item.form)),
         "method": question.method(),
         "outcome": item.outcome(),
         "online_outcome": item.total.as_ref().and(item.online.as_ref()).and_then(|it| item.sentence(it)),
@@ -169,9 +175,9 @@ fn by_region(round: &Round, result: &RoundResult, number: usize) -> Vec<Value> {
         let counts = track.tally().and_then(|tally| declare::counts_of(tally, number));
         if let Some(counts) = counts
             && track.track.is_common()
-            && round.manifest().form.by_constituency
+            && round.manifest().form.is_divided()
         {
-            regions.push(column(&names(round, &track.constituencies), &counts));
+            regions.push(column(&declare::weighted_names(round, &track.constituencies), &counts));
         }
     }
     regions
@@ -188,11 +194,17 @@ fn constituencies(round: &Round, result: &RoundResult) -> Vec<Value> {
             "entitled": report.electorate,
             "inputs": report.inputs,
             "turnout": percent(report.inputs.into(), report.electorate.into()),
-            "short": report.short,
+            "short": report.short && !round.manifest().form.is_open(id),
+        "college": college_of(round, id),
             "pooled": round.manifest().form.by_constituency && tracks(result).iter().any(is_pool),
         }));
     }
     rows
+}
+
+fn college_of(round: &Round, id: ConstituencyId) -> Option<&str> {
+    let weighting = round.manifest().form.weighting.as_ref()?;
+    Some(&weighting.colleges.get(usize::from(weighting.bloc_of(id)?.college?))?.name)
 }
 
 fn conduct(round: &Round, result: &RoundResult) -> Value {

@@ -8,7 +8,7 @@ use parmix_protocol::{
     anonymity::Scenario,
     ballot::{Kind, Question},
     constituency::ConstituencyId,
-    result::{Extended, Outcome, RoundResult, TrackOutcome, TrackReport, TrackResult, electorate},
+    result::{Extended, Outcome, RoundResult, TrackOutcome, TrackReport, TrackResult},
     tally::Tally,
 };
 
@@ -16,7 +16,7 @@ use super::{
     added::{Counted, Counts},
     declare::{
         ABORTED, Item, PAPER_EXPOSED, Sentence, least_crowd, names, percent, track_name,
-        whole_people,
+        weighted_names, whole_people,
     },
 };
 use crate::output::{count, node_name, node_names, utc};
@@ -108,9 +108,20 @@ impl Words<'_> {
         } else {
             writeln!(f, ", comments {comments}")?;
         }
-        let entitled = electorate(round.manifest().members, result.changes.as_ref());
+        let entitled = result.entitled(round.manifest());
         let turnout = percent(result.inputs.into(), entitled.into());
-        writeln!(f, "Turnout {} of {entitled} entitled members ({turnout})", result.inputs)
+        writeln!(f, "Turnout {} of {entitled} entitled members ({turnout})", result.inputs)?;
+        if let Some(electors) = &round.manifest().electors {
+            writeln!(f, "It was only for: {}", printable(&electors.who))?;
+        }
+        round.manifest().proxies.iter().try_for_each(|proxies| {
+            writeln!(
+                f,
+                "Cast by proxy: {}, of {} that were lodged",
+                result.by_proxy,
+                proxies.held.len()
+            )
+        })
     }
 
     fn write_outcomes(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -152,7 +163,7 @@ impl Words<'_> {
     ) -> fmt::Result {
         let Self(round, result, items) = *self;
         let form = &round.manifest().form;
-        if form.by_constituency {
+        if form.is_divided() {
             for (number, question) in form.questions.iter().enumerate() {
                 writeln!(f, "\nOnline ballots by constituency: {}", printable(&question.title))?;
                 for track in by_track.iter().filter(|it| it.track.is_common()) {
@@ -160,7 +171,7 @@ impl Words<'_> {
                     else {
                         continue;
                     };
-                    write!(f, "  {}.  ", printable(&names(round, &track.constituencies)))?;
+                    write!(f, "  {}.  ", printable(&weighted_names(round, &track.constituencies)))?;
                     for (option, votes) in question.options.iter().zip(&counted.counts) {
                         write!(f, "{}: {votes}; ", printable(&option.title))?;
                     }
@@ -184,6 +195,9 @@ impl Words<'_> {
 fn write_question(f: &mut fmt::Formatter<'_>, item: &Item<'_>) -> fmt::Result {
     let question = item.question;
     let note = match question.kind {
+        Kind::One | Kind::UpTo { .. } if item.is_weighted() => {
+            " (ballots, before weights or shares)"
+        }
         Kind::One | Kind::UpTo { .. } => "",
         Kind::Ranked { .. } => " (first preferences)",
     };
@@ -194,7 +208,7 @@ fn write_question(f: &mut fmt::Formatter<'_>, item: &Item<'_>) -> fmt::Result {
         Some(total) => write_sum(f, item, &online.counts, &total.counts)?,
     }
     let Some(rule) = &question.rule else { return Ok(()) };
-    writeln!(f, "Rule: {}", printable(&rule.in_words(question)))?;
+    writeln!(f, "Rule: {}", printable(&rule.in_words(question, item.form)))?;
     let mut say = |label, sentence: Option<Sentence>| {
         let Some(Sentence { headline, reason }) = sentence else { return Ok(()) };
         writeln!(f, "{}", printable(&format!("{label}{headline}. {reason}")).trim_end())

@@ -9,7 +9,7 @@ use parmix_crypto::MemberId;
 use serde::{Deserialize, Serialize};
 
 use super::Question;
-use crate::text::Text;
+use crate::{is_zero, text::Text};
 
 /// The most constituencies that a round may have.
 pub const MAX_CONSTITUENCIES: usize = 1000;
@@ -77,15 +77,18 @@ pub struct Constituencies {
 pub struct Turnout {
     /// All of them.
     pub inputs: u32,
-    /// Those that came from late slots.
+    /// Those that members cast themselves, from late slots.
     pub late_inputs: u32,
+    /// Those that the holders of proxies cast.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub by_proxy: u32,
 }
 
 impl Turnout {
     /// The inputs that count towards `min_inputs`. The issuers alone decide who holds a late slot, so they could
-    /// pad a small crowd with ballots of their own.
+    /// pad a small crowd with ballots of their own. So could the holder of some proxies.
     pub fn counted(self) -> u32 {
-        self.inputs - self.late_inputs
+        self.inputs - self.late_inputs - self.by_proxy
     }
 }
 

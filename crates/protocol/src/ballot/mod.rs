@@ -13,6 +13,7 @@ pub(crate) mod seats;
 #[cfg(test)]
 mod tests;
 mod track;
+pub mod weighting;
 
 use parmix_crypto::encoding::{self, BYTES_PER_POINT};
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,7 @@ use self::{
     bits::{BitReader, BitWriter},
     constituency::{Constituency, ConstituencyId},
     rule::{Decides, Method, Rule, RuleError},
+    weighting::{Weighting, WeightingError},
 };
 pub use self::{
     choice::Choice,
@@ -104,6 +106,9 @@ pub struct Form {
     /// Whether the common questions are counted in each constituency.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub by_constituency: bool,
+    /// How the constituencies' ballots count, if not all alike.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub weighting: Option<Weighting>,
 }
 
 /// One member's answers.
@@ -138,6 +143,8 @@ pub enum FormError {
     TooWide(usize),
     #[error("among the questions of {constituency}, {error}")]
     Local { constituency: String, error: Box<FormError> },
+    #[error(transparent)]
+    Weighting(#[from] WeightingError),
 }
 
 /// Why a ballot does not fit its form.
@@ -187,6 +194,7 @@ impl Form {
                 return Err(FormError::Local { constituency, error });
             }
         }
+        self.check_weighting()?;
         match self.width() {
             ..=MAX_WIDTH => Ok(()),
             width => Err(FormError::TooWide(width)),

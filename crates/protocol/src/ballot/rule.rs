@@ -4,11 +4,13 @@ use std::{collections::BTreeSet, fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Kind, Question};
+use super::{Form, Kind, Question};
 use crate::text::Text;
 
 /// The largest denominator. Any count times this is exact even in JavaScript's numbers.
 pub const MAX_DENOMINATOR: u32 = 1_000_000;
+/// The most majorities that one motion may need.
+pub const MAX_MAJORITIES: usize = 128;
 
 /// What a question decides, and the turnout without which it decides nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -16,6 +18,9 @@ pub const MAX_DENOMINATOR: u32 = 1_000_000;
 pub struct Rule {
     /// A motion or an election.
     pub decides: Decides,
+    /// Further majorities, all of which a motion needs too.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub also: Vec<Motion>,
     /// The quorum. Blank and spoiled ballots count towards it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub least_turnout: Option<Turnout>,
@@ -67,6 +72,12 @@ pub struct Motion {
     pub share: Fraction,
     /// What it is a share of.
     pub of: Base,
+    /// The position of the college whose votes alone count for it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub college: Option<u16>,
+    /// Whether each ballot counts once, whatever the weights and the colleges' shares.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub by_head: bool,
 }
 
 /// How the votes in favour must compare with a share.
@@ -116,6 +127,8 @@ pub struct Fraction {
 pub enum RuleError {
     #[error("a motion takes one choice among For, Against and perhaps Abstain, in that order")]
     MotionOptions,
+    #[error("only a motion can need several majorities, and at most {MAX_MAJORITIES}")]
+    Majorities,
     #[error("there must be at least 1 seat, and fewer seats than options")]
     Seats,
     #[error("a method of counting goes with a ranked question that has seats")]
@@ -145,12 +158,21 @@ pub enum RuleError {
 impl Rule {
     /// A rule with the usual count, and no reserved seats.
     pub fn new(decides: Decides, least_turnout: Option<Turnout>) -> Self {
-        Self { decides, least_turnout, method: None, reserved: Vec::new() }
+        Self { decides, also: Vec::new(), least_turnout, method: None, reserved: Vec::new() }
     }
 
     /// An election with no least turnout.
     pub fn seats(seats: u16) -> Self {
         Self::new(Decides::Seats(seats), None)
+    }
+
+    /// All the majorities that it needs, if it is a motion's.
+    pub fn majorities(&self) -> impl Iterator<Item = Motion> {
+        let first = match self.decides {
+            Decides::Motion(motion) => Some(motion),
+            Decides::Seats(_) => None,
+        };
+        first.into_iter().chain(self.also.iter().copied())
     }
 
     /// Whether protocol version 3 has all that it uses.
@@ -179,6 +201,14 @@ impl Rule {
 
     pub(crate) fn check(&self, kind: Kind, options: usize) -> Result<(), RuleError> {
         self.check_reserved(options)?;
+        let most_others = match self.decides {
+            Decides::Motion(_) => MAX_MAJORITIES - 1,
+            Decides::Seats(_) => 0,
+        };
+        if self.also.len() > most_others {
+            return Err(RuleError::Majorities);
+        }
+        self.also.iter().try_for_each(|motion| motion.check())?;
         let is_transferable =
             matches!((self.decides, kind), (Decides::Seats(_), Kind::Ranked { .. }));
         if self.method.is_some() && !is_transferable {
@@ -197,21 +227,34 @@ impl Rule {
         }
     }
 
-    /// The rule in plain sentences, with the question's own names for its options.
-    pub fn in_words(&self, question: &Question) -> String {
+    /// The rule in plain sentences, with the question's own names for its options. `form` is given for a common question.
+    pub fn in_words(&self, question: &Question, form: Option<&Form>) -> String {
+        let weighting = form.and_then(|form| form.weighting.as_ref());
         let option = |at: usize| question.options.get(at).map_or("", |option| &*option.title);
         let mut words = match self.decides {
-            Decides::Motion(Motion { needs, share, of }) => {
+            Decides::Motion(_) => {
                 let (yes, no) = (option(0), option(1));
-                let base = match of {
-                    Base::Votes => format!("the votes for \"{yes}\" and \"{no}\" together"),
-                    Base::Ballots => "all valid ballots, abstentions and blanks included".into(),
-                    Base::Roll => "all who are entitled to vote".into(),
-                };
-                format!("Carried if \"{yes}\" gets {needs} {share} of {base}.")
+                let majorities =
+                    self.majorities().map(|motion @ Motion { needs, share, of, .. }| {
+                        let base = match of {
+                            Base::Votes => format!("the votes for \"{yes}\" and \"{no}\" together"),
+                            Base::Ballots => {
+                                "all valid ballots, abstentions and blanks included".into()
+                            }
+                            Base::Roll => "all who are entitled to vote".into(),
+                        };
+                        let how = weighting.map(|it| motion.counted_how(it)).unwrap_or_default();
+                        format!("{needs} {share} of {base}{how}")
+                    });
+                format!("Carried if \"{yes}\" gets {}.", Vec::from_iter(majorities).join("; and "))
             }
             Decides::Seats(seats) => {
                 let how = match question.kind {
+                    Kind::One | Kind::UpTo { .. }
+                        if weighting.is_some_and(|it| it.has_weights()) =>
+                    {
+                        "by the most votes, counted by weight"
+                    }
                     Kind::One | Kind::UpTo { .. } => "by the most votes",
                     Kind::Ranked { .. } => match self.method {
                         None => "by single transferable vote",
@@ -239,6 +282,11 @@ impl Rule {
 }
 
 impl Motion {
+    /// A majority of all members, with any weights that they have.
+    pub const fn new(needs: Comparison, share: Fraction, of: Base) -> Self {
+        Self { needs, share, of, college: None, by_head: false }
+    }
+
     /// The fewest votes in favour that carry it, when its share is taken of `base`.
     pub fn needed(self, base: u64) -> u64 {
         match self.needs {
@@ -269,7 +317,7 @@ impl Turnout {
 }
 
 impl Fraction {
-    fn check(self) -> Result<(), RuleError> {
+    pub(super) fn check(self) -> Result<(), RuleError> {
         let fits =
             (1..=self.denominator).contains(&self.numerator) && self.denominator <= MAX_DENOMINATOR;
         if fits { Ok(()) } else { Err(RuleError::Share) }
@@ -307,7 +355,7 @@ impl Fraction {
 }
 
 impl fmt::Display for Motion {
-    /// In the form in which it is read.
+    /// In the form in which it is read. [`Rule::carried_by`] adds any college.
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let of = match self.of {
             Base::Votes => "votes",
@@ -336,9 +384,17 @@ impl FromStr for Motion {
             Some((share, "roll")) => (share, Base::Roll),
             _ => return Err(RuleError::MotionSyntax),
         };
-        let motion =
-            Self { needs, share: Fraction::parse(share).ok_or(RuleError::MotionSyntax)?, of };
+        let motion = Self::new(needs, Fraction::parse(share).ok_or(RuleError::MotionSyntax)?, of);
         motion.check().map(|()| motion)
+    }
+}
+
+impl FromStr for Fraction {
+    type Err = RuleError;
+
+    fn from_str(text: &str) -> Result<Self, RuleError> {
+        let share = Self::parse(text).ok_or(RuleError::Share)?;
+        share.check().map(|()| share)
     }
 }
 
@@ -392,7 +448,7 @@ mod tests {
     use super::*;
 
     fn motion(text: &str) -> Result<(Comparison, u32, u32, Base), RuleError> {
-        let Motion { needs, share, of } = text.parse()?;
+        let Motion { needs, share, of, .. } = text.parse()?;
         Ok((needs, share.numerator, share.denominator, of))
     }
 
@@ -415,7 +471,7 @@ mod tests {
         let motion = Decides::Motion("at least 2/3 of the votes".parse().unwrap());
         let rule = Rule::new(motion, Some("12.5%".parse().unwrap()));
         assert_eq!(
-            rule.in_words(&Question::new("Merge?", ["Yes", "No"], Kind::One)),
+            rule.in_words(&Question::new("Merge?", ["Yes", "No"], Kind::One), None),
             "Carried if \"Yes\" gets at least two thirds of the votes for \"Yes\" and \"No\" together. \
              It decides nothing unless at least 12.5% of those entitled take part."
         );

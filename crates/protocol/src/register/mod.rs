@@ -19,11 +19,12 @@ pub(crate) use crate::act::TAG as ACT_TAG;
 pub use crate::act::{
     Act, Fact, Serial, SignedAct, Subject, TEXT_PART_BYTES, propose_round, propose_series,
 };
+pub use crate::manifest::LEAST_LENGTH_MS;
 pub use crate::register_file::{
     ChangeList, Previous, Register, RegisterError, RegisterFile, Seats,
 };
 pub use crate::series::{
-    Call, LEAST_ANNOUNCE_MS, LEAST_LENGTH_MS, MAX_WORDING_BYTES, Series, SeriesFile, Sort, Wording,
+    Call, LEAST_ANNOUNCE_MS, MAX_WORDING_BYTES, Series, SeriesFile, Sort, Wording,
 };
 pub use crate::{manifest::InSeries, register_id::RegisterId};
 pub use candidates::{NotShortlisted, Shortlists};

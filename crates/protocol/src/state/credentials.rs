@@ -6,7 +6,7 @@
 //!
 //! A register keeps one [`Credentials`]. Each of its rounds keeps another, with the same changes and its own marks.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use parmix_crypto::{MemberId, sign::VerifyingKey};
 use rpds::{HashTrieMapSync, ListSync, RedBlackTreeMapSync};
@@ -16,7 +16,9 @@ use super::{Place, requests::Requests};
 use crate::{
     Action, Change, Invalid, IssuerId, MAX_VERSION, Mark, Pseudonym, Reason, RequestId, Round,
     SignedChange, Stub, Submission,
-    manifest::{Issuing, MAX_ISSUERS, Manifest, is_zero},
+    electors::Slots,
+    is_zero,
+    manifest::{Issuing, MAX_ISSUERS, Manifest},
 };
 
 /// So many neighbouring slots share an entry of the map. An entry for each would take five times the memory.
@@ -29,6 +31,10 @@ pub struct Credentials {
     members: u32,
     /// The roll's members, and the late ones that the manifest allows.
     slot_count: u32,
+    /// The slots that may vote, if a round has its own electorate.
+    electors: Option<Arc<Slots>>,
+    /// How many of those slots, or else of all, hold a member.
+    entitled: u32,
     most_reissues: u32,
     most_revocations: u32,
     most_marks: u32,
@@ -142,8 +148,25 @@ fn positions(group: &[Applied], member: MemberId, issuer: IssuerId) -> Range<usi
 impl Credentials {
     pub(super) fn new(round: &Round) -> Self {
         let Manifest { version, members, issuing, .. } = round.manifest();
-        let roll = Self::of_register(*members, issuing);
+        let roll = Self::of_register(*members, issuing).among(round.electors().cloned());
         Self { is_version_3: *version < 4, most_marks: issuing.paper, requests: None, ..roll }
+    }
+
+    /// The same roll before any change, for a round that may have its own electorate.
+    #[must_use]
+    pub fn among(self, electors: Option<Arc<Slots>>) -> Self {
+        let entitled = electors.as_ref().map_or(self.members, |it| it.count_in(0..self.members));
+        Self { electors, entitled, ..self }
+    }
+
+    /// How many are entitled to vote: the roll's members and the late ones, less those who are revoked or no electors.
+    pub fn entitled(&self) -> u32 {
+        self.entitled
+    }
+
+    /// Whether a slot is in the electorate, be it filled or not.
+    pub fn is_elector(&self, member: MemberId) -> bool {
+        self.electors.as_ref().is_none_or(|slots| slots.contains(member))
     }
 
     /// A register's roll of so many `members`, before any change.
@@ -152,6 +175,8 @@ impl Credentials {
             issuers: issuing.issuers.len(),
             members,
             slot_count: members + issuing.late_members,
+            electors: None,
+            entitled: members,
             most_reissues: issuing.reissues,
             most_revocations: issuing.most_revocations(members),
             most_marks: 0,
@@ -282,10 +307,14 @@ impl Credentials {
 
     /// The members in these ranges of slots. A late slot holds one only once every issuer has given it a key.
     pub fn electorate_in(&self, ranges: &[Range<u32>]) -> Electorate {
-        let is_in = |member: MemberId| ranges.iter().any(|range| range.contains(&member.0));
+        let is_in = |member: MemberId| {
+            self.is_elector(member) && ranges.iter().any(|range| range.contains(&member.0))
+        };
         let mut electorate = Electorate::default();
         for range in ranges {
-            electorate.entitled += range.end.min(self.members).saturating_sub(range.start);
+            let on_roll = range.start..range.end.min(self.members);
+            let all = on_roll.len() as u32;
+            electorate.entitled += self.electors.as_ref().map_or(all, |it| it.count_in(on_roll));
         }
         let slots =
             self.groups.values().flat_map(|group| group.chunk_by(|a, b| a.member == b.member));
@@ -303,7 +332,14 @@ impl Credentials {
 
     /// Whether a submission names a version that its slot may yet reach. It cannot be checked until then.
     pub fn is_early(&self, submission: &Submission) -> bool {
-        self.knows(submission.member(), submission.versions()) == Err(Invalid::Early)
+        self.knows_parties(submission) == Err(Invalid::Early)
+    }
+
+    /// Succeeds if a submission's signer has the keys that it names, and its slot has been given a member.
+    pub(crate) fn knows_parties(&self, submission: &Submission) -> Result<(), Invalid> {
+        self.knows(submission.signer(), submission.versions())?;
+        let is_empty = submission.is_by_proxy() && !self.is_filled(submission.member());
+        if is_empty { Err(Invalid::Early) } else { Ok(()) }
     }
 
     /// Succeeds if each version of a member's credential has a key.
@@ -319,13 +355,30 @@ impl Credentials {
         }
     }
 
-    /// Succeeds if a submission names the credential that its slot has now.
+    /// Succeeds if a submission is for a member who may vote, and names the credential that its signer has now.
     pub(super) fn admits(&self, submission: &Submission) -> Result<(), Invalid> {
-        self.admits_versions(submission.member(), submission.versions())
+        let member = submission.member();
+        if !submission.is_by_proxy() {
+            return self.admits_versions(member, submission.versions());
+        }
+        self.knows_parties(submission)?;
+        self.is_in_force(submission.signer(), submission.versions())?;
+        if self.is_on_paper(member) {
+            Err(Reason::OnPaper.into())
+        } else if !self.holds_member(member) {
+            Err(Reason::Revoked.into())
+        } else {
+            Ok(())
+        }
     }
 
-    /// The same for anything that is signed with these versions of a member's credential.
+    /// The same for anything that a member signs for themselves, with these versions of their credential.
     pub(crate) fn admits_versions(&self, member: MemberId, versions: &[u8]) -> Result<(), Invalid> {
+        self.is_in_force(member, versions)?;
+        if self.is_elector(member) { Ok(()) } else { Err(Reason::NotAnElector.into()) }
+    }
+
+    fn is_in_force(&self, member: MemberId, versions: &[u8]) -> Result<(), Invalid> {
         self.knows(member, versions)?;
         let halves = self.halves(member);
         if self.is_on_paper(member) {
@@ -399,6 +452,8 @@ impl Credentials {
             Err(Reason::Replaced.into())
         } else if issues && has_key && (is_spent || version == MAX_VERSION) {
             Err(Reason::TooManyReissues.into())
+        } else if marks && !self.is_elector(member) {
+            Err(Reason::NotAnElector.into())
         } else if marks && marks_are_spent {
             Err(Reason::TooManyMarks.into())
         } else if marks && !self.is_filled(member) {
@@ -544,10 +599,13 @@ impl Credentials {
             raise(&mut self.revocations);
             let is_revoked = self.halves(part.member).all(Half::is_revoked);
             self.revoked += u32::from(is_revoked);
+            self.entitled -= u32::from(is_revoked && self.is_elector(part.member));
         } else if part.action.is_mark() {
             raise(&mut self.marked);
         } else {
-            self.added += u32::from(self.is_filled(part.member));
+            let is_added = self.is_filled(part.member);
+            self.added += u32::from(is_added);
+            self.entitled += u32::from(is_added && self.is_elector(part.member));
         }
     }
 

@@ -95,8 +95,8 @@ pub enum Ending {
 pub(super) struct Counts {
     pub inputs: u32,
     pub with_changed_keys: u32,
-    /// Each constituency's inputs, and its late ones.
-    pub turnout: Vec<(u32, u32)>,
+    /// Each constituency's inputs, its late ones, and those by proxy.
+    pub turnout: Vec<(u32, u32, u32)>,
 }
 
 /// All that the board has decided, but for the inputs themselves.
@@ -437,7 +437,11 @@ impl Progress {
         Counts {
             inputs: self.inputs,
             with_changed_keys: self.credentials.inputs,
-            turnout: self.turnout.iter().map(|it| (it.inputs, it.late_inputs)).collect(),
+            turnout: self
+                .turnout
+                .iter()
+                .map(|it| (it.inputs, it.late_inputs, it.by_proxy))
+                .collect(),
         }
     }
 
@@ -445,7 +449,7 @@ impl Progress {
         (self.inputs, self.credentials.inputs) = (inputs, with_changed_keys);
         self.turnout = turnout
             .into_iter()
-            .map(|(inputs, late_inputs)| Turnout { inputs, late_inputs })
+            .map(|(inputs, late_inputs, by_proxy)| Turnout { inputs, late_inputs, by_proxy })
             .collect();
     }
 
@@ -461,7 +465,11 @@ impl Progress {
         let constituency = self.round.constituencies().of(member);
         if let Some(turnout) = constituency.and_then(|id| self.turnout.get_mut(id.index())) {
             turnout.inputs += 1;
-            turnout.late_inputs += u32::from(member.0 >= self.round.manifest().members);
+            if submission.is_by_proxy() {
+                turnout.by_proxy += 1;
+            } else if member.0 >= self.round.manifest().members {
+                turnout.late_inputs += 1;
+            }
         }
         Ok(())
     }

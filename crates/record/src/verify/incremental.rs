@@ -250,6 +250,6 @@ fn authenticate(roll: &Roll, stretch: &Stretch, share: Share) -> Result<(), Flaw
     };
     let (place, entry) = own.get(at).expect("it is one of these");
     let is_signed = matches!(why, Invalid::Refused(Reason::BadPoint | Reason::BadProof));
-    let signer = entry.submission().filter(|_| is_signed).map(|it| Signer::Member(it.member()));
+    let signer = entry.submission().filter(|_| is_signed).map(|it| Signer::Member(it.signer()));
     Err(Flaw::Entry { place: *place, signer, why })
 }

@@ -132,11 +132,17 @@ impl Served {
             && (from_ms..=self.node.ledger.watch_until_ms()).contains(&self.node.clock.now_ms())
     }
 
+    fn is_in_chairs_hands(&self) -> bool {
+        let (manifest, now_ms) = (self.round.manifest(), self.node.clock.now_ms());
+        manifest.series.is_some()
+            || manifest.chair.is_some_and(|chair| chair.from_ms <= now_ms + BEFORE_CLOSE_MS)
+    }
+
     /// A meeting's vote is all rush: a whole hall comes at the chair's word, and the chair may close at any moment.
     fn season(&self) -> Season {
         if self.need() != Need::Ballots {
             Season::Shut
-        } else if self.is_closing() || self.round.manifest().series.is_some() {
+        } else if self.is_closing() || self.is_in_chairs_hands() {
             Season::Closing
         } else {
             Season::Open

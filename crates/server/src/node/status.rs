@@ -121,10 +121,7 @@ impl Node {
             extension: self.ledger.extension(),
             inputs: progress.inputs(),
             late_inputs: progress.turnout().iter().map(|it| it.late_inputs).sum(),
-            electorate: parmix_protocol::result::electorate(
-                self.round().manifest().members,
-                progress.credentials().changes().as_ref(),
-            ),
+            electorate: progress.credentials().entitled(),
             roll_changes: progress.credentials().alterations(),
             waiting,
             stalled: self.stalled(&health),

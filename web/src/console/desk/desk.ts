@@ -79,6 +79,8 @@ function search(desk: Desk): Child {
     fill(chosen);
     fill(
       found,
+      members[0]?.is_similar &&
+        note("warn", "Nobody matches exactly. These are spelt much alike, so check who it is."),
       matches.length > members.length &&
         note("warn", `Only the first ${members.length} matches are shown. Search with more words.`),
       members.length > 0 && table("Members", ["Member", ...desk.top.headings], members.map(line)),

@@ -47,6 +47,7 @@ const STANDINGS: Record<MemberStanding, string> = {
   "on-roll": "They may vote. The servers have no vote to look them up in.",
   "half-added": "The second issuer has yet to add them.",
   revoked: "They have been removed from the roll.",
+  "left-out": "They are a member, but not in this vote's electorate.",
 };
 
 function tellFinding({ standing, title, round, is_aborted }: DeskFinding): Child {

@@ -14,6 +14,7 @@ import {
   ticked,
 } from "../forms.ts";
 import { redraw } from "../screen.ts";
+import { type Readers, majorities, voters, weights } from "./rule-book.ts";
 import type { StepScreen, Vote } from "./vote.ts";
 
 const ZONED_TIME = /^(\d{4}-\d\d-\d\d)[ T](\d\d:\d\d)(?:[+-]\d\d:\d\d)?\[(.+)\]$/;
@@ -39,7 +40,7 @@ function offsetAt(local: string, timeZone: string): string {
 
 export function details(vote: Vote, next: () => void): StepScreen {
   const { plan } = vote;
-  const readers = new Map<string, () => unknown>();
+  const readers: Readers = new Map();
 
   /** A setting in several languages is left to All settings. */
   function text(name: string, label: string, about?: string, more = {}): Child {
@@ -60,19 +61,22 @@ export function details(vote: Vote, next: () => void): StepScreen {
     [...zones].map((name) => [name, name]),
     ownZone,
   );
-  function time(name: string, label: string): Child {
+  /** Only a time that may be left out has words `about` it. */
+  function time(name: string, label: string, about?: string): Child {
     const parts = partsOf(plan[name]);
-    if (plan[name] && parts?.[3] !== ownZone) return text(name, label);
+    if (plan[name] && parts?.[3] !== ownZone) return text(name, label, about, { required: !about });
     const control = input(parts ? `${parts[1]}T${parts[2]}` : "", {
       type: "datetime-local",
-      required: true,
+      required: !about,
     });
     readers.set(name, () =>
-      parts && control.value === control.defaultValue && zone.value === ownZone
-        ? plan[name]
-        : `${control.value.replace("T", " ")}${offsetAt(control.value, zone.value)}[${zone.value}]`,
+      !control.value
+        ? null
+        : parts && control.value === control.defaultValue && zone.value === ownZone
+          ? plan[name]
+          : `${control.value.replace("T", " ")}${offsetAt(control.value, zone.value)}[${zone.value}]`,
     );
-    return field(label, control);
+    return field(label, control, about);
   }
 
   function tick(name: string, label: string, valueIfOn: unknown): Child {
@@ -100,7 +104,16 @@ export function details(vote: Vote, next: () => void): StepScreen {
         time(plan.cutoff ? "cutoff" : "close", "Closes"),
         field("Time zone", zone),
       ),
+      !plan.series &&
+        time(
+          "chair_closes_from",
+          "The chair may stop it from",
+          "Only if it stays open into a meeting. Members are told this time, and the one above is the latest.",
+        ),
     ),
+    voters(vote, readers),
+    weights(vote, readers),
+    majorities(vote, readers),
     card(
       "The crowd",
       hint(
@@ -130,8 +143,14 @@ export function details(vote: Vote, next: () => void): StepScreen {
       ),
     ),
   ];
-  const save = () => {
-    const set = Object.fromEntries([...readers].map(([name, read]) => [name, read()]));
+  const save = async () => {
+    const values = [...readers].map(([name, read]) => [name, read()] as const);
+    // A table that is saved again would lose its comments.
+    const set = Object.fromEntries(
+      values.filter(
+        ([name, value]) => JSON.stringify(value) !== JSON.stringify(plan[name] ?? null),
+      ),
+    );
     return vote.save({ set }).then(next);
   };
   return {

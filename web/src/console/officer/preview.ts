@@ -40,7 +40,7 @@ export async function preview(vote: Vote, next: () => void): Promise<StepScreen>
       phone,
       h("h2", spoken(), words(title ?? "")),
       prose(description),
-      ballotForm(form, constituency, draft, () => {}, review),
+      ballotForm({ form }, constituency, draft, () => {}, review),
     );
   };
   region.addEventListener("change", choose);

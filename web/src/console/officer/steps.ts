@@ -86,11 +86,11 @@ function menu(vote: Vote, current: string): Child {
     const said = step.isDone && h("span", { class: "unseen" }, ", done");
     return item(idOf(step), href("vote", vote.name, idOf(step)), mark, step.label, said);
   });
-  const { title, is_meeting, is_proposed, has_desk } = vote.folder.listed;
+  const { title, has_chair, is_proposed, has_desk } = vote.folder.listed;
   const other = (page: string, label: string) => item(page, href(page, vote.name), label);
   const others = [
     has_desk && other("desk", "Help desk"),
-    is_meeting && is_proposed && other("chair", "The chair"),
+    has_chair && is_proposed && other("chair", "The chair"),
   ];
   return h(
     "nav",

@@ -337,6 +337,7 @@ impl Model {
                     matches!(vote, Some(Vote::Paper(_, marked)) if Some(marked) == *stub)
                 }
                 Turnout::Abstained => vote.is_none(),
+                Turnout::LeftOut => false,
                 Turnout::NotYet | Turnout::Entitled => voting(seats) == Some(*slot),
                 Turnout::HalfAdded | Turnout::Revoked => voting(seats).is_none(),
             },

@@ -235,8 +235,8 @@ impl RegisterState {
                 self.series(call.series).ok_or(self.absent(call.series))?.file().chair
             }
             Act::Close { round, .. } => {
-                let series = self.round(*round).ok_or(self.absent(round.0))?.manifest().series;
-                series.ok_or(Reason::OutsideSeries)?.chair
+                let manifest = self.round(*round).ok_or(self.absent(round.0))?.manifest();
+                manifest.early_close().ok_or(Reason::OutsideSeries)?.chair.key
             }
             Act::WithdrawCandidate { round, .. } => {
                 let manifest = self.round(*round).ok_or(self.absent(round.0))?.manifest();

@@ -28,7 +28,7 @@ impl Progress {
     /// Whether the chair could bring the close forward to `close_ms` next.
     pub fn allows_close(&self, close_ms: u64) -> Result<(), Invalid> {
         let manifest = self.round.manifest();
-        let series = manifest.series.ok_or(Reason::OutsideSeries)?;
+        let terms = manifest.early_close().ok_or(Reason::OutsideSeries)?;
         if self.closed() {
             return Err(Reason::Closed.into());
         }
@@ -40,7 +40,7 @@ impl Progress {
         if !self.extensions.is_empty() {
             return Err(Reason::Settled.into());
         }
-        let earliest_ms = opened.time_ms + series.least_window_ms;
+        let earliest_ms = terms.earliest_ms(opened.time_ms);
         if !(earliest_ms..self.times.close_ms).contains(&close_ms) {
             return Err(Reason::OutsideSeries.into());
         }

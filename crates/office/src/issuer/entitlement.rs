@@ -1,0 +1,168 @@
+//! From a vote's lists of electors and of proxies to slots. It goes by the desk's own files, and asks no node.
+
+use std::{collections::BTreeMap, path::Path};
+
+use anyhow::{Context, Result, ensure};
+use parmix_crypto::MemberId;
+use parmix_desk::{Desk, Refusal, Turnout};
+use parmix_protocol::electors::Slots;
+use rayon::prelude::*;
+
+use super::{attendance::Attendance, ledger, list::List, map::Map, members, roll};
+use crate::{
+    Folder,
+    names::normalised,
+    plan::{Lists, Plan},
+    table::{Problems, Stated},
+};
+
+/// The heading above the holders' ids, in a list of proxies.
+const HOLDER_COLUMN: &str = "holder";
+
+/// The desk that gave a vote's members their codes.
+struct Roll<'a> {
+    /// The vote's folder, which has its lists.
+    folder: &'a Folder,
+    id_column: String,
+    map: Map,
+    changes: Attendance,
+}
+
+pub fn lists(plan: &Plan) -> Result<Lists> {
+    let (of_electors, of_proxies) = (plan.list_of_electors()?, plan.list_of_proxies()?);
+    if of_electors.is_none() && of_proxies.is_none() {
+        return Ok(Lists::default());
+    }
+    let roll = Roll::of(plan)?;
+    let electors = of_electors.map(|(path, count)| roll.electors(path, count)).transpose()?;
+    let proxies =
+        of_proxies.map(|(path, count, most)| roll.proxies(path, count, most, electors.as_ref()));
+    let proxies = proxies.transpose()?.unwrap_or_default();
+    let givers = Slots::from_iter(proxies.iter().map(|&[member, _]| MemberId(member)));
+    let mut parts = Vec::new();
+    for [on_roll, late] in roll.desk().slots_by_constituency() {
+        let count = |slots: &Slots| slots.count_in(on_roll.clone()) + slots.count_in(late.clone());
+        parts.push((electors.as_ref().map_or(on_roll.len() as u32, count), count(&givers)));
+    }
+    Ok(Lists { electors, proxies, parts })
+}
+
+impl<'a> Roll<'a> {
+    fn of(plan: &'a Plan) -> Result<Self> {
+        let home = Folder::silent(plan.home());
+        // Until then a mended list gives the members other slots.
+        ensure!(
+            roll::has_given_letters(&home)?,
+            "an electorate and proxies are of members who have their codes. Make those first, in {}",
+            home.dir().display()
+        );
+        let register = home.register()?;
+        let map = Map::open(&home, &register)
+            .context("only the help desk's secrets can find members on the roll")?;
+        let changes = Attendance::after(&register, &ledger::changes(&home)?);
+        Ok(Self { folder: &plan.folder, id_column: Plan::read(&home)?.id_column, map, changes })
+    }
+
+    fn desk(&self) -> &Desk {
+        &self.map.0
+    }
+
+    fn read(&self, path: &Path, stated: &Stated<'_>) -> Result<List> {
+        let source = members::source(self.folder, path, Some(&self.map)).with_strangers();
+        let list = List::read(self.folder, source, &self.id_column, Some(&self.map))?;
+        let hints = list.doubts(|id| self.map.has(id));
+        stated.confirm(list.members().len(), &list.table().name(), hints)?;
+        Ok(list)
+    }
+
+    /// A member's slot, and whether they are revoked. That is no fault, since it may have happened after the proposal.
+    fn slot(&self, id: &[u8]) -> Result<(MemberId, bool), String> {
+        let given = String::from_utf8_lossy(id);
+        match self.changes.of(self.desk(), id) {
+            Ok((slot, turnout)) => Ok((slot, turnout == Turnout::Revoked)),
+            Err(Refusal::OtherSpelling(other)) => Err(format!(
+                "no member has the id {given:?}, but one has {:?}",
+                String::from_utf8_lossy(&other)
+            )),
+            Err(Refusal::Stranger) => Err(format!(
+                "no member has the id {given:?}; mend it, or have the help desk add them first"
+            )),
+            Err(_) => Err(parmix_desk::DamagedMap.to_string()),
+        }
+    }
+
+    fn warn_of_revoked(&self, list: &List, count: usize) {
+        if count > 0 {
+            let file = list.table().name();
+            self.folder.say(format!("Warning: the help desk has revoked {count} of those in {file}. Their codes do not work."));
+        }
+    }
+
+    fn electors(&self, path: &Path, count: usize) -> Result<Slots> {
+        let list = self.read(path, &Stated { count, by: "member_count", of: "members" })?;
+        let found: Vec<_> = list.members().par_iter().map(|member| self.slot(&member.id)).collect();
+        let unknown =
+            found.iter().enumerate().filter_map(|(row, it)| Some((row, it.clone().err()?)));
+        Problems::from_iter(unknown.map(|(row, why)| list.table().problem(row, why)))
+            .refuse(list.table().name())?;
+        self.warn_of_revoked(
+            &list,
+            found.iter().flatten().filter(|(_, is_revoked)| *is_revoked).count(),
+        );
+        Ok(found.into_iter().flatten().map(|(slot, _)| slot).collect())
+    }
+
+    fn proxies(
+        &self,
+        path: &Path,
+        count: usize,
+        most: u32,
+        electors: Option<&Slots>,
+    ) -> Result<Vec<[u32; 2]>> {
+        let list = self.read(path, &Stated { count, by: "proxy_count", of: "proxies" })?;
+        let (table, mut problems) = (list.table(), Problems::default());
+        let column = table.column(HOLDER_COLUMN)?;
+        let (mut held, mut revoked) = (BTreeMap::new(), 0);
+        for (at, (member, row)) in list.members().iter().zip(table.rows()).enumerate() {
+            let holder = self.slot(normalised(row.cell(column)).as_bytes());
+            let holder = holder.map_err(|why| format!("as its {HOLDER_COLUMN}, {why}"));
+            match self.slot(&member.id).and_then(|member| Ok((member, holder?))) {
+                Ok(((member, _), _)) if electors.is_some_and(|slots| !slots.contains(member)) => {
+                    problems.add(|| {
+                        table.problem(
+                            at,
+                            "this member is not in the vote's electorate, so has no vote to give"
+                                .into(),
+                        )
+                    });
+                }
+                Ok(((member, is_revoked), (holder, is_holder_revoked))) => {
+                    revoked += usize::from(is_revoked) + usize::from(is_holder_revoked);
+                    held.insert(member.0, (holder.0, at));
+                }
+                Err(why) => problems.add(|| table.problem(at, why)),
+            }
+        }
+        let (mut in_rows, mut counts) =
+            (Vec::from_iter(held.values()), BTreeMap::<u32, u32>::new());
+        in_rows.sort_by_key(|&&(_, at)| at);
+        for &(holder, at) in in_rows {
+            let count = counts.entry(holder).or_default();
+            *count += 1;
+            if held.contains_key(&holder) {
+                problems.add(|| {
+                    table.problem(
+                        at,
+                        "its holder is listed as giving their own proxy; name one who will vote"
+                            .into(),
+                    )
+                });
+            } else if *count > most {
+                problems.add(|| table.problem(at, format!("its holder has {most} in the rows above, which is all that most_proxies allows")));
+            }
+        }
+        problems.refuse(table.name())?;
+        self.warn_of_revoked(&list, revoked);
+        Ok(held.into_iter().map(|(member, (holder, _))| [member, holder]).collect())
+    }
+}
