@@ -19,3 +19,11 @@
 **Tests.** The first is in `messages.test.ts`, the second in `pace.test.ts`, the third in `meeting.test.ts`, and the last in `policy.test.ts` and `following.test.ts`. The others have none of their own. `round.test.ts` follows the link's new name.
 
 **Not mended.** The audit page announces another register's record under its own vote's title before it fails it, since it judges any record with a bad manifest as a bad copy. It does not number a motion that was put twice. A change of language clears the public page's searches. A Cast just after an abort says "closed" for up to 4 s. At 200% in French the bar takes a third of a phone's screen.
+
+## Later the same day
+
+**A sender can read the messages on their own page.** It takes them from T + 1 servers that agree, as text. It fetches all or none, up to 1,000: a search, or paging until one's own appears, would tell a server which message belongs to the address that also submitted. Beyond that, or if operators withhold them, it still names the organiser.
+
+**A clerk finds a misspelt name.** If nobody matches exactly, a word may differ by one letter, or by two from eight letters on, and a number by none. The screen says that these are only alike. There is still no index. A word with k slips keeps one of k + 1 pieces whole, so the scan looks for those, and only such rows are compared. A phonetic code was passed over, since those are for one language. Its time on millions of rows was not measured.
+
+**A long motion** is set smaller on the projector, in three lines at most.

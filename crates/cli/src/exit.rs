@@ -43,6 +43,20 @@ impl From<Exit> for ExitCode {
     }
 }
 
+/// Says so if the nodes gave no answer, and the environment names a web proxy, which no command uses.
+pub fn mention_web_proxy(code: ExitCode) {
+    let is_set = |name: &&str| std::env::var_os(name).is_some_and(|value| !value.is_empty());
+    let names =
+        ["https_proxy", "HTTPS_PROXY", "http_proxy", "HTTP_PROXY", "all_proxy", "ALL_PROXY"];
+    if let Some(name) = names.into_iter().find(is_set).filter(|_| code == Exit::Unavailable.into())
+    {
+        eprintln!(
+            "parmix does not use the web proxy in {name}. If this machine needs that to reach the nodes, run it on one \
+             that does not."
+        );
+    }
+}
+
 /// Says what went wrong, as the last line of the process.
 pub fn report(error: &anyhow::Error) -> ExitCode {
     // The lock on standard error is never released, so that threads that are still stopping cannot log

@@ -85,7 +85,9 @@ fn run() -> ExitCode {
             .map(|()| ExitCode::SUCCESS)
             .map_err(Into::into),
     };
-    outcome.unwrap_or_else(|error| exit::report(&error))
+    let code = outcome.unwrap_or_else(|error| exit::report(&error));
+    exit::mention_web_proxy(code);
+    code
 }
 
 #[test]

@@ -61,7 +61,11 @@ impl Desk {
     }
 
     pub fn search(&self, words: &str) -> Result<Vec<Found>> {
-        self.directory.search(&self.folder, words, MAX_FOUND + 1)
+        let found = self.directory.search(&self.folder, words, MAX_FOUND + 1)?;
+        if found.is_empty() {
+            return self.directory.search_similar(&self.folder, words, MAX_FOUND + 1);
+        }
+        Ok(found)
     }
 
     pub fn look_up(&self, id: &str) -> Result<Outcome> {

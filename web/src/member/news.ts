@@ -24,6 +24,9 @@ import { words } from "../ui/wording.ts";
 import { actions, working } from "./screen.ts";
 import { t } from "./text.ts";
 
+/** Every sender fetches them all, from T+1 servers. */
+const MOST_MESSAGES = 1000;
+
 /** The first pause before a provisional result is asked for again. Later ones double. */
 const LOOK_AGAIN_MS = 2_000;
 
@@ -146,6 +149,24 @@ function shown({ tally, declarations = [], changes, by_track = [] }: Published) 
   return { tally, declarations, onPaper: changes?.on_paper ?? 0, tallies };
 }
 
+/**
+ * All the messages, if T+1 servers show the same ones and they are not too many. It never asks for only some: a search,
+ * or the place at which a sender stops reading, would tell a server which is theirs.
+ */
+async function agreedMessages(servers: Servers): Promise<string[] | undefined> {
+  const all: string[] = [];
+  for (;;) {
+    const { agreed } = await servers.survey(
+      `/v1/comments?limit=${MOST_MESSAGES}&offset=${all.length}`,
+      ({ total, comments }: { total: number; comments: string[] }) =>
+        JSON.stringify([total, comments]),
+      servers.timing.timeoutMs,
+    );
+    if (!agreed?.comments.length || agreed.total > MOST_MESSAGES) return;
+    if (all.push(...agreed.comments) >= agreed.total) return all;
+  }
+}
+
 /** The counts that T+1 servers agree on. They are complete if nothing is left to ask for. */
 async function agreedCounts(
   servers: Servers,
@@ -153,8 +174,12 @@ async function agreedCounts(
 ): Promise<{ gist: string; isComplete: boolean; draw: () => Child; summary?: Published }> {
   const { manifest } = servers.round;
   const questions = allQuestions(manifest.form);
-  if (questions.length === 0)
-    return { gist: "", isComplete: true, draw: () => h("p", {}, t("news.where")) };
+  if (questions.length === 0) {
+    const messages = await agreedMessages(servers);
+    const line = (text: string) => h("li", { class: "comment", dir: "auto" }, text);
+    const draw = () => (messages ? h("ol", {}, messages.map(line)) : h("p", {}, t("news.where")));
+    return { gist: String(messages?.length), isComplete: true, draw };
+  }
   // These come uncompressed, and grow with the constituencies, so a slow phone needs time for them.
   const { timeoutMs } = servers.timing;
   const [{ agreed: summary }, winners] = await Promise.all([
@@ -181,7 +206,7 @@ export function resultCards(
   member?: number,
 ): Child {
   const { tally, declarations, onPaper, tallies } = shown(summary);
-  const decided = { declarations, elected };
+  const decided = { declarations, elected, weighting: manifest.form.weighting };
   const own = member === undefined ? undefined : constituencyOf(manifest, member);
   return [
     isOwnAborted(manifest, summary, member) && note("warn", t("result.ownAborted")),

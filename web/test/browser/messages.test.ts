@@ -6,7 +6,7 @@ import type { Browser, Page } from "playwright-core";
 import { readCredential } from "../../src/protocol/credential.ts";
 import { PHONE, device, heading, inspect, launch, press } from "../support/browser.ts";
 import { Cluster } from "../support/cluster.ts";
-import { OF_VOTES } from "../support/member.ts";
+import { OF_VOTES, resume } from "../support/member.ts";
 
 const MESSAGE = "The night shift needs a second nurse.";
 
@@ -93,4 +93,14 @@ test("the pages and the terminal speak of messages, and never of ballots or vote
   await onlooker.getByText(MESSAGE).waitFor();
   await read(onlooker, "How well are senders hidden?");
   await inspect(onlooker, "message-public");
+
+  cluster.parmix("comments 1 --show");
+  const asked: string[] = [];
+  page.on("request", (request) => asked.push(request.url()));
+  await page.reload();
+  await resume(page);
+  await page.getByRole("listitem").getByText(MESSAGE).waitFor();
+  await page.getByRole("listitem").getByText("Hello", { exact: true }).waitFor();
+  assert.doesNotMatch(asked.join(), /[?&]q=/);
+  await inspect(page, "message-published");
 });

@@ -313,6 +313,7 @@ async function helpDesk(officer: Page, clerk: Page): Promise<void> {
   await click(clerk, "Remove from the roll");
   await confirm("Not done: this member has voted");
 
+  await find("Ada Lynd", 101);
   await find("onerror", 103);
   await click(clerk, "Resend the code");
   await sees(clerk, "Sent to the address on file.");

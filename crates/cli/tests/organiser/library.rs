@@ -80,8 +80,8 @@ fn a_search_forgives_accents_case_and_punctuation_and_puts_the_closest_first() {
     let desk = Desk(tempfile::tempdir().unwrap());
     let others =
         String::from_iter((100..9000).map(|id| format!("{id},Joann Leeds,{id} High St\n")));
-    desk.write("members.csv", &format!("id,name,address\n{others}1,Seán O’Brien,SW1A 1AA\n12,Bjørn Łukasz,Große Straße\n3,Ann Lee,Αθήνα\n"));
-    desk.write("round.toml", &format!("member_count = 8903{PLAN}"));
+    desk.write("members.csv", &format!("id,name,address\n{others}1,Seán O’Brien,SW1A 1AA\n12,Bjørn Łukasz,Große Straße\n3,Ann Lee,Αθήνα\n4,Catherine Thompson,Oslo\n5,Katharine Thomsen,Oslo\n"));
+    desk.write("round.toml", &format!("member_count = 8905{PLAN}"));
     let folder = &Folder::silent(desk.0.path());
     let directory = Directory::load(folder).unwrap();
     for (words, ids) in [
@@ -97,6 +97,20 @@ fn a_search_forgives_accents_case_and_punctuation_and_puts_the_closest_first() {
         (" - ", ""),
     ] {
         let found = directory.search(folder, words, 2).unwrap();
+        assert_eq!(Vec::from_iter(found.into_iter().map(|it| it.id)).join(" "), ids, "{words}");
+    }
+    for (words, ids) in [
+        ("Katherine Thomson", "4 5"),
+        ("katherine thomsen", "5"),
+        ("thompsno cath", "4"),
+        ("Shaun O'Brian", ""),
+        ("Shean O'Brian", "1"),
+        ("αθινα", "3"),
+        ("joan 8998x", ""),
+        (" - ", ""),
+    ] {
+        let found = directory.search_similar(folder, words, 2).unwrap();
+        assert!(found.iter().all(|it| it.is_similar));
         assert_eq!(Vec::from_iter(found.into_iter().map(|it| it.id)).join(" "), ids, "{words}");
     }
     assert!(directory.search(folder, &"a ".repeat(200), 2).is_err());

@@ -1,7 +1,7 @@
 //! Finding a member by anything in their row.
 //!
 //! Every row is held twice: as it is, and folded to bare letters and digits. A search scans the folded text on all
-//! cores. That needs no index, and finds any part of a word.
+//! cores. That needs no index, and finds any part of a word. A search for a misspelt name scans for its [pieces](Misspelt).
 
 use std::{
     collections::{BTreeMap, HashSet},
@@ -15,6 +15,7 @@ use parmix_protocol::IssuerId;
 use rayon::prelude::*;
 use serde::Serialize;
 
+use super::misspelt::Misspelt;
 use crate::{
     Folder,
     issuer::{
@@ -70,6 +71,8 @@ pub struct Found {
     pub id: String,
     /// One for each of the [headings](Directory::headings).
     pub cells: Vec<String>,
+    /// Whether the row has only words that are spelt much like those that were asked for.
+    pub is_similar: bool,
 }
 
 /// How well a row matches, best first.
@@ -78,6 +81,8 @@ enum Fit {
     WholeCell,
     /// So many of the words do not stand straight after the one before.
     Words(usize),
+    /// So many letters differ.
+    Similar(usize),
 }
 
 struct Query {
@@ -165,18 +170,42 @@ impl Directory {
     /// Up to `most` members whose rows have all the `words`, whatever their accents, case or punctuation. The member
     /// with that id comes first, and then the closest matches.
     pub fn search(&self, folder: &Folder, words: &str, most: usize) -> Result<Vec<Found>> {
+        let query = Query::new(words);
+        self.best(folder, words, most, |block| {
+            block.hits(query.words.iter().take(1), |(_, folded)| query.fit(folded))
+        })
+    }
+
+    /// The same for rows that have each of the `words` but for a slip or two, such as Catherine Thompson for Katherine
+    /// Thomson. It takes longer.
+    pub fn search_similar(&self, folder: &Folder, words: &str, most: usize) -> Result<Vec<Found>> {
+        let misspelt = Misspelt::new(folded_words(words));
+        let slips = |(text, _): (&str, &str)| misspelt.slips_in(&folded_words(text));
+        let found = self.best(folder, words, most, |block| {
+            block.hits(misspelt.pieces().iter(), |row| slips(row).map(Fit::Similar))
+        })?;
+        Ok(found.into_iter().map(|found| Found { is_similar: true, ..found }).collect())
+    }
+
+    fn best(
+        &self,
+        folder: &Folder,
+        words: &str,
+        most: usize,
+        hits_in: impl Fn(&Block) -> Vec<(Fit, usize)> + Sync,
+    ) -> Result<Vec<Found>> {
         ensure!(
             words.len() <= MAX_QUERY_BYTES,
             "search for fewer words, such as a name and a town"
         );
-        let (changed, query, id) = (self.changed(folder)?, Query::new(words), normalised(words));
+        let (changed, id) = (self.changed(folder)?, normalised(words));
         let outdated = HashSet::<_>::from_iter(changed.keys().filter_map(|id| self.place_of(id)));
         let amended =
             Block::of(changed.values().map(|found| found.cells.iter().map(String::as_str)));
 
         let blocks = self.blocks.par_iter().chain([&amended]).enumerate();
         let best_of = |(number, block): (usize, &Block)| {
-            let mut hits = block.hits(&query);
+            let mut hits = hits_in(block);
             hits.sort_unstable();
             let hits = hits.into_iter().map(|(fit, row)| (fit, (number as u32, row as u32)));
             Vec::from_iter(hits.filter(|(_, place)| !outdated.contains(place)).take(most))
@@ -221,7 +250,11 @@ impl Directory {
 
     fn found<'a>(&self, cells: impl Iterator<Item = &'a str>) -> Found {
         let cells = Vec::from_iter(cells.map(|cell| cell.trim().to_owned()));
-        Found { id: cells.get(self.id_column).cloned().unwrap_or_default(), cells }
+        Found {
+            id: cells.get(self.id_column).cloned().unwrap_or_default(),
+            cells,
+            is_similar: false,
+        }
     }
 }
 
@@ -265,30 +298,33 @@ impl Block {
         self.row(row).0.split_terminator(CELL_BREAK)
     }
 
-    fn hits(&self, query: &Query) -> Vec<(Fit, usize)> {
-        let (mut hits, mut from) = (Vec::new(), 0);
-        let Some(longest) = query.words.first() else { return hits };
-        while let Some(offset) =
-            self.folded.as_bytes().get(from..).and_then(|rest| longest.find(rest))
-        {
-            let row = self.ends.partition_point(|end| end.1 <= from + offset);
-            hits.extend(query.fit(self.row(row).1).map(|fit| (fit, row)));
-            from = self.ends.get(row).map_or(self.folded.len(), |end| end.1);
+    /// The rows that have one of the `needles`, and that `fit`.
+    fn hits<'a>(
+        &self,
+        needles: impl Iterator<Item = &'a Finder<'static>>,
+        fit: impl Fn((&str, &str)) -> Option<Fit>,
+    ) -> Vec<(Fit, usize)> {
+        let mut rows = Vec::new();
+        for needle in needles {
+            let mut from = 0;
+            while let Some(offset) =
+                self.folded.as_bytes().get(from..).and_then(|rest| needle.find(rest))
+            {
+                let row = self.ends.partition_point(|end| end.1 <= from + offset);
+                rows.push(row);
+                from = self.ends.get(row).map_or(self.folded.len(), |end| end.1);
+            }
         }
-        hits
+        rows.sort_unstable();
+        rows.dedup();
+        rows.into_iter().filter_map(|row| Some((fit(self.row(row))?, row))).collect()
     }
 }
 
 impl Query {
     fn new(words: &str) -> Self {
-        let folded = |word: &str| {
-            let mut folded = String::new();
-            fold(word, &mut folded);
-            folded
-        };
         let finder = |text: &String| Finder::new(text).into_owned();
-        let parts = words.split(|it: char| it.is_whitespace() || it == ',').map(folded);
-        let mut words = Vec::from_iter(parts.filter(|word| !word.is_empty()));
+        let mut words = folded_words(words);
         let (phrase, pairs) =
             (words.concat(), words.windows(2).map(|pair| finder(&pair.concat())).collect());
         words.sort_by(|one, other| (other.len(), other).cmp(&(one.len(), one)));
@@ -308,6 +344,16 @@ impl Query {
         let gaps = self.pairs.iter().filter(|pair| !has(pair)).count();
         Some(if gaps == 0 && has(&self.cell) { Fit::WholeCell } else { Fit::Words(gaps) })
     }
+}
+
+fn folded_words(text: &str) -> Vec<String> {
+    let folded = |word: &str| {
+        let mut folded = String::new();
+        fold(word, &mut folded);
+        folded
+    };
+    let words = text.split(|it: char| it.is_whitespace() || it == ',' || it == CELL_BREAK);
+    words.map(folded).filter(|word| !word.is_empty()).collect()
 }
 
 /// Adds a text's letters and digits to `out`, in lower case and without accents. Unlike a

@@ -3,6 +3,7 @@
 //! The front says who is acting, as `by`. It must have made sure of that, since the rule of two people rests on it.
 
 mod directory;
+mod misspelt;
 mod requests;
 
 use std::time::Duration;
@@ -83,6 +84,8 @@ pub enum Standing {
     /// The second issuer has yet to add them.
     HalfAdded,
     Revoked,
+    /// This vote has its own electorate, which leaves them out.
+    LeftOut,
 }
 
 /// A line of the log.
@@ -218,6 +221,7 @@ impl From<Turnout> for Standing {
             Turnout::Entitled => Self::OnRoll,
             Turnout::HalfAdded => Self::HalfAdded,
             Turnout::Revoked => Self::Revoked,
+            Turnout::LeftOut => Self::LeftOut,
         }
     }
 }
