@@ -4,6 +4,7 @@ from ctypes import c_ulonglong, create_string_buffer
 from itertools import product
 from math import prod
 
+from parmix_verifier import groth
 from parmix_verifier.deal import REPETITIONS, UNOPENED, challenge_of, repetition_hash
 from parmix_verifier.encoding import pieces, u32
 from parmix_verifier.group import IDENTITY, G, add, combine, is_point, mul, mul_base, scalar_bytes, total
@@ -74,15 +75,15 @@ def deal(setup, dealer, coefficients, seeds):
     return b"".join(fields)
 
 
-def proof_of_no_change(transcript, width, batch):
+def proof_of_no_change(transcript, width, batch, version):
     """A valid proof (1.11) for the shuffle that leaves every row as it is, with no blinding."""
     rows = [pieces(row, 32) for row in pieces(batch, 32 * (width + 1))]
-    m, n = shape(len(rows))
+    m, n = groth.shape(len(rows)) if version >= 5 else shape(len(rows))
     C = pieces(rows + [[IDENTITY] * (width + 1)] * (m * n - len(rows)), n)
     blocks, proof = range(m), []
 
-    def send(points=(), scalars=()):
-        proof.append(b"".join([*points, *map(scalar_bytes, scalars)]))
+    def send(words=(), scalars=()):
+        proof.append(b"".join([*words, *map(scalar_bytes, scalars)]))
         transcript.append(proof[-1])
 
     def draw(letter):
@@ -92,8 +93,15 @@ def proof_of_no_change(transcript, width, batch):
         return [sum(x * v[i] for x, v in zip(factors, vectors, strict=True)) for i in range(n)]
 
     send(com(block, 0) for block in pieces(range(m * n), n))
+    mask = 2**128
+    if version >= 5:
+        send([com([mask] * n, 0)] * m + [mul(mask, total(row[j] for row in rows)) for j in range(width + 1)])
     e = pieces(transcript.draw(b"e").weights(m * n), n)
-    send(com(block, 0) for block in e)
+    if version >= 5:
+        responses = b"".join((e_i + mask).to_bytes(20, "little") for block in e for e_i in block)
+        send([responses, bytes(-len(responses) % 32)], [0])
+    else:
+        send(com(block, 0) for block in e)
     y, z = draw(b"y"), draw(b"z")
     v = [[y * (k * n + i) + e[k][i] - z for i in range(n)] for k in blocks]
     p = [[prod(block[i] for block in v[: k + 1]) for i in range(n)] for k in blocks]
@@ -112,6 +120,8 @@ def proof_of_no_change(transcript, width, batch):
     send([IDENTITY] * 3)
     u = draw(b"u")
     send(scalars=[*fold([u], p[-1:]), 0, *(u * prod(p[-1][: i + 1]) for i in range(n)), 0])
+    if version >= 5:
+        return b"".join(proof)
 
     def diagonal(d, j):
         return total(combine(e[d - m + k], [row[j] for row in C[k]]) for k in blocks if d - m + k in blocks)

@@ -68,7 +68,7 @@ class Mixed:
     def __init__(self, whole, track, first, attempt=0, released=()):
         """`released` are the numbers of the earlier attempts that were released."""
         self.whole, self.track, self.first, self.layout = whole, track, first, track.layout
-        self.keys = Keys(whole.parties.round, mul(SECRET, G), [])
+        self.keys = Keys(whole.parties.round, mul(SECRET, G), [], whole.parties.manifest.version)
         tag, *released = map(track.tag, (attempt, *released))
         self.anonymity = anonymity(self.layout, whole.coin, tag, first, released)
         assigned, own = self.layout.assignment(whole.coin, tag), whole.inputs_of(track)
@@ -86,7 +86,7 @@ class Mixed:
         parts = [self._parts(batch) if step == 1 else [rows] for batch, rows in enumerate(self.rows)]
         for batch, rows in enumerate(self.rows):
             number = self.first + batch
-            proof = proof_of_no_change(start_transcript(self.keys, number, step, step, rows, rows), 1, rows)
+            proof = proof_of_no_change(start_transcript(self.keys, number, step, step, rows, rows), 1, rows, self.keys.version)
             name = self.whole.input_name(inputs[batch])
             offer = Offer(step, shuffle_task(number, step), name, [*parts[batch], proof])
             self.shuffles.append(offer)

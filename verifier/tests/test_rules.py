@@ -131,7 +131,7 @@ class Rules(BothVerifiers):
         mixing = [*sealed, (0, [p.coin_share(1, seal)])]
 
         def shuffle(author, claim=b"", batch=0):
-            blobs = [bytes(64), bytes(proof_length(1, 1))]
+            blobs = [bytes(64), bytes(proof_length(1, 1, 5))]
             return Offer(author, shuffle_task(batch, 0), tagged("parmix v3 input", p.coin(seal)), blobs, claim)
 
         def then(blocks, entry):

@@ -42,7 +42,7 @@ class TwoTracks(BothVerifiers):
         return self.round.record(blocks, [*shuffles, *self.outputs[:tracks], *evidence], **result)
 
     def false_shuffle(self, author, batch, filler=0):
-        blobs = [bytes([filler]) * 128, bytes(proof_length(1, 2))]
+        blobs = [bytes([filler]) * 128, bytes(proof_length(1, 2, 5))]
         return Offer(author, shuffle_task(batch, 0), self.round.input_name(), blobs)
 
     def false_share(self, author, filler=0):

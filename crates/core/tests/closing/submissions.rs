@@ -157,7 +157,8 @@ fn a_block_that_was_valid_after_its_parent_is_refused_after_any_other() {
     let (second, second_vote) = (after_first(1, 0), after_first(0, 1));
     let vote = |net: &Net, pending: &Arc<Block>, block: &Block| {
         let node = net.node(0);
-        node.core.vote(&[pending.clone()], block, net.now_ms).save(node.disk.as_ref()).unwrap()
+        let pending = std::slice::from_ref(pending);
+        node.core.vote(pending, block, net.now_ms).save(node.disk.as_ref()).unwrap()
     };
     assert_eq!(vote(&net, &first, &second_vote), Verdict::Reject);
     assert_eq!(vote(&net, &first, &second), Verdict::Accept);
