@@ -1,6 +1,6 @@
 # Bug 37: a node that was cut off for days runs out of memory when its link returns
 
-2027-01-06, and 2027-01-10 for the index. In force. Fixed.
+2027-01-06. In force. Fixed, the index on 2027-01-10.
 
 **How it showed.** A tester of scale found it in the simulation: about 30 MiB for each hour away from a live board.
 

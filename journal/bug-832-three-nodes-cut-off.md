@@ -1,6 +1,6 @@
 # Bug 832: receipts take over a second with three nodes cut off
 
-2027-01-09, and mended on 2027-01-10. In force.
+2027-01-09. In force. Fixed on 2027-01-10.
 
 [The timing of 0.4.0](timing-release-0-4-0.md) had 1.0 to 1.1 s at p99. In the board's simulation, with 40 ms each way, three leaders in a row who are cut off hold entries up for 726 ms at p99: each costs a timeout before it is skipped.
 A member whose first server is one of them has lost 300 ms already. A test shows the sum.
