@@ -42,6 +42,10 @@ Browsers at 111 a second and a 50 ms round trip, with all eleven nodes on three 
 Beyond 250 ms there is little left to gain, and the p99 nears the page's hedge. In the simulation, with nodes 40 ms apart, the board's own share of the wait has a p99 of 344 ms. With three leaders in a row who waste their views,
 it is 730 to 830 ms.
 
+**Since 2027-01-10 they gather for 100 ms.** At 250 the median receipt came just at the page's hedge, so 31% of members made further connections in a healthy vote. In the simulation, at 125 a second, p50 fell from 212 to 136 ms
+and p99 from 344 to 196, for 8.2 blocks a second in place of 3.8. By the table that costs 18% more CPU at such rates, where nodes are nearly idle, and a long window's blocks take up to 2.5 times the disk.
+The votes to finalize a block still have 250 ms before another block is made for them, which used to be the same setting.
+
 **We had guessed that blocks were nearly all of the cost.** Once they were rare, nearly half of the CPU was in the kernel, much of it waking threads. So a certificate is now relayed to four peers and not ten, relayed ballots
 are checked every 50 ms while they can wait, and no heartbeat is sent while votes flow. Those were measured only together, on a changing host.
 

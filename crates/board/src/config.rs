@@ -60,7 +60,7 @@ impl Default for Timeouts {
     fn default() -> Self {
         Self {
             block_gap: Duration::from_millis(20),
-            gather: Duration::from_millis(250),
+            gather: Duration::from_millis(100),
             view: Duration::from_secs(1),
         }
     }

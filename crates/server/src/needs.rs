@@ -6,7 +6,7 @@ use parmix_record::Size;
 use parmix_store::DiskInputs;
 
 /// Ballots gather for a block for this long, or until there are so many.
-const BLOCK: (u64, u64) = (250, 64);
+const BLOCK: (u64, u64) = (100, 64);
 /// What a block takes beside its entries: so much, and so much for each vote in its certificate.
 const BLOCK_BYTES: (u64, u64) = (400, 66);
 

@@ -133,14 +133,14 @@ fn let_entries_gather(world: &World) {
 }
 
 #[test]
-fn entries_that_can_gather_share_four_blocks_a_second() {
+fn entries_that_can_gather_share_ten_blocks_a_second() {
     with_three_in_a_row(async |world, _| {
         let_entries_gather(world);
         let before = world.referee.board.len();
         let waits = load(world, 10, 4).await;
         let blocks = world.referee.board.len() - before;
         println!("125 a second, in {blocks} blocks: {waits:?}");
-        assert!(blocks <= 44 && waits.longest < Duration::from_millis(400), "{blocks}, {waits:?}");
+        assert!(blocks <= 100 && waits.longest < Duration::from_millis(250), "{blocks}, {waits:?}");
     });
 }
 
