@@ -283,6 +283,7 @@ impl Rehearsal {
             is_crowded,
             keep_receipts,
             longest_wait_ms,
+            may_overload: self.options.port_core.is_some(),
         };
         browsers.play(history).map(|(answers, generator)| (answers, Some(generator)))
     }

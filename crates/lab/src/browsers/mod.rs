@@ -58,6 +58,8 @@ const VISITS_PER_S: usize = 250;
 const CROWDED_VISITS_PER_S: usize = 10;
 /// How long the files of the processes must last if servers fall silent.
 const SILENCE_MS: i64 = 15_000;
+/// So many browsers can wait at ports that are overloaded.
+const MAX_OVERLOADING: usize = 20_000;
 /// How often the workers are told of cuts.
 const CUT_POLL: Duration = Duration::from_millis(10);
 /// A run is void if more than one Cast in a hundred is later than this, or any is later than the second.
@@ -78,6 +80,8 @@ pub struct Browsers<'a> {
     pub is_crowded: bool,
     /// For how long at most faults can keep members waiting.
     pub longest_wait_ms: u64,
+    /// Whether the ports are held back, so that members may wait with no fault at all.
+    pub may_overload: bool,
     /// Whether the history holds the receipts themselves.
     pub keep_receipts: bool,
 }
@@ -183,7 +187,8 @@ impl Browsers<'_> {
         let casts_ms = Vec::from_iter(self.lines.iter().map(|line| line.at_ms));
         let to_each =
             connections_to_a_server(&casts_ms, self.settings.think_ms(), self.longest_wait_ms);
-        let connections = to_each * self.round.server_count();
+        let overloading = if self.may_overload { casts_ms.len().min(MAX_OVERLOADING) } else { 0 };
+        let connections = (to_each + MAX_OPENING * overloading) * self.round.server_count();
         let for_files = connections.div_ceil(parmix_server::make_room_for_files());
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let visits_per_s = if self.is_crowded { CROWDED_VISITS_PER_S } else { VISITS_PER_S };
