@@ -38,7 +38,7 @@ impl Folder {
             let (id, register) = (item.digest(), RegisterId(item.digest()));
             let read = if item.kind() == Kind::Register {
                 let facts = self.register(register).facts(node);
-                facts.map(|facts| drop(stored.registers.insert(register, facts)))
+                facts.map(|facts| _ = stored.registers.insert(register, facts))
             } else {
                 let facts = item.facts(now_ms, is_served(RoundId(id)));
                 facts.map(|facts| _ = stored.votes.insert(id, facts))

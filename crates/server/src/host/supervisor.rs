@@ -92,12 +92,13 @@ impl Supervisor {
                 runner.stop()
             }
             None if state == RoundState::Approved && folder.awaits_succession() => {
-                if !std::mem::replace(&mut register.has_told_of_wait, true) {
+                if !register.has_told_of_wait {
                     tracing::info!(
                         "register {:.12} is waiting for the roll to pass to it; /readyz says who may have to act",
                         id.0
                     );
                 }
+                register.has_told_of_wait = true;
             }
             None if state == RoundState::Approved && now >= register.not_before => {
                 let report = self.report.clone();
