@@ -56,6 +56,9 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [full-links](full-links.md): five ways in which a round choked on thin links, and why shares were made twice
 - [tracks-side-by-side](tracks-side-by-side.md): comments beside the answers, and a shuffle sent before its proof; both lost to more batches
 - [the-slowest-server](the-slowest-server.md): a shuffle's output travels early after all; why filling idle time gains nothing; where a round and its auditor spend their CPU
+- [why-servers-idle](why-servers-idle.md): a timeline of the mix, two jobs in each lane, and an auditor that syncs as it goes
+- [hints](hints.md): one store for square roots, which serves early decoding, small caches and fast links
+- [holding-back-less](holding-back-less.md): why the early seal still holds back a sixteenth, and comes once
 - [hundreds-of-tracks](hundreds-of-tracks.md): scheduling all constituencies' batches as one set, and the polls that cost twenty times the mix
 - [following-the-bottleneck](following-the-bottleneck.md): wider tables, shuffling in advance and thin links, at full size
 - [intake-for-less](intake-for-less.md): SIMD checks, compact blocks and fewer views; two targets missed without IFMA

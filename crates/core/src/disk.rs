@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
-use parmix_crypto::{BatchId, Digest, RoundId, Step};
+use parmix_crypto::{BatchId, Digest, RoundId, Step, hints::HintStore};
 use parmix_protocol::Blob;
 
 use crate::job::JobError;
@@ -67,6 +67,11 @@ pub trait Disk: Send + Sync + 'static {
     /// Whether the blob has arrived whole since this was last asked, and was not stored for want of room.
     fn take_sighting(&self, _: Blob) -> bool {
         false
+    }
+
+    /// Where the hints of blobs are kept, if anywhere. Those need not survive.
+    fn hints(&self) -> Option<&dyn HintStore> {
+        None
     }
 
     /// The digest of what this server has released of a shuffle. One that is returned survives a power cut.

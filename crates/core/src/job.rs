@@ -9,8 +9,10 @@ use parmix_protocol::{
 
 use crate::scheduler::Duty;
 
-/// How many unreleased shuffles a worker keeps. Only after failures are more than two of use.
+/// How many unreleased shuffles a worker keeps. With one job in each lane, only after failures are more than two of use.
 pub(crate) const MAX_DRAFTS: usize = 4;
+/// The same, for a server that runs [two jobs in each lane](crate::mixer::Lane::Second).
+pub(crate) const MAX_DRAFTS_IN_PAIRS: usize = 2 * MAX_DRAFTS;
 
 /// Something for a [`Worker`] to do. Its outcome depends only on the round secret and final state.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,6 +40,8 @@ pub enum Job {
     ShuffleAhead { batch: BatchId, step: Step, input: Blob },
     /// Decode a shuffle's `output`, or else its input, while its proof is being made. That is half the work of checking it.
     Decode { task: Task, output: Option<Blob> },
+    /// Find the hints of a part of `task`'s output, which phase two will read.
+    FindHints { task: Task, blob: Blob },
     /// Confirm the mix with this digest, for strict secrecy.
     Confirm(Digest),
     /// Give a decryption share.
@@ -67,7 +71,7 @@ impl Job {
     pub fn task(&self) -> Option<Task> {
         match *self {
             Self::SendOutput { batch, step } => Some(Task::Shuffle { batch, step }),
-            Self::Decode { task, .. } => Some(task),
+            Self::Decode { task, .. } | Self::FindHints { task, .. } => Some(task),
             _ => self.duty().map(Duty::task),
         }
     }
@@ -113,6 +117,9 @@ impl From<Vec<Statement>> for Outcome {
 pub trait Worker: Send + Sync + 'static {
     /// Does one job on final state. Whatever the statements promise to hold is on disk.
     fn run(&self, job: &Job, progress: &Progress) -> Result<Outcome, JobError>;
+
+    /// Hears that the node has [memory for pairs of jobs](crate::peers::Contact::has_room_for_pairs).
+    fn make_room_for_pairs(&self) {}
 }
 
 /// Why a job was not done.

@@ -2,19 +2,20 @@
 
 #![allow(clippy::unwrap_used, reason = "this is test code")]
 
-use std::{io, sync::Arc};
+use std::{collections::BTreeSet, io, sync::Arc};
 
 use bytes::Bytes;
 use parmix_conformance::{Plan, Play};
 use parmix_core::{
     disk::{Disk, Note, Release},
     job::Job,
-    mixer::{Losses, Mixer},
+    mixer::{Lane, Losses, Mixer},
     peers::{Contact, EarlyOutput},
+    scheduler::Queue,
     tuning::remix::PATIENCE_MS,
 };
 use parmix_crypto::{BatchId, Digest, ServerId, Step};
-use parmix_protocol::{Blob, OfferId};
+use parmix_protocol::{Blob, OfferId, Task};
 
 /// The mixer only asks what is held. Reading and writing are its worker's.
 struct Holds(bool);
@@ -155,7 +156,7 @@ fn work_on_an_early_output(plan: Plan, me: u16) -> (Vec<Job>, Blob) {
 #[test]
 fn a_lone_batch_is_decoded_and_shuffled_on_while_it_is_being_proved_but_nothing_is_released() {
     let (batch, step, lone) = (BatchId(0), Step(1), || Plan { batches: 1, ..Plan::nine(9) });
-    let task = parmix_protocol::Task::Shuffle { batch, step: Step(0) };
+    let task = Task::Shuffle { batch, step: Step(0) };
     let (of_successor, input) = work_on_an_early_output(lone(), 1);
     let shuffling = [
         Job::Permute { batch, step, input: Some(input) },
@@ -170,4 +171,89 @@ fn a_lone_batch_is_decoded_and_shuffled_on_while_it_is_being_proved_but_nothing_
 #[test]
 fn an_early_output_makes_no_work_for_a_server_that_has_other_batches() {
     assert_eq!(work_on_an_early_output(Plan::nine(81), 1).0, []);
+}
+
+fn mixer_of(me: u16, holds_all: bool) -> Mixer {
+    let key = parmix_conformance::Parties::node_key(ServerId(me).into());
+    Mixer::new(
+        ServerId(me),
+        Arc::new(Holds(holds_all)),
+        Losses::new(ServerId(me), key, PATIENCE_MS),
+    )
+}
+
+fn all_present(play: &Play, has_room_for_pairs: bool) -> Contact {
+    let present = play.round().servers().collect();
+    Contact { in_step: true, present, has_room_for_pairs, ..Contact::default() }
+}
+
+#[test]
+fn only_a_server_with_room_for_pairs_starts_a_second_job_in_a_queue() {
+    let mut play = Play::new(Plan::nine(81)).start_mixing().clone();
+    for batch in 0..3 {
+        play.offer(&play.shuffle(batch, 0, batch as u16), 0);
+    }
+    let checking_lanes = |has_room| {
+        let plan =
+            mixer_of(3, true).poll(play.state().progress(), &all_present(&play, has_room), 0);
+        let checks = plan.start.into_iter().filter(|(job, _)| matches!(job, Job::Check(_)));
+        Vec::from_iter(checks.map(|(_, lane)| lane))
+    };
+    assert_eq!(checking_lanes(false), [Lane::Whole(Queue::Checking)]);
+    assert_eq!(checking_lanes(true), [Lane::Whole(Queue::Checking), Lane::Second(Queue::Checking)]);
+}
+
+#[test]
+fn an_unsigned_output_is_shuffled_on_only_in_an_idle_queue_and_is_proved_once() {
+    let mut play = Play::new(Plan::nine(81)).start_mixing().clone();
+    let before = play.shuffle(0, 0, 0);
+    let (batch, step, input) = (BatchId(0), Step(1), *before.offer().blobs.first().unwrap());
+    let early = EarlyOutput { task: before.id.task, blobs: vec![input] };
+    let early_outputs = [(ServerId(0), vec![early])].into();
+    let (contact, mut mixer) =
+        (Contact { early_outputs, ..all_present(&play, true) }, mixer_of(1, true));
+    let mut after = |finished: Option<&Job>, play: &Play| {
+        finished.inspect(|&job| mixer.finished(job.clone(), Ok(Vec::new().into())).unwrap());
+        let started = mixer.poll(play.state().progress(), &contact, 0).start.into_iter();
+        Vec::from_iter(started.filter(|(_, lane)| *lane != Lane::Short).map(|(job, _)| job))
+    };
+    let (own, mut finished) = (BatchId(1), None);
+    let in_turn = [
+        Job::Permute { batch: own, step: Step(0), input: None },
+        Job::Shuffle { batch: own, step: Step(0) },
+        Job::Permute { batch, step, input: Some(input) },
+        Job::ShuffleAhead { batch, step, input },
+    ];
+    for job in &in_turn {
+        assert_eq!(after(finished.replace(job), &play), std::slice::from_ref(job));
+    }
+    // The duty comes while the proof is being made, and a second lane is free.
+    assert_eq!(after(None, play.accept(&before)), []);
+}
+
+#[test]
+fn before_the_cutoff_a_server_fetches_the_early_parts_of_just_its_batches_of_phase_two() {
+    let mut play = Play::new(Plan::EARLY);
+    let early = play.open().seal_early().open_early_coin().mix_early().clone();
+    play.start_mixing();
+    let early_state = early.state();
+    let last_step = Step(early.round().threshold() as u16 - 1);
+    let offers = early_state.progress().mix().unwrap().accepted_offers();
+    let answers = offers.filter(
+        |it| matches!(it.id().task, Task::Shuffle { batch: BatchId(0), step } if step == last_step),
+    );
+    let parts = BTreeSet::from_iter(answers.flat_map(|it| it.offer().blobs.clone()));
+    let fetched = |me: ServerId, play: &Play| {
+        let mut mixer = mixer_of(me.0, false);
+        // What a server has signed for and lacks, it fetches in any case.
+        let state = play.state();
+        let owed = parmix_core::mixer::owed(state.progress(), me, &Holds(false));
+        let mut fetch = mixer.poll(state.progress(), &all_present(play, false), 0).fetch;
+        fetch.retain(|held| parts.contains(&held.blob) && !owed.contains(held));
+        BTreeSet::from_iter(fetch.into_iter().map(|held| held.blob))
+    };
+    assert!(early.round().servers().any(|me| !fetched(me, &early).is_empty()));
+    for me in early.round().servers() {
+        assert_eq!(fetched(me, &early), fetched(me, &play), "server {me}");
+    }
 }

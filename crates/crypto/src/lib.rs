@@ -55,6 +55,7 @@ mod error;
 mod group;
 #[cfg(feature = "lab")]
 pub mod hazmat;
+pub mod hints;
 mod ids;
 pub mod keygen;
 mod oblivious;

@@ -38,7 +38,7 @@ pub use size::Size;
 pub use unfinished::{Arriving, Blobs, Unfinished, is_complete, reopen};
 pub use verify::{
     Answers, Check, Checked, Helper, Job, Mixed, NoInputs, NotMixed, Outline, Part, Readers,
-    RightResult, Share, Verified, VerifiedShare, Verifier, check_result_file, run_as_blobs_arrive,
-    verify, verify_in_memory, verify_share,
+    RightResult, Share, Verified, VerifiedShare, Verifier, check_result_file, run_all,
+    run_as_blobs_arrive, verify, verify_in_memory, verify_share,
 };
 pub use writer::{Writer, extent_in};

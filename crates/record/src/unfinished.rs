@@ -11,6 +11,7 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use parmix_crypto::Digest;
 use parmix_protocol::{Blob, Round};
+use parmix_store::HintFile;
 
 use crate::{
     Error, Paper,
@@ -126,6 +127,21 @@ impl Blobs {
         }
     }
 
+    /// Sends a whole blob to the disk now, so that the end of the record need not wait for that.
+    pub fn sync(&self, blob: Blob) -> Result<(), Error> {
+        let is_finished = self.0.is_finished.read();
+        if *is_finished {
+            Ok(())
+        } else {
+            sync_or_remove(&self.0.folder.path(&blob_name(blob.digest)))
+        }
+    }
+
+    /// A place for hints, on the same disk.
+    pub fn hint_file(&self) -> HintFile {
+        HintFile::new(&self.0.folder.0)
+    }
+
     /// The bytes that are stored for a blob, for [`Check::run`](crate::Check::run) to check.
     pub fn read(&self, blob: Blob) -> Result<Bytes, Error> {
         self.0.folder.unchecked_blob(blob)
@@ -200,6 +216,11 @@ fn mark_unfinished(folder: &Folder) -> Result<(), Error> {
 
 pub(crate) fn sync(path: &Path) -> Result<(), Error> {
     File::open(path).and_then(|file| file.sync_all()).map_err(at(path))
+}
+
+/// After a failed sync the cache still shows bytes that the disk may lack, so no later run may see them.
+pub(crate) fn sync_or_remove(path: &Path) -> Result<(), Error> {
+    sync(path).inspect_err(|_| _ = fs::remove_file(path))
 }
 
 pub(crate) fn write(folder: &Folder, name: &str, bytes: &[u8]) -> Result<(), Error> {

@@ -11,8 +11,9 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use parmix_core::disk::{Disk, Note, Release};
 use parmix_core::job::JobError;
-use parmix_crypto::Digest;
+use parmix_crypto::{Digest, hints::HintStore};
 use parmix_protocol::Blob;
+use parmix_store::HintFile;
 
 use crate::{durable::write_durably, open_files::patiently, timeline::DiskTime};
 
@@ -35,6 +36,7 @@ pub struct Files {
     /// Copies of stored blobs, newest first.
     cache: Mutex<VecDeque<(Blob, Bytes)>>,
     cache_bytes: AtomicUsize,
+    hints: HintFile,
     notes: RwLock<BTreeMap<Note, Bytes>>,
 }
 
@@ -79,6 +81,7 @@ impl Files {
             sightings: Mutex::default(),
             cache: Mutex::default(),
             cache_bytes: AtomicUsize::new(0),
+            hints: HintFile::new(data_dir),
             notes,
         })
     }
@@ -86,6 +89,10 @@ impl Files {
     /// Gives it memory for [`Files::cache`].
     pub fn set_cache_bytes(&self, bytes: usize) {
         self.cache_bytes.store(bytes, Relaxed);
+    }
+
+    pub(crate) fn hint_file(&self) -> &HintFile {
+        &self.hints
     }
 
     /// Where a blob is, or would be.
@@ -228,6 +235,10 @@ impl Disk for Files {
             self.held.write().insert(blob.digest, blob.len);
         }
         Ok(())
+    }
+
+    fn hints(&self) -> Option<&dyn HintStore> {
+        Some(&self.hints)
     }
 
     fn take_sighting(&self, blob: Blob) -> bool {

@@ -29,6 +29,10 @@ const LARGE_ROUND_BYTES: u64 = 256 * MIB;
 const FIXED_BYTES: u64 = 160 * MIB;
 /// What a server's two jobs were measured to take, in units of [`batch_bytes`], with some slack.
 const BATCHES_IN_JOBS: u64 = 8;
+/// With fewer inputs, the mix waits for the board and not for the cores, and a second job in each lane gains nothing.
+const MIN_INPUTS_FOR_PAIRS: u32 = 100_000;
+/// By default, pairs of jobs take a node no further than this.
+const DEFAULT_PEAK_BYTES: u64 = 2048 * MIB;
 /// What a node was measured to keep for each final block.
 const BYTES_PER_BLOCK: u64 = 64;
 /// With less than this, the allocator is told to save memory rather than time.
@@ -69,11 +73,28 @@ impl Budget {
     /// Has the caches make way for a live round's `inputs`. Returns the bytes for blobs that jobs are about to read.
     pub(crate) fn make_way(self, round: &Round, inputs: u32) -> usize {
         let grown = growing_bytes(round, inputs) + ranking_bytes(round, inputs);
-        parmix_crypto::set_root_cache_bytes(self.roots(grown));
         if self.shared < AMPLE_BYTES && grown > LARGE_ROUND_BYTES {
             restrain_malloc(false);
         }
-        self.blobs(grown)
+        let taken = grown + self.for_pairs(round, inputs);
+        parmix_crypto::set_root_cache_bytes(self.roots(taken));
+        self.blobs(taken)
+    }
+
+    /// Whether a server runs a second job in each lane, in a round of so many inputs.
+    pub(crate) fn has_room_for_pairs(self, round: &Round, inputs: u32) -> bool {
+        self.for_pairs(round, inputs) > 0
+    }
+
+    /// What the second jobs take, or 0 if they are of no use or do not fit.
+    fn for_pairs(self, round: &Round, inputs: u32) -> u64 {
+        if inputs < MIN_INPUTS_FOR_PAIRS || self.bytes < DEFAULT_PEAK_BYTES {
+            return 0;
+        }
+        let batch = batch_bytes_at(round.manifest(), inputs);
+        let bytes = BATCHES_IN_JOBS * batch;
+        let limit = if self.shared < self.bytes { DEFAULT_PEAK_BYTES } else { self.bytes };
+        if self.peak_with(round, inputs, batch, bytes) <= limit { bytes } else { 0 }
     }
 
     /// The most that a server with this budget is expected to hold in a round, at any turnout. Members' connections
@@ -84,10 +105,16 @@ impl Budget {
 
     /// The same, at any turnout up to so many inputs, and with no change to the roll.
     pub fn peak_up_to(self, round: &Round, inputs: u32) -> u64 {
+        let (manifest, pairs) = (round.manifest(), self.for_pairs(round, inputs));
+        let largest = batch_bytes(&manifest.form, largest_batch(manifest).min(inputs).into());
+        let in_pairs = self.peak_with(round, inputs, pairs / BATCHES_IN_JOBS, pairs);
+        self.peak_with(round, inputs, largest, 0).max(in_pairs)
+    }
+
+    fn peak_with(self, round: &Round, inputs: u32, batch: u64, pairs: u64) -> u64 {
         let manifest = round.manifest();
-        let batch = batch_bytes(&manifest.form, largest_batch(manifest).min(inputs).into());
         let (growing, rankings) = (growing_bytes(round, inputs), ranking_bytes(round, inputs));
-        let grown = growing + rankings;
+        let grown = growing + rankings + pairs;
         // Blobs that are being stored take as much again as those that are arriving.
         let caches = self.roots(grown) + self.blobs(grown) + 2 * self.downloads() + self.receipts();
         let all_batches = batch * u64::from(manifest.batches_wanted(inputs, manifest.batches));
@@ -95,7 +122,7 @@ impl Budget {
         // apart is one added up while jobs run.
         let beside_jobs = if manifest.form.comments == Comments::Apart { 2 } else { 1 };
         let at_work = (3 * rankings).max(beside_jobs * rankings + BATCHES_IN_JOBS * batch);
-        FIXED_BYTES + at_work + (caches as u64).min(4 * all_batches) + growing
+        FIXED_BYTES + at_work + pairs + (caches as u64).min(4 * all_batches) + growing
     }
 
     /// For the square roots that make decoding a batch cheaper the second time.
@@ -152,13 +179,24 @@ fn ranking_bytes(round: &Round, inputs: u32) -> u64 {
     Tally::ranking_bytes_up_to(round.manifest(), inputs)
 }
 
+/// The measure of the largest batch at just this turnout. After an early seal, one may have all the rows that it is allowed.
+fn batch_bytes_at(manifest: &Manifest, inputs: u32) -> u64 {
+    let batches = manifest.batches_for(inputs, assumed_known(manifest), manifest.batches);
+    let after_early_seal = manifest.batch_rows.min(inputs.div_ceil(manifest.batches.into()));
+    batch_bytes(&manifest.form, inputs.div_ceil(batches.into()).max(after_early_seal).into())
+}
+
+/// No track has more known inputs than one of all constituencies.
+fn assumed_known(manifest: &Manifest) -> u32 {
+    let in_each = manifest.form.constituencies.iter().map(|it| it.assumed_known.min(it.members));
+    manifest.assumed_known.max(in_each.sum())
+}
+
 /// The most rows that a batch can have. That need not be at a full turnout: with few more inputs than
 /// `assumed_known`, a round has few batches.
 fn largest_batch(manifest: &Manifest) -> u32 {
-    let &Manifest { assumed_known, batches, min_cell, min_inputs, .. } = manifest;
-    // No track has more known inputs than one of all constituencies.
-    let in_each = manifest.form.constituencies.iter().map(|it| it.assumed_known.min(it.members));
-    let assumed_known = assumed_known.max(in_each.sum());
+    let &Manifest { batches, min_cell, min_inputs, .. } = manifest;
+    let assumed_known = assumed_known(manifest);
     // Batches follow the turnout, so at some turnout they are as large as they may be.
     let (most_rows, all) = (manifest.batch_rows, slots(manifest));
     let mut largest =
@@ -314,6 +352,18 @@ mod tests {
                 Budget::of_machine(machine_mib * MIB).peak_up_to(&round, 12_000_000) / MIB;
             assert!(peak_mib <= machine_mib.min(2048), "{peak_mib} of {machine_mib} MiB");
         }
+    }
+
+    #[test]
+    fn jobs_run_in_pairs_only_in_a_large_round_and_within_the_same_limits() {
+        let round = federation(2_400_000, 140, 1_000_000);
+        let (large, small) = (Budget::of_machine(24 << 30), Budget::new(Some(1024)));
+        assert!(large.has_room_for_pairs(&round, 2_400_000));
+        assert!(large.peak_up_to(&round, 2_400_000) <= DEFAULT_PEAK_BYTES);
+        assert!(!large.has_room_for_pairs(&round, 15_000));
+        // A low turnout would have had one vast batch, which no longer matters.
+        assert!(large.has_room_for_pairs(&federation(2_400_000, 140, 600_001), 2_400_000));
+        assert!(!small.has_room_for_pairs(&round, 2_400_000));
     }
 
     fn available_with(files: &[(&str, &str)]) -> u64 {

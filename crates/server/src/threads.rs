@@ -4,6 +4,7 @@
 use std::{io, sync::Arc};
 
 use futures::future::select_all;
+use parmix_core::{mixer::Lane, scheduler::Queue};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use rustix::process::{getpid, getpriority_process, nice, setpriority_process};
 use tokio::{
@@ -49,6 +50,18 @@ impl Threads {
             verifying: pool("verifying", cores, VERIFYING_NICENESS)?,
             spare: pool("spare", cores.max(2), SPARE_NICENESS)?,
         })
+    }
+
+    /// Threads for one job in a second lane. In the first one's pool, a thread that waits for part of the older job
+    /// would take up the newer, and the older could not end before it.
+    pub(crate) fn for_second_job(&self, lane: Lane) -> Option<ThreadPool> {
+        let (name, niceness) = match lane {
+            Lane::Second(Queue::Making) => ("mixing", BULK_NICENESS),
+            Lane::Second(Queue::Checking) => ("checking", CHECKING_NICENESS),
+            Lane::SecondSpare => ("spare", SPARE_NICENESS),
+            _ => return None,
+        };
+        pool(name, self.bulk.current_num_threads(), niceness).ok()
     }
 }
 

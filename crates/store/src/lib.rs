@@ -6,8 +6,11 @@
 //! A roll's file is hashed in full when it is opened, and a node's own only the first time.
 //!
 //! After one failure, all that share an [`Alarm`] fail for good. The remedy is to start again.
+//!
+//! A [`HintFile`] alone needs no check.
 
 mod alarm;
+mod hints;
 mod index;
 mod inputs;
 mod pages;
@@ -16,6 +19,7 @@ mod roll;
 mod sorted;
 
 pub use alarm::Alarm;
+pub use hints::HintFile;
 pub use inputs::{DiskInputs, Inventory};
 pub use recheck::Recheck;
 pub use roll::DiskRoll;

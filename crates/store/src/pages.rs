@@ -22,7 +22,7 @@ use crate::Alarm;
 
 /// A browser can open no file. These let the verifier, which names this crate's types, be built for one.
 #[cfg(not(unix))]
-trait FileExt {
+pub(crate) trait FileExt {
     fn read_exact_at(&self, _: &mut [u8], _: u64) -> io::Result<()> {
         Err(ErrorKind::Unsupported.into())
     }

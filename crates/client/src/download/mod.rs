@@ -1,6 +1,7 @@
 //! Downloading the record, after the round or while it runs. Every part is checked before it is kept, and
 //! a node that fails or lies costs only time.
 
+mod hints;
 mod parts;
 mod remixes;
 mod result;
@@ -12,7 +13,7 @@ use std::{
     path::Path,
     pin::pin,
     sync::{
-        OnceLock,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -23,6 +24,7 @@ use futures::{
     future::{Either, maybe_done, try_join, try_join_all, try_select},
     stream::FuturesUnordered,
 };
+use hints::Hints;
 use parking_lot::Mutex;
 use parmix_protocol::{
     Blob, Held, Progress, Roll, Stage, State,
@@ -30,8 +32,8 @@ use parmix_protocol::{
     result::RoundResult,
 };
 use parmix_record::{
-    Answers, Blobs, Check, Checked, Flaw, Record, Replay, RightResult, Share, Unfinished, Verified,
-    VerifiedShare, Verifier, Writer, run_as_blobs_arrive,
+    Answers, Blobs, Check, Checked, Flaw, Record, Replay, RightResult, Share, Size, Unfinished,
+    Verified, VerifiedShare, Verifier, Writer, run_all, run_as_blobs_arrive,
 };
 use parts::{Parts, off_thread};
 use remixes::{Pulse, Wanted};
@@ -47,6 +49,8 @@ use crate::{Client, Error, NodeError, http::Endpoint};
 /// How long [`Client::follow_record`] waits, after verifying everything, to see what result the nodes serve.
 const RESULT_WAIT: Duration = Duration::from_secs(2);
 const EARLY_BLOB_PAUSE: Duration = Duration::from_secs(1);
+/// Shorter blobs are synced together, at the end.
+const MIN_BYTES_TO_SYNC_EARLY: u64 = 256 << 10;
 const MAX_PAGE_BYTES: usize = 32 << 20;
 
 /// News of a download.
@@ -222,6 +226,8 @@ impl Client {
         let (blobs, count, early) = (writer.blobs(), &Count::new(&tell), &EarlyVerdict::default());
         let (called_for, checks) = mpsc::unbounded_channel();
         let is_closed = &AtomicBool::new(false);
+        let hint_file = Arc::new(blobs.hint_file());
+        let hints = &Hints::new(hint_file.clone());
         let board = parts.board(writer, move |writer| {
             count.board(writer);
             is_closed.store(writer.progress().closed(), Relaxed);
@@ -229,14 +235,32 @@ impl Client {
                 return;
             }
             early.expect(writer.answers().filter(|_| !self.0.options.answers_only));
-            writer.new_checks().into_iter().for_each(|check| _ = called_for.send(check));
+            let checks = writer.new_checks();
+            // A verifier that keeps no record has been promised that little disk will do.
+            if keep == Keep::Record && !checks.is_empty() {
+                let inputs = writer.progress().inputs();
+                hint_file.leave_room(Size::of(self.round(), inputs, false).record);
+                // While members vote, the links are theirs.
+                checks.iter().filter(|_| is_closed.load(Relaxed)).for_each(|it| hints.expect(it));
+            }
+            for check in checks {
+                let _ = called_for.send(check.with_hints(hint_file.clone()));
+            }
         });
         let window = Window::new(keep);
         let (admitted, admit) = window.admit(checks);
         let stored_in = &blobs;
+        let (to_sync, unsynced) = mpsc::unbounded_channel();
+        let stored = &|blob: Blob| {
+            count.stored(blob);
+            if keep == Keep::Record && blob.len >= MIN_BYTES_TO_SYNC_EARLY {
+                let _ = to_sync.send(blob);
+            }
+        };
         let obtain = move |held: Held| async move {
             loop {
-                match parts.blob(held.clone(), stored_in, |blob| count.stored(blob)).await {
+                match parts.blob(held.clone(), stored_in, stored).await.inspect(|()| hints.review())
+                {
                     // Nodes delete early work that the seal has dropped. Reading that seal withdraws the check.
                     Err(Error::Unavailable { .. }) if !is_closed.load(Relaxed) => {
                         sleep(EARLY_BLOB_PAUSE).await
@@ -245,21 +269,30 @@ impl Client {
                 }
             }
         };
-        let run = async |check: Check| {
+        let run = async |checks: Vec<Check>| {
+            checks.iter().for_each(|check| hints.give_up_on(check));
             let source = blobs.clone();
-            let (checked, check) =
-                off_thread(move || (check.run(|blob| source.read(blob)), check)).await;
-            let checked = checked?;
-            for spent in window.finish(&check) {
-                parts.discard(spent, &blobs)?;
+            let (all, checks) =
+                off_thread(move || (run_all(&checks, |blob| source.read(blob)), checks)).await;
+            let all = all?;
+            for (check, checked) in checks.iter().zip(&all) {
+                for spent in window.finish(check) {
+                    parts.discard(spent, &blobs)?;
+                }
+                count.checked(checked.refutation());
+                if let Some(answers) = early.after(checked, &blobs) {
+                    (count.tell)(Fetched::Answers(&answers));
+                }
             }
-            count.checked(checked.refutation());
-            if let Some(answers) = early.after(&checked, &blobs) {
-                (count.tell)(Fetched::Answers(&answers));
-            }
-            Ok::<_, Error>(checked)
+            Ok::<_, Error>(all)
         };
-        let check_all = try_join(run_as_blobs_arrive(admitted, obtain, run), admit.map(Ok));
+        let check_all = async {
+            tokio::select! {
+                checked = try_join(run_as_blobs_arrive(admitted, obtain, run), admit.map(Ok)) => checked,
+                error = sync_as_stored(unsynced, &blobs) => Err(error),
+                never = hints.fetch_from(&self.0.nodes, parts) => match never {},
+            }
+        };
         let (board, check_all) = (pin!(board), pin!(check_all));
         let first = try_select(board, check_all);
         let (writer, (checked, ())) = match first.await.map_err(|it| it.factor_first().0)? {
@@ -350,6 +383,17 @@ impl Client {
         parts.roll(record.roll()).await?;
         Ok(off_thread(move || Writer::open(record, new_replay)).await?)
     }
+}
+
+/// Syncs blobs while later ones are checked, until the disk fails. Otherwise the verdict would wait for gigabytes.
+async fn sync_as_stored(mut stored: mpsc::UnboundedReceiver<Blob>, blobs: &Blobs) -> Error {
+    while let Some(blob) = stored.recv().await {
+        let blobs = blobs.clone();
+        if let Err(error) = off_thread(move || blobs.sync(blob)).await {
+            return error.into();
+        }
+    }
+    std::future::pending().await
 }
 
 fn whole(verified: VerifiedShare) -> Verified {

@@ -21,14 +21,15 @@ impl Mixer {
         let being_checked =
             being_checked.filter_map(|it| Some((it.id(), *it.offer().blobs.first()?)));
         let being_proved =
-            self.awaited(progress, mix).filter_map(|id| Some((id, self.early_output(id)?)));
+            self.being_made(self.running.allows_pairs || are_committees_idle(progress, mix));
+        let being_proved = being_proved.filter_map(|id| Some((id, self.early_output(id)?)));
         let mut jobs = Vec::new();
         for (id @ OfferId { task, .. }, input) in being_checked.chain(being_proved) {
             let Some(next @ Task::Shuffle { batch, step }) = task.next_step() else { continue };
             if !follows_on(mix, next)
                 || is_small_batch(mix, batch)
                 || !mix.is_due(task)
-                || is_spare(mix, task)
+                || (is_spare(mix, task) && !self.running.allows_pairs)
             {
                 continue;
             }
@@ -41,15 +42,18 @@ impl Mixer {
             }
         }
         // The worker keeps few shuffles in memory, and would drop any more before they were used.
-        jobs.sort_by_key(|job| (!self.has_begun(mix, job), job.duty().map(Duty::step)));
-        jobs.truncate(MAX_DRAFTS - 1);
+        let is_spare = |job: &Job| job.task().is_some_and(|task| is_spare(mix, task));
+        jobs.sort_by_key(|job| {
+            (!self.has_begun(mix, job), is_spare(job), job.duty().map(Duty::step))
+        });
+        jobs.truncate(MAX_DRAFTS - usize::from(!self.running.allows_pairs));
         jobs
     }
 
     /// The part of its coming checks that this server can do while their shuffles are being made.
     pub(super) fn decodings(&self, progress: &Progress, mix: &Mix) -> Vec<Job> {
         let mut jobs = Vec::new();
-        for id @ OfferId { task, .. } in self.awaited(progress, mix) {
+        for id @ OfferId { task, .. } in self.being_made(are_committees_idle(progress, mix)) {
             if is_spare(mix, task) || self.place_among_checkers(progress, id).is_none() {
                 continue;
             }
@@ -60,13 +64,9 @@ impl Mixer {
         jobs
     }
 
-    /// The shuffles that are being made, if there are so few batches that their committees have nothing else to do.
-    ///
-    /// An early output is not signed, so its author can make others work in vain. That must cost only idle time.
-    fn awaited(&self, progress: &Progress, mix: &Mix) -> impl Iterator<Item = OfferId> {
-        let seats = mix.batch_count() * usize::from(mix.phase_steps());
-        let are_idle = !mix.is_early() && seats <= progress.round().server_count();
-        let calls = self.scheduler.pending().take_while(move |_| are_idle);
+    /// The shuffles that are being made, if their early outputs are `of_use`.
+    fn being_made(&self, of_use: bool) -> impl Iterator<Item = OfferId> {
+        let calls = self.scheduler.pending().take_while(move |_| of_use);
         calls.filter_map(|(duty, author, _)| match duty {
             Duty::Do(task @ Task::Shuffle { .. }) => Some(OfferId { task, author }),
             _ => None,
@@ -111,6 +111,14 @@ impl Mixer {
         });
         wanted.map(|&id| Job::Check(id)).collect()
     }
+}
+
+/// Whether there are so few batches that their committees have nothing else to do.
+///
+/// An early output is not signed, so its author can make others work in vain. That must cost only idle time.
+fn are_committees_idle(progress: &Progress, mix: &Mix) -> bool {
+    let seats = mix.batch_count() * usize::from(mix.phase_steps());
+    !mix.is_early() && seats <= progress.round().server_count()
 }
 
 /// Of these checks, each author's with the lowest step. Junk that nobody can judge would otherwise all be downloaded.

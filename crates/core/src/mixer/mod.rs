@@ -10,6 +10,7 @@ mod lanes;
 mod losses;
 mod naming;
 mod repair;
+mod second_phase;
 mod speed;
 
 use std::{
@@ -30,7 +31,7 @@ use crate::{
     disk::Disk,
     job::{Job, JobError, Outcome},
     peers::{Appeal, Contact, EarlyOutput},
-    scheduler::{Duty, Queue, Scheduler, is_spare},
+    scheduler::{Duty, Scheduler, is_spare},
     tuning::{remix::REDO_DIVISOR, repeat, small, timeout::FLOOR_MS},
 };
 
@@ -86,6 +87,7 @@ pub struct Mixer {
     /// This server's early outputs that the others have not been told of.
     untold: Vec<EarlyOutput>,
     early_outputs: EarlyOutputs,
+    second_phase: second_phase::Seats,
     /// Whose shares were chosen for each batch.
     combining: BTreeMap<BatchId, Vec<ServerId>>,
     /// Shares that proved false when a lost output was combined again. The round may be over by then, so
@@ -113,6 +115,7 @@ impl Mixer {
             done: BTreeMap::new(),
             untold: Vec::new(),
             early_outputs: EarlyOutputs::default(),
+            second_phase: BTreeMap::new(),
             combining: BTreeMap::new(),
             false_shares: BTreeSet::new(),
         }
@@ -137,6 +140,8 @@ impl Mixer {
             self.scheduler_ms += elapsed_ms;
         }
         let (mut jobs, lost) = self.repair(progress, contact, now_ms, &mut plan);
+        let mut early_parts = Vec::new();
+        self.running.allows_pairs = contact.has_room_for_pairs;
         if is_working {
             self.scheduler.update(progress, contact, self.scheduler_ms);
             jobs.extend(self.ceremony(progress));
@@ -159,6 +164,8 @@ impl Mixer {
                 let ahead = self.shuffles_ahead(progress, mix);
                 jobs.extend(self.in_parts(mix, [duties, beaten, ahead].concat()));
                 jobs.extend(self.decodings(progress, mix));
+                early_parts = self.early_parts(progress, mix);
+                jobs.extend(self.hint_findings(&early_parts));
             }
         }
         for job in jobs {
@@ -167,7 +174,8 @@ impl Mixer {
         if let Some(mix) = progress.mix() {
             plan.fetch.sort_by_key(|held| is_spare(mix, held.task));
         }
-        // The round waits for the other downloads, so those of lost blobs come last.
+        // The round waits for the other downloads, so those of early parts and of lost blobs come last.
+        plan.fetch.extend(early_parts);
         plan.fetch.extend(lost);
         if can_work || progress.ending().is_some() {
             self.fetching.clone_from(&plan.fetch);
@@ -229,21 +237,10 @@ impl Mixer {
             return;
         }
         let needs = progress.mix().map(|mix| job.needs(mix)).unwrap_or_default();
-        let lane = progress.mix().map_or(Lane::Short, |mix| self.lane(mix, &job));
         if !self.holds(&needs) {
             plan.fetch.extend(needs);
-        } else if self.running.admit(&job, lane) {
+        } else if let Some(lane) = self.admit(progress.mix(), &job) {
             plan.start.push((job, lane));
-        }
-    }
-
-    fn lane(&self, mix: &Mix, job: &Job) -> Lane {
-        match job.duty().filter(|_| !self.is_ready(mix, job)) {
-            None if matches!(job, Job::Decode { .. }) => Lane::Whole(Queue::Checking),
-            None => Lane::Short,
-            Some(duty) if is_spare(mix, duty.task()) => Lane::Spare,
-            Some(duty) if is_small(mix, job) => Lane::Small(duty.queue()),
-            Some(duty) => Lane::Whole(duty.queue()),
         }
     }
 

@@ -32,6 +32,8 @@ pub struct Contact {
     pub thin_link_rate: Option<u64>,
     /// The bytes of ciphertexts that its cores shuffle in a second. The driver measures that, and fills it in.
     pub shuffle_rate: Option<u64>,
+    /// Whether it has the memory to run a [second job](crate::mixer::Lane::Second) in each lane. The driver fills it in.
+    pub has_room_for_pairs: bool,
     /// Who says that it cannot get which blob, itself included.
     pub starved: BTreeSet<(NodeId, Blob)>,
     /// The blobs that it is downloading, for any purpose.

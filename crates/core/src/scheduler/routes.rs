@@ -13,7 +13,7 @@ use std::{
 };
 
 use parmix_crypto::{BatchId, ServerId, Step};
-use parmix_protocol::{Mix, Progress, Task};
+use parmix_protocol::{Mix, Progress, Task, layout::Layout};
 
 use super::{group::weight, speeds::Speeds};
 use crate::tuning::routes::{CHAIN_COSTS, STEP_COST};
@@ -47,6 +47,23 @@ impl Routes {
         routes
     }
 
+    /// The committee that each batch of phase two will have, by its position, if the real seal keeps this early `layout`
+    /// and the speeds stay as they are.
+    pub fn foresee_second_phase(
+        progress: &Progress,
+        mix: &Mix,
+        layout: Layout,
+    ) -> Vec<Vec<ServerId>> {
+        let Some((first_server, weight)) = second_phase_after_early_work(mix, layout) else {
+            return Vec::new();
+        };
+        let works = vec![Work { weight, is_decrypted: true }; layout.batches().into()];
+        let seats = mix.phase_steps().into();
+        let mut routes = plan(&works, &Speeds::of(progress), seats, first_server);
+        routes.iter_mut().for_each(|route| route.truncate(seats));
+        routes
+    }
+
     /// Whose turn `task` is when nobody fails, once its input is accepted.
     pub fn first_choice(&self, mix: &Mix, task: Task) -> Option<ServerId> {
         let route = self.of(mix, task);
@@ -77,16 +94,32 @@ impl Routes {
         first_step: Step,
         speeds: &Speeds,
     ) {
-        let first_server = batches.first().map_or(0, |batch| batch.index()) + first_step.index();
-        batches.sort_by_key(|&batch| Reverse(weight(mix, batch)));
+        let foreseen = |batch| {
+            let layout = mix.track_of(batch).layout();
+            second_phase_after_early_work(mix, layout).filter(|_| first_step.0 > 0)
+        };
+        let first_server = batches.first().map_or(0, |&batch| {
+            foreseen(batch).map_or(batch.index() + first_step.index(), |(first, _)| first)
+        });
+        let weight = |batch| foreseen(batch).map_or_else(|| weight(mix, batch), |(_, it)| it);
+        batches.sort_by_cached_key(|&batch| Reverse(weight(batch)));
         let work = |&batch: &BatchId| Work {
-            weight: weight(mix, batch),
+            weight: weight(batch),
             is_decrypted: mix.steps_of(batch).end == first_step.0 + mix.phase_steps(),
         };
         let works = Vec::from_iter(batches.iter().map(work));
         let routes = plan(&works, speeds, mix.phase_steps().into(), first_server);
         self.0.extend(batches.into_iter().map(|batch| (batch, first_step)).zip(routes));
     }
+}
+
+/// Where on the ring a track with early batches begins its phase two, and the weight of each batch there.
+///
+/// Committees fetch their parts before the cutoff, so neither may depend on the late inputs, as numbers and sizes do.
+fn second_phase_after_early_work(mix: &Mix, layout: Layout) -> Option<(usize, u64)> {
+    let first = layout.early_batches().next()?;
+    let in_all = weight(mix, first) * layout.early_batches().len() as u64;
+    Some((first.index() + usize::from(mix.phase_steps()), in_all / u64::from(layout.batches())))
 }
 
 /// Whether `task` shuffles the output of one earlier shuffle, so that it can be begun in advance.

@@ -9,13 +9,16 @@ mod shuffling;
 
 use std::{
     collections::VecDeque,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use parmix_crypto::{
-    BatchId, Error, RoundSecret, ServerId, coin, decrypt,
+    BatchId, Error, RoundSecret, ServerId, coin, decrypt, hints,
     keygen::{self, KeyShare, RoundKeys},
 };
 use parmix_protocol::{
@@ -26,7 +29,7 @@ use parmix_protocol::{
 use self::{one_shuffle::Gate, shuffling::Draft};
 use crate::{
     disk::Disk,
-    job::{Job, JobError, Outcome, Worker},
+    job::{Job, JobError, MAX_DRAFTS, MAX_DRAFTS_IN_PAIRS, Outcome, Worker},
     ledger::LedgerView,
 };
 
@@ -42,6 +45,7 @@ pub struct Honest {
     key_share: OnceLock<Option<KeyShare>>,
     /// Shuffles that have not been offered, newest first.
     drafts: Mutex<VecDeque<Arc<Draft>>>,
+    max_drafts: AtomicUsize,
     gate: Gate,
 }
 
@@ -71,6 +75,11 @@ impl Worker for Honest {
             Job::Decode { task, output } => {
                 return self.decode(mix?, task, output).map(|()| Outcome::default());
             }
+            Job::FindHints { blob, .. } => {
+                let points = self.disk.read(blob).ok_or(JobError::Missing)?;
+                self.disk.hints().inspect(|store| hints::find(*store, blob.digest, &points));
+                return Ok(Outcome::default());
+            }
             Job::Confirm(digest) => {
                 one_confirmation::confirm(self.disk.as_ref(), progress.round().id(), mix?, digest)?
             }
@@ -81,6 +90,10 @@ impl Worker for Honest {
             Job::Check(id) => self.check(progress, mix?, id)?,
         };
         Ok(vec![statement].into())
+    }
+
+    fn make_room_for_pairs(&self) {
+        self.max_drafts.store(MAX_DRAFTS_IN_PAIRS, Relaxed);
     }
 }
 
@@ -96,6 +109,7 @@ impl Honest {
             deal: OnceLock::new(),
             key_share: OnceLock::new(),
             drafts: Mutex::default(),
+            max_drafts: MAX_DRAFTS.into(),
         }
     }
 
@@ -116,12 +130,26 @@ impl Honest {
     pub fn load(&self, mix: &Mix, source: Option<TaskInput>) -> Result<Bytes, JobError> {
         match source.ok_or(JobError::NotDue)? {
             TaskInput::Board(batch) => Ok(self.ledger.batch(mix, batch)?.into()),
-            TaskInput::Blobs(parts) => Ok(concat(&self.read(&parts)?)),
+            TaskInput::Blobs(parts) => {
+                let bytes = self.read(&parts)?;
+                self.with_hints(mix.hinted(&parts, &bytes), hints::Batch::recall);
+                Ok(concat(&bytes))
+            }
         }
     }
 
     fn read(&self, blobs: &[Held]) -> Result<Vec<Bytes>, JobError> {
         blobs.iter().map(|held| self.disk.read(held.blob).ok_or(JobError::Missing)).collect()
+    }
+
+    fn with_hints<'a>(
+        &self,
+        batch: Option<hints::Batch<'a>>,
+        work: impl FnOnce(&hints::Batch<'a>, &dyn hints::HintStore),
+    ) {
+        if let Some((batch, store)) = batch.zip(self.disk.hints()) {
+            work(&batch, store);
+        }
     }
 
     fn store(&self, bytes: &[u8]) -> Result<Vec<Blob>, JobError> {
@@ -194,7 +222,11 @@ impl Honest {
                 .filter(|_| track.count(&plaintexts) == *tally)
                 .map(|(_, endorsement)| endorsement)
         } else {
-            mix.check_blobs(offered, &input, &blobs).then(Vec::new)
+            self.with_hints(mix.hinted_output(offered, &blobs), hints::Batch::recall);
+            let holds = mix.check_blobs(offered, &input, &blobs);
+            let output = mix.hinted_output(offered, &blobs).filter(|_| holds);
+            self.with_hints(output, hints::Batch::keep_for_next_step);
+            holds.then(Vec::new)
         };
         Ok(match endorsement {
             Some(endorsement) => Statement::Vouch { id, offer: offered.digest(), endorsement },

@@ -10,7 +10,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use parmix_crypto::{Digest, shuffle::Slot};
+use parmix_crypto::{Digest, hints, shuffle::Slot};
 use parmix_protocol::{Blob, Mix, Offer, Task};
 
 use crate::{
@@ -42,9 +42,12 @@ impl Gate {
         let blobs = Vec::from_iter(parts.iter().map(|part| Blob::of(part)));
         let names = Vec::from_iter(blobs.iter().flat_map(|blob| blob.digest.0));
         self.fix(Release::Output(batch, step), Digest::of(&names))?;
-        for (&blob, part) in blobs.iter().zip(parts) {
+        for (&blob, part) in blobs.iter().zip(&parts) {
             self.disk.write(blob, part)?;
         }
+        let named = blobs.iter().map(|blob| blob.digest).zip(parts);
+        let hinted = hints::Batch::of(mix.track_of(batch).key(), named);
+        hinted.zip(self.disk.hints()).inspect(|(output, store)| output.keep(*store));
         Ok(blobs)
     }
 

@@ -1,6 +1,6 @@
 //! The jobs that make a shuffle. What they have made so far stays in memory, until the gate releases it.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, atomic::Ordering::Relaxed};
 
 use parmix_crypto::{
     BatchId, Step,
@@ -10,7 +10,7 @@ use parmix_protocol::{Blob, Held, Mix, Offer, Task, TaskInput};
 
 use super::Honest;
 use crate::{
-    job::{JobError, MAX_DRAFTS, Outcome},
+    job::{JobError, Outcome},
     scheduler::is_small_batch,
 };
 
@@ -106,7 +106,7 @@ impl Honest {
         // Small shuffles are made in one job, and many at once. They must not push a large one's draft out.
         let is_kept = !is_small_batch(mix, slot.batch);
         if is_kept {
-            self.drafts.lock().truncate(MAX_DRAFTS - 1);
+            self.drafts.lock().truncate(self.max_drafts.load(Relaxed) - 1);
         }
         let (key, input) = (mix.track_of(slot.batch).key(), names(&source));
         let permuted = Permuted::new(&slot, key, &self.secret, &self.load(mix, Some(source))?)?;

@@ -6,7 +6,7 @@
 
 pub(crate) mod generators;
 mod interpolation;
-mod roots;
+pub(crate) mod roots;
 mod rows;
 pub(crate) mod secret;
 

@@ -25,7 +25,7 @@ const LARGE_ENTRY: usize = 16;
 /// With fewer rows, finding the entry costs about what it saves.
 const FEWEST_ROWS: usize = 32;
 /// Rows under one lock. Their decoded points fit in the cache.
-pub(super) const PAGE: usize = 512;
+pub(crate) const PAGE: usize = 512;
 
 /// The least recently used comes first.
 static CACHE: Mutex<VecDeque<Arc<Roots>>> = Mutex::new(VecDeque::new());
@@ -33,6 +33,10 @@ static CACHE: Mutex<VecDeque<Arc<Roots>>> = Mutex::new(VecDeque::new());
 /// Sets the memory of this process's cache of decoded batches, which is 640 MiB at first. Less can only cost time.
 pub fn set_root_cache_bytes(bytes: usize) {
     MOST_BYTES.store(bytes, Relaxed);
+}
+
+pub(crate) fn most_bytes() -> usize {
+    MOST_BYTES.load(Relaxed)
 }
 
 /// A root for each point of one batch.
@@ -46,7 +50,7 @@ pub(crate) struct Roots {
 
 /// Every point of a shuffle's output is fresh, so the first and the last tell batches apart.
 #[derive(Clone, Copy, PartialEq)]
-struct Key {
+pub(crate) struct Key {
     /// Options would leave padding, in which a secret could be copied from the stack.
     ends: [Word; 2],
     words: usize,
@@ -55,17 +59,35 @@ struct Key {
 
 impl Key {
     fn of(words: &[Word], columns: usize) -> Self {
-        let ends = [words.first(), words.last()].map(|end| end.copied().unwrap_or_default());
-        Self { ends, words: words.len(), columns }
+        Self::of_parts([words].into_iter(), columns)
+    }
+
+    /// The key of the batch that `parts` make in turn.
+    pub(crate) fn of_parts<'a>(
+        parts: impl DoubleEndedIterator<Item = &'a [Word]> + Clone,
+        columns: usize,
+    ) -> Self {
+        let ends = [parts.clone().flatten().next(), parts.clone().flatten().next_back()];
+        let words = parts.map(<[Word]>::len).sum();
+        Self { ends: ends.map(|end| end.copied().unwrap_or_default()), words, columns }
     }
 }
 
 impl Roots {
     /// The cached roots of a batch. Unless it is tiny, an entry is made if there is none.
     pub(super) fn kept(words: &[Word], columns: usize) -> Option<Arc<Self>> {
-        let (key, rows) = (Key::of(words, columns), words.len() / columns);
-        let most_bytes = MOST_BYTES.load(Relaxed);
-        if rows < FEWEST_ROWS || size_of_val(words) > most_bytes {
+        Self::kept_as(Key::of(words, columns))
+    }
+
+    /// The cached roots of a batch, if there are any.
+    pub(crate) fn cached(key: Key) -> Option<Arc<Self>> {
+        lock(&CACHE).iter().find(|roots| roots.key == key).cloned()
+    }
+
+    /// As [`Roots::kept`].
+    pub(crate) fn kept_as(key @ Key { words, columns, .. }: Key) -> Option<Arc<Self>> {
+        let (rows, most_bytes) = (words / columns, most_bytes());
+        if rows < FEWEST_ROWS || words * size_of::<Word>() > most_bytes {
             return None;
         }
         let mut cache = lock(&CACHE);
@@ -98,7 +120,7 @@ impl Roots {
     ///
     /// A server checks a batch while it shuffles it. The pages stay locked, so that whichever comes second
     /// waits for the roots and does not compute them too. All threads lock pages in rising order.
-    pub(super) fn with<T>(
+    pub(crate) fn with<T>(
         &self,
         column: usize,
         rows: Range<usize>,

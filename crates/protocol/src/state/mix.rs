@@ -10,6 +10,7 @@ mod attempt;
 mod attempts;
 mod confirming;
 mod exposing;
+mod hinting;
 mod judging;
 mod remixing;
 mod track;

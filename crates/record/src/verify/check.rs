@@ -5,6 +5,7 @@ use std::{borrow::Borrow, sync::Arc};
 use bytes::Bytes;
 use parmix_crypto::{
     Digest,
+    hints::{Batch, HintStore},
     shuffle::{Cascade, Slot},
 };
 use parmix_protocol::{Blob, Held, Inputs, Mix, OfferId, Offered, Task, TaskInput, concat};
@@ -19,6 +20,7 @@ pub struct Check {
     id: OfferId,
     /// Whether the real seal has dropped the early work.
     early_is_dropped: watch::Receiver<bool>,
+    hints: Option<Arc<dyn HintStore>>,
 }
 
 /// The outcome of a [`Check`], which only running it can make.
@@ -50,7 +52,21 @@ impl Check {
         id: OfferId,
         early_is_dropped: watch::Receiver<bool>,
     ) -> Self {
-        Self { mix, inputs, id, early_is_dropped }
+        Self { mix, inputs, id, early_is_dropped, hints: None }
+    }
+
+    /// Has it take hints from `store`, and leave there those that later checks need.
+    #[must_use]
+    pub fn with_hints(self, store: Arc<dyn HintStore>) -> Self {
+        Self { hints: Some(store), ..self }
+    }
+
+    /// The output of a shuffle, if that is one blob.
+    pub fn whole_output(&self) -> Option<Blob> {
+        match (self.id.task, &self.offered().offer().blobs[..]) {
+            (Task::Shuffle { .. }, &[output, _proof]) => Some(output),
+            _ => None,
+        }
     }
 
     /// Returns if it is of early work that the real seal drops. Nobody then keeps its blobs, and it runs without them.
@@ -96,7 +112,9 @@ impl Check {
             return Ok(Checked { refutation: None, ..self.checked(false) });
         }
         let Job { input, blobs, .. } = self.job(read)?;
-        Ok(self.checked(self.mix.check_blobs(self.offered(), &input, &blobs)))
+        let proof_holds = self.mix.check_blobs(self.offered(), &input, &blobs);
+        self.use_hints(self.mix.hinted_output(self.offered(), &blobs), Batch::keep_for_next_step);
+        Ok(self.checked(proof_holds))
     }
 
     /// Whether both are of accepted shuffles, and this one's input is all of the output of `before`.
@@ -136,13 +154,18 @@ impl Check {
         let first = checks.first().filter(|first| !first.is_withdrawn())?;
         let key = first.mix.track_of(first.id.task.batch()).key();
         let mut cascade = Cascade::new(key, first.input(&read).ok()?);
+        let mut parts = Vec::new();
         for check in checks {
-            let mut blobs = read_all(&check.offered().held(), &read).ok()?;
-            let (proof, output) = (blobs.pop()?, concat(&blobs));
-            drop(blobs);
+            parts = check.blobs(&read).ok()?;
+            let (proof, output) = (parts.pop()?, concat(&parts));
+            let mut rest = output.clone();
+            parts.iter_mut().for_each(|part| *part = rest.split_to(part.len()));
             cascade = cascade.push(&check.slot()?, output, &proof, random_coin()?).ok()?;
         }
-        cascade.finish().ok()
+        cascade.finish().ok()?;
+        let last = checks.last()?;
+        last.use_hints(last.mix.hinted(&last.offered().held(), &parts), Batch::keep_for_next_step);
+        Some(())
     }
 
     /// As [`Check::run`], where `help` has [`Helper::proof_holds`](super::Helper::proof_holds) do the arithmetic.
@@ -155,18 +178,33 @@ impl Check {
     }
 
     fn job(&self, read: impl Fn(Blob) -> Result<Bytes, Error>) -> Result<Job, Error> {
-        let (input, offered) = (self.input(&read)?, self.offered());
-        Ok(Job {
-            id: self.id,
-            digest: offered.digest(),
-            input,
-            blobs: read_all(&offered.held(), read)?,
-        })
+        let (input, digest) = (self.input(&read)?, self.offered().digest());
+        Ok(Job { id: self.id, digest, input, blobs: self.blobs(read)? })
+    }
+
+    fn blobs(&self, read: impl Fn(Blob) -> Result<Bytes, Error>) -> Result<Vec<Bytes>, Error> {
+        let blobs = read_all(&self.offered().held(), read)?;
+        self.use_hints(self.mix.hinted_output(self.offered(), &blobs), Batch::recall);
+        Ok(blobs)
+    }
+
+    fn use_hints<'a>(
+        &self,
+        batch: Option<Batch<'a>>,
+        work: impl FnOnce(&Batch<'a>, &dyn HintStore),
+    ) {
+        if let Some((batch, store)) = batch.zip(self.hints.as_deref()) {
+            work(&batch, store);
+        }
     }
 
     fn input(&self, read: impl Fn(Blob) -> Result<Bytes, Error>) -> Result<Bytes, Error> {
         Ok(match self.source() {
-            TaskInput::Blobs(parts) => concat(&read_all(&parts, read)?),
+            TaskInput::Blobs(parts) => {
+                let bytes = read_all(&parts, read)?;
+                self.use_hints(self.mix.hinted(&parts, &bytes), Batch::recall);
+                concat(&bytes)
+            }
             TaskInput::Board(batch) => self.inputs.rows(self.mix.track_of(batch), batch)?.into(),
         })
     }

@@ -26,8 +26,8 @@ use parmix_protocol::{
     result::RoundResult,
 };
 pub use result::{RightResult, check_result_file};
-pub use run::run_as_blobs_arrive;
 use run::run_in_order;
+pub use run::{run_all, run_as_blobs_arrive};
 use serde::Serialize;
 pub use share::{Share, Verified, VerifiedShare};
 pub use spent::Readers;

@@ -55,25 +55,37 @@ pub(super) fn run_in_order(
     Ok(outcomes.collect::<Result<Vec<_>, _>>()?.concat())
 }
 
+/// As [`Check::run_in_turn`], but goes on after a check that is refuted, so that each has its outcome.
+pub fn run_all(
+    checks: &[Check],
+    read: impl Fn(Blob) -> Result<Bytes, Error>,
+) -> Result<Vec<Checked>, Error> {
+    let mut checked = Vec::new();
+    while let Some(rest @ [_, ..]) = checks.get(checked.len()..) {
+        checked.extend(Check::run_in_turn(rest, &read)?);
+    }
+    Ok(checked)
+}
+
 /// Runs each check as soon as `obtain` has stored the blobs that it needs, until the channel closes.
-/// `run` should hand the check to another thread.
+/// `run` gets those of one batch that follow each other, and should have another thread [run them](run_all).
 pub async fn run_as_blobs_arrive<E, Obtained, Ran>(
     mut checks: UnboundedReceiver<Check>,
     obtain: impl Fn(Held) -> Obtained,
-    run: impl Fn(Check) -> Ran,
+    run: impl Fn(Vec<Check>) -> Ran,
 ) -> Result<Vec<Checked>, E>
 where
     Obtained: Future<Output = Result<(), E>>,
-    Ran: Future<Output = Result<Checked, E>>,
+    Ran: Future<Output = Result<Vec<Checked>, E>>,
 {
     let obtain = &obtain;
     let (mut fetching, mut running) = (FuturesUnordered::new(), FuturesUnordered::new());
     let (mut ready, mut checked) = (BTreeMap::<(BatchId, OfferId), Check>::new(), Vec::new());
     let (mut free_bytes, mut busy) = (MEMORY_BUDGET, BTreeSet::<BatchId>::new());
     loop {
-        // The lowest batch goes first, one step at a time. A verifier that has fallen behind thus follows a few
-        // batches from step to step, and finds the square roots of each input in the cache.
-        while let Some((&key @ (batch, _), check)) =
+        // The lowest batch goes first, with all its steps that are here. So a verifier that has fallen behind sums
+        // each layer once, and not twice.
+        while let Some((&(batch, _), check)) =
             ready.iter().find(|((batch, _), _)| !busy.contains(batch))
         {
             let bytes = check.memory_bytes().clamp(MEMORY_BUDGET / MAX_LIVE_CHECKS, MEMORY_BUDGET);
@@ -82,8 +94,13 @@ where
             }
             free_bytes -= bytes;
             busy.insert(batch);
-            let started = ready.remove(&key).map(&run);
-            running.extend(started.map(|it| it.map_ok(move |outcome| (outcome, batch, bytes))));
+            let mut in_turn = Vec::<Check>::new();
+            while let Some((&key, _)) = ready.iter().find(|((of, _), check)| {
+                *of == batch && in_turn.last().is_none_or(|before| check.follows(before))
+            }) {
+                in_turn.extend(ready.remove(&key));
+            }
+            running.push(run(in_turn).map_ok(move |outcome| (outcome, batch, bytes)));
         }
         tokio::select! {
             Some(check) = checks.recv() => fetching.push(async move {
@@ -102,7 +119,7 @@ where
                 let (outcome, batch, bytes) = outcome?;
                 busy.remove(&batch);
                 free_bytes += bytes;
-                checked.push(outcome);
+                checked.extend(outcome);
             }
             else => return Ok(checked),
         }

@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use parmix_core::{Core, Event, Setup, job::JobError};
 use parmix_crypto::sign::SigningKey;
 use parmix_protocol::{
-    Entry, Roll, Round,
+    Entry, Progress, Roll, Round,
     chain::{Block, Fork, NodeId},
 };
 use tokio::sync::watch;
@@ -23,6 +23,7 @@ use crate::{
     durable::create_dir_durably,
     folder::{Lock, RoundFolder, Settings},
     memory::Budget,
+    needs::{Needs, with_slack},
     node::{Events, Heights, Inboxes, Unread, WatchedLedger},
 };
 
@@ -85,7 +86,7 @@ impl Followed {
         let files = Arc::new(files);
         let (inputs, state) = KeptInputs::open(&folder.inputs_dir(), round, is_live, parent_of)?;
         if is_live {
-            files.set_cache_bytes(resources.budget.make_way(round, state.progress().inputs()));
+            make_way(resources.budget, &files, state.progress());
         }
         let setup = Setup {
             state,
@@ -151,7 +152,7 @@ impl Followed {
         }
         // The caches fill only after a seal.
         if before.passed_ms() != after.passed_ms() {
-            self.files.set_cache_bytes(self.budget.make_way(after.round(), after.inputs()));
+            make_way(self.budget, &self.files, &after);
         }
         let _within = self.span.enter();
         for entry in entries {
@@ -162,4 +163,11 @@ impl Followed {
         self.events.changed(&before, &after);
         Ok(())
     }
+}
+
+/// Has the caches and the hints leave the memory and the disk that a live round's inputs need.
+fn make_way(budget: Budget, files: &Files, progress: &Progress) {
+    let (round, inputs) = (progress.round(), progress.inputs());
+    files.set_cache_bytes(budget.make_way(round, inputs));
+    files.hint_file().leave_room(with_slack(Needs::of(round, inputs).record_blobs));
 }

@@ -265,6 +265,7 @@ async fn work(
             fetcher: node.fetcher.clone(),
             threads: common.resources.threads.clone(),
             events: followed.events.clone(),
+            budget: node.budget,
         });
         tokio::try_join!(mixing.clone().prepare(), mixing.run()).map(drop)
     };

@@ -10,7 +10,7 @@ use parmix_core::{
 };
 use parmix_protocol::{Attempt, Held, Offered, Progress, State, store::StoreError};
 use parmix_record::{
-    Check, Checked, Error as RecordError, Replay, Size, Verifier, run_as_blobs_arrive,
+    Check, Checked, Error as RecordError, Replay, Size, Verifier, run_all, run_as_blobs_arrive,
 };
 use parmix_store::{DiskInputs, Recheck};
 use tokio::{
@@ -280,7 +280,7 @@ impl Mirror {
                 fetched = fetch => fetched.is_ok(),
             };
             if is_ready {
-                checked.push(self.run_check(check).await?);
+                checked.extend(self.run_checks(vec![check]).await?);
             } else {
                 pending.push(check);
             }
@@ -333,19 +333,20 @@ impl Mirror {
         due.for_each(move |check| _ = called_for.send(check));
         let obtain = |held| async { self.obtain(held).await.map_err(Stop::Node) };
         let memory = Semaphore::new(self.budget.checks());
-        let run = async |check: Check| {
+        let run = async |checks: Vec<Check>| {
             // A check that needs more than there is runs alone.
-            let bytes = check.memory_bytes().min(self.budget.checks());
+            let bytes = checks.first().map_or(0, Check::memory_bytes).min(self.budget.checks());
             let _reserved = memory.acquire_many(bytes as u32).await;
-            self.run_check(check).await
+            self.run_checks(checks).await
         };
         checked.extend(run_as_blobs_arrive(checks, obtain, run).await?);
         Ok(Verification { verifier, checked, pending })
     }
 
-    async fn run_check(&self, check: Check) -> Result<Checked, Stop> {
+    async fn run_checks(&self, checks: Vec<Check>) -> Result<Vec<Checked>, Stop> {
         let files = self.files.clone();
-        self.in_background(move || check.run(|blob| files.read(blob).ok_or_else(damaged))).await
+        self.in_background(move || run_all(&checks, |blob| files.read(blob).ok_or_else(damaged)))
+            .await
     }
 
     async fn extend(

@@ -21,6 +21,7 @@ use super::{disk_room::DiskRoom, driver::Driver, events::Events, ledger::Watched
 use crate::{
     Error,
     breather::Pass,
+    memory::Budget,
     threads::Threads,
     timeline::{DiskTime, ms, process_cpu_ms},
     transfer::{Fetcher, Probes},
@@ -34,6 +35,8 @@ const IDLE_TICK: Duration = Duration::from_millis(250);
 const PAUSE_FACTOR: u32 = 15;
 /// The timeline has the process's CPU this often, unless it has used less than a fifth of a core.
 const CPU_SAMPLE_MS: u64 = 100;
+/// An auditor who is behind can use hints for this long after the mix.
+const HINTS_LAST: Duration = Duration::from_secs(60);
 /// The machine's speed is tried so often, a second apart. Any one trial may share its core with another thread.
 const TRIALS: usize = 8;
 
@@ -46,6 +49,7 @@ pub(crate) struct Mixing {
     pub(crate) fetcher: Arc<Fetcher>,
     pub(crate) threads: Arc<Threads>,
     pub(crate) events: Arc<Events>,
+    pub(crate) budget: Budget,
     /// The best that any trial has given, for all cores.
     pub(crate) shuffle_rate: parking_lot::Mutex<Option<u64>>,
 }
@@ -55,13 +59,25 @@ impl Mixing {
     pub(crate) async fn run(self: Arc<Self>) -> Result<(), Error> {
         let (mut blocks, mut jobs) = (self.ledger.subscribe(), JoinSet::new());
         let Driver { core, clock, .. } = self.driver.as_ref();
-        let mut cpu_sample = (Instant::now(), 0);
+        let (mut cpu_sample, mut has_room_for_pairs) = ((Instant::now(), 0), None);
+        let mut last_mixing = None;
         loop {
             let pass = Pass::begin();
             blocks.mark_unchanged();
             let (caught_up, now) = (self.driver.caught_up(), clock.now());
             let shuffle_rate = *self.shuffle_rate.lock();
-            let plan = core.plan(&Contact { shuffle_rate, ..core.contact(caught_up, now) }, now);
+            let sealed = Some(self.ledger.snapshot().progress).filter(|it| it.closed());
+            if let Some(sealed) = sealed.as_ref().filter(|_| has_room_for_pairs.is_none()) {
+                has_room_for_pairs = Some(self.make_room_for_pairs(sealed));
+            }
+            let contact = Contact {
+                shuffle_rate,
+                has_room_for_pairs: has_room_for_pairs == Some(true),
+                ..core.contact(caught_up, now)
+            };
+            // Before the seal the links are for intake, and the cores have time.
+            self.fetcher.fetch_hints_for(sealed.and(shuffle_rate));
+            let plan = core.plan(&contact, now);
             let progress = plan.progress;
             self.driver.carry_out(plan.effects);
             for (job, lane) in plan.start {
@@ -72,7 +88,9 @@ impl Mixing {
                         _ => None,
                     };
                     let work = move || {
-                        let pool = core.as_deref().or(mixing.pool(lane, &progress));
+                        let own = mixing.threads.for_second_job(lane);
+                        let pool =
+                            core.as_deref().or(own.as_ref()).or(mixing.pool(lane, &progress));
                         (mixing.do_job(&job, lane, pool, &progress), job)
                     };
                     spawn_blocking(work).await
@@ -87,6 +105,12 @@ impl Mixing {
             let is_mixing = has_begun && progress.ending().is_none();
             if is_mixing {
                 self.sample_cpu(&mut cpu_sample);
+                last_mixing = Some(Instant::now());
+            }
+            if progress.ending().is_some()
+                && last_mixing.take_if(|at| at.elapsed() > HINTS_LAST).is_some()
+            {
+                self.driver.files.hint_file().clear();
             }
             pass.breathe(PAUSE_FACTOR).await;
             let mut first = None;
@@ -104,15 +128,25 @@ impl Mixing {
         }
     }
 
+    fn make_room_for_pairs(&self, sealed: &Progress) -> bool {
+        let has_room = self.budget.has_room_for_pairs(sealed.round(), sealed.inputs());
+        if has_room {
+            self.worker.make_room_for_pairs();
+        }
+        has_room
+    }
+
     /// The threads that the jobs of `lane` share.
     fn pool(&self, lane: Lane, progress: &Progress) -> Option<&ThreadPool> {
         match lane {
             Lane::Short | Lane::Small(_) => None,
             // Early work gets only the time that intake leaves.
             Lane::Whole(_) if !progress.closed() => Some(&self.threads.spare),
-            Lane::Spare => Some(&self.threads.spare),
-            Lane::Whole(Queue::Making) => Some(&self.threads.bulk),
-            Lane::Whole(Queue::Checking) => Some(&self.threads.checking),
+            Lane::Spare | Lane::SecondSpare => Some(&self.threads.spare),
+            Lane::Whole(Queue::Making) | Lane::Second(Queue::Making) => Some(&self.threads.bulk),
+            Lane::Whole(Queue::Checking) | Lane::Second(Queue::Checking) => {
+                Some(&self.threads.checking)
+            }
         }
     }
 

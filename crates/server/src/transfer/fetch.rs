@@ -19,11 +19,13 @@ use parmix_protocol::{Blob, Held, Round, Task, chain::NodeId};
 use tokio::{
     sync::{Notify, Semaphore, mpsc, oneshot},
     task::{AbortHandle, JoinSet, spawn_blocking},
+    time::timeout,
 };
 
 use super::{
     PASS_HEADER,
     arriving::{Arriving, Piece},
+    hints,
     names::Names,
     pass_digest, tree,
 };
@@ -85,6 +87,9 @@ pub(crate) struct Fetcher {
     stores: Semaphore,
     first_failed_write: Mutex<Option<io::Error>>,
     received: Meter,
+    /// The bytes that this node's cores shuffle in a second, while it may ask for hints.
+    shuffle_rate: Mutex<Option<u64>>,
+    hint_downloads: Arc<Semaphore>,
     report: Box<dyn Fn(Happened) + Send + Sync>,
 }
 
@@ -128,6 +133,8 @@ impl Fetcher {
             stores,
             first_failed_write: Mutex::default(),
             received,
+            shuffle_rate: Mutex::default(),
+            hint_downloads: Arc::new(Semaphore::new(hints::BLOBS_AT_ONCE)),
             report: Box::new(drop),
         })
     }
@@ -151,6 +158,11 @@ impl Fetcher {
         let mut wanted = self.wanted.lock();
         (wanted.for_mix, wanted.probes) = (blobs, probes);
         self.wanted_changed.notify_one();
+    }
+
+    /// Has it ask for hints where the link is faster than cores with this `shuffle_rate`, or with `None` never.
+    pub(crate) fn fetch_hints_for(&self, shuffle_rate: Option<u64>) {
+        *self.shuffle_rate.lock() = shuffle_rate;
     }
 
     /// Fails every [`fetch`](Self::fetch) that would wait, from now on.
@@ -218,7 +230,7 @@ impl Fetcher {
         let (mut downloads, mut stores) = (JoinSet::new(), JoinSet::new());
         let (mut open, mut storing) = (BTreeMap::<Request, AbortHandle>::new(), BTreeSet::new());
         let ((deliver, mut deliveries), mut delivered) = (mpsc::unbounded_channel(), Vec::new());
-        let mut first_asked = BTreeMap::<Blob, (Task, Instant)>::new();
+        let mut first_asked = BTreeMap::<Blob, (Request, Instant)>::new();
         loop {
             let pass = Pass::begin();
             let (for_mix, others) = self.lacking(&storing);
@@ -231,7 +243,7 @@ impl Fetcher {
             open.extract_if(.., |it, _| !requests.contains(it)).for_each(|(_, task)| task.abort());
             first_asked.retain(|blob, _| wanted.contains(blob));
             for request in requests {
-                first_asked.entry(request.blob).or_insert_with(|| (request.task, Instant::now()));
+                first_asked.entry(request.blob).or_insert_with(|| (request, Instant::now()));
                 open.entry(request).or_insert_with(|| {
                     let (fetcher, deliver) = (self.clone(), deliver.clone());
                     downloads.spawn(async move {
@@ -253,7 +265,11 @@ impl Fetcher {
             delivered.extend(std::iter::from_fn(|| deliveries.try_recv().ok()));
             for blob in delivered.drain(..).filter_map(|it| self.take(it)) {
                 storing.insert(blob);
-                stores.spawn(self.clone().store_and_report(blob, first_asked.remove(&blob)));
+                let asked = first_asked.remove(&blob);
+                if let Some(hints) = asked.and_then(|(it, at)| self.hints_after(it, at.elapsed())) {
+                    downloads.spawn(hints);
+                }
+                stores.spawn(self.clone().store_and_report(blob, asked));
             }
             while let Some(stored) = first.take().or_else(|| stores.try_join_next()) {
                 storing.remove(&stored??);
@@ -262,6 +278,38 @@ impl Fetcher {
                 ended.or_else(|error| if error.is_cancelled() { Ok(()) } else { Err(error) })?;
             }
         }
+    }
+
+    /// The download of the hints of a blob that has come in `transfer`, if they are worth it. They come from the
+    /// peer that was first asked for the blob, which is nearly always its author. A proof has none, and the peer says so.
+    fn hints_after(
+        self: &Arc<Self>,
+        Request { peer, blob, task, .. }: Request,
+        transfer: Duration,
+    ) -> Option<impl Future<Output = ()> + use<>> {
+        self.shuffle_rate.lock().filter(|&rate| hints::are_worth_fetching(blob, transfer, rate))?;
+        if !matches!(task, Task::Shuffle { .. }) || !self.wanted.lock().mix_needs(blob) {
+            return None;
+        }
+        let (turn, this) = (self.hint_downloads.clone().try_acquire_owned().ok()?, self.clone());
+        Some(async move {
+            let _ = timeout(hints::PATIENCE, this.fetch_hints(peer, blob, task)).await;
+            drop(turn);
+        })
+    }
+
+    pub(super) async fn fetch_hints(
+        &self,
+        peer: NodeId,
+        blob @ Blob { digest, len }: Blob,
+        task: Task,
+    ) {
+        let Some(Endpoint { address, pass }) = self.endpoints.get(&peer) else { return };
+        let ask = |Range { start, end }: &Range<usize>| {
+            let url = format!("http://{address}/hints/{digest}?len={len}&first={start}&end={end}");
+            self.http.get(url).header(PASS_HEADER, pass)
+        };
+        hints::fetch(&self.files, blob, ask, |len| self.received.add(task.into(), len)).await;
     }
 
     /// Tells the core of a delivery, and returns its blob if that is now whole.
@@ -323,11 +371,11 @@ impl Fetcher {
     async fn store_and_report(
         self: Arc<Self>,
         blob: Blob,
-        first_asked: Option<(Task, Instant)>,
+        first_asked: Option<(Request, Instant)>,
     ) -> Result<Blob, Error> {
         let whole = Instant::now();
         self.store(blob).await?;
-        if let Some((task, asked)) = first_asked {
+        if let Some((Request { task, .. }, asked)) = first_asked {
             let (transfer_ms, store_ms) = (ms(whole - asked), ms(whole.elapsed()));
             (self.report)(Happened::Download { task, bytes: blob.len, transfer_ms, store_ms });
         }

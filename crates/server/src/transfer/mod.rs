@@ -4,9 +4,11 @@
 //! own, where they cannot hold up the board's votes. A pass only keeps strangers from using up a node's
 //! bandwidth; it protects no secret. A node asks for `/blobs/{digest}?len={bytes}&first={piece}&end={piece}`,
 //! and gets those pieces one after another, each with what it takes to check it (`tree.rs`).
+//! `/hints/{digest}?len={bytes}&first={byte}&end={byte}` gives part of that blob's hints, if the node has them (`hints.rs`).
 
 mod arriving;
 mod fetch;
+pub(crate) mod hints;
 mod names;
 mod serve;
 mod stored;

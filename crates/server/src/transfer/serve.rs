@@ -15,13 +15,16 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use hex::FromHex;
 use parking_lot::Mutex;
 use parmix_core::{Core, disk::Disk, peers::Pieces, tuning::download::REQUESTS_PER_PEER};
-use parmix_crypto::{Digest, sign::Signature};
+use parmix_crypto::{Digest, hints::HintStore, sign::Signature};
 use parmix_protocol::{Blob, Round, chain::NodeId};
 use serde::Deserialize;
 use tokio::task::spawn_blocking;
 
 use super::{PASS_HEADER, arriving::Arriving, pass_digest, stored::Stored, tree};
-use crate::{disk::Files, net::Quota};
+use crate::{
+    disk::Files,
+    net::{Permit, Quota},
+};
 
 const READ_BYTES: usize = 1 << 18;
 
@@ -51,7 +54,10 @@ pub(crate) fn router(core: Arc<Core>, files: Arc<Files>, arriving: Arc<Arriving>
     let (round, me) = (core.ledger().round().clone(), core.ledger().me());
     let passes = Mutex::default();
     let service = Arc::new(Service { core, round, me, files, arriving, stored, quota, passes });
-    Router::new().route("/blobs/{digest}", get(pieces)).with_state(service)
+    Router::new()
+        .route("/blobs/{digest}", get(pieces))
+        .route("/hints/{digest}", get(hints))
+        .with_state(service)
 }
 
 async fn pieces(
@@ -60,11 +66,7 @@ async fn pieces(
     extract::Query(Asked { len, first, end }): extract::Query<Asked>,
     headers: HeaderMap,
 ) -> Result<Response, StatusCode> {
-    let from = service.sender(&headers).ok_or(StatusCode::FORBIDDEN)?;
-    if !service.core.may_serve_peers() {
-        return Err(StatusCode::SERVICE_UNAVAILABLE);
-    }
-    let permit = Arc::new(service.quota.take(from).ok_or(StatusCode::SERVICE_UNAVAILABLE)?);
+    let permit = Arc::new(service.admit(&headers)?);
     let (blob, asked) = (Blob { digest, len }, first..end);
     if asked.is_empty() || end > Pieces::of(blob).count() {
         return Err(StatusCode::BAD_REQUEST);
@@ -88,7 +90,29 @@ async fn pieces(
     Ok(response(body_len(), reads, permit))
 }
 
+async fn hints(
+    State(service): State<Arc<Service>>,
+    extract::Path(digest): extract::Path<Digest>,
+    extract::Query(Asked { first, end, .. }): extract::Query<Asked>,
+    headers: HeaderMap,
+) -> Result<Response, StatusCode> {
+    let permit = service.admit(&headers)?;
+    if first >= end || !service.files.hint_file().read(digest, end, &mut []) {
+        return Err(StatusCode::NOT_FOUND);
+    }
+    let content = super::hints::read(service.files.clone(), digest, first..end);
+    Ok(response((end - first) as u64, content, permit))
+}
+
 impl Service {
+    fn admit(&self, headers: &HeaderMap) -> Result<Permit<NodeId>, StatusCode> {
+        let from = self.sender(headers).ok_or(StatusCode::FORBIDDEN)?;
+        if !self.core.may_serve_peers() {
+            return Err(StatusCode::SERVICE_UNAVAILABLE);
+        }
+        self.quota.take(from).ok_or(StatusCode::SERVICE_UNAVAILABLE)
+    }
+
     fn sender(&self, headers: &HeaderMap) -> Option<NodeId> {
         let (from, signature) = headers.get(PASS_HEADER)?.to_str().ok()?.split_once(' ')?;
         let (from, signature) = (NodeId(from.parse().ok()?), <[u8; 64]>::from_hex(signature).ok()?);

@@ -13,7 +13,7 @@ use parmix_core::{
     disk::{Disk, Note},
     peers::Pieces,
 };
-use parmix_crypto::{BatchId, ServerId};
+use parmix_crypto::{BatchId, ServerId, Step, hints::HintStore};
 use parmix_protocol::{Blob, Held, State, Task, chain::NodeId};
 use tempfile::TempDir;
 use tokio::net::TcpListener;
@@ -212,4 +212,24 @@ async fn a_fetch_of_a_blob_that_nobody_has_ends_with_its_round() {
     three.fetcher.close();
     assert!(matches!(waiting.now_or_never(), Some(Err(_))));
     assert!(matches!(three.fetcher.fetch(&lost).now_or_never(), Some(Err(_))));
+}
+
+#[tokio::test]
+async fn a_peer_gives_the_hints_that_it_has_and_no_byte_beyond_them() {
+    let three = Three::start().await;
+    let (blob, [own, holder, _]) = (three.held.blob, &three.files);
+    let hints = Vec::from_iter(three.bytes.iter().map(|byte| !byte));
+    [own, holder].iter().for_each(|files| files.hint_file().leave_room(0));
+    let task = Task::Shuffle { batch: BatchId(0), step: Step(0) };
+    three.fetcher.fetch_hints(NodeId(1), blob, task).await;
+    assert!(!own.hint_file().has(blob.digest));
+
+    assert!(holder.hint_file().reserve(blob.digest, hints.len()));
+    holder.hint_file().write(blob.digest, 0, &hints);
+    three.fetcher.fetch_hints(NodeId(1), Blob { len: 4 * blob.len, ..blob }, task).await;
+    assert!(!own.hint_file().has(blob.digest));
+
+    three.fetcher.fetch_hints(NodeId(1), blob, task).await;
+    let mut fetched = vec![0; hints.len()];
+    assert!(own.hint_file().read(blob.digest, 0, &mut fetched) && fetched == hints);
 }

@@ -130,3 +130,15 @@ fn early_work_is_kept_or_dropped_rightly_under_random_faults_and_lies() {
     println!("kept in {kept} runs, and dropped in {dropped}");
     assert!(kept > 0 && dropped > 0);
 }
+
+#[test]
+fn two_jobs_in_each_lane_keep_every_promise_under_random_faults_and_lies() {
+    let first = number("PARMIX_FIRST_SEED").unwrap_or(0);
+    let seeds = first..first + number("PARMIX_SEEDS").unwrap_or(30);
+    let rounds = seeds.flat_map(|seed| [random(seed), scenario(seed)]);
+    let reports =
+        play_all(&Vec::from_iter(rounds.map(|it| Scenario { has_room_for_pairs: true, ..it })));
+    assert!(
+        reports.iter().any(|report| report.ending == Some(Ending::Published) && is_kept(report))
+    );
+}
