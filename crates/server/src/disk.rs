@@ -17,6 +17,11 @@ use parmix_store::HintFile;
 
 use crate::{durable::write_durably, open_files::patiently, timeline::DiskTime};
 
+/// A shorter blob is read and hashed again in no time.
+const MIN_COPIED_BYTES: usize = 1 << 20;
+/// In a cache with room for fewer such blobs, a copy would only push another out.
+const COPIES_IN_CACHE: usize = 8;
+
 /// A [`Disk`] of one file for each blob, released shuffle and note.
 pub struct Files {
     blobs: PathBuf,
@@ -120,6 +125,21 @@ impl Files {
         });
     }
 
+    /// The copy in memory of a blob that is held. Its hash was checked, or computed from it.
+    pub(crate) fn cached(&self, blob: Blob) -> Option<Bytes> {
+        let cached = self.cache.lock().iter().find(|(it, _)| *it == blob).cloned();
+        cached.map(|(_, bytes)| bytes).filter(|_| self.holds(blob))
+    }
+
+    /// As [`Disk::write`], with no copy in memory.
+    pub(crate) fn store(&self, blob: Blob, bytes: &[u8]) -> io::Result<()> {
+        if !self.holds(blob) {
+            timed_write(&self.path(blob.digest), bytes).map_err(within(&self.blobs))?;
+            self.held.write().insert(blob.digest, blob.len);
+        }
+        Ok(())
+    }
+
     /// Notes that a peer has served a blob for which there is no room here.
     pub fn note_sighting(&self, blob: Blob) {
         self.sightings.lock().insert(blob);
@@ -219,22 +239,20 @@ impl Disk for Files {
     }
 
     fn read(&self, blob: Blob) -> Option<Bytes> {
-        let cached = self.cache.lock().iter().find(|(it, _)| *it == blob).cloned();
         let read = |path: &Path| {
             patiently(|| fs::read(path)).map(|bytes| (Blob::of(&bytes).digest, bytes.into()))
         };
-        match cached {
-            Some((_, bytes)) if self.holds(blob) => Some(bytes),
-            _ => DiskTime::count(|time| &mut time.read, || self.checked(blob, read)),
-        }
+        self.cached(blob)
+            .or_else(|| DiskTime::count(|time| &mut time.read, || self.checked(blob, read)))
     }
 
+    /// What a job has made is about to be sent to three peers, and read again by this server's next job.
     fn write(&self, blob: Blob, bytes: &[u8]) -> io::Result<()> {
-        if !self.holds(blob) {
-            timed_write(&self.path(blob.digest), bytes).map_err(within(&self.blobs))?;
-            self.held.write().insert(blob.digest, blob.len);
+        let worth_caching = MIN_COPIED_BYTES..=self.cache_bytes.load(Relaxed) / COPIES_IN_CACHE;
+        if worth_caching.contains(&bytes.len()) && !self.holds(blob) {
+            self.cache(blob, Bytes::copy_from_slice(bytes));
         }
-        Ok(())
+        self.store(blob, bytes)
     }
 
     fn hints(&self) -> Option<&dyn HintStore> {

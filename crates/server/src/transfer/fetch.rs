@@ -399,7 +399,7 @@ impl Fetcher {
         if self.wanted.lock().mix_needs(blob) {
             files.cache(blob, bytes.clone());
         }
-        if let Err(error) = spawn_blocking(move || files.write(blob, &bytes)).await? {
+        if let Err(error) = spawn_blocking(move || files.store(blob, &bytes)).await? {
             tracing::warn!(%error, "cannot write a blob to the disk");
             let copy = || io::Error::new(error.kind(), error.to_string());
             let mut wanted = self.wanted.lock();

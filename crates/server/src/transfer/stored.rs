@@ -39,15 +39,20 @@ impl Stored {
     }
 
     fn read_checked(&self, blob: Blob, pieces: Range<usize>) -> Option<Bytes> {
-        let file = File::open(self.files.path(blob.digest)).ok()?;
+        let source = match self.files.cached(blob) {
+            Some(bytes) => Source::Memory(bytes),
+            None => Source::File(File::open(self.files.path(blob.digest)).ok()?),
+        };
         let tree = self.trees.lock().entry(blob).or_default().clone();
-        let tree = tree.get_or_init(|| tree_of(&file, blob)).as_ref()?;
-        let mut proven = Vec::new();
+        let tree = tree.get_or_init(|| source.tree(blob)).as_ref()?;
+        let len = pieces.clone().map(|piece| tree::proven_len(blob, piece)).sum();
+        let mut proven = Vec::with_capacity(len);
         for piece in pieces {
             let start = proven.len();
             proven.extend(tree.path(piece));
-            append(&file, blob, piece, &mut proven)?;
-            if !tree::is_piece(blob, piece, proven.get(start..)?) {
+            source.append(blob, piece, &mut proven)?;
+            let is_unchecked = matches!(source, Source::File(_));
+            if is_unchecked && !tree::is_piece(blob, piece, proven.get(start..)?) {
                 return None;
             }
         }
@@ -55,19 +60,34 @@ impl Stored {
     }
 }
 
-fn tree_of(file: &File, blob: Blob) -> Option<Tree> {
-    let (count, mut bytes) = (Pieces::of(blob).count(), Vec::new());
-    let leaf = |piece| {
-        bytes.clear();
-        append(file, blob, piece, &mut bytes).map(|()| tree::leaf(blob, piece, &bytes))
-    };
-    // The only piece of a blob is the root, and no leaf.
-    let leaves = if count == 1 { 0..0 } else { 0..count };
-    leaves.map(leaf).collect::<Option<_>>().map(Tree::new)
+enum Source {
+    /// A copy whose hash has been checked.
+    Memory(Bytes),
+    File(File),
 }
 
-fn append(file: &File, blob: Blob, piece: usize, to: &mut Vec<u8>) -> Option<()> {
-    let (place, start) = (Pieces::of(blob).bytes(piece), to.len());
-    to.resize(start + (place.end - place.start) as usize, 0);
-    file.read_exact_at(to.get_mut(start..)?, place.start).ok()
+impl Source {
+    fn tree(&self, blob: Blob) -> Option<Tree> {
+        let (count, mut bytes) = (Pieces::of(blob).count(), Vec::new());
+        let leaf = |piece| {
+            bytes.clear();
+            self.append(blob, piece, &mut bytes).map(|()| tree::leaf(blob, piece, &bytes))
+        };
+        // The only piece of a blob is the root, and no leaf.
+        let leaves = if count == 1 { 0..0 } else { 0..count };
+        leaves.map(leaf).collect::<Option<_>>().map(Tree::new)
+    }
+
+    fn append(&self, blob: Blob, piece: usize, to: &mut Vec<u8>) -> Option<()> {
+        let Range { start, end } = Pieces::of(blob).bytes(piece);
+        match self {
+            Self::Memory(bytes) => to.extend_from_slice(bytes.get(start as usize..end as usize)?),
+            Self::File(file) => {
+                let had = to.len();
+                to.resize(had + (end - start) as usize, 0);
+                file.read_exact_at(to.get_mut(had..)?, start).ok()?;
+            }
+        }
+        Some(())
+    }
 }
