@@ -106,6 +106,9 @@ pub mod download {
 pub mod routes {
     /// Speeds within this factor of the usual one count as equal to it. Measurements differ that much.
     pub const SAME_SPEED: f64 = 1.45;
+    /// The same, for a phase two after early work in which each server begins two batches or more. One seat is then
+    /// an eighth of a server's work or less, and all wait for a server that has a seat too many.
+    pub const SAME_SPEED_WITH_MANY_SEATS: f64 = 1.15;
     /// No server counts as faster than this many times the usual one, which bounds the work that a liar attracts.
     /// With nine servers and T = 3, such a server is in eight committees of nine already.
     pub const MAX_SPEED: f64 = 2.0;

@@ -42,7 +42,14 @@ impl Routes {
         // Late batches are little work, but all of phase two waits for the last of them.
         let hurried = speeds.sparing_the_slow();
         for ((.., is_late, first_step), batches) in stages {
-            routes.plan(mix, batches, first_step, if is_late { &hurried } else { &speeds });
+            let after_early_work = batches
+                .first()
+                .map(|&batch| mix.track_of(batch).layout())
+                .filter(|layout| first_step.0 > 0 && layout.early_batches().len() > 0)
+                .map(|layout| Speeds::for_batches(progress, layout.batches().into()));
+            let speeds =
+                if is_late { &hurried } else { after_early_work.as_ref().unwrap_or(&speeds) };
+            routes.plan(mix, batches, first_step, speeds);
         }
         routes
     }
@@ -59,7 +66,8 @@ impl Routes {
         };
         let works = vec![Work { weight, is_decrypted: true }; layout.batches().into()];
         let seats = mix.phase_steps().into();
-        let mut routes = plan(&works, &Speeds::of(progress), seats, first_server);
+        let speeds = Speeds::for_batches(progress, works.len());
+        let mut routes = plan(&works, &speeds, seats, first_server);
         routes.iter_mut().for_each(|route| route.truncate(seats));
         routes
     }
@@ -264,6 +272,7 @@ impl Loads<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::tuning::routes::{SAME_SPEED, SAME_SPEED_WITH_MANY_SEATS};
 
     fn seats_of(stated: &[u32], batches: usize) -> Vec<usize> {
         let stated =
@@ -281,6 +290,25 @@ mod tests {
     #[test]
     fn seats_go_with_speed() {
         assert_eq!(seats_of(&[4, 4, 2, 2, 2, 1, 1, 1, 1], 9), [8, 8, 4, 4, 4, 2, 2, 2, 2]);
+    }
+
+    #[test]
+    fn with_many_seats_servers_that_are_a_quarter_slower_do_not_set_the_pace() {
+        let stated = [100, 72, 100, 100, 75, 110, 100, 80, 95];
+        let slowest = |same| {
+            let speeds = Speeds::within(same, &(0..).map(ServerId).zip(stated).collect(), 9, 3);
+            let routes = plan(&[Work { weight: 1000, is_decrypted: true }; 18], &speeds, 4, 0);
+            let seats = |server| routes.iter().filter(|route| route[..4].contains(&server)).count();
+            let times =
+                speeds.servers().zip(stated).map(|(it, speed)| 1000 * seats(it) as u32 / speed);
+            times.max().unwrap()
+        };
+        assert_eq!(slowest(SAME_SPEED), 111);
+        assert!(
+            slowest(SAME_SPEED_WITH_MANY_SEATS) <= 97,
+            "{}",
+            slowest(SAME_SPEED_WITH_MANY_SEATS)
+        );
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use parmix_crypto::ServerId;
 use parmix_protocol::Progress;
 
-use crate::tuning::routes::{MAX_SPEED, NO_SPEED, SAME_SPEED};
+use crate::tuning::routes::{MAX_SPEED, NO_SPEED, SAME_SPEED, SAME_SPEED_WITH_MANY_SEATS};
 
 /// Each server's speed, as a multiple of the (T+1)th highest. An honest server is at least as fast as that one.
 #[derive(Clone, Default)]
@@ -17,12 +17,29 @@ impl Speeds {
         Self::new(progress.speeds(), round.server_count(), round.threshold() - 1)
     }
 
+    /// The same, for a phase of so many large `batches`. Smaller differences count if there are seats enough to follow them.
+    pub(super) fn for_batches(progress: &Progress, batches: usize) -> Self {
+        let (servers, liars) = (progress.round().server_count(), progress.round().threshold() - 1);
+        let same = if batches >= 2 * servers { SAME_SPEED_WITH_MANY_SEATS } else { SAME_SPEED };
+        Self::within(same, progress.speeds(), servers, liars)
+    }
+
     pub(super) fn new(stated: &BTreeMap<ServerId, u32>, servers: usize, liars: usize) -> Self {
+        Self::within(SAME_SPEED, stated, servers, liars)
+    }
+
+    /// Speeds that differ from the usual one by less than the factor `same` count as equal to it.
+    pub(super) fn within(
+        same: f64,
+        stated: &BTreeMap<ServerId, u32>,
+        servers: usize,
+        liars: usize,
+    ) -> Self {
         let Some(unit) = usual(stated, servers, liars) else { return Self(vec![1.0; servers]) };
         let believed = |server| {
             let speed =
                 f64::from(stated.get(&ServerId(server)).copied().unwrap_or(0)) / f64::from(unit);
-            let is_same = speed < SAME_SPEED && speed * SAME_SPEED > 1.0;
+            let is_same = speed < same && speed * same > 1.0;
             if is_same { 1.0 } else { speed.clamp(NO_SPEED, MAX_SPEED) }
         };
         Self((0..servers as u16).map(believed).collect())
