@@ -169,11 +169,14 @@ const withoutErrorTexts = (code: string) =>
   code.replace(/(?<=new (Type|Range)?Error\()("[^"\\]*"|'[^'\\]*'|`[^`\\]*`)(?=[)+])/g, '""');
 
 /**
- * Drops the library's square root for any field, which takes four algorithms with it. Only a curve that has no root
- * of its own would call it, and Curve25519 has one.
+ * Empties the library's square root for any field, which takes four algorithms with it. Only a curve that has no root
+ * of its own would call it, and Curve25519 has one. The library checks that the method is there.
  */
 const withoutSquareRoots = (code: string) =>
-  code.replace(/\bsqrt\([\w$]+\)\{let [\w$]+=[\w$]+\.get\(this\);[^{}]*\}/, "");
+  code.replace(
+    /\bsqrt\([\w$]+\)\{let [\w$]+=[\w$]+\.get\(this\);[^{}]*\}/,
+    "sqrt(){throw Error()}",
+  );
 
 /** Drops the sentences that our own code gives to `ensure`, likewise. */
 function withoutEnsuredTexts(root: string, code: string): string {
