@@ -52,6 +52,63 @@ It has the kernel's repeats, Chromium's second try, a handshake at 45% of a memb
 So the pauses hardly matter, and they stay as the promise to slow devices needs them. The resets do: nineteen cost as much as a member. The door now accepts two for each handshake.
 What is still lost after the burst is handshakes on connections that a browser goes on making after its page has finished. Neither side can stop or recognise those.
 
+## Measured
+
+Single runs of the optimised debug build, on a host with a load of 150 to 400 from other work. So trust the counts and the CPU time more than the waits. "Before" is this morning's tree, and not 0.5.0.
+No run lost a timely ballot unless its row says so. None had the board's gathering of 100 ms yet.
+
+| all ports on one core (`bench/intake.py`) | connections a member | the ports' CPU, ms a member | result |
+|---|---|---|---|
+| before, 250 a second | 5.29 | 2.6 | p99 521 ms |
+| one connection and the hedge, 600 a second | 1.12 | 1.07 | p99 442 ms |
+| the same, 2,000 a second for 20 s | 10.4 | | counted 1,207 a second in the burst, and then 634 for 29 s |
+| **and two accepted for each handshake**, the same burst | 2.82 | | 1,788 in the burst, and then 977 for 4 s |
+| all changes, 1,400 a second up to the close | 5.38 | 0.7 | all counted, but the core was full, and p99 was 13 s |
+| 1,750 a second up to the close, with no allowance | 14.9 | | void, since the lab ran out of files; 4,898 were left out |
+
+The fourth row also has the cheaper requests below, and the shared first check. **The target of 1,750 a second is missed:** the core is full at about 1,400, and counts 1,600 to 1,900 from a queue. Ten times the capacity was only modelled.
+With `--port-core` the lab now has files for 20,000 waiting browsers. It had counted only those whom a fault keeps waiting.
+
+| other rows, at a smaller size | p50; p99; worst, ms | connections | |
+|---|---|---|---|
+| 400 phones a second for 40 s, 270 ms away, with the three busiest servers silent from 20 s; all on five cores | 540; 1,891; 2,202 | 1.86 | The target is 1,400 and 2,000. |
+| a meeting of 15,000 at 120 ms with its busiest server cut off; all on seven cores | 739; 5,737; 6,563 | 4.25 | Too few cores to say anything of the target. It has no run from before. |
+| 240 a second, 2% of packets lost | 332; 691; 1,204 | 1.35 | before: 350; 731; 1,588, with 6.42 |
+| 160 a second, under a flood of handshakes; all on five cores | 382; 876; 1,517 | 1.49 | before: void, with a median of 18 s and 1,610 left out |
+| five of eleven nodes silent for two minutes, from 18 s before the close, and 17,700 waiting | | 92 | All had receipts, 99.9% within 16 s of its end and the last after 23 s. The target is 15 s. The run was stopped before it was judged. |
+
+**The floor for a phone whose server falls silent** is 370 ms of hedge, 810 for a new connection and its request, and a block: about 1.4 s. One whose presence was not answered yet, or whose server said that it held the ballot, needs 300 ms more.
+In a run of 40 s those two kinds are several times commoner than in one of five minutes. The hedge was not measured apart from the one connection.
+
+**In the outage** 17,700 pages owe 40,000 requests a second. A server answers a repeated ballot within a second and keeps the connection, but only while its table has room, and with 20,000 files the table has 6,666 places. So most requests still cost a handshake.
+
+## Where the port's time goes
+
+Shares of the ports' samples in `perf`, at 600 a second. The second run was on a busier host, and was void for late browsers.
+
+| | with one connection | with all changes |
+|---|---|---|
+| kernel, a quarter of which is the browser's side of loopback | 25% | 32% |
+| the allocator | 15% | 17% |
+| TLS: cryptography; the rest | 12%; 4% | 11%; 4% |
+| checks of ballots and presences | 9% | 4% |
+| tokio; hyper; axum | 7%; 7%; 4% | 7%; 7%; 3% |
+| asking the board for its whole health at each request | 1.2% | 0.2% |
+| summing the lengths of 64 cached blocks for each new one | 0.9% | 0 |
+| five layers of middleware, and now three | 1.7% | 1.3% |
+
+The last three rows are each one change's own gain, and together they are lost in the noise: the ports took 0.64 of a core in both runs. The profile is flat, since nine processes take turns on one core with cold caches.
+**The roofline** is TLS's cryptography and the kernel, about 0.4 ms or 2,500 a second.
+
+`preflight` gives 2,900 a second for each core with three servers down, if members spread evenly. The runs give 0.29 ms a member for such a server, or 2,750 at four fifths of a core. Its figures for the disk and the link are worked out, and were not held against a run.
+
+## Next
+
+1. The allocator. Most of its time is in the large bins, for hyper's and rustls's buffers.
+2. A server that restarts must wait through a calm before its word. So a page that has heard "I hold it" could come back to that server once in a calm, and not in each half period. That would cut the load in a long outage sevenfold, and needs the model first.
+3. The lab's browsers still send no probes, and connect within 200 ms of a cut's end. Real ones make fewer connections, and later.
+4. A page that was built for another vote still costs T + 2 connections. The assurances could serve `GET /v1/opening` too.
+
 ## Tests that changed
 
 | was | is | why it is as strict |
