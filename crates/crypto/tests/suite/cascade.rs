@@ -66,6 +66,43 @@ fn true_shuffles_pass_and_a_changed_column_at_any_step_does_not() {
     }
 }
 
+/// Long sums take other paths than short ones, and only a cascade gives them weights of 206 bits.
+#[test]
+fn a_long_cascade_holds_and_a_tag_that_the_next_server_takes_off_again_is_found() {
+    const LONG: usize = 6100;
+    let (world, secrets) = (World::of_width(1), Secrets::honest(LONG));
+    let generators = Generators::hashed(LONG / 16);
+    let cascade = |tags: [Point; 3]| {
+        let (mut steps, mut input) = (Steps::new(), world.batch(2).repeat(LONG / 2));
+        for (step, tag) in tags.into_iter().enumerate() {
+            let slot = Slot { step: Step(step as u16), ..SLOT };
+            let mut statement = Statement::new(slot, world.key(), input, &secrets);
+            // Each shuffle moves a row up by one.
+            statement.output = shifted(&statement.output, 2 * (LONG - 1 - step) + 1, tag);
+            input = statement.output.clone();
+            let proof = statement.prove(&secrets, &generators, None);
+            steps.push((statement, proof));
+        }
+        steps
+    };
+    let none = Point::default();
+    let [honest, tagged] = [[none; 3], [G, -G, none]].map(cascade);
+    assert!(honest[2].0.output == tagged[2].0.output);
+    assert_eq!(verdict(&honest, [0xff; 16]), Ok(()));
+    assert_eq!(verdict(&tagged, [0xff; 16]), Err(Error::Proof));
+}
+
+#[test]
+fn a_coin_of_zeros_does_not_let_a_server_replace_every_ballot() {
+    let (world, mut steps) = (World::small(), Vec::new());
+    add_honest(&mut steps, &world);
+    // Dalek's inverse of zero is zero, which would make the second input's sums those of identity points.
+    let secrets = Secrets::honest(ROWS);
+    let blank = Statement::new(SLOT, world.key(), vec![0; 96 * ROWS], &secrets).output;
+    add(&mut steps, &world, &secrets, |_| blank.clone());
+    assert_eq!(verdict(&steps, [0; 16]), Err(Error::Proof));
+}
+
 #[test]
 fn a_false_shuffle_that_fails_only_one_equation_is_not_hidden_by_the_next() {
     let world = World::small();

@@ -174,6 +174,19 @@ fn tiny_prime_and_chunk_edge_sizes_work() {
     }
 }
 
+/// A second share of one batch would convict its server.
+#[test]
+fn each_of_nine_servers_has_one_share_that_serves_in_all_126_quorums() {
+    let world = World::new(setup(ROUND, 9, 3, 1));
+    let batch = world.batch(9);
+    let shares = Vec::from_iter((0..9).map(|server| (server, share(&world, server, &batch))));
+    for members in (0..1_u16 << 9).filter(|members| members.count_ones() == 4) {
+        let quorum = shares.iter().filter(|(server, _)| members >> server & 1 == 1);
+        let plaintexts = combine(&world, &batch, &Vec::from_iter(quorum.cloned()));
+        assert_eq!(plaintexts, Ok(world.decrypt(&batch)), "{members:09b}");
+    }
+}
+
 #[test]
 fn a_quorum_whose_coefficients_are_no_small_integers_works() {
     let world = World::new(setup(ROUND, 64, 7, 1));

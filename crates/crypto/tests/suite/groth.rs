@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use parmix_crypto::{
-    Error, Step, hazmat,
+    BatchId, Error, Step, hazmat,
     shuffle::{self, Shuffled, Slot},
 };
 use rayon::prelude::*;
@@ -111,6 +111,43 @@ fn a_prover_that_starts_again_draws_every_nonce_afresh_and_sends_only_its_last_t
         retries += failed;
     }
     assert!(retries > 12, "{retries}");
+}
+
+/// One slot in 130,000 fails its first try at this size. This one was found by trying batch numbers, and a new protocol version needs another.
+#[test]
+fn a_server_whose_real_masks_fail_once_sends_its_second_try_on_any_number_of_threads() {
+    let (world, slot) = (World::of_width(1), Slot { batch: BatchId(1_017_289), ..SLOT });
+    let (key, input) = (world.key().clone(), world.batch(1021));
+    let [made, again] = [1, 5].map(|threads| {
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
+        pool.install(|| shuffle::shuffle(&slot, &key, &secret(1), &input).unwrap())
+    });
+    assert!(made == again);
+    let statement = Statement { slot, key, input, output: made.output };
+    assert_eq!(statement.verify(&made.proof), Ok(()));
+    let proof = Proof::read(&statement, &made.proof);
+    assert_eq!(statement.failing(&proof, &statement.generators()), []);
+
+    let mut private = statement.start().private(&secret_bytes(1));
+    private.draw(b'a');
+    private.draw(b'r');
+    // Whoever has the masks of a proof finds each row's challenge by subtraction.
+    let e = BTreeSet::from_iter(statement.challenges(&proof).e.iter().map(Scalar::to_bytes));
+    let rows_opened_by = |number| {
+        let masks = first_nonces(&statement, &private, number, 155).0;
+        let unmasked = proof.sigma.iter().zip(masks).map(|(sigma, mask)| sigma - mask);
+        unmasked.filter(|challenge| e.contains(challenge.as_bytes())).count()
+    };
+    assert_eq!([0, 1].map(rows_opened_by), [0, e.len()]);
+}
+
+/// The prover commits to only as many bytes of a row's number as it needs, and a full batch needs three.
+#[test]
+fn rows_whose_numbers_need_three_bytes_are_proved() {
+    let world = World::of_width(1);
+    let (key, input) = (world.key(), world.batch(2).repeat((1 << 15) + 1));
+    let Shuffled { output, proof } = shuffle::shuffle(&SLOT, key, &secret(1), &input).unwrap();
+    assert_eq!(shuffle::verify(&SLOT, key, &input, &output, &proof), Ok(()));
 }
 
 /// Without the retry, a large response would point to a large challenge, and so to its row.
