@@ -8,6 +8,7 @@ mod decoders;
 mod decrypt;
 mod encoding;
 mod groth;
+mod hints;
 mod keygen;
 mod malformed;
 mod model;

@@ -219,6 +219,18 @@ fn a_proof_made_from_the_specification_is_accepted() {
     }
 }
 
+/// Old records verify for good, and no server makes their proofs any more.
+#[test]
+fn old_proofs_are_accepted_with_each_number_of_blocks() {
+    let world = World::of_width(1).of_version_3();
+    for rows in [1, 2, 191, 192, 258, 321, 385, 449, 511, 512, 519] {
+        let secrets = Secrets::honest(rows);
+        let statement = Statement::new(SLOT, world.key(), world.batch(rows), &secrets);
+        let proof = statement.prove(&secrets, &statement.generators(), None);
+        assert_eq!(statement.verify(&proof.bytes()), Ok(()), "{rows} rows");
+    }
+}
+
 #[test]
 fn a_false_shuffle_that_fails_only_one_equation_is_refused() {
     for world in worlds() {
