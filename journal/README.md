@@ -140,6 +140,8 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [batch-count](batch-count.md): more batches than servers gain nothing, and why not even after deaths
 - [scaling-with-servers](scaling-with-servers.md): what stopped a server's work falling as 1/M, and what still does
 - [groths-argument](groths-argument.md): short masks and a retry halve the prover, for 4 bytes a row
+- [review-of-groths-argument](review-of-groths-argument.md): a second reading, what enforces each condition, and why the old prover may go
+- [review-of-the-speed-tests](review-of-the-speed-tests.md): which changed tests are weaker than before, and a reading of the vote log
 - [fewer-products](fewer-products.md): shares that no quorum divides, one sum for each layer, scalars in lanes; and why the CPU is not halved
 - [steps-not-taken-in-the-mix](steps-not-taken-in-the-mix.md): doubled points, masks made ahead and limbs of 52 bits, as patches
 - [relayed-proof](relayed-proof.md): one proof for a whole phase, measured as a prototype, and why it is off

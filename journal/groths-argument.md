@@ -1,6 +1,6 @@
 # Groth's argument proves a shuffle twice as fast
 
-2027-01-10. In force from version 5. It replaces [Bayer and Groth's](shuffle-proof.md), with [its blocks](shuffle-blocks.md), which older records keep. **No independent reader has attacked it yet.**
+2027-01-10. In force from version 5. It replaces [Bayer and Groth's](shuffle-proof.md), with [its blocks](shuffle-blocks.md), which older records keep. [A second reading](review-of-groths-argument.md) found no fault in it. **No cryptographer has reviewed it.**
 
 ## The problem
 
