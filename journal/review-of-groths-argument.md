@@ -13,11 +13,11 @@ The reader remembers the same range check from the paper, and a remark that a no
 So the [notes](../crates/crypto/src/shuffle/notes.md) were worked through again, and compared line by line with the Rust, the Python and the specification. All four agree.
 The notes ask whether another argument may stand in for Groth's known content. It may: steps 3 to 5 use only that `a` and `σ − μ` are what they should be.
 
-## The one gap (1030)
+## The one gap, mended (1030)
 
 The self-test at start-up ran none of the three operations on scalars in lanes. With one constant of theirs spoiled, a process started, and made a proof that failed.
 A server on such a machine would be blamed. Restored without its journal on a sound one, it would also answer other challenges with the same nonces.
-[The patch](patches/self-test-of-lanes.patch) stops that process at its start. It outdates the committed WebAssembly's hash of the sources, so it goes with a `make wasm`.
+The self-test now runs them, and that process stops at its start. The constant was spoiled by hand, and no mutation keeps it.
 
 ## The conditions of the design's review
 

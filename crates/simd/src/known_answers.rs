@@ -5,7 +5,7 @@ use curve25519_dalek::{
     constants::{ED25519_BASEPOINT_POINT, RISTRETTO_BASEPOINT_POINT},
 };
 
-use crate::{Backend, SecretWeights, Word, taint};
+use crate::{Backend, ScalarVector, SecretWeights, Word, taint};
 
 /// Enough points to fill every lane, and to leave a vector partly empty.
 const COUNT: usize = 11;
@@ -19,6 +19,21 @@ const EXPECTED: Word = [
 pub fn hold(backend: Backend) -> bool {
     answers(backend).is_some_and(|answers| fingerprint(&answers) == EXPECTED)
         && edwards_sums_hold(backend)
+        // Only a prover has scalars in lanes, and no browser proves.
+        && (cfg!(target_family = "wasm") || scalars_hold(backend))
+}
+
+fn scalars() -> Vec<Scalar> {
+    std::iter::successors(Some(Scalar::from(3_u8).invert()), |s| Some(s * s)).take(COUNT).collect()
+}
+
+/// `Σ s·(s − s²)`, in lanes and by dalek.
+fn scalars_hold(backend: Backend) -> bool {
+    let scalars = scalars();
+    let lanes = ScalarVector::from(scalars.as_slice());
+    let squares = backend.scalar_products(&lanes, &lanes);
+    let differences = backend.combine_scalars(&[Scalar::ONE, -Scalar::ONE], &[&lanes, &squares]);
+    backend.dot_scalars(&[(&lanes, &differences)]) == scalars.iter().map(|s| s * (s - s * s)).sum()
 }
 
 /// `Σₖ k·B` over `k = 1..=COUNT`, with weights that do or do not cancel it.
@@ -36,10 +51,9 @@ fn edwards_sums_hold(backend: Backend) -> bool {
     (vanishes(rest), vanishes(rest + 1)) == (Some(true), Some(false))
 }
 
-/// Runs every operation on fixed input.
+/// Runs every operation on points with fixed input.
 fn answers(backend: Backend) -> Option<Vec<Word>> {
-    let scalars = std::iter::successors(Some(Scalar::from(3_u8).invert()), |s| Some(s * s));
-    let scalars = Vec::from_iter(scalars.take(COUNT));
+    let scalars = scalars();
     let encode = |point: &RistrettoPoint| point.compress().0;
 
     let table = backend.table(&RISTRETTO_BASEPOINT_POINT);
@@ -75,6 +89,6 @@ fn fingerprint(words: &[Word]) -> Word {
 fn every_backend_gives_the_known_answers() {
     for backend in Backend::detect() {
         assert_eq!(fingerprint(&answers(backend).unwrap()), EXPECTED, "{backend:?}");
-        assert!(edwards_sums_hold(backend), "{backend:?}");
+        assert!(edwards_sums_hold(backend) && scalars_hold(backend), "{backend:?}");
     }
 }
