@@ -20,7 +20,8 @@ One lost ballot voids the vote, and a delay within the allowance does not. So ea
 | Drop `through` altogether | On paper. It is the shortest rule, but on a large roll a page renews at one server. A liar that stops relaying for a sixteenth of the open pages would then cause a calm of 30 s, and move the cutoff. That breaks P22 |
 | Drop it from the cutoff on | **Built.** By then a liar's pages have cast or left at honest servers, so whoever is still silent is cut off or gone. Before the cutoff `through` still decides whether a calm is due |
 | The same, with abandonment fixed at one in 16 | On paper. In the test with two pages in ten abandoned, each 6 s has 12 silent and explains 9. That vote would have waited 13 minutes |
-| Allow twice the vote's own rate, from one in 16 to one in 2 | **Built.** That test still seals at once, and a cut of three in ten now holds the seal |
+| Allow twice the vote's own rate, from one in 16 to one in 2 | Built first, as the mean over the rest of the vote. **It lost ballots (bug 1013).** The independent tester cut off three members in ten, and killed every node 21 s later. All open pages were then silent for a moment, the rate looked eight times as high, the first group was explained and forgotten, and 64 timely ballots had no receipt |
+| The same, from the best quarter of the spells of 6 s | **Built.** An outage spoils two spells, so it cannot explain another. The test with two in ten abandoned still seals at once, and a cut of three in ten holds the seal |
 | Keep a group for good unless it comes back | The old rule for a group of which over half gave up. An outage in the morning then costs the whole allowance at night |
 | Give a group up once others have got through, at half the earlier rate | On paper. After an outage at the peak, that rate may never come again |
 | Give one up for every 16 inputs, once the group has had what it buys | **Built.** Inputs are final, so liars cannot feign them. A trickle of 1% at 111 members a second needs 132 minutes to outnumber 550 |

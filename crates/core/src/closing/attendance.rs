@@ -3,16 +3,17 @@
 //! Pages are abandoned all the time, one by one and among others that finish. An outage looks different: many more than
 //! usual fall silent together.
 
-use std::{
-    collections::HashMap,
-    ops::{Range, RangeInclusive},
-};
+use std::{collections::HashMap, ops::Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parmix_crypto::MemberId;
 use parmix_protocol::presence::{Attendance, FRESH_MS, LAPSE_MS, RENEW_MS};
 
-use super::{Period, timers::MISSING_FOR_ALLOWANCE};
+use super::{
+    Period,
+    abandonment::{Abandonment, MOST_FINISHED},
+    timers::MISSING_FOR_ALLOWANCE,
+};
 
 /// What is heard this soon after a presence may have been on its way already.
 const IN_FLIGHT_MS: u64 = 1000;
@@ -20,9 +21,6 @@ const IN_FLIGHT_MS: u64 = 1000;
 const TOGETHER_MS: u64 = RENEW_MS + IN_FLIGHT_MS;
 /// Members who were heard within this time get through now. Counted for longer, a trickle would hide an outage.
 const LATELY_MS: u64 = 20_000;
-/// One silent page is put down to abandonment for so many that finish beside it: the most in a vote where pages are
-/// seldom abandoned, and the fewest where they often are.
-const FINISHED_PER_ABANDONED: RangeInclusive<usize> = 2..=16;
 /// So many pages can lose their network together for no reason but that they share a room.
 const TOO_FEW: usize = 3;
 /// Beyond this many members, a ballot that follows no presence is not noted. So many outnumber any group.
@@ -92,9 +90,7 @@ pub(crate) struct Attendees {
     seen: HashMap<MemberId, Seen>,
     /// Whether anyone may be unfinished. If not, ballots need not be noted.
     expects_anyone: bool,
-    /// Of the members who are no longer in `seen`, how many finished and how many never did.
-    past_finished: usize,
-    past_abandoned: usize,
+    abandonment: Abandonment,
 }
 
 impl Attendees {
@@ -173,6 +169,11 @@ impl Attendees {
                 seen.is_finished = true;
             }
         }
+        self.abandonment.note(now_ms.saturating_sub(LATELY_MS), now_ms, |spell| {
+            let heard = || self.seen.values().filter(|seen| spell.contains(&seen.heard_ms));
+            let finished = heard().filter(|seen| seen.is_finished).count();
+            (finished, heard().count() - finished)
+        });
         let silent = self.note_lapses(vote, now_ms);
         let groups = self.missing_groups(&silent, vote, now_ms);
         self.forget_all_but(&groups, now_ms);
@@ -227,25 +228,18 @@ impl Attendees {
         });
         let heard = self.sorted_times(|seen| Some(seen.heard_ms));
         let direct = self.sorted_times(|seen| Some(seen.direct_ms));
-        let is_finished = |seen: &&Seen| seen.is_finished && seen.heard_ms < silent_before_ms;
-        let all_finished = self.past_finished + self.seen.values().filter(is_finished).count();
-        let all_silent = self.past_abandoned + silent.len();
+        let per_abandoned = self.abandonment.finished_per_silent();
 
         let mut groups = Vec::new();
         for lapse in lapses {
             let since_ms = lapse.heard_ms;
             let in_group = count(&silent, &together(since_ms));
-            // Twice the rate of abandonment in the rest of the vote is still usual.
-            let per_abandoned = (all_finished.saturating_sub(lapse.finished_before))
-                .checked_div(2 * (all_silent - in_group))
-                .unwrap_or(usize::MAX)
-                .clamp(*FINISHED_PER_ABANDONED.start(), *FINISHED_PER_ABANDONED.end());
             let finished = lapse.finished_beside + count(&back, &together(since_ms));
             let mut members = in_group.saturating_sub(finished / per_abandoned + TOO_FEW);
             if now_ms > since_ms + bought_ms(members, allowance_ms) {
                 // They have had their time, if others could vote in it.
                 let later = inputs.saturating_sub(lapse.inputs);
-                members = members.saturating_sub(later / FINISHED_PER_ABANDONED.end());
+                members = members.saturating_sub(later / MOST_FINISHED);
             }
             if members == 0 {
                 continue;
@@ -274,16 +268,8 @@ impl Attendees {
         };
         self.seen.retain(|_, seen| {
             // Members stay until no replay would be fresh. By then every group that they could be in is settled.
-            let stays = now_ms <= seen.heard_ms + 2 * FRESH_MS
-                || seen.lapse.is_some_and(|lapse| is_in_a_group(lapse.heard_ms));
-            if !stays {
-                *(if seen.is_finished {
-                    &mut self.past_finished
-                } else {
-                    &mut self.past_abandoned
-                }) += 1;
-            }
-            stays
+            now_ms <= seen.heard_ms + 2 * FRESH_MS
+                || seen.lapse.is_some_and(|lapse| is_in_a_group(lapse.heard_ms))
         });
         self.expects_anyone = self.seen.values().any(|seen| !seen.is_finished);
     }

@@ -11,6 +11,7 @@
 //!
 //! Nothing here knows of single ballots. The [`ledger`](crate::ledger) keeps those, and refuses late ones.
 
+mod abandonment;
 mod attendance;
 mod extensions;
 mod late_opening;

@@ -235,6 +235,38 @@ fn an_outage_of_some_members_is_seen_though_the_rest_keep_coming_and_abandoned_p
     }
 }
 
+/// Ten members come in each second, and each stays for four. Three in ten are cut off for good. Later all the others'
+/// open pages fall silent for a while, with or without a restart of every server.
+#[test]
+fn a_second_outage_does_not_explain_the_silence_of_those_whom_the_first_cut_off() {
+    for restarts in [false, true] {
+        let mut net = net_before(45_000, 700);
+        for moment in 0..340_u32 {
+            let is_cut = |member: &u32| moment >= 100 && member % 10 < 3;
+            for (member, attendance) in [(Some(moment), Here), (moment.checked_sub(40), Left)] {
+                if let Some(member) = member.filter(|member| !is_cut(member)) {
+                    let said = presence(&net, member, net.now_ms, attendance);
+                    assert_eq!(give(&net, (member % 9) as u16, &said), Ok(true));
+                }
+            }
+            net.run_until(net.now_ms + 100, &ALL);
+        }
+        tell(&mut net, 400..700, Here, &ALL[..9]);
+        for node in ALL.into_iter().filter(|_| restarts) {
+            let disk = net.disks[usize::from(node)].clone();
+            net.node(node).core.save_presence().save(disk.as_ref()).unwrap();
+            net.restart(node);
+        }
+        net.run_until(CLOSE, &ALL);
+        for member in (300..340).filter(|member| member % 10 >= 3).chain(400..700) {
+            let left = presence(&net, member, net.now_ms, Left);
+            assert_eq!(give(&net, (member % 9) as u16, &left), Ok(true));
+        }
+        net.run_until(C + 1000, &ALL);
+        assert!(missing(&net, 0).is_some(), "restarts: {restarts}");
+    }
+}
+
 #[test]
 fn members_who_reach_only_liars_do_not_hide_an_outage() {
     let mut net = net();
