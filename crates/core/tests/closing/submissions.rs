@@ -230,6 +230,8 @@ fn a_rival_that_liars_spread_first_does_not_hide_the_ballot_that_a_server_accept
 #[test]
 fn a_full_server_says_busy_and_a_hoard_does_not_crowd_out_what_it_accepted() {
     let Quotas { own, peer } = Quotas::of(Net::new(1).play.round());
+    let len = Submission::len(Net::new(1).play.round());
+    assert_eq!([own, peer], [4 << 20, 6 << 20].map(|bytes| bytes / len));
     let block_len = BASE_BLOCK_BYTES / (Submission::len(Net::new(1).play.round()) + ENTRY_OVERHEAD);
     let mut net = Net::new((own + peer) as u32);
     let members = (0..(own + peer) as u32 + 2).into_par_iter();
