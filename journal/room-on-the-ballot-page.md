@@ -20,4 +20,8 @@ With the features, the page was still 66,642 bytes, by Node's zlib. Two more ste
 | **No square root for any field,** which the curve library has and never calls for this curve | 517 |
 | Not taken: dropping methods that nothing names; one prefix for each group of keys; `pure_getters` | 180; 140; 100 |
 
+The first try removed the square root's method, and the page then failed as it loaded, since the library checks that it is there. No unit test ran a built script. One does now.
+
+With the assurances too, the page has about 110 bytes left. The next lever is the list of keys, at 1,100 bytes.
+
 gzip's window is 32 kB, so twins that stood far from their sentences were stored in full. The build merges them (`web/scripts/wordings.ts`), and the page picks one side (`member/twins.ts`). The files of words that translators edit are unchanged.

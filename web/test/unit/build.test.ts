@@ -3,6 +3,7 @@ import { cpSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
+import { runInThisContext } from "node:vm";
 import { gzipSync } from "node:zlib";
 import openapi from "../../../docs/openapi.json";
 import { WEB, build } from "../../scripts/pages.ts";
@@ -50,6 +51,13 @@ test("each of the members' strings is in some page", () => {
     Object.keys(memberWords).filter((key) => !isIn(key)),
     [],
   );
+});
+
+test("the libraries still load after the build has trimmed them", () => {
+  for (const name of ["ballot.html", "checker.html"]) {
+    const script = /<script type="module">([^]*?)<\/script>/.exec(read("dist", name))![1]!;
+    assert.throws(() => runInThisContext(script), /(navigator|document) is not defined/, name);
+  }
 });
 
 test("every build stores a draft's order under the same name", () => {
