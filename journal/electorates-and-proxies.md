@@ -17,6 +17,15 @@ The bodies then approve them with the vote, the round's id covers them, and a pa
 
 Intake does a binary search of the runs, and nothing in a round without them. A series carries the list in its template, so it is fixed for the meeting. Admitting late arrivals needs a power of the chair or the desk over the electorate, which would also let them shape a crowd. We did not build that.
 
+A meeting of 300 delegates, of whom 200 voted, took no longer on a large roll. These are two votes each, on five nodes that shared three cores of a busy host, with the dev build. The close includes its notice and the closing period.
+
+| roll | `series.json` | `propose` | from the call to the first receipt | from `chair close` to the verified result |
+|---|---|---|---|---|
+| 300 | 4.2 kB | 0.1 s | 0.8 and 0.7 s | 9.2 and 9.5 s |
+| 240,000 | 6.0 kB | 0.8 s | 0.7 and 0.7 s | 8.9 and 8.8 s |
+
+Of 40 respellings of a list of proxies, 23 were accepted and 17 refused, among them ids with a decimal point or an exponent. That run looked only at whether `propose` took the file.
+
 `propose` turns ids into slots from the desk's own files and its copy of the changes, with no node. A cached file of slots was dropped, since it could go stale against the list.
 
 ## A holder's code is a second key to the member's slot
