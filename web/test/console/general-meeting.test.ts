@@ -171,6 +171,12 @@ test("a meeting with weights, votes in advance, delegates and proxies loses a se
   // Six of eight are in favour, but only four of the investors' seven votes.
   await compare("agm", { ...inAdvance, 4: "Yes", 11: "No" }, "Lost");
   await inspect(page, "console-double-majority");
+  const { servers } = JSON.parse(readFileSync(join(office.dir, "agm/manifest.json"), "utf8"));
+  const onlooker = (await device(t, browser, bodies.origins, DESKTOP)).page;
+  await onlooker.goto(`${servers[0].url}/`);
+  for (const reader of [onlooker, trust]) await sees(reader, /4 of 7.*Investors, by weight/);
+  await inspect(onlooker, "public-double-majority");
+  await onlooker.close();
 
   await officer.ok("POST", "votes", { title: "Floor", is_meeting: true, after: "agm" });
   await configure("floor", {
