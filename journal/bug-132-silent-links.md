@@ -20,3 +20,6 @@ Bug 84's case with 2% loss still catches up, within 10 s of the restart.
 No timer can mend that. A line that has paused once and then says nothing for 4 s may be lossy, and must be kept (`a_line_that_has_been_slow_may_pause_for_almost_five_seconds`), or forgotten, and must be dropped.
 Until then the node has seen the same of both. Nor would a trial call tell them apart, since a new connection works at once on a lossy line too. It takes two connections to one peer, and so a change to the network library.
 Meanwhile the slow line has the benefit: dropping it can keep a node from ever catching up, and keeping a dead one costs a second.
+
+**Looked at again on 2027-01-10, and left open.** One way needs no second connection in the library: our own sockets, which lie under it, could count the bytes of each direction and resume the stream on a new connection.
+Dropping a link would then cost nothing, and 3 s would do for all. It needs a resumption that a stranger cannot forge, and a copy of the bytes in flight. It was not built.

@@ -42,11 +42,27 @@ In the simulation, with 11 nodes 40 ms apart, and work that costs no time (`simu
 
 So slow disks never set the others' pace: reputation already skipped those leaders.
 
+On real processes: four servers and a witness on four cores of a crowded host, 40 ms apart, in the test profile, with the lab's `slow-disk` on all five. "After" has this change and [larger blocks](larger-blocks.md), and not yet the cheaper ballots or the shorter gathering.
+At 500 a second no block is large, so those rows are this change alone. Runs were in turn.
+
+| ballots a second | added to each sync | runs | receipts at p50, before | after | the worst p99, before | after |
+|---|---|---|---|---|---|---|
+| 500 | 0 | 2 | 193 to 199 ms | 195 to 203 | 333 ms | 345 |
+| 500 | 10 ms | 3 | 344 to 386 | 253 to 293 | 625 | 417 |
+| 500 | 40 ms | 3 | 1,121 to 1,152 | 530 to 541 | 2,284 | 998 |
+| 5,000 | 0 | 1 | 186 | 185 | 255 | 259 |
+| 5,000 | 40 ms | 1 | 3,192 | 588 | 7,491 | 1,140 |
+
+**With quick disks it gains nothing,** in time or in CPU. So if the slow receipts on separate machines did not come from syncs or full blocks, this does not mend them.
+Two more runs at 5,000, one of each program, did not end within 100 s, and were made again. In the new program's, all five nodes crawled from the second second on. In the old one's, which came next, even the lab's encrypting took three times as long.
+Other work had priority on those cores, which is the likely cause, and is not proved.
+
 **The roofline** is two syncs a view, the leader's and a voter's, and we are at four. A vote usually finds a sync under way, for a certificate or for the vote before, and waits for that and then for its own.
 Two ways remain, and neither was built. Syncs side by side would let a power cut tear a record that is not the last. Not syncing for certificates would let the blocks' file get ahead of every journal, unless a start took its last finalization from that file.
 
-## Power cuts
+## Upgrades and power cuts
 
+- A case upgrades nodes of 0.5.0 one at a time, so that their peers would notice a lost vote. 0.4.0 has the same library, and was not run.
 - The simulation cuts the power with votes in the outbox (`power_cuts_on_slow_disks_make_no_node_contradict_itself`), and at every step of the log.
 - Real nodes ran on a FUSE file system that loses or tears what was not synced, with syncs of up to 40 ms. The outside checker speaks only version 4, so the lab was client and judge.
   In a vote of 3,000 there were 95 cuts, 7 times of all eleven. Every promise held, and no journal was called damaged, old or lost.
@@ -55,5 +71,7 @@ Two ways remain, and neither was built. Syncs side by side would let a power cut
 
 - The outbox's steps held the network, which held the outbox, so a stopped node leaked. The simulator's check of references found it. The queue now belongs to the task that empties it.
 - A log of 2 MiB failed the test of a returning node's memory, in which the simulated disks count. The limit stayed, and the log shrank.
+
+Each of the three mutations that let a vote or a failed sync through was seen to fail its test.
 
 **Tests that went** with `engine/section.rs`: three, of the library's files after failed and torn writes. `a_power_cut_in_any_write_or_sync_leaves_all_that_was_synced` and the outbox's test take their place, and the rehearsals on bad disks are unchanged.
