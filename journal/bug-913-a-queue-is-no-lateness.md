@@ -62,7 +62,14 @@ Real processes on four cores of a very busy host with IFMA, with folders in memo
 | before | 45.7 s | 162 s | 20 s | 234 |
 | now | 27.1 s | 92 s | 7.5 s | 0 |
 
-20,000 ballots in 1,000 constituencies took 85.5 s and 286 s of CPU on the same four cores, with none made twice.
+20,000 ballots in 1,000 constituencies took 85.5 s and 286 s of CPU on the same four cores, with none made twice. On seven cores, with Groth's proof and no profiler, they took 38.6 s.
+
+3,000 ballots in 200 constituencies on four cores kept every promise with faults. "Now" includes Groth's proof here.
+
+| | before | now |
+|---|---|---|
+| three liars | 93.6 s, and 1,932 shuffles made twice | 36.3 s, and none |
+| three servers killed in the mix | 16.6 s | 11.2 s |
 
 ## Wrong guesses
 

@@ -16,7 +16,7 @@ That changes the record, and so both verifiers, the audit page, the checker, bla
 | planning | 19.9 | 7.5 | the window, and walking only what has changed |
 | hearing statements | 13.1 | 6.7 | a message's signatures are checked together, and a copy of the mix is cheap |
 | applying and voting on blocks | 9.9 | 4.2 | the same copies, and fewer blocks |
-| consensus and its links | 22.1 | 9.9 | while many tracks are under way, a block waits for up to 64 statements or a quarter of a second |
+| consensus and its links | 22.1 | 9.9 | while many tracks are under way, a block waits for up to 64 statements, as long as ballots would gather |
 | checking passes for blobs | 1.7 | 0 | each peer's is checked once |
 | the small jobs themselves | 23.8 | 20.1 | no shuffle is made twice |
 
@@ -33,7 +33,7 @@ Syncs are the exception. These runs had their folders in memory. A small shuffle
 
 ## The aims
 
-20,000 ballots in 1,000 constituencies were to take 60 s on seven cores. They took 85.5 s on four.
+20,000 ballots in 1,000 constituencies were to take 60 s on seven cores. They took 38.6 s, and 200 s of CPU, in one run with Groth's proof.
 
 200,000 in 400 were to be 2.5 times as fast as in 0.5.0. **We expect that to be missed.** A quarter of that round, 50,000 with full comments apart in 100 constituencies, took 34.3 s and 124 s of CPU before, and 23.6 s and 83 s with these changes and Groth's proof.
 That is 1.45 times, from one run each on four cores. Arithmetic is now 45% of its CPU, and no other part of the profile has more than 6% but for the runtime and its allocations.

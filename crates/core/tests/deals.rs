@@ -50,3 +50,22 @@ fn a_deal_that_waits_for_a_block_is_sent_again_ever_more_rarely() {
     let pauses_ms = Vec::from_iter(sent_ms.iter().zip(sent_ms.iter().skip(1)).map(|(a, b)| b - a));
     assert_eq!(pauses_ms, [500, 1000, 2000, 4000, 8000, 8000]);
 }
+
+#[test]
+fn one_forgery_among_statements_that_are_checked_together_keeps_them_all_out() {
+    let mut play = Play::new(Plan::nine(81));
+    let entries = play.open().blocks.iter().flat_map(|block| block.entries());
+    let entries = Vec::from_iter(entries.take(6).cloned());
+    let parse = |entry: &Bytes| borsh::from_slice(entry.get(1..).unwrap()).unwrap();
+    let deals: Vec<Signed<Statement>> = entries.iter().map(parse).collect();
+    let digests = Vec::from_iter(entries.iter().map(|entry| Digest::of(entry)));
+    let (node, sender) = (Node::new(&play, NodeId(8)), NodeId(0));
+    for forged in 0..deals.len() {
+        let mut deals = deals.clone();
+        deals.get_mut(forged).unwrap().signature.0[32] ^= 1;
+        assert!(!node.hear(sender, Gossip::Statements(deals), 0));
+        assert!(node.pooled(&digests).iter().all(Option::is_none));
+    }
+    assert!(node.hear(sender, Gossip::Statements(deals), 0));
+    assert!(node.pooled(&digests).iter().all(Option::is_some));
+}

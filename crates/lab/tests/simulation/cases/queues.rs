@@ -1,6 +1,6 @@
 //! Rounds in which servers have long queues: hundreds of tracks, or many batches, on one core each.
 
-use parmix_lab::workload::Disk;
+use parmix_lab::{lies::Name, workload::Disk};
 
 use super::publish_all;
 use crate::{
@@ -87,4 +87,23 @@ fn three_servers_that_fail_amid_many_tracks_are_taken_over() {
     let (killed, slow) = (struck(Harm::Kill(Restart::with(Disk::Kept))), struck(Harm::Slow));
     let took = Vec::from_iter(publish_all(&[clean, killed, slow]).iter().map(|it| it.took_ms));
     assert!(10 * took[1] <= 15 * took[0] && 10 * took[2] <= 23 * took[0], "{took:?} ms");
+}
+
+/// It also offers for the tracks that have no duties yet.
+#[test]
+fn a_liar_that_offers_every_shuffle_at_once_costs_under_twice_the_time() {
+    let clean = divided(four(5), 100, 30);
+    let rounds =
+        [clean.clone(), clean.clone().with_lie(2, Name::Ration), clean.with_lie(2, Name::Identity)];
+    let reports = publish_all(&rounds);
+    let took = Vec::from_iter(reports.iter().map(|report| report.took_ms));
+    assert!(took.iter().all(|&ms| ms < 2 * took[0]), "{took:?} ms");
+    for report in &reports[1..] {
+        assert!(report.offered > report.authors.len(), "it offered nothing out of turn");
+    }
+}
+
+#[test]
+fn machines_that_are_all_slower_than_the_first_timeout_repeat_nothing() {
+    assert_few_are_repeated(&publish_all(&[divided(four(6), 30, 6000)])[0]);
 }
