@@ -42,6 +42,9 @@ Simulated, with each rule switched off in turn (`cases/queues.rs`). Shuffles mad
 | without the pace | 0 in 129 s | 209 in 1,268 s |
 | all on | 0 in 130 s | 0 in 858 s |
 
+Two rules show only in cases of their own. If every small delivery counts towards a total delay, a pause of the board costs 54 repeats in 600. Without the slower clock, machines that need 6 s for each job make 299 in vain beside 120.
+That case still failed with all the rules, at 235, since a check's timeout was 3 s until one had been timed. The first timeouts now allow for the pace too, and none is repeated.
+
 From 30 to 300 constituencies, orders were walked 136,224 and 9,920,608 times before, which is 73 times as often. Now it is 2,976 and 29,312, or 9.8 times. **That count leaves out the rest of a poll,** which still passes over every call in the window.
 So its cost is bounded, but does not go with what has changed.
 

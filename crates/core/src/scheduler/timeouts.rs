@@ -122,7 +122,8 @@ impl Timeouts {
     /// How long a server may take over one duty.
     pub(super) fn limit_ms(&self, queue: Queue) -> u64 {
         let learned = |times: &Times| Some(FLOOR_MS + SLACK * times.usual_ms?);
-        let guess = 2 * FLOOR_MS + self.unmeasured_ms;
+        // The first check may wait behind a small job of either queue.
+        let guess = 2 * FLOOR_MS + self.unmeasured_ms + SLACK * self.pace_ms;
         let making = learned(&self.shuffles).unwrap_or(guess);
         match queue {
             Queue::Making => making,
