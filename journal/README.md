@@ -858,6 +858,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [913](bug-913-a-queue-is-no-lateness.md), fixed: with hundreds of constituencies, honest servers repeated each other's shuffles
 - [914](bug-914-a-log-that-nobody-reads.md), fixed: a log that nobody read stopped a node
 - [918](bug-918-small-falsehoods-of-the-pages.md), fixed in part: small falsehoods and dead ends of the pages
+- [919](bug-919-a-call-while-the-nodes-start.md), fixed: a chair's call was refused while the nodes were starting
 - [887](bug-887-a-false-help-text.md), fixed: the help of `submit` offered a way that is refused
 - [864](bug-864-a-backup-held-a-vote-again.md), fixed: after a change of bodies, a backup gave a vote a second result
 - [865](bug-865-any-id-to-replace.md), fixed: with the old board gone, `--replaces` took any id

@@ -20,3 +20,6 @@ So the cure is a new ending on the board, by which M − T servers say that they
 - `Archived`, with a height that is invalid today, would retire the key. But a register reads `Retired` as "has its result": it would refuse the rerun, and every page and command would wait for that result.
 
 So the bug stays open by choice. It costs disk until the register's term ends. Its sibling with too few inputs needed no rule, and is [mended](bug-792-an-empty-round-did-not-abort.md).
+
+**A third look, with [the node's plan](membership-runs-a-board.md) (2027-01-10).** The plan could now tell that such a round is dead, without a clock: it has no result on the node's board, and M − T servers report that they have destroyed their secrets. That frees only the blobs.
+The inputs stay for as long as the board's core follows the round. To drop those, a node would have to abstain on every block with a section or a fact of that round, and skip them when they are final. That is a change to `core/register`, and needs its simulation. Neither half was built.

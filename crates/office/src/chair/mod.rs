@@ -43,6 +43,8 @@ const CLOSING_SLACK_MS: u64 = 2000;
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 const UNCERTAIN: &str =
     "this may yet take effect. Check this machine's clock, and do it again, which is safe";
+/// Nodes that are starting answer just as those that have never run the series.
+const RESTART_PATIENCE: Duration = Duration::from_secs(15);
 const WORKERS_PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(Serialize)]
@@ -375,13 +377,21 @@ impl Chair {
     async fn next_number(&self, own: &Series) -> Result<u32> {
         let id = own.id();
         // One answer has both the number and the standing of the vote before it. The board refuses an old number.
-        let said = self.board.ask(|status| {
+        let fact = |status: &RegisterStatus| {
             let series = status.item(id).map(|series| (series.standing, series.next_call));
             (series, callable_in(status, own), status.stage % 2 == 1)
-        });
-        let (series, rounds, is_one_open) = said.await.agreed().context(
-            "too few servers run this series; see that the bodies have approved it and that their nodes are up",
-        )?;
+        };
+        let end = Instant::now() + RESTART_PATIENCE;
+        let (series, rounds, is_one_open) = loop {
+            if let Said::Agreed(agreed) = self.board.ask(fact).await {
+                break agreed;
+            }
+            ensure!(
+                Instant::now() < end,
+                "too few servers run this series; see that the bodies have approved it and that their nodes are up"
+            );
+            tokio::time::sleep(ASK_AGAIN_AFTER).await;
+        };
         let number = match series {
             Some((Standing::Approved, Some(number))) => number,
             None | Some((Standing::Proposed, _)) => {
