@@ -138,6 +138,20 @@ mod tests {
         }
     }
 
+    #[test]
+    fn a_failed_write_or_sync_cuts_off_only_its_own_record() {
+        for successes in [0, 1] {
+            let folder = Folder::outliving_failures();
+            let log = VoteLog::begin(&folder, &changes_in(0)).unwrap();
+            let log = log.append(&changes_in(1)).unwrap();
+            let len = log.file().len().unwrap();
+            folder.fail_after(successes);
+            assert!(log.append(&changes_in(2)).is_err());
+            assert_eq!(folder.file("votes").len().unwrap(), len);
+            assert_eq!(folder.votes(), Some(sections_after(1)));
+        }
+    }
+
     proptest! {
         #[test]
         fn a_changed_byte_before_the_last_record_is_damage_and_never_a_shorter_journal(
