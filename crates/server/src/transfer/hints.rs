@@ -61,7 +61,7 @@ pub(super) async fn fetch(
         response.chunk().await.ok()
     };
     let ranges = ranges(0..len, len.div_ceil(REQUESTS_PER_BLOB));
-    join_all(ranges.map(|range| fetch_range(range))).await;
+    join_all(ranges.map(fetch_range)).await;
 }
 
 /// These bytes of a blob's hints. The stream fails if they are overwritten meanwhile.
