@@ -74,7 +74,8 @@ class Cpu:
 def print_busy(events: list[Event], end: float, slice_s: float) -> None:
     cpus: dict[int, Cpu] = defaultdict(lambda: Cpu([]))
     for event in events:
-        if "cpu_ms" in event:
+        # Readings pause before the seal, so an earlier one would charge the last of intake to the mix.
+        if "cpu_ms" in event and event["t"] >= 0:
             cpus[event["node"]].samples.append(event)
     auditor = cpus.pop(AUDITOR, None)
     cores = {node: cpu.samples[-1]["cores"] for node, cpu in sorted(cpus.items())}
@@ -184,7 +185,8 @@ def main() -> None:
     events = read(args.logs)
     end = min(it["t"] for it in events if it.get("phase") == "published")
     print_busy(events, end, args.slice_s or max(0.1, round(end / 30, 1)))
-    print_jobs(events)
+    # After the result, nodes download the whole record.
+    print_jobs([it for it in events if it["t"] <= end])
     print_critical_path(events, args.path)
 
 

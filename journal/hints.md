@@ -1,6 +1,6 @@
 # Hints: one store for the square roots
 
-2027-01-10. In force.
+2027-01-10. In force. **Its gain is by count, and [the one small comparison](why-servers-idle.md#what-was-changed) showed none.**
 
 **The problem.** Square roots are 16% of the servers' CPU after the cutoff, and 29% of the auditor's. Three wishes looked like three features: decode phase two's input before the cutoff, send roots with a blob,
 and stop decoding a layer twice. The third was news. The cache of roots has 85 MB on a server of 1 GiB, where one step's layers take 270 MB, and 224 MB in an auditor, where they take 614 MB. So by count
@@ -35,7 +35,7 @@ The study's rule was 600 Mbit/s for each core, at which a hint comes sooner than
 - **An auditor** asks for the checks that wait for its cores, while fewer than six blobs are on their way. One that keeps up with its link never asks. Nor does one that keeps no record, since it was promised that little disk will do.
 - No job waits for a hint, so a liar's false or missing hints cost the test of each root, and their bytes.
 
-Shares and plaintexts have no hints yet. By unit costs those would halve a combination, and take a third off a claim: about 4% of the servers' CPU.
+Shares and plaintexts have no hints yet. By unit costs those would halve a combination, and take a third off a claim: a few percent of the servers' CPU.
 
 ## Phase two's parts before the cutoff
 
