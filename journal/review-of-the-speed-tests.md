@@ -12,7 +12,7 @@ and the unit tests that were removed. It ran only the crypto crate's. What is no
 | case 626 | A phone may take 35 s to show an abort, where it had 5 | State the page's real limit |
 | cases 639, 806 | A page may take 183 s and 66 s, where it had 3 and 6. Neither promise is about time | None |
 | case 803, of restored servers | It no longer compares `preflight` with `/readyz` for a series. 781 does for a register | Mended: once the node is ready, `preflight` must pass and show the series as approved. No lasting unready state is left to compare |
-| `client/tests/policy/promises.rs` | Its hedges are still 300 to 1,000 ms, and a page now hedges from 100. It also allows a grace on top of 1,000, which the specification does not | Draw from 100, and cap the sum |
+| `client/tests/policy/promises.rs` | Its hedges are still 300 to 1,000 ms, and a page now hedges from 100. It also allows a grace on top of 1,000, which the specification does not | Mended: it draws from 100, and caps the sum |
 | `board/src/engine/vote_log.rs` | No successor asserts that a failed sync cuts the file back | Mended: `a_failed_write_or_sync_cuts_off_only_its_own_record` |
 | `core/tests/closing/{rations,submissions,words}.rs` | They take the quotas from the code, so none pins them. They, `core/tests/register` and the lab's simulations never propose over 1 MiB | One close with blocks of 4 MiB |
 

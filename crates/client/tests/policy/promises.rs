@@ -30,7 +30,7 @@ fn runs() -> impl Strategy<Value = Run> {
     let servers = prop_oneof![1..=12usize, 1..=128usize];
     let sizes = servers.prop_flat_map(|servers| (Just(servers), 1..=servers.div_ceil(2)));
     let closing_ms = prop_oneof![Just(4000), 4000..=12_000i64, 4000..=120_000i64];
-    let times = (closing_ms, 300..=1000i64, prop_oneof![-500..=2000i64, -20_000..=60_000i64]);
+    let times = (closing_ms, 100..=1000i64, prop_oneof![-500..=2000i64, -20_000..=60_000i64]);
     let lateness_ms = prop_oneof![Just(0), 0..=200i64];
     let answers = (prop_oneof![Just(0), Just(100), 0..=100u32], prop_oneof![1..9i64, 1..30_000i64]);
     let manner = prop_oneof![Just((0, false)), (0..=300i64, Just(false)), Just((0, true))];
@@ -49,7 +49,7 @@ fn runs() -> impl Strategy<Value = Run> {
                 threshold,
                 closing_ms,
                 hedge_ms,
-                grace_ms,
+                grace_ms: grace_ms.min(1000 - hedge_ms),
                 is_sparing,
                 close_ms,
                 lateness_ms,
