@@ -204,7 +204,7 @@ fn of_two_votes_at_once_one_is_extended_and_aborted_after_an_outage_and_the_othe
             r#"parmix submit "$LINK" --manifest manifest.json --answer {answer} --answer "" --answer """#
         )
     };
-    member.expect(4, &(vote("Yes") + " --patience 1"));
+    member.expect(4, &(vote("Yes") + " --patience 5"));
     let pending = fs::read(member.dir.join("receipt.bin.pending")).unwrap();
     organiser.wait_for("parmix status --manifest manifest.json | grep 'waiting for east'");
     bodies[0].follow("give-up");
