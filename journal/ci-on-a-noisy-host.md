@@ -35,7 +35,8 @@ With `n1` slow, which most cases read, eight failed:
 | 817 | **The product (bug 1012).** A restored node said "ready" while its board still caught up. A live round stood in for its register, and a round that has ended is ready before it is finished. A script that restores nodes in turn could lose the board | The register speaks unless one of its rounds has a trouble to tell. The case now asks every 10 ms: asking every 20 ms showed the fault in 3 runs of 3, and after the fix in none of 3 |
 | 56, 705 | They read a node, or the console, before it had what a command had just done | They wait for it |
 | 605, 773 | The set-up's ballots had to fit a window of 15 or 20 s | 40 or 45 s |
-| 626, 806 | A fixed wait of 5 or 6 s for a page | They first wait for the page's words |
+| 626 | A page had 5 s to show an abort, which a slow node may have lacked | It is opened once all have it. We first gave it 35 s, and a second reader objected |
+| 806 | A fixed wait of 6 s for a page | It first waits for the page's words |
 | 627 | A page had 15 s to hear of a rerun, and the case ran four times slower than usual | Nothing: that limit is its assertion |
 
 With `n0` slow, six more failed, and all were the tests' races:

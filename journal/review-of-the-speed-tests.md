@@ -8,8 +8,8 @@ and the unit tests that were removed. It ran only the crypto crate's. What is no
 | where | what is lost | remedy |
 |---|---|---|
 | `crypto/tests/suite/shuffle.rs` | The verifier of versions 3 and 4 met no proof of four to seven blocks | Mended: `old_proofs_are_accepted_with_each_number_of_blocks` |
-| `tests/cases/rig/{cluster,life}.py` | `start` waits up to 20 s for the registers, and `open_round` and `await_standing` up to 5 s for the slowest node. So most cases no longer meet a node that starts or lags, which is how bug 1010 was found. Four keep `start_port` | A case that gives each command to such a node |
-| case 626 | A phone may take 35 s to show an abort, where it had 5 | State the page's real limit |
+| `tests/cases/rig/{cluster,life}.py` | `start` waits up to 20 s for the registers, and `open_round` and `await_standing` up to 5 s for the slowest node. So most cases no longer meet a node that starts or lags, which is how bug 1010 was found. Four keep `start_port` | Open: a case that gives each command to such a node. It must hold the node in that state, or it would depend on luck |
+| case 626 | A phone may take 35 s to show an abort, where it had 5 | Mended: it has 5 s again, and is opened once every node has the abort |
 | cases 639, 806 | A page may take 183 s and 66 s, where it had 3 and 6. Neither promise is about time | None |
 | case 803, of restored servers | It no longer compares `preflight` with `/readyz` for a series. 781 does for a register | Mended: once the node is ready, `preflight` must pass and show the series as approved. No lasting unready state is left to compare |
 | `client/tests/policy/promises.rs` | Its hedges are still 300 to 1,000 ms, and a page now hedges from 100. It also allows a grace on top of 1,000, which the specification does not | Mended: it draws from 100, and caps the sum |

@@ -14,8 +14,8 @@ with Hall() as hall:
     hall.phone(links["2"]).cast("For").context.close()
     hall.end_vote() if CONTROL else hall.abort(first)
     is_counted = hall.chair("result").code == 0
-    phone.open(links["1"]).shows(TOLD, 0 if is_counted else 30)
-    phone.wait(5)
+    hall.let_all(lambda name: hall.status(name, "vote/chair/votes/1").get("phase") in ("published", "aborted"))
+    phone.open(links["1"]).wait(5)
     print("after it:", between := in_view(phone))
     hall.call("Motion three")
     print("in the rerun:", rerun := phone.sees("Review my ballot").text())
