@@ -256,8 +256,8 @@ class Edges(BothVerifiers):
             ("half is no majority", [(0, [(0, abort()), (1, abort())])], "ending", []),
             ("nonsense after the ending", [END, (CUTOFF, [b"?"])], "ending", []),
             ("too long an entry", [(0, [bytes(262_145)]), END], "board", []),
-            ("too many entries", [(0, [b""] * 16_385), END], "board", []),
-            ("too long a block", [(0, [bytes(262_141)] * 4), END], "board", []),
+            ("too many entries", [(0, [b""] * 65_537), END], "board", []),
+            ("too long a block", [(0, [bytes(262_141)] * 16), END], "board", []),
         ]:
             with self.subTest(name):
                 self.assert_flaw(self.record(blocks), check, signers)
