@@ -24,3 +24,9 @@
 
 **What it broke.** A node on a line of 100 kB/s no longer caught up with 10 MB in four minutes. Its 10 blocks had become 4, so the gap counted as near, and it asked several peers at once for one of 3 MiB. Nor does such a block arrive within the 32 s that an answer had.
 Now what a node missed before its start comes as history. A peer says how long its answer is, and the wait grows with that, so a liar can make it four times as long. A node that is running still asks several peers for one missing block.
+
+A reader's usual limit on a page of blocks rose from 3 to 6 MiB, since an honest page can now be that long. Two tests held the old limit: one asserts the new, and the other's liar pads twice as much.
+
+**Where it does not help.** Views of over 500 ms leave no time by this rule, so blocks stay at 1 MiB even if syncs, and not bytes, make them slow. On five real nodes 200 ms apart, with syncs of 200 ms on all for 8 s, 3,600 ballots a second were too many.
+With no `auto_extend` and a closing period of 3 s, 18,146 of 50,000 then missed the cutoff. With an allowance all were counted, blocks reached 1.97 MB once the disks were quick, and an auditor verified the record. The old program was not run on this.
+Fitting a view's time as a fixed part and a part for each byte would let blocks grow there.

@@ -71,6 +71,7 @@ Two ways remain, and neither was built. Syncs side by side would let a power cut
 
 - The outbox's steps held the network, which held the outbox, so a stopped node leaked. The simulator's check of references found it. The queue now belongs to the task that empties it.
 - A log of 2 MiB failed the test of a returning node's memory, in which the simulated disks count. The limit stayed, and the log shrank.
+- The log grew and shrank by 512 KiB, where the old files had taken a steady amount. So a server with 200 kB to spare ran out of room, in the case of bug 683. A new log is now filled with zeros once the old one is gone.
 
 Each of the three mutations that let a vote or a failed sync through was seen to fail its test.
 

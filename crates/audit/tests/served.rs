@@ -353,7 +353,7 @@ fn after_a_remix_the_latest_record_is_verified() {
 fn a_node_that_pads_true_blocks_is_asked_last() {
     let play = honest();
     let extent = play.round().answers_extent();
-    for padding in [0, 10_000] {
+    for padding in [0, 20_000] {
         let conduct: Conduct = &|node, path, bytes| {
             if node != 1 || !path.starts_with("/v1/blocks") {
                 return Some(bytes);

@@ -15,7 +15,7 @@ use commonware_runtime::{self as runtime, Blob, ReadOptions, Storage};
 
 use super::{
     journal::PARTITION,
-    vote_log::{Sections, VoteFolder, sections_of},
+    vote_log::{GROWTH_BYTES, Sections, VoteFolder, sections_of},
 };
 use crate::{
     error::Error,
@@ -24,6 +24,8 @@ use crate::{
 
 const LOG: &str = "log";
 const DRAFT: &str = "draft";
+/// A log is filled with zeros up to this length, so that it takes no more room later on a disk that others have filled.
+const RESERVED_BYTES: usize = GROWTH_BYTES as usize + (128 << 10);
 
 pub(crate) struct VoteFiles {
     /// The board's folder in the journal.
@@ -123,6 +125,9 @@ impl VoteFolder for VoteFiles {
             // One that stays is never read again.
             let _ = fs::remove_file(old);
         }
+        // Only now, since the log that this one replaces has just given up that room.
+        let zeros = vec![0; RESERVED_BYTES.saturating_sub(bytes.len())];
+        log.write(bytes.len() as u64, &zeros).map_err(Error::disk(path))?;
         Ok(Box::new(log))
     }
 
@@ -186,6 +191,20 @@ mod tests {
             begin_log(files, 8);
             assert!(!old.exists());
             fs::write(&old, bytes).unwrap();
+            assert_eq!(files.read(library).await.unwrap(), only(8));
+        });
+    }
+
+    #[test]
+    fn a_log_takes_as_much_room_when_it_is_new_as_when_it_is_full() {
+        with_an_old_file(async |files, library| {
+            let changes = [(8, Some(b"votes".to_vec()))].into();
+            let mut log = VoteLog::begin(files, &changes).unwrap();
+            let len = log.file().len().unwrap();
+            while !log.is_full() {
+                log = log.append(&changes).unwrap();
+            }
+            assert_eq!(log.file().len().unwrap(), len);
             assert_eq!(files.read(library).await.unwrap(), only(8));
         });
     }

@@ -15,7 +15,7 @@ use crate::{error::Error, message::encode, store::File};
 
 const PAGE_LEN: usize = 4096;
 /// The file is begun afresh when it has grown by this much, or by its first record if that is longer.
-const GROWTH_BYTES: u64 = 512 << 10;
+pub(super) const GROWTH_BYTES: u64 = 512 << 10;
 
 /// The engine's bytes, by view.
 pub(crate) type Sections = BTreeMap<u64, Vec<u8>>;

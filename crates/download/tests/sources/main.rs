@@ -68,7 +68,8 @@ fn assert_liars_cost_little(most_ms: u64, download: impl Fn(&mut World)) {
                 world.sources[*source].1 == HONEST && matches!(why, NodeError::False(_));
             assert!(!is_framed, "seed {seed}: an honest source {why}");
         }
-        assert!(world.longest_limit <= 3 * PIECE_BYTES, "seed {seed}");
+        // A piece, a block of 4 MiB that fills it, and a proof.
+        assert!(world.longest_limit <= 6 * PIECE_BYTES, "seed {seed}");
         times.push(world.now_ms);
     }
     times.sort_unstable();
