@@ -106,7 +106,7 @@ A large vote cut off for 20 minutes, nginx, floods, real browsers, lost unsynced
 ## After the last fixes
 
 On a calm host, with the same seeds, `votes-dark`, `votes-liars` and `at-the-close` passed. Receipts took 0.26 to 0.36 s at p99, so their earlier misses of P8 were the load's.
-`votes` and `votes-removed-calm` were stopped unfinished after four and a half minutes, and have no verdict on a calm host.
+`votes` and `votes-removed-calm` were first stopped unfinished after four and a half minutes. Both passed later.
 
 **The main job.** `make demo N=200000` ran three times on each build in turn, on 32 cores of an AMD EPYC that ran nothing else. All six ended verified. The new build lacked only the last two small fixes, of `approve` and of the desk's import.
 

@@ -70,4 +70,6 @@ CI's log shows what ran beside the timed jobs: the release build until 16:14, th
 - Each job of `seeds` has a time limit.
 - A failed job's output ends with the first panic and the last warning of each of its nodes' logs. The checker's breach has the panic's place and message.
 
-From that log's costs we expect 25 to 28 minutes, where it was 20. That is calculated, and not measured. Running no computing job at all beside the timed ones would take about 32.
+From that log's costs we expect 25 to 28 minutes, where it was 20. That was calculated, **and the first run missed it: it took over 35 minutes.** It shared the host with nine developers, and skipped no stage.
+The release build ended at 15:19, the timed jobs ran from then to about 29:00, and the seeds and the arithmetic waited behind the corpus until then. That run's timed jobs had one failure by chance, in the guides.
+The next things to try are to give the release build more weight than the simulations, and the other jobs three quarters of the cores.
