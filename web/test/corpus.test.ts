@@ -26,6 +26,8 @@ interface Case {
 type Shown = Case & { path: string };
 
 const CORES_A_BROWSER = 3;
+/** These are on a register, but their manifests are invalid in themselves, so no page can be built for them. */
+const INVALID_ON_A_REGISTER = /^manifest-(electors|holder|chair)-/;
 const EVERY = Number(process.env.EVERY ?? 1);
 
 const dir = mkdtempSync(join(tmpdir(), "parmix-corpus-"));
@@ -45,7 +47,9 @@ before(() => {
   for (const one of cases) {
     // A page is built for one round. A record with no valid manifest is shown to that of the first.
     const own = join(corpus, one.name, "manifest.json");
-    const register = attempt(() => registers.get(JSON.parse(readFileSync(own, "utf8")).register));
+    const register = INVALID_ON_A_REGISTER.test(one.name)
+      ? undefined
+      : attempt(() => registers.get(JSON.parse(readFileSync(own, "utf8")).register));
     const isUsable =
       register || (one.check !== "manifest" && one.check !== "version" && existsSync(own));
     const manifest = readFileSync(isUsable ? own : join(corpus, cases[0]!.name, "manifest.json"));
