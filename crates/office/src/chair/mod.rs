@@ -244,6 +244,8 @@ impl Chair {
                 return Ok(Some(as_called));
             }
             let status = match (self.board.0.round(round.id()).await?.overview().await, standing) {
+                // A node starts a round a moment after its board has the call.
+                (Err(_), Standing::Approved) => return Ok(Some(as_called)),
                 // The bodies may remove a vote that is over. Its turnout is then unknown.
                 (Err(_), Standing::Retired) => {
                     return Ok(Some(State { stage: Stage::Published, ..as_called }));
