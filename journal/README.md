@@ -115,6 +115,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [room-on-the-ballot-page](room-on-the-ballot-page.md): what saved 3 kB of the compressed page, and what did not
 - [three-runs-on-separate-machines](three-runs-on-separate-machines.md): the large rounds again, on new seeds
 - [version-5-on-separate-machines](version-5-on-separate-machines.md): 2.4 million beside 0.5.0, with a timeline
+- [version-5-on-one-host](version-5-on-one-host.md): constituencies, a meeting and phones beside 0.5.0: every target is missed
 - [what-a-correction-inherits](what-a-correction-inherits.md): withdrawals and marks for paper, as rules of the board
 - [allocators-and-receipts](allocators-and-receipts.md): more heaps and jemalloc gain little for their memory, so four heaps stay; and 5,000 browsers a second exhaust one host's memory
 - [mutations-of-0-4-0](mutations-of-0-4-0.md): the mutations of 0.4.0

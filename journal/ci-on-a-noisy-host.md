@@ -73,3 +73,8 @@ CI's log shows what ran beside the timed jobs: the release build until 16:14, th
 From that log's costs we expect 25 to 28 minutes, where it was 20. That was calculated, **and the first run missed it: it took over 35 minutes.** It shared the host with nine developers, and skipped no stage.
 The release build ended at 15:19, the timed jobs ran from then to about 29:00, and the seeds and the arithmetic waited behind the corpus until then. That run's timed jobs had one failure by chance, in the guides.
 The next things to try are to give the release build more weight than the simulations, and the other jobs three quarters of the cores.
+
+## Two whole runs after the speed work
+
+The first shared the host with other work, and had nine failures. Six were tests, vectors or lints that a change had outdated. One was the vote log filling a small disk, one a stale build of the audit page's verifier, and one a test that gave a ballot a second to be signed.
+The second had the host to itself, and one failure: the chair's screen showed an error in the moment between a call and the start of its round. That is mended, with no test of its own.
