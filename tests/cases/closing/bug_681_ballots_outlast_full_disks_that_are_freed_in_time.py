@@ -18,7 +18,7 @@ begins = nodes.close - 4
 assert begins + OUTAGE_S < nodes.cutoff + ALLOWANCE_S - 3 * (nodes.cutoff - nodes.close)
 wait_until(begins)
 for number in FULL:
-    nodes.kill(number) if CONTROL else nodes.resize(number, nodes.used(number))
+    nodes.kill(number) if CONTROL else nodes.fill(number)
 wait_until(begins + OUTAGE_S)
 for number in FULL:
     nodes.start(number) if CONTROL else nodes.resize(number, "1g")

@@ -78,5 +78,14 @@ class Federation:
         disk = os.statvfs(self.nodes[number].folder)
         return disk.f_bfree * disk.f_frsize
 
+    def fill(self, number):
+        """Leaves no room. The kernel refuses a size below what is used, and the node may write between the two steps."""
+        for _ in range(20):
+            try:
+                return self.resize(number, self.used(number))
+            except subprocess.CalledProcessError:
+                continue
+        raise AssertionError(f"the disk of node {number} cannot be filled")
+
     def resize(self, number, size):
         subprocess.run(["mount", "-o", f"remount,size={size}", self.nodes[number].folder], check=True)
