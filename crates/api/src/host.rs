@@ -1,6 +1,7 @@
 //! What a node says about itself, whether or not any board runs there.
 
 use parmix_crypto::Digest;
+use parmix_protocol::federation::{Identity, OneTimeKey};
 use serde::{Deserialize, Serialize};
 
 /// A node's own word.
@@ -42,3 +43,16 @@ impl HostStatus {
     /// How old its list of approvals can be.
     pub const MAX_AGE_MS: u64 = 200;
 }
+
+/// A node's `public.json`, which its operator sends to the organiser.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PublicFile {
+    /// What the federation must list.
+    pub node: Identity,
+    /// Its first one-time keys, so that a round can include it before it has ever run.
+    pub box_keys: Vec<OneTimeKey>,
+}
+
+/// The file of settings, by which a node's folder is known.
+pub const SETTINGS_FILE: &str = "node.toml";

@@ -30,11 +30,6 @@ use crate::{
 /// already prevent replays.
 const ANY_SKEW: Duration = Duration::from_hours(24 * 365 * 100);
 
-/// Whether a board can call this `host:port`.
-pub fn can_be_called(address: &str) -> bool {
-    parse_address(address).is_some()
-}
-
 /// Where to call a peer. Each body chooses its own address, so one that makes no sense must cost only that peer.
 pub(crate) fn address_of_peer(text: &str) -> Address {
     parse_address(text).unwrap_or_else(|| {
@@ -145,6 +140,22 @@ impl<S: Sender<PublicKey = PublicKey>> Transport for Mesh<S> {
         let to = to.iter().filter_map(|node| self.keys.in_order().get(node.index()).cloned());
         if let Some(sender) = self.senders.get(channel as usize) {
             sender.lock().send(Recipients::Some(to.collect()), bytes, channel.is_urgent());
+        }
+    }
+}
+
+#[test]
+fn a_board_calls_exactly_the_addresses_that_a_federation_may_list() {
+    let (label, long) = ("a".repeat(63), "a".repeat(64));
+    let (name, long_name) = ("a.".repeat(126) + "a", "a.".repeat(126) + "aa");
+    let good = ["a-1.example", "192.0.2.1", "[::1]", &label, &name];
+    let bad = ["", "a..b", "a.", "-a", "a-", "a_b", "é", "::1", "http://a", &long, &long_name];
+    for host in good.into_iter().chain(bad) {
+        for port in [":443", ":65536", ":", ""] {
+            let (address, is_good) =
+                (format!("{host}{port}"), good.contains(&host) && port == ":443");
+            assert_eq!(parse_address(&address).is_some(), is_good, "{address}");
+            assert_eq!(parmix_system::can_be_called(&address), is_good, "{address}");
         }
     }
 }

@@ -19,7 +19,7 @@ use hyper::{
 };
 use hyper_util::rt::TokioIo;
 use parmix_lab::Ports;
-use parmix_server::folder::Tls;
+use parmix_port::tls::Tls;
 use reqwest::{Certificate, Client, ClientBuilder, tls::TlsInfo};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
@@ -207,8 +207,7 @@ impl Mock {
             http,
         });
         let files = Tls::Files { certificate: "pebble.pem".into(), key: "pebble.key".into() };
-        let tls =
-            parmix_server::tls::Certificate::load(site.dir.path(), &files).unwrap().acceptor();
+        let tls = parmix_port::tls::Certificate::load(site.dir.path(), &files).unwrap().acceptor();
         let (listener, this) = (TcpListener::bind(site.directory).await.unwrap(), mock.clone());
         tokio::spawn(async move {
             while let Ok((socket, _)) = listener.accept().await {

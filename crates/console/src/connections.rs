@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use axum::Router;
 use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
-use parmix_server::tls::Certificate;
+use parmix_port::tls::Certificate;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpListener,

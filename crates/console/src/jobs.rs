@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Result, anyhow};
 use parking_lot::{Condvar, Mutex};
-use parmix_server::{durable::create_dir_durably, unix_ms};
+use parmix_system::{durable::create_dir_durably, unix_ms};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 

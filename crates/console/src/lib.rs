@@ -29,11 +29,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use parmix_server::{
-    durable::create_dir_durably,
-    folder::{Folder, Tls},
-    tls::Certificate,
-};
+use parmix_api::host::SETTINGS_FILE;
+use parmix_port::tls::{Certificate, Tls};
+use parmix_system::durable::create_dir_durably;
 use tokio::net::TcpListener;
 
 pub use crate::router::description;
@@ -134,7 +132,7 @@ impl Console {
 fn refuse_wrong_folder(root: &Path) -> Result<()> {
     let existing =
         root.ancestors().find_map(|folder| folder.canonicalize().ok()).unwrap_or_default();
-    if let Some(node) = existing.ancestors().find(|it| Folder::new(it).settings_file().exists()) {
+    if let Some(node) = existing.ancestors().find(|it| it.join(SETTINGS_FILE).exists()) {
         bail!(
             "{} is a node's folder. The console holds the issuer's key, with which a node's operator could vote for \
              members; run it on the organiser's own machine",

@@ -14,7 +14,7 @@ use parmix_protocol::{
     outcome::{Decides, Method, Turnout},
     register::SeriesFile,
 };
-use parmix_server::unix_ms;
+use parmix_system::unix_ms;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 

@@ -3,7 +3,7 @@
 use std::{fs, io, path::Path};
 
 use anyhow::{Context, Result};
-use parmix_server::durable::write_secret;
+use parmix_system::durable::write_secret;
 use serde::{Serialize, de::DeserializeOwned};
 
 /// `None` if there is no such file.

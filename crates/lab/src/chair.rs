@@ -13,7 +13,7 @@ use parmix_protocol::{
     chain::NodeId,
     register::{Call, Series, Wording},
 };
-use parmix_server::unix_ms;
+use parmix_system::unix_ms;
 use rayon::prelude::*;
 use rustix::thread::CpuSet;
 use tokio::{runtime::Runtime, time};

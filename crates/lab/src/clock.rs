@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use parmix_server::unix_ms;
+use parmix_system::unix_ms;
 
 /// When the window opens.
 #[derive(Clone, Copy, Debug)]

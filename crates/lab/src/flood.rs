@@ -92,7 +92,7 @@ impl<T: AsyncRead + AsyncWrite + Unpin + Send> Stream for T {}
 /// how many more connections and requests it has sent.
 pub fn run() -> Result<()> {
     let orders: Orders = serde_json::from_reader(io::stdin().lock())?;
-    let files = parmix_server::make_room_for_files();
+    let files = parmix_system::make_room_for_files();
     let mut tls = dial::chromium_tls()?;
     tls.alpn_protocols = vec![b"http/1.1".to_vec()];
     let (tls, mut hello) = (Arc::new(tls), Vec::new());

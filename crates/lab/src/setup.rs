@@ -11,6 +11,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use parmix_client::Issuer;
 use parmix_crypto::{Digest, sign::SigningKey};
+use parmix_port::net::Access;
 use parmix_protocol::{
     Round,
     ballot::{Form, Kind, Question},
@@ -20,11 +21,8 @@ use parmix_protocol::{
     manifest::{self, Issuing, Manifest, Times},
     register::{LEAST_LENGTH_MS, Register, Series, SeriesFile, Sort},
 };
-use parmix_server::{
-    Access,
-    folder::{Folder, Listen, Moderation, NewNode, Peer, Settings},
-    unix_ms,
-};
+use parmix_server::folder::{Folder, Listen, Moderation, NewNode, Peer, Settings};
+use parmix_system::unix_ms;
 use rayon::prelude::*;
 
 use crate::{NodeOptions, authority::Authority, workload};

@@ -12,7 +12,7 @@ use anyhow::{Context, Result, bail, ensure};
 use parmix_client::Client;
 use parmix_crypto::PublicKey;
 use parmix_protocol::{Round, Stage, State, chain::NodeId};
-use parmix_server::unix_ms;
+use parmix_system::unix_ms;
 use rayon::prelude::*;
 use rustix::thread::CpuSet;
 use tokio::runtime::{self, Runtime};
@@ -227,7 +227,7 @@ impl Rehearsal {
         let per_connection = if workload.has_cuts() && !is_attached { 3 } else { 1 };
         let per_connection = per_connection * (1 + usize::from(options.beside.is_some()));
         let connections =
-            (parmix_server::make_room_for_files() * 3 / 4 / per_connection / round.server_count())
+            (parmix_system::make_room_for_files() * 3 / 4 / per_connection / round.server_count())
                 .clamp(1, MOST_CONNECTIONS);
         let trusting = parmix_client::Options { authority, ..Default::default() };
         let members = parmix_client::Options { connections, ..trusting.clone() };

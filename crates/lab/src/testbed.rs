@@ -69,7 +69,7 @@ impl Testbed {
     pub fn add_series(&self, settings: &workload::Round) -> Result<Sitting> {
         let seed = Seed::random();
         let organiser = Organiser::new(settings, seed, 0);
-        let proposed = organiser.assemble_series(&self.bodies, parmix_server::unix_ms())?;
+        let proposed = organiser.assemble_series(&self.bodies, parmix_system::unix_ms())?;
         for node in 0..settings.nodes() {
             organiser.approve(&self.bodies, node, &proposed, &NodeOptions::default())?;
         }

@@ -9,8 +9,8 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use parmix_crypto::{Digest, sign::SigningKey};
 use parmix_protocol::Round;
-use parmix_server::durable::{remove_durably, write_durably, write_secret};
 use parmix_store::{Alarm, DiskRoll};
+use parmix_system::durable::{remove_durably, write_durably, write_secret};
 use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
 
@@ -48,12 +48,12 @@ pub fn read(path: &Path) -> Result<Vec<u8>> {
 
 /// Reads a file of settings, such as `round.toml`. The outer error is that it cannot be read at all.
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<Result<T>> {
-    Ok(parmix_server::text::from_toml(&read(path)?).map_err(anyhow::Error::msg))
+    Ok(parmix_system::text::from_toml(&read(path)?).map_err(anyhow::Error::msg))
 }
 
 /// Reads a file that a person has saved.
 pub fn read_text(path: &Path) -> Result<String> {
-    parmix_server::text::decode(&read(path)?)
+    parmix_system::text::decode(&read(path)?)
         .with_context(|| format!("cannot read {}", path.display()))
 }
 

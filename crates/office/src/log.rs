@@ -17,7 +17,7 @@ use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce, aead::Aead};
 use parmix_crypto::{Digest, RoundId};
 use parmix_desk::PseudonymKey;
 use parmix_protocol::{RequestId, Stub};
-use parmix_server::unix_ms;
+use parmix_system::unix_ms;
 use serde::{Deserialize, Serialize};
 
 use crate::{Folder, files};

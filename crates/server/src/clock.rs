@@ -11,12 +11,12 @@ use std::{
 
 use parking_lot::Mutex;
 use parmix_core::Now;
+use parmix_system::unix_ms;
 
 use crate::{
     Error,
     folder::Settings,
     time_source::{TimeFault, check_time},
-    unix_ms,
 };
 
 /// A longer gap between readings means that the node itself was stopped.

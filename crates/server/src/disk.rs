@@ -14,8 +14,12 @@ use parmix_core::job::JobError;
 use parmix_crypto::{Digest, hints::HintStore};
 use parmix_protocol::Blob;
 use parmix_store::HintFile;
+use parmix_system::{
+    durable::{free_bytes, write_durably},
+    patiently,
+};
 
-use crate::{durable::write_durably, open_files::patiently, timeline::DiskTime};
+use crate::timeline::DiskTime;
 
 /// A shorter blob is read and hashed again in no time.
 const MIN_COPIED_BYTES: usize = 1 << 20;
@@ -45,12 +49,6 @@ pub struct Files {
     notes: RwLock<BTreeMap<Note, Bytes>>,
 }
 
-/// The room left on the disk that holds `path`.
-pub fn free_bytes(path: &Path) -> io::Result<u64> {
-    let disk = rustix::fs::statvfs(path)?;
-    Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
-}
-
 impl Files {
     /// Opens the store, and deletes what a crash left half written.
     pub fn open(data_dir: &Path, journal_dir: &Path) -> io::Result<Self> {
@@ -65,7 +63,7 @@ impl Files {
             let name = file.file_name().to_string_lossy().into_owned();
             if let Ok(digest) = name.parse() {
                 held.insert(digest, file.metadata()?.len());
-            } else if name.starts_with(crate::durable::UNFINISHED) {
+            } else if name.starts_with(parmix_system::durable::UNFINISHED) {
                 fs::remove_file(file.path())?;
             }
         }

@@ -1,6 +1,6 @@
 //! Why a node, or one of its rounds, stops.
 
-use std::{io, net::SocketAddr, path::PathBuf};
+use std::{io, net::SocketAddr};
 
 use parmix_core::{job::JobError, register::FinalizeError};
 use parmix_protocol::{BadBlock, store::StoreError};
@@ -19,8 +19,6 @@ pub enum Error {
     Work(#[from] JobError),
     #[error(transparent)]
     Store(#[from] StoreError),
-    #[error("cannot use {0} for TLS: {1}; check [tls.files] in node.toml")]
-    Tls(PathBuf, String),
     #[error("cannot listen on {0}: {1}; stop what holds the port, or change it in node.toml")]
     Listen(SocketAddr, io::Error),
     #[error(

@@ -37,11 +37,13 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use hex::FromHex;
 use parmix_crypto::{Digest, RoundId, sign::Signature};
+use parmix_port::net::Quota;
 use parmix_protocol::{
     chain::NodeId,
     federation::{Kind, MAX_PROPOSAL_BYTES, OneTimeKey, SignedTerms, Terms, upload_digest},
     register::RegisterId,
 };
+use parmix_system::durable::free_bytes;
 use serde::{Deserialize, Serialize};
 use tokio::{
     fs::File,
@@ -57,12 +59,10 @@ pub(crate) use self::{link::Link, old_rounds::OldRound};
 use crate::{
     Error,
     clock::Clock,
-    disk::free_bytes,
     folder::{
         Earlier, Folder, FolderError, ItemFolder, Membership, RoundState, Settings, random_seed,
     },
     life::Report,
-    net::Quota,
     node::RegisterNode,
     transfer::PASS_HEADER,
 };

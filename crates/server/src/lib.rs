@@ -11,16 +11,12 @@
 //! | `node` | the tasks that drive the core of a register, and that of a round |
 //! | `transfer` | moving blobs between nodes |
 //! | `peers` | the core's failure detector and downloads, shared between tasks |
-//! | `net`, [`disk`], [`folder`], `clock`, `threads`, `timeline` | sockets, files, time and cores |
+//! | [`disk`], [`folder`], `clock`, `threads`, `timeline` | files, time and cores |
 //! | `life` | what the node runs, keeps and fetches, and whether it is ready. It has no I/O |
 
 mod breather;
-pub mod capacity;
 pub mod disk;
-pub mod durable;
 pub mod folder;
-pub mod text;
-pub mod tls;
 
 mod clock;
 mod error;
@@ -29,30 +25,20 @@ mod host;
 mod http;
 mod life;
 mod log_writer;
-pub mod memory;
-pub mod needs;
-mod net;
 mod node;
-mod open_files;
 mod peers;
 mod threads;
 mod time_source;
 mod timeline;
 mod transfer;
-mod wall_clock;
 
 pub use error::Error;
 pub use host::{MOST_IO_THREADS, Options, Wiring, WorkerParts, serve, serve_with};
-pub use http::{gzip, static_page};
+pub use http::static_page;
 pub use log_writer::LogWriter;
-pub use net::Access;
 pub use node::{Driver, Node, WatchedLedger};
-pub use open_files::make_room_for_files;
-pub use parmix_board::can_be_called;
 pub use parmix_board::connect_to_any;
-pub use parmix_board::listen;
 pub use threads::{NO_THREAD, is_for_want_of_a_thread};
 pub use time_source::{TimeFault, check_time, is_real, is_trial};
 pub use timeline::process_cpu_ms;
 pub use transfer::PASS_HEADER;
-pub use wall_clock::unix_ms;

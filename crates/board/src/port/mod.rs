@@ -6,7 +6,6 @@
 mod context;
 mod dial;
 mod handshakes;
-mod listen;
 mod patience;
 mod socket;
 
@@ -22,7 +21,6 @@ use std::{
 pub(crate) use context::PortContext;
 pub use dial::connect_to_any;
 pub(crate) use handshakes::MAX_HANDSHAKES;
-pub use listen::listen;
 use parking_lot::Mutex;
 use parmix_api::shortage::warn_if_short;
 use parmix_crypto::{Digest, RoundId};
@@ -62,7 +60,7 @@ impl Port {
     pub fn listen(&self, address: SocketAddr) -> Result<Listening, Error> {
         let (port, (stop, stopped)) = (self.clone(), oneshot::channel());
         let start = || -> io::Result<_> {
-            let listener = listen(address, BACKLOG)?;
+            let listener = parmix_system::listen(address, BACKLOG)?;
             // Nothing may fail after this, since dropping a runtime panics if the caller is in one.
             let runtime = Builder::new_current_thread().enable_all().build()?;
             thread::Builder::new().name("board port".into()).spawn(move || {
@@ -124,4 +122,11 @@ impl Drop for Listening {
             let _ = thread.join();
         }
     }
+}
+
+#[tokio::test]
+async fn a_board_port_that_is_taken_is_an_error_also_within_a_runtime() {
+    let taken = net::TcpListener::bind((net::Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let outcome = Port::default().listen(taken.local_addr().unwrap());
+    assert!(matches!(outcome, Err(Error::Listen { .. })));
 }

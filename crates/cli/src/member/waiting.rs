@@ -12,7 +12,7 @@ use bytes::Bytes;
 use parmix_client::Credential;
 use parmix_crypto::Digest;
 use parmix_protocol::Submission;
-use parmix_server::durable::remove_durably;
+use parmix_system::durable::remove_durably;
 use zeroize::Zeroizing;
 
 use crate::files;

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use parmix_client::Error;
 use parmix_office::result::follow::forecast;
 use parmix_protocol::{Stage, chain::NodeId};
-use parmix_server::durable::move_durably;
+use parmix_system::durable::move_durably;
 use serde_json::json;
 
 use super::progress::ProgressDisplay;

@@ -7,7 +7,8 @@ use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
 use parking_lot::Mutex;
 use parmix_client::{Fetched, NodeError, printable};
 use parmix_protocol::{Round, Stage};
-use parmix_server::{process_cpu_ms, unix_ms};
+use parmix_server::process_cpu_ms;
+use parmix_system::unix_ms;
 use serde_json::json;
 
 use super::{declare, status::stage_name, words::Words};

@@ -11,7 +11,7 @@ use parmix_protocol::{
     chain::{Fork, NodeId},
     register::Standing,
 };
-use parmix_server::unix_ms;
+use parmix_system::unix_ms;
 use serde_json::json;
 
 use super::declare::percent;

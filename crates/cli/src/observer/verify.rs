@@ -7,12 +7,12 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use parmix_budget::memory::Budget;
 use parmix_client::{excerpt, printable};
 use parmix_crypto::{Digest, RoundId};
 use parmix_office::result::follow::{self, Followed, Keep, Request, verify_share_offline};
 use parmix_protocol::{Receipt, Round, anonymity::Figures, chain::Extent, result::RoundResult};
 use parmix_record::{Flaw, Known, Mixed, NotMixed, Share, TrackAnonymity, Verified, VerifiedShare};
-use parmix_server::memory::Budget;
 use parmix_stv::Count;
 use serde::Serialize;
 use serde_json::{Value, json};

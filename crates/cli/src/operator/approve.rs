@@ -13,10 +13,8 @@ use parmix_protocol::{
     federation::{Document, Kind, Terms},
     register::{Register, RegisterId, Veto},
 };
-use parmix_server::{
-    folder::{Folder, FolderError, ItemFolder, RoundState},
-    unix_ms,
-};
+use parmix_server::folder::{Folder, FolderError, ItemFolder, RoundState};
+use parmix_system::unix_ms;
 use serde_json::{Value, json};
 
 use super::{

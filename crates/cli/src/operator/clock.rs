@@ -8,8 +8,9 @@ use parmix_client::Hosts;
 use parmix_server::{
     check_time,
     folder::{Folder, Membership},
-    is_trial, unix_ms,
+    is_trial,
 };
+use parmix_system::unix_ms;
 use tokio::time::timeout;
 
 const WAIT: Duration = Duration::from_secs(3);

@@ -6,10 +6,8 @@ use anyhow::{Context, Result, ensure};
 use parmix_crypto::Digest;
 use parmix_office::organiser::federation::describe;
 use parmix_protocol::federation::Federation;
-use parmix_server::{
-    can_be_called,
-    folder::{Listen, NewNode, Settings},
-};
+use parmix_server::folder::{Listen, NewNode, Settings};
+use parmix_system::can_be_called;
 use serde_json::json;
 
 use super::{backup, place::NodeDir, tls};
@@ -75,7 +73,7 @@ pub fn init(args: Init) -> Result<ExitCode> {
     let node = folder.init(
         NewNode { name, witness, board, blobs, url },
         &settings,
-        parmix_server::unix_ms(),
+        parmix_system::unix_ms(),
     )?;
     let words = format!(
         "Made the node. Its public key begins {:.16}, and its settings are in {}.\n\

@@ -7,10 +7,8 @@ use clap::builder::NonEmptyStringValueParser;
 use parmix_client::{Hosts, printable};
 use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::federation::{Document, Kind};
-use parmix_server::{
-    folder::{Folder, ItemFolder, RoundFolder, RoundState},
-    unix_ms,
-};
+use parmix_server::folder::{Folder, ItemFolder, RoundFolder, RoundState};
+use parmix_system::unix_ms;
 
 use crate::exit::NotFetched;
 

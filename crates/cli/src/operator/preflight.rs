@@ -16,9 +16,17 @@ use anyhow::Result;
 use futures::future::join_all;
 use indicatif::HumanBytes;
 use parmix_api::host::Trouble;
+use parmix_budget::{
+    memory::{Budget, most_bytes_of_changes},
+    needs::{Needs, with_slack},
+};
 use parmix_client::{Client, FederationClient, Hosts, Options, printable};
 use parmix_crypto::{
     BatchId, MemberId, PublicKey, RoundSecret, ServerId, Step, shuffle, submission,
+};
+use parmix_port::{
+    capacity::{self, Capacity, Machine},
+    tls::{Certificate, Validity},
 };
 use parmix_protocol::{
     Roll, Round, Stage, Submission,
@@ -28,19 +36,15 @@ use parmix_protocol::{
 };
 use parmix_record::Size;
 use parmix_server::{
-    MOST_IO_THREADS,
-    capacity::{self, Capacity, Machine},
-    check_time,
-    disk::free_bytes,
-    durable::write_durably,
+    MOST_IO_THREADS, check_time,
     folder::{
         Folder, FolderError, ItemFolder, Joined, Listen, Membership, RoundFolder, RoundState,
         Settings,
     },
     is_trial,
-    memory::{Budget, most_bytes_of_changes},
-    needs::{Needs, with_slack},
-    tls::{Certificate, Validity},
+};
+use parmix_system::{
+    durable::{free_bytes, write_durably},
     unix_ms,
 };
 use rustix::process::{Resource, getrlimit};
@@ -343,7 +347,7 @@ async fn journal(folder: &RoundFolder, node: &Joined, client: &Client) -> Result
 fn ports(settings: &Settings) -> Finding {
     let Listen { board, blobs, http } = settings.listen;
     for address in [board, blobs, http] {
-        match parmix_server::listen(address, 1) {
+        match parmix_system::listen(address, 1) {
             Ok(_) => {}
             Err(error) if error.kind() == ErrorKind::PermissionDenied => {
                 return (

@@ -13,10 +13,8 @@ use parmix_client::{Client, Options};
 use parmix_crypto::RoundId;
 use parmix_office::result::follow::verify_offline;
 use parmix_protocol::{Stage, chain::Extent, federation::Kind, register::Standing};
-use parmix_server::{
-    folder::{Folder, ItemFolder, RoundFolder, RoundState},
-    unix_ms,
-};
+use parmix_server::folder::{Folder, ItemFolder, RoundFolder, RoundState};
+use parmix_system::unix_ms;
 use serde_json::json;
 
 use super::place::{ALL_KINDS, NodeDir, NodeRound, in_one_line, line_with};

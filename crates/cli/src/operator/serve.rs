@@ -61,7 +61,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
 
     // Each waiting member holds a connection, and the usual soft limit is 1024.
-    parmix_server::make_room_for_files();
+    parmix_system::make_room_for_files();
 
     let Args { node, events, clock_offset_file, stop_on_failure, .. } = args;
     let dir = node.folder().path().into();

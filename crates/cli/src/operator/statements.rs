@@ -14,10 +14,8 @@ use parmix_office::fate;
 use parmix_protocol::{
     GiveUp, MAX_REASON_BYTES, Signable, Signed, Stage, Statement, federation::Kind, register::Act,
 };
-use parmix_server::{
-    folder::{FolderError, RoundState},
-    unix_ms,
-};
+use parmix_server::folder::{FolderError, RoundState};
+use parmix_system::unix_ms;
 use serde_json::json;
 
 use super::place::{MAY_BE_OLD, NodeRound, announce, is_recent};

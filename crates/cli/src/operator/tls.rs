@@ -6,7 +6,8 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use parmix_server::folder::{LETS_ENCRYPT, Settings, Tls};
+use parmix_port::tls::{LETS_ENCRYPT, Tls};
+use parmix_server::folder::Settings;
 
 #[derive(clap::Args, Default)]
 #[group(id = "tls")]

@@ -6,11 +6,11 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use parmix_api::host::PublicFile;
 use parmix_office::{
     Refusal, files,
     organiser::federation::{FEDERATION, create, describe, parse_public},
 };
-use parmix_server::folder::PublicFile;
 use serde::Deserialize;
 use serde_json::json;
 

@@ -10,7 +10,7 @@ use parmix_office::{
     },
     plan::Plan,
 };
-use parmix_server::unix_ms;
+use parmix_system::unix_ms;
 use serde_json::json;
 
 use crate::{

@@ -14,7 +14,7 @@ use parmix_office::{
     terms::Terms,
 };
 use parmix_protocol::federation::Kind;
-use parmix_server::unix_ms;
+use parmix_system::unix_ms;
 use serde_json::json;
 
 use crate::{

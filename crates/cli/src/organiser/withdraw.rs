@@ -7,7 +7,7 @@ use parmix_office::{
     organiser::withdraw::{self, Request},
     plan::Naming,
 };
-use parmix_server::unix_ms;
+use parmix_system::unix_ms;
 
 use crate::{
     output::{Output, confirm},

@@ -17,7 +17,7 @@ use axum::{
     http::{Method, StatusCode, header, request::Parts},
 };
 use cookie::{Cookie, SameSite};
-use parmix_server::unix_ms;
+use parmix_system::unix_ms;
 use serde::Deserialize;
 
 pub use self::routes::routes;

@@ -7,7 +7,7 @@ use axum::{
     extract::{Path, State},
     http::{HeaderName, header, request::Parts},
 };
-use parmix_server::unix_ms;
+use parmix_system::unix_ms;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use utoipa_axum::{router::OpenApiRouter, routes};

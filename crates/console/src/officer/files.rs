@@ -22,7 +22,7 @@ use parmix_office::{
     },
     mail,
 };
-use parmix_server::durable::{UNFINISHED, remove_durably, sync_parent};
+use parmix_system::durable::{UNFINISHED, remove_durably, sync_parent};
 use serde::Deserialize;
 use tokio::io::AsyncWriteExt;
 use tokio_util::io::StreamReader;

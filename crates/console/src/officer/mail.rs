@@ -9,7 +9,7 @@ use parmix_office::{
     issuer::which::Which,
     mail::{self, Kind, SETTINGS_FILE, Settings, TEMPLATE_FILE},
 };
-use parmix_server::durable::remove_durably;
+use parmix_system::durable::remove_durably;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 

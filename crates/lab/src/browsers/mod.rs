@@ -189,7 +189,7 @@ impl Browsers<'_> {
             connections_to_a_server(&casts_ms, self.settings.think_ms(), self.longest_wait_ms);
         let overloading = if self.may_overload { casts_ms.len().min(MAX_OVERLOADING) } else { 0 };
         let connections = (to_each + MAX_OPENING * overloading) * self.round.server_count();
-        let for_files = connections.div_ceil(parmix_server::make_room_for_files());
+        let for_files = connections.div_ceil(parmix_system::make_room_for_files());
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let visits_per_s = if self.is_crowded { CROWDED_VISITS_PER_S } else { VISITS_PER_S };
         most_within(&casts_ms, 1000).div_ceil(visits_per_s).clamp(1, cores).max(for_files)

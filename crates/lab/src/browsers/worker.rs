@@ -115,7 +115,7 @@ struct Worker {
 
 /// Plays the job on standard input, and then waits to be killed.
 pub fn run() -> Result<()> {
-    parmix_server::make_room_for_files();
+    parmix_system::make_room_for_files();
     let mut job: Job = serde_json::from_str(&io::stdin().lines().next().context("no job")??)?;
     let visits = std::mem::take(&mut job.visits);
     let round_trip = Duration::try_from_secs_f64(job.round_trip_ms / 1000.0)?;

@@ -47,7 +47,7 @@ impl Front {
     }
 
     fn with_site(dir: &Path, address: SocketAddr, site: &str, workers: u8) -> Result<Self> {
-        let connections = CONNECTIONS.min(parmix_server::make_room_for_files() / 2);
+        let connections = CONNECTIONS.min(parmix_system::make_room_for_files() / 2);
         let temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
         let temporary = temporary.map(|kind| format!("{kind}_temp_path {kind};")).concat();
         let settings = format!(

@@ -27,7 +27,8 @@ use parmix_core::{
 };
 use parmix_crypto::ServerId;
 use parmix_protocol::{Refusal, Round, Signed, Submission, chain::NodeId, manifest::ManifestError};
-use parmix_server::{Node, Options, PASS_HEADER, Wiring, WorkerParts, unix_ms};
+use parmix_server::{Node, Options, PASS_HEADER, Wiring, WorkerParts};
+use parmix_system::unix_ms;
 
 use super::{
     Answer, Excuse, Liar, Parts, TimedLie,

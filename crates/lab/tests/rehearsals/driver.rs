@@ -11,7 +11,7 @@ use std::{
 
 use parmix_lab::generate::Shape;
 use parmix_protocol::Round;
-use parmix_server::unix_ms;
+use parmix_system::unix_ms;
 use rustix::thread::sched_getaffinity;
 use serde_json::json;
 use tempfile::TempDir;

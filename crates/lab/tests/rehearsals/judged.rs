@@ -9,7 +9,7 @@ use std::{
 };
 
 use parmix_lab::{generate::Shape, summary::Summary};
-use parmix_server::unix_ms;
+use parmix_system::unix_ms;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 

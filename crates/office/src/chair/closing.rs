@@ -10,7 +10,7 @@ use parmix_protocol::{
     Reason, Round, Stage,
     register::{Act, Standing},
 };
-use parmix_server::unix_ms;
+use parmix_system::unix_ms;
 
 use super::{CLOSING_SLACK_MS, Chair, Listed, OPENING_SLACK_MS, UNCERTAIN, Which};
 use crate::output::utc;

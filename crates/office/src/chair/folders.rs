@@ -7,7 +7,7 @@ use std::fs::{self, File};
 use anyhow::{Context, Result};
 use parmix_crypto::{Digest, sign::VerifyingKey};
 use parmix_protocol::{manifest::Chair, register::RegisterId};
-use parmix_server::{
+use parmix_system::{
     durable::{create_dir_durably, move_durably},
     unix_ms,
 };

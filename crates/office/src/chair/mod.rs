@@ -21,7 +21,7 @@ use parmix_protocol::{
     Round, Stage,
     register::{Call, Register, Series, Standing},
 };
-use parmix_server::unix_ms;
+use parmix_system::unix_ms;
 use serde::Serialize;
 
 pub use self::closing::Closed;

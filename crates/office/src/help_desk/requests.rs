@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, ensure};
 use parmix_crypto::Digest;
 use parmix_desk::{Done, Turnout};
-use parmix_server::unix_ms;
+use parmix_system::unix_ms;
 use serde::{Deserialize, Serialize};
 
 use super::{Outcome, directory::Directory, key, visit};

@@ -98,7 +98,7 @@ pub fn merge(counter: &mut Counter, other: &Folder) -> Result<Merged> {
     if other.has(log::FILE)? {
         let name = Digest::of(other.dir().canonicalize()?.as_os_str().as_encoded_bytes());
         let path = &plan.folder.path(format!("acts-{name:.8}.log"));
-        parmix_server::durable::write_secret(path, &other.read(log::FILE)?)
+        parmix_system::durable::write_secret(path, &other.read(log::FILE)?)
             .with_context(|| files::cannot_write(path))?;
     }
     store.write(|tables| {

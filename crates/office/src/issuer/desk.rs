@@ -14,7 +14,7 @@ use parmix_client::{Client, Error, Options, Outcome, Purpose, RegisterClient, Sl
 use parmix_crypto::MemberId;
 use parmix_desk::{Ask, Desk, Done, Heard, InRound, Job, Request, Step};
 use parmix_protocol::{Stage, constituency::ConstituencyId};
-use parmix_server::unix_ms;
+use parmix_system::unix_ms;
 use tokio::time::{Instant, sleep};
 
 pub use super::desk_list::Effect;

@@ -25,7 +25,7 @@ use parmix_protocol::{
     register::{Register, Standing},
     result::RoundResult,
 };
-use parmix_server::unix_ms;
+use parmix_system::unix_ms;
 use serde::Serialize;
 
 use super::{

@@ -13,10 +13,7 @@ use fast_qr::{ECL, QRBuilder};
 use minijinja::{Environment, UndefinedBehavior, Value, context};
 use parmix_client::{Credential, printable};
 use parmix_pages::Hosts;
-use parmix_server::{
-    disk::free_bytes,
-    durable::{UNFINISHED, move_durably},
-};
+use parmix_system::durable::{UNFINISHED, free_bytes, move_durably};
 use rayon::prelude::*;
 
 pub use super::values::Occasion;

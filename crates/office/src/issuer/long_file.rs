@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use parmix_server::durable::{UNFINISHED, move_durably};
+use parmix_system::durable::{UNFINISHED, move_durably};
 use zeroize::Zeroize;
 
 use crate::{Folder, files};

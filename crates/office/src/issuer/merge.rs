@@ -5,7 +5,7 @@ use std::{io::Write, path::Path};
 use anyhow::Result;
 use parmix_client::Credential;
 use parmix_pages::Hosts;
-use parmix_server::durable::UNFINISHED;
+use parmix_system::durable::UNFINISHED;
 use rayon::prelude::*;
 use tempfile::NamedTempFile;
 use zeroize::Zeroizing;

@@ -14,7 +14,7 @@ use parmix_protocol::{
     Stage, Stamp,
     register::{Series, Standing},
 };
-use parmix_server::unix_ms;
+use parmix_system::unix_ms;
 
 use super::{
     codes::Codes,

@@ -13,7 +13,7 @@ use std::{
 use anyhow::{Context, Result};
 use parmix_client::{Credential, Purpose};
 use parmix_crypto::MemberId;
-use parmix_server::durable::write_secret;
+use parmix_system::durable::write_secret;
 
 use super::{
     codes::Codes,

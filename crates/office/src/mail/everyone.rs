@@ -5,7 +5,7 @@ use parking_lot::Mutex;
 use parmix_client::printable;
 use parmix_crypto::MemberId;
 use parmix_mail::{Addressee, Fate, Letter, Mailer, Outbox, Summary};
-use parmix_server::durable::write_secret;
+use parmix_system::durable::write_secret;
 
 use super::{Kind, Mailing, OUTBOX_FILE, POST_FOLDER, present::Present};
 use crate::{

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use parmix_crypto::sign::VerifyingKey;
 use parmix_protocol::{federation::Document, register::Register};
-use parmix_server::durable::create_dir_durably;
+use parmix_system::durable::create_dir_durably;
 
 use crate::{
     Folder,

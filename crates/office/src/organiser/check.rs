@@ -6,7 +6,7 @@ use parmix_protocol::{
     federation::{Federation, RoundKeys},
     manifest::{IssuerInfo, Manifest},
 };
-use parmix_server::unix_ms;
+use parmix_system::unix_ms;
 use serde::Serialize;
 
 use super::{draft::Draft, explain::Explanation, office, pages, propose};

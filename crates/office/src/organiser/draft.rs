@@ -14,7 +14,7 @@ use parmix_protocol::{
     register::{Previous, Register, RegisterError, RegisterFile, Series},
     store::RollStore,
 };
-use parmix_server::unix_ms;
+use parmix_system::unix_ms;
 
 use super::{
     chair_folder,

@@ -4,6 +4,7 @@ use std::{fmt, sync::Arc};
 
 use anyhow::Result;
 use jiff::tz::TimeZone;
+use parmix_budget::memory::Budget;
 use parmix_client::printable;
 use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{
@@ -16,7 +17,6 @@ use parmix_protocol::{
     outcome::{Decides, Method},
     register::{Register, Series, Sort},
 };
-use parmix_server::memory::Budget;
 use serde::Serialize;
 
 use super::{

@@ -3,13 +3,14 @@
 use std::{collections::BTreeMap, path::Path};
 
 use anyhow::{Context, Result, bail, ensure};
+use parmix_api::host::PublicFile;
 use parmix_client::printable;
 use parmix_crypto::sign::SigningKey;
 use parmix_protocol::{
     federation::{Federation, Identity},
     manifest::witnesses_fit,
 };
-use parmix_server::{can_be_called, durable::create_dir_durably, folder::PublicFile};
+use parmix_system::{can_be_called, durable::create_dir_durably};
 
 pub use super::office::FEDERATION;
 use super::office::{BOX_KEYS, KEY, write_json};

@@ -9,7 +9,7 @@ use parmix_client::{Client, Fetched};
 use parmix_crypto::Digest;
 use parmix_protocol::{Round, Stage, ballot::Kind, result::Outcome};
 use parmix_record::{Record, Verified, export};
-use parmix_server::{
+use parmix_system::{
     durable::{create_dir_durably, move_durably},
     unix_ms,
 };

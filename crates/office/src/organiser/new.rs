@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use parmix_server::durable::create_dir_durably;
+use parmix_system::durable::create_dir_durably;
 use serde::Serialize;
 
 use crate::{Folder, files, issuer::letters, plan};

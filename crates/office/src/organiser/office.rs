@@ -30,7 +30,7 @@ use parmix_protocol::{
     manifest::IssuerInfo,
     register::{Register, RegisterFile, RegisterId},
 };
-use parmix_server::durable::{create_dir_durably, write_durably};
+use parmix_system::durable::{create_dir_durably, write_durably};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{

@@ -15,7 +15,7 @@ use parmix_protocol::{
     manifest::Times,
     register::{MAX_WAITING, Register, Standing},
 };
-use parmix_server::unix_ms;
+use parmix_system::unix_ms;
 
 use super::{
     draft::Draft,

@@ -10,7 +10,7 @@ use parmix_pages::{
     take_translation, untranslated,
 };
 use parmix_protocol::{Round, manifest::Manifest, register::Series};
-use parmix_server::{durable::create_dir_durably, gzip};
+use parmix_system::{durable::create_dir_durably, gzip};
 use serde::{Deserialize, Serialize};
 
 use crate::{Folder, files, plan::Plan};

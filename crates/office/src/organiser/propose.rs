@@ -17,7 +17,7 @@ use parmix_protocol::{
     federation::{Document, Kind, SignedTerms},
     register::{Act, Register, Standing},
 };
-use parmix_server::unix_ms;
+use parmix_system::unix_ms;
 use serde::Serialize;
 
 use super::{

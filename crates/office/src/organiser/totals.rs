@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use parmix_crypto::{Digest, RoundId};
-use parmix_server::durable::move_durably;
+use parmix_system::durable::move_durably;
 
 use crate::{
     Folder,

@@ -11,7 +11,7 @@ use parmix_protocol::{
     outcome::Candidate,
     register::{Act, SignedAct, Standing},
 };
-use parmix_server::unix_ms;
+use parmix_system::unix_ms;
 use serde::Deserialize;
 
 use super::{in_force, office::Office};

@@ -38,7 +38,7 @@ pub fn html(verified: &Verified, added: &[Added], log: &Log) -> Result<String> {
         "title": &*manifest.title,
         "round": result.round,
         "version": env!("CARGO_PKG_VERSION"),
-        "made": time(parmix_server::unix_ms()),
+        "made": time(parmix_system::unix_ms()),
         "opened": progress.opening().map(|opened| time(opened.time_ms)),
         "planned_opening": time(times.open_ms),
         "closed_early": progress.close_place().is_some(),

@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use csv::{ReaderBuilder, StringRecord};
 use memchr::{memchr_iter, memrchr};
 use parmix_record::export::BYTE_ORDER_MARK;
-use parmix_server::text::{Decoder, NotText};
+use parmix_system::text::{Decoder, NotText};
 use rayon::prelude::*;
 
 use super::{Key, MOST_ROWS_ABOVE, Row, Rows, refusal};

@@ -21,6 +21,7 @@ use parmix_protocol::{
     manifest::MAX_MANIFEST_BYTES,
 };
 use parmix_store::{Alarm, DiskRoll};
+use parmix_system::durable::{Draft, free_bytes, write_durably};
 use serde::Deserialize;
 use tokio::{
     fs::File,
@@ -31,11 +32,7 @@ use tokio::{
 use tokio_util::io::ReaderStream;
 
 use super::{Exchange, Link, SPARE_DISK_BYTES, read};
-use crate::{
-    disk::free_bytes,
-    durable::{Draft, write_durably},
-    folder::RoundFolder,
-};
+use crate::folder::RoundFolder;
 
 /// A peer has this long to send blocks, and then the next one goes on. It must first read all of its own copy.
 const TURN: Duration = Duration::from_secs(300);

@@ -7,6 +7,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use parmix_api::host::PublicFile;
 use parmix_crypto::{
     BoxKey, RoundId,
     sign::{SigningKey, VerifyingKey},
@@ -15,10 +16,14 @@ use parmix_protocol::{
     Round,
     federation::{Federation, Identity},
 };
+use parmix_system::{
+    durable::{UNFINISHED, create_dir_durably, sync_parent, write_secret},
+    text::from_toml,
+};
 use zeroize::{Zeroize, Zeroizing};
 
 use super::{
-    Folder, PublicFile, Settings, create_private_dir,
+    Folder, Settings, create_private_dir,
     encrypted::{Backup, BackupKey, Label},
     error::{At, FolderError},
     files::{
@@ -27,10 +32,6 @@ use super::{
     item::APPROVED,
     one_time_keys::box_key,
     round::RoundFolder,
-};
-use crate::{
-    durable::{UNFINISHED, create_dir_durably, sync_parent, write_secret},
-    text::from_toml,
 };
 
 /// A new backup, and the only copy of its key.

@@ -10,6 +10,7 @@ use parmix_protocol::{
     federation::{Document, Federation, Kind},
     register::{Register, RegisterId},
 };
+use parmix_system::durable::{create_dir_durably, remove_durably};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -18,7 +19,6 @@ use super::{
     files::unless_missing,
     item::{BEGUN, PROPOSAL, REMOVED, RETIRED},
 };
-use crate::durable::{create_dir_durably, remove_durably};
 
 /// The ids of such rounds and registers.
 #[derive(Default, Serialize, Deserialize)]

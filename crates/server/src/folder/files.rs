@@ -6,14 +6,14 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use parmix_system::{
+    durable::{remove_durably, write_durably},
+    patiently,
+};
 use serde::Serialize;
 use zeroize::Zeroizing;
 
 use super::error::{At, FolderError};
-use crate::{
-    durable::{remove_durably, write_durably},
-    open_files::patiently,
-};
 
 pub(super) type Seed = Zeroizing<[u8; 32]>;
 

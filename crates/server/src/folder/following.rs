@@ -9,6 +9,7 @@ use parmix_protocol::{
     federation::{Document, Kind},
     register::Standing,
 };
+use parmix_system::durable::{create_dir_durably, move_durably};
 
 use super::{
     ItemFolder, RegisterFolder, RoundFolder, RoundState,
@@ -21,10 +22,7 @@ use super::{
     proposals::bears_out,
     round::CONSENT,
 };
-use crate::{
-    durable::{create_dir_durably, move_durably},
-    life::{Asked, Ending, Keep, Life, OnBoard},
-};
+use crate::life::{Asked, Ending, Keep, Life, OnBoard};
 
 impl ItemFolder {
     /// Destroys its secrets. With a round's go the key share and every permutation. Returns whether there was one.

@@ -12,17 +12,14 @@ use parmix_protocol::{
     federation::{Document, Kind, SignedTerms},
     register::RegisterId,
 };
+use parmix_system::durable::{remove_durably, sync_parent};
 
 use super::{
     Folder,
     error::{At, FolderError},
     files::{destroy_seed, list, list_secrets, read_if_there, unless_missing, write},
 };
-use crate::{
-    disk::note_path,
-    durable::{remove_durably, sync_parent},
-    life::takes_part,
-};
+use crate::{disk::note_path, life::takes_part};
 
 pub(super) const PROPOSAL: &str = "proposal.json";
 pub(super) const APPROVED: &str = "approved";

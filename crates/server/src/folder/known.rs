@@ -17,6 +17,7 @@ use parmix_protocol::{
     GiveUp, SignedChange,
     register::{Knowledge, RegisterId, RegisterState, parse_changes},
 };
+use parmix_system::{durable::sync_parent, unix_ms};
 
 use super::{
     RegisterFolder, RoundFolder, RoundState,
@@ -24,7 +25,6 @@ use super::{
     files::{read_if_there, write_json},
     item::{CHANGES, KEY_RETIRED, RECORDED},
 };
-use crate::{durable::sync_parent, unix_ms};
 
 const KNOWN: &str = "known";
 const GIVEN_UP: &str = "given-up";

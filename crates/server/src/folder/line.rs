@@ -15,6 +15,7 @@ use parmix_protocol::{
     },
     store::StoreError,
 };
+use parmix_system::durable::{create_dir_durably, move_durably, remove_durably};
 
 use super::{
     Folder, RegisterFolder,
@@ -22,7 +23,6 @@ use super::{
     files::{Lock, read_if_there, unless_missing, write},
     item::CHANGES,
 };
-use crate::durable::{create_dir_durably, move_durably, remove_durably};
 
 impl Folder {
     fn lineage_file(&self, line: RegisterId) -> PathBuf {

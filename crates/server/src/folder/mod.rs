@@ -56,22 +56,22 @@ pub(crate) use line::{LineStanding, LineWatch};
 pub use moderation::Moderation;
 pub(crate) use moderation::ModerationStamp;
 pub use parmix_api::RoundState;
+use parmix_api::host::{PublicFile, SETTINGS_FILE};
 use parmix_crypto::{Digest, RoundId, sign::SigningKey};
 use parmix_protocol::{
     chain::NodeId,
-    federation::{Federation, Identity, Kind, OneTimeKey},
+    federation::{Federation, Identity, Kind},
     manifest::NodeInfo,
 };
+use parmix_system::durable::{create_dir_durably, sync_parent, write_secret};
 pub use register::{OpenedRegister, RegisterFolder};
 pub use round::{Joined, Opened, RoundFolder};
-use serde::{Deserialize, Serialize};
-pub use settings::{LETS_ENCRYPT, Listen, Peer, Settings, Tls};
+pub use settings::{Listen, Peer, Settings};
 
 use self::{
     error::At,
     files::{Seed, list, read_if_there, read_seed, write, write_json},
 };
-use crate::durable::{create_dir_durably, sync_parent, write_secret};
 
 const JOINED: &str = "joined";
 
@@ -92,16 +92,6 @@ pub struct NewNode {
     pub blobs: String,
     /// Its public address.
     pub url: String,
-}
-
-/// `public.json`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct PublicFile {
-    /// What the federation must list.
-    pub node: Identity,
-    /// Its first one-time keys, so that a round can include it before it has ever run.
-    pub box_keys: Vec<OneTimeKey>,
 }
 
 /// A node's place in its federation.
@@ -132,7 +122,7 @@ impl Folder {
 
     /// The local settings.
     pub fn settings_file(&self) -> PathBuf {
-        self.0.join("node.toml")
+        self.0.join(SETTINGS_FILE)
     }
 
     /// Makes a node's identity and its first one-time keys, in a new folder.
@@ -276,7 +266,7 @@ impl Folder {
     /// The local settings.
     pub fn settings(&self) -> Result<Settings, FolderError> {
         let path = self.settings_file();
-        crate::text::from_toml(&fs::read(&path).at(&path)?)
+        parmix_system::text::from_toml(&fs::read(&path).at(&path)?)
             .map_err(|error| self.bad_settings(error))
     }
 

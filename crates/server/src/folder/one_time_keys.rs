@@ -13,6 +13,7 @@ use parmix_protocol::{
     Round,
     federation::{KEY_LIFE_MS, OneTimeKey},
 };
+use parmix_system::durable::write_secret;
 
 use super::{
     Folder, create_private_dir,
@@ -22,7 +23,6 @@ use super::{
         write_json,
     },
 };
-use crate::durable::write_secret;
 
 /// How many keys a node keeps ready that have half their life ahead. Half as many votes can be proposed while
 /// it is away, since a new register takes one too.

@@ -24,6 +24,7 @@ use parmix_protocol::{
     register::{Act, RegisterId, TEXT_PART_BYTES},
 };
 use parmix_store::{Alarm, DiskRoll};
+use parmix_system::durable::{Draft, create_dir_durably};
 
 use super::{
     Folder, ItemFolder, Membership, RegisterFolder,
@@ -31,10 +32,7 @@ use super::{
     files::{destroy_seed, write, write_json},
     item::{APPROVED, BEGUN, CHANGES, PROPOSAL, REMOVED, ROLL, STALE},
 };
-use crate::{
-    durable::{Draft, create_dir_durably},
-    life::Keep,
-};
+use crate::life::Keep;
 
 /// So long after its last moment, a proposal is over. That only makes room: it costs no secret.
 const OVER_AFTER_MS: u64 = 7 * 24 * 3_600_000;
@@ -509,7 +507,7 @@ fn is_old(terms: &Terms, now_ms: u64) -> bool {
 fn remove_abandoned_rolls(dir: &std::path::Path) -> Result<(), FolderError> {
     for path in super::files::list(dir)? {
         let name = path.file_name().unwrap_or_default().to_string_lossy();
-        if name.starts_with(crate::durable::UNFINISHED)
+        if name.starts_with(parmix_system::durable::UNFINISHED)
             && let Ok(file) = std::fs::File::open(&path)
             && file.metadata().at(&path)?.len() > MAX_MANIFEST_BYTES as u64
             && file.try_lock().is_ok()

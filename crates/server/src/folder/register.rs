@@ -12,6 +12,7 @@ use parmix_protocol::{
     register::{Act, MAX_PREKEYS, Register, RegisterId, RegisterState, SignedAct},
 };
 use parmix_store::{Alarm, DiskRoll};
+use parmix_system::durable::{create_dir_durably, write_secret};
 use zeroize::Zeroizing;
 
 use super::{
@@ -22,7 +23,6 @@ use super::{
     one_time_keys::{box_key, read_name},
     round::set_roll_aside,
 };
-use crate::durable::{create_dir_durably, write_secret};
 
 const LOST_JOURNAL: &str = "lost-journal";
 

@@ -14,6 +14,7 @@ use parmix_protocol::{
     store::StoreError,
 };
 use parmix_store::{Alarm, DiskRoll};
+use parmix_system::durable::move_durably;
 use zeroize::Zeroizing;
 
 use super::{
@@ -23,7 +24,6 @@ use super::{
     item::{APPROVED, BEGUN, KEY_RETIRED, REMOVED, RETIRED, WITHDRAWN},
     settings::Settings,
 };
-use crate::durable::move_durably;
 
 pub(super) const CONSENT: &str = "consent-";
 /// Time enough to mix, copy and verify the largest round. It is only for a warning.

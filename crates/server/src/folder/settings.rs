@@ -3,13 +3,11 @@
 use std::{
     collections::BTreeMap,
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},
-    path::PathBuf,
 };
 
+use parmix_port::{net::Access, tls::Tls};
 use parmix_protocol::{Round, chain::NodeId, federation::Federation, manifest::NodeInfo};
 use serde::{Deserialize, Serialize};
-
-use crate::net::Access;
 
 /// A node's local settings.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,29 +49,6 @@ pub struct Listen {
     pub blobs: SocketAddr,
     /// For members and observers.
     pub http: SocketAddr,
-}
-
-/// The ACME directory of Let's Encrypt.
-pub const LETS_ENCRYPT: &str = "https://acme-v02.api.letsencrypt.org/directory";
-
-/// Where the public port's certificate comes from.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields, rename_all = "lowercase")]
-pub enum Tls {
-    /// An ACME authority issues and renews it.
-    Acme {
-        /// The host name in the node's URL.
-        domain: String,
-        /// The URL of the authority's directory.
-        directory: String,
-    },
-    /// PEM files. Relative paths start at the node's folder.
-    Files {
-        /// The certificate, followed by its chain.
-        certificate: PathBuf,
-        /// Its private key.
-        key: PathBuf,
-    },
 }
 
 /// Another node's addresses, each `host:port`.

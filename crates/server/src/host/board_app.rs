@@ -22,6 +22,7 @@ use parmix_protocol::{
     chain::{Block, Fork, NodeId, chains_in},
     register::{Register, RegisterState, Standing},
 };
+use parmix_system::durable::write_durably;
 use tokio::sync::{mpsc, watch};
 
 use super::{
@@ -35,7 +36,6 @@ use super::{
 use crate::{
     Error,
     clock::RoundClock,
-    durable::write_durably,
     folder::{RegisterFolder, RoundState},
     node::{Heights, kept_series, section_of, series_file},
 };

@@ -13,8 +13,7 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use parmix_crypto::{Digest, RoundId};
-
-use crate::durable::{create_dir_durably, write_durably};
+use parmix_system::durable::{create_dir_durably, write_durably};
 
 /// The board as it stood when a round last finished, or had a checkpoint of its own.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]

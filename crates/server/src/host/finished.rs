@@ -10,6 +10,7 @@ use parmix_board::Stored;
 use parmix_core::{Event, disk::Disk, job::JobError};
 use parmix_crypto::sign::SigningKey;
 use parmix_protocol::{GiveUp, Round, Signed};
+use parmix_system::durable::free_bytes;
 use tokio::{
     runtime::Handle,
     sync::{Mutex, MutexGuard, Notify, Semaphore, SemaphorePermit},
@@ -28,7 +29,6 @@ use super::{
 };
 use crate::{
     Error,
-    disk::free_bytes,
     folder::{Opened, RoundFolder, Settings},
     http::OnDisk,
     node::{Chain, Node, RegisterNode, section_of},
@@ -119,7 +119,7 @@ impl Finished {
             // The round's tasks need a moment to end and let go of it.
             sleep(LOOK_EVERY / 10).await;
             drop(place);
-            spawn_blocking(crate::memory::release_unused).await?;
+            spawn_blocking(parmix_budget::memory::release_unused).await?;
             if let Err(error) = outcome
                 && !self.is_removed()
             {

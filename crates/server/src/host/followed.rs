@@ -3,12 +3,17 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use parmix_budget::{
+    memory::Budget,
+    needs::{Needs, with_slack},
+};
 use parmix_core::{Core, Event, Setup, job::JobError};
 use parmix_crypto::sign::SigningKey;
 use parmix_protocol::{
     Entry, Progress, Roll, Round,
     chain::{Block, Fork, NodeId},
 };
+use parmix_system::durable::create_dir_durably;
 use tokio::sync::watch;
 
 use super::{
@@ -20,10 +25,7 @@ use crate::{
     Error,
     clock::RoundClock,
     disk::Files,
-    durable::create_dir_durably,
     folder::{Lock, RoundFolder, Settings},
-    memory::Budget,
-    needs::{Needs, with_slack},
     node::{Events, Heights, Inboxes, Unread, WatchedLedger},
 };
 

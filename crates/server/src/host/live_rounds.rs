@@ -18,12 +18,13 @@ use parmix_protocol::{
     Round,
     chain::{Fork, NodeId},
 };
+use parmix_system::durable::write_durably;
 
 use super::{
     followed::{Common, Followed, Purpose},
     kept_inputs::ParentOf,
 };
-use crate::{Error, disk::note_path, durable::write_durably, folder::RegisterFolder};
+use crate::{Error, disk::note_path, folder::RegisterFolder};
 
 /// A peer may apply the block that begins a round a moment sooner, and send its deal at once. So many of its small
 /// messages wait for so long, which saves the round a repeat.

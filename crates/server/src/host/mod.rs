@@ -28,6 +28,11 @@ use std::{net::SocketAddr, path::PathBuf, sync::Arc};
 use finished::Room;
 use futures::TryFutureExt;
 use parmix_board::Port;
+use parmix_budget::memory::Budget;
+use parmix_port::{
+    net::{Door, Service},
+    tls::{Certificate, keep_fresh},
+};
 use runner::runtime;
 use rustix::process::{Resource, Rlimit, setrlimit};
 use supervisor::Supervisor;
@@ -44,10 +49,7 @@ use crate::{
     folder::{Folder, Settings},
     http::Site,
     is_trial,
-    memory::Budget,
-    net::{Door, Service},
     threads::{PortThreads, Threads},
-    tls::{Certificate, keep_fresh},
     transfer,
 };
 

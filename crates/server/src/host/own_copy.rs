@@ -5,9 +5,10 @@ use std::{collections::BTreeMap, fs, io, path::PathBuf};
 use parmix_api::Mirror as Verdict;
 use parmix_core::disk::Disk;
 use parmix_crypto::Digest;
+use parmix_system::durable::write_durably;
 use serde::{Deserialize, Serialize};
 
-use crate::{durable::write_durably, folder::RoundFolder, node::Node};
+use crate::{folder::RoundFolder, node::Node};
 
 /// It is written once the node holds all that it signed for, and has done what its settings ask and its disk allows.
 #[derive(Serialize, Deserialize)]

@@ -58,7 +58,7 @@ impl Runner {
                     })
                 })
                 .unwrap_or_else(&failed);
-            crate::memory::release_unused();
+            parmix_budget::memory::release_unused();
         });
         Ok(Self { stop: Some(stop), thread: thread.map_err(Error::Start)? })
     }

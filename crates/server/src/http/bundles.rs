@@ -24,6 +24,7 @@ use parmix_core::{
     closing::timers::PAUSE,
     ledger::{Admission, Decision},
 };
+use parmix_port::net::report_while_waiting;
 use parmix_protocol::Submission;
 use tokio::{sync::Semaphore, task::yield_now};
 
@@ -32,7 +33,6 @@ use super::{
     intake::{self, WITNESS},
     openapi::Binary,
 };
-use crate::net::report_while_waiting;
 
 /// The most submissions from bundles that are being checked, or wait for a block.
 pub(super) const MOST_WAITING: usize = 1 << 15;

@@ -1,6 +1,6 @@
 //! Answers that are made once, and that browsers and caches may keep.
 
-use std::{convert::Infallible, io::Write, sync::Arc};
+use std::{convert::Infallible, sync::Arc};
 
 use axum::{
     extract::FromRequestParts,
@@ -8,9 +8,9 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
-use flate2::{Compression, write::GzEncoder};
 use parking_lot::Mutex;
 use parmix_crypto::Digest;
+use parmix_system::gzip;
 use serde::Serialize;
 
 /// A larger file is sent as it is, since its first reader would wait too long for it to be compressed.
@@ -132,13 +132,6 @@ impl<K: PartialEq, V> Kept<K, V> {
     pub(super) fn forget(&self) {
         *self.0.lock() = None;
     }
-}
-
-/// A gzip file, with no name and no time in it.
-pub fn gzip(content: impl AsRef<[u8]>) -> Vec<u8> {
-    let mut encoder = GzEncoder::new(vec![], Compression::best());
-    let packed = encoder.write_all(content.as_ref()).and_then(|()| encoder.finish());
-    packed.expect("writing to memory cannot fail")
 }
 
 fn accepts_gzip(request: &HeaderMap) -> bool {

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use parking_lot::Mutex;
+use parmix_port::net::{Accounts, Cost, Origin, Quota};
 use parmix_protocol::{
     Place, Receipt,
     chain::{Block, Finality, Tree},
@@ -12,10 +13,7 @@ use tokio::{
     sync::{OnceCell, Semaphore},
 };
 
-use crate::{
-    net::{Accounts, Cost, Origin, Quota},
-    node::Chain,
-};
+use crate::node::Chain;
 
 /// How many of the newest blocks are cached, if there is memory for them. Their members are the ones who wait for receipts.
 const CACHED_BLOCKS: usize = 64;

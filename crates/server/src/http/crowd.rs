@@ -25,13 +25,13 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use futures::{TryStreamExt, stream};
+use parmix_port::net::InCredit;
 use tokio::{
     sync::Mutex,
     time::{Instant, sleep_until},
 };
 
 use super::{Api, BUSY, Origin, Permit, Quota};
-use crate::net::InCredit;
 
 const PAGES: [&str; 6] =
     ["/", "/v1/overview", "/v1/summary", "/v1/winners", "/v1/result.csv", "/v1/comments"];

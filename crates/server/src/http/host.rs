@@ -19,7 +19,9 @@ use axum::{
 use futures::TryStreamExt;
 use parmix_api::{ListedRound, NOT_RUNNING, Problem, RoundState};
 use parmix_crypto::RoundId;
+use parmix_port::net::Service;
 use parmix_protocol::{federation::OneTimeKey, manifest::Manifest, register::RegisterId};
+use parmix_system::unix_ms;
 use serde::Deserialize;
 use tokio_util::io::StreamReader;
 use tower::ServiceExt;
@@ -38,8 +40,6 @@ use crate::{
     exchange::NotStored,
     folder::FolderError,
     life::{Asked, LiveRound, Plan, Stored, Trouble, plan},
-    net::Service,
-    unix_ms,
 };
 
 type Shared = State<Arc<Site>>;

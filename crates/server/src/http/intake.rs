@@ -28,11 +28,11 @@ use parmix_api::{
 };
 use parmix_core::ledger::{Admission, Decision, Retry};
 use parmix_crypto::Digest;
+use parmix_port::net::Sequel;
 use parmix_protocol::{Place, Refusal, Signed, Submission};
 use tokio::time::timeout;
 
 use super::{Api, BUSY, Origin, Shared, Unavailable, openapi::Binary};
-use crate::net::Sequel;
 
 /// A request that has waited this long for the board gives up its connection. Its submission stays pooled.
 pub(super) const LONGEST_WAIT: Duration = Duration::from_secs(10);

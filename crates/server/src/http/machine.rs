@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use axum::{Json, extract::State};
 use parmix_api::host::{HostStatus, Trouble};
+use parmix_system::{durable::free_bytes, unix_ms};
 
 use super::site::Site;
-use crate::{disk::free_bytes, unix_ms};
 
 /// So that the answer stays short.
 const MAX_TROUBLES: usize = 16;

@@ -46,18 +46,19 @@ use axum::{
     routing::get,
 };
 use bytes::Bytes;
-pub use cached::gzip;
 use cached::{File, Kept, Lifetime, Reader};
 use certified::Certifier;
 pub(crate) use on_disk::OnDisk;
 use openapi::Binary;
 pub use pages::static_page;
 use parmix_api::{Problem, Status};
+use parmix_budget::memory::Budget;
 use parmix_core::{
     Event,
     ledger::{Admission, Decision},
 };
 use parmix_crypto::MemberId;
+use parmix_port::net::{Accounts, Cost, Origin, Permit, Quota, connection_limit};
 use parmix_protocol::{Entry, GiveUp, Signed, Statement};
 pub(crate) use register_routes::serve_register;
 pub(crate) use site::{Listed, Served, Site};
@@ -68,12 +69,7 @@ use tokio::{
 use tower_http::cors::CorsLayer;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use crate::{
-    memory::Budget,
-    net::{Accounts, Cost, Origin, Permit, Quota, connection_limit},
-    node::Node,
-    threads::PortThreads,
-};
+use crate::{node::Node, threads::PortThreads};
 
 const CONNECTIONS: usize = 8192;
 /// However little memory a node is given, it must answer.

@@ -8,10 +8,10 @@ use std::{
 use axum::{Extension, extract::State, http::StatusCode};
 use bytes::Bytes;
 use parmix_crypto::MemberId;
+use parmix_port::net::Cost;
 use parmix_protocol::Presence;
 
 use super::{Origin, Shared, Unavailable, intake::WITNESS, openapi::Binary};
-use crate::net::Cost;
 
 /// A page repeats itself no more often, unless something fails.
 const PAY_EVERY_MS: u64 = 2000;

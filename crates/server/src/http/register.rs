@@ -14,6 +14,7 @@ use parmix_api::{
     Problem,
     register::{Item, Opening, RegisterStatus},
 };
+use parmix_budget::memory::Budget;
 use parmix_core::ledger::{Admission, Decision, Retry};
 use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{
@@ -30,7 +31,7 @@ use super::{
     openapi::Binary,
     problem,
 };
-use crate::{memory::Budget, node::RegisterNode};
+use crate::node::RegisterNode;
 
 /// An act may wait for the clock as well as for a block.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);

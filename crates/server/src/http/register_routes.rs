@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use axum::{Router, routing::get};
+use parmix_budget::memory::Budget;
 use tokio::task::JoinSet;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
@@ -11,7 +12,7 @@ use super::{
     register::{self, RegisterApi},
     site::{Listed, ServedRegister, Site},
 };
-use crate::{Error, memory::Budget, node::RegisterNode};
+use crate::{Error, node::RegisterNode};
 
 /// Serves a register until the result is dropped.
 pub(crate) fn serve_register(

@@ -16,7 +16,16 @@ use axum::{
 use finder::{Finder, Scope};
 use parking_lot::RwLock;
 use parmix_api::{Problem, bundle, standing};
+use parmix_budget::memory::Budget;
+use parmix_core::closing::timers::PAUSE;
 use parmix_crypto::RoundId;
+use parmix_port::{
+    net::{
+        Access, Accounts, InCredit, Lane, Origin, RequestBody, Rights, Route, Season, Service,
+        Shed, Spare, report_stalls,
+    },
+    tls::Certificate,
+};
 use parmix_protocol::{
     Round, Stage, Submission,
     federation::round_name,
@@ -35,14 +44,8 @@ use crate::{
     exchange::Exchange,
     folder::{Folder, RoundFolder, RoundState, Settings},
     life::Stored,
-    memory::Budget,
-    net::{
-        Access, Accounts, InCredit, Lane, Origin, RequestBody, Rights, Route, Season, Service,
-        Shed, Spare, report_stalls,
-    },
     node::{Node, RegisterNode},
     threads::PortThreads,
-    tls::Certificate,
 };
 
 const NO_BUNDLES: &str = "this node takes bundles only from the addresses in its `port.bundles_from`; send submissions one by one";
@@ -88,7 +91,7 @@ pub(crate) struct Site {
     pub(super) resting: Kept<u64, BTreeSet<RegisterId>>,
     /// What the operator has approved. Anyone may ask, so the folder is not read each time.
     pub(super) approved: Kept<u64, Vec<parmix_crypto::Digest>>,
-    pub(super) line_readers: crate::net::Quota<Origin>,
+    pub(super) line_readers: parmix_port::net::Quota<Origin>,
     pub(super) findings: super::findings::Findings,
 }
 
@@ -192,7 +195,7 @@ impl Site {
             stored: Kept::default(),
             resting: Kept::default(),
             approved: Kept::default(),
-            line_readers: crate::net::Quota::new(LINE_PERMITS, LINE_PERMITS_PER_ADDRESS),
+            line_readers: parmix_port::net::Quota::new(LINE_PERMITS, LINE_PERMITS_PER_ADDRESS),
             findings: Default::default(),
         }
     }
@@ -519,7 +522,7 @@ impl Site {
     /// Tells the rounds whenever the public port's threads stand still. It must run on others.
     pub(crate) async fn watch_threads(self: Arc<Self>) -> Result<(), Error> {
         let report = |wait| self.note_shed(Shed::of_wait(wait));
-        match report_stalls(self.limits.intake.clone(), report).await {}
+        match report_stalls(self.limits.intake.clone(), PAUSE, report).await {}
     }
 
     /// A connection that is dropped before its handshake has named no round, so it counts in each that is open.

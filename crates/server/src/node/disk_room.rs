@@ -12,13 +12,11 @@ use std::{
     time::Duration,
 };
 
+use parmix_budget::needs::{Needs, with_slack};
 use parmix_core::disk::Disk;
 use parmix_protocol::{Held, Progress, Task};
 
-use crate::{
-    disk::Files,
-    needs::{Needs, with_slack},
-};
+use crate::disk::Files;
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 

@@ -6,8 +6,7 @@ use parking_lot::Mutex;
 use parmix_api::{Event, Happened};
 use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{Attempt, OfferId, Progress, Signed, Statement, result::RemixReport};
-
-use crate::unix_ms;
+use parmix_system::unix_ms;
 
 /// Enough for every offer of the largest round. A liar that signs more is not reported further.
 const MOST_OFFERS: usize = 1 << 16;

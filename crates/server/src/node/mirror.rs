@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, io, ops::RangeInclusive, sync::Arc, time::Durat
 
 use parking_lot::Mutex;
 use parmix_api::Mirror as Status;
+use parmix_budget::memory::Budget;
 use parmix_core::{
     disk::{Disk, Note},
     job::JobError,
@@ -26,9 +27,7 @@ use super::{
     ledger::WatchedLedger,
     turns::{Turns, track_of},
 };
-use crate::{
-    Error, disk::Files, memory::Budget, peers::SharedPeers, threads::Threads, transfer::Fetcher,
-};
+use crate::{Error, disk::Files, peers::SharedPeers, threads::Threads, transfer::Fetcher};
 
 /// Every node mirrors at the same time, and auditors are still downloading. They should get the larger
 /// share of each server's link, since the outside world waits for them.

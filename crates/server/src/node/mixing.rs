@@ -6,6 +6,7 @@ use std::{
 };
 
 use parmix_api::Happened;
+use parmix_budget::memory::Budget;
 use parmix_core::{
     job::{Job, JobError, Outcome, Worker},
     mixer::Lane,
@@ -21,7 +22,6 @@ use super::{disk_room::DiskRoom, driver::Driver, events::Events, ledger::Watched
 use crate::{
     Error,
     breather::Pass,
-    memory::Budget,
     threads::Threads,
     timeline::{DiskTime, ms, process_cpu_ms},
     transfer::{Fetcher, Probes},

@@ -36,6 +36,7 @@ pub use ledger::WatchedLedger;
 pub(crate) use meters::Meters;
 pub(crate) use mirror::Mirror;
 pub(crate) use mixing::Mixing;
+use parmix_budget::memory::Budget;
 use parmix_core::{Core, Health, mixer::owed};
 use parmix_crypto::{ServerId, sign::SigningKey};
 use parmix_protocol::{
@@ -49,8 +50,7 @@ use tracing::{Instrument, Span};
 use turned_away::Spells;
 
 use crate::{
-    Error, clock::Clock, disk::Files, folder::RoundFolder, memory::Budget, peers::SharedPeers,
-    transfer::Fetcher,
+    Error, clock::Clock, disk::Files, folder::RoundFolder, peers::SharedPeers, transfer::Fetcher,
 };
 
 /// A round's tasks, which name it in the log.

@@ -6,13 +6,14 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use parmix_api::Mirror;
 use parmix_crypto::ServerId;
 use parmix_protocol::{ResultName, ResultSignatures, chain::NodeId};
+use parmix_system::durable::write_durably;
 use tokio::{
     task::spawn_blocking,
     time::{sleep, timeout},
 };
 
 use super::{Node, Published};
-use crate::{Error, durable::write_durably};
+use crate::Error;
 
 /// The first and the longest pause before the servers are asked again.
 const PAUSES: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(60));

@@ -19,10 +19,9 @@ mod tree;
 pub(crate) use arriving::Arriving;
 pub(crate) use fetch::{Fetcher, Probes, client};
 use parmix_crypto::{Digest, RoundId};
+use parmix_port::net::connection_limit;
 use parmix_protocol::chain::NodeId;
 pub(crate) use serve::router;
-
-use crate::net::connection_limit;
 
 const CONNECTIONS: usize = 2048;
 /// The header in which a node that fetches a blob gives its number, a space, and its pass.

@@ -16,15 +16,13 @@ use hex::FromHex;
 use parking_lot::Mutex;
 use parmix_core::{Core, disk::Disk, peers::Pieces, tuning::download::REQUESTS_PER_PEER};
 use parmix_crypto::{Digest, hints::HintStore, sign::Signature};
+use parmix_port::net::{Permit, Quota};
 use parmix_protocol::{Blob, Round, chain::NodeId};
 use serde::Deserialize;
 use tokio::task::spawn_blocking;
 
 use super::{PASS_HEADER, arriving::Arriving, pass_digest, stored::Stored, tree};
-use crate::{
-    disk::Files,
-    net::{Permit, Quota},
-};
+use crate::disk::Files;
 
 const READ_BYTES: usize = 1 << 18;
 

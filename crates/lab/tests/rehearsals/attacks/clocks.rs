@@ -3,7 +3,7 @@
 use std::{fs, process::Command};
 
 use parmix_protocol::Stage;
-use parmix_server::unix_ms;
+use parmix_system::unix_ms;
 use serde_json::json;
 
 use super::nodes::{HOUR_MS, Nodes, WITNESS};

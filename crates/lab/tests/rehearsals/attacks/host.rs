@@ -7,10 +7,8 @@ use parmix_client::{Client, Issuer, Options, Outcome};
 use parmix_crypto::{MemberId, ServerId, sign::SigningKey};
 use parmix_lab::NodeOptions;
 use parmix_protocol::{Round, Stage, chain::NodeId, federation::upload_digest};
-use parmix_server::{
-    folder::{Folder, RoundState},
-    unix_ms,
-};
+use parmix_server::folder::{Folder, RoundState};
+use parmix_system::unix_ms;
 use reqwest::StatusCode;
 use serde_json::json;
 

@@ -13,7 +13,8 @@ use parmix_protocol::{
     chain::NodeId,
     register::{Act, Call, Series, Wording},
 };
-use parmix_server::{folder::Folder, unix_ms};
+use parmix_server::folder::Folder;
+use parmix_system::unix_ms;
 use serde_json::json;
 
 use super::nodes::{MIB, Nodes, WITNESS, eventually};

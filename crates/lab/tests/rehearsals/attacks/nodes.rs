@@ -18,10 +18,8 @@ use parmix_client::{Client, Outcome};
 use parmix_crypto::{Digest, MemberId, ServerId};
 use parmix_lab::{NodeOptions, Process, Testbed};
 use parmix_protocol::{Receipt, Stage, chain::NodeId, federation::round_name, result::RoundResult};
-use parmix_server::{
-    folder::{Folder, RegisterFolder, RoundFolder, Settings},
-    unix_ms,
-};
+use parmix_server::folder::{Folder, RegisterFolder, RoundFolder, Settings};
+use parmix_system::unix_ms;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::runtime::{Builder, Runtime};

@@ -13,8 +13,8 @@ use std::{
 
 use bytes::Bytes;
 use parmix_client::Outcome;
+use parmix_port::net::Access;
 use parmix_protocol::{Receipt, Stage};
-use parmix_server::Access;
 use serde_json::json;
 use tokio::{
     io::{self, AsyncReadExt, AsyncWriteExt},
@@ -83,7 +83,7 @@ async fn read_answer(stream: &mut TcpStream) -> io::Result<Answer> {
 
 /// Starts a thousand attackers, and returns once they have been dropped, or answered with `status`, ten thousand times.
 fn flood(nodes: &Nodes, status: u16, attack: impl Fn(u32) -> (Ipv4Addr, Bytes)) -> JoinSet<()> {
-    parmix_server::make_room_for_files();
+    parmix_system::make_room_for_files();
     let (mut attackers, turned_away) = (JoinSet::new(), Arc::new(AtomicUsize::new(0)));
     for number in 0..1000 {
         let (port, (from, request), turned_away) =
@@ -264,7 +264,7 @@ fn more_members_than_the_port_holds_are_turned_away_it_says_so_and_all_get_in_wh
 /// More callers come to every server than its port holds, `after_ms` after the close, and a member votes among them.
 /// Returns by how much the cutoff then moves, and how long after the manifest's the seal comes.
 fn delays_by_a_crowd_ms(after_ms: u64) -> (u64, u64) {
-    parmix_server::make_room_for_files();
+    parmix_system::make_room_for_files();
     let mut nodes = Nodes::with(json!({"auto_extend_s": 1800}));
     nodes.prelude = "ulimit -n 600".into();
     nodes.open();

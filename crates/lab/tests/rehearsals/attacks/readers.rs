@@ -142,7 +142,7 @@ fn a_crowd_gets_cacheable_files_at_a_bounded_rate_and_takes_nothing_from_auditor
 
 #[test]
 fn addresses_that_ask_and_never_read_keep_nobody_from_the_record() {
-    parmix_server::make_room_for_files();
+    parmix_system::make_room_for_files();
     // The roll must not fit into a socket's buffers.
     let mut nodes = Nodes::with(json!({"members": 140_000}));
     nodes.configure(0, &as_deployed(&nodes, 0));

@@ -7,10 +7,8 @@ use reqwest::StatusCode;
 use serde_json::json;
 
 use parmix_protocol::{Stage, chain::NodeId};
-use parmix_server::{
-    folder::{Backup, Folder, Settings},
-    unix_ms,
-};
+use parmix_server::folder::{Backup, Folder, Settings};
+use parmix_system::unix_ms;
 
 use super::nodes::{HOUR_MS, Nodes, WITNESS, eventually};
 use crate::harness::parmix;

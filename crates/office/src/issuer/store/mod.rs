@@ -28,7 +28,7 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use parmix_crypto::Digest;
 use parmix_protocol::register::RegisterId;
-use parmix_server::durable::{UNFINISHED, move_durably};
+use parmix_system::durable::{UNFINISHED, move_durably};
 use rusqlite::{Connection, OpenFlags, OptionalExtension, TransactionBehavior};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 

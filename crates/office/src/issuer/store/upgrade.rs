@@ -176,14 +176,14 @@ pub(super) fn clear_away(store: &Store) -> Result<()> {
     let _turn = super::wait_for_lock(folder, ".amendments.lock")?;
     if amendments_digest(folder)?.is_some() {
         let old =
-            &folder.path(format!("{}{}", parmix_server::durable::UNFINISHED, amendments::FILE));
+            &folder.path(format!("{}{}", parmix_system::durable::UNFINISHED, amendments::FILE));
         anyhow::ensure!(
             store.read(|tables| tables.fact("amendments"))? == Some(digest),
             "{} has changes that {FILE} may lack. Move it into a copy of this folder that has no {FILE}, and run \
              `parmix issuer merge` here with that copy",
             path.display()
         );
-        parmix_server::durable::move_durably(path, old)
+        parmix_system::durable::move_durably(path, old)
             .with_context(|| files::cannot_write(path))?;
         files::replace(path, amendments::TOMBSTONE.as_bytes())?;
         files::destroy(old)?;

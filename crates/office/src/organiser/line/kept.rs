@@ -4,7 +4,7 @@ use std::{fs, sync::Arc};
 
 use anyhow::{Context, Result};
 use parmix_protocol::register::{ChangeList, Lineage, Register};
-use parmix_server::durable::create_dir_durably;
+use parmix_system::durable::create_dir_durably;
 
 use super::changes::list_of;
 use crate::{

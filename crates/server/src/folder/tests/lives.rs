@@ -2,12 +2,12 @@
 //! order, and the node is restarted, is restored, runs out of disk and changes its federation.
 
 use parmix_protocol::register::RegisterId;
+use parmix_system::durable::FILES_LEFT;
 
 use super::{
     life::{run, work_of},
     *,
 };
-use crate::durable::FILES_LEFT;
 
 /// The positions of a vote and of its correction. A board withdraws the one as it approves the other.
 const CORRECTED: [usize; 2] = [1, 4];

@@ -21,10 +21,11 @@ use parmix_protocol::{
     manifest::Manifest,
     register::{Register, Standing},
 };
+use parmix_system::unix_ms;
 use tempfile::TempDir;
 
 use super::*;
-use crate::{clock::Clock, exchange::Exchange, life::Ending, unix_ms};
+use crate::{clock::Clock, exchange::Exchange, life::Ending};
 
 const DAY_MS: u64 = 24 * 3_600_000;
 const WITNESS: usize = 4;

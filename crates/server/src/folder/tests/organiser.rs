@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use parmix_crypto::RoundSecret;
-use parmix_protocol::federation::{BadProposal, KEY_LIFE_MS};
+use parmix_protocol::federation::{BadProposal, KEY_LIFE_MS, OneTimeKey};
 use tokio::io::AsyncWriteExt;
 
 use super::{

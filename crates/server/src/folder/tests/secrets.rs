@@ -423,7 +423,7 @@ fn retiring_destroys_the_draft_that_a_killed_restore_left() {
     let bodies = Bodies::new();
     let (folder, sent) = (&bodies.folders[0], bodies.propose());
     let round = bodies.approve(&sent, 0);
-    let draft = round.secrets_dir().join(format!("{}x", crate::durable::UNFINISHED));
+    let draft = round.secrets_dir().join(format!("{}x", parmix_system::durable::UNFINISHED));
     fs::copy(round.secret_file(), draft).unwrap();
     assert_eq!(copies(folder, &sent).len(), 2);
     assert!(!round.is_secret_gone() && round.retire().unwrap() && round.is_secret_gone());

@@ -7,7 +7,8 @@ use parking_lot::Mutex;
 /// A client may use the reserved permits while it holds at most one in this many of all permits.
 const SMALL_SHARE: usize = 512;
 
-pub(crate) struct Quota<K> {
+/// The permits of one resource, for clients that are told apart by `K`.
+pub struct Quota<K> {
     in_all: usize,
     each: usize,
     taken: Arc<Mutex<Taken<K>>>,
@@ -19,30 +20,31 @@ struct Taken<K> {
 }
 
 /// The right to have some requests in progress. It is given back when dropped.
-pub(crate) struct Permit<K: Eq + Hash> {
+pub struct Permit<K: Eq + Hash> {
     key: K,
     count: usize,
     taken: Arc<Mutex<Taken<K>>>,
 }
 
 impl<K: Copy + Eq + Hash> Quota<K> {
-    pub(crate) fn new(in_all: usize, each: usize) -> Self {
+    /// So many permits in all, and so many for each client.
+    pub fn new(in_all: usize, each: usize) -> Self {
         Self { in_all, each, taken: Arc::new(Mutex::new(Taken { in_all: 0, by: HashMap::new() })) }
     }
 
     /// Takes a permit for the client `key`, if one is free. The last quarter of the permits is reserved for
     /// clients that hold few, so that it takes many clients to shut a newcomer out.
-    pub(crate) fn take(&self, key: K) -> Option<Permit<K>> {
+    pub fn take(&self, key: K) -> Option<Permit<K>> {
         self.take_many(key, 1)
     }
 
     /// How many permits are held.
-    pub(crate) fn taken(&self) -> usize {
+    pub fn taken(&self) -> usize {
         self.taken.lock().in_all
     }
 
     /// Takes `count` permits, if each of them could be taken in turn.
-    pub(crate) fn take_many(&self, key: K, count: usize) -> Option<Permit<K>> {
+    pub fn take_many(&self, key: K, count: usize) -> Option<Permit<K>> {
         let mut taken = self.taken.lock();
         let own = taken.by.get(&key).copied().unwrap_or(0) + count;
         let kept = if own <= self.in_all / SMALL_SHARE + 1 { 0 } else { self.in_all / 4 };

@@ -3,7 +3,6 @@
 
 use std::{convert::Infallible, pin::pin, time::Duration};
 
-use parmix_core::closing::timers::PAUSE;
 use tokio::{
     runtime::Handle,
     time::{Instant, sleep, timeout},
@@ -12,7 +11,7 @@ use tokio::{
 use super::queue::LONG;
 
 /// Awaits `turn`. Once that has taken `patience`, it keeps telling `report` for how long it has waited.
-pub(crate) async fn report_while_waiting<T>(
+pub async fn report_while_waiting<T>(
     turn: impl Future<Output = T>,
     patience: Duration,
     report: impl Fn(Duration),
@@ -27,11 +26,15 @@ pub(crate) async fn report_while_waiting<T>(
     }
 }
 
-/// Reports when `threads` stand still, as they do on a disk that hangs. A door on them can report nothing, and its
+/// Reports when `threads` stand still for `patience`, as they do on a disk that hangs. A door on them can report nothing, and its
 /// callers wait unseen in the kernel. So this must run on other threads.
-pub(crate) async fn report_stalls(threads: Handle, report: impl Fn(Duration)) -> Infallible {
+pub async fn report_stalls(
+    threads: Handle,
+    patience: Duration,
+    report: impl Fn(Duration),
+) -> Infallible {
     loop {
-        let _ = report_while_waiting(threads.spawn(async {}), PAUSE, &report).await;
+        let _ = report_while_waiting(threads.spawn(async {}), patience, &report).await;
         sleep(LONG).await;
     }
 }
@@ -45,7 +48,9 @@ mod tests {
 
     async fn reported_ms(threads: Handle) -> Vec<u128> {
         let reports = Mutex::new(Vec::new());
-        let watch = report_stalls(threads, |wait| reports.lock().push(wait.as_millis()));
+        let watch = report_stalls(threads, Duration::from_secs(1), |wait| {
+            reports.lock().push(wait.as_millis())
+        });
         let _ = timeout(Duration::from_millis(1600), watch).await;
         reports.into_inner()
     }

@@ -41,12 +41,13 @@ pub struct Access {
 
 /// What the sender of one request may do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Rights {
-    pub(crate) may_send_bundles: bool,
+pub struct Rights {
+    /// Whether it may send many ballots in one request.
+    pub may_send_bundles: bool,
     /// Whether it is in `metrics_from`.
-    pub(crate) is_monitor: bool,
+    pub is_monitor: bool,
     /// Whether it came straight from this machine, as far as its headers show.
-    pub(crate) is_local: bool,
+    pub is_local: bool,
 }
 
 /// The sender of one request.

@@ -72,7 +72,7 @@ const BETWEEN_FLOOD_WARNINGS: Duration = Duration::from_secs(60);
 
 /// At most `connections`, and at most one in `share` of the files that the process may open. With its queue, its
 /// other tables and the files that it sends, a port holds twice that. The rest is for the board and the disk.
-pub(crate) fn connection_limit(connections: usize, share: u64) -> usize {
+pub fn connection_limit(connections: usize, share: u64) -> usize {
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     connections.min(usize::try_from(files / share).unwrap_or(usize::MAX))
 }
@@ -94,7 +94,7 @@ struct Backlog {
 }
 
 /// A listening port.
-pub(crate) struct Door {
+pub struct Door {
     listener: AsyncFd<net::TcpListener>,
     service: Arc<Service>,
     queue: Queue<Caller>,
@@ -118,12 +118,8 @@ pub(crate) struct Door {
 
 impl Door {
     /// Listens on the caller's runtime, for at most `connections` at a time.
-    pub(crate) fn open(
-        address: SocketAddr,
-        connections: usize,
-        service: Service,
-    ) -> io::Result<Self> {
-        let listener = parmix_board::listen(address, BACKLOG)?;
+    pub fn open(address: SocketAddr, connections: usize, service: Service) -> io::Result<Self> {
+        let listener = parmix_system::listen(address, BACKLOG)?;
         // Accepted sockets inherit these.
         SockRef::from(&listener).set_tcp_nodelay(true)?;
         SockRef::from(&listener).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
@@ -158,7 +154,8 @@ impl Door {
         })
     }
 
-    pub(crate) fn address(&self) -> io::Result<SocketAddr> {
+    /// Where it listens.
+    pub fn address(&self) -> io::Result<SocketAddr> {
         self.listener.get_ref().local_addr()
     }
 
@@ -167,7 +164,7 @@ impl Door {
     /// A handshake needs a turn, and gives it back when the runtime first polls its socket. A runtime polls sockets
     /// when it has run out of other work. So requests under way come first, and the wait in the queue measures how
     /// busy the threads are, whatever keeps them busy.
-    pub(crate) async fn run(mut self) -> Infallible {
+    pub async fn run(mut self) -> Infallible {
         let threads = tokio::runtime::Handle::current().metrics().num_workers();
         let turns = Arc::new(Semaphore::new(TURNS_PER_THREAD * threads));
         loop {

@@ -40,7 +40,7 @@ const WAYS: usize = 4;
 
 /// Where a request came from, used only to share resources out fairly. It is never logged.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(crate) struct Origin {
+pub struct Origin {
     address: IpAddr,
     is_listed: bool,
     is_proxy: bool,
@@ -76,7 +76,7 @@ pub(super) enum Dropped {
 
 /// The kinds of work that are charged.
 #[derive(Clone, Copy)]
-pub(crate) enum Cost {
+pub enum Cost {
     /// A handshake and one request.
     Connection,
     /// Another request to the intake threads, on a connection that was kept.
@@ -87,7 +87,8 @@ pub(crate) enum Cost {
     OldReceipt,
 }
 
-pub(crate) struct Accounts {
+/// What each address has cost lately, and what it has brought.
+pub struct Accounts {
     began: Instant,
     scale: f32,
     /// Keyed at random, so that nobody can aim at another's set, and no address is kept.
@@ -116,7 +117,7 @@ struct Account {
 
 impl Origin {
     /// One IPv6 customer may have a whole /56.
-    pub(crate) fn of(address: IpAddr) -> Self {
+    pub fn of(address: IpAddr) -> Self {
         let address = match address.to_canonical() {
             IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 72 << 72).into(),
             ip => ip,
@@ -134,7 +135,8 @@ impl Origin {
         Self { address, is_listed: true, is_proxy: true }
     }
 
-    pub(crate) fn is_listed(self) -> bool {
+    /// Whether the operator has listed the address.
+    pub fn is_listed(self) -> bool {
         self.is_listed
     }
 }
@@ -167,7 +169,7 @@ impl Cost {
 
 impl Accounts {
     /// Each address counts as `scale` addresses.
-    pub(crate) fn new(scale: NonZeroU32) -> Self {
+    pub fn new(scale: NonZeroU32) -> Self {
         let (began, sets) = (Instant::now(), vec![Default::default(); SETS]);
         let books = Books {
             sets,
@@ -197,7 +199,7 @@ impl Accounts {
     }
 
     /// Charges for work on the intake threads, which for a debtor comes out of the debtors' budget too.
-    pub(crate) fn charge(&self, origin: Origin, cost: Cost, now: Instant) {
+    pub fn charge(&self, origin: Origin, cost: Cost, now: Instant) {
         if self.charge_outside_budget(origin, cost, now).is_debtor() {
             let mut books = self.books.lock();
             books.refill(now);
@@ -224,7 +226,7 @@ impl Accounts {
 
     /// Notes that `origin` has brought what only a member can, and only once. That also clears its debt, or an
     /// address whose members all came to look first would never stand well again.
-    pub(crate) fn credit(&self, origin: Origin, now: Instant) {
+    pub fn credit(&self, origin: Origin, now: Instant) {
         self.update(origin, now, |account| {
             let floor = account.debt.min(-MAX_CREDIT * self.scale);
             account.debt = (account.debt.min(0.0) - BALLOT_CREDIT).max(floor);
@@ -234,12 +236,12 @@ impl Accounts {
 
     /// Pays in advance for what a page does once it has waited for news of a vote. A whole room does that at once, before
     /// any of its ballots could pay. Only the board makes news, and only so many pages can wait, which bounds this.
-    pub(crate) fn credit_news(&self, origin: Origin, now: Instant) {
+    pub fn credit_news(&self, origin: Origin, now: Instant) {
         self.update(origin, now, |account| account.debt = account.debt.min(0.0) - NEWS_CREDIT);
     }
 
     /// Pays for a page's presence. Only a member can sign one, so it clears the debt as a ballot does. It earns nothing.
-    pub(crate) fn credit_presence(&self, origin: Origin, now: Instant) {
+    pub fn credit_presence(&self, origin: Origin, now: Instant) {
         self.update(origin, now, |account| account.debt = account.debt.min(0.0));
     }
 

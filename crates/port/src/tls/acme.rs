@@ -11,6 +11,10 @@ use std::{
 };
 
 use parmix_crypto::Digest;
+use parmix_system::{
+    durable::{create_dir_durably, write_secret},
+    unix_ms,
+};
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::Notify,
@@ -22,10 +26,6 @@ use zeroize::Zeroizing;
 use super::{
     Certificate, Issued,
     order::{Attempt, Failure, LONGEST_WAIT, Placed, Shelf},
-};
-use crate::{
-    durable::{create_dir_durably, write_secret},
-    unix_ms,
 };
 
 /// The first pause after the authority gave no answer.

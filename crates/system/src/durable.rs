@@ -14,10 +14,10 @@ use crate::open_files::patiently;
 /// The prefix of a temporary file's name. Such a file that is left after a crash can be deleted.
 pub const UNFINISHED: &str = ".unfinished-";
 
-#[cfg(test)]
+#[cfg(feature = "lab")]
 thread_local! {
     /// How many more files this thread can write before its disk is full.
-    pub(crate) static FILES_LEFT: std::cell::Cell<usize> = const { std::cell::Cell::new(usize::MAX) };
+    pub static FILES_LEFT: std::cell::Cell<usize> = const { std::cell::Cell::new(usize::MAX) };
 }
 
 /// Replaces the file at `path`. When this returns, the new content is on the disk.
@@ -59,16 +59,16 @@ pub fn move_durably(from: &Path, to: &Path) -> io::Result<()> {
 }
 
 /// A file that is written under a temporary name, and is deleted unless it is persisted.
-pub(crate) struct Draft(NamedTempFile);
+pub struct Draft(NamedTempFile);
 
 impl Draft {
     /// An empty draft in the folder of `path`.
-    pub(crate) fn beside(path: &Path) -> io::Result<Self> {
+    pub fn beside(path: &Path) -> io::Result<Self> {
         Self::with_mode(path, 0o644)
     }
 
     fn with_mode(path: &Path, mode: u32) -> io::Result<Self> {
-        #[cfg(test)]
+        #[cfg(feature = "lab")]
         if FILES_LEFT.replace(FILES_LEFT.get().saturating_sub(1)) == 0 {
             return Err(io::ErrorKind::StorageFull.into());
         }
@@ -79,16 +79,18 @@ impl Draft {
         tempfile::Builder::new().prefix(UNFINISHED).make_in(parent(path), create).map(Self)
     }
 
-    pub(crate) fn file(&self) -> &File {
+    /// The file to write to.
+    pub fn file(&self) -> &File {
         self.0.as_file()
     }
 
-    pub(crate) fn path(&self) -> &Path {
+    /// Its temporary name.
+    pub fn path(&self) -> &Path {
         self.0.path()
     }
 
     /// Replaces the file at `path`. When this returns, the new content is on the disk.
-    pub(crate) fn persist(self, path: &Path) -> io::Result<()> {
+    pub fn persist(self, path: &Path) -> io::Result<()> {
         self.file().sync_all()?;
         self.0.persist(path)?;
         sync_parent(path)
@@ -104,6 +106,12 @@ fn write_with_mode(path: &Path, bytes: &[u8], mode: u32) -> io::Result<()> {
 /// Makes the name of a file or a folder last. One that is found in place may be from a call whose sync failed.
 pub fn sync_parent(path: &Path) -> io::Result<()> {
     patiently(|| File::open(parent(path)))?.sync_all()
+}
+
+/// The room left on the disk that holds `path`.
+pub fn free_bytes(path: &Path) -> io::Result<u64> {
+    let disk = rustix::fs::statvfs(path)?;
+    Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
 }
 
 fn parent(path: &Path) -> &Path {

@@ -11,6 +11,7 @@ use std::{
 };
 
 use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
 use tokio::{
     signal::unix::{SignalKind, signal},
     sync::Notify,
@@ -27,12 +28,38 @@ use tokio_rustls::{
 };
 use zeroize::Zeroizing;
 
-use crate::{Error, folder::Tls};
-
 /// The protocol that a certificate authority asks for when it checks a name (RFC 8737).
 const CHALLENGE_PROTOCOL: &[u8] = b"acme-tls/1";
 /// A node that has no certificate reads its PEM files this often.
 const READ_AGAIN_AFTER: Duration = Duration::from_secs(5);
+
+/// The ACME directory of Let's Encrypt.
+pub const LETS_ENCRYPT: &str = "https://acme-v02.api.letsencrypt.org/directory";
+
+/// Where the public port's certificate comes from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "lowercase")]
+pub enum Tls {
+    /// An ACME authority issues and renews it.
+    Acme {
+        /// The host name in the node's URL.
+        domain: String,
+        /// The URL of the authority's directory.
+        directory: String,
+    },
+    /// PEM files. Relative paths start at the node's folder.
+    Files {
+        /// The certificate, followed by its chain.
+        certificate: PathBuf,
+        /// Its private key.
+        key: PathBuf,
+    },
+}
+
+/// A file cannot be used for TLS.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot use {0} for TLS: {1}; check [tls.files] in node.toml")]
+pub struct Error(PathBuf, String);
 
 /// The public port's certificate, which is replaced while the node runs.
 #[derive(Debug)]
@@ -75,7 +102,7 @@ impl Certificate {
 
     /// As [`load`](Self::load), for a node that starts. If the files cannot be used it has no certificate until
     /// they can, and meanwhile mixes and votes.
-    pub(crate) fn load_or_do_without(folder: &Path, tls: &Tls) -> Arc<Self> {
+    pub fn load_or_do_without(folder: &Path, tls: &Tls) -> Arc<Self> {
         let (certificate, outcome) = Self::try_load(folder, tls);
         if let Err(error) = outcome {
             tracing::error!(%error, "members cannot reach this node until it has a TLS certificate");
@@ -102,7 +129,7 @@ impl Certificate {
     }
 
     /// A certificate like those that a node orders, which nobody trusts.
-    pub(crate) fn self_signed() -> Result<Arc<Self>, Box<dyn std::error::Error + Send + Sync>> {
+    pub fn self_signed() -> Result<Arc<Self>, Box<dyn std::error::Error + Send + Sync>> {
         let pair = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
         let chain = rcgen::CertificateParams::default().self_signed(&pair)?.pem();
         let current =
@@ -160,7 +187,7 @@ impl Certificate {
 
 /// Gets and renews a certificate by ACME, for as long as the process runs. SIGHUP makes it try again at
 /// once, or read the PEM files again. Without a certificate it only keeps SIGHUP from ending the process.
-pub(crate) async fn keep_fresh(certificate: Option<Arc<Certificate>>) -> io::Result<()> {
+pub async fn keep_fresh(certificate: Option<Arc<Certificate>>) -> io::Result<()> {
     let (mut hangups, hangup) = (signal(SignalKind::hangup())?, Notify::new());
     let listen = async {
         while hangups.recv().await.is_some() {
@@ -189,10 +216,10 @@ impl Issued {
     fn read(certificate: &Path, key: &Path) -> Result<Self, Error> {
         let read = |path: &Path| {
             let bytes = std::fs::read(path).map(Zeroizing::new);
-            bytes.map_err(|error| Error::Tls(path.into(), error.to_string()))
+            bytes.map_err(|error| Error(path.into(), error.to_string()))
         };
         Self::from_pem(&read(certificate)?, &read(key)?)
-            .map_err(|error| Error::Tls(certificate.into(), error.to_string()))
+            .map_err(|error| Error(certificate.into(), error.to_string()))
     }
 
     /// Checks that the key belongs to the chain's first certificate.

@@ -52,30 +52,37 @@ const BUFFER_BYTES: usize = 16 << 10;
 const LEAST_FREE_WAIT: Duration = Duration::from_millis(250);
 
 /// Says from a request's head where it goes. It may rewrite the path.
-pub(crate) type Routes = Arc<dyn Fn(&mut Parts, Rights) -> Route + Send + Sync>;
+pub type Routes = Arc<dyn Fn(&mut Parts, Rights) -> Route + Send + Sync>;
 
 /// What a port does with the connections that it lets in.
-pub(crate) struct Service {
-    pub(crate) routes: Routes,
-    pub(crate) tls: Option<TlsAcceptor>,
-    pub(crate) access: Access,
-    pub(crate) accounts: Arc<Accounts>,
+pub struct Service {
+    /// Says where each request goes.
+    pub routes: Routes,
+    /// Without it, the port speaks plain HTTP.
+    pub tls: Option<TlsAcceptor>,
+    /// Who may do more than a member may.
+    pub access: Access,
+    /// The standing of each address.
+    pub accounts: Arc<Accounts>,
     /// The threads that the door runs on.
-    pub(crate) intake: Handle,
+    pub intake: Handle,
     /// The threads of [`Lane::Reading`].
-    pub(crate) reading: Handle,
-    pub(crate) spare: Option<Spare>,
+    pub reading: Handle,
+    /// Capacity for addresses that are over their budget.
+    pub spare: Option<Spare>,
     /// The answer to a debtor behind a proxy, for whom there is no time now.
-    pub(crate) busy: Router,
+    pub busy: Router,
     /// Is asked before a caller in good standing joins the queue. One that it refuses is dropped.
-    pub(crate) has_room_for: Box<dyn Fn(Origin) -> bool + Send + Sync>,
-    pub(crate) on_shed: Box<dyn Fn(Shed) + Send + Sync>,
-    pub(crate) season: Box<dyn Fn() -> Season + Send + Sync>,
+    pub has_room_for: Box<dyn Fn(Origin) -> bool + Send + Sync>,
+    /// Is told of callers that were dropped or kept waiting.
+    pub on_shed: Box<dyn Fn(Shed) + Send + Sync>,
+    /// Says what is at stake now.
+    pub season: Box<dyn Fn() -> Season + Send + Sync>,
 }
 
 /// What is at stake when an address in debt is turned away.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Season {
+pub enum Season {
     /// No ballot. Debtors keep to their budget, since the mix may need the processor and the link.
     Shut,
     /// A member's time. Debtors also get what nobody else wants.
@@ -86,19 +93,20 @@ pub(crate) enum Season {
 
 /// Callers that were dropped unread or kept waiting.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Shed {
+pub struct Shed {
     /// Those that were dropped, but for the addresses that only cost.
-    pub(crate) connections: u64,
+    pub connections: u64,
     /// Whether the port had no time even for those who stand best, or for most of those who share an address.
-    pub(crate) is_overload: bool,
+    pub is_overload: bool,
     /// Whether anyone at all may have been dropped. A member can share any address.
-    pub(crate) has_dropped: bool,
+    pub has_dropped: bool,
     /// The longest wait of a caller, if it is long.
-    pub(crate) long_wait: Option<Duration>,
+    pub long_wait: Option<Duration>,
 }
 
 impl Shed {
-    pub(crate) fn of_wait(wait: Duration) -> Self {
+    /// One caller has waited this long.
+    pub fn of_wait(wait: Duration) -> Self {
         Self { long_wait: Some(wait), ..Self::default() }
     }
 
@@ -111,22 +119,26 @@ impl Shed {
 
 /// Marks a request whose address has paid for it in advance.
 #[derive(Clone, Copy)]
-pub(crate) struct InCredit;
+pub struct InCredit;
 
 /// Marks an answer whose client will soon ask again. Its connection is kept if that evicts nobody.
 #[derive(Clone, Copy)]
-pub(crate) struct Sequel;
+pub struct Sequel;
 
 /// Where one request goes.
-pub(crate) struct Route {
-    pub(crate) router: Router,
-    pub(crate) lane: Lane,
-    pub(crate) body: RequestBody,
+pub struct Route {
+    /// What answers it.
+    pub router: Router,
+    /// Its threads.
+    pub lane: Lane,
+    /// How its body is read.
+    pub body: RequestBody,
 }
 
 /// The kinds of request, which differ in their threads and in what becomes of their connections.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Lane {
+#[allow(missing_docs, reason = "each variant explains its field")]
+pub enum Lane {
     /// On the intake threads. The connection is closed after the answer, unless more is about to come on it.
     Intake { has_sequel: bool },
     /// A page's wait for news, on the intake threads. It may be evicted meanwhile. A request that has waited cannot
@@ -140,7 +152,7 @@ pub(crate) enum Lane {
 
 /// How a request's body is read.
 #[derive(Clone, Copy)]
-pub(crate) enum RequestBody {
+pub enum RequestBody {
     /// Whole, before the handler is called, up to this length.
     Whole(usize),
     /// The same, but it is thrown away. Left unread, it would reset the connection before the answer arrived.

@@ -71,7 +71,7 @@ impl Budget {
     }
 
     /// Has the caches make way for a live round's `inputs`. Returns the bytes for blobs that jobs are about to read.
-    pub(crate) fn make_way(self, round: &Round, inputs: u32) -> usize {
+    pub fn make_way(self, round: &Round, inputs: u32) -> usize {
         let grown = growing_bytes(round, inputs) + ranking_bytes(round, inputs);
         if self.shared < AMPLE_BYTES && grown > LARGE_ROUND_BYTES {
             restrain_malloc(false);
@@ -82,7 +82,7 @@ impl Budget {
     }
 
     /// Whether a server runs a second job in each lane, in a round of so many inputs.
-    pub(crate) fn has_room_for_pairs(self, round: &Round, inputs: u32) -> bool {
+    pub fn has_room_for_pairs(self, round: &Round, inputs: u32) -> bool {
         self.for_pairs(round, inputs) > 0
     }
 
@@ -135,17 +135,17 @@ impl Budget {
     }
 
     /// For the pieces of blobs that are arriving.
-    pub(crate) fn downloads(self) -> usize {
+    pub fn downloads(self) -> usize {
         self.share(0, 6, (self.shared / 24).min(512 * MIB))
     }
 
     /// For the newest blocks, from which receipts are made.
-    pub(crate) fn receipts(self) -> usize {
+    pub fn receipts(self) -> usize {
         self.share(0, 12, 64 * MIB)
     }
 
     /// For the checks of the node's own verification. They run when the mix is over or stalled, in its memory.
-    pub(crate) fn checks(self) -> usize {
+    pub fn checks(self) -> usize {
         (self.shared / 4).min(1536 * MIB) as usize
     }
 
@@ -240,7 +240,7 @@ fn restrain_malloc(is_ample: bool) {
 fn restrain_malloc(_is_ample: bool) {}
 
 /// Gives the system back what a round has left free in the middle of the allocator's heaps.
-pub(crate) fn release_unused() {
+pub fn release_unused() {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     #[expect(unsafe_code, reason = "glibc has no other way to do this")]
     // SAFETY: `malloc_trim` takes an integer, and touches only memory that is free.

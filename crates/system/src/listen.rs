@@ -31,7 +31,6 @@ mod tests {
     use std::net::TcpStream;
 
     use super::*;
-    use crate::{Error, Port};
 
     #[test]
     fn every_address_means_both_families() {
@@ -40,12 +39,5 @@ mod tests {
         TcpStream::connect((Ipv4Addr::LOCALHOST, port)).unwrap();
         let has_ipv6 = TcpListener::bind((Ipv6Addr::LOCALHOST, 0)).is_ok();
         assert_eq!(TcpStream::connect((Ipv6Addr::LOCALHOST, port)).is_ok(), has_ipv6);
-    }
-
-    #[tokio::test]
-    async fn a_board_port_that_is_taken_is_an_error_also_within_a_runtime() {
-        let taken = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
-        let outcome = Port::default().listen(taken.local_addr().unwrap());
-        assert!(matches!(outcome, Err(Error::Listen { .. })));
     }
 }

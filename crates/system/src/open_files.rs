@@ -16,7 +16,7 @@ const RETRY: Duration = Duration::from_millis(20);
 ///
 /// Such a failure says nothing about the disk. As an error it would stop the round, and starting the round again
 /// takes more descriptors than going on does.
-pub(crate) fn patiently<T>(mut open: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+pub fn patiently<T>(mut open: impl FnMut() -> io::Result<T>) -> io::Result<T> {
     loop {
         match open() {
             Err(error) if Shortage::behind(&error) == Some(Shortage::Files) => {

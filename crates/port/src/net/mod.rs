@@ -27,10 +27,10 @@ mod tcp_info;
 mod waits;
 
 pub use access::Access;
-pub(crate) use access::Rights;
-pub(crate) use accounts::{Accounts, Cost, Origin};
-pub(crate) use connection::{InCredit, Lane, RequestBody, Route, Season, Sequel, Service, Shed};
-pub(crate) use door::{Door, connection_limit};
-pub(crate) use quota::{Permit, Quota};
-pub(crate) use spare::Spare;
-pub(crate) use waits::{report_stalls, report_while_waiting};
+pub use access::Rights;
+pub use accounts::{Accounts, Cost, Origin};
+pub use connection::{InCredit, Lane, RequestBody, Route, Season, Sequel, Service, Shed};
+pub use door::{Door, connection_limit};
+pub use quota::{Permit, Quota};
+pub use spare::Spare;
+pub use waits::{report_stalls, report_while_waiting};

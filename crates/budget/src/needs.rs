@@ -77,7 +77,7 @@ pub fn with_slack(bytes: u64) -> u64 {
 }
 
 /// The most blocks that so many inputs take, if they come evenly.
-pub(crate) fn blocks(round: &Round, inputs: u32) -> u64 {
+pub fn blocks(round: &Round, inputs: u32) -> u64 {
     let (times, inputs) = (round.manifest().times, u64::from(inputs));
     let window_ms = times.latest_cutoff_ms.saturating_sub(times.open_ms);
     inputs.min(window_ms / BLOCK.0 + inputs / BLOCK.1)

@@ -21,7 +21,8 @@ const TURNS: usize = 32;
 /// The rate holds over this long.
 const BURST: Duration = Duration::from_millis(50);
 
-pub(crate) struct Spare {
+/// Threads and a rate for the handshakes of addresses that are over their budget.
+pub struct Spare {
     pub(super) threads: Handle,
     interval: Duration,
     turns: Arc<Semaphore>,
@@ -31,7 +32,7 @@ pub(crate) struct Spare {
 
 impl Spare {
     /// Handshakes on `threads` may send `bytes_per_second`.
-    pub(crate) fn new(threads: Handle, bytes_per_second: u64) -> Self {
+    pub fn new(threads: Handle, bytes_per_second: u64) -> Self {
         Self {
             threads,
             interval: Duration::from_secs_f64(HANDSHAKE_BYTES / bytes_per_second as f64),
