@@ -43,6 +43,14 @@ fn a_healthy_round_is_sealed_at_once_whatever_three_liars_sign() {
 }
 
 #[test]
+fn servers_that_have_enough_words_consent_to_nothing_however_late_the_seal_is() {
+    let mut net = Net::well_until(C - 100);
+    net.run_until(C + GRACE_MS + 2 * PATIENCE_MS, &ALL);
+    assert!(!net.is_sealed() && ALL.iter().all(|&node| net.node(node).consents().is_empty()));
+    assert!(net.view(0, &ALL) && net.is_sealed() && net.cutoff_on_board() == C);
+}
+
+#[test]
 fn servers_that_lack_words_consent_after_two_seconds_and_the_same_trouble_counts_once() {
     let mut net = Net::well_until(C - 100);
     net.shed(0..9);
