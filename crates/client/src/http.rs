@@ -144,7 +144,7 @@ impl Endpoint {
             return self.answer(response, limit, count).await?.accepted();
         }
         // A node that is under attack closes connections, and a large file might never come through in one.
-        let mut body = Vec::new();
+        let mut body = Vec::with_capacity(range.map_or(0, |_| limit));
         loop {
             let had = body.len();
             let take = |chunk: &[u8]| {

@@ -137,6 +137,12 @@ impl Blobs {
         }
     }
 
+    /// Frees the memory in which the system caches a blob that has been synced, and will not be read again.
+    /// The next blob then gets those pages, which costs a virtual machine far less than new ones.
+    pub fn uncache(&self, blob: Blob) {
+        parmix_store::uncache(&self.0.folder.path(&blob_name(blob.digest)));
+    }
+
     /// A place for hints, on the same disk.
     pub fn hint_file(&self) -> HintFile {
         HintFile::new(&self.0.folder.0)

@@ -33,8 +33,7 @@ use crate::{
     terms::Terms,
 };
 
-/// A round with the default batches is verified in this much memory: its checks, its downloads and these roots.
-const MEMORY_MIB: u64 = 1024;
+/// A round with the default batches is verified in 1 GiB: its checks, its downloads and these roots.
 const ROOT_CACHE_BYTES: usize = 224 << 20;
 
 #[derive(clap::Args)]
@@ -219,8 +218,8 @@ fn conclude<T>(
 }
 
 pub fn limit_memory() {
-    // Left to itself, the allocator would keep half as much again. No blob cache competes with the roots here.
-    Budget::new(Some(MEMORY_MIB)).apply();
+    Budget::new(None).apply();
+    // No blob cache competes with the roots here.
     parmix_crypto::set_root_cache_bytes(ROOT_CACHE_BYTES);
 }
 

@@ -1,7 +1,6 @@
 //! Downloading the record, after the round or while it runs. Every part is checked before it is kept, and
 //! a node that fails or lies costs only time.
 
-mod hints;
 mod parts;
 mod remixes;
 mod result;
@@ -24,7 +23,6 @@ use futures::{
     future::{Either, maybe_done, try_join, try_join_all, try_select},
     stream::FuturesUnordered,
 };
-use hints::Hints;
 use parking_lot::Mutex;
 use parmix_protocol::{
     Blob, Held, Progress, Roll, Stage, State,
@@ -227,7 +225,6 @@ impl Client {
         let (called_for, checks) = mpsc::unbounded_channel();
         let is_closed = &AtomicBool::new(false);
         let hint_file = Arc::new(blobs.hint_file());
-        let hints = &Hints::new(hint_file.clone());
         let board = parts.board(writer, move |writer| {
             count.board(writer);
             is_closed.store(writer.progress().closed(), Relaxed);
@@ -240,8 +237,6 @@ impl Client {
             if keep == Keep::Record && !checks.is_empty() {
                 let inputs = writer.progress().inputs();
                 hint_file.leave_room(Size::of(self.round(), inputs, false).record);
-                // While members vote, the links are theirs.
-                checks.iter().filter(|_| is_closed.load(Relaxed)).for_each(|it| hints.expect(it));
             }
             for check in checks {
                 let _ = called_for.send(check.with_hints(hint_file.clone()));
@@ -250,17 +245,16 @@ impl Client {
         let window = Window::new(keep);
         let (admitted, admit) = window.admit(checks);
         let stored_in = &blobs;
-        let (to_sync, unsynced) = mpsc::unbounded_channel();
+        let (to_do, chores) = mpsc::unbounded_channel();
         let stored = &|blob: Blob| {
             count.stored(blob);
             if keep == Keep::Record && blob.len >= MIN_BYTES_TO_SYNC_EARLY {
-                let _ = to_sync.send(blob);
+                let _ = to_do.send(Chore::Sync(blob));
             }
         };
         let obtain = move |held: Held| async move {
             loop {
-                match parts.blob(held.clone(), stored_in, stored).await.inspect(|()| hints.review())
-                {
+                match parts.blob(held.clone(), stored_in, stored).await {
                     // Nodes delete early work that the seal has dropped. Reading that seal withdraws the check.
                     Err(Error::Unavailable { .. }) if !is_closed.load(Relaxed) => {
                         sleep(EARLY_BLOB_PAUSE).await
@@ -270,14 +264,16 @@ impl Client {
             }
         };
         let run = async |checks: Vec<Check>| {
-            checks.iter().for_each(|check| hints.give_up_on(check));
             let source = blobs.clone();
             let (all, checks) =
                 off_thread(move || (run_all(&checks, |blob| source.read(blob)), checks)).await;
             let all = all?;
             for (check, checked) in checks.iter().zip(&all) {
                 for spent in window.finish(check) {
-                    parts.discard(spent, &blobs)?;
+                    match keep {
+                        Keep::Record => drop(to_do.send(Chore::Uncache(spent))),
+                        Keep::Nothing(_) => parts.discard(spent, &blobs)?,
+                    }
                 }
                 count.checked(checked.refutation());
                 if let Some(answers) = early.after(checked, &blobs) {
@@ -289,8 +285,7 @@ impl Client {
         let check_all = async {
             tokio::select! {
                 checked = try_join(run_as_blobs_arrive(admitted, obtain, run), admit.map(Ok)) => checked,
-                error = sync_as_stored(unsynced, &blobs) => Err(error),
-                never = hints.fetch_from(&self.0.nodes, parts) => match never {},
+                error = do_chores(chores, &blobs) => Err(error),
             }
         };
         let (board, check_all) = (pin!(board), pin!(check_all));
@@ -385,11 +380,25 @@ impl Client {
     }
 }
 
-/// Syncs blobs while later ones are checked, until the disk fails. Otherwise the verdict would wait for gigabytes.
-async fn sync_as_stored(mut stored: mpsc::UnboundedReceiver<Blob>, blobs: &Blobs) -> Error {
-    while let Some(blob) = stored.recv().await {
+/// What is done with a kept blob, while later ones are checked.
+enum Chore {
+    /// Otherwise the verdict would wait for gigabytes.
+    Sync(Blob),
+    Uncache(Blob),
+}
+
+/// Does them in turn, until the disk fails.
+async fn do_chores(mut chores: mpsc::UnboundedReceiver<Chore>, blobs: &Blobs) -> Error {
+    while let Some(chore) = chores.recv().await {
         let blobs = blobs.clone();
-        if let Err(error) = off_thread(move || blobs.sync(blob)).await {
+        let work = move || match chore {
+            Chore::Sync(blob) => blobs.sync(blob),
+            Chore::Uncache(blob) => {
+                blobs.uncache(blob);
+                Ok(())
+            }
+        };
+        if let Err(error) = off_thread(work).await {
             return error.into();
         }
     }

@@ -100,16 +100,6 @@ impl<'a> Parts<'a> {
         once.get_or_try_init(store).await.copied()
     }
 
-    /// Whether a blob has been stored.
-    pub fn holds(&self, blob: Blob) -> bool {
-        self.stored.lock().get(&blob).is_some_and(|once| once.initialized())
-    }
-
-    /// How many blobs are being downloaded.
-    pub fn blobs_under_way(&self) -> usize {
-        BLOBS_AT_ONCE - self.room.available_permits()
-    }
-
     /// Throws a blob away. If it is wanted again, it is fetched again.
     pub fn discard(&self, blob: Blob, blobs: &Blobs) -> Result<(), Error> {
         self.stored.lock().remove(&blob);

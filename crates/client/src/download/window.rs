@@ -21,7 +21,6 @@ pub(super) enum Keep {
 }
 
 pub(super) struct Window {
-    keep: Keep,
     room: Semaphore,
     readers: Mutex<Readers>,
 }
@@ -29,7 +28,7 @@ pub(super) struct Window {
 impl Window {
     pub fn new(keep: Keep) -> Self {
         let room = if keep == Keep::Record { u32::MAX as usize >> 4 } else { MAX_OPEN_CHECKS };
-        Self { keep, room: Semaphore::new(room), readers: Mutex::default() }
+        Self { room: Semaphore::new(room), readers: Mutex::default() }
     }
 
     /// The same checks, each once there is room for it; and the task that passes them on.
@@ -48,10 +47,9 @@ impl Window {
         (admitted, task)
     }
 
-    /// Makes room for another check, and gives the blobs that can now be thrown away.
+    /// Makes room for another check, and gives the blobs that no check will read again.
     pub fn finish(&self, check: &Check) -> Vec<Blob> {
         self.room.add_permits(1);
-        let spent = self.readers.lock().finish(check);
-        if self.keep == Keep::Record { Vec::new() } else { spent }
+        self.readers.lock().finish(check)
     }
 }

@@ -61,14 +61,6 @@ impl Check {
         Self { hints: Some(store), ..self }
     }
 
-    /// The output of a shuffle, if that is one blob.
-    pub fn whole_output(&self) -> Option<Blob> {
-        match (self.id.task, &self.offered().offer().blobs[..]) {
-            (Task::Shuffle { .. }, &[output, _proof]) => Some(output),
-            _ => None,
-        }
-    }
-
     /// Returns if it is of early work that the real seal drops. Nobody then keeps its blobs, and it runs without them.
     pub(super) async fn withdrawn(&self) {
         if !self.mix.is_early() || self.early_is_dropped.clone().wait_for(|&is| is).await.is_err() {

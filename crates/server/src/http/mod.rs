@@ -251,7 +251,6 @@ fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(record::blocks))
         .routes(routes!(record::blob))
         .routes(routes!(record::blob_tree))
-        .routes(routes!(record::blob_hints))
         .routes(routes!(record::roll_tree))
         .routes(routes!(record::fork))
         .routes(routes!(record::records))

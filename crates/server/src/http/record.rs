@@ -25,7 +25,7 @@ use parmix_core::{
     disk::{Disk, Note},
     peers::may_fetch_for_public,
 };
-use parmix_crypto::{Digest, hints::HintStore};
+use parmix_crypto::Digest;
 use parmix_protocol::{Blob, Held, Progress, Roll, Task, manifest::Manifest, result::RoundResult};
 use parmix_record::{
     folder::roll_of,
@@ -42,7 +42,7 @@ use super::{
     parts::{Part, Parts, result_content},
     range::Wanted,
 };
-use crate::{Node, node::Published, transfer::hints};
+use crate::{Node, node::Published};
 
 const MAX_PER_ADDRESS: usize = 16;
 const PAGE_BYTES: usize = 4 << 20;
@@ -488,34 +488,6 @@ pub(super) async fn blob_tree(
     };
     let (_, tree) = api.record.open_for_public(node, &held, FETCH_WAIT).await?;
     Ok((BINARY, Lifetime::ForEver.header(), tree).into_response())
-}
-
-/// The square roots of a blob's points, or the bytes of them that a `Range` names. They make decoding it cheaper, prove
-/// nothing, and are no part of the record. Only a large shuffle's author has them, and only until soon after the mix.
-#[utoipa::path(get, path = "/v1/blobs/{digest}/hints", tag = "record",
-    params(("digest" = String, Path, description = "The blob's hash, in hexadecimal.")),
-    responses(
-        (status = OK, content_type = "application/octet-stream", body = Binary),
-        (status = NOT_FOUND),
-        Unavailable,
-    ),
-)]
-pub(super) async fn blob_hints(
-    State(api): Shared,
-    Extension(origin): Extension<Origin>,
-    Path(digest): Path<Digest>,
-    wanted: Wanted,
-) -> Result<Response, Unavailable> {
-    let (node, permit) = (api.ready()?, api.download(origin)?);
-    let held = api.record.find(node, &node.ledger.snapshot().progress, digest);
-    let has_thin_link = node.peers.with(|peers, _| peers.link.thin_rate().is_some());
-    let Some(held) = held.filter(|_| !has_thin_link && node.files.hint_file().has(digest)) else {
-        return Ok((StatusCode::NOT_FOUND, NO_STORE).into_response());
-    };
-    let content = |Range { start, end }: Range<u64>| {
-        holding(permit, hints::read(node.files.clone(), digest, start as usize..end as usize))
-    };
-    Ok((NO_STORE, wanted.answer(held.blob.len, content)).into_response())
 }
 
 /// Reads each chunk of a blob once the reader has made room for it, and the link can spare it.
