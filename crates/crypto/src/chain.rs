@@ -1,15 +1,6 @@
 //! A ciphertext's digest, as a chain of hashes from its last point to its first.
 
-use blake3::{IncrementCounter, platform::Platform};
-
-use crate::{Digest, group::Word};
-
-/// BLAKE3's initial value, which is the key of its plain hash.
-const PLAIN_KEY: [u32; 8] = [
-    0x6A09E667, 0xBB67AE85, 0x3C6EF372, 0xA54FF53A, 0x510E527F, 0x9B05688C, 0x1F83D9AB, 0x5BE0CD19,
-];
-/// BLAKE3's flags for an input of one block: it starts and ends its chunk, and is the root.
-const ONLY_BLOCK: u8 = 1 | 2 | 8;
+use crate::{Digest, Domain};
 
 /// Hashes `points` onto `link`, from the last to the first.
 ///
@@ -27,32 +18,17 @@ pub fn chain(points: &[[u8; 32]], mut link: Digest) -> Digest {
 pub fn chain_all(all: &[(&[[u8; 32]], Digest)]) -> Vec<Digest> {
     let mut digests = Vec::with_capacity(all.len());
     for alike in all.chunk_by(|a, b| a.0.len() == b.0.len()) {
-        let mut links = Vec::from_iter(alike.iter().map(|(_, link)| link.0));
+        let mut links = Vec::from_iter(alike.iter().map(|&(_, link)| link));
         let len = alike.first().map_or(0, |(points, _)| points.len());
         for position in (0..len).rev() {
             let points = alike.iter().filter_map(|(points, _)| points.get(position));
-            let pairs = Vec::from_iter(points.zip(&links).map(|(&point, &link)| [point, link]));
-            hash_pairs(&pairs, &mut links);
+            let pairs = Vec::from_iter(points.zip(&links).map(|(&point, link)| [point, link.0]));
+            links =
+                Domain::PLAIN.hash_each(pairs.as_flattened().as_flattened().as_chunks::<64>().0);
         }
-        digests.extend(links.into_iter().map(Digest));
+        digests.extend(links);
     }
     digests
-}
-
-/// The plain hash of each pair. `blake3` does not document this entry point, so a test compares it with one that it does.
-fn hash_pairs(pairs: &[[Word; 2]], hashes: &mut [Word]) {
-    let blocks = Vec::from_iter(pairs.as_flattened().as_flattened().as_chunks::<64>().0);
-    let hashes = hashes.as_flattened_mut();
-    Platform::detect().hash_many(
-        &blocks,
-        &PLAIN_KEY,
-        0,
-        IncrementCounter::No,
-        ONLY_BLOCK,
-        0,
-        0,
-        hashes,
-    );
 }
 
 #[test]

@@ -53,6 +53,7 @@ mod elgamal;
 pub mod encoding;
 mod error;
 mod group;
+mod hash_each;
 #[cfg(feature = "lab")]
 pub mod hazmat;
 pub mod hints;
@@ -74,5 +75,6 @@ pub use curve25519_dalek::RistrettoPoint;
 pub use digest::{Digest, NotADigest};
 pub use elgamal::{PublicKey, ciphertext_len};
 pub use error::{Error, Result};
+pub use hash_each::Domain;
 pub use ids::{BatchId, MemberId, RoundId, ServerId, Step};
 pub use secret::{BoxKey, RoundSecret};

@@ -4,19 +4,16 @@
 
 use std::sync::LazyLock;
 
-use blake3::{
-    Hasher,
-    hazmat::{ContextKey, HasherExt, hash_derive_key_context},
-};
-use parmix_crypto::{Digest, submission::chain_all};
+use parmix_crypto::{Digest, Domain, submission::chain_all};
 
 use super::{Extent, short::Cut};
 
-// Leaves and branches are hashed as by `Digest::tagged`, but each tag is hashed only once.
-static LEAF: LazyLock<ContextKey> = LazyLock::new(|| hash_derive_key_context("parmix v3 leaf"));
-static SUBMISSION_LEAF: LazyLock<ContextKey> =
-    LazyLock::new(|| hash_derive_key_context("parmix v3 submission leaf"));
-static BRANCH: LazyLock<ContextKey> = LazyLock::new(|| hash_derive_key_context("parmix v3 branch"));
+static LEAF: LazyLock<Domain> = LazyLock::new(|| Domain::tagged("parmix v3 leaf"));
+static SUBMISSION_LEAF: LazyLock<Domain> =
+    LazyLock::new(|| Domain::tagged("parmix v3 submission leaf"));
+static BRANCH: LazyLock<Domain> = LazyLock::new(|| Domain::tagged("parmix v3 branch"));
+/// So many submissions stay in the nearest cache while their leaves are made.
+const LEAVES_TOGETHER: usize = 64;
 
 /// Every level of one block's tree, from which any entry's path can be read.
 #[derive(Clone, Debug)]
@@ -30,8 +27,8 @@ impl Tree {
         let (mut levels, mut level) = (Vec::new(), leaves.to_vec());
         while level.len() > 1 {
             let (pairs, left_over) = level.as_chunks();
-            let parents = pairs.iter().map(|[left, right]| branch(left, right));
-            let above = parents.chain(left_over.iter().copied()).collect();
+            let mut above = BRANCH.hash_each(&Vec::from_iter(pairs.iter().map(side_by_side)));
+            above.extend(left_over);
             levels.push(std::mem::replace(&mut level, above));
         }
         levels.push(level);
@@ -80,24 +77,36 @@ pub(super) fn root_of_path(
 }
 
 pub(super) fn leaves(entries: &[impl AsRef<[u8]>], extent: Extent) -> Vec<Digest> {
-    let cuts = Vec::from_iter(entries.iter().map(|entry| Cut::of(entry.as_ref())));
-    let chains = Vec::from_iter(cuts.iter().flatten().map(|cut| cut.points_and_link(extent)));
-    let mut ciphertexts = chain_all(&chains).into_iter();
-    let mut leaves = Vec::with_capacity(entries.len());
-    for (entry, cut) in entries.iter().zip(cuts) {
-        let leaf = match cut {
-            None => Hasher::new_from_context_key(&LEAF).update(entry.as_ref()).finalize(),
-            Some(cut) => {
-                let ciphertext = ciphertexts.next().expect("there is one for each cut");
-                let mut hasher = Hasher::new_from_context_key(&SUBMISSION_LEAF);
-                hasher.update(cut.head).update(&ciphertext.0).update(cut.tail).finalize()
-            }
-        };
-        leaves.push(Digest(leaf.into()));
+    let (mut leaves, mut shortened) = (Vec::with_capacity(entries.len()), Vec::new());
+    for entries in entries.chunks(LEAVES_TOGETHER) {
+        let cuts = Vec::from_iter(entries.iter().map(|entry| Cut::of(entry.as_ref())));
+        let chains = Vec::from_iter(cuts.iter().flatten().map(|cut| cut.points_and_link(extent)));
+        // Each submission, with the digest of its ciphertext in the place of that.
+        shortened.resize_with(chains.len(), Vec::new);
+        let submissions = cuts.iter().flatten().zip(chain_all(&chains));
+        for (bytes, (cut, ciphertext)) in shortened.iter_mut().zip(submissions) {
+            bytes.clear();
+            [cut.head, &ciphertext.0, cut.tail]
+                .iter()
+                .for_each(|part| bytes.extend_from_slice(part));
+        }
+        let mut of_submissions = SUBMISSION_LEAF.hash_each(&shortened).into_iter();
+        for (entry, cut) in entries.iter().zip(cuts) {
+            leaves.extend(match cut {
+                Some(_) => of_submissions.next(),
+                None => Some(LEAF.hash(entry.as_ref())),
+            });
+        }
     }
     leaves
 }
 
-fn branch(left: &Digest, right: &Digest) -> Digest {
-    Digest(Hasher::new_from_context_key(&BRANCH).update(&left.0).update(&right.0).finalize().into())
+fn branch(&left: &Digest, &right: &Digest) -> Digest {
+    BRANCH.hash(&side_by_side(&[left, right]))
+}
+
+fn side_by_side([left, right]: &[Digest; 2]) -> [u8; 64] {
+    let mut bytes = [0; 64];
+    bytes.copy_from_slice([left.0, right.0].as_flattened());
+    bytes
 }
