@@ -10,8 +10,10 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use parmix_crypto::Digest;
-use parmix_protocol::chain::{Block, Header, MAX_BLOCK_ENTRIES, NodeId};
+use parmix_crypto::{Digest, Domain};
+use parmix_protocol::chain::{
+    Block, ENTRY_OVERHEAD, Header, MAX_BLOCK_ENTRIES, NodeId, WHOLE_BLOCK_BYTES,
+};
 
 use crate::{
     app::App,
@@ -23,11 +25,9 @@ use crate::{
     watched::Watched,
 };
 
-/// A smaller block is sent whole, which spares the round trip that a missing entry costs. Ten copies of
-/// it take 26 ms at 100 Mbit/s.
-const MAX_WHOLE_BYTES: usize = 1 << 15;
-/// While the leader's answer is on its way, gossip may bring the entries first.
-const LOOK_AGAIN: Duration = Duration::from_millis(10);
+/// While the leader's answer is on its way, gossip may bring the entries first, and usually does within milliseconds.
+/// The pause between two looks doubles from the first of these to the second.
+const LOOK_AGAIN: (Duration, Duration) = (Duration::from_millis(2), Duration::from_millis(10));
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Message {
@@ -80,10 +80,10 @@ impl CompactBlocks {
 
     /// The message that carries this node's new block to its peers. It calls the app, and may be slow.
     pub fn announce(&self, block: &Arc<Block>) -> (Channel, Bytes) {
-        if block.encoded_len() <= MAX_WHOLE_BYTES || !self.blocks.links.carries_compact_blocks() {
+        if block.encoded_len() <= WHOLE_BLOCK_BYTES || !self.blocks.links.carries_compact_blocks() {
             return (Channel::Blocks, encode(block));
         }
-        let digests = Vec::from_iter(block.entries().iter().map(|entry| Digest::of(entry)));
+        let digests = Domain::PLAIN.hash_each(block.entries());
         let held = self.app.gossiped(&digests);
         let entries = block.entries().iter().zip(digests).zip(held);
         let entries = entries.map(|((entry, digest), held)| match held {
@@ -151,8 +151,9 @@ impl CompactBlocks {
         entries: Vec<Entry>,
     ) -> Result<(), Error> {
         let Blocks { tasks, links, backoff, .. } = &*self.blocks;
-        let (began, mut partial) = (tasks.now(), self.look_up(Partial::new(entries)).await?);
-        let asked = Vec::from_iter(partial.missing.keys().copied());
+        let (began, mut pause) = (tasks.now(), LOOK_AGAIN.0);
+        let mut partial = self.look_up(leader, Partial::new(header, entries)).await?;
+        let asked = Vec::from_iter(partial.missing.iter().map(|&(at, _)| at));
         if !asked.is_empty() {
             links.send(
                 [leader],
@@ -164,31 +165,31 @@ impl CompactBlocks {
             let answer = self.assembling.until(|all| {
                 all.get_mut(&leader).filter(|assembly| assembly.view == header.view)?.answer.take()
             });
-            match tasks.within(LOOK_AGAIN, answer).await {
+            match tasks.within(pause, answer).await {
                 Some(entries) => {
-                    for (&at, entry) in asked.iter().zip(entries) {
-                        partial.fill(at, entry.into());
-                    }
+                    let mut sent = BTreeMap::from_iter(asked.iter().copied().zip(entries));
+                    partial.fill(|at| sent.remove(&at).map(Bytes::from));
                 }
                 // Give up on assembling the block. If a quorum votes for it all the same, it is fetched whole.
                 None if tasks.since(began) > backoff.current() => return Ok(()),
-                None => partial = self.look_up(partial).await?,
+                None => pause = LOOK_AGAIN.1.min(2 * pause),
             }
-        }
-        if let Some(bytes) = partial.encode(&header) {
-            self.blocks.receive_block(leader, bytes);
+            partial = self.look_up(leader, partial).await?;
         }
         Ok(())
     }
 
-    async fn look_up(&self, mut partial: Partial) -> Result<Partial, Error> {
-        let app = self.app.clone();
+    /// Fills in what the app has, and hands the block on if it is then whole.
+    async fn look_up(&self, leader: NodeId, mut partial: Partial) -> Result<Partial, Error> {
+        let (app, blocks) = (self.app.clone(), self.blocks.clone());
         let look_up = move || {
-            let (positions, digests): (Vec<u32>, Vec<Digest>) = partial.missing.iter().unzip();
-            for (at, entry) in positions.into_iter().zip(app.gossiped(&digests)) {
-                if let Some(entry) = entry {
-                    partial.fill(at, entry);
-                }
+            let digests = Vec::from_iter(partial.missing.iter().map(|&(_, digest)| digest));
+            let mut held = app.gossiped(&digests).into_iter();
+            partial.fill(|_| held.next().flatten());
+            if let Some(bytes) = partial.encode() {
+                blocks.receive_block(leader, bytes);
+                // Here no task waits while they are freed.
+                partial.entries.clear();
             }
             Ok(partial)
         };
@@ -196,40 +197,43 @@ impl CompactBlocks {
     }
 }
 
-/// A block's entries, some of them still missing.
+/// A block, some of whose entries may still be missing.
 struct Partial {
+    header: Header,
     entries: Vec<Bytes>,
-    missing: BTreeMap<u32, Digest>,
+    /// Their positions, in order, and their digests.
+    missing: Vec<(u32, Digest)>,
 }
 
 impl Partial {
-    fn new(entries: Vec<Entry>) -> Self {
-        let mut missing = BTreeMap::new();
+    fn new(header: Header, entries: Vec<Entry>) -> Self {
+        let mut missing = Vec::with_capacity(entries.len());
         let entries = (0..).zip(entries).map(|(at, entry)| match entry {
             Entry::Whole(bytes) => bytes.into(),
             Entry::Named(digest) => {
-                missing.insert(at, digest);
+                missing.push((at, digest));
                 Bytes::new()
             }
         });
-        Self { entries: entries.collect(), missing }
+        Self { header, entries: entries.collect(), missing }
     }
 
-    fn fill(&mut self, at: u32, entry: Bytes) {
-        if self.missing.remove(&at).is_some()
-            && let Some(place) = self.entries.get_mut(at as usize)
-        {
-            *place = entry;
-        }
+    /// Asks `find` for each missing entry in turn, by its position.
+    fn fill(&mut self, mut find: impl FnMut(u32) -> Option<Bytes>) {
+        self.missing.retain(|&(at, _)| {
+            let found = find(at).zip(self.entries.get_mut(at as usize));
+            found.map(|(entry, place)| *place = entry).is_none()
+        });
     }
 
-    /// The encoding of a block with this header, unless it would be too long for one.
-    fn encode(&self, header: &Header) -> Option<Bytes> {
+    /// The block's encoding, unless an entry is missing or it would be too long for a block.
+    fn encode(&self) -> Option<Bytes> {
         let len: usize = self.entries.iter().map(Bytes::len).sum();
-        if len > Block::MAX_LEN {
+        if !self.missing.is_empty() || len > Block::MAX_LEN {
             return None;
         }
-        let mut bytes = Vec::from(encode(header));
+        let mut bytes = Vec::with_capacity(Header::LEN + len + ENTRY_OVERHEAD * self.entries.len());
+        self.header.serialize(&mut bytes).ok()?;
         for entry in &self.entries {
             entry.as_ref().serialize(&mut bytes).ok()?;
         }

@@ -2,12 +2,12 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use parmix_crypto::Digest;
+use parmix_crypto::{Digest, Domain};
 
 use crate::{
     Extension, Invalid, Mark, Offer, OfferId, Remix, Round, Signable, Signed, SignedChange,
     Submission, TwoOffers,
-    chain::Extent,
+    chain::{Block, Extent},
     change,
     encode::encode,
     register::{ACT_TAG, Act, SignedAct},
@@ -125,16 +125,35 @@ impl Signed<Statement> {
     }
 }
 
+fn is_submission(entry: &[u8]) -> bool {
+    entry.first().is_some_and(|first| first % 2 == 0)
+}
+
 impl Entry {
     /// Checks the shape only.
     pub fn parse(round: &Round, bytes: Bytes) -> Result<Self, Invalid> {
         Self::parse_in(round, Extent::Whole, bytes)
     }
 
+    /// The same for each entry of a block. Its submissions are hashed together.
+    pub(crate) fn parse_all<'a>(
+        round: &'a Round,
+        block: &'a Block,
+    ) -> impl Iterator<Item = Result<Self, Invalid>> + 'a {
+        let submissions = block.entries().iter().filter(|bytes| is_submission(bytes));
+        let mut digests = Domain::PLAIN.hash_each(&Vec::from_iter(submissions)).into_iter();
+        block.entries().iter().cloned().map(move |bytes| {
+            let Some(digest) = is_submission(&bytes).then(|| digests.next()).flatten() else {
+                return Self::parse_in(round, block.extent(), bytes);
+            };
+            Ok(Self::Submission(Submission::parse_hashed(round, block.extent(), digest, bytes)?))
+        })
+    }
+
     /// The same for an entry of a block of this extent.
     pub fn parse_in(round: &Round, extent: Extent, bytes: Bytes) -> Result<Self, Invalid> {
         match bytes.split_first() {
-            Some((first, _)) if first % 2 == 0 => {
+            _ if is_submission(&bytes) => {
                 Ok(Self::Submission(Submission::parse_in(round, extent, bytes)?))
             }
             Some((&(change::TAG | change::STAMPED_TAG), _)) => {

@@ -11,7 +11,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use parmix_crypto::{
-    Digest, Error, MemberId, PublicKey, RoundId, ciphertext_len,
+    Digest, Domain, Error, MemberId, PublicKey, RoundId, ciphertext_len,
     sign::SigningKey,
     submission::{self as encrypted, Encrypted},
 };
@@ -84,6 +84,25 @@ impl Submission {
 
     /// The same for an entry of a block of this extent.
     pub fn parse_in(round: &Round, extent: Extent, bytes: Bytes) -> Result<Self, Reason> {
+        Self::parse_hashed(round, extent, Digest::of(&bytes), bytes)
+    }
+
+    /// As [`Submission::parse`] for each, which takes a third of the time.
+    pub fn parse_each(
+        round: &Round,
+        all: Vec<Bytes>,
+    ) -> impl Iterator<Item = Result<Self, Reason>> {
+        let hashed = Domain::PLAIN.hash_each(&all).into_iter().zip(all);
+        hashed.map(|(digest, bytes)| Self::parse_hashed(round, Extent::Whole, digest, bytes))
+    }
+
+    /// `digest` must be the plain hash of `bytes`.
+    pub(crate) fn parse_hashed(
+        round: &Round,
+        extent: Extent,
+        digest: Digest,
+        bytes: Bytes,
+    ) -> Result<Self, Reason> {
         let (&[first, member @ ..], body) =
             bytes.split_first_chunk::<HEAD_LEN>().ok_or(Reason::Malformed)?;
         let (randomness, issuers) =
@@ -105,7 +124,7 @@ impl Submission {
             versions,
             issuers: issuers as u8,
             randomness,
-            digest: Digest::of(&bytes),
+            digest,
             width: match extent {
                 Extent::Whole => round.width(),
                 Extent::Short { points } => points.saturating_sub(1),

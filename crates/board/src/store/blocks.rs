@@ -205,7 +205,9 @@ impl Store {
         {
             let (digest, header) = (block.digest(), *block.header());
             let is_new = self.header(&digest).is_none() && !new.contains_key(&digest);
-            let place = is_new.then(|| batch.push(&encode(&(BLOCK, block))));
+            // Writing to memory cannot fail.
+            let append = |bytes: &mut Vec<u8>| _ = (BLOCK, block).serialize(bytes);
+            let place = is_new.then(|| batch.push_with(1 + block.encoded_len(), append));
             new.extend(place.map(|place| (digest, (header, place))));
             if finality.is_some() {
                 self.index.lock().between(tip, &header, &new).ok_or(Error::Fork(tip.height))?;

@@ -154,10 +154,18 @@ impl Batch<'_> {
     }
 
     pub fn push(&mut self, record: &[u8]) -> Place {
-        let place = self.next_place();
-        self.bytes.extend((record.len() as u32).to_le_bytes());
-        self.bytes.extend(Digest::of(record).0);
-        self.bytes.extend(record);
+        self.push_with(record.len(), |bytes| bytes.extend(record))
+    }
+
+    /// Adds the record of about `len` bytes that `append` writes, which spares a large one a copy.
+    pub fn push_with(&mut self, len: usize, append: impl FnOnce(&mut Vec<u8>)) -> Place {
+        let (place, start) = (self.next_place(), self.bytes.len());
+        self.bytes.reserve(FRAME_LEN + len);
+        self.bytes.extend([0; FRAME_LEN]);
+        append(&mut self.bytes);
+        let (head, record) = self.bytes.split_at_mut(start).1.split_at_mut(FRAME_LEN);
+        let len = (record.len() as u32).to_le_bytes();
+        head.copy_from_slice(&[&len[..], &Digest::of(record).0].concat());
         place
     }
 

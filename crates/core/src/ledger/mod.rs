@@ -181,11 +181,12 @@ impl Ledger {
         state.commit(&transition)?;
         let state = parking_lot::RwLockWriteGuard::downgrade(state);
         self.statements.lock().review(&state);
+        let mut decided = Vec::with_capacity(entries.len());
         {
             let mut intake = self.intake.lock();
             for input in entries.iter().filter_map(Entry::submission) {
                 // A member has one input, so rival submissions of theirs go too.
-                intake.pool.remove_member(input.member());
+                intake.pool.remove_member(input.member(), &mut decided);
             }
             for change in entries.iter().filter_map(Entry::change) {
                 let changed = change.body.member;
@@ -203,6 +204,7 @@ impl Ledger {
         }
         let snapshot = snapshot_of(&state);
         *self.snapshot.write() = snapshot;
+        drop(state);
         self.tried.forget_up_to(transition.height());
         Ok(entries.to_vec())
     }

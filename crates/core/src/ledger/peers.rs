@@ -88,13 +88,16 @@ impl Ledger {
             // A check that failed on this node's own roll says nothing about the peer.
             liars.extend(forged.filter(|_| self.roll.is_readable()).map(|(peer, _)| peer));
         }
-        let (state, mut intake) = (self.state.read(), self.intake.lock());
-        let attendees = &mut self.attending.lock().attendees;
-        for Unchecked { queue_id, submission } in unchecked.values().flatten() {
+        let state = self.state.read();
+        // A block may have decided some during the check.
+        let is_open = |unchecked: &Unchecked| state.refusal(&unchecked.submission).is_none();
+        let checked = Vec::from_iter(unchecked.values().flatten().map(|it| (it, is_open(it))));
+        let (pool, attendees) =
+            (&mut self.intake.lock().pool, &mut self.attending.lock().attendees);
+        for (Unchecked { queue_id, submission }, is_open) in checked {
             attendees.note_ballot(submission.member(), false, now_ms);
-            // A block may have decided it during the check.
-            if state.refusal(submission).is_none() {
-                intake.pool.insert(*queue_id, submission);
+            if is_open {
+                pool.insert(*queue_id, submission);
             }
         }
         liars
@@ -111,20 +114,21 @@ impl Ledger {
     ) -> Option<()> {
         let queue_id = QueueId::Server(self.round.as_server(from)?);
         // Each is copied, or one that waits long would keep its whole message in memory.
-        let parse = |bytes| Submission::parse(&self.round, Bytes::copy_from_slice(bytes)).ok();
-        let submissions: Vec<_> =
-            bytes.chunks(Submission::len(&self.round)).map(parse).collect::<Option<_>>()?;
+        let copies = bytes.chunks(Submission::len(&self.round)).map(Bytes::copy_from_slice);
+        let mut submissions: Vec<_> =
+            Submission::parse_each(&self.round, copies.collect()).collect::<Result<_, _>>().ok()?;
 
-        let (state, mut intake) = (self.state.read(), self.intake.lock());
+        let state = self.state.read();
         let board = state.progress();
-        for submission in submissions {
+        submissions.retain(|submission| {
             // An honest server that is a block ahead relays what cannot be checked here yet. It will do so again.
-            let is_early = board.key().is_none() || board.credentials().is_early(&submission);
-            if is_early || state.refusal(&submission).is_some() {
-                continue;
-            }
+            let is_early = board.key().is_none() || board.credentials().is_early(submission);
+            !is_early && state.refusal(submission).is_none()
+        });
+        let mut intake = self.intake.lock();
+        for submission in submissions {
             let is_first_of_member = unchecked.len() < intake.pool.room(queue_id)
-                && intake.pool.of_member(queue_id, submission.member()).is_none()
+                && !intake.pool.has_member(queue_id, submission.member())
                 && planned.insert((queue_id, submission.member()));
             if !is_first_of_member {
                 continue;

@@ -5,14 +5,15 @@ use std::{cell::LazyCell, collections::HashSet, sync::Arc};
 use bytes::Bytes;
 use parmix_crypto::Digest;
 use parmix_protocol::{
-    Draft, Entry, Mix, Progress, SignedChange, Stage,
+    Draft, Entry, Mix, Progress, SignedChange, Stage, Submission,
     chain::{
-        BASE_BLOCK_BYTES, Block, ENTRY_OVERHEAD, MAX_BLOCK_ENTRIES, MAX_ENTRY_BYTES, Proposal, Work,
+        BASE_BLOCK_BYTES, Block, ENTRY_OVERHEAD, MAX_BLOCK_ENTRIES, MAX_ENTRY_BYTES, Proposal,
+        WHOLE_BLOCK_BYTES, Work,
     },
     register::SignedAct,
 };
 
-use super::{Ledger, Snapshot, above, intake::Intake};
+use super::{Ledger, Snapshot, above, intake::Intake, pool::Pooled};
 use crate::WallTime;
 use crate::closing::Period;
 use crate::tuning::small::{ENOUGH_STATEMENTS, TRACKS_PER_STATEMENT};
@@ -20,6 +21,12 @@ use crate::tuning::small::{ENOUGH_STATEMENTS, TRACKS_PER_STATEMENT};
 /// With this many submissions waiting, a block is made at once. So leaders who pass submissions over can
 /// delay only this many.
 const ENOUGH_SUBMISSIONS: usize = 64;
+
+/// How much longer than a block a member's submission may take to get from this server into its peers' pools. It waits
+/// for a check here, for a tick, and for a check there.
+const RELAY_LAG_MS: u64 = 40;
+/// What a block may have besides one round's entries, when it is judged whether it can still be sent whole.
+const OTHER_BYTES: usize = 1 << 10;
 
 /// What a register gives one of its rounds for its next section.
 pub(crate) struct FromRegister {
@@ -196,7 +203,7 @@ impl Ledger {
             if register.takes_marks {
                 block.add_changes(&intake);
             }
-            block.add_submissions(&intake);
+            block.add_submissions(&intake, now_ms);
         }
         let after = block.draft.progress().clone();
         Some(Drafted {
@@ -259,14 +266,42 @@ impl Builder<'_> {
         }
     }
 
-    fn add_submissions(&mut self, intake: &Intake) {
+    /// Voters wait for any submission of a large block that is not in their pools yet. So those that this server has only
+    /// just been given are left to the next leader, unless the block can be sent whole or would have no others.
+    fn add_submissions(&mut self, intake: &Intake, now_ms: u64) {
         if self.draft.progress().stage() != Stage::Intake {
             return;
         }
-        for submission in intake.pool.in_rotation() {
-            if self.add(&Entry::Submission(submission.clone()), submission.bytes()).is_none() {
-                break;
+        let Intake { pool, closing, .. } = intake;
+        let len = Submission::len(self.draft.progress().round()) + ENTRY_OVERHEAD;
+        self.draft.reserve(pool.len().min(self.room / len));
+        // From the close on, a wait could cost a ballot its place.
+        let may_wait = now_ms < closing.period().close_ms;
+        let is_on_its_way = |pooled: &Pooled| {
+            pooled.given_ms.is_some_and(|given_ms| now_ms.abs_diff(given_ms) < RELAY_LAG_MS)
+                && !pool.was_relayed_here(&pooled.submission)
+        };
+        let (others, mut newest) = (self.entries.len(), Vec::new());
+        for (member, digest) in pool.in_rotation() {
+            // In a rush most of the pool is in the blocks that are not final yet.
+            if self.draft.has_unsettled_input(member) {
+                continue;
+            }
+            let Some(pooled) = pool.get(digest) else { continue };
+            if may_wait && is_on_its_way(pooled) {
+                newest.push(&pooled.submission);
+            } else if self.add_submission(&pooled.submission).is_none() {
+                return;
             }
         }
+        if self.entries.len() > others {
+            let taken: usize = self.entries.iter().map(|it| it.len() + ENTRY_OVERHEAD).sum();
+            newest.truncate(WHOLE_BLOCK_BYTES.saturating_sub(OTHER_BYTES + taken) / len);
+        }
+        newest.into_iter().try_for_each(|submission| self.add_submission(submission).map(drop));
+    }
+
+    fn add_submission(&mut self, submission: &Submission) -> Option<bool> {
+        self.add(&Entry::Submission(submission.clone()), submission.bytes())
     }
 }

@@ -82,16 +82,16 @@ impl Relay {
             return Vec::new();
         }
         let from = self.repeat_from;
-        let before = pool.since(0).take_while(|&(number, _)| number < from);
+        let before = pool.accepted().take_while(|pooled| pooled.number < from);
         let (mut submissions, mut bytes) = (Vec::new(), 0);
-        for (number, pooled) in pool.since(from).chain(before) {
+        for pooled in pool.accepted_since(from).chain(before) {
             if bytes >= MAX_RELAYED_AGAIN_BYTES {
                 break;
             }
             if has_waited(pooled, interval_ms / 2, now.clock.unix_ms()) {
                 submissions.push(&pooled.submission);
                 bytes += pooled.submission.bytes().len();
-                self.repeat_from = number + 1;
+                self.repeat_from = pooled.number + 1;
             }
         }
         Outgoing::of_submissions(None, submissions)

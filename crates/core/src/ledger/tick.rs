@@ -127,7 +127,7 @@ impl Ledger {
 impl Intake {
     fn tend_pool(&mut self, state: &State, now: Now) -> Vec<Outgoing> {
         if self.prune.is_due(now.steady, PRUNE_MS) {
-            self.pool.retain(|submission| state.refusal(submission).is_none());
+            self.pool.prune(state);
         }
         let period = self.closing.period();
         let is_closing = (period.close_ms..self.closing.cutoff_ms()).contains(&now.clock.unix_ms());

@@ -1,6 +1,7 @@
 //! The board as it stands after the blocks that are not final yet, and the rules that leaders and voters share.
 
 use std::{
+    cell::OnceCell,
     collections::{BTreeMap, VecDeque},
     sync::Arc,
 };
@@ -61,11 +62,16 @@ pub(super) struct Tip {
 pub(super) struct RoundTip {
     pub(super) core: Arc<Core>,
     pub(super) pending: Vec<Arc<Block>>,
+    copied: OnceCell<usize>,
 }
 
 impl RoundTip {
     /// How many changes and inherited marks its chain has repeated.
     pub(super) fn copied(&self) -> usize {
+        *self.copied.get_or_init(|| self.count_copies())
+    }
+
+    fn count_copies(&self) -> usize {
         let snapshot = self.core.ledger().snapshot();
         let entries = above(&self.pending, snapshot.height).flat_map(|section| section.entries());
         let copies =
@@ -77,10 +83,9 @@ impl RoundTip {
 impl RegisterCore {
     /// `None` if a pending block is invalid, or has lost to a final one.
     pub(super) fn tip(&self, board: &Board, pending: &[Arc<Block>]) -> Option<Tip> {
-        let rounds = board
-            .cores
-            .iter()
-            .map(|(&id, core)| (id, RoundTip { core: core.clone(), pending: Vec::new() }));
+        let rounds = board.cores.iter().map(|(&id, core)| {
+            (id, RoundTip { core: core.clone(), pending: Vec::new(), copied: OnceCell::new() })
+        });
         let mut tip = Tip {
             next_height: board.height + 1,
             state: board.state.clone(),

@@ -16,6 +16,9 @@ use super::{ChainError, Extent, Tree, tree::leaves};
 pub const MAX_BLOCK_BYTES: usize = 4 << 20;
 /// What a leader may always fill. It takes more only while views show that links and cores have time for that.
 pub const BASE_BLOCK_BYTES: usize = 1 << 20;
+/// A leader sends a block of up to this length whole, which spares the round trip that a missing entry costs. Ten copies of
+/// it take 26 ms at 100 Mbit/s. Of a longer one it sends the digests of the entries that gossip spreads.
+pub const WHOLE_BLOCK_BYTES: usize = 1 << 15;
 /// The most entries in a block. Entries of 60 bytes or more reach [`MAX_BLOCK_BYTES`] first.
 pub const MAX_BLOCK_ENTRIES: usize = 1 << 16;
 /// The longest entry.
@@ -60,12 +63,12 @@ impl Header {
     }
 }
 
-/// A header with the entries that it commits to.
+/// A header with the entries that it commits to. A clone shares them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Block {
     header: Header,
     digest: Digest,
-    entries: Vec<Bytes>,
+    entries: Arc<[Bytes]>,
     /// The entries' hashes in the tree, which are most of its cost. Sections and receipts need them again.
     leaves: Arc<[Digest]>,
     extent: Extent,
@@ -98,7 +101,13 @@ impl Block {
         let count = u32::try_from(entries.len()).unwrap_or(u32::MAX);
         let root = Tree::new(&leaves).root();
         let header = Header { height, view: height, parent, time_ms, count, root };
-        Self { header, digest: header.digest(), entries, leaves, extent: Extent::Whole }
+        Self {
+            header,
+            digest: header.digest(),
+            entries: entries.into(),
+            leaves,
+            extent: Extent::Whole,
+        }
     }
 
     /// The same block, proposed in `view`.
@@ -192,7 +201,7 @@ impl Block {
         if Tree::new(&leaves).root() != header.root {
             return Err(ChainError::WrongEntries);
         }
-        Ok(Self { header, digest: header.digest(), entries, leaves, extent })
+        Ok(Self { header, digest: header.digest(), entries: entries.into(), leaves, extent })
     }
 }
 

@@ -18,7 +18,7 @@ mod tests;
 
 pub use block::{
     BASE_BLOCK_BYTES, Block, ENTRY_OVERHEAD, Header, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES,
-    MAX_ENTRY_BYTES,
+    MAX_ENTRY_BYTES, WHOLE_BLOCK_BYTES,
 };
 pub use certificate::{Anchor, Certificate, Finality, Inclusion};
 pub use committee::{Committee, NodeId, overlap_for, quorum_for};

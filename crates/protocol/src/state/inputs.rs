@@ -93,12 +93,10 @@ pub(super) struct Added {
 }
 
 impl Added {
-    pub fn with_capacity(inputs: usize) -> Self {
-        Self {
-            members: HashSet::with_capacity(inputs),
-            randomness: HashSet::with_capacity(inputs),
-            in_order: Vec::with_capacity(inputs),
-        }
+    pub fn reserve(&mut self, inputs: usize) {
+        self.members.reserve(inputs);
+        self.randomness.reserve(inputs);
+        self.in_order.reserve(inputs);
     }
 
     pub fn has_member(&self, member: MemberId) -> bool {

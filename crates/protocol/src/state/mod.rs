@@ -26,7 +26,7 @@ pub use inputs::Inputs;
 pub use keygen::Keygen;
 pub use mix::{AcceptedMix, Attempt, Mix, MixTrack, Remixed, ToConfirm};
 pub use offered::Offered;
-use parmix_crypto::Digest;
+use parmix_crypto::{Digest, MemberId};
 pub use progress::{Ending, Opened, Progress, Seal, Stage};
 pub use resume::{Bookmark, milestone};
 
@@ -271,9 +271,10 @@ impl Draft<'_> {
         let mut draft = Self {
             progress: self.progress.clone(),
             earlier: self.earlier.clone(),
-            added: Added::with_capacity(block.entries().len()),
+            added: Added::default(),
             ..*self
         };
+        draft.reserve(block.entries().len());
         let entries = draft.apply_block(block)?;
         let Self { next, time_ms, progress, added, .. } = draft;
         let (parent, tip, extent) = (self.tip, block.digest(), block.extent());
@@ -288,7 +289,8 @@ impl Draft<'_> {
         }
         self.begin_block(header.time_ms);
         let round = self.progress.round().clone();
-        let entries = block.entries().iter().enumerate().map(|(index, bytes)| {
+        let mut entries = Vec::with_capacity(block.entries().len());
+        for (index, entry) in Entry::parse_all(&round, block).enumerate() {
             let bad = |signer, why| {
                 // Report a forged statement first, so that the error never blames a server for what it did not
                 // sign.
@@ -299,16 +301,15 @@ impl Draft<'_> {
                     why,
                 })
             };
-            let entry = Entry::parse_in(&round, block.extent(), bytes.clone())
-                .map_err(|why| bad(None, why))?;
+            let entry = entry.map_err(|why| bad(None, why))?;
             self.apply(&entry).map_err(|why| match (why, &entry) {
                 (Invalid::Store(error), _) => BadBlock::Store(error),
                 (why, Entry::Statement(signed)) => bad(Some(signed.server), why),
                 (why, _) => bad(None, why),
             })?;
-            Ok::<_, BadBlock>(entry)
-        });
-        entries.collect()
+            entries.push(entry);
+        }
+        Ok(entries)
     }
 
     /// The inputs that are in no store yet.
@@ -316,8 +317,13 @@ impl Draft<'_> {
         self.earlier.iter().map(|transition| &transition.added).chain([&self.added])
     }
 
+    /// Whether a member has an input that the final state lacks.
+    pub fn has_unsettled_input(&self, member: MemberId) -> bool {
+        self.unsettled().any(|added| added.has_member(member))
+    }
+
     fn unsettled_admit(&self, submission: &Submission) -> Result<(), Reason> {
-        if self.unsettled().any(|added| added.has_member(submission.member())) {
+        if self.has_unsettled_input(submission.member()) {
             Err(Reason::AlreadySubmitted)
         } else if self.unsettled().any(|added| added.has_randomness(&submission.randomness())) {
             Err(Reason::Repeated)
@@ -331,6 +337,11 @@ impl Draft<'_> {
         self.next = Place { height: self.next.height + 1, index: 0 };
         self.time_ms = time_ms;
         self.progress.pass_deadlines(time_ms, self.tip);
+    }
+
+    /// Makes room for so many more inputs.
+    pub fn reserve(&mut self, inputs: usize) {
+        self.added.reserve(inputs);
     }
 
     /// Whether no input or change so far is known to keep `submission` out.
