@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Attempt, Blamed, Blob, Changes, Ending, Evidence, Extension, Mix, MixTrack, Progress, Remixed,
     Task, Track,
-    anonymity::{self, Scenario},
+    anonymity::Scenario,
     constituency::ConstituencyId,
     is_zero,
     manifest::Manifest,
@@ -218,7 +218,7 @@ pub enum Outcome {
         coin: Digest,
         /// The counts of the common questions, over all constituencies.
         tally: Tally,
-        /// The [`anonymity::report`] of their track. If they have several, it is that of the smallest.
+        /// The [`crate::anonymity::report`] of their track. If they have several, it is that of the smallest.
         anonymity: Vec<Scenario>,
         /// The same for the comments, if they are apart and this result covers them.
         #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -342,7 +342,7 @@ impl TrackReport {
 pub struct TrackResult {
     /// The counts of its outputs.
     pub tally: Tally,
-    /// See [`anonymity::report`].
+    /// See [`crate::anonymity::report`].
     pub anonymity: Vec<Scenario>,
 }
 
@@ -368,7 +368,7 @@ pub enum TrackOutcome {
     Published {
         /// The counts of its outputs.
         tally: Tally,
-        /// See [`anonymity::report`].
+        /// See [`crate::anonymity::report`].
         anonymity: Vec<Scenario>,
     },
     /// It holds the local answers of a short constituency, which are never decrypted.
@@ -536,10 +536,6 @@ impl TrackResult {
                 ),
             });
         }
-        let earlier = mix.decrypted_before(track);
-        Ok(Self {
-            tally: Tally::sum(form, parts),
-            anonymity: anonymity::report(layout, &earlier, &mix.coin(), track.assumed_known()),
-        })
+        Ok(Self { tally: Tally::sum(form, parts), anonymity: mix.anonymity(track) })
     }
 }

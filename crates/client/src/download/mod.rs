@@ -225,8 +225,15 @@ impl Client {
         let (called_for, checks) = mpsc::unbounded_channel();
         let is_closed = &AtomicBool::new(false);
         let hint_file = Arc::new(blobs.hint_file());
+        let mut has_reports = false;
         let board = parts.board(writer, move |writer| {
             count.board(writer);
+            // No check is due yet, and the verdict would otherwise wait for this.
+            if let Some(mix) = writer.progress().mix().filter(|it| !has_reports && !it.is_early()) {
+                let mix = mix.clone();
+                has_reports = true;
+                tokio::task::spawn_blocking(move || mix.prepare_reports());
+            }
             is_closed.store(writer.progress().closed(), Relaxed);
             if wanted.is_remixed_after(writer) {
                 return;

@@ -6,7 +6,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use parmix_api::{Happened, Records, Usage};
 use parmix_core::{disk::Disk, job::JobError};
@@ -83,7 +83,18 @@ impl Results {
     pub(crate) async fn run(self: Arc<Self>, mirror: bool, verify: bool) -> Result<(), Error> {
         let early =
             async { if mirror && verify { self.mirror.verify_early_work().await } else { Ok(()) } };
-        tokio::try_join!(biased; early, self.run_from_the_seal(mirror, verify)).map(drop)
+        let rest = self.run_from_the_seal(mirror, verify);
+        tokio::try_join!(biased; early, rest, self.prepare_reports().map(Ok)).map(drop)
+    }
+
+    /// The cores are half idle just after the coin, and the anonymity reports need nothing later.
+    async fn prepare_reports(&self) {
+        let real_mix = |progress: &Progress| progress.mix().filter(|mix| !mix.is_early()).cloned();
+        let mut blocks = self.ledger.subscribe();
+        let now = blocks.wait_for(|now| real_mix(&now.progress).is_some()).await;
+        if let Some(mix) = now.ok().and_then(|now| real_mix(&now.progress)) {
+            self.threads.spare.spawn(move || mix.prepare_reports());
+        }
     }
 
     async fn run_from_the_seal(&self, mirror: bool, verify: bool) -> Result<(), Error> {

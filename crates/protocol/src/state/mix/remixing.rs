@@ -8,7 +8,10 @@ use std::sync::Arc;
 use parmix_crypto::ServerId;
 
 use super::{Attempt, Mix, MixTrack};
-use crate::{Blamed, Evidence, Held, Invalid, Loss, OfferId, Offered, Remix, Task, layout::Layout};
+use crate::{
+    Blamed, Evidence, Held, Invalid, Loss, OfferId, Offered, Remix, Task, anonymity::Scenario,
+    layout::Layout,
+};
 
 /// A remix that is on the board.
 pub struct Remixed {
@@ -38,6 +41,16 @@ impl Mix {
         let replaced = self.remixes.iter().map(|remix| &remix.replaced);
         let decrypted = replaced.filter(|it| it.may_decrypt).map(|it| it.track.layout());
         decrypted.filter(|layout| layout.has_track_of(track.layout())).collect()
+    }
+
+    /// The anonymity report of `track`.
+    pub fn anonymity(&self, track: &MixTrack) -> Vec<Scenario> {
+        track.anonymity_after(self.decrypted_before(track))
+    }
+
+    /// Works out every track's report on the current rayon pool, so that the result need not wait for that.
+    pub fn prepare_reports(&self) {
+        self.tracks().for_each(|track| drop(self.anonymity(track)));
     }
 
     /// The offers whose blobs belong to the record: those accepted, and those that are evidence. Nothing of a

@@ -14,6 +14,7 @@ use parmix_crypto::{
 
 use crate::{
     OfferId, Offered, Round, Track,
+    anonymity::{self, Scenario},
     ballot::Form,
     constituency::ConstituencyId,
     layout::Layout,
@@ -33,6 +34,8 @@ pub struct MixTrack {
     keys: Arc<RoundKeys>,
     coin: Digest,
     assignment: OnceLock<Vec<Vec<u32>>>,
+    /// The earlier attempts that the anonymity report counts, and that report.
+    anonymity: OnceLock<(Vec<Layout>, Vec<Scenario>)>,
     /// Each server's last true endorsement of each output, with a hash of the claim and the bytes that it was checked from.
     endorsements: Mutex<BTreeMap<(OfferId, ServerId), Checked>>,
     /// Whether each output's claim holds, with the digest of the offer that made it.
@@ -66,7 +69,7 @@ impl MixTrack {
                     .into(),
             };
             let (round, plan, assignment) = (round.clone(), plan.clone(), OnceLock::new());
-            let (endorsements, verdicts) = Default::default();
+            let (anonymity, endorsements, verdicts) = Default::default();
             tracks.push(Self {
                 round,
                 plan,
@@ -75,6 +78,7 @@ impl MixTrack {
                 keys,
                 coin,
                 assignment,
+                anonymity,
                 endorsements,
                 verdicts,
             });
@@ -93,9 +97,21 @@ impl MixTrack {
             keys: self.keys.clone(),
             coin: self.coin,
             assignment: OnceLock::new(),
+            anonymity: OnceLock::new(),
             endorsements: Mutex::default(),
             verdicts: Mutex::default(),
         })
+    }
+
+    /// Its [`anonymity::report`], after these `earlier` attempts. That goes through every input many times, so it is kept.
+    pub(super) fn anonymity_after(&self, earlier: Vec<Layout>) -> Vec<Scenario> {
+        if let Some((_, report)) = self.anonymity.get().filter(|(after, _)| *after == earlier) {
+            return report.clone();
+        }
+        // Not `get_or_init`: a thread that waits inside rayon may take up a job that comes here too.
+        let report = anonymity::report(self.layout(), &earlier, &self.coin, self.assumed_known());
+        let _ = self.anonymity.set((earlier, report.clone()));
+        report
     }
 
     /// `server`'s endorsement of the claim of output `id`, if `bytes` are one. A node judges a statement anew for every
