@@ -11,6 +11,7 @@ import argparse
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import Path
 from statistics import mean
 
@@ -45,7 +46,7 @@ class Machine:
         """How the cores' time divides, in percent."""
         spent: Counter[str] = Counter()
         readings = self.between(start, end)
-        for before, after in zip(readings, readings[1:]):
+        for before, after in pairwise(readings):
             spent.update({name: after[total] - before[total] for total, name in CORE_TIMES.items()})
             spent[self.wait_at((before["t"] + after["t"]) / 2)] += after["idle_ms"] - before["idle_ms"]
         return {name: 100 * spent[name] / spent.total() for name in [*CORE_TIMES.values(), *WAITS]}
