@@ -42,7 +42,7 @@ pub fn find(store: &dyn HintStore, blob: Digest, points: &[u8]) {
     }
     points.as_chunks().0.par_chunks(PAGE).enumerate().for_each(|(page, words): (_, &[Word])| {
         let mut roots = vec![Word::default(); words.len()];
-        Backend::get().decode_with_roots(words, &mut roots);
+        Backend::get().decode_with_roots(words.into(), &mut roots);
         store.write(blob, page * PAGE * WORD, roots.as_flattened());
     });
 }

@@ -1,6 +1,6 @@
 //! What each operation costs a point on each backend.
 //!
-//! `cargo run --release -p parmix-simd --example costs [POINTS]`
+//! `cargo run --release -p parmix-simd --example costs [POINTS] [BACKEND]`
 
 use std::{env, error::Error, hint::black_box, time::Instant};
 
@@ -27,7 +27,7 @@ fn costs(backend: Backend, n: usize) -> Option<Vec<(&'static str, f64)>> {
     let columns = [backend.decode(&words)?];
     let [points] = &columns;
     let mut roots = vec![[0; 32]; n];
-    backend.decode_with_roots(&words, &mut roots)?;
+    backend.decode_with_roots(words.as_slice().into(), &mut roots)?;
     let table = backend.table(&RISTRETTO_BASEPOINT_POINT);
     let sorted = long.into();
     let (one, factor) = (Scalar::ONE, secrets.first()?);
@@ -37,7 +37,10 @@ fn costs(backend: Backend, n: usize) -> Option<Vec<(&'static str, f64)>> {
     };
     Some(vec![
         ("decode", micros(n, || backend.decode(&words))),
-        ("decode again", micros(n, || backend.decode_with_roots(&words, &mut roots.clone()))),
+        (
+            "decode again",
+            micros(n, || backend.decode_with_roots(words.as_slice().into(), &mut roots.clone())),
+        ),
         ("encode", micros(n, || backend.combine(&[one], &columns))),
         ("public term of 128 bits", micros(n, || backend.sum(&short, [points]))),
         ("public term of 253 bits", micros(n, || backend.sum(long, [points]))),
@@ -54,7 +57,9 @@ fn costs(backend: Backend, n: usize) -> Option<Vec<(&'static str, f64)>> {
 
 fn main() -> Result<(), Box<dyn Error>> {
     let n = env::args().nth(1).map_or(Ok(4096), |n| n.parse())?;
-    for backend in Backend::detect() {
+    for backend in
+        Backend::detect().filter(|it| env::args().nth(2).is_none_or(|name| name == it.name()))
+    {
         println!("{:<32}{:>9}", "µs a point", backend.name());
         for (name, micros) in costs(backend, n).ok_or("a point was refused")? {
             println!("{name:<32}{micros:>9.3}");

@@ -2,13 +2,13 @@
 
 use std::{ops::Range, sync::Arc};
 
-use parmix_simd::{Backend, Points};
+use parmix_simd::{Backend, Column, Points};
 use rayon::prelude::*;
 
 use super::roots::{PAGE, Roots};
 use crate::{
     Error, Result,
-    group::{self, WORD, Word},
+    group::{self, Word},
 };
 
 /// One or more rows of encoded points, all of one length.
@@ -114,9 +114,8 @@ impl<'a> Rows<'a> {
 
     /// Part of a column. Rows beyond the last hold the identity.
     pub fn decode_padded(&self, column: usize, rows: Range<usize>) -> Result<Points> {
-        let word = |row| self.words.get(row * self.columns + column).unwrap_or(&[0; WORD]);
-        let decode =
-            |roots: &mut _| Backend::get().decode_with_roots(rows.clone().map(word), roots);
+        let words = self.column(column, rows.clone());
+        let decode = |roots: &mut _| Backend::get().decode_with_roots(words, roots);
         let points = match self.roots {
             Some((roots, first)) => {
                 roots.with(column, first + rows.start..first + rows.end, decode)
@@ -128,16 +127,23 @@ impl<'a> Rows<'a> {
 
     /// As [`Rows::decode_padded`], and cheaper if many of these points are equal, as plaintexts are.
     pub fn decode_repeating(&self, column: usize, rows: Range<usize>) -> Result<Points> {
-        let word = |row| self.words.get(row * self.columns + column).unwrap_or(&[0; WORD]);
-        let (distinct, places) = group::without_repeats(rows.clone().map(word));
+        let words = self.column(column, rows.clone());
+        let (distinct, places) = group::without_repeats(words.iter());
         if 4 * distinct.len() > 3 * rows.len() {
             return self.decode_padded(column, rows);
         }
         let mut found = vec![Word::default(); distinct.len()];
-        Backend::get().decode_with_roots(&distinct, &mut found).ok_or(Error::Point)?;
+        Backend::get()
+            .decode_with_roots(distinct.as_slice().into(), &mut found)
+            .ok_or(Error::Point)?;
         let mut roots =
             Vec::from_iter(places.iter().filter_map(|place| found.get(*place).copied()));
-        Backend::get().decode_with_roots(rows.map(word), &mut roots).ok_or(Error::Point)
+        Backend::get().decode_with_roots(words, &mut roots).ok_or(Error::Point)
+    }
+
+    fn column(&self, column: usize, rows: Range<usize>) -> Column<'a> {
+        let words = self.words.get(rows.start * self.columns + column..).unwrap_or_default();
+        Column { words, stride: self.columns, len: rows.len() }
     }
 
     pub fn chunks(&self, rows: usize) -> impl IndexedParallelIterator<Item = Self> + use<'a> {

@@ -58,7 +58,7 @@ fn plant(world: &World, batch: &[u8], lie: fn(Word) -> Word) {
     // A claim takes the true roots out of the cache.
     Claim::of(&world.keys, SLOT.batch, batch, &vec![0; 32 * ROWS]).unwrap();
     let mut roots = vec![Word::default(); 2 * ROWS];
-    Backend::get().decode_with_roots(batch.as_chunks::<32>().0, &mut roots).unwrap();
+    Backend::get().decode_with_roots(batch.as_chunks::<32>().0.into(), &mut roots).unwrap();
     let liar = Liar { hints: roots.into_iter().flat_map(lie).collect(), was_asked: false.into() };
     hinted.recall(&liar);
     assert!(liar.was_asked.into_inner());

@@ -2,7 +2,8 @@
 //!
 //! A lane must find `Σ dᵢ·Pᵢ` for its digits `dᵢ`. It adds the points to one running sum, those with
 //! the largest digits first. For each `b > 0` it takes a copy once all digits of `b` or more are in.
-//! A point is then in as many copies as its digit says, so the copies add up to the answer.
+//! A point is then in as many copies as its digit says, so the copies add up to the answer. A lane whose
+//! digits are all `f` or more takes no copies up to `f`, and multiplies its whole sum by `f` instead.
 
 #![expect(clippy::indexing_slicing, reason = "steps name only terms and digits that exist")]
 
@@ -13,19 +14,20 @@ use curve25519_dalek::RistrettoPoint;
 use super::{
     apply,
     encoding::first_lane_for_dalek,
+    lookup::Choice,
     point::{Addend, Point, Points},
     single::{self, Single},
     vectorised,
 };
 use crate::{
-    LANES, PublicWeights,
+    LANES, Mask, PublicWeights,
     digits::{Pass, Step},
 };
 
 const CACHE_LINE: usize = 64;
 /// Points are fetched from memory this many additions before they are needed.
 const FETCHED_AHEAD: usize = 4;
-/// The most copies that wait to be added. It is a power of two, as is the largest digit.
+/// The most copies that wait to be added. It is a power of two.
 const WAITING_COPIES: usize = 64;
 
 /// Points that each lie by themselves in memory, so that any eight can be put into the lanes.
@@ -64,7 +66,8 @@ pub fn sum_on_curve(weights: &PublicWeights, Terms(points): &mut Terms) -> Point
         let by_lane = run(pass, points, &mut copies);
         for position in (0..pass.positions).rev() {
             total = total.doubled_alike(pass.bits);
-            for lane in (position..LANES).step_by(pass.positions) {
+            let slices = LANES / pass.positions;
+            for lane in position * slices..(position + 1) * slices {
                 total.add(&by_lane.broadcast(lane));
             }
         }
@@ -77,8 +80,10 @@ pub fn sum_on_curve(weights: &PublicWeights, Terms(points): &mut Terms) -> Point
 fn run(pass: &Pass, points: &[Single], copies: &mut Vec<Point>) -> Point {
     let (mut running, mut total) = (Point::IDENTITY, Point::IDENTITY);
     // Each lane's copies wait in a ring until the other lanes have made as many, so they stay in the cache.
-    copies.resize(pass.largest_digit.min(WAITING_COPIES), Point::IDENTITY);
+    let most_copies = pass.lanes.iter().map(|lane| lane.ends.len()).max().unwrap_or(0);
+    copies.resize(most_copies.next_power_of_two().min(WAITING_COPIES), Point::IDENTITY);
     let (mut made, mut added, ring) = ([0; LANES], 0, copies.len());
+    let mut ends = pass.lanes.each_ref().map(|lane| lane.ends.as_slice());
     for (number, step) in pass.steps.iter().enumerate() {
         if let Some(later) = pass.steps.get(number + FETCHED_AHEAD) {
             prefetch(chosen(later, points));
@@ -86,12 +91,14 @@ fn run(pass: &Pass, points: &[Single], copies: &mut Vec<Point>) -> Point {
         let [y_plus_x, y_minus_x, two_d_t] = single::join(chosen(step, points));
         running.add_signed(&Addend { y_plus_x, y_minus_x, two_d_t }, step.minus);
 
-        let mut lanes = step.last_of_size;
+        let mut lanes = step.ending;
         while lanes != 0 {
             let lane = lanes.trailing_zeros() as usize;
             lanes &= lanes - 1;
-            let next_size = pass.steps.get(number + 1).map_or(0, |next| next.sizes[lane]);
-            for _ in next_size..step.sizes[lane] {
+            while let [end, later @ ..] = ends[lane]
+                && *end as usize == number
+            {
+                ends[lane] = later;
                 if made[lane] == added + ring {
                     add_copy(&mut total, &mut copies[added & (ring - 1)], &mut made, added);
                     added += 1;
@@ -105,7 +112,20 @@ fn run(pass: &Pass, points: &[Single], copies: &mut Vec<Point>) -> Point {
     for number in added..made.into_iter().max().unwrap_or(0) {
         add_copy(&mut total, &mut copies[number & (ring - 1)], &mut made, number);
     }
+    add_multiples(&mut total, &running, pass.lanes.each_ref().map(|lane| lane.floor));
     total
+}
+
+/// Adds `factors[lane]·point` to each lane of `total`.
+#[apply(vectorised)]
+fn add_multiples(total: &mut Point, point: &Point, factors: [usize; LANES]) {
+    let Some(top_bit) = factors.into_iter().max().and_then(usize::checked_ilog2) else { return };
+    let mut power = *point;
+    for bit in 0..=top_bit {
+        let lanes = (0..LANES).map(|lane| (factors[lane] >> bit & 1) << lane).sum::<usize>();
+        total.add(&Point::pick(&Choice::new(lanes as Mask), &Point::IDENTITY, &power));
+        power.double(usize::from(bit < top_bit));
+    }
 }
 
 /// Adds each lane's copy of this `number`. A lane that has not `made` it yet skips the number.

@@ -33,7 +33,11 @@ impl Step {
 pub fn combine(factors: &[Scalar], columns: &[&Points]) -> Encoded {
     let rows = columns.iter().map(|column| column.len).min().unwrap_or(0);
     let steps = plan(factors.iter().take(columns.len()));
-    encode_with_roots(rows, |index, sum| *sum = sum_of_columns(&steps, columns, index))
+    encode_with_roots(rows, |first, sums| {
+        for (sum, index) in sums.iter_mut().zip(first..) {
+            *sum = sum_of_columns(&steps, columns, index);
+        }
+    })
 }
 
 #[apply(vectorised)]

@@ -39,10 +39,8 @@ pub fn edwards_base_multiples(factors: &[Scalar]) -> Vec<Word> {
     let quarter =
         QUARTER.get_or_init(|| table(&RistrettoPoint::mul_base(&Scalar::from(4_u8).invert())));
     let mut products = Zeroizing::new(vec![Point::IDENTITY; factors.len().div_ceil(LANES)]);
-    for (product, factors) in products.iter_mut().zip(factors.chunks(LANES)) {
-        set_to_products(product, factors, quarter);
-        product.double(2);
-    }
+    set_to_products(&mut products, factors, quarter);
+    products.iter_mut().for_each(|product| product.double(2));
     let mut inverses = Zeroizing::new(Vec::from_iter(products.iter().map(|product| product.z)));
     invert_nonzero(&mut inverses, &mut Zeroizing::new(vec![Fe::ZERO; products.len()]));
 

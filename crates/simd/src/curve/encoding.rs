@@ -9,20 +9,29 @@ use super::{
     field::{ABREAST, Fe},
     lookup::Choice,
     point::{Addend, Point, Points},
-    vectorised,
+    single, vectorised,
 };
-use crate::{Encoded, LANES, Mask, Word, taint};
+use crate::{Column, Encoded, LANES, Mask, Word, taint};
+
+/// A column's words are fetched from memory this many rows before they are decoded.
+const FETCHED_AHEAD: usize = 32;
 
 #[apply(vectorised)]
 pub fn decode(words: &[Word]) -> Option<Points> {
-    decode_with_roots(words, &mut [])
+    decode_with_roots(words.into(), &mut [])
 }
 
 #[apply(vectorised)]
-pub fn decode_with_roots(words: &[Word], roots: &mut [Word]) -> Option<Points> {
-    let mut vectors = Vec::with_capacity(words.len().div_ceil(LANES));
+pub fn decode_with_roots(column: Column, roots: &mut [Word]) -> Option<Points> {
+    let mut vectors = Vec::with_capacity(column.len.div_ceil(LANES));
     let mut roots = roots.chunks_mut(ABREAST * LANES);
-    for words in words.chunks(ABREAST * LANES) {
+    let mut words = [Word::default(); ABREAST * LANES];
+    for first in (0..column.len).step_by(ABREAST * LANES) {
+        for (word, row) in words.iter_mut().zip(first..column.len) {
+            *word = *column.get(row);
+            single::prefetch(column.get(row + FETCHED_AHEAD).as_ptr().cast());
+        }
+        let words = words.get(..column.len - first).unwrap_or(&words);
         let roots = roots.next().unwrap_or_default();
         if words.len() > LANES {
             vectors.extend(all_valid(decode_abreast::<ABREAST>(words, roots))?);
@@ -30,7 +39,7 @@ pub fn decode_with_roots(words: &[Word], roots: &mut [Word]) -> Option<Points> {
             vectors.extend(all_valid(decode_abreast::<1>(words, roots))?);
         }
     }
-    Some(Points { vectors, len: words.len() })
+    Some(Points { vectors, len: column.len })
 }
 
 #[apply(vectorised)]
@@ -139,18 +148,25 @@ pub fn encode<const N: usize>(points: &[Point; N]) -> [[Word; LANES]; N] {
     encodings(points).each_ref().map(|encoding| encoding.words())
 }
 
-/// Encodes `len` points, which may be secret. `make` gets the number of each vector of them, and the place to put it.
+/// The vectors that [`encode_with_roots`] asks for at once. They fill a quarter of the first cache.
+pub const TOGETHER: usize = 8;
+
+/// Encodes `len` points, which may be secret. `make` gets the number of a vector of them, and the place to put it and those
+/// that follow.
 #[inline]
 #[apply(vectorised)]
-pub fn encode_with_roots(len: usize, make: impl Fn(usize, &mut Point)) -> Encoded {
+pub fn encode_with_roots(len: usize, make: impl Fn(usize, &mut [Point])) -> Encoded {
     let room = || Zeroizing::new(Vec::with_capacity(len.next_multiple_of(ABREAST * LANES)));
     let (mut encoded, vectors) = (Encoded { words: room(), roots: room() }, len.div_ceil(LANES));
-    for first in (0..vectors).step_by(ABREAST) {
-        let mut points = [Point::IDENTITY; ABREAST];
-        points.iter_mut().zip(first..vectors).for_each(|(point, index)| make(index, point));
-        for encoding in encodings(&points) {
-            encoded.words.extend_from_slice(&encoding.words());
-            encoded.roots.extend_from_slice(&encoding.roots());
+    let mut points = [Point::IDENTITY; TOGETHER];
+    for first in (0..vectors).step_by(TOGETHER) {
+        let count = TOGETHER.min(vectors - first);
+        make(first, points.split_at_mut(count).0);
+        for points in points.as_chunks::<ABREAST>().0.iter().take(count.div_ceil(ABREAST)) {
+            for encoding in &encodings(points) {
+                encoded.words.extend_from_slice(&encoding.words());
+                encoded.roots.extend_from_slice(&encoding.roots());
+            }
         }
     }
     encoded.words.truncate(len);

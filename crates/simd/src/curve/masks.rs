@@ -11,7 +11,7 @@ use curve25519_dalek::{RistrettoPoint, Scalar};
 
 use super::{
     apply,
-    encoding::{decode, encode_with_roots},
+    encoding::{TOGETHER, decode, encode_with_roots},
     lookup::Choice,
     point::{Point, Points},
     signed_table::{self, GROUP, SignedTable},
@@ -58,21 +58,30 @@ pub fn table(base: &RistrettoPoint) -> Table {
 #[apply(vectorised)]
 pub fn mask(points: &Points, factors: &[Scalar], table: &Table) -> Encoded {
     let len = points.len.min(factors.len());
-    encode_with_roots(len, |index, sum| {
-        set_to_products(sum, &factors[index * LANES..len.min((index + 1) * LANES)], table);
-        sum.add_signed(&points.vectors[index], 0);
+    encode_with_roots(len, |first, sums| {
+        set_to_products(sums, &factors[first * LANES..len], table);
+        sums.iter_mut().zip(&points.vectors[first..]).for_each(|(sum, it)| sum.add_signed(it, 0));
     })
 }
 
-/// Puts `factors[lane]·Y` in each lane of `sum`, up to a point whose order divides four.
+/// Puts `factors[8i + lane]·Y` in each lane of `sums[i]`, up to a point whose order divides four.
+///
+/// The whole table does not fit in the first cache, so each window serves several vectors before the next is read.
 #[inline]
 #[apply(vectorised)]
-pub fn set_to_products(sum: &mut Point, factors: &[Scalar], table: &Table) {
-    let bits = bits_by_lane(factors);
+pub fn set_to_products(sums: &mut [Point], factors: &[Scalar], table: &Table) {
     let [clear, set] = &table.starts;
-    *sum = Point::pick(&Choice::new(bits[BITS]), clear, set);
-    for (window, signs) in table.windows.iter().zip(bits.as_chunks().0) {
-        window.add_to(sum, signs);
+    for (sums, factors) in sums.chunks_mut(TOGETHER).zip(factors.chunks(TOGETHER * LANES)) {
+        let mut bits = [[0; 256]; TOGETHER];
+        for ((sum, bits), factors) in sums.iter_mut().zip(&mut bits).zip(factors.chunks(LANES)) {
+            *bits = bits_by_lane(factors);
+            *sum = Point::pick(&Choice::new(bits[BITS]), clear, set);
+        }
+        for (number, window) in table.windows.iter().enumerate() {
+            for (sum, bits) in sums.iter_mut().zip(&bits) {
+                window.add_to(sum, &bits.as_chunks().0[number]);
+            }
+        }
     }
 }
 

@@ -12,7 +12,7 @@ use super::arch::{
     _mm512_srli_epi64 as shift_right, _mm512_sub_epi64 as sub, _mm512_test_epi64_mask as overlap,
 };
 use super::vectorised;
-use crate::{LANES, Mask, Word};
+use crate::{LANES, Mask};
 
 /// Vectors whose square roots are taken side by side. One alone would wait for its own results.
 pub const ABREAST: usize = 2;
@@ -58,30 +58,6 @@ impl Fe {
     pub const fn constant(number: [u64; 4]) -> Self {
         let [a, b, c, d, e] = cut(number);
         Self([splat(a), splat(b), splat(c), splat(d), splat(e)])
-    }
-
-    /// Up to eight words, with zero for the rest, and which lanes held a number below `p`.
-    #[apply(vectorised)]
-    pub fn read(words: &[Word]) -> (Self, Mask) {
-        let mut limbs = [[0; LANES]; 5];
-        let mut top_bits = 0;
-        for (lane, word) in words.iter().take(LANES).enumerate() {
-            for (k, limb) in cut(must_cast(*word)).into_iter().enumerate() {
-                limbs[k][lane] = limb;
-            }
-            top_bits |= (word[31] >> 7) << lane;
-        }
-        let element = Self(must_cast(limbs));
-        (element, element.same_limbs(&element.canonical()) & !top_bits)
-    }
-
-    #[apply(vectorised)]
-    pub fn write(&self) -> [Word; LANES] {
-        let limbs: [[u64; LANES]; 5] = must_cast(self.canonical().0);
-        std::array::from_fn(|lane| {
-            let [a, b, c, d, e] = limbs.map(|limb| limb[lane]);
-            must_cast([a | b << 51, b >> 13 | c << 38, c >> 26 | d << 25, d >> 39 | e << 12])
-        })
     }
 
     /// The element of one lane, in all.

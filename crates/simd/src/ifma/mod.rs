@@ -7,6 +7,7 @@ mod field;
 mod inner_loops;
 mod lookup;
 mod single;
+mod words;
 
 // `tests/bounds` compiles the field with symbolic instructions in place of these.
 use std::arch::x86_64 as arch;

@@ -37,7 +37,7 @@ pub fn decode_with_roots(words: &[Word], false_roots: &[Word]) {
         let mut roots = false_roots.to_vec();
         for words in [words, words, &reversed, false_roots] {
             let valid = words.iter().all(|word| CompressedRistretto(*word).decompress().is_some());
-            let points = backend.decode_with_roots(words, &mut roots);
+            let points = backend.decode_with_roots(words.into(), &mut roots);
             let again = points.map(|points| encode(backend, points));
             assert_eq!(again.as_deref(), valid.then_some(words), "{backend:?}");
         }
@@ -95,7 +95,7 @@ fn encode(backend: Backend, points: Points) -> Vec<Word> {
 /// not. The identity has zero.
 fn assert_roots_are_right(backend: Backend, words: &[Word], roots: &[Word]) {
     let mut found = vec![[0; 32]; words.len()];
-    backend.decode_with_roots(words, &mut found).expect("they were encoded");
+    backend.decode_with_roots(words.into(), &mut found).expect("they were encoded");
     let even = |(word, root): (&Word, &Word)| {
         let mut opposite = [0xff; 32];
         (opposite[0], opposite[31]) = (0xed, 0x7f);

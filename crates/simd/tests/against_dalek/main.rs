@@ -91,9 +91,12 @@ fn a_right_root_does_not_excuse_a_bad_encoding() {
     for backend in Backend::detect() {
         for bad in [p() - &s, (BigUint::from(1_u8) << 255) + &s] {
             let (mut roots, mut words) = ([[0; 32]; 16], good.clone());
-            assert!(backend.decode_with_roots(&words, &mut roots).is_some());
+            assert!(backend.decode_with_roots(words[..].into(), &mut roots).is_some());
             words[5] = word(&bad);
-            assert!(backend.decode_with_roots(&words, &mut roots).is_none(), "{backend:?}");
+            assert!(
+                backend.decode_with_roots(words[..].into(), &mut roots).is_none(),
+                "{backend:?}"
+            );
         }
     }
 }
