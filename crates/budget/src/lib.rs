@@ -1,5 +1,6 @@
 //! What a round takes of a node. A node shares out its memory by these sums, and `preflight` and the organiser's
 //! warnings print them.
 
+pub mod allocator;
 pub mod memory;
 pub mod needs;

@@ -14,7 +14,7 @@ use parmix_protocol::{
 };
 use parmix_store::DiskInputs;
 
-use crate::needs::blocks;
+use crate::{allocator, needs::blocks};
 
 const MIB: u64 = 1 << 20;
 /// What is assumed where the system does not say.
@@ -67,6 +67,7 @@ impl Budget {
     /// Fits the allocator and the process-wide caches to it. Call this before any thread is started.
     pub fn apply(self) {
         parmix_crypto::set_root_cache_bytes(self.roots(0));
+        allocator::keep_up_to(self.share(0, 4, 512 * MIB));
         restrain_malloc(self.bytes >= AMPLE_BYTES);
     }
 
@@ -224,15 +225,13 @@ fn largest_batch(manifest: &Manifest) -> u32 {
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 #[expect(unsafe_code, reason = "glibc has no other way to set this from within a process")]
 fn restrain_malloc(is_ample: bool) {
-    // Blocks and pieces of blobs are smaller than this, and batches are larger.
-    const OWN_MAPPING_BYTES: i32 = 2 << 20;
+    // Larger blocks are `allocator`'s to keep or to give back.
+    const OWN_MAPPING_BYTES: i32 = allocator::MIN_KEPT_BYTES as i32;
     // SAFETY: `mallopt` takes two integers, and only sets the allocator's own variables.
     unsafe {
         libc::mallopt(libc::M_ARENA_MAX, if is_ample { 4 } else { 2 });
-        if !is_ample {
-            libc::mallopt(libc::M_MMAP_THRESHOLD, OWN_MAPPING_BYTES);
-            libc::mallopt(libc::M_TRIM_THRESHOLD, 4 * OWN_MAPPING_BYTES);
-        }
+        libc::mallopt(libc::M_MMAP_THRESHOLD, OWN_MAPPING_BYTES);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, if is_ample { 64 << 20 } else { 8 << 20 });
     }
 }
 
@@ -241,6 +240,7 @@ fn restrain_malloc(_is_ample: bool) {}
 
 /// Gives the system back what a round has left free in the middle of the allocator's heaps.
 pub fn release_unused() {
+    allocator::release();
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     #[expect(unsafe_code, reason = "glibc has no other way to do this")]
     // SAFETY: `malloc_trim` takes an integer, and touches only memory that is free.

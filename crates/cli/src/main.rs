@@ -29,6 +29,9 @@ use std::{io, panic::catch_unwind, path::PathBuf, process::ExitCode};
 use clap::{CommandFactory, Parser};
 use parmix_office::{board, files, names, table, terms, time};
 
+#[global_allocator]
+static ALLOCATOR: parmix_budget::allocator::Recycling = parmix_budget::allocator::Recycling;
+
 /// A verifiable parallel mix network, for secret ballots and anonymous messages.
 #[derive(Parser)]
 #[command(name = "parmix", version, after_help = exit::HELP)]
