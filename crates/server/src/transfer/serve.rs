@@ -82,8 +82,15 @@ async fn pieces(
         (READ_BYTES.div_ceil(Pieces::of(blob).full_len() as usize), permit.clone());
     let reads = stream::iter(asked.clone().step_by(at_once)).then(move |first| {
         let (service, held) = (service.clone(), held.clone());
-        let read = move || (service.stored.read(blob, first..end.min(first + at_once)), held).0;
-        async { spawn_blocking(read).await?.ok_or(io::ErrorKind::NotFound.into()) }
+        let pieces = first..end.min(first + at_once);
+        async move {
+            // During the mix, each turn to another thread waits for a core.
+            if let Some(proven) = service.stored.read_at_once(blob, pieces.clone()) {
+                return Ok(proven);
+            }
+            let read = move || (service.stored.read(blob, pieces), held).0;
+            spawn_blocking(read).await?.ok_or(io::ErrorKind::NotFound.into())
+        }
     });
     Ok(response(body_len(), reads, permit))
 }

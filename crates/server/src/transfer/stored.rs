@@ -27,6 +27,13 @@ impl Stored {
         Self { files, trees: Mutex::default() }
     }
 
+    /// These pieces, if that takes no wait: the blob and its tree are in memory. They are copied, or a peer that stalls
+    /// would keep the whole blob there.
+    pub(super) fn read_at_once(&self, blob: Blob, pieces: Range<usize>) -> Option<Bytes> {
+        let tree = self.trees.lock().get(&blob)?.clone();
+        Source::Memory(self.files.cached(blob)?).proven(blob, tree.get()?.as_ref()?, pieces)
+    }
+
     /// A peer that gets a damaged piece only asks elsewhere, so this node checks each piece itself, and drops a
     /// blob that is damaged.
     pub(super) fn read(&self, blob: Blob, pieces: Range<usize>) -> Option<Bytes> {
@@ -44,19 +51,7 @@ impl Stored {
             None => Source::File(File::open(self.files.path(blob.digest)).ok()?),
         };
         let tree = self.trees.lock().entry(blob).or_default().clone();
-        let tree = tree.get_or_init(|| source.tree(blob)).as_ref()?;
-        let len = pieces.clone().map(|piece| tree::proven_len(blob, piece)).sum();
-        let mut proven = Vec::with_capacity(len);
-        for piece in pieces {
-            let start = proven.len();
-            proven.extend(tree.path(piece));
-            source.append(blob, piece, &mut proven)?;
-            let is_unchecked = matches!(source, Source::File(_));
-            if is_unchecked && !tree::is_piece(blob, piece, proven.get(start..)?) {
-                return None;
-            }
-        }
-        Some(proven.into())
+        source.proven(blob, tree.get_or_init(|| source.tree(blob)).as_ref()?, pieces)
     }
 }
 
@@ -67,6 +62,21 @@ enum Source {
 }
 
 impl Source {
+    fn proven(&self, blob: Blob, tree: &Tree, pieces: Range<usize>) -> Option<Bytes> {
+        let len = pieces.clone().map(|piece| tree::proven_len(blob, piece)).sum();
+        let mut proven = Vec::with_capacity(len);
+        for piece in pieces {
+            let start = proven.len();
+            proven.extend(tree.path(piece));
+            self.append(blob, piece, &mut proven)?;
+            let is_unchecked = matches!(self, Self::File(_));
+            if is_unchecked && !tree::is_piece(blob, piece, proven.get(start..)?) {
+                return None;
+            }
+        }
+        Some(proven.into())
+    }
+
     fn tree(&self, blob: Blob) -> Option<Tree> {
         let (count, mut bytes) = (Pieces::of(blob).count(), Vec::new());
         let leaf = |piece| {
