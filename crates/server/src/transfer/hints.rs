@@ -28,10 +28,11 @@ const CHUNK_BYTES: usize = 256 << 10;
 
 /// Whether to ask for the hints of a blob that came in `transfer`, on cores that shuffle `shuffle_rate` bytes a second.
 ///
-/// For each batch that a server shuffles it fetches three or four, side by side, and checks them in about as long again.
+/// For each batch that a server shuffles it fetches four, which with hints are eight, and all its work takes as long as
+/// three shuffles.
 pub(super) fn are_worth_fetching(blob: Blob, transfer: Duration, shuffle_rate: u64) -> bool {
     let shuffle = Duration::from_millis(blob.len * 1000 / shuffle_rate.max(1));
-    blob.len >= MIN_BYTES as u64 && transfer <= SLOWEST_TRANSFER.min(shuffle)
+    blob.len >= MIN_BYTES as u64 && transfer <= SLOWEST_TRANSFER.min(shuffle * 3 / 8)
 }
 
 /// Stores whatever comes of the answers to `ask`, and tells `count` of the bytes.
@@ -90,8 +91,8 @@ fn hints_follow_only_a_long_blob_that_came_faster_than_it_could_be_shuffled() {
         let blob = Blob { digest: Digest::default(), len };
         are_worth_fetching(blob, Duration::from_millis(transfer_ms), shuffle_rate)
     };
-    assert!(are_asked(25_000_000, 200, 80_000_000));
-    assert!(!are_asked(25_000_000, 400, 80_000_000), "the cores are faster than the link");
+    assert!(are_asked(25_000_000, 200, 30_000_000));
+    assert!(!are_asked(25_000_000, 200, 80_000_000), "the cores are faster than the link");
     assert!(!are_asked(25_000_000, 2000, 3_000_000), "100 Mbit/s");
     assert!(!are_asked(960_000, 1, 3_000_000), "a meeting");
 }
