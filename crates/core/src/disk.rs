@@ -58,6 +58,16 @@ pub trait Disk: Send + Sync + 'static {
     /// Whether a blob is stored, without touching the disk.
     fn holds(&self, blob: Blob) -> bool;
 
+    /// Whether a job may begin with a blob: it is stored, or it is whole in memory and being stored.
+    fn can_read(&self, blob: Blob) -> bool {
+        self.holds(blob)
+    }
+
+    /// As [`Disk::holds`], once a write of the blob that has begun is over.
+    fn holds_after_writing(&self, blob: Blob) -> bool {
+        self.holds(blob)
+    }
+
     /// Reads a blob and checks its hash. After a failure it is not held, so that it is fetched again.
     fn read(&self, blob: Blob) -> Option<Bytes>;
 

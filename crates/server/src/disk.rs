@@ -8,12 +8,12 @@ use std::{
 };
 
 use bytes::Bytes;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Condvar, Mutex, RwLock};
 use parmix_core::disk::{Disk, Note, Release};
 use parmix_core::job::JobError;
 use parmix_crypto::{Digest, hints::HintStore};
 use parmix_protocol::Blob;
-use parmix_store::HintFile;
+use parmix_store::{HintFile, uncache};
 use parmix_system::{
     durable::{free_bytes, write_durably},
     patiently,
@@ -25,6 +25,9 @@ use crate::timeline::DiskTime;
 const MIN_COPIED_BYTES: usize = 1 << 20;
 /// In a cache with room for fewer such blobs, a copy would only push another out.
 const COPIES_IN_CACHE: usize = 8;
+/// The newest blobs stay in the page cache, up to this much. Their pages are then used for the next, since on a virtual
+/// machine a page that was never touched costs ten times as much.
+const PAGE_CACHE_BYTES: u64 = 1 << 30;
 
 /// A [`Disk`] of one file for each blob, released shuffle and note.
 pub struct Files {
@@ -45,6 +48,11 @@ pub struct Files {
     /// Copies of stored blobs, newest first.
     cache: Mutex<VecDeque<(Blob, Bytes)>>,
     cache_bytes: AtomicUsize,
+    /// Blobs that jobs may read although their writes are not over.
+    being_written: Mutex<HashMap<Blob, Bytes>>,
+    written: Condvar,
+    /// The long blobs that were stored last, newest first.
+    in_page_cache: Mutex<VecDeque<Blob>>,
     hints: HintFile,
     notes: RwLock<BTreeMap<Note, Bytes>>,
 }
@@ -84,12 +92,15 @@ impl Files {
             sightings: Mutex::default(),
             cache: Mutex::default(),
             cache_bytes: AtomicUsize::new(0),
+            being_written: Mutex::default(),
+            written: Condvar::new(),
+            in_page_cache: Mutex::default(),
             hints: HintFile::new(data_dir),
             notes,
         })
     }
 
-    /// Gives it memory for [`Files::cache`].
+    /// Gives it memory for copies of blobs.
     pub fn set_cache_bytes(&self, bytes: usize) {
         self.cache_bytes.store(bytes, Relaxed);
     }
@@ -114,7 +125,7 @@ impl Files {
     }
 
     /// Keeps a copy of a blob in memory for a while, so that jobs need not read and hash it again.
-    pub fn cache(&self, blob: Blob, bytes: Bytes) {
+    fn cache(&self, blob: Blob, bytes: Bytes) {
         let (mut cache, mut total) = (self.cache.lock(), 0);
         cache.push_front((blob, bytes));
         cache.retain(|(blob, _)| {
@@ -132,10 +143,45 @@ impl Files {
     /// As [`Disk::write`], with no copy in memory.
     pub(crate) fn store(&self, blob: Blob, bytes: &[u8]) -> io::Result<()> {
         if !self.holds(blob) {
+            self.make_way_in_page_cache(blob);
             timed_write(&self.path(blob.digest), bytes).map_err(within(&self.blobs))?;
             self.held.write().insert(blob.digest, blob.len);
         }
         Ok(())
+    }
+
+    /// Stores a blob that jobs wait for. If it is long, they can read it from the moment that `is_readable` is called.
+    pub(crate) fn store_for_jobs(
+        &self,
+        blob: Blob,
+        bytes: Bytes,
+        is_readable: impl FnOnce(),
+    ) -> io::Result<()> {
+        self.cache(blob, bytes.clone());
+        if bytes.len() >= MIN_COPIED_BYTES {
+            self.being_written.lock().insert(blob, bytes.clone());
+            is_readable();
+        }
+        let outcome = self.store(blob, &bytes);
+        self.being_written.lock().remove(&blob);
+        self.written.notify_all();
+        outcome
+    }
+
+    fn make_way_in_page_cache(&self, blob: Blob) {
+        if blob.len < MIN_COPIED_BYTES as u64 {
+            return;
+        }
+        let (mut newest, mut total) = (self.in_page_cache.lock(), 0);
+        newest.push_front(blob);
+        let fit = newest.iter().take_while(|blob| {
+            total += blob.len;
+            total <= PAGE_CACHE_BYTES
+        });
+        let fit = fit.count();
+        let older = newest.split_off(fit);
+        drop(newest);
+        older.iter().for_each(|blob| uncache(&self.path(blob.digest)));
     }
 
     /// Notes that a peer has served a blob for which there is no room here.
@@ -236,7 +282,23 @@ impl Disk for Files {
         self.held.read().get(&blob.digest) == Some(&blob.len)
     }
 
+    fn can_read(&self, blob: Blob) -> bool {
+        // In this order, a write that ends meanwhile is seen by one of the two.
+        self.being_written.lock().contains_key(&blob) || self.holds(blob)
+    }
+
+    fn holds_after_writing(&self, blob: Blob) -> bool {
+        let mut being_written = self.being_written.lock();
+        let wait = || self.written.wait_while(&mut being_written, |it| it.contains_key(&blob));
+        DiskTime::count(|time| &mut time.write, wait);
+        drop(being_written);
+        self.holds(blob)
+    }
+
     fn read(&self, blob: Blob) -> Option<Bytes> {
+        if let Some(bytes) = self.being_written.lock().get(&blob) {
+            return Some(bytes.clone());
+        }
         let read = |path: &Path| {
             patiently(|| fs::read(path)).map(|bytes| (Blob::of(&bytes).digest, bytes.into()))
         };
@@ -344,6 +406,28 @@ mod tests {
         assert!(!files.holds(blob));
         let aside = dir.path().join("damaged").join(blob.digest.to_string());
         assert_eq!(fs::read(aside).unwrap(), b"a wh0le blob");
+    }
+
+    #[test]
+    fn a_long_blob_is_read_while_it_is_written_and_held_only_if_that_succeeds() {
+        let (dir, files, _) = store_with(b"");
+        for (byte, can_write) in [(1, true), (2, false)] {
+            let bytes = Bytes::from(vec![byte; MIN_COPIED_BYTES]);
+            let blob = Blob::of(&bytes);
+            std::thread::scope(|scope| {
+                let mut check = None;
+                let outcome = files.store_for_jobs(blob, bytes.clone(), || {
+                    assert!(files.can_read(blob) && !files.holds(blob));
+                    assert_eq!(files.read(blob), Some(bytes.clone()));
+                    check = Some(scope.spawn(|| files.holds_after_writing(blob)));
+                    if !can_write {
+                        fs::remove_dir_all(dir.path().join("blobs")).unwrap();
+                    }
+                });
+                assert_eq!([outcome.is_ok(), check.unwrap().join().unwrap()], [can_write; 2]);
+            });
+            assert_eq!([files.can_read(blob), files.read(blob).is_some()], [can_write; 2]);
+        }
     }
 
     #[test]

@@ -76,7 +76,7 @@ impl Mixer {
     /// The early output of a shuffle, once it is here, unless it is in parts.
     fn early_output(&self, id: OfferId) -> Option<Blob> {
         let [held] = &self.early_outputs.of(id)[..] else { return None };
-        self.disk.holds(held.blob).then_some(held.blob)
+        self.disk.can_read(held.blob).then_some(held.blob)
     }
 
     /// Whether `job` is a shuffle that has been made in advance, and has only to be released.

@@ -245,7 +245,7 @@ impl Mixer {
     }
 
     fn holds(&self, blobs: &[Held]) -> bool {
-        blobs.iter().all(|held| self.disk.holds(held.blob))
+        blobs.iter().all(|held| self.disk.can_read(held.blob))
     }
 
     /// Returns the jobs that do this server's lost work again, and the blobs that it signed for and lacks.

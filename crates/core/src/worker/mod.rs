@@ -228,6 +228,10 @@ impl Honest {
             self.with_hints(output, hints::Batch::keep_for_next_step);
             holds.then(Vec::new)
         };
+        // A vouch promises the blobs to whoever asks, also after a power cut.
+        if !offered.offer().blobs.iter().all(|&blob| self.disk.holds_after_writing(blob)) {
+            return Err(JobError::Missing);
+        }
         Ok(match endorsement {
             Some(endorsement) => Statement::Vouch { id, offer: offered.digest(), endorsement },
             None => accuse(offered),

@@ -181,7 +181,7 @@ impl Fetcher {
         self.arriving.clone()
     }
 
-    /// Returns when a blob has been stored since the last call.
+    /// Returns when a blob has been stored, or has become readable, since the last call.
     pub(crate) async fn stored(&self) {
         self.stored.notified().await;
     }
@@ -384,8 +384,8 @@ impl Fetcher {
 
     /// A failure goes to the callers who wait for the blob. It stops the node only if the mix needs the
     /// blob, since anyone can make a node fetch part of the record.
-    async fn store(&self, blob: Blob) -> Result<(), Error> {
-        let (files, arriving) = (self.files.clone(), self.arriving());
+    async fn store(self: &Arc<Self>, blob: Blob) -> Result<(), Error> {
+        let (this, arriving) = (self.clone(), self.arriving());
         // A blob is whole in memory while it is stored, so a large one takes the turns of several.
         let turns = blob.len.div_ceil((arriving.memory_bytes() / STORES_AT_ONCE).max(1) as u64);
         let _permit = self.stores.acquire_many(turns.clamp(1, STORES_AT_ONCE as u64) as u32).await;
@@ -396,10 +396,16 @@ impl Fetcher {
             self.end_probe(blob);
             return Ok(());
         }
-        if self.wanted.lock().mix_needs(blob) {
-            files.cache(blob, bytes.clone());
-        }
-        if let Err(error) = spawn_blocking(move || files.store(blob, &bytes)).await? {
+        // Once a job has begun with the blob, the mix no longer asks for it.
+        let is_for_mix = self.wanted.lock().mix_needs(blob);
+        let write = move || {
+            if is_for_mix {
+                this.files.store_for_jobs(blob, bytes, || this.stored.notify_one())
+            } else {
+                this.files.store(blob, &bytes)
+            }
+        };
+        if let Err(error) = spawn_blocking(write).await? {
             tracing::warn!(%error, "cannot write a blob to the disk");
             let copy = || io::Error::new(error.kind(), error.to_string());
             let mut wanted = self.wanted.lock();
@@ -412,7 +418,7 @@ impl Fetcher {
                 return Ok(());
             }
             self.first_failed_write.lock().get_or_insert_with(copy);
-            if wanted.mix_needs(blob) {
+            if wanted.mix_needs(blob) || is_for_mix {
                 return Err(JobError::Disk(error).into());
             }
         }

@@ -102,6 +102,7 @@ async fn a_blob_of_several_pieces_arrives_whole_over_several_connections() {
     let three = Three::start().await;
     three.fetcher.want(vec![three.held.clone()]);
     three.fetcher.stored().await;
+    assert!(three.files[0].holds_after_writing(three.held.blob));
     assert_eq!(fs::read(three.files[0].path(three.held.blob.digest)).unwrap(), three.bytes);
 }
 
