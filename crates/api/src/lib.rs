@@ -96,18 +96,24 @@ pub struct NoBallot {
     /// The candidates on the member's own ballot who have withdrawn.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub withdrawn: Vec<Candidate>,
-    /// In a large round: proof that T + 1 servers have just found it open.
+    /// If the request had a nonce: proof that T + 1 servers have since found the round open.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub assured: Option<Assured>,
 }
 
-/// What T + 1 servers have signed in the last few seconds.
+/// What T + 1 servers have signed, and the path from the request's nonce to the challenge that they name.
 #[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Assured {
     /// Every candidate who has withdrawn, in any constituency.
     pub withdrawn: Vec<Candidate>,
     /// The signatures, in ascending order of the servers.
     pub by: Vec<parmix_protocol::Signed<parmix_protocol::Assurance>>,
+    /// The nonce's place in the tree.
+    pub index: u32,
+    /// How many nonces the tree has.
+    pub count: u32,
+    /// The siblings on the way to its root.
+    pub path: Vec<parmix_crypto::Digest>,
 }
 
 /// What one issuer has done with a member's slot on the roll.

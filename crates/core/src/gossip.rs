@@ -49,8 +49,10 @@ pub enum Gossip {
     Presences(Vec<u8>),
     /// The sender, a server, misses this many members.
     Missing(u32),
-    /// The sender, a server, finds the round open.
+    /// The answer to a challenge: the sender, a server, finds the round open.
     Assurance(Signed<Assurance>),
+    /// The sender asks for assurances that name this root of its pages' nonces.
+    Challenge(Digest),
 }
 
 /// A message as it travels on a register's board: the id of its chain comes first.

@@ -1,20 +1,22 @@
-//! A server's signed and dated word that a round is open, and who has withdrawn from it (spec: Assurances).
+//! A server's signed word that a round is open, and who has withdrawn from it (spec: Assurances).
 //!
-//! Any server hands out T + 1 of these. A page then needs one connection to learn what would otherwise take T + 1. They
+//! A page sends a nonce with its look-up. Its server puts the nonces of many pages into a tree, and has T others sign
+//! the root. So one connection shows what T + 1 servers found after the page asked, whatever any clock says. Assurances
 //! are in no record.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parmix_crypto::Digest;
 use serde::{Deserialize, Serialize};
 
-use crate::{Round, Signable, outcome::Candidate, presence::SMALL_ROLL, version::ASSURANCE_TAG};
+use crate::{Signable, outcome::Candidate, version::ASSURANCE_TAG};
 
-/// A server signs a new one this often.
-pub const RENEW_MS: u64 = 2000;
 /// A server hands out those that are dated within this long of its own clock.
 pub const HANDED_OUT_MS: u64 = 8000;
 /// A page takes those that are dated within this long of its clock, which may be 10 s off.
 pub const ACCEPTED_MS: u64 = 20_000;
+
+/// What a page draws at random for a look-up.
+pub type Nonce = [u8; 16];
 
 /// What one server assures.
 #[derive(
@@ -34,17 +36,12 @@ pub struct Assurance {
     pub at_ms: u64,
     /// The hash of all the candidates who had withdrawn by then.
     pub withdrawn: Digest,
+    /// The root of a tree of nonces, which the server had been sent by then.
+    pub challenge: Digest,
 }
 
 impl Signable for Assurance {
     const TAG: &'static str = ASSURANCE_TAG;
-}
-
-/// Whether the servers of `round` give assurances. The pages of any other keep connections to T + 1 servers anyway.
-pub fn are_given_in(round: &Round) -> bool {
-    let manifest = round.manifest();
-    let slots = manifest.members.saturating_add(manifest.issuing.late_members);
-    slots > SMALL_ROLL && manifest.series.is_none()
 }
 
 /// The hash by which an assurance names those who have withdrawn.

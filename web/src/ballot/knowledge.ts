@@ -55,6 +55,8 @@ export class Knowledge {
     const { credential } = this;
     this.#askedAtMs = performance.now();
     const known = await this.servers.lookUp(credential.member, manner, { credential });
+    // A receipt comes with no assurances, and stays valid when its round is aborted and run again.
+    if (known.is === "voted" && this.servers.isPresumed) await this.servers.awaitWatch();
     if (known.is !== "unknown") this.known = known;
     this.changed();
   }

@@ -33,6 +33,9 @@ export interface Shown {
   leave(): Promise<void> | void;
 }
 
+/** A round that the page takes to be open, and the server to ask first. */
+export type Presumed = [round: Round, first: number];
+
 /** How a member is told that their code no longer works: on a screen of its own, or above another. */
 export interface Void {
   show: () => void;
@@ -45,7 +48,7 @@ export function follow(
   register: RegisterServers,
   present: (round: Round, first: number, isPresumed?: boolean) => Shown,
   checkCode: (round: Round) => Promise<Void | undefined>,
-  presumed?: Round,
+  presumed?: Presumed,
 ): void {
   const watch = new Watch(register, () => void update());
   const spread = Math.random();
@@ -151,7 +154,7 @@ export function follow(
   const unheard = setTimeout(showUnheard, register.timing.lookUpMs);
   if (presumed) {
     clearTimeout(unheard);
-    [shown, lookedAtMs] = [present(presumed, register.order[0]!, true), Date.now()];
+    [shown, lookedAtMs] = [present(...presumed, true), Date.now()];
   }
   addEventListener("visibilitychange", pace);
   setInterval(() => {

@@ -69,6 +69,8 @@ const knownFrom = (standing: Word["standing"], isAgreed: boolean): Known =>
 export class Inquiry {
   /** What T+1 servers agree on, once they do. */
   agreed: Known | undefined;
+  /** Assurances must name it, so that none from before the look-up can be shown. */
+  readonly nonce = crypto.getRandomValues(new Uint8Array(16));
   /** Each server's latest. */
   readonly #words = new Map<number, Word>();
 
@@ -116,8 +118,12 @@ export class Inquiry {
       checkOpening(round, fromHex(opened!));
       this.state.prove();
     }
-    const gone = isPresumed && attempt(() => checkAssured(round, assured!, clock.nowMs()));
-    if (gone) withdrawals.assure(gone, constituencyOf(round.manifest, this.member));
+    const gone =
+      isPresumed && attempt(() => checkAssured(round, assured!, this.nonce, clock.nowMs()));
+    if (gone) {
+      withdrawals.assure(gone, constituencyOf(round.manifest, this.member));
+      for (const { body } of assured!.by) clock.hear(body.at_ms - Date.now());
+    }
     const aheadMs = now_ms - Date.now();
     clock.hear(aheadMs);
     const change = this.credential && changeTo(this.credential, halves);

@@ -13,7 +13,7 @@ import { Cutoff } from "./cutoff.ts";
 import { type Errand, deliver } from "./delivery.ts";
 import { lineTo } from "./line.ts";
 import { Inquiry, type Known, type Manner, UNKNOWN } from "./lookup.ts";
-import { ReceiptLimit, type Request, type Unfinished, json, request } from "./request.ts";
+import { OK, ReceiptLimit, type Request, type Unfinished, json, request } from "./request.ts";
 import { Schedule, orderOf } from "./schedule.ts";
 import { survey } from "./survey.ts";
 import { DEFAULT_CLOSING_MS, TIMING } from "./timing.ts";
@@ -56,6 +56,7 @@ export class Servers {
   onProof = () => {};
   /** The servers that have answered a look-up, and brought no such proof. */
   readonly #doubters = new Set<number>();
+  #onNamed: (() => void) | undefined;
   /** The server to ask first. */
   #first: number;
   /** How long the latest answer to a look-up took. */
@@ -89,11 +90,16 @@ export class Servers {
 
   /** Whether only a watch of the register can show what has become of a round that the page has presumed open. */
   get isInDoubt(): boolean {
-    return !this.hasProof && this.#doubters.size >= this.round.threshold;
+    return !!this.#onNamed || (!this.hasProof && this.#doubters.size >= this.round.threshold);
   }
+
+  /** Ends once T+1 servers have named this round as the latest. */
+  awaitWatch = () => new Promise<void>((named) => (this.#onNamed = named));
 
   /** Takes what a watch of the register knows of this round, and returns whether any of it is new. */
   hear(closeMs: number | undefined, isDecided: boolean): boolean {
+    this.#onNamed?.();
+    this.#onNamed = undefined;
     const hasMoved = closeMs !== undefined && this.cutoff.bringForward(closeMs);
     if (!isDecided || this.isDecided) return hasMoved;
     this.isDecided = this.isClosed = true;
@@ -128,6 +134,16 @@ export class Servers {
     const key = await deliver(this.#schedule(timing.silenceMs), errand, over.signal);
     clearTimeout(timer);
     return key;
+  }
+
+  /** Opens a connection to a server that works, for the next request. It gives up once it is `stopped`. */
+  async connect(stopped: AbortSignal): Promise<void> {
+    const errand: Errand<number> = {
+      send: this.#sender("/v1/key?keep"),
+      judge: ({ server, answer }) => (answer.status === OK ? (this.#first = server) : undefined),
+      closeInMs: () => Infinity,
+    };
+    await deliver(this.#schedule(this.timing.silenceMs, true), errand, stopped);
   }
 
   /** Keeps trying until there is a receipt, or T+1 servers refuse for one reason. It gives nothing only if it is `stopped`. */
@@ -191,8 +207,9 @@ export class Servers {
     looking.signal.onabort = () => {
       [this.#first, this.#looking] = [endedBy ?? schedule.next, undefined];
     };
+    const challenge = this.isPresumed ? `&nonce=${toHex(inquiry.nonce)}` : "";
     const errand: Errand<Known> = {
-      send: this.#sender(`/v1/members/${member}${manner === "keep" ? "?keep" : ""}`),
+      send: this.#sender(`/v1/members/${member}${manner === "keep" ? "?keep" + challenge : ""}`),
       judge: (reply, refuse) => {
         const known = inquiry.judge(reply, refuse);
         this.#answerMs = reply.tookMs;

@@ -146,7 +146,7 @@ function readHeader(from: Reader) {
   };
 }
 
-function rootOfPath(entry: Uint8Array, index: number, count: number, path: Uint8Array[]) {
+export function rootOfPath(entry: Uint8Array, index: number, count: number, path: Uint8Array[]) {
   ensure(index < count, "not included");
   let digest = leaf(entry);
   let used = 0;

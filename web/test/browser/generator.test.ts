@@ -163,7 +163,7 @@ async function trace(t: TestContext, votes: typeof labVotes, silence?: Silence) 
       isResumed,
       requests: requests
         .filter(counts)
-        .map(({ line }) => line.replace(/members\/\d+/, "members/N")),
+        .map(({ line }) => line.replace(/members\/\d+/, "members/N").replace(/=\w{32}$/, "=N")),
     })),
   );
 }

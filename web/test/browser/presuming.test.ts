@@ -19,6 +19,8 @@ const WORDING = `title = "The council"
 const [LIAR, OTHERS] = [0, [1, 2, 3]];
 
 const cluster = new Cluster();
+/** The link of a member who has voted in the first round. */
+let usedLink: string;
 let browser: Browser;
 
 before(async () => {
@@ -33,7 +35,7 @@ const linkOfLiars = () =>
   cluster.link(cluster.credential((text) => readCredential(text).member % 4 === LIAR));
 
 const lookUp = async (node: number): Promise<NoBallot> =>
-  (await fetch(`${cluster.urls[node]}/v1/members/2000`)).json();
+  (await fetch(`${cluster.urls[node]}/v1/members/2000?nonce=${"07".repeat(16)}`)).json();
 
 /** The first server's answer, once it can assure a page of so many withdrawals. */
 const assuredOf = (withdrawals: number) =>
@@ -67,9 +69,12 @@ test("a device that is fast signs nothing before the opening, and keeps its answ
   const { open_ms } = cluster.round.manifest.times;
   const { page, sent, asked } = await visit(t, linkOfLiars(), open_ms - 30_000);
   await heading(page, "Voting has not opened yet");
-  await page.clock.runFor(30_000);
+  await page.clock.runFor(25_000);
+  await until("it has connected", async () => asked().length > 0);
+  assert.equal(asked()[0]!.url, `${cluster.urls[LIAR]}/v1/key?keep`);
+  await page.clock.runFor(5_000);
   await heading(page, "The council");
-  assert.deepEqual(asked(), []);
+  assert.ok(asked().every(({ url }) => url.endsWith("/v1/key?keep")));
 
   await lie(page, { ...(await lookUp(LIAR)), voting: "open", now_ms: open_ms });
   await choose(page, "Cy");
@@ -94,10 +99,14 @@ test("a member asks one server, at the review, and a second device then finds th
   await choose(page, "Ann");
   await cast(page);
   const paths = asked().map(({ url }) =>
-    url.replace(cluster.urls[LIAR]!, "").replace(/s\/\d+/, "s/N"),
+    url
+      .replace(cluster.urls[LIAR]!, "")
+      .replace(/s\/\d+/, "s/N")
+      .replace(/=\w{32}$/, "=N"),
   );
-  assert.deepEqual(paths, ["/v1/members/N?keep", "/v1/submissions"]);
+  assert.deepEqual(paths, ["/v1/members/N?keep&nonce=N", "/v1/submissions"]);
 
+  usedLink = link;
   await cluster.settle();
   for (const ask of [
     (other: Page) => choose(other, "Bo"),
@@ -129,9 +138,8 @@ test("one server cannot hide a withdrawal, and the review names it above the but
   const { assured } = await assuredOf(1);
   const shown = [undefined, { ...assured, withdrawn: [] }, earlier.assured];
   for (const assured of shown) {
-    // Assurances from before the withdrawal are of use to a liar only for 20 s.
-    const nowMs = earlier.now_ms + 21_000;
-    const { page } = await visit(t, linkOfLiars(), assured === earlier.assured ? nowMs : undefined);
+    // This device is as slow as the liar could wish.
+    const { page } = await visit(t, linkOfLiars(), earlier.now_ms);
     await lie(page, { ...earlier, now_ms: await page.evaluate("Date.now()"), assured });
     await choose(page, "Bo");
     const note = page.getByText("Withdrew: Bo.");
@@ -146,8 +154,8 @@ test("nor an abort, and answers to the aborted vote are never cast in its correc
   const round = toHex(cluster.round.id);
   for (const node of OTHERS) cluster.parmix(`abort ${node} --round ${round} --reason Order`);
   assert.throws(() => cluster.parmix("finish"), { stdout: /abort/i });
-  const { page, sent } = await visit(t, linkOfLiars(), earlier.now_ms + 21_000);
-  await lie(page, { ...earlier, withdrawn: [], now_ms: earlier.now_ms + 21_000 });
+  const { page, sent } = await visit(t, linkOfLiars(), earlier.now_ms);
+  await lie(page, { ...earlier, withdrawn: [] });
   await choose(page, "Ann");
   await until("it is called off", async () => /Called off/.test(await standing(page)));
   assert.deepEqual(submissions(sent), []);
@@ -166,4 +174,11 @@ test("nor an abort, and answers to the aborted vote are never cast in its correc
   for (const name of ["Ann", "Cy"]) assert.ok(!(await page.getByLabel(name).isChecked()));
   await choose(page, "Cy");
   await cast(page);
+});
+
+test("a member who voted in the aborted vote is led to its correction, and is never told that they have voted", async (t) => {
+  const { page } = await visit(t, usedLink, cluster.round.manifest.times.open_ms + 1_000);
+  await heading(page, "The council");
+  await choose(page, "Ann");
+  await heading(page, "Once more");
 });

@@ -133,10 +133,22 @@ export function notice(server: number, reason = "No quorum", signer = server, of
   return { server, body, signature: toHex(sign(seed(signer), noticeDigest(of, server, body))) };
 }
 
-export function assured(at_ms: number, signers: number[], all: Withdrawn[] = [], of = round) {
+/** The `nonce` is the second of two in its tree. */
+export function assured(
+  nonce: Uint8Array,
+  at_ms: number,
+  signers: number[],
+  all: Withdrawn[] = [],
+  of = round,
+) {
+  const other = leaf(new Uint8Array(16));
+  const root = tagged("parmix v3 branch", other, leaf(nonce));
   const signature = (server: number) =>
-    toHex(sign(seed(server), assuranceDigest(of, server, at_ms, all)));
+    toHex(sign(seed(server), assuranceDigest(of, server, at_ms, all, root)));
   return {
+    index: 1,
+    count: 2,
+    path: [toHex(other)],
     withdrawn: all.map(([place, question, option]) => ({
       ...(place >= 0 && { constituency: place }),
       question,

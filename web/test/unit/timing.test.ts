@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
-import { toHex, utf8 } from "../../src/crypto/bytes.ts";
+import { fromHex, toHex, utf8 } from "../../src/crypto/bytes.ts";
 import type { Manner } from "../../src/net/lookup.ts";
 import { Servers } from "../../src/net/servers.ts";
 import { orderOf } from "../../src/net/schedule.ts";
@@ -26,6 +26,9 @@ const unused = (more = {}) => {
   return Response.json({ voting: "open", now_ms: Date.now(), halves, ...more }, { status: 404 });
 };
 
+/** That of the latest request which had one. */
+let nonce: Uint8Array = new Uint8Array(16);
+
 /** A member whose first server is number 0, and whose device shows `leftMs` before the close. */
 class Visit {
   readonly servers: Servers;
@@ -48,6 +51,7 @@ class Visit {
       // A silent server here holds requests, as one does while the board is down. It still answers a probe.
       // line.test.ts has the servers that no packet reaches.
       if (url.includes("/v1/key")) return ok(new Uint8Array());
+      if (url.includes("nonce=")) nonce = fromHex(url.slice(-32));
       this.#requests.push([this.#nowMs, server]);
       return this.reply(server, takesFrame);
     });
@@ -366,7 +370,7 @@ const opened = toHex(certify(openingEntry(1)));
 const SIGNERS = [2, 4, 5, 8];
 /** What an honest server says in a large round. */
 const assuring = (more = {}) =>
-  unused({ opened, assured: pretend.assured(Date.now(), SIGNERS), ...more });
+  unused({ opened, assured: pretend.assured(nonce, Date.now(), SIGNERS), ...more });
 
 /** A page that has shown its ballot without asking. */
 function presuming(t: TestContext, leftMs = HOUR_MS): Visit {
@@ -382,7 +386,7 @@ test("a page that has presumed its round open needs one server, if that brings T
     [0, 1, 2],
     [5, 2, 0],
   ];
-  visit.reply = () => assuring({ assured: pretend.assured(Date.now(), SIGNERS, gone) });
+  visit.reply = () => assuring({ assured: pretend.assured(nonce, Date.now(), SIGNERS, gone) });
   assert.deepEqual(await visit.lookUp("keep"), { found: "open", isCertain: false, asked: [0] });
   const { withdrawals, hasProof } = visit.servers;
   const believed = gone.map(([place, ...named]) => withdrawals.has(place >= 0, ...named));
@@ -390,15 +394,19 @@ test("a page that has presumed its round open needs one server, if that brings T
 });
 
 test("T servers cannot hide a withdrawal from such a page, whatever they make of the assurances", async (t) => {
-  const whole = () => pretend.assured(Date.now(), SIGNERS, [[-1, 0, 1]]);
+  const whole = () => pretend.assured(nonce, Date.now(), SIGNERS, [[-1, 0, 1]]);
+  const earlier = pretend.assured(new Uint8Array(16).fill(1), CLOSE_MS - HOUR_MS, SIGNERS);
   const other = { ...round, id: new Uint8Array(32) };
   const lies: Record<string, () => unknown> = {
     none: () => undefined,
-    "their own": () => pretend.assured(Date.now(), [0, 1, 2]),
-    "one of theirs twice": () => pretend.assured(Date.now(), [0, 1, 2, 2]),
-    "a witness's": () => pretend.assured(Date.now(), [0, 1, 2, 9]),
-    "old ones": () => pretend.assured(Date.now() - 20_001, SIGNERS),
-    "another round's": () => pretend.assured(Date.now(), SIGNERS, [], other),
+    "their own": () => pretend.assured(nonce, Date.now(), [0, 1, 2]),
+    "one of theirs twice": () => pretend.assured(nonce, Date.now(), [0, 1, 2, 2]),
+    "a witness's": () => pretend.assured(nonce, Date.now(), [0, 1, 2, 9]),
+    "those of a moment ago": () => earlier,
+    "the same, with its root for a path": () => ({ ...earlier, index: 0, count: 1, path: [] }),
+    "an endless tree": () => ({ ...earlier, index: 0, count: 1e300 }),
+    "old ones": () => pretend.assured(nonce, Date.now() - 20_001, SIGNERS),
+    "another round's": () => pretend.assured(nonce, Date.now(), SIGNERS, [], other),
     "an empty list": () => ({ ...whole(), withdrawn: [] }),
     "a number that hashes alike": () => ({
       ...whole(),
@@ -415,7 +423,9 @@ test("T servers cannot hide a withdrawal from such a page, whatever they make of
 
 test("nor can they hide that its round has closed or is aborted, or stop it while it is open", async (t) => {
   const closed = presuming(t);
-  const old = pretend.assured(Date.now() - 20_001, SIGNERS);
+  closed.reply = () => assuring();
+  assert.equal((await closed.lookUp("keep")).found, "open");
+  const old = pretend.assured(nonce, Date.now(), SIGNERS);
   closed.reply = (server) =>
     server < 3 ? assuring({ assured: old }) : unused({ voting: "closed" });
   assert.equal((await closed.lookUp("keep")).found, "closed");
@@ -439,6 +449,13 @@ test("such a page has no proof from any server's word, and watches the register 
     assert.equal((await visit.lookUp("keep", 3_000)).found, undefined);
     assert.ok(!visit.servers.hasProof && visit.servers.isInDoubt);
   }
+});
+
+test("a ballot hurries from the close by the assurances' dates, though a liar bears out a slow device", async (t) => {
+  const visit = presuming(t, 15_000);
+  visit.reply = () => assuring({ assured: pretend.assured(nonce, Date.now() + 15_000, SIGNERS) });
+  assert.deepEqual((await visit.lookUp("keep")).asked, [0]);
+  assert.ok(longestGap(await visit.cast(silent, PERIOD_MS), 0, PERIOD_MS) <= PASS_MS);
 });
 
 test("without assurances it believes T+1 servers", async (t) => {

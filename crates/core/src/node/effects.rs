@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use parmix_protocol::{Consent, ExtensionState, Held, Progress, Signed, Statement, chain::NodeId};
+use parmix_protocol::{
+    Assurance, Consent, ExtensionState, Held, Progress, Signed, Statement, chain::NodeId,
+};
 
 use crate::{gossip::Outgoing, job::Job, mixer::Lane};
 
@@ -25,6 +27,8 @@ pub struct Effects {
     pub liars: BTreeSet<NodeId>,
     /// The authentic statements that the event brought, for the driver's log.
     pub statements: Vec<Signed<Statement>>,
+    /// T + 1 assurances for one of this server's challenges, in ascending order of the servers.
+    pub assured: Option<Vec<Signed<Assurance>>>,
 }
 
 /// A server's part in the mix, as of one moment.

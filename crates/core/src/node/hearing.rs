@@ -40,7 +40,11 @@ impl Core {
             Ok(Gossip::Consents(_)) => false,
             Ok(Gossip::Presences(bytes)) => self.ledger.hear_presences(bytes.into(), now),
             Ok(Gossip::Missing(members)) => self.ledger.hear_missing(from, members, now),
-            Ok(Gossip::Assurance(signed)) => self.hear_assurance(from, signed),
+            Ok(Gossip::Assurance(signed)) => self.hear_assurance(from, signed, now, &mut effects),
+            Ok(Gossip::Challenge(root)) => {
+                effects.send.extend(self.hear_challenge(from, root, now));
+                true
+            }
             Ok(Gossip::Heartbeat(heartbeat)) => self.hear_heartbeat(from, heartbeat, now),
             Ok(Gossip::Downloads(announcement)) => {
                 let (mut peers, steady_ms) = self.peers(now);

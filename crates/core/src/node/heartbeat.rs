@@ -21,6 +21,7 @@ impl Core {
         let in_step = peers.contact(caught_up, steady_ms).in_step;
         let announcement = peers.announcement(steady_ms);
         drop(peers);
+        self.assurances.lock().caught_up = caught_up;
         // A time in the future was read from a clock that has since been set back.
         if let Some(shed_ms) = shed_ms.filter(|&ms| ms <= now.clock.unix_ms()) {
             self.ledger.note_trouble(Trouble::Absent, shed_ms, shed_ms);
@@ -40,9 +41,6 @@ impl Core {
         let mut send = vec![Outgoing::to_all(Gossip::Heartbeat(heartbeat))];
         if let Some(announcement) = announcement {
             send.push(Outgoing::to_all(Gossip::Downloads(announcement)));
-        }
-        if caught_up && let Some(assurance) = self.assure(now) {
-            send.push(Outgoing::to_all(Gossip::Assurance(assurance)));
         }
         // Nodes that cannot see the fork themselves must stop decrypting too.
         if let Some(evidence) = fork::evidence(self.disk.as_ref()) {

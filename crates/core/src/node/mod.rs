@@ -23,10 +23,9 @@ use inbox::Inbox;
 pub use inbox::PENALTY_MS;
 use notices::Notices;
 use parking_lot::{Mutex, MutexGuard};
-use parmix_crypto::sign::SigningKey;
+use parmix_crypto::{Digest, sign::SigningKey};
 use parmix_protocol::{
-    Assurance, BadBlock, Consent, Entry, Presence, Progress, Reason, Roll, Signed, State,
-    Submission,
+    BadBlock, Consent, Entry, Presence, Reason, Roll, Signed, State, Submission,
     chain::{Block, NodeId, Proposal, Verdict, Work},
 };
 pub use unsaved::Unsaved;
@@ -178,9 +177,10 @@ impl Core {
         self.ledger.attend(presence, now)
     }
 
-    /// T + 1 servers' recent assurances that the round is open, with the withdrawals that `board` has.
-    pub fn assurances(&self, board: &Progress, clock_ms: u64) -> Option<Vec<Signed<Assurance>>> {
-        self.fresh_assurances(board, clock_ms)
+    /// Asks the servers for assurances that name the `root` of some pages' nonces. They come as [`Effects::assured`].
+    /// Returns `None` if this node would give none itself.
+    pub fn challenge(&self, root: Digest, now: Now) -> Option<Effects> {
+        self.send_challenge(root, now)
     }
 
     /// Saves who is present, so that a restart in an outage does not hide it. Call it every

@@ -9,7 +9,11 @@ use anyhow::{Result, bail, ensure};
 use hyper::StatusCode;
 use parmix_api::{Assured, NoBallot, Voting};
 use parmix_client::schedule::{Heard, LOOK_UP_HEDGE_MS};
-use parmix_protocol::{Submission, assurance};
+use parmix_protocol::{
+    Submission,
+    assurance::{self, Nonce},
+    chain::root_of_path,
+};
 use tokio::time::Instant;
 
 use super::{network::Reply, page::Page};
@@ -48,14 +52,16 @@ struct Word {
 pub async fn look_up(page: &Page<'_>, occasion: Occasion) -> Option<Voting> {
     let query =
         if matches!(occasion, Occasion::Arrival | Occasion::Certainty) { "" } else { "?keep" };
-    let path = format!("/v1/members/{}{query}", page.member);
+    let nonce = (occasion == Occasion::Confirmation).then(rand::random::<Nonce>);
+    let challenge = nonce.map(|it| format!("&nonce={}", hex::encode(it))).unwrap_or_default();
+    let path = format!("/v1/members/{}{query}{challenge}", page.member);
     let ask = async |server| {
         page.note_asked(server);
         (Instant::now(), page.fetch(server, &path, None).await)
     };
     let mut cutoffs_ms = BTreeMap::new();
     let judge = |server, (began, reply): (Instant, Result<Reply>)| {
-        let Ok(word) = reply.and_then(|reply| check(page, &reply, began)) else {
+        let Ok(word) = reply.and_then(|reply| check(page, &reply, began, nonce)) else {
             return Heard::Failure;
         };
         page.answer_took.set(began.elapsed());
@@ -87,7 +93,12 @@ pub async fn look_up(page: &Page<'_>, occasion: Occasion) -> Option<Voting> {
 }
 
 /// Checks the reply to a request that was made at `began`. There is no word if it is the member's receipt.
-fn check(page: &Page<'_>, reply: &Reply, began: Instant) -> Result<Option<Word>> {
+fn check(
+    page: &Page<'_>,
+    reply: &Reply,
+    began: Instant,
+    nonce: Option<Nonce>,
+) -> Result<Option<Word>> {
     let round = &page.site.round;
     if reply.status != StatusCode::NOT_FOUND {
         let receipt = page.site.check_receipt(&reply.body)?;
@@ -112,19 +123,22 @@ fn check(page: &Page<'_>, reply: &Reply, began: Instant) -> Result<Option<Word>>
         voting,
         cutoff_ms: news.map_or(known_ms, |extension| extension.cutoff_ms),
         is_on_time: began <= said + error && said <= now + error,
-        is_assured: assured.is_some_and(|assured| is_assured(page, &assured)),
+        is_assured: assured.zip(nonce).is_some_and(|(it, nonce)| is_assured(page, &it, nonce)),
     }))
 }
 
-fn is_assured(page: &Page<'_>, Assured { withdrawn, by }: &Assured) -> bool {
+fn is_assured(page: &Page<'_>, assured: &Assured, nonce: Nonce) -> bool {
+    let Assured { withdrawn, by, index, count, path } = assured;
+    let Some(root) = root_of_path(&nonce, *index, *count, path) else { return false };
     let (site, withdrawn, now) = (page.site, assurance::hash_of(withdrawn), Instant::now());
     let accepted = Duration::from_millis(assurance::ACCEPTED_MS);
     let mut servers = BTreeSet::new();
     for signed in by {
         let at = site.instant(signed.body.at_ms);
-        let is_fresh = (at - now).max(now - at) <= accepted;
+        let is_fresh = signed.body.challenge == root && (at - now).max(now - at) <= accepted;
         if is_fresh && signed.body.withdrawn == withdrawn && site.is_authentic(signed) {
             servers.insert(signed.server);
+            page.told_ahead.update(|ahead| ahead.max(at - now));
         }
     }
     servers.len() >= site.round.threshold()

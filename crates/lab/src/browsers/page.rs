@@ -11,13 +11,13 @@ use anyhow::Result;
 use bytes::Bytes;
 use parmix_client::{
     check_opened,
-    schedule::{Plan, Schedule},
+    schedule::{Heard, LOOK_UP_HEDGE_MS, Plan, Schedule},
 };
 use parmix_crypto::{Digest, MemberId, ServerId};
-use parmix_protocol::{Assurance, Receipt, Round, Signed, assurance, chain::Inclusion};
+use parmix_protocol::{Assurance, Receipt, Round, Signed, chain::Inclusion, presence::SMALL_ROLL};
 use tokio::{
     sync::watch,
-    time::{Instant, sleep_until, timeout},
+    time::{Instant, sleep_until, timeout, timeout_at},
 };
 
 use super::network::{Network, Reply};
@@ -26,6 +26,8 @@ use crate::clock::Clock;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// A page that is opened this long before its round waits by its own clock.
 const EARLY_MS: i64 = 60_000;
+/// It connects between once and twice this long before the opening, or at once if it is opened later.
+const LEAD_MS: i64 = 5000;
 
 /// What all the pages of one process share.
 pub struct Site {
@@ -118,7 +120,27 @@ impl<'a> Page<'a> {
     pub fn presumes_opening(&self, at_ms: i64) -> bool {
         let times = self.site.round.manifest().times;
         let close_ms = (times.cutoff_ms - times.closing_ms()).saturating_sub(times.open_ms) as i64;
-        assurance::are_given_in(&self.site.round) && (-EARLY_MS..close_ms).contains(&at_ms)
+        let manifest = self.site.round.manifest();
+        let is_large = manifest.members + manifest.issuing.late_members > SMALL_ROLL;
+        is_large && manifest.series.is_none() && (-EARLY_MS..close_ms).contains(&at_ms)
+    }
+
+    /// Finds a server that works and opens a connection to it, shortly before the opening. It ends by then.
+    pub async fn connect_early(&self) {
+        let opens = self.site.after_open(0);
+        if Instant::now() >= opens {
+            return;
+        }
+        sleep_until(self.site.after_open(-rand::random_range(LEAD_MS..2 * LEAD_MS))).await;
+        let mut schedule = self.schedule::<()>(LOOK_UP_HEDGE_MS).sparing();
+        let ask = |server| self.fetch(server, "/v1/key?keep", None);
+        let judge = |_, reply: Result<Reply>| match reply {
+            Ok(reply) if reply.status.is_success() => Heard::Outcome(()),
+            _ => Heard::Failure,
+        };
+        if let Ok((server, _)) = timeout_at(opens, schedule.run(|| None, || 0, ask, judge)).await {
+            self.first.set(server);
+        }
     }
 
     pub fn schedule<R: Ord + Clone>(&self, hedge_ms: i64) -> Schedule<R> {

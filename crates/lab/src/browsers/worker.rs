@@ -292,6 +292,7 @@ impl Worker {
     ) {
         let site = &self.site;
         let confirm = async {
+            page.connect_early().await;
             sleep_until(review_at.max(site.after_open(0)).min(cast_at)).await;
             look_up(page, Occasion::Confirmation).await;
             if Instant::now() < cast_at && *page.has_proof.borrow() {

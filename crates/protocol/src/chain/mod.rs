@@ -27,7 +27,7 @@ pub use page::read_page;
 pub use proposal::{Proposal, Verdict, Work};
 pub use section::{MARKER_BYTES, Section, chains_in, entries_of, join, split};
 pub use short::Extent;
-pub use tree::Tree;
+pub use tree::{Tree, root_of_path};
 
 /// Why a block or a proof about the board was refused.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -23,6 +23,11 @@ pub struct Tree {
 }
 
 impl Tree {
+    /// The tree of a block that would hold these entries.
+    pub fn of(entries: &[impl AsRef<[u8]>]) -> Self {
+        Self::new(&leaves(entries, Extent::Whole))
+    }
+
     pub(super) fn new(leaves: &[Digest]) -> Self {
         let (mut levels, mut level) = (Vec::new(), leaves.to_vec());
         while level.len() > 1 {
@@ -53,7 +58,7 @@ impl Tree {
 }
 
 /// The root that `path` leads to from `entry`, if the path has the shape of `index` among `count`.
-pub(super) fn root_of_path(
+pub fn root_of_path(
     entry: &[u8],
     mut index: u32,
     mut count: u32,

@@ -211,6 +211,7 @@ fn assemble(
         has_worker: Default::default(),
         turned_away: Default::default(),
         shared_checks: Default::default(),
+        challenges: Default::default(),
         tick_soon: Default::default(),
         plan_soon: Default::default(),
     });

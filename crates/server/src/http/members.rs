@@ -1,20 +1,32 @@
 //! Whether a member has voted, so that a second device, or the owner of a stolen link, finds out.
 
+use std::time::Duration;
+
 use axum::{
     Extension, Json,
-    extract::{Path, State},
+    extract::{Path, RawQuery, State},
     http::StatusCode,
     response::{IntoResponse, Response},
 };
 use parmix_api::{Assured, HalfState, NoBallot, Voting};
 use parmix_crypto::MemberId;
-use parmix_protocol::outcome::Candidate;
+use parmix_protocol::{
+    assurance::{Nonce, hash_of},
+    outcome::Candidate,
+};
+use tokio::time::timeout;
 
 use super::{Api, BUSY, Origin, Shared, Unavailable, openapi::Binary, opening::receipt_in_hex};
 
+/// How long a look-up with a nonce may wait for an opening that is due, and then for the assurances.
+const PATIENCE_MS: u64 = 2000;
+
 /// The receipt of a member's ballot. It shows nothing that the public board does not.
 #[utoipa::path(get, path = "/v1/members/{member}", tag = "member",
-    params(("member" = u32, Path, description = "The member's place on the roll.")),
+    params(
+        ("member" = u32, Path, description = "The member's place on the roll."),
+        ("nonce" = Option<String>, Query, description = "16 random bytes in hexadecimal, for T + 1 servers to sign."),
+    ),
     responses(
         (status = OK, content_type = "application/octet-stream", body = Binary),
         (status = NOT_FOUND, description = "The board holds no ballot of theirs.", body = NoBallot),
@@ -25,8 +37,13 @@ pub(super) async fn member(
     State(api): Shared,
     Extension(origin): Extension<Origin>,
     Path(member): Path<u32>,
+    RawQuery(query): RawQuery,
 ) -> Result<Response, Unavailable> {
     let node = api.ready()?;
+    let assured = match query.as_deref().and_then(nonce_in) {
+        Some(nonce) => assure(&api, nonce).await,
+        None => None,
+    };
     // Take the snapshot before looking for the ballot. An answer of "closed" then means that the ballot was still
     // missing after the seal.
     let progress = node.ledger.snapshot().progress;
@@ -47,12 +64,30 @@ pub(super) async fn member(
     let own = progress.round().constituencies().of(MemberId(member));
     let on_ballot = |it: &&Candidate| it.constituency.is_none() || it.constituency == own;
     let withdrawn = progress.withdrawn().iter().filter(on_ballot).copied().collect();
-    let assured = opened.as_ref().and_then(|_| node.core.assurances(&progress, now_ms));
-    let assured =
-        assured.map(|by| Assured { withdrawn: progress.withdrawn().iter().copied().collect(), by });
     let extension = node.ledger.extension();
     let answer = NoBallot { voting, halves, now_ms, extension, opened, withdrawn, assured };
     Ok((StatusCode::NOT_FOUND, Json(answer)).into_response())
+}
+
+fn nonce_in(query: &str) -> Option<Nonce> {
+    hex::FromHex::from_hex(query.split('&').find_map(|it| it.strip_prefix("nonce="))?).ok()
+}
+
+async fn assure(api: &Api, nonce: Nonce) -> Option<Assured> {
+    let (node, patience) = (&api.node, Duration::from_millis(PATIENCE_MS));
+    // The opening is final a block after its time. The first rush would take "not open" to every other server.
+    if node.clock.now_ms().abs_diff(node.round().manifest().times.open_ms) < PATIENCE_MS {
+        let mut blocks = node.ledger.subscribe();
+        let _ = timeout(patience, blocks.wait_for(|now| now.progress.opening().is_some())).await;
+    }
+    let (answered, index) = timeout(patience, node.driver.challenges.join(nonce)).await.ok()??;
+    let withdrawn = Vec::from_iter(node.ledger.snapshot().progress.withdrawn().iter().copied());
+    // A candidate may have withdrawn meanwhile.
+    if answered.by.first()?.body.withdrawn != hash_of(&withdrawn) {
+        return None;
+    }
+    let (by, count, path) = (answered.by.clone(), answered.count, answered.tree.path(index));
+    Some(Assured { withdrawn, by, index, count, path })
 }
 
 /// The receipt of the round's opening, so that one server can prove it to a member's page.

@@ -26,7 +26,7 @@ use tokio::{
 };
 
 use super::{
-    Chain, Tasks, events::Events, inbox::Unread, ledger::WatchedLedger,
+    Chain, Tasks, challenges::Challenges, events::Events, inbox::Unread, ledger::WatchedLedger,
     shared_checks::SharedChecks, turned_away::Spells,
 };
 use crate::{Error, clock::RoundClock, disk::Files, transfer::Fetcher};
@@ -44,6 +44,7 @@ pub struct Driver {
     pub(crate) has_worker: AtomicBool,
     pub(crate) turned_away: Arc<Spells>,
     pub(crate) shared_checks: SharedChecks,
+    pub(crate) challenges: Challenges,
     pub(crate) tick_soon: Notify,
     pub(crate) plan_soon: Notify,
 }
@@ -57,6 +58,7 @@ impl Driver {
         tasks.spawn(self.clone().keep_checking_relays(unread.has_relays));
         tasks.spawn(self.clone().keep_ticking());
         tasks.spawn(self.clone().keep_beating());
+        tasks.spawn(self.clone().keep_challenging());
         tasks.spawn(self.clone().keep_saving_presence());
     }
 
@@ -108,7 +110,11 @@ impl Driver {
             review_plan,
             liars,
             statements,
+            assured,
         } = effects;
+        if let Some(by) = assured {
+            self.challenges.settle(by);
+        }
         for signed in &statements {
             self.events.saw(signed);
         }

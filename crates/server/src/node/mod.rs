@@ -1,6 +1,7 @@
 //! A node's part in one round: the core, driven by the board, the disk and the clock.
 
 mod chain;
+mod challenges;
 mod disk_room;
 mod driver;
 mod events;
