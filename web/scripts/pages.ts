@@ -125,7 +125,7 @@ function scriptOf(root: string, name: Name): string {
 function shortened(code: string): string {
   const unused = code.replace(/new (Type|Range)?Error\((?!\))/g, "$&0&&");
   // Nothing in the pages reads a function's `length`, or uses a plain one as a class.
-  const compress = { passes: 2, keep_fargs: false, unsafe_arrows: true };
+  const compress = { passes: 3, lhs_constants: false, keep_fargs: false, unsafe_arrows: true };
   const short = minify_sync(unused, { module: true, ecma: 2020, compress }).code!;
   // Nor does anything ask for an error's kind.
   return short
@@ -135,8 +135,13 @@ function shortened(code: string): string {
 
 /** A tab keeps these across a reload, which may bring another build. */
 const STORED_NAMES = ["orderSeed"];
-/** The pages' own commonest names of one word. No API has them, and no text has a blank for one. */
-const OWN_NAMES = ["credential", "knowledge", "manifest", "timing", "unfinished", "withdrawals"];
+/** The commonest other names of the pages and their libraries. No API has them, and no string spells one. */
+const OWN_NAMES =
+  `credential knowledge manifest timing unfinished withdrawals clock agreed plan latest agenda known
+  statuses survey stopped failed gist manner hear follow poll judge prove notices reach leave learn u16 u32 u64
+  ORDER BYTES pos outputLen blockLen padOffset destroyed buffer32 fromAffine negate compress _cloneInto`.split(
+    /\s+/,
+  );
 const CAMEL_CASE = /\b[a-z]+[A-Z]\w*/g;
 
 /** The names of the language and the browser, from the compiler's declarations. The API's have no capitals. */
