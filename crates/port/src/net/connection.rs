@@ -6,7 +6,7 @@ use std::{
     pin::pin,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -50,6 +50,9 @@ pub(super) const PATIENCE: Duration = Duration::from_secs(60);
 const BUFFER_BYTES: usize = 16 << 10;
 /// See [`Lane::Watching`]. Only the board can end a wait so soon, so a client cannot repeat it at will.
 const LEAST_FREE_WAIT: Duration = Duration::from_millis(250);
+/// So many of a debtor's requests may keep its connection. A page makes no more before its presence or its ballot
+/// clears the debt, and at the opening a whole hall looks up before any of it has cast.
+const DEBTORS_SEQUELS: usize = 2;
 
 /// Says from a request's head where it goes. It may rewrite the path.
 pub type Routes = Arc<dyn Fn(&mut Parts, Rights) -> Route + Send + Sync>;
@@ -205,7 +208,8 @@ pub(super) struct Connection {
     /// The address of this machine that the client called.
     own: IpAddr,
     meter: Arc<Meter>,
-    has_had_request: AtomicBool,
+    /// How many requests it has had.
+    requests: AtomicUsize,
     threads: Mutex<Threads>,
     changed_lane: Notify,
 }
@@ -248,7 +252,7 @@ impl Connection {
         own: IpAddr,
         place: Place,
     ) -> Arc<Self> {
-        let (has_had_request, changed_lane) = Default::default();
+        let (requests, changed_lane) = Default::default();
         let meter = Meter::new(place);
         Arc::new(Self {
             service,
@@ -256,7 +260,7 @@ impl Connection {
             peer,
             own,
             meter,
-            has_had_request,
+            requests,
             threads: Threads::Intake.into(),
             changed_lane,
         })
@@ -308,7 +312,8 @@ impl Connection {
         let (is_watching, asked) = (matches!(route.lane, Lane::Watching { .. }), Instant::now());
         let may_wait = is_watching || route.lane == Lane::Reading;
         let is_protected = !may_wait || matches!(route.body, RequestBody::Streamed);
-        let is_first = !self.has_had_request.swap(true, Relaxed);
+        let earlier_requests = self.requests.fetch_add(1, Relaxed);
+        let is_first = earlier_requests == 0;
         // A page that loses the connection on which it watches opens another, and no ballot is kept out.
         self.meter.place().reach(if is_watching { Progress::Answered } else { Progress::Asking });
         let mut response = match self.read(body, route.body).await {
@@ -334,7 +339,7 @@ impl Connection {
         if is_watching && !has_waited && !self.charge(&sender, is_first).await {
             response = self.handle(busy.clone(), Request::default(), false).await;
         }
-        // A debtor's next request must pass the door again.
+        // A debtor must soon pass the door again.
         let standing = self.standing(route.lane, now);
         let is_kept = match route.lane {
             Lane::Intake { has_sequel } => {
@@ -342,7 +347,12 @@ impl Connection {
                 let comes_round = response.extensions().get::<Sequel>().is_some()
                     && self.tables.intake.has_room_to_spare();
                 let is_wanted = has_sequel || is_spared || comes_round;
-                caller.is_listed() || (is_wanted && !standing.is_debtor())
+                let may_yet_pay = || {
+                    earlier_requests < DEBTORS_SEQUELS
+                        && self.tables.intake.has_room_to_spare()
+                        && (self.service.season)() != Season::Shut
+                };
+                caller.is_listed() || (is_wanted && (!standing.is_debtor() || may_yet_pay()))
             }
             Lane::Watching { has_sequel } => {
                 caller.is_listed() || (has_sequel && (has_waited || !standing.is_debtor()))
@@ -465,7 +475,7 @@ impl Connection {
 
 #[cfg(test)]
 mod tests {
-    use std::{num::NonZeroU32, sync::atomic::AtomicUsize, thread};
+    use std::{num::NonZeroU32, thread};
 
     use tokio::{
         io::{AsyncReadExt, AsyncWriteExt, duplex},
@@ -475,6 +485,15 @@ mod tests {
     use super::*;
 
     fn connection(router: Router, lane: fn(&Parts) -> Lane, reading: Handle) -> Arc<Connection> {
+        connection_among(1, router, lane, reading)
+    }
+
+    fn connection_among(
+        places: usize,
+        router: Router,
+        lane: fn(&Parts) -> Lane,
+        reading: Handle,
+    ) -> Arc<Connection> {
         let route = move |head: &mut Parts, _| Route {
             router: router.clone(),
             lane: lane(head),
@@ -494,7 +513,7 @@ mod tests {
             season: Box::new(|| Season::Open),
         };
         let tables = Tables {
-            intake: Table::new(1),
+            intake: Table::new(places),
             readers: Table::new(1),
             spare: Table::new(1),
             back_line: BackLine::new(1, 1).into(),
@@ -508,6 +527,25 @@ mod tests {
             [10, 0, 0, 2].into(),
             place,
         )
+    }
+
+    #[tokio::test]
+    async fn a_hall_in_debt_keeps_its_connection_until_the_ballot_while_the_table_has_room() {
+        for (places, answered) in [(4, 3), (1, 1)] {
+            let lane = |_: &Parts| Lane::Intake { has_sequel: true };
+            let router = Router::new().fallback(async || "<>");
+            let connection = connection_among(places, router, lane, Handle::current());
+            for _ in 0..100 {
+                let hall = Origin::of(connection.peer);
+                connection.service.accounts.charge(hall, Cost::Connection, Instant::now());
+            }
+            let (mut client, stream) = duplex(BUFFER_BYTES);
+            client.write_all(&b"GET / HTTP/1.1\r\nhost: x\r\n\r\n".repeat(5)).await.unwrap();
+            timeout(PATIENCE / 2, connection.serve(stream)).await.unwrap();
+            let mut answers = String::new();
+            client.read_to_string(&mut answers).await.unwrap();
+            assert_eq!(answers.matches("<>").count(), answered);
+        }
     }
 
     #[tokio::test]
