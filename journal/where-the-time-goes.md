@@ -30,15 +30,16 @@ A core makes a product in 0.96 ns and a square in 0.61, if its multipliers never
 | | counted | least time |
 |---|---|---|
 | the servers' multipliers | 262 s on 36 whole cores | **7.3 s** |
-| their links | each sends 1.7 GB, at the 180 MB/s that we have seen one machine move | 9.4 s, if that is the link's limit |
-| the auditor's link | 3.6 GB at the same rate | 20 s, if so; it was never the auditor's bottleneck |
+| their links | Each sends 1.9 GB. Bare TCP among them carries 280 MB/s each way | 6.8 s |
+| the cores that those links take | Bare TCP takes 10 ns a byte, in the tunnels: 17 s a server | 2.1 s, on top of the multipliers' |
+| the auditor's link | 3.6 GB, at the 520 MB/s of bare TCP | 6.9 s |
 | the board | 20 steps in turn, each a block or two and a download | about 4 s |
 
-We measured no link by itself, so **we take 7.3 s as the limit, and 15 s as the aim.**
+All but the tunnels' cores can overlap. **So the limit is 9.4 s, and the aim is under 19.**
 
 ## Before choosing: 2.4 million on nine 8-core servers
 
-`63efbe49`, seed 81001, one run. **The result took 25.3 s and the verdict 31.6 s, which is 4.3 times the limit.** Every output was exact. A receipt took 214 ms, and the slowest 1% took 365 ms or more.
+`63efbe49`, seed 81001, one run. **The result took 25.3 s and the verdict 31.6 s, which is 3.4 times the limit.** Every output was exact. A receipt took 214 ms, and the slowest 1% took 365 ms or more.
 
 | phase | began | half | 90% | last | tail | the last server's jobs; the mean | its % lost to its host; the mean |
 |---|---|---|---|---|---|---|---|
@@ -59,7 +60,7 @@ The waste is before that. Each barrier drains the servers: 30 to 40% busy for th
 
 **Our guess was wrong.** From earlier runs we had blamed the slowest server. Here hosts took only 6%, and the round was no quicker. So there are three things to do, of about equal size:
 
-1. **Give each less to do.** The servers use 1,035 s of CPU, where the multipliers need 524 s of half cores. A fresh page is dear on these machines, since freed memory goes back to the host.
+1. **Give each less to do.** The servers use 1,035 s of CPU, where the multipliers need 524 s of half cores and the sockets 150. A fresh page is dear on these machines, since freed memory goes back to the host.
 2. **Change the coordination,** so that no barrier drains them.
 3. **The auditor,** which had 60 proofs waiting while a fifth of its time was idle.
 
@@ -72,3 +73,7 @@ The same build, and one run each.
 | three neighbours paused for good at 8 s | 33.4; 37.0 s | five were full, and one stayed at 10 to 20% for 20 s | The last 5 s were one or two servers |
 | 2 cores, AVX2, 1 GiB, 100 Mbit/s | 275; 298 s | computing 63%, kernel 14, idle 17 | Each sends 2.2 GB, so **the links alone need 175 s.** Two barriers drain for 20 s each. The auditor got 0.9 GB behind, since the mix has the links first. The largest server held 708 MiB |
 | 50,000 ballots a second for a minute | p50 6.3 s, p99 39 s | **57% idle** | The board's steps on one thread. The cutoff moved by 25 s, and 90 requests had no answer within a minute |
+| 12 million of a roll of 52 million, on 1 to 8 cores, each in 2 GiB | 68; 71 s | the largest were idle inside jobs for 21%, and in the kernel for 22% | Nothing: this row had never passed. The largest server held 1,473 MiB, and a receipt's p99 was 566 ms. Nothing was accepted in the first 2.3 s |
+
+**Eleven nodes and the lab on one crowded core** lost 15,000 to 18,000 of 30,000 timely ballots, in three runs of three, and the lab called each void. It sent its requests up to 9 s late, and then lay on them for as long again.
+No server had a backlog or turned one away, so none could know. On two cores the same workload lost none. One loss of 15 on four crowded cores was probably the same, but its logs were not kept.
