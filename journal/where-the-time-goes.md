@@ -75,5 +75,5 @@ The same build, and one run each.
 | 50,000 ballots a second for a minute | p50 6.3 s, p99 39 s | **57% idle** | The board's steps on one thread. The cutoff moved by 25 s, and 90 requests had no answer within a minute |
 | 12 million of a roll of 52 million, on 1 to 8 cores, each in 2 GiB | 68; 71 s | the largest were idle inside jobs for 21%, and in the kernel for 22% | Nothing: this row had never passed. The largest server held 1,473 MiB, and a receipt's p99 was 566 ms. Nothing was accepted in the first 2.3 s |
 
-**Eleven nodes and the lab on one crowded core** lost 15,000 to 18,000 of 30,000 timely ballots, in three runs of three, and the lab called each void. It sent its requests up to 9 s late, and then lay on them for as long again.
-No server had a backlog or turned one away, so none could know. On two cores the same workload lost none. One loss of 15 on four crowded cores was probably the same, but its logs were not kept.
+**Eleven nodes and the lab on one crowded core** lost 15,000 to 18,000 of 30,000 timely ballots, in three runs of three, and the lab called each void. It sent its requests up to 9 s late, and took 20 s to read some answers.
+No server logged a backlog or turned a ballot away, so we take them to have waited in the lab. On two cores the same workload lost none. One loss of 15 on four crowded cores was probably the same, but its logs were not kept.
