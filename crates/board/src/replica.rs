@@ -149,7 +149,7 @@ impl Replica {
         ));
         let outbox = Arc::new(Outbox::new(tasks.clone()));
         let votes = Arc::new(VoteStorage::new(vote_folder, votes, outbox.clone(), tasks.clone()));
-        let network = Arc::new(Network::new(keys, links.clone(), outbox));
+        let network = Arc::new(Network::new(keys, links.clone(), outbox, votes.clone()));
         let calls = AppCalls::new(app.clone(), config, tasks.clone());
         let demand = Arc::new(Demand {
             app: calls.clone(),

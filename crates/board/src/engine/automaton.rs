@@ -94,7 +94,7 @@ impl Automaton {
             return Ok(None);
         }
         self.back(&block);
-        self.network.propose(block.digest(), message);
+        self.network.propose(&block, message);
         Ok(Some(payload(block.digest())))
     }
 

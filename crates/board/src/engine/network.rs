@@ -22,10 +22,10 @@ use commonware_runtime::IoBufs;
 use commonware_utils::{NZUsize, channel::ring};
 use parking_lot::Mutex;
 use parmix_crypto::Digest;
-use parmix_protocol::chain::NodeId;
+use parmix_protocol::chain::{Block, NodeId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
-use super::outbox::Outbox;
+use super::{outbox::Outbox, storage::VoteStorage};
 use crate::{
     links::{Channel, Links},
     votes::{AnyCertificate, Keys, Vote, digest},
@@ -43,6 +43,9 @@ const ANSWER_TAG: u8 = 1;
 /// The most messages of a channel that wait for the disk. Retries and answers go on while it hangs, and are dropped.
 const MAX_HELD: usize = 1024;
 
+/// A block goes ahead of its leader's vote if its message is so many times shorter than it is.
+const EARLY_SHRINKAGE: usize = 4;
+
 /// A queued message holds part of its sender's budget, which is what bounds the queues.
 type Queued = (NodeId, Bytes, OwnedSemaphorePermit);
 
@@ -50,6 +53,7 @@ type Queued = (NodeId, Bytes, OwnedSemaphorePermit);
 pub(crate) struct Network {
     pub keys: Arc<Keys>,
     pub outbox: Arc<Outbox>,
+    votes: Arc<VoteStorage>,
     links: Arc<Links>,
     /// The messages that wait for the engine, by channel.
     queues: [Queue; 3],
@@ -66,13 +70,18 @@ struct Queue {
 }
 
 impl Network {
-    pub fn new(keys: Arc<Keys>, links: Arc<Links>, outbox: Arc<Outbox>) -> Self {
+    pub fn new(
+        keys: Arc<Keys>,
+        links: Arc<Links>,
+        outbox: Arc<Outbox>,
+        votes: Arc<VoteStorage>,
+    ) -> Self {
         let queues = std::array::from_fn(|_| {
             let (sender, receiver) = mpsc::unbounded_channel();
             Queue { sender, receiver: Mutex::new(Some(receiver)) }
         });
         let (nullifying, proposed) = Default::default();
-        Self { keys, outbox, links, queues, nullifying, proposed }
+        Self { keys, outbox, votes, links, queues, nullifying, proposed }
     }
 
     /// Queues a peer's message for the engine.
@@ -97,9 +106,16 @@ impl Network {
         }
     }
 
-    /// Holds this node's own block, to be sent when the engine sends its vote for it.
-    pub(super) fn propose(&self, block: Digest, (channel, message): (Channel, Bytes)) {
-        *self.proposed.lock() = Some((block, channel, message));
+    /// Sends this node's own block, or holds it until the engine sends its vote for it.
+    ///
+    /// A block binds nobody, so it need not wait for the disk as the vote does. If it is little more than names, voters
+    /// can put it together meanwhile. Otherwise the vote must go first: behind it on a thin link, its leader would seem dead.
+    pub(super) fn propose(&self, block: &Block, (channel, message): (Channel, Bytes)) {
+        if message.len() < block.encoded_len() / EARLY_SHRINKAGE {
+            self.links.send(self.links.near_tip(), channel, message);
+        } else {
+            *self.proposed.lock() = Some((block.digest(), channel, message));
+        }
     }
 
     pub(super) fn open(self: &Arc<Self>, channel: Channel) -> (Outbound, Inbound) {
@@ -116,6 +132,12 @@ impl Network {
         Muter(self.clone())
     }
 
+    /// The next leader's vote to finalize can share the sync of its proposal. Others' votes make the quorum meanwhile.
+    fn can_wait(&self, vote: &Bytes) -> bool {
+        matches!(Vote::decode(vote.clone()), Ok(Vote::Finalize(vote))
+            if self.keys.leader(vote.view().get() + 1) == self.links.me())
+    }
+
     fn send(&self, to: Vec<NodeId>, channel: Channel, bytes: Bytes) {
         match channel {
             Channel::Votes => self.send_vote(to, bytes),
@@ -126,9 +148,7 @@ impl Network {
         }
     }
 
-    /// Sends a vote, and after it the block if this node proposes one.
-    ///
-    /// The vote goes first: behind a large block on a thin link, its leader would seem dead.
+    /// Sends a vote, and after it the block if this node holds one back.
     fn send_vote(&self, to: Vec<NodeId>, bytes: Bytes) {
         let vote = Vote::decode(bytes.clone());
         self.nullifying.store(matches!(vote, Ok(Vote::Nullify(_))), Relaxed);
@@ -183,6 +203,9 @@ impl CheckedSender for Addressed<'_> {
     fn send(self, message: impl Into<IoBufs> + Send, _urgent: bool) -> Unreliable<Feedback> {
         let Outbound { network, channel, room } = self.outbound.clone();
         let (to, bytes) = (self.to, Bytes::from(message.into().coalesce()));
+        if channel == Channel::Votes && !network.can_wait(&bytes) {
+            network.votes.hurry();
+        }
         if let Ok(place) = room.try_acquire_owned() {
             network.outbox.clone().add(move || {
                 network.send(to, channel, bytes);

@@ -2,6 +2,9 @@
 //!
 //! On a disk of its own the engine would make and remove a file for each view, and wait for ten syncs. Here its sync only
 //! takes a place in the [`Outbox`], and one sync of the log serves all that has gathered.
+//!
+//! A vote that finds a sync under way waits for two. On a busy board most would, since each follows a certificate closely.
+//! So a slow disk is left idle for a moment while only certificates wait for it.
 
 use std::{collections::BTreeSet, mem::take, ops::RangeInclusive, sync::Arc, time::Duration};
 
@@ -18,6 +21,9 @@ use crate::{error::Error, tasks::Tasks, timings::Part, watched::Watched};
 
 /// How long to wait for a file descriptor.
 const SHORTAGE_PAUSE: Duration = Duration::from_millis(20);
+/// A sync that no vote waits for is put off for as long as the last one took, unless that is under the first of these. The
+/// second is more than it takes to build a block and check it.
+const PUT_OFF: (Duration, Duration) = (Duration::from_millis(2), Duration::from_millis(50));
 
 pub(crate) struct VoteStorage {
     state: Watched<State>,
@@ -35,6 +41,8 @@ struct State {
     /// How many syncs the engine has asked for, and how many of those the log has served.
     asked: u64,
     served: u64,
+    /// How many it had asked for when it last cast a vote that should not wait.
+    hurried: u64,
 }
 
 /// One section, which the engine takes for a file.
@@ -66,11 +74,20 @@ impl VoteStorage {
         self.tasks.clone().blocking(move || self.folder.set_aside()).await
     }
 
+    /// Says that a vote waits for the syncs that have been asked for.
+    pub fn hurry(&self) {
+        self.state.update(|state| state.hurried = state.asked);
+    }
+
     /// Serves the engine's syncs for as long as it runs.
     pub async fn write_behind(self: Arc<Self>) -> Result<(), Error> {
-        let mut log: Option<VoteLog> = None;
+        let (mut log, mut took): (Option<VoteLog>, _) = (None, Duration::ZERO);
         loop {
             self.state.until_true(|state| state.asked > state.served).await;
+            if took >= PUT_OFF.0 {
+                let vote = self.state.until_true(|state| state.hurried > state.served);
+                self.tasks.within(took.min(PUT_OFF.1), vote).await;
+            }
             let (began, open) = (self.tasks.now(), log.filter(|log| !log.is_full()));
             let (asked, changes) =
                 self.state.with(|state| (state.asked, state.take_changes(open.is_none())));
@@ -81,7 +98,7 @@ impl VoteStorage {
                 }
                 None => self.begin_log(changes).await?,
             };
-            log = Some(written);
+            (log, took) = (Some(written), self.tasks.since(began));
             self.tasks.spent(Part::SyncVote, began);
             self.state.update(|state| state.served = asked);
         }

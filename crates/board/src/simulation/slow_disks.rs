@@ -29,7 +29,7 @@ fn on_disks<T>(sync_ms: impl Fn(usize) -> u32, scenario: impl AsyncFnOnce(&mut W
 }
 
 #[test]
-fn a_view_waits_for_fewer_than_five_syncs() {
+fn a_view_waits_for_fewer_than_three_syncs() {
     let view_with = |sync_ms| {
         let scenario = async |world: &mut World| {
             let (waits, node) = (steady_load(world, 10).await, world.running().next().unwrap());
@@ -41,7 +41,7 @@ fn a_view_waits_for_fewer_than_five_syncs() {
         on_disks(|_| sync_ms, scenario)
     };
     let views: Vec<_> = [0, 10, 40].into_par_iter().map(view_with).collect();
-    assert!(views[1] < views[0] + 50 * MS && views[2] < views[0] + 200 * MS, "{views:?}");
+    assert!(views[1] < views[0] + 30 * MS && views[2] < views[0] + 120 * MS, "{views:?}");
 }
 
 #[test]
