@@ -40,6 +40,7 @@
 //! | `blocks` | fetches blocks from peers, and serves them |
 //! | `history` | chooses and checks the final blocks that a node is sent when it is behind |
 //! | `pacemaker`, `reputation` | let a view rest until a block is due, and give up on a leader that is slow or has failed before |
+//! | `room` | says how large a block may be, for its view to end in time |
 //! | `probe` | notices that links and disks are quick again after an outage |
 //! | `votes` | keys, votes and certificates |
 //! | `guard` | keeps a node that lost its vote journal from contradicting itself |
@@ -78,6 +79,7 @@ mod read_ahead;
 mod replica;
 mod reputation;
 mod rivals;
+mod room;
 #[cfg(test)]
 mod simulation;
 mod store;

@@ -28,12 +28,13 @@ use std::{
 
 use commonware_consensus::Viewable;
 use parmix_crypto::Digest;
-use parmix_protocol::chain::{BASE_BLOCK_BYTES, MAX_BLOCK_BYTES, NodeId};
+use parmix_protocol::chain::NodeId;
 
 use crate::{
     backoff::Backoff,
     config::Timeouts,
     reputation::{Reputation, Treatment},
+    room::{Measured, Room},
     tasks::Tasks,
     timings::Part,
     votes::{Keys, Vote},
@@ -45,14 +46,13 @@ const MARGIN: u32 = 3;
 const MAX_GROWTH: f64 = 16.0;
 /// Each view that ends with a block multiplies the short timeout's growth by this.
 const DECAY: f64 = 0.98;
-/// Each view that ends with a block multiplies the board's known throughput by this, unless it shows more.
-const THROUGHPUT_DECAY: f64 = 0.95;
 const SMALL_BLOCK_BYTES: usize = 1 << 15;
 /// After a rest this long, whatever made views slow is taken to be over. A board that owes a block never pauses so long.
 const LULL: Duration = Duration::from_secs(5);
 
 pub(crate) struct Pacemaker {
     keys: Arc<Keys>,
+    me: NodeId,
     timeouts: Timeouts,
     backoff: Arc<Backoff>,
     tasks: Tasks,
@@ -109,8 +109,7 @@ struct State {
     last_entries: u64,
     /// What the short timeout is multiplied by, at least 1.
     growth: f64,
-    /// The most bytes a second that a view has lately carried, or 0 if a leader has failed since.
-    throughput: f64,
+    room: Room,
     reputation: Reputation,
     peers: Vec<Peer>,
 }
@@ -119,11 +118,18 @@ impl State {
     /// The large blocks of key generation, or of a surge, must not set the pace for the ballots after a lull.
     fn forget_load(&mut self) {
         self.peers.iter_mut().for_each(|peer| peer.view_took = peer.small_view_took);
-        self.throughput = 0.0;
+        self.room = Room::default();
         // If the timeout was too short for them, the leaders who missed it were not to blame.
         if self.growth > 1.0 {
             (self.growth, self.reputation) = (1.0, Reputation::new(self.peers.len()));
         }
+    }
+
+    /// What leaders usually take. Faulty ones can stretch their own views, so the longest times are left out.
+    fn usual(&self, took: impl Fn(&Peer) -> Option<Duration>) -> Option<Duration> {
+        let mut times = Vec::from_iter(self.peers.iter().filter_map(took));
+        times.sort_unstable();
+        times.into_iter().nth_back(self.reputation.tolerated())
     }
 
     /// Since when the leader has owed a block. A view that is due only for a finalization may yet rest again.
@@ -189,11 +195,11 @@ impl Pacemaker {
             waited_out: 0,
             last_entries: 0,
             growth: 1.0,
-            throughput: 0.0,
+            room: Room::default(),
             reputation: Reputation::new(nodes),
             peers: (0..nodes).map(peer).collect(),
         };
-        Self { keys, timeouts, backoff, tasks, state: Watched::new(state) }
+        Self { keys, me, timeouts, backoff, tasks, state: Watched::new(state) }
     }
 
     pub fn position(&self) -> Position {
@@ -252,15 +258,10 @@ impl Pacemaker {
         self.state.until_true(is_time).await;
     }
 
-    /// How many bytes this node may put in a block: what the board can carry in half of a view's time.
-    ///
-    /// After a pause, a leader that took all that the format allows would outlast a timeout that small blocks have set.
-    /// So would the next, and the backlog would grow while honest leaders were skipped.
+    /// How many bytes this node may put in a block.
     pub fn room(&self) -> usize {
         self.state.with(|state| {
-            let time = self.measured_timeout(state).min(self.timeouts.view) / 2;
-            let bytes = state.throughput * time.as_secs_f64();
-            (bytes as usize).clamp(BASE_BLOCK_BYTES, MAX_BLOCK_BYTES)
+            state.room.bytes(self.measured_timeout(state).min(self.timeouts.view) / 2)
         })
     }
 
@@ -355,13 +356,19 @@ impl Pacemaker {
             {
                 let took = self.tasks.since(since);
                 peer.view_took = Some(took);
-                let shown =
-                    len.unwrap_or(0) as f64 / took.max(self.timeouts.block_gap).as_secs_f64();
-                state.throughput = (state.throughput * THROUGHPUT_DECAY).max(shown);
-                self.tasks.spent(Part::View, since);
                 if len.is_some_and(|len| len <= SMALL_BLOCK_BYTES) {
                     peer.small_view_took = peer.view_took;
                 }
+                self.tasks.spent(Part::View, since);
+                // The leader syncs its vote, and then the voters do.
+                let syncs = 2 * self.tasks.stopwatch.last(Part::SyncVote);
+                let view = Measured {
+                    bytes: len.unwrap_or(0),
+                    took: took.max(self.timeouts.block_gap),
+                    fixed: state.usual(|peer| peer.small_view_took).unwrap_or_default().max(syncs),
+                    timeout: self.timeout(state),
+                };
+                state.room.note_view(view);
             }
             state.reputation.note_success(leader);
             state.growth = (state.growth * DECAY).max(1.0);
@@ -386,10 +393,17 @@ impl Pacemaker {
                 && matches!(due, Some((since, Cause::Work | Cause::Finality | Cause::Proposal))
                     if self.tasks.since(since) >= self.limit(state) / 2);
             let was_late = tip.is_some_and(|tip| tip.view == view);
-            if (was_owed || was_late) && self.treatment(state, view) != Treatment::Skip {
-                let leader = self.keys.leader(view);
+            let leader = self.keys.leader(view);
+            if self.treatment(state, view) == Treatment::Skip {
+                // An honest node has given it a chance, and has had a valid block in time. While some nodes are down, the
+                // few who still skip it would cost it every view, and then everybody would blame a sound leader.
+                let backers = state.peers.iter().filter(|peer| peer.notarized_in == view).count();
+                if backers > state.reputation.tolerated() {
+                    state.reputation.note_success(leader);
+                }
+            } else if was_owed || was_late {
                 tracing::debug!(view, %leader, "a leader failed");
-                state.throughput = 0.0;
+                state.room = Room::default();
                 if state.reputation.note_failure(leader, view) {
                     state.growth = (state.growth * 2.0).min(MAX_GROWTH);
                 }
@@ -453,16 +467,21 @@ impl Pacemaker {
     }
 
     fn measured_timeout(&self, state: &State) -> Duration {
-        // Faulty leaders can stretch their own views, so the longest are left out.
-        let mut times: Vec<_> = state.peers.iter().filter_map(|peer| peer.view_took).collect();
-        times.sort_unstable();
-        let usual = times.iter().nth_back(state.reputation.tolerated());
-        let measured = usual.map(|usual| self.timeouts.view.min(*usual) * MARGIN);
+        let usual = state.usual(|peer| peer.view_took);
+        let measured = usual.map(|usual| self.timeouts.view.min(usual) * MARGIN);
         measured.unwrap_or(self.timeouts.unmeasured()).max(self.timeouts.shortest())
     }
 
     fn treatment(&self, state: &State, view: u64) -> Treatment {
-        state.reputation.treatment(self.keys.leader(view), view, |node| state.is_silent(node))
+        let leader = self.keys.leader(view);
+        let voted_in = state.peers.get(leader.index()).map_or(0, |leader| leader.notarized_in);
+        let is_away = leader != self.me && voted_in < view.saturating_sub(state.peers.len() as u64);
+        match state.reputation.treatment(leader, view, |node| state.is_silent(node)) {
+            // A node that has voted for no block in a whole rotation is gone, or is still catching up. Its trial would
+            // only hold up entries, and put off the next one.
+            Treatment::Trial if is_away => Treatment::Skip,
+            treatment => treatment,
+        }
     }
 
     fn note_peer(&self, from: NodeId, change: impl FnOnce(&mut Peer)) {

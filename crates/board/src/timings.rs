@@ -75,10 +75,11 @@ impl Timings {
     }
 }
 
-/// Adds up a node's [`Timings`]. Nothing that the node does depends on them.
+/// Adds up a node's [`Timings`].
 #[derive(Default)]
 pub(crate) struct Stopwatch {
     timings: Mutex<Timings>,
+    last: Mutex<[Duration; NAMES.len()]>,
     /// The last view in which this node was ready to vote for a block, and since when.
     ready: Mutex<Option<(u64, SystemTime)>>,
 }
@@ -88,10 +89,19 @@ impl Stopwatch {
         *self.timings.lock()
     }
 
+    /// What a part took the last time.
+    pub fn last(&self, part: Part) -> Duration {
+        self.last.lock().get(part as usize).copied().unwrap_or_default()
+    }
+
     pub fn add(&self, part: Part, from: SystemTime, until: SystemTime) {
+        let took = until.duration_since(from).unwrap_or_default();
         if let Some(spent) = self.timings.lock().parts.get_mut(part as usize) {
             spent.count += 1;
-            spent.time = spent.time.saturating_add(until.duration_since(from).unwrap_or_default());
+            spent.time = spent.time.saturating_add(took);
+        }
+        if let Some(last) = self.last.lock().get_mut(part as usize) {
+            *last = took;
         }
     }
 

@@ -54,3 +54,31 @@ fn a_backlog_on_narrow_links_costs_no_leader_its_view() {
         assert!(lost == 0 && blocks.iter().any(|block| block.count > BASE_ENTRIES));
     });
 }
+
+/// Views then take over half of the usual timeout, whatever they carry.
+#[test]
+fn blocks_grow_when_slow_syncs_and_distance_make_the_views_long() {
+    for sync_ms in [150, 200, 400] {
+        simulate(0, 4, async |world| {
+            world.machines.iter_mut().for_each(|machine| machine.sync_takes = sync_ms * MS);
+            start_lightly_loaded(world, 100 * MS).await;
+            let (blocks, ..) = drain(world, 100_000).await;
+            // It would take 32 of the base size.
+            assert!(blocks.len() <= 16, "syncs of {sync_ms} ms: {}", blocks.len());
+        });
+    }
+}
+
+#[test]
+fn blocks_that_thin_links_make_slow_do_not_grow_past_the_timeout_on_slow_disks() {
+    for bytes_a_second in [2e6, 4e6, 8e6] {
+        simulate(0, 4, async |world| {
+            world.machines.iter_mut().for_each(|machine| machine.sync_takes = 150 * MS);
+            world.network.link_bytes_a_second = bytes_a_second;
+            start_lightly_loaded(world, 20 * MS).await;
+            drain(world, 20_000).await;
+            let (_, _, lost) = drain(world, 100_000).await;
+            assert_eq!(lost, 0, "at {bytes_a_second}");
+        });
+    }
+}

@@ -246,6 +246,31 @@ fn a_skipped_leader_leads_again_once_it_has_recovered() {
 }
 
 #[test]
+fn silent_leaders_cost_one_wait_each_and_lead_within_seconds_of_their_return() {
+    with_three_in_a_row(async |world, three| {
+        for node in three {
+            world.network.cut.extend((0..11).flat_map(|peer| [(node, peer), (peer, node)]));
+        }
+        let (first, later) = (steady_load(world, 2).await, load(world, 15, 5).await);
+        world.network.heal();
+        let (healed, before) = (world.now(), world.referee.board.len());
+        let keys = Keys::new(&world.machines[0].config).unwrap();
+        let has_led = |world: &World, node| {
+            world.referee.board[before..].iter().any(|it| keys.leader(it.view).index() == node)
+        };
+        while !three.iter().all(|&node| has_led(world, node)) {
+            steady_load(world, 1).await;
+        }
+        let took = world.now() - healed;
+        println!(
+            "three silent, at first: {first:?}\nlater: {later:?}\nall have led after {took:?}"
+        );
+        assert!(later.longest < Duration::from_millis(220), "{later:?}");
+        assert!(took < Duration::from_secs(10), "{took:?}");
+    });
+}
+
+#[test]
 fn a_busy_board_goes_on_when_its_links_become_far_slower_than_its_short_timeout() {
     with_three_in_a_row(async |world, three| {
         three.into_iter().for_each(|node| world.crash(node));
