@@ -34,6 +34,9 @@ struct Options {
     /// Adds a proxy with this round trip, in milliseconds, to every link.
     #[arg(long)]
     round_trip: Option<u64>,
+    /// Only makes so many blocks, with no pause between them, and prints the memory as they go. Six hours make 216,000.
+    #[arg(long)]
+    blocks: Option<u64>,
 }
 
 fn main() {
@@ -43,6 +46,9 @@ fn main() {
     let options = Options::parse();
     let began = Instant::now();
     let mut cluster = Cluster::new(options.nodes);
+    if let Some(blocks) = options.blocks {
+        return watch_memory(cluster, blocks);
+    }
     let cut = options.round_trip.map(|ms| cluster.add_proxies(Duration::from_millis(ms)));
     (0..options.nodes).for_each(|node| cluster.start(node));
     cluster.await_all(Mode::Voting);
@@ -83,6 +89,26 @@ fn main() {
         cluster.start(0);
         cluster.await_all(Mode::Voting);
         println!("restart with data {disk}: {:.2?}", began.elapsed());
+    }
+}
+
+fn watch_memory(mut cluster: Cluster, blocks: u64) {
+    const STEPS: u64 = 12;
+    cluster.configs.iter_mut().for_each(|config| config.timeouts.block_gap = Duration::ZERO);
+    let nodes = cluster.configs.len() as u64;
+    (0..nodes as usize).for_each(|node| cluster.start(node));
+    cluster.running.values().for_each(|node| node.app.imagines_work.store(true, SeqCst));
+    for height in (1..=STEPS).map(|step| blocks * step / STEPS) {
+        while cluster.running[&0].board.health().height < height {
+            cluster.offer(1);
+            sleep(Duration::from_millis(2));
+        }
+        let status = fs::read_to_string("/proc/self/status").unwrap();
+        let kib = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).unwrap();
+        let kib: u64 = kib.trim_end_matches("kB").trim().parse().unwrap();
+        // The app keeps every header.
+        let of_app = height * size_of::<parmix_protocol::chain::Header>() as u64 / 1024;
+        println!("{height} blocks: {} KiB a node", kib / nodes - of_app);
     }
 }
 

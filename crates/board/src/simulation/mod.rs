@@ -9,6 +9,7 @@ mod large_blocks;
 mod latency;
 mod liar;
 mod long_absence;
+mod memory;
 mod network;
 mod quiet;
 mod referee;

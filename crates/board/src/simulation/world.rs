@@ -323,6 +323,11 @@ impl World {
 }
 
 impl Machine {
+    /// Ends its process, and leaves its disks as they are.
+    pub fn end_process(&mut self) {
+        self.process.take().inspect(|process| process.task.abort());
+    }
+
     fn open_store(&self, data: &Folder) -> Store {
         data.open_store(self.config.committee.genesis()).unwrap()
     }
