@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parmix_crypto::Digest;
-use parmix_protocol::chain::{Block, Fork, NodeId};
+use parmix_protocol::chain::{Block, Fork, NodeId, ShortName};
 
 use crate::{Error, Stored};
 
@@ -12,7 +12,7 @@ pub use parmix_protocol::chain::{Proposal, Verdict, Work};
 
 /// The meaning of the board's entries.
 ///
-/// `work`, `propose`, `gossiped`, `verify` and `finalize` may be slow, and run on threads that consensus does not
+/// `work`, `propose`, `gossiped`, `relayed`, `verify` and `finalize` may be slow, and run on threads that consensus does not
 /// need. The other methods must return at once.
 ///
 /// `pending` is the new block's ancestors, oldest first. It covers at least everything above an
@@ -37,6 +37,17 @@ pub trait App: Send + Sync + 'static {
     /// For each digest, the entry with that plain hash, if it waits for a block here and is of a kind
     /// that gossip brings to every node. Such entries are not sent again in large blocks.
     fn gossiped(&self, digests: &[Digest]) -> Vec<Option<Bytes>>;
+
+    /// The key under which other nodes file this entry, if it is of a kind that they nearly always hold. It then takes a
+    /// shorter name than its digest.
+    fn key_of(&self, _entry: &[u8]) -> Option<u32> {
+        None
+    }
+
+    /// As [`App::gossiped`], for the entries that have these names in the block with the digest `block`.
+    fn relayed(&self, names: &[ShortName], _block: Digest) -> Vec<Option<Bytes>> {
+        vec![None; names.len()]
+    }
 
     /// Whether to vote for another node's block.
     fn verify(&self, pending: &[Arc<Block>], block: &Block, now_ms: u64) -> Verdict;

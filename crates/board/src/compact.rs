@@ -1,7 +1,7 @@
 //! Compact blocks, after Bitcoin's BIP 152: a leader names the entries that its peers probably hold.
 //!
 //! Gossip has already brought most entries to every node. Sent again in a block, they would all have to
-//! pass through one leader's link, once for each peer. So a large block travels as a list of digests. A
+//! pass through one leader's link, once for each peer. So a large block travels as a list of names. A
 //! node takes what it has from its app, and asks the leader for the rest. The result is treated like any
 //! block from that leader, and is checked against its header in the same way.
 
@@ -12,7 +12,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use parmix_crypto::{Digest, Domain};
 use parmix_protocol::chain::{
-    Block, ENTRY_OVERHEAD, Header, MAX_BLOCK_ENTRIES, NodeId, WHOLE_BLOCK_BYTES,
+    Block, ENTRY_OVERHEAD, Header, MAX_BLOCK_ENTRIES, NodeId, ShortName, WHOLE_BLOCK_BYTES,
 };
 
 use crate::{
@@ -42,6 +42,7 @@ enum Message {
 enum Entry {
     Whole(Vec<u8>),
     Named(Digest),
+    ShortNamed(ShortName),
 }
 
 pub(crate) struct CompactBlocks {
@@ -83,11 +84,13 @@ impl CompactBlocks {
         if block.encoded_len() <= WHOLE_BLOCK_BYTES || !self.blocks.links.carries_compact_blocks() {
             return (Channel::Blocks, encode(block));
         }
-        let digests = Domain::PLAIN.hash_each(block.entries());
-        let held = self.app.gossiped(&digests);
-        let entries = block.entries().iter().zip(digests).zip(held);
-        let entries = entries.map(|((entry, digest), held)| match held {
-            Some(_) => Entry::Named(digest),
+        let keys = Vec::from_iter(block.entries().iter().map(|entry| self.app.key_of(entry)));
+        let hashed = Vec::from_iter(Domain::PLAIN.hash_each(block.entries()).into_iter().zip(keys));
+        let keyless = hashed.iter().filter(|(_, key)| key.is_none()).map(|&(digest, _)| digest);
+        let mut held = self.app.gossiped(&Vec::from_iter(keyless)).into_iter();
+        let entries = block.entries().iter().zip(hashed).map(|(entry, (digest, key))| match key {
+            Some(key) => Entry::ShortNamed(ShortName::new(key, digest, block.digest())),
+            None if held.next().flatten().is_some() => Entry::Named(digest),
             None => Entry::Whole(entry.to_vec()),
         });
         *self.own.lock() = Some((block.clone(), self.blocks.links.others().collect()));
@@ -153,7 +156,7 @@ impl CompactBlocks {
         let Blocks { tasks, links, backoff, .. } = &*self.blocks;
         let (began, mut pause) = (tasks.now(), LOOK_AGAIN.0);
         let mut partial = self.look_up(leader, Partial::new(header, entries)).await?;
-        let asked = Vec::from_iter(partial.missing.iter().map(|&(at, _)| at));
+        let asked = partial.missing();
         if !asked.is_empty() {
             links.send(
                 [leader],
@@ -161,14 +164,16 @@ impl CompactBlocks {
                 encode(&Message::Want(header.view, asked.clone())),
             );
         }
-        while !partial.missing.is_empty() {
+        while !partial.is_whole() {
             let answer = self.assembling.until(|all| {
                 all.get_mut(&leader).filter(|assembly| assembly.view == header.view)?.answer.take()
             });
             match tasks.within(pause, answer).await {
                 Some(entries) => {
                     let mut sent = BTreeMap::from_iter(asked.iter().copied().zip(entries));
-                    partial.fill(|at| sent.remove(&at).map(Bytes::from));
+                    let Partial { entries, named, short_named, .. } = &mut partial;
+                    fill(entries, named, |at| sent.remove(&at).map(Bytes::from));
+                    fill(entries, short_named, |at| sent.remove(&at).map(Bytes::from));
                 }
                 // Give up on assembling the block. If a quorum votes for it all the same, it is fetched whole.
                 None if tasks.since(began) > backoff.current() => return Ok(()),
@@ -183,9 +188,11 @@ impl CompactBlocks {
     async fn look_up(&self, leader: NodeId, mut partial: Partial) -> Result<Partial, Error> {
         let (app, blocks) = (self.app.clone(), self.blocks.clone());
         let look_up = move || {
-            let digests = Vec::from_iter(partial.missing.iter().map(|&(_, digest)| digest));
-            let mut held = app.gossiped(&digests).into_iter();
-            partial.fill(|_| held.next().flatten());
+            let Partial { header, entries, named, short_named } = &mut partial;
+            let mut held = app.gossiped(&names_of(named)).into_iter();
+            fill(entries, named, |_| held.next().flatten());
+            let mut held = app.relayed(&names_of(short_named), header.digest()).into_iter();
+            fill(entries, short_named, |_| held.next().flatten());
             if let Some(bytes) = partial.encode() {
                 blocks.receive_block(leader, bytes);
                 // Here no task waits while they are freed.
@@ -201,35 +208,59 @@ impl CompactBlocks {
 struct Partial {
     header: Header,
     entries: Vec<Bytes>,
-    /// Their positions, in order, and their digests.
-    missing: Vec<(u32, Digest)>,
+    named: Missing<Digest>,
+    short_named: Missing<ShortName>,
+}
+
+/// The positions of some entries, and their names.
+type Missing<Name> = Vec<(u32, Name)>;
+
+fn names_of<Name: Copy>(missing: &Missing<Name>) -> Vec<Name> {
+    missing.iter().map(|&(_, name)| name).collect()
+}
+
+/// Asks `find` for each missing entry in turn, by its position.
+fn fill<Name>(
+    entries: &mut [Bytes],
+    missing: &mut Missing<Name>,
+    mut find: impl FnMut(u32) -> Option<Bytes>,
+) {
+    missing.retain(|&(at, _)| {
+        let found = find(at).zip(entries.get_mut(at as usize));
+        found.map(|(entry, place)| *place = entry).is_none()
+    });
 }
 
 impl Partial {
     fn new(header: Header, entries: Vec<Entry>) -> Self {
-        let mut missing = Vec::with_capacity(entries.len());
-        let entries = (0..).zip(entries).map(|(at, entry)| match entry {
-            Entry::Whole(bytes) => bytes.into(),
-            Entry::Named(digest) => {
-                missing.push((at, digest));
-                Bytes::new()
+        let (mut named, mut short_named) = (Vec::new(), Vec::new());
+        let entries = (0..).zip(entries).map(|(at, entry)| {
+            match entry {
+                Entry::Whole(bytes) => return bytes.into(),
+                Entry::Named(digest) => named.push((at, digest)),
+                Entry::ShortNamed(name) => short_named.push((at, name)),
             }
+            Bytes::new()
         });
-        Self { header, entries: entries.collect(), missing }
+        Self { header, entries: entries.collect(), named, short_named }
     }
 
-    /// Asks `find` for each missing entry in turn, by its position.
-    fn fill(&mut self, mut find: impl FnMut(u32) -> Option<Bytes>) {
-        self.missing.retain(|&(at, _)| {
-            let found = find(at).zip(self.entries.get_mut(at as usize));
-            found.map(|(entry, place)| *place = entry).is_none()
-        });
+    fn is_whole(&self) -> bool {
+        self.named.is_empty() && self.short_named.is_empty()
+    }
+
+    /// The positions of the missing entries, in order.
+    fn missing(&self) -> Vec<u32> {
+        let mut positions = Vec::from_iter(self.named.iter().map(|&(at, _)| at));
+        positions.extend(self.short_named.iter().map(|&(at, _)| at));
+        positions.sort_unstable();
+        positions
     }
 
     /// The block's encoding, unless an entry is missing or it would be too long for a block.
     fn encode(&self) -> Option<Bytes> {
         let len: usize = self.entries.iter().map(Bytes::len).sum();
-        if !self.missing.is_empty() || len > Block::MAX_LEN {
+        if !self.is_whole() || len > Block::MAX_LEN {
             return None;
         }
         let mut bytes = Vec::with_capacity(Header::LEN + len + ENTRY_OVERHEAD * self.entries.len());

@@ -1,4 +1,4 @@
-//! Which waiting submissions a leader takes.
+//! Which waiting submissions a leader takes, and how voters find them.
 
 #![allow(clippy::unwrap_used, clippy::indexing_slicing, reason = "this is test code")]
 
@@ -7,10 +7,10 @@ mod support;
 use bytes::Bytes;
 use parmix_conformance::{Plan, Play, TIMES};
 use parmix_core::gossip::Gossip;
-use parmix_crypto::ServerId;
+use parmix_crypto::{Digest, ServerId};
 use parmix_protocol::{
     Submission,
-    chain::{Block, WHOLE_BLOCK_BYTES},
+    chain::{Block, ShortName, WHOLE_BLOCK_BYTES},
 };
 use support::Node;
 
@@ -50,4 +50,24 @@ fn the_newest_ballots_fill_a_block_as_far_as_it_is_sent_whole() {
 fn no_ballot_is_left_to_the_next_leader_if_no_others_wait_or_from_the_close_on() {
     assert_eq!(lead(0, TIMES.open_ms, TIMES.open_ms).1, EACH);
     assert_eq!(lead(EACH, TIMES.close_ms, TIMES.close_ms).1, EACH);
+}
+
+#[test]
+fn a_short_name_finds_its_ballot_and_no_rival_of_it() {
+    let mut play = Play::new(Plan::SMALL);
+    let node = Node::new(&play, ServerId(0).into());
+    play.open().blocks.iter().for_each(|block| drop(node.finalize(block).unwrap()));
+    let rivals = [0, 1, 2].map(|attempt| play.submission(3, attempt));
+    for (server, bytes) in [1, 2].into_iter().zip(&rivals) {
+        assert!(node.hear(ServerId(server).into(), Gossip::Submissions(bytes.to_vec()), 0));
+    }
+    let names_in = |block| {
+        let name =
+            |it: &Bytes| ShortName::new(Submission::key_of(it).unwrap(), Digest::of(it), block);
+        rivals.each_ref().map(name)
+    };
+    let [block, other] = [b"one", b"two"].map(|bytes| Digest::of(bytes));
+    let expected = [Some(rivals[0].clone()), Some(rivals[1].clone()), None];
+    assert_eq!(node.pooled_submissions(&names_in(block), block), expected);
+    assert_eq!(node.pooled_submissions(&names_in(other), block), [None, None, None]);
 }

@@ -134,6 +134,12 @@ impl Submission {
         })
     }
 
+    /// What a block's entry is filed under while it waits, if it is a submission: the member whose slot it is for.
+    pub fn key_of(entry: &[u8]) -> Option<u32> {
+        let &[first, named @ ..] = entry.first_chunk::<HEAD_LEN>()?;
+        (first % 2 == 0).then(|| u32::from_le_bytes(named) % BY_PROXY)
+    }
+
     /// The digest that each half should have signed, and their signatures.
     pub(crate) fn signed(&self, round: RoundId) -> (Digest, &[[u8; SIGNATURE_LEN]]) {
         let unsigned_len = self.bytes.len() - SIGNATURE_LEN * usize::from(self.issuers);

@@ -1,7 +1,7 @@
 //! An app whose entries are the numbers from 0 up, and which refuses any other order.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     path::Path,
     sync::{
         Arc,
@@ -13,7 +13,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use parmix_board::{App, Config, Proposal, Timeouts, Verdict, Work};
 use parmix_crypto::{Digest, RoundId, sign::SigningKey};
-use parmix_protocol::chain::{Block, Committee, ENTRY_OVERHEAD, Fork, Header, NodeId, quorum_for};
+use parmix_protocol::chain::{
+    Block, Committee, ENTRY_OVERHEAD, Fork, Header, NodeId, ShortName, quorum_for,
+};
 
 const ENTRY_LEN: usize = 330;
 
@@ -59,6 +61,14 @@ impl Counter {
         self.applied.lock().entries
     }
 
+    /// The numbers of the waiting entries that gossip has brought.
+    fn held(&self) -> impl Iterator<Item = u64> {
+        let (every, applied) = (self.gossip_misses_every.load(SeqCst), self.entries());
+        let waiting =
+            (applied..self.offered.load(SeqCst)).take(if every == 0 { 0 } else { 40_000 });
+        waiting.filter(move |number| !(number + self.me).is_multiple_of(every))
+    }
+
     /// The number that follows `pending`.
     fn next(&self, pending: &[Arc<Block>]) -> u64 {
         let applied = self.applied.lock();
@@ -100,12 +110,23 @@ impl App for Counter {
     }
 
     fn gossiped(&self, digests: &[Digest]) -> Vec<Option<Bytes>> {
-        let (every, applied) = (self.gossip_misses_every.load(SeqCst), self.entries());
-        let waiting =
-            (applied..self.offered.load(SeqCst)).take(if every == 0 { 0 } else { 40_000 });
-        let held = waiting.filter(|number| !(number + self.me).is_multiple_of(every)).map(entry);
-        let held: HashMap<_, _> = held.map(|entry| (Digest::of(&entry), entry)).collect();
+        let held: HashMap<_, _> = self.held().map(entry).map(|it| (Digest::of(&it), it)).collect();
         digests.iter().map(|digest| held.get(digest).cloned()).collect()
+    }
+
+    /// Every other entry has a short name, if gossip brings any.
+    fn key_of(&self, entry: &[u8]) -> Option<u32> {
+        let number = u32::from_le_bytes(*entry.first_chunk()?);
+        (self.gossip_misses_every.load(SeqCst) > 1 && number % 2 == 0).then_some(number)
+    }
+
+    fn relayed(&self, names: &[ShortName], block: Digest) -> Vec<Option<Bytes>> {
+        let held = HashSet::<u64>::from_iter(self.held());
+        let find = |name: &ShortName| {
+            let found = entry(*held.get(&name.key.into())?);
+            (ShortName::new(name.key, Digest::of(&found), block) == *name).then_some(found)
+        };
+        names.iter().map(find).collect()
     }
 
     fn verify(&self, pending: &[Arc<Block>], block: &Block, now_ms: u64) -> Verdict {

@@ -26,7 +26,7 @@ pub use admission::{Admission, Given, Retry};
 use attending::Attending;
 pub(crate) use changes::ChangePool;
 use intake::Intake;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use parmix_crypto::{BatchId, RoundId};
 use parmix_protocol::{
     BadBlock, Entry, Invalid, Mix, Place, Progress, Reason, Roll, Round, Signed, State, Statement,
@@ -41,6 +41,9 @@ use tried::Tried;
 pub use view::LedgerView;
 
 use crate::{closing::Extensions, job::JobError};
+
+/// After so many of a final block's submissions have left the pool, whoever waits for it gets a turn. A view may.
+const REMOVED_TOGETHER: usize = 512;
 
 /// A copy of the final state as of one block, which can be kept without holding the ledger's locks.
 #[derive(Clone)]
@@ -184,9 +187,12 @@ impl Ledger {
         let mut decided = Vec::with_capacity(entries.len());
         {
             let mut intake = self.intake.lock();
-            for input in entries.iter().filter_map(Entry::submission) {
-                // A member has one input, so rival submissions of theirs go too.
-                intake.pool.remove_member(input.member(), &mut decided);
+            for part in entries.chunks(REMOVED_TOGETHER) {
+                for input in part.iter().filter_map(Entry::submission) {
+                    // A member has one input, so rival submissions of theirs go too.
+                    decided.push(intake.pool.remove_member(input.member()));
+                }
+                MutexGuard::bump(&mut intake);
             }
             for change in entries.iter().filter_map(Entry::change) {
                 let changed = change.body.member;

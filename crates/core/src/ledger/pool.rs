@@ -7,9 +7,9 @@
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
-use parmix_crypto::{Digest, MemberId, ServerId};
+use parmix_crypto::{MemberId, ServerId};
 use parmix_protocol::{Round, State, Submission};
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
 /// A server answers "busy" once the undecided submissions that it accepted have so many bytes. With full comments
 /// that is 12,000 of them, or a second of the busiest server's share of 50,000 a second.
@@ -53,22 +53,25 @@ pub(super) struct Pooled {
     pub(super) number: u64,
     /// When a member first gave it to this server, if one has, by this node's clock.
     pub(super) given_ms: Option<u64>,
-    /// Whether this node has seen it in a valid proposal, and so knows that a leader has it.
+    /// Whether this node has seen it in a proposal, and so knows that a leader has it.
     pub(super) was_proposed: bool,
+    queues: SmallVec<[QueueId; 3]>,
 }
 
-/// Submissions by their numbers. It names their members too, so that a leader can pass over one without looking it up.
-type Queue = BTreeMap<u64, (MemberId, Digest)>;
+/// A member's submissions. Most members have one.
+pub(super) type Rivals = SmallVec<[Pooled; 1]>;
 
-/// All the queues.
+/// The members of its submissions, by the numbers of those.
+type Queue = BTreeMap<u64, MemberId>;
+
+/// All the queues. In a rush nearly every look-up misses the processor's caches, so each operation makes only one.
 pub(super) struct Pool {
     own: Option<QueueId>,
     quotas: Quotas,
     next_number: u64,
-    pooled: HashMap<Digest, Pooled>,
+    len: usize,
+    members: HashMap<MemberId, Rivals>,
     queues: BTreeMap<QueueId, Queue>,
-    /// Each member's submissions, with their queues. Most members have one.
-    of_member: HashMap<MemberId, SmallVec<[(QueueId, Digest); 1]>>,
 }
 
 impl Pool {
@@ -77,43 +80,42 @@ impl Pool {
             own: me.map(QueueId::Server),
             quotas: Quotas::of(round),
             next_number: 0,
-            pooled: HashMap::new(),
+            len: 0,
+            members: HashMap::new(),
             queues: BTreeMap::new(),
-            of_member: HashMap::new(),
         }
     }
 
     pub(super) fn clear(&mut self) {
-        (self.pooled, self.queues, self.of_member) = Default::default();
+        (self.len, self.members, self.queues) = Default::default();
     }
 
     pub(super) fn len(&self) -> usize {
-        self.pooled.len()
+        self.len
     }
 
-    pub(super) fn get(&self, digest: Digest) -> Option<&Pooled> {
-        self.pooled.get(&digest)
+    /// The submissions that a member has waiting.
+    pub(super) fn of_member(&self, member: MemberId) -> &[Pooled] {
+        self.members.get(&member).map_or(&[], SmallVec::as_slice)
+    }
+
+    pub(super) fn get(&self, submission: &Submission) -> Option<&Pooled> {
+        self.of_member(submission.member()).iter().find(|pooled| pooled.is(submission))
+    }
+
+    pub(super) fn numbered(&self, number: u64, member: MemberId) -> Option<&Pooled> {
+        self.of_member(member).iter().find(|pooled| pooled.number == number)
     }
 
     pub(super) fn contains(&self, submission: &Submission) -> bool {
-        self.pooled.contains_key(&submission.digest())
-    }
-
-    fn places(&self, member: MemberId) -> &[(QueueId, Digest)] {
-        self.of_member.get(&member).map_or(&[], SmallVec::as_slice)
-    }
-
-    fn digest_in(&self, queue_id: QueueId, member: MemberId) -> Option<Digest> {
-        self.places(member).iter().find(|(queue, _)| *queue == queue_id).map(|&(_, digest)| digest)
+        self.get(submission).is_some()
     }
 
     /// Whether a submission waits in the queue of another server.
     pub(super) fn was_relayed_here(&self, submission: &Submission) -> bool {
-        self.places(submission.member()).iter().any(|&(queue_id, digest)| {
-            digest == submission.digest()
-                && queue_id != QueueId::Block
-                && Some(queue_id) != self.own
-        })
+        let is_a_peers =
+            |&queue_id: &QueueId| queue_id != QueueId::Block && Some(queue_id) != self.own;
+        self.get(submission).is_some_and(|pooled| pooled.queues.iter().any(is_a_peers))
     }
 
     /// How many more submissions a queue takes.
@@ -124,73 +126,75 @@ impl Pool {
 
     /// Whether `member` has a submission in a queue.
     pub(super) fn has_member(&self, queue_id: QueueId, member: MemberId) -> bool {
-        self.digest_in(queue_id, member).is_some()
+        self.of_member(member).iter().any(|pooled| pooled.queues.contains(&queue_id))
     }
 
     /// Adds an authentic submission to a queue. Returns false if the queue is full, or already has one
     /// of this member's.
     pub(super) fn insert(&mut self, queue_id: QueueId, submission: &Submission) -> bool {
-        let (member, digest) = (submission.member(), submission.digest());
-        if self.room(queue_id) == 0 || self.has_member(queue_id, member) {
+        if self.room(queue_id) == 0 {
             return false;
         }
-        let pooled = self.pooled.entry(digest).or_insert_with(|| {
-            let (submission, number) = (submission.clone(), self.next_number);
-            self.next_number += 1;
-            Pooled { submission, number, given_ms: None, was_proposed: false }
-        });
-        self.queues.entry(queue_id).or_default().insert(pooled.number, (member, digest));
-        self.of_member.entry(member).or_default().push((queue_id, digest));
+        let rivals = self.members.entry(submission.member()).or_default();
+        if rivals.iter().any(|pooled| pooled.queues.contains(&queue_id)) {
+            return false;
+        }
+        let mut number = self.next_number;
+        if let Some(pooled) = rivals.iter_mut().find(|pooled| pooled.is(submission)) {
+            pooled.queues.push(queue_id);
+            number = pooled.number;
+        } else {
+            let (submission, queues) = (submission.clone(), smallvec![queue_id]);
+            rivals.push(Pooled { submission, number, given_ms: None, was_proposed: false, queues });
+            (self.next_number, self.len) = (number + 1, self.len + 1);
+        }
+        self.queues.entry(queue_id).or_default().insert(number, submission.member());
         true
     }
 
     /// Notes that a member has asked this server for a place on the board, and returns whether its own queue has a
     /// submission of theirs. The earliest time counts, even if the clock has been set back since.
     pub(super) fn note_given(&mut self, member: MemberId, clock_ms: u64) -> bool {
-        let digest = self.own.and_then(|own| self.digest_in(own, member));
-        let Some(pooled) = digest.and_then(|digest| self.pooled.get_mut(&digest)) else {
+        let mut rivals = self.members.get_mut(&member).into_iter().flatten();
+        let Some(pooled) = self.own.and_then(|own| rivals.find(|it| it.queues.contains(&own)))
+        else {
             return false;
         };
         pooled.given_ms = Some(pooled.given_ms.map_or(clock_ms, |ms| ms.min(clock_ms)));
         true
     }
 
-    pub(super) fn note_proposed(&mut self, submission: &Submission) {
-        if let Some(pooled) = self.pooled.get_mut(&submission.digest()) {
-            pooled.was_proposed = true;
-        }
-    }
-
-    /// Any one of the submissions that a member has waiting.
-    pub(super) fn any_of(&self, member: MemberId) -> Option<&Pooled> {
-        self.get(self.places(member).first()?.1)
+    /// Returns whether it is pooled.
+    pub(super) fn note_proposed(&mut self, submission: &Submission) -> bool {
+        let mut rivals = self.members.get_mut(&submission.member()).into_iter().flatten();
+        rivals
+            .find(|pooled| pooled.is(submission))
+            .map(|pooled| pooled.was_proposed = true)
+            .is_some()
     }
 
     /// Drops a member's submissions if a change has shut them out. All were pooled under the same keys, so one
     /// stands for all. That frees their places for a submission under the new keys.
     pub(super) fn drop_refused(&mut self, member: MemberId, state: &State) {
-        if let Some(pooled) = self.any_of(member)
+        if let Some(pooled) = self.of_member(member).first()
             && state.refusal(&pooled.submission).is_some()
         {
-            self.remove_member(member, &mut Vec::new());
+            self.remove_member(member);
         }
     }
 
-    /// Moves every submission of a member to `removed`, which the caller can free once the pool is unlocked.
-    pub(super) fn remove_member(&mut self, member: MemberId, removed: &mut Vec<Pooled>) {
-        let places = self.of_member.remove(&member).unwrap_or_default();
-        for (_, digest) in &places {
-            removed.extend(self.take_from_queues(*digest, &places));
-        }
+    /// Takes out every submission of a member. The caller can free them once the pool is unlocked.
+    pub(super) fn remove_member(&mut self, member: MemberId) -> Rivals {
+        let rivals = self.members.remove(&member).unwrap_or_default();
+        rivals.iter().for_each(|pooled| self.dequeue(pooled));
+        rivals
     }
 
-    /// `places` are those of its member.
-    fn take_from_queues(&mut self, digest: Digest, places: &[(QueueId, Digest)]) -> Option<Pooled> {
-        let pooled = self.pooled.remove(&digest)?;
-        for (queue_id, _) in places {
-            self.queues.entry(*queue_id).or_default().remove(&pooled.number);
+    fn dequeue(&mut self, pooled: &Pooled) {
+        for &queue_id in &pooled.queues {
+            self.queues.entry(queue_id).or_default().remove(&pooled.number);
         }
-        Some(pooled)
+        self.len -= 1;
     }
 
     /// Drops the submissions near the head of each queue that can never become inputs.
@@ -198,20 +202,21 @@ impl Pool {
         let mut refused = Vec::new();
         for queue in self.queues.values() {
             let mut sound = 0;
-            for &(member, digest) in queue.values() {
-                match self.get(digest).and_then(|pooled| state.refusal(&pooled.submission)) {
-                    Some(_) => refused.push((member, digest)),
+            for (&number, &member) in queue {
+                match self.numbered(number, member).and_then(|it| state.refusal(&it.submission)) {
+                    Some(_) => refused.push((number, member)),
                     None if sound == PRUNED_DEPTH => break,
                     None => sound += 1,
                 }
             }
         }
-        for (member, digest) in refused {
-            let mut places = self.of_member.remove(&member).unwrap_or_default();
-            self.take_from_queues(digest, &places);
-            places.retain(|(_, queued)| *queued != digest);
-            if !places.is_empty() {
-                self.of_member.insert(member, places);
+        for (number, member) in refused {
+            let mut rivals = self.members.remove(&member).unwrap_or_default();
+            if let Some(at) = rivals.iter().position(|pooled| pooled.number == number) {
+                self.dequeue(&rivals.remove(at));
+            }
+            if !rivals.is_empty() {
+                self.members.insert(member, rivals);
             }
         }
     }
@@ -225,21 +230,27 @@ impl Pool {
     pub(super) fn accepted_since(&self, number: u64) -> impl Iterator<Item = &Pooled> {
         let own = self.own.and_then(|own| self.queues.get(&own));
         let queued = own.into_iter().flat_map(move |queue| queue.range(number..));
-        queued.filter_map(|(_, &(_, digest))| self.get(digest))
+        queued.filter_map(|(&number, &member)| self.numbered(number, member))
     }
 
-    /// The oldest of each queue, then the second oldest of each, and so on. A submission comes once for each queue
-    /// that it is in.
-    pub(super) fn in_rotation(&self) -> impl Iterator<Item = (MemberId, Digest)> {
-        let mut queues = VecDeque::from_iter(self.queues.values().map(Queue::values));
+    /// The number and the member of the oldest in each queue, then of the second oldest in each, and so on. A submission
+    /// comes once for each queue that it is in.
+    pub(super) fn in_rotation(&self) -> impl Iterator<Item = (u64, MemberId)> {
+        let mut queues = VecDeque::from_iter(self.queues.values().map(Queue::iter));
         std::iter::from_fn(move || {
             while let Some(mut queue) = queues.pop_front() {
-                if let Some(&queued) = queue.next() {
+                if let Some((&number, &member)) = queue.next() {
                     queues.push_back(queue);
-                    return Some(queued);
+                    return Some((number, member));
                 }
             }
             None
         })
+    }
+}
+
+impl Pooled {
+    fn is(&self, submission: &Submission) -> bool {
+        self.submission.digest() == submission.digest()
     }
 }

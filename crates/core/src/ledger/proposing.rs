@@ -218,7 +218,8 @@ impl Ledger {
 
 /// A change that races with a ballot which could go in the same block waits, so that the ballot wins.
 fn loses_to_ballot(change: &SignedChange, draft: &Draft, intake: &Intake) -> bool {
-    draft.progress().stage() == Stage::Intake && intake.pool.any_of(change.body.member).is_some()
+    draft.progress().stage() == Stage::Intake
+        && !intake.pool.of_member(change.body.member).is_empty()
 }
 
 /// With this many statements waiting, a block is made at once. A block costs every node as much as dozens of statements do, and
@@ -282,12 +283,12 @@ impl Builder<'_> {
                 && !pool.was_relayed_here(&pooled.submission)
         };
         let (others, mut newest) = (self.entries.len(), Vec::new());
-        for (member, digest) in pool.in_rotation() {
+        for (number, member) in pool.in_rotation() {
             // In a rush most of the pool is in the blocks that are not final yet.
             if self.draft.has_unsettled_input(member) {
                 continue;
             }
-            let Some(pooled) = pool.get(digest) else { continue };
+            let Some(pooled) = pool.numbered(number, member) else { continue };
             if may_wait && is_on_its_way(pooled) {
                 newest.push(&pooled.submission);
             } else if self.add_submission(&pooled.submission).is_none() {

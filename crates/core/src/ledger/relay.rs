@@ -59,7 +59,7 @@ impl Relay {
         }
         let can_wait = |submission: &mut Submission| {
             // What a leader has proposed needs no relay, unless its block fails or was shown only to some.
-            if pool.get(submission.digest()).is_some_and(|pooled| pooled.was_proposed) {
+            if pool.get(submission).is_some_and(|pooled| pooled.was_proposed) {
                 return true;
             }
             // In a rush, second copies fill thin links. That slows receipts, and so yet more members ask again.

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parmix_crypto::{BatchId, Digest, MemberId};
 use parmix_protocol::{
-    Extension, Mix, Place, Roll, Round, SignedChange, Submission, chain::NodeId, store::StoreError,
+    Extension, Mix, Place, Roll, Round, SignedChange, Submission,
+    chain::{NodeId, ShortName},
+    store::StoreError,
 };
 
 use super::{Decision, Ledger, Snapshot};
@@ -97,15 +99,20 @@ impl LedgerView {
         last_ms.max(self.cutoff_ms())
     }
 
-    /// For each digest, the submission or large statement that waits here for a block, if one does.
+    /// For each digest, the large statement that waits here for a block, if one does.
     pub fn pooled(&self, digests: &[Digest]) -> Vec<Option<Bytes>> {
         let statements = self.0.statements.lock().named();
+        digests.iter().map(|digest| statements.get(digest).cloned()).collect()
+    }
+
+    /// For each name in the block with the digest `block`, the submission that waits here, if one does.
+    pub fn pooled_submissions(&self, names: &[ShortName], block: Digest) -> Vec<Option<Bytes>> {
         let pool = &self.0.intake.lock().pool;
-        let find = |&digest: &Digest| {
-            let submission = pool.get(digest).map(|pooled| pooled.submission.bytes());
-            submission.or_else(|| statements.get(&digest)).cloned()
+        let find = |&name: &ShortName| {
+            let mut rivals = pool.of_member(MemberId(name.key)).iter().map(|it| &it.submission);
+            rivals.find(|it| ShortName::new(name.key, it.digest(), block) == name)
         };
-        digests.iter().map(find).collect()
+        names.iter().map(|name| Some(find(name)?.bytes().clone())).collect()
     }
 
     /// The ciphertexts that the coin assigned to a batch.

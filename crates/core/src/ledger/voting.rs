@@ -80,9 +80,9 @@ impl Ledger {
     fn authenticate_proposed(&self, block: &Transition) -> Result<Progress, Verdict> {
         let (entries, after) = (block.entries(), block.progress());
         let unseen: Vec<&Entry> = {
-            let (statements, intake) = (self.statements.lock(), self.intake.lock());
-            let seen = |entry: &Entry| match entry {
-                Entry::Submission(submission) => intake.pool.contains(submission),
+            let (statements, mut intake) = (self.statements.lock(), self.intake.lock());
+            let mut seen = |entry: &Entry| match entry {
+                Entry::Submission(submission) => intake.pool.note_proposed(submission),
                 Entry::Statement(signed) => statements.contains(signed),
                 Entry::Change(change) => intake.changes.contains(change),
                 Entry::Opening(_)
@@ -96,6 +96,9 @@ impl Ledger {
             tracing::warn!(%error, "refusing a proposed block");
             return Err(Verdict::Reject);
         }
+        if unseen.is_empty() {
+            return Ok(after.clone());
+        }
         let (state, mut intake) = (self.state.read(), self.intake.lock());
         // What is pooled is never checked again, and a key that is not final may yet be replaced. That goes for
         // the encryption key and for members' keys.
@@ -107,8 +110,6 @@ impl Ledger {
             if key_is_final && state.refusal(submission).is_none() {
                 intake.pool.insert(QueueId::Block, submission);
             }
-        }
-        for submission in entries.iter().filter_map(Entry::submission) {
             intake.pool.note_proposed(submission);
         }
         Ok(after.clone())

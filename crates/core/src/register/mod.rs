@@ -29,12 +29,15 @@ use parking_lot::{Mutex, RwLock};
 use parmix_crypto::{BoxKey, Digest, RoundId, sign::SigningKey};
 use parmix_protocol::{
     BadBlock, Entry, Round,
-    chain::{Block, ChainError, NodeId, Section},
+    chain::{Block, ChainError, NodeId, Section, ShortName},
     register::{Register, RegisterState, Standing},
 };
 use tip::Splits;
 
-use crate::{Core, Now, ledger::ChangePool};
+use crate::{
+    Core, Now,
+    ledger::{ChangePool, LedgerView},
+};
 
 /// Makes the [`Core`] of a round whose chain has begun. It must not call the [`RegisterCore`].
 pub type CoreFactory = Box<dyn Fn(&Arc<Round>) -> io::Result<Arc<Core>> + Send + Sync>;
@@ -188,11 +191,24 @@ impl RegisterCore {
         self.board().cores.values().cloned().collect()
     }
 
-    /// [`LedgerView::pooled`](crate::ledger::LedgerView::pooled), over all live rounds.
+    /// [`LedgerView::pooled`], over all live rounds.
     pub fn pooled(&self, digests: &[Digest]) -> Vec<Option<Bytes>> {
-        let mut found = vec![None; digests.len()];
+        self.in_any_round(digests.len(), |ledger| ledger.pooled(digests))
+    }
+
+    /// [`LedgerView::pooled_submissions`], over all live rounds.
+    pub fn pooled_submissions(&self, names: &[ShortName], block: Digest) -> Vec<Option<Bytes>> {
+        self.in_any_round(names.len(), |ledger| ledger.pooled_submissions(names, block))
+    }
+
+    fn in_any_round(
+        &self,
+        count: usize,
+        find: impl Fn(LedgerView) -> Vec<Option<Bytes>>,
+    ) -> Vec<Option<Bytes>> {
+        let mut found = vec![None; count];
         for core in self.rounds() {
-            for (entry, pooled) in found.iter_mut().zip(core.ledger().pooled(digests)) {
+            for (entry, pooled) in found.iter_mut().zip(find(core.ledger())) {
                 *entry = entry.take().or(pooled);
             }
         }

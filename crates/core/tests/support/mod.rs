@@ -25,7 +25,7 @@ use parmix_core::{
 use parmix_crypto::Digest;
 use parmix_protocol::{
     BadBlock, Blob, Consent, Entry, ExtensionState, Roll, Signed, State, Submission,
-    chain::{Block, NodeId, Proposal, Verdict},
+    chain::{Block, NodeId, Proposal, ShortName, Verdict},
 };
 
 /// A core with its disk. It reads like its ledger.
@@ -90,7 +90,9 @@ impl Node {
     }
 
     pub fn is_pooled(&self, submission: &Submission) -> bool {
-        self.pooled(&[submission.digest()]) != [None]
+        let (key, block) =
+            (Submission::key_of(submission.bytes()).unwrap(), Digest::of(b"a block"));
+        self.pooled_submissions(&[ShortName::new(key, submission.digest(), block)], block) != [None]
     }
 
     pub fn propose(&self, clock_ms: u64) -> Proposal {

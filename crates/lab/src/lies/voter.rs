@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use parmix_board::{App, Proposal, Stored, Verdict, Work, lab::Outlet};
 use parmix_core::gossip::{Gossip, address, addressee};
 use parmix_crypto::Digest;
-use parmix_protocol::chain::{Block, Fork, Header, NodeId, join, split};
+use parmix_protocol::chain::{Block, Fork, Header, NodeId, ShortName, join, split};
 
 use super::Liar;
 
@@ -128,6 +128,10 @@ impl App for Voter {
 
     fn gossiped(&self, digests: &[Digest]) -> Vec<Option<Bytes>> {
         self.honest.gossiped(digests)
+    }
+
+    fn relayed(&self, names: &[ShortName], block: Digest) -> Vec<Option<Bytes>> {
+        self.honest.relayed(names, block)
     }
 
     fn verify(&self, pending: &[Arc<Block>], block: &Block, now_ms: u64) -> Verdict {

@@ -17,7 +17,7 @@ pub const MAX_BLOCK_BYTES: usize = 4 << 20;
 /// What a leader may always fill. It takes more only while views show that links and cores have time for that.
 pub const BASE_BLOCK_BYTES: usize = 1 << 20;
 /// A leader sends a block of up to this length whole, which spares the round trip that a missing entry costs. Ten copies of
-/// it take 26 ms at 100 Mbit/s. Of a longer one it sends the digests of the entries that gossip spreads.
+/// it take 26 ms at 100 Mbit/s. Of a longer one it sends only the names of the entries that gossip spreads.
 pub const WHOLE_BLOCK_BYTES: usize = 1 << 15;
 /// The most entries in a block. Entries of 60 bytes or more reach [`MAX_BLOCK_BYTES`] first.
 pub const MAX_BLOCK_ENTRIES: usize = 1 << 16;

@@ -11,6 +11,7 @@ mod page;
 mod proposal;
 mod section;
 mod short;
+mod short_name;
 mod tree;
 
 #[cfg(test)]
@@ -27,6 +28,7 @@ pub use page::read_page;
 pub use proposal::{Proposal, Verdict, Work};
 pub use section::{MARKER_BYTES, Section, chains_in, entries_of, join, split};
 pub use short::Extent;
+pub use short_name::ShortName;
 pub use tree::{Tree, root_of_path};
 
 /// Why a block or a proof about the board was refused.

@@ -18,8 +18,8 @@ use parmix_core::{
 };
 use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{
-    Round,
-    chain::{Block, Fork, NodeId, chains_in},
+    Round, Submission,
+    chain::{Block, Fork, NodeId, ShortName, chains_in},
     register::{Register, RegisterState, Standing},
 };
 use parmix_system::durable::write_durably;
@@ -302,6 +302,15 @@ impl App for BoardApp {
 
     fn gossiped(&self, digests: &[Digest]) -> Vec<Option<Bytes>> {
         self.core.get().map_or_else(|| vec![None; digests.len()], |core| core.pooled(digests))
+    }
+
+    fn key_of(&self, entry: &[u8]) -> Option<u32> {
+        Submission::key_of(entry)
+    }
+
+    fn relayed(&self, names: &[ShortName], block: Digest) -> Vec<Option<Bytes>> {
+        let find = |core: &Arc<RegisterCore>| core.pooled_submissions(names, block);
+        self.core.get().map_or_else(|| vec![None; names.len()], find)
     }
 
     fn verify(&self, pending: &[Arc<Block>], block: &Block, now_ms: u64) -> Verdict {
