@@ -25,6 +25,7 @@ Receipt = namedtuple("Receipt", "digest header finality")
 
 HEADER = struct.Struct("<QQ32sQI32s")
 DEAL, KEY, COIN, OFFER, VOUCH, ACCUSE, ABORT, CONFIRM, EXTEND, EXPOSE, REMIX, ARCHIVED, EARLY_COIN = range(13)
+PLEDGE = 14
 # The first byte of each kind of entry but a submission.
 STATEMENT, PAPER_MARK, CHANGE, ACT, MARKER, OPENING, INHERITED_MARK = 1, 3, 5, 7, 9, 11, 13
 CLOSE = bytes([ACT, 8])
@@ -186,6 +187,16 @@ class Offer:
     accepted_at: int = None
 
 
+@dataclass
+class Pledge:
+    """A server's word that it shuffles only this blob in a slot."""
+
+    task: Task
+    server: int
+    blob: str
+    position: int
+
+
 class Record:
     """The board, replayed only as far as the promises need. Proofs are for a verifier."""
 
@@ -200,7 +211,7 @@ class Record:
         self.keys = [VerifyKey(bytes.fromhex(node["key"])) for node in nodes]
         self.headers, self.inputs, self.offers, self.coin_times = [], [], [], []
         self.deals, self.announcements, self.confirmations, self.extensions = [], [], [], []
-        self.archived, self.early_coin_times = [], []
+        self.archived, self.early_coin_times, self.pledges = [], [], []
         self.planned_cutoff_ms = self.manifest["times"]["cutoff_ms"]
         # Offers that their author signed and another server posted; and submissions and changes, in the board's order.
         self.exposures, self.members_entries, self.remixes = [], [], []
@@ -320,6 +331,9 @@ class Record:
             self.offers.append(offer)
             self._offers[task, server, digest] = offer
             self._settle(offer)
+        elif tag == PLEDGE:
+            task = Task("shuffle", reader.number(4), reader.number(2))
+            self.pledges.append(Pledge(task, server, reader.take(32).hex(), self._position))
         elif tag == EXPOSE:
             author = reader.number(2)
             for _ in range(2):

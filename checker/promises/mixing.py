@@ -67,6 +67,22 @@ def an_honest_server_signs_one_shuffle_a_slot(run):
             yield f"server {server} signed two shuffles for batch {batch}, step {step}"
 
 
+@check("3")
+def the_board_gives_each_server_one_input_a_slot(run):
+    """A restored server knows nothing but the board, and would shuffle each input that it found there."""
+    if not run.record:
+        return
+    accepted, pledged = {offer.task: offer for offer in run.record.accepted("shuffle")}, set()
+    for pledge in run.record.pledges:
+        before = accepted.get(pledge.task._replace(step=pledge.task.step - 1))
+        if pledge.task in pledged or (before and before.accepted_at < pledge.position):
+            yield f"server {pledge.server} pledged an input for {pledge.task}, which had one already"
+        pledged.add(pledge.task)
+        has_offered = any((offer.task, offer.author) == (pledge.task, pledge.server) for offer in offers(run))
+        if has_offered and (not before or before.blobs[0] != pledge.blob):
+            yield f"server {pledge.server} offered {pledge.task} on another input than it had pledged"
+
+
 @check("6")
 def each_batch_passes_distinct_servers_in_each_phase(run):
     authors = defaultdict(list)

@@ -8,7 +8,7 @@ from pathlib import Path
 from blake3 import blake3
 from promises import answers, cutoff, embargo, faults, intake, mixing, opening, outcomes, outputs, regions, remixes
 from promises import secrecy, serving, status
-from promises.board import Consent, Exposure, Invalid, Remix, Statement, fields
+from promises.board import Consent, Exposure, Invalid, Pledge, Remix, Statement, fields
 from promises.outages import Outages
 from promises.tracks import tracks
 
@@ -317,6 +317,18 @@ def one_server_twice_in_a_phase(run):
 @caught_by(mixing.an_honest_server_signs_one_shuffle_a_slot, "small-crashes")
 def a_second_shuffle_after_a_restart(run):
     run.shuffles.append({**accepted(run, 0), "digest": "00" * 32, "accepted": False})
+
+
+@caught_by(mixing.the_board_gives_each_server_one_input_a_slot)
+def an_offer_against_a_pledge(run):
+    offer = next(offer for offer in run.record.accepted("shuffle") if offer.task.step == 1)
+    run.record.pledges = [Pledge(offer.task, offer.author, "00" * 32, 0)]
+
+
+@caught_by(mixing.the_board_gives_each_server_one_input_a_slot)
+def a_pledge_after_its_input(run):
+    offer = next(offer for offer in run.record.accepted("shuffle") if offer.task.step == 1)
+    run.record.pledges = [Pledge(offer.task, offer.author + 1, "00" * 32, offer.position)]
 
 
 @caught_by(mixing.nothing_is_opened_early)

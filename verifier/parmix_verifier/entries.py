@@ -255,6 +255,7 @@ _STATEMENTS = [
     ("Archived", [Reader.u64]),
     ("EarlyCoin", [Reader.bytes]),
     ("Speed", [Reader.u64, Reader.u32]),
+    ("Pledge", [lambda reader: Task("shuffle", reader.u32(), reader.u16()), Reader.digest]),
 ]
 
 

@@ -33,6 +33,7 @@ class Mix:
         self.blamed, self.earlier, self.attempt = blamed, earlier, len(earlier)
         self.tag, self.batches = track.tag(self.attempt), range(first_batch, first_batch + track.layout.batches)
         self.offers, self.accepted, self.is_released, self.split = {}, {}, False, split
+        self.pledges = {}
         if manifest.version >= 4 and len(self.batches) == 1:
             self.last_step = self.tolerate
         if split and not split.late:
@@ -126,6 +127,8 @@ class Mix:
         require(self._is_due(task), f"{task} is not due")
         if task.kind == "shuffle":
             require(s not in self._earlier_authors(task), "the server has shuffled this batch in this phase already")
+            server, pledged = self.pledges.get(task, (None, None))
+            require(s != server or pledged == self.input_blobs(task)[0].digest, "the server has pledged another input")
         try:
             standing = self._well_shaped(s, offer)
         except Refused:
@@ -133,6 +136,15 @@ class Mix:
             return
         self.offers[task, s] = standing
         self._settle(standing)
+
+    def pledge(self, s: int, task: Task, digest: bytes) -> None:
+        m = self.manifest
+        require(m.version >= 5 and m.servers >= 2 * m.tolerate + 2, "this round has no pledges")
+        require(task.step in self.steps[task.batch], f"there is no {task}")
+        require(task.step % (m.tolerate + 1) != 0, f"{task} begins a phase")
+        require(task._replace(step=task.step - 1) not in self.accepted, f"{task} has its input already")
+        require(task not in self.pledges, f"{task} has a pledge already")
+        self.pledges[task] = s, digest
 
     def _open_to(self, s, task, author, digest):
         require(s not in self.blamed and author not in self.blamed, "the server or the author is blamed")

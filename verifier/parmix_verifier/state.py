@@ -187,6 +187,7 @@ class State:
             "EarlyCoin": self._early_coin,
             "Speed": self._speed,
             "Offer": lambda s, offer: self.mix_of(offer.task).offer(s, offer),
+            "Pledge": lambda s, task, digest: self.mix_of(task).pledge(s, task, digest),
             "Vouch": lambda s, task, *rest: self.mix_of(task).vouch(s, task, *rest),
             "Accuse": lambda s, task, *rest: self.mix_of(task).accuse(s, task, *rest),
             "Abort": self._abort,

@@ -9,7 +9,7 @@ use std::{env, fs, path::Path};
 
 use hex::encode as hex;
 use parmix_conformance::{Parties, Plan, Play};
-use parmix_crypto::{BatchId, Digest, MemberId, ServerId};
+use parmix_crypto::{BatchId, Digest, MemberId, ServerId, Step};
 use parmix_protocol::{
     Attendance, Entry, GiveUp, Presence, Reason, Refusal, Round, Signed, Statement, Track,
     anonymity,
@@ -440,6 +440,7 @@ fn a_round() {
         ("Archived", Statement::Archived { end_height: 258 }),
         ("EarlyCoin", Statement::EarlyCoin(play.early_coin_share(4))),
         ("Speed", Statement::Speed { deadline_ms: 1_800_000_000_000, speed: 30_000 }),
+        ("Pledge", Statement::Pledge { batch: BatchId(2), step: Step(1), input: Digest::of(b"an output") }),
     ]
     .map(|(name, statement)| json!({"name": name, "server": 4, "entry": hex(play.says(4, statement))}));
 

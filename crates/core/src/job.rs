@@ -4,7 +4,7 @@ use std::io;
 
 use parmix_crypto::{BatchId, Digest, ServerId, Step};
 use parmix_protocol::{
-    Blob, Held, Mix, OfferId, Offered, Progress, Statement, Task, store::StoreError,
+    Blob, Held, Mix, Offer, OfferId, Offered, Progress, Statement, Task, store::StoreError,
 };
 
 use crate::scheduler::Duty;
@@ -31,13 +31,15 @@ pub enum Job {
     /// Make a shuffle's output, without its proof, and keep it in memory. If its input is the output of one shuffle,
     /// `input` names that, and it need not be accepted yet.
     Permute { batch: BatchId, step: Step, input: Option<Blob> },
-    /// Release that output, once its input is accepted, so that it travels while it is being proved.
+    /// Release that output, once the board has fixed its input, so that it travels while it is being proved.
     SendOutput { batch: BatchId, step: Step },
     /// Shuffle a batch at one step, or do what is left of that, and offer it.
     Shuffle { batch: BatchId, step: Step },
     /// Shuffle an output that is still being proved or checked, and keep the result in memory. If that
     /// output is accepted and `step` falls to this server, the step is then ready at once.
     ShuffleAhead { batch: BatchId, step: Step, input: Blob },
+    /// Pledge this server to an output that is not accepted yet, as its input at `step`.
+    Pledge { batch: BatchId, step: Step, input: Blob },
     /// Decode a shuffle's `output`, or else its input, while its proof is being made. That is half the work of checking it.
     Decode { task: Task, output: Option<Blob> },
     /// Find the hints of a part of `task`'s output, which phase two will read.
@@ -46,13 +48,22 @@ pub enum Job {
     Confirm(Digest),
     /// Give a decryption share.
     Share { batch: BatchId },
+    /// Make a share of a last shuffle's output that is not accepted yet, and keep it in memory.
+    ShareAhead { batch: BatchId, input: Blob },
     /// Combine these servers' shares, or accuse one of them.
     Combine { batch: BatchId, shares: Vec<ServerId> },
     /// Vouch for an offer, or accuse it.
     Check(OfferId),
+    /// Check or combine, as if these servers' authentic offers were on the board already.
+    Ahead { job: Box<Job>, offers: Vec<(ServerId, Offer)> },
 }
 
 impl Job {
+    pub(crate) fn ahead<'a>(job: Self, offers: impl IntoIterator<Item = &'a Offered>) -> Self {
+        let offers = offers.into_iter().map(|it| (it.id().author, it.offer().clone())).collect();
+        Self::Ahead { job: Box::new(job), offers }
+    }
+
     /// The duty that it serves. Jobs outside the mix serve none, since every server does them. Nor does
     /// [`Job::SendOutput`], without which the duty is still done.
     pub fn duty(&self) -> Option<Duty> {
@@ -63,6 +74,7 @@ impl Job {
             Self::Share { batch } => Duty::Do(Task::Share { batch }),
             Self::Combine { batch, .. } => Duty::Do(Task::Output { batch }),
             Self::Check(id) => Duty::Check(id),
+            Self::Ahead { ref job, .. } => return job.duty(),
             _ => return None,
         })
     }
@@ -70,7 +82,10 @@ impl Job {
     /// The task that it works towards, if it is part of the mix.
     pub fn task(&self) -> Option<Task> {
         match *self {
-            Self::SendOutput { batch, step } => Some(Task::Shuffle { batch, step }),
+            Self::SendOutput { batch, step } | Self::Pledge { batch, step, .. } => {
+                Some(Task::Shuffle { batch, step })
+            }
+            Self::ShareAhead { batch, .. } => Some(Task::Share { batch }),
             Self::Decode { task, .. } | Self::FindHints { task, .. } => Some(task),
             _ => self.duty().map(Duty::task),
         }

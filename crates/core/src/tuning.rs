@@ -179,6 +179,15 @@ pub mod small {
     pub const LOOK_FOR_LOSSES_MS: u64 = 1000;
 }
 
+/// How the steps of a lone batch overlap.
+pub mod chain {
+    /// From this many points on, servers outside the committee check its shuffles. A check of fewer takes about 10 ms, which
+    /// is not worth a further download of each output.
+    pub const MIN_POINTS_FOR_OTHER_CHECKERS: u64 = 1 << 12;
+    /// With no more inputs than this, assigning them twice takes far less time than a block.
+    pub const MAX_INPUTS_FOR_A_WAITING_COIN: u32 = 100_000;
+}
+
 /// When a server repeats something.
 pub mod repeat {
     /// A statement that has not reached the board is sent again after this long, since gossip can be lost.

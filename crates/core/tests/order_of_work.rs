@@ -161,9 +161,10 @@ fn a_lone_batch_is_decoded_and_shuffled_on_while_it_is_being_proved_but_nothing_
     let shuffling = [
         Job::Permute { batch, step, input: Some(input) },
         Job::ShuffleAhead { batch, step, input },
+        Job::Pledge { batch, step, input },
     ];
     let decoding = [None, Some(input)].map(|output| Job::Decode { task, output });
-    assert_eq!(of_successor, [shuffling, decoding.clone()].concat());
+    assert_eq!(of_successor, [&shuffling[..], &decoding].concat());
     assert_eq!(work_on_an_early_output(lone(), 3).0, decoding);
     assert_eq!(work_on_an_early_output(lone(), 4).0, []);
 }

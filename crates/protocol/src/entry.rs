@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use parmix_crypto::{Digest, Domain};
+use parmix_crypto::{BatchId, Digest, Domain, Step};
 
 use crate::{
     Extension, Invalid, Mark, Offer, OfferId, Remix, Round, Signable, Signed, SignedChange,
@@ -99,6 +99,15 @@ pub enum Statement {
         deadline_ms: u64,
         /// The KiB of batches that it can take through a phase in a second, as a member of their committees.
         speed: u32,
+    },
+    /// At this step it shuffles the blob with this digest, and no other. See [`Pledge`](crate::Pledge).
+    Pledge {
+        /// The batch.
+        batch: BatchId,
+        /// A step that follows another in its phase.
+        step: Step,
+        /// What it takes for the output of that other step.
+        input: Digest,
     },
 }
 

@@ -40,6 +40,12 @@ pub enum Invalid {
     OtherMix,
     #[error("server {server} already shuffled this batch in this phase, at step {step}")]
     ServerReused { server: ServerId, step: Step },
+    #[error("a pledge needs protocol version 5, and at least 2T + 2 servers")]
+    NoPledges,
+    #[error("the {0} takes no pledge: it follows no step of its phase, or its input is accepted")]
+    CannotPledge(Task),
+    #[error("{0} is pledged to another input")]
+    OtherPledge(OfferId),
     #[error("{0} is not on the board as named")]
     UnknownOffer(OfferId),
     #[error("{0} is accepted already")]

@@ -174,7 +174,7 @@ pub fn concat(parts: &[Bytes]) -> Bytes {
 }
 
 /// A server's result for a task.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Offer {
     /// The task.
     pub task: Task,

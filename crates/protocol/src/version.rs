@@ -21,6 +21,8 @@ pub const WORD_TAG: &str = "parmix v5 well";
 pub const WITH_LINEAGE: u32 = 5;
 /// The first version with weights, several majorities, a round's own electorate, a chair for one round, and proxies.
 pub const WITH_RULE_BOOKS: u32 = 5;
+/// The first version in which a server may pledge its input for a step.
+pub const WITH_PLEDGES: u32 = 5;
 
 /// What an issuer or a node signs to found a successor (spec 5.8).
 pub const ENDORSEMENT_TAG: &str = "parmix v5 endorsement";

@@ -37,6 +37,7 @@ pub fn cases() -> Vec<Case> {
         .chain(super::registered::forged())
         .chain(super::rulebook::forged())
         .chain(super::speeds::forged())
+        .chain(super::pledges::forged())
         .chain(super::divided::forged())
         .chain(super::early::forged())
         .chain(super::meetings::forged())

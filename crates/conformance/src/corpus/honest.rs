@@ -85,6 +85,7 @@ pub fn cases() -> Vec<Case> {
     cases.extend(super::registered::honest());
     cases.extend(super::rulebook::honest());
     cases.extend(super::speeds::honest());
+    cases.extend(super::pledges::honest());
     cases.extend(super::stored::honest());
     cases.extend(super::divided::honest());
     cases.extend(super::early::honest());

@@ -8,6 +8,7 @@ mod early;
 mod forged;
 mod honest;
 mod meetings;
+mod pledges;
 mod registered;
 mod remixed;
 mod rulebook;

@@ -148,6 +148,14 @@ impl Attempt {
         Statement::Vouch { id: self.id, offer, endorsement }
     }
 
+    /// A pledge of a shuffle's output, as the input of the next step.
+    pub fn pledge(&self) -> Statement {
+        let Some(Task::Shuffle { batch, step }) = self.id.task.next_step() else {
+            panic!("{} is no shuffle", self.id)
+        };
+        Statement::Pledge { batch, step, input: Digest::of_bulk(&self.blobs[0]) }
+    }
+
     /// An accusation of it.
     pub fn accusation(&self) -> Statement {
         Statement::Accuse { id: self.id, offer: self.offer().digest() }

@@ -27,10 +27,10 @@ use attending::Attending;
 pub(crate) use changes::ChangePool;
 use intake::Intake;
 use parking_lot::{Mutex, MutexGuard, RwLock};
-use parmix_crypto::{BatchId, RoundId};
+use parmix_crypto::{BatchId, RoundId, ServerId};
 use parmix_protocol::{
-    BadBlock, Entry, Invalid, Mix, Place, Progress, Reason, Roll, Round, Signed, State, Statement,
-    Submission, Transition,
+    BadBlock, Entry, Invalid, Mix, Offer, Place, Progress, Reason, Roll, Round, Signed, State,
+    Statement, Submission, Transition,
     chain::{Block, NodeId},
 };
 pub use pool::Quotas;
@@ -147,6 +147,30 @@ impl Ledger {
             }
         }
         draft?.progress().mix().cloned()
+    }
+
+    /// The final state with the shares of the coin that wait for a block, if they open it.
+    pub(crate) fn with_waiting_coin(&self) -> Option<Progress> {
+        let (state, statements) = (self.state.read(), self.statements.lock());
+        let shares = statements.valid().map(|waiting| &waiting.entry).filter(|entry| {
+            matches!(entry, Entry::Statement(Signed { body: Statement::Coin(_), .. }))
+        });
+        let (shares, progress) = (Vec::from_iter(shares), state.progress());
+        let on_board = self.round.servers().filter(|&server| progress.has_coin_share(server));
+        if shares.len() + on_board.count() < self.round.threshold() {
+            return None;
+        }
+        let mut draft = state.draft();
+        for share in shares {
+            // Those after the first T+1 are refused.
+            let _ = draft.apply(share);
+        }
+        draft.progress().sealed_mix().is_some().then(|| draft.progress().clone())
+    }
+
+    /// The offers that wait for a block, valid yet or not, each with its author.
+    pub(crate) fn waiting_offers(&self) -> Vec<(ServerId, Offer)> {
+        self.statements.lock().offers().map(|(author, offer)| (author, offer.clone())).collect()
     }
 
     /// What the final state says of a submission. `None` means that it may yet become an input.

@@ -191,7 +191,7 @@ impl Ledger {
             let entry = Entry::parse(&self.round, copy.clone()).ok()?;
             block.add(&entry, copy).filter(|&is_valid| is_valid)?;
         }
-        for waiting in statements.all() {
+        for waiting in statements.in_order() {
             block.add(&waiting.entry, &waiting.bytes);
         }
         // The cutoff is the one that this block's statements leave on the board (spec: Ballots and changes).

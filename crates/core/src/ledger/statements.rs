@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use parmix_crypto::{Digest, ServerId};
-use parmix_protocol::{CONSENT_LIFE_MS, Draft, Entry, Invalid, Signed, State, Statement};
+use parmix_protocol::{
+    CONSENT_LIFE_MS, Draft, Entry, Invalid, Offer, Signed, State, Statement, Task,
+};
 
 use super::sightings::Sightings;
 
@@ -96,6 +98,32 @@ impl StatementPool {
     /// not final yet.
     pub(super) fn all(&self) -> impl Iterator<Item = &Waiting> {
         self.queues.values().flatten()
+    }
+
+    /// The same, in an order in which one block can take a shuffle, its vouches, and then the next step's.
+    pub(super) fn in_order(&self) -> Vec<&Waiting> {
+        let mut all = Vec::from_iter(self.all());
+        all.sort_by_key(|waiting| {
+            let Entry::Statement(signed) = &waiting.entry else { return None };
+            let (task, is_verdict) = match &signed.body {
+                Statement::Offer(offer) => (offer.task, false),
+                Statement::Vouch { id, .. } | Statement::Accuse { id, .. } => (id.task, true),
+                _ => return None,
+            };
+            let Task::Shuffle { step, .. } = task else { return None };
+            Some((step, is_verdict))
+        });
+        all
+    }
+
+    /// Every waiting offer, with its author.
+    pub(super) fn offers(&self) -> impl Iterator<Item = (ServerId, &Offer)> {
+        self.all().filter_map(|waiting| match &waiting.entry {
+            Entry::Statement(Signed { server, body: Statement::Offer(offer), .. }) => {
+                Some((*server, offer))
+            }
+            _ => None,
+        })
     }
 }
 

@@ -9,19 +9,21 @@ use parmix_protocol::{Blob, Mix, OfferId, Progress, Statement, Task};
 use super::Mixer;
 use crate::{
     job::{Job, MAX_DRAFTS},
-    scheduler::{Duty, follows_on, is_small_batch, is_spare},
+    scheduler::{Duty, follows_on, is_chained, is_small_batch, is_spare},
 };
 
 impl Mixer {
     /// Shuffles of outputs that are not accepted yet, and whose next step will be this server's.
     pub(super) fn shuffles_ahead(&self, progress: &Progress, mix: &Mix) -> Vec<Job> {
+        if is_chained(progress, mix) {
+            return Vec::new();
+        }
         let being_checked = mix.unsettled_offers().filter(|offered| {
             offered.accusers().is_empty() && self.scheduler.is_open(Duty::Check(offered.id()))
         });
         let being_checked =
             being_checked.filter_map(|it| Some((it.id(), *it.offer().blobs.first()?)));
-        let being_proved =
-            self.being_made(self.running.allows_pairs || are_committees_idle(progress, mix));
+        let being_proved = self.being_made(self.running.allows_pairs);
         let being_proved = being_proved.filter_map(|id| Some((id, self.early_output(id)?)));
         let mut jobs = Vec::new();
         for (id @ OfferId { task, .. }, input) in being_checked.chain(being_proved) {
@@ -47,20 +49,6 @@ impl Mixer {
             (!self.has_begun(mix, job), is_spare(job), job.duty().map(Duty::step))
         });
         jobs.truncate(MAX_DRAFTS - usize::from(!self.running.allows_pairs));
-        jobs
-    }
-
-    /// The part of its coming checks that this server can do while their shuffles are being made.
-    pub(super) fn decodings(&self, progress: &Progress, mix: &Mix) -> Vec<Job> {
-        let mut jobs = Vec::new();
-        for id @ OfferId { task, .. } in self.being_made(are_committees_idle(progress, mix)) {
-            if is_spare(mix, task) || self.place_among_checkers(progress, id).is_none() {
-                continue;
-            }
-            // Any later input was decoded when it was checked.
-            jobs.extend((!follows_on(mix, task)).then_some(Job::Decode { task, output: None }));
-            jobs.extend(self.early_output(id).map(|blob| Job::Decode { task, output: Some(blob) }));
-        }
         jobs
     }
 
@@ -111,14 +99,6 @@ impl Mixer {
         });
         wanted.map(|&id| Job::Check(id)).collect()
     }
-}
-
-/// Whether there are so few batches that their committees have nothing else to do.
-///
-/// An early output is not signed, so its author can make others work in vain. That must cost only idle time.
-fn are_committees_idle(progress: &Progress, mix: &Mix) -> bool {
-    let seats = mix.batch_count() * usize::from(mix.phase_steps());
-    !mix.is_early() && seats <= progress.round().server_count()
 }
 
 /// Of these checks, each author's with the lowest step. Junk that nobody can judge would otherwise all be downloaded.

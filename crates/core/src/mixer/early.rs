@@ -51,17 +51,21 @@ fn permutation_for(mix: &Mix, job: &Job) -> Option<Job> {
     Some(Job::Permute { batch, step, input })
 }
 
-/// The outputs that other servers have sent ahead, for the shuffles that are due.
+/// The outputs that other servers have sent ahead, for the shuffles that are due or pledged.
 #[derive(Default)]
 pub(super) struct EarlyOutputs(BTreeMap<OfferId, Vec<Held>>);
 
 impl EarlyOutputs {
     pub(super) fn update(&mut self, mix: &Mix, contact: &Contact) {
-        self.0.retain(|id, _| mix.is_due(id.task));
+        let is_wanted = |id: OfferId| {
+            let is_pledged = mix.pledge(id.task).is_some_and(|pledge| pledge.server == id.author);
+            mix.is_due(id.task) || (is_pledged && mix.accepted_offer(id.task).is_none())
+        };
+        self.0.retain(|&id, _| is_wanted(id));
         for (&author, latest) in &contact.early_outputs {
             for early in latest {
-                let task = early.task;
-                if !matches!(task, Task::Shuffle { .. }) || !mix.is_due(task) {
+                let (task, id) = (early.task, OfferId { task: early.task, author });
+                if !matches!(task, Task::Shuffle { .. }) || !is_wanted(id) {
                     continue;
                 }
                 // A false announcement must cost the checkers no more than one download of the usual size. So
@@ -75,7 +79,6 @@ impl EarlyOutputs {
                     .eq(lens.into_iter().map(|len| len as u64))
                 {
                     let held = |&blob| Held { blob, task, holders: vec![author] };
-                    let id = OfferId { task, author };
                     self.0.entry(id).or_insert_with(|| early.blobs.iter().map(held).collect());
                 }
             }

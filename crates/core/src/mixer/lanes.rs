@@ -59,6 +59,7 @@ impl Mixer {
     fn lane(&self, mix: &Mix, job: &Job) -> Lane {
         match job.duty().filter(|_| !self.is_ready(mix, job)) {
             None if matches!(job, Job::Decode { .. }) => Lane::Whole(Queue::Checking),
+            None if matches!(job, Job::ShareAhead { .. }) => Lane::Whole(Queue::Making),
             None if matches!(job, Job::FindHints { .. }) => Lane::Spare,
             None => Lane::Short,
             Some(duty) if is_spare(mix, duty.task()) => Lane::Spare,

@@ -4,6 +4,7 @@
 //! be remembered across a crash, and a message that is lost is simply wanted again.
 
 mod ahead;
+mod chain;
 mod early;
 mod fetching;
 mod lanes;
@@ -55,6 +56,7 @@ pub struct Plan {
 }
 
 /// The outcome of a job.
+#[derive(Clone)]
 struct Done {
     statements: Vec<Statement>,
     posted_ms: Option<u64>,
@@ -83,6 +85,7 @@ pub struct Mixer {
     fetching: Vec<Held>,
     running: Running,
     expected: Option<Mix>,
+    foreseen: chain::Foreseen,
     done: BTreeMap<Job, Done>,
     /// This server's early outputs that the others have not been told of.
     untold: Vec<EarlyOutput>,
@@ -112,6 +115,7 @@ impl Mixer {
             fetching: Vec::new(),
             running: Running::default(),
             expected: None,
+            foreseen: chain::Foreseen::default(),
             done: BTreeMap::new(),
             untold: Vec::new(),
             early_outputs: EarlyOutputs::default(),
@@ -149,6 +153,7 @@ impl Mixer {
             if let Some(mix) = progress.mix() {
                 self.running.promote(mix);
                 self.early_outputs.update(mix, contact);
+                let chains = self.chains(progress, mix, &mut plan);
                 plan.fetch.extend(self.wanted(
                     progress,
                     mix,
@@ -163,7 +168,7 @@ impl Mixer {
                 let duties = self.duties(progress, mix, &mut plan);
                 let ahead = self.shuffles_ahead(progress, mix);
                 jobs.extend(self.in_parts(mix, [duties, beaten, ahead].concat()));
-                jobs.extend(self.decodings(progress, mix));
+                jobs.extend(chains);
                 early_parts = self.early_parts(progress, mix);
                 jobs.extend(self.hint_findings(&early_parts));
             }
@@ -311,7 +316,8 @@ impl Mixer {
         if keygen.keys().is_some() && progress.key().is_none() {
             jobs.push(Job::AnnounceKey);
         }
-        if to_mix && progress.sealed_mix().is_none() && !progress.has_coin_share(*me) {
+        let lacks_share = progress.sealed_mix().is_none() && !progress.has_coin_share(*me);
+        if to_mix && (lacks_share || self.is_coin_foreseen()) {
             jobs.push(Job::Coin);
         }
         if progress.early_coin_due(*me).is_some() {

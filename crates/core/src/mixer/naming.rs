@@ -21,7 +21,8 @@ impl Mixer {
             self.scheduler.pending().filter_map(|(duty, ..)| checked_output(duty));
         if mine.iter().any(is_vouch)
             && (mine.iter().copied().filter_map(checked_output).any(is_unchecked_rival)
-                || being_judged.any(is_false))
+                || being_judged.any(is_false)
+                || self.awaits_a_rival(mix))
             && self.scheduler_ms < *self.held_vouches_ms.get_or_insert(self.scheduler_ms) + FLOOR_MS
         {
             mine.retain(|duty| !is_vouch(duty));

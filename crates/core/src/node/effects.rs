@@ -34,7 +34,7 @@ pub struct Effects {
 /// A server's part in the mix, as of one moment.
 #[must_use = "the driver must carry these out"]
 pub struct Assignments {
-    /// The final state that the jobs are to be done on.
+    /// The final state that the jobs are to be done on. It may have the coin, which follows from the seal, a block early.
     pub progress: Arc<Progress>,
     /// Jobs to start, each to be reported to [`Core::finished`](super::Core::finished).
     pub start: Vec<(Job, Lane)>,

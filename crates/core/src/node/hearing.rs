@@ -80,7 +80,8 @@ impl Core {
     ) -> bool {
         let are_authentic = self.ledger.hear_statements(from, &all);
         if are_authentic {
-            effects.review_plan |= all.iter().any(|it| matches!(it.body, Statement::Offer(_)));
+            effects.review_plan |=
+                all.iter().any(|it| matches!(it.body, Statement::Offer(_) | Statement::Coin(_)));
             effects.statements.extend(all);
             effects.wake_board = true;
         }

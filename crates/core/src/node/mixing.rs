@@ -48,8 +48,10 @@ impl Core {
             return Assignments { progress, start, fetch, probes, effects };
         };
         let mut mixer = mixer.lock();
-        let progress = self.ledger.snapshot().progress;
+        let last = self.ledger.snapshot().progress;
+        let progress = mixer.foresee_coin(last, || self.ledger.with_waiting_coin());
         mixer.expect(self.ledger.expected_mix());
+        mixer.foresee(&progress, || self.ledger.waiting_offers());
         let Plan { fetch, start, post, early_outputs, appeal, missing, probes } =
             mixer.poll(&progress, contact, now.steady_ms());
         drop(mixer);

@@ -181,7 +181,7 @@ impl StrayShares {
 
 /// The servers that have shuffled a task's batch in the task's phase, and how many are still to come after
 /// the task.
-pub(super) fn committee(mix: &Mix, task: Task) -> (Vec<ServerId>, usize) {
+pub(crate) fn committee(mix: &Mix, task: Task) -> (Vec<ServerId>, usize) {
     let step = last_step_by(mix, task);
     let first = step - step % mix.phase_steps();
     let shuffles = (first..=step).map(|k| Task::Shuffle { batch: task.batch(), step: Step(k) });

@@ -20,6 +20,7 @@
 //! lengths. Servers that have been slow are *demoted* to the end of every order (`demotions.rs`).
 
 mod call;
+mod chain;
 mod demotions;
 mod duty;
 mod group;
@@ -34,9 +35,11 @@ mod window;
 use std::collections::{BTreeMap, BTreeSet};
 
 use call::{Call, CallState, Calls};
+pub(crate) use chain::is_chained;
 use demotions::Demotions;
+pub(crate) use duty::committee;
 pub use duty::{Duty, Queue};
-use duty::{StrayShares, beaten_shuffles, committee, needed, open_duties};
+use duty::{StrayShares, beaten_shuffles, needed, open_duties};
 pub use group::{Group, current};
 pub(crate) use group::{is_small_batch, is_spare};
 use order::Order;
@@ -204,6 +207,7 @@ impl Scheduler {
             committee.extend(next.into_iter().take(to_come));
             servers.sort_by_key(|server| !committee.contains(server));
         }
+        self.order_in_chain(progress, duty, &mut servers);
         servers.sort_by_key(|&server| self.is_demoted(server, duty));
         servers
     }

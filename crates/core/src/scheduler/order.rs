@@ -54,6 +54,11 @@ impl Order {
         self.in_phase_one.len() < before
     }
 
+    /// The route of a task's batch in the task's phase.
+    pub(super) fn route(&self, mix: &Mix, task: Task) -> &[ServerId] {
+        self.routes.of(mix, task)
+    }
+
     /// Every server that may do a duty, in the order in which they are called.
     pub(super) fn eligible(&self, progress: &Progress, duty: Duty) -> Vec<ServerId> {
         let Some(mix) = progress.mix() else { return Vec::new() };

@@ -5,6 +5,7 @@
 
 pub(crate) mod one_confirmation;
 mod one_shuffle;
+mod sharing;
 mod shuffling;
 
 use std::{
@@ -26,7 +27,7 @@ use parmix_protocol::{
     TaskInput, concat, plaintexts::pack,
 };
 
-use self::{one_shuffle::Gate, shuffling::Draft};
+use self::{one_shuffle::Gate, sharing::HeldBack, shuffling::Draft};
 use crate::{
     disk::Disk,
     job::{Job, JobError, MAX_DRAFTS, MAX_DRAFTS_IN_PAIRS, Outcome, Worker},
@@ -47,6 +48,7 @@ pub struct Honest {
     drafts: Mutex<VecDeque<Arc<Draft>>>,
     max_drafts: AtomicUsize,
     gate: Gate,
+    held_back: HeldBack,
 }
 
 impl Worker for Honest {
@@ -72,6 +74,9 @@ impl Worker for Honest {
             Job::ShuffleAhead { batch, step, input } => {
                 return self.shuffle_ahead(mix?, (batch, step), input).map(|()| Outcome::default());
             }
+            Job::Pledge { batch, step, input } => {
+                Statement::Pledge { batch, step, input: input.digest }
+            }
             Job::Decode { task, output } => {
                 return self.decode(mix?, task, output).map(|()| Outcome::default());
             }
@@ -84,10 +89,19 @@ impl Worker for Honest {
                 one_confirmation::confirm(self.disk.as_ref(), progress.round().id(), mix?, digest)?
             }
             Job::Share { batch } => self.share(progress, accepted(progress, batch)?)?,
-            Job::Combine { batch, ref shares } => {
-                self.combine(progress, accepted(progress, batch)?, shares)?
+            Job::ShareAhead { batch, input } => {
+                return self.share_ahead(progress, mix?, batch, input).map(|()| Outcome::default());
             }
-            Job::Check(id) => self.check(progress, mix?, id)?,
+            Job::Combine { .. } | Job::Check(_) => {
+                let mix = mix?;
+                self.judge(job, progress, mix, |id| mix.offer(id))?
+            }
+            Job::Ahead { ref job, ref offers } => {
+                let mix = mix?;
+                let offers =
+                    Vec::from_iter(offers.iter().flat_map(|(by, it)| mix.foresee(*by, it)));
+                self.judge(job, progress, mix, |id| offers.iter().find(|it| it.id() == id))?
+            }
         };
         Ok(vec![statement].into())
     }
@@ -106,6 +120,7 @@ impl Honest {
             ledger,
             gate: Gate::new(disk.clone()),
             disk,
+            held_back: HeldBack::default(),
             deal: OnceLock::new(),
             key_share: OnceLock::new(),
             drafts: Mutex::default(),
@@ -173,25 +188,34 @@ impl Honest {
         self.load(progress.mix().ok_or(JobError::NotDue)?, accepted.source())
     }
 
-    fn share(&self, progress: &Progress, accepted: AcceptedMix<'_>) -> Result<Statement, JobError> {
-        let (batch, rows) = (accepted.batch(), self.final_batch(progress, accepted)?);
-        let share =
-            decrypt::share(accepted.track().keys(), self.key_share(progress)?, batch, &rows)?;
-        Ok(Statement::Offer(new_offer(progress, Task::Share { batch }, self.store(&share)?)?))
+    /// Does a job that reads other servers' offers, which it looks up with `offer`.
+    fn judge<'a>(
+        &self,
+        job: &Job,
+        progress: &Progress,
+        mix: &Mix,
+        offer: impl Fn(OfferId) -> Option<&'a Offered>,
+    ) -> Result<Statement, JobError> {
+        let offer = |id| offer(id).ok_or(JobError::NotDue);
+        match *job {
+            Job::Check(id) => self.check(progress, mix, offer(id)?),
+            Job::Combine { batch, ref shares } => {
+                let share_of = |author| offer(OfferId { task: Task::Share { batch }, author });
+                self.combine(progress, accepted(progress, batch)?, shares, share_of)
+            }
+            _ => Err(JobError::NotDue),
+        }
     }
 
-    fn combine(
+    fn combine<'a>(
         &self,
         progress: &Progress,
         accepted: AcceptedMix<'_>,
         servers: &[ServerId],
+        share_of: impl Fn(ServerId) -> Result<&'a Offered, JobError>,
     ) -> Result<Statement, JobError> {
         let (batch, keys) = (accepted.batch(), accepted.track().keys());
         let rows = self.final_batch(progress, accepted)?;
-        let share_of = |author| {
-            let id = OfferId { task: Task::Share { batch }, author };
-            progress.mix().and_then(|mix| mix.offer(id)).ok_or(JobError::NotDue)
-        };
         let blobs =
             servers.iter().map(|&server| Ok(concat(&self.read(&share_of(server)?.held())?)));
         let blobs = blobs.collect::<Result<Vec<_>, JobError>>()?;
@@ -208,9 +232,14 @@ impl Honest {
         Ok(Statement::Offer(Offer { claim: claim.to_bytes(), endorsement, ..offer }))
     }
 
-    fn check(&self, progress: &Progress, mix: &Mix, id: OfferId) -> Result<Statement, JobError> {
-        let offered = mix.offer(id).ok_or(JobError::NotDue)?;
-        let (input, blobs) = (self.load(mix, mix.source(id.task))?, self.read(&offered.held())?);
+    fn check(
+        &self,
+        progress: &Progress,
+        mix: &Mix,
+        offered: &Offered,
+    ) -> Result<Statement, JobError> {
+        let id = offered.id();
+        let (input, blobs) = (self.load(mix, mix.source_for(id))?, self.read(&offered.held())?);
         let endorsement = if let Task::Output { batch } = id.task {
             let [packed, tally] = blobs.as_slice() else { return Ok(accuse(offered)) };
             let track = accepted(progress, batch)?.track();

@@ -1,8 +1,8 @@
 //! The one-shuffle rule: a server releases at most one shuffle for each batch and step.
 //!
 //! Two defences stand behind each other. A shuffle is a pure function of the round secret, the slot
-//! and an input that is final on the board, so doing it again gives the same bytes, even after the
-//! loss of every disk. And in case that ever fails, a digest is journalled before a byte of the
+//! and the one input that the final board gives that slot ([`Mix::source_for`]), so doing it again gives the same
+//! bytes, even after the loss of every disk. And in case that ever fails, a digest is journalled before a byte of the
 //! shuffle can leave, and no other is released.
 //!
 //! The output may leave before its proof is made, so each of the two has an entry in the journal.
@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use parmix_crypto::{Digest, hints, shuffle::Slot};
-use parmix_protocol::{Blob, Mix, Offer, Task};
+use parmix_protocol::{Blob, Mix, Offer, OfferId, Task};
 
 use crate::{
     disk::{Disk, Release},
@@ -55,13 +55,14 @@ impl Gate {
     pub(super) fn release(
         &self,
         mix: &Mix,
-        slot @ &Slot { batch, step, .. }: &Slot,
+        slot @ &Slot { batch, step, server, .. }: &Slot,
         output: &[u8],
         proof: &[u8],
     ) -> Result<Offer, JobError> {
         let (mut blobs, proof_blob) = (self.release_output(mix, slot, output)?, Blob::of(proof));
         blobs.push(proof_blob);
-        let offer = mix.new_offer(Task::Shuffle { batch, step }, blobs).ok_or(JobError::NotDue)?;
+        let id = OfferId { task: Task::Shuffle { batch, step }, author: server };
+        let offer = mix.offer_by(id, blobs).ok_or(JobError::NotDue)?;
         // Two proofs of one output could give away its permutation.
         self.fix(Release::Offer(batch, step), offer.digest())?;
         self.disk.write(proof_blob, proof)?;

@@ -6,7 +6,7 @@ use parmix_crypto::{
     BatchId, Step,
     shuffle::{self, Permuted, Slot},
 };
-use parmix_protocol::{Blob, Held, Mix, Offer, Task, TaskInput};
+use parmix_protocol::{Blob, Held, Mix, Offer, OfferId, Task, TaskInput};
 
 use super::Honest;
 use crate::{
@@ -42,7 +42,7 @@ impl Honest {
     ) -> Result<(), JobError> {
         let source = match input {
             Some(input) => stored(input, Task::Shuffle { batch, step }),
-            None => final_input(mix, batch, step)?,
+            None => final_input(mix, self.slot(batch, step))?,
         };
         ignore_false_input(self.draft(mix, self.slot(batch, step), source).map(drop))
     }
@@ -79,7 +79,7 @@ impl Honest {
         step: Step,
     ) -> Result<Outcome, JobError> {
         let slot = self.slot(batch, step);
-        let Some(draft) = self.kept_draft(slot, &final_input(mix, batch, step)?) else {
+        let Some(draft) = self.kept_draft(slot, &final_input(mix, slot)?) else {
             return Ok(Outcome::default());
         };
         let sent = self.gate.release_output(mix, &slot, draft.permuted.output())?;
@@ -89,7 +89,7 @@ impl Honest {
     /// Does whatever is left of a shuffle, and releases it.
     pub(super) fn shuffle(&self, mix: &Mix, batch: BatchId, step: Step) -> Result<Offer, JobError> {
         let slot = self.slot(batch, step);
-        let draft = self.draft(mix, slot, final_input(mix, batch, step)?)?;
+        let draft = self.draft(mix, slot, final_input(mix, slot)?)?;
         let offer = self.gate.release(mix, &slot, draft.permuted.output(), draft.proof()?);
         self.drafts.lock().retain(|draft| draft.slot != slot);
         offer
@@ -125,12 +125,14 @@ impl Honest {
     }
 }
 
-fn final_input(mix: &Mix, batch: BatchId, step: Step) -> Result<TaskInput, JobError> {
-    mix.source(Task::Shuffle { batch, step }).ok_or(JobError::NotDue)
+/// The one input that the final board gives this slot: the accepted one, or the one that its server has pledged itself to.
+fn final_input(mix: &Mix, Slot { batch, step, server, .. }: Slot) -> Result<TaskInput, JobError> {
+    let id = OfferId { task: Task::Shuffle { batch, step }, author: server };
+    mix.source_for(id).ok_or(JobError::NotDue)
 }
 
 /// A blob that this server has fetched, and that the board may never name.
-fn stored(blob: Blob, task: Task) -> TaskInput {
+pub(super) fn stored(blob: Blob, task: Task) -> TaskInput {
     TaskInput::Blobs(vec![Held { blob, task, holders: Vec::new() }])
 }
 

@@ -308,6 +308,9 @@ impl Judge {
                 }
                 return;
             }
+            Statement::Pledge { batch, step, .. } => {
+                return self.shuffles.pledge(server, (batch.0, step.0), &mut self.found);
+            }
             Statement::Abort(_) => {
                 let what = "a request to abort came after the last shuffle";
                 self.found.note_if(self.shuffles.questions_were_mixed(), 2, what, case);

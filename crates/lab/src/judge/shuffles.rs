@@ -42,6 +42,8 @@ pub struct Shuffles {
     released: BTreeSet<u32>,
     offers: BTreeMap<OfferId, SeenOffer>,
     accepted: BTreeMap<Slot, OfferId>,
+    /// The server that has pledged its input for each slot.
+    pledges: BTreeMap<Slot, ServerId>,
     /// The first digest that each server was seen to sign for each shuffle, on the board or off it.
     signed: BTreeMap<OfferId, Digest>,
     /// What honest nodes have said is accepted.
@@ -232,6 +234,22 @@ impl Shuffles {
         let what = "an honest server offered two shuffles for one slot";
         found.note_if(is_second && terms.is_honest(id.author), 3, what, id);
         is_second
+    }
+
+    /// Notes a pledge from the board.
+    pub(super) fn pledge(&mut self, server: ServerId, slot: Slot, found: &mut Findings) {
+        let is_second = self.pledges.insert(slot, server).is_some() || self.has_input(slot);
+        found.note_if(is_second, 3, "a slot was given a second input", server);
+    }
+
+    /// The server that has pledged its input for each slot that has a pledge.
+    pub fn pledges(&self) -> &BTreeMap<Slot, ServerId> {
+        &self.pledges
+    }
+
+    /// Whether the board has fixed the input of `server` for a slot, by its pledge or by acceptance.
+    pub fn has_input_for(&self, server: ServerId, slot: Slot) -> bool {
+        self.has_input(slot) || self.pledges.get(&slot) == Some(&server)
     }
 
     /// Notes an offer from the board. Returns whether that got a shuffle accepted.

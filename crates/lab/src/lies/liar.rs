@@ -105,6 +105,15 @@ impl Worker for Liar {
                 let offered = progress.mix().and_then(|mix| mix.offer(id));
                 self.prejudge(offered.ok_or(JobError::NotDue)?, progress).map(|it| Ok(vec![it]))
             }
+            Job::Ahead { ref job, ref offers } => match (job.as_ref(), offers.as_slice()) {
+                (Job::Check(_), [(author, offer)]) => {
+                    let offered = progress.mix().and_then(|mix| mix.foresee(*author, offer));
+                    self.prejudge(&offered.ok_or(JobError::NotDue)?, progress)
+                        .map(|it| Ok(vec![it]))
+                }
+                // An honest output ahead would leave it no turn for a false one.
+                _ => Some(Ok(Vec::new())),
+            },
             _ => self.first(progress, |lie| lie.does(self, job, progress).transpose()),
         };
         let Outcome { mut statements, sent } = match lie {

@@ -7,7 +7,7 @@ use parmix_crypto::{
     Error, PublicKey, hazmat,
     shuffle::{self, Shuffled, Slot},
 };
-use parmix_protocol::{Mix, MixTrack, Progress, Statement, Task};
+use parmix_protocol::{Mix, MixTrack, OfferId, Progress, Statement, Task};
 
 use super::{Liar, Lie, Said};
 
@@ -40,7 +40,8 @@ impl<'a> Cheat<'a> {
             return Ok(None);
         };
         let slot = Slot { round: liar.round().id(), batch, step, server: liar.me };
-        Ok(Some(Self { liar, slot, input: liar.load(mix, Task::Shuffle { batch, step })?, mix }))
+        let id = OfferId { task: Task::Shuffle { batch, step }, author: liar.me };
+        Ok(Some(Self { liar, slot, input: liar.honest.load(mix, mix.source_for(id))?, mix }))
     }
 
     pub fn track(&self) -> &MixTrack {
@@ -82,6 +83,7 @@ impl<'a> Cheat<'a> {
         let cut = |len: usize| rest.split_off(..len.min(rest.len())).unwrap_or_default();
         let parts = lens.into_iter().map(cut).chain([shuffled.proof.as_slice()]);
         let blobs = parts.map(|part| self.liar.store(part)).collect::<Result<_, _>>()?;
-        Ok(Statement::Offer(self.mix.new_offer(task, blobs).ok_or(JobError::NotDue)?))
+        let id = OfferId { task, author: self.liar.me };
+        Ok(Statement::Offer(self.mix.offer_by(id, blobs).ok_or(JobError::NotDue)?))
     }
 }

@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use parmix_core::peers::EarlyOutput;
+use parmix_core::{job::Job, peers::EarlyOutput};
 use parmix_crypto::{Digest, MemberId, ServerId, decrypt};
 use parmix_lab::judge::{Judge, MixChange, RoundOutcome, Slot, Terms, Valid, fingerprint, slot};
 use parmix_protocol::{
@@ -85,6 +85,15 @@ impl Watch {
     pub fn authors(&self) -> BTreeMap<Slot, usize> {
         let accepted = self.judge.shuffles().accepted();
         accepted.iter().map(|(&slot, id)| (slot, id.author.index())).collect()
+    }
+
+    pub fn pledges(&self) -> BTreeMap<Slot, usize> {
+        self.judge
+            .shuffles()
+            .pledges()
+            .iter()
+            .map(|(&slot, server)| (slot, server.index()))
+            .collect()
     }
 
     fn phase_steps(&self) -> u16 {
@@ -235,7 +244,7 @@ impl Watch {
         }
     }
 
-    /// Even part of a second shuffle is one too many, and so is any part before the input is accepted.
+    /// Even part of a second shuffle is one too many, and so is any part before the board has fixed its input.
     fn release(
         &mut self,
         node: usize,
@@ -244,8 +253,8 @@ impl Watch {
         proof: &[Blob],
     ) {
         let shuffles = self.judge.shuffles();
-        let has_input = step == 0 || shuffles.has_input(slot);
-        assert!(has_input, "node {node} lets out {slot:?} before its input is accepted");
+        let has_input = step == 0 || shuffles.has_input_for(ServerId(node as u16), slot);
+        assert!(has_input, "node {node} lets out {slot:?} before its input is accepted or pledged");
         let parts = if step + 1 == self.phase_steps() { shuffles.parts(batch) } else { 1 };
         let (outputs, proofs) = self.released.entry((node, slot)).or_default();
         outputs.extend(output);
@@ -297,11 +306,22 @@ impl Watch {
     }
 
     /// A job has ended in a statement, which says that the server holds some blobs.
-    pub fn promises(&self, node: usize, statement: &Statement, holds: impl Fn(Blob) -> bool) {
+    pub fn promises(
+        &self,
+        node: usize,
+        job: &Job,
+        statement: &Statement,
+        holds: impl Fn(Blob) -> bool,
+    ) {
         let offer = match statement {
             _ if self.scenario.is_liar(node) => return,
             Statement::Offer(offer) => offer,
-            Statement::Vouch { id, .. } | Statement::Accuse { id, .. } => &self.offers[id],
+            Statement::Vouch { id, offer, .. } | Statement::Accuse { id, offer } => match job {
+                Job::Ahead { offers, .. } => {
+                    &offers.iter().find(|it| it.1.digest() == *offer).unwrap().1
+                }
+                _ => &self.offers[id],
+            },
             _ => return,
         };
         assert!(

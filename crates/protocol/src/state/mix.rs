@@ -12,6 +12,7 @@ mod confirming;
 mod exposing;
 mod hinting;
 mod judging;
+mod pledging;
 mod remixing;
 mod track;
 
@@ -30,7 +31,9 @@ use parmix_crypto::{
 };
 
 use self::attempts::{Attempts, Condition};
-pub use self::{attempt::Attempt, confirming::ToConfirm, remixing::Remixed, track::MixTrack};
+pub use self::{
+    attempt::Attempt, confirming::ToConfirm, pledging::Pledge, remixing::Remixed, track::MixTrack,
+};
 use super::Offered;
 use crate::{
     Blob, Held, Invalid, Offer, OfferId, Round, Task, TaskInput, concat, partition::TrackPlan,
@@ -335,8 +338,7 @@ impl Mix {
 
     /// The [name](TaskInput::name) of a task's input, once that is accepted.
     pub fn input_name(&self, task: Task) -> Option<Digest> {
-        let coin = self.track_of(task.batch()).layout().coin_of(task.batch(), self.coin);
-        Some(TaskInput::name(&coin, self.source(task)?.blobs().iter().map(|held| held.blob)))
+        Some(self.name_of(task, &self.source(task)?))
     }
 
     /// An offer of `blobs` for a task, once its input is accepted. An output still needs its claim.
@@ -344,7 +346,8 @@ impl Mix {
         Some(Offer::new(task, self.input_name(task)?, blobs))
     }
 
-    /// The rule that privacy rests on: within a phase, no server shuffles a batch twice.
+    /// The rule that privacy rests on: within a phase, no server shuffles a batch twice. Nor does it shuffle two inputs
+    /// at one step, so a server whose [`Pledge`] has lost is out of that step.
     pub fn check_distinct(&self, id: OfferId) -> Result<(), Invalid> {
         let Task::Shuffle { batch, step } = id.task else { return Ok(()) };
         let phase_start = step.0 - step.0 % self.phase_steps();
@@ -353,7 +356,7 @@ impl Mix {
                 return Err(Invalid::ServerReused { server: id.author, step });
             }
         }
-        Ok(())
+        self.check_pledge_holds(id)
     }
 
     /// The length of each blob in an offer for a task of this round. Those of an output may be shorter.
@@ -432,6 +435,11 @@ impl Mix {
         };
         let position = *self.track_of_batch.get(number.checked_rem(self.track_of_batch.len())?)?;
         self.attempts.get(position)?.track.layout().contains(batch).then_some(position)
+    }
+
+    fn name_of(&self, task: Task, source: &TaskInput) -> Digest {
+        let coin = self.track_of(task.batch()).layout().coin_of(task.batch(), self.coin);
+        TaskInput::name(&coin, source.blobs().iter().map(|held| held.blob))
     }
 
     fn author_of(&self, task: Task) -> Option<ServerId> {

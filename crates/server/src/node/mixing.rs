@@ -14,7 +14,7 @@ use parmix_core::{
     scheduler::{Duty, Queue},
 };
 use parmix_crypto::shuffle;
-use parmix_protocol::{Progress, Stage};
+use parmix_protocol::{Progress, Stage, chain::NodeId};
 use rayon::ThreadPool;
 use tokio::task::{JoinSet, spawn_blocking};
 
@@ -60,7 +60,7 @@ impl Mixing {
         let (mut blocks, mut jobs) = (self.ledger.subscribe(), JoinSet::new());
         let Driver { core, clock, .. } = self.driver.as_ref();
         let (mut cpu_sample, mut has_room_for_pairs) = ((Instant::now(), 0), None);
-        let mut last_mixing = None;
+        let (mut last_mixing, mut connecting) = (None, JoinSet::new());
         loop {
             let pass = Pass::begin();
             blocks.mark_unchanged();
@@ -69,6 +69,9 @@ impl Mixing {
             let sealed = Some(self.ledger.snapshot().progress).filter(|it| it.closed());
             if let Some(sealed) = sealed.as_ref().filter(|_| has_room_for_pairs.is_none()) {
                 has_room_for_pairs = Some(self.make_room_for_pairs(sealed));
+                if sealed.stage().is_busy() {
+                    connecting.spawn(self.clone().connect());
+                }
             }
             let contact = Contact {
                 shuffle_rate,
@@ -126,6 +129,11 @@ impl Mixing {
                 core.finished(job, outcome)?;
             }
         }
+    }
+
+    async fn connect(self: Arc<Self>) {
+        let servers = self.ledger.round().servers().map(NodeId::from);
+        self.fetcher.connect(servers.filter(|&node| node != self.ledger.me())).await;
     }
 
     fn make_room_for_pairs(&self, sealed: &Progress) -> bool {

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use parmix_api::Happened;
 use parmix_api::shortage::warn_if_short;
 use parmix_api::traffic::{Meter, Received};
-use parmix_core::{disk::Disk, job::JobError, peers::Request};
+use parmix_core::{disk::Disk, job::JobError, peers::Request, tuning::download::WINDOWS};
 use parmix_crypto::sign::SigningKey;
 use parmix_protocol::{Blob, Held, Round, Task, chain::NodeId};
 use tokio::{
@@ -32,6 +32,8 @@ use super::{
 use crate::{Error, breather::Pass, disk::Files, peers::SharedPeers, timeline::ms};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A connection is kept only if its answer is read to the end.
+const NOT_FOUND_BYTES: usize = 1 << 12;
 /// Steering takes about a fifth of a core at most. In longer pauses the link would run dry.
 const PAUSE_FACTOR: u32 = 4;
 /// The most blobs that are written at once, so that a slow disk cannot take the threads that gossip and jobs
@@ -209,6 +211,15 @@ impl Fetcher {
             all.forget();
         }
         self.first_failed_write.lock().take().map_or(Ok(()), Err)
+    }
+
+    /// Opens as many connections to each of these peers as one burst of requests takes. Each first download would
+    /// otherwise wait a round trip more.
+    pub(crate) async fn connect(&self, peers: impl Iterator<Item = NodeId>) {
+        let each = peers.flat_map(|peer| {
+            (0..WINDOWS[0]).map(move |_| self.get(peer, "/blobs", NOT_FOUND_BYTES))
+        });
+        let _ = timeout(CONNECT_TIMEOUT, futures::future::join_all(each)).await;
     }
 
     /// Gets a short answer from a peer's port for blobs.

@@ -43,7 +43,8 @@ fn a_blob_that_is_lost_mid_mix_during_decryption_or_after_the_result_leads_to_on
     let one_batch = |seed| Scenario { batches: 1, ..round(seed) };
     let mut rounds = Vec::new();
     for silent in [false, true] {
-        rounds.push(lose(one_batch(1), 0, (Cue::Accepted(2), 0), silent));
+        // The steps overlap, so at any later one the last shuffle has been checked already.
+        rounds.push(lose(one_batch(1), 0, (Cue::Accepted(0), 0), silent));
         rounds.push(lose(one_batch(2), 0, (Cue::Decrypt, 0), silent));
         rounds.push(lose(round(3), 0, (Cue::Start, LATE_MS), silent));
     }

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use parmix_crypto::Step;
 
-use super::MixTrack;
+use super::{MixTrack, Pledge};
 use crate::{OfferId, Offered, Task, Track};
 
 /// The offers for the batches of one [`MixTrack`], and which were accepted. Each track goes at its own pace.
@@ -14,6 +14,7 @@ pub struct Attempt {
     pub(super) offers: BTreeMap<OfferId, Arc<Offered>>,
     unsettled: BTreeMap<OfferId, Arc<Offered>>,
     pub(super) accepted: BTreeMap<Task, Arc<Offered>>,
+    pub(super) pledges: BTreeMap<Task, Pledge>,
     pub(super) may_decrypt: bool,
     /// How many batches have passed each step.
     passed: BTreeMap<Step, u16>,
@@ -27,6 +28,7 @@ impl Attempt {
             offers: BTreeMap::new(),
             unsettled: BTreeMap::new(),
             accepted: BTreeMap::new(),
+            pledges: BTreeMap::new(),
             may_decrypt: false,
             passed: BTreeMap::new(),
             outputs: 0,

@@ -44,7 +44,7 @@ impl Mix {
         Ok(())
     }
 
-    fn shape(&self, author: ServerId, offer: &Offer) -> Option<Offered> {
+    pub(super) fn shape(&self, author: ServerId, offer: &Offer) -> Option<Offered> {
         let mut expected: Vec<_> =
             self.blob_lens(offer.task).iter().map(|&len| len as u64).collect();
         if matches!(offer.task, Task::Output { .. }) {

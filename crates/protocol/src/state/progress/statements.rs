@@ -33,6 +33,9 @@ impl Progress {
             Statement::EarlyCoin(share) => self.add_early_coin_share(server, share),
             Statement::Speed { deadline_ms, speed } => self.add_speed(server, *deadline_ms, *speed),
             Statement::Offer(offer) => mix?.add_offer(server, offer, blamed),
+            Statement::Pledge { batch, step, input } => {
+                mix?.add_pledge(server, (*batch, *step), *input)
+            }
             Statement::Vouch { id, offer, endorsement } => {
                 mix?.vouch(server, *id, offer, endorsement, blamed)
             }
