@@ -55,7 +55,7 @@ with Vote() as vote:
     vote.cast("vote", [links["1"]])
     slot = {row["id"]: row["voter_number"] for row in vote.letters()}
     anothers = until("a receipt", lambda: vote.get("n0", f"{vote.path('vote')}/v1/members/{slot['1']}"))
-    unused = f"{vote.path('vote')}/v1/members/{slot['2']}"
+    unused = f"{vote.path('vote')}/v1/members/{slot['2']}?nonce={'07' * 16}"
     plain = json.loads(until("assurances", lambda: b'"assured"' in (body := vote.ask("n0", unused)[1]) and body))
     half = plain["halves"][0]
     # What a liar answers to a look-up, and to a ballot. With None it passes on the node's answer.
