@@ -35,6 +35,8 @@ const MIN_INPUTS_FOR_PAIRS: u32 = 100_000;
 const DEFAULT_PEAK_BYTES: u64 = 2048 * MIB;
 /// What a node was measured to keep for each final block.
 const BYTES_PER_BLOCK: u64 = 64;
+/// A round with the default batches is verified in 1 GiB: its checks, its downloads and these roots.
+const LEAST_VERIFIER_ROOT_BYTES: usize = 224 << 20;
 /// With less than this, the allocator is told to save memory rather than time.
 const AMPLE_BYTES: u64 = 4096 * MIB;
 
@@ -69,6 +71,13 @@ impl Budget {
         parmix_crypto::set_root_cache_bytes(self.roots(0));
         allocator::keep_up_to(self.share(0, 4, 512 * MIB));
         restrain_malloc(self.bytes >= AMPLE_BYTES);
+    }
+
+    /// The same for a verifier, in which no blobs or pools compete with the roots. With room for a whole layer's,
+    /// it writes next to no hints to its disk.
+    pub fn apply_to_verifier(self) {
+        self.apply();
+        parmix_crypto::set_root_cache_bytes(self.roots(0).max(LEAST_VERIFIER_ROOT_BYTES));
     }
 
     /// Has the caches make way for a live round's `inputs`. Returns the bytes for blobs that jobs are about to read.

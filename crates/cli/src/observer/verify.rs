@@ -33,9 +33,6 @@ use crate::{
     terms::Terms,
 };
 
-/// A round with the default batches is verified in 1 GiB: its checks, its downloads and these roots.
-const ROOT_CACHE_BYTES: usize = 224 << 20;
-
 #[derive(clap::Args)]
 #[command(after_help = "\
 Exit codes:
@@ -218,9 +215,7 @@ fn conclude<T>(
 }
 
 pub fn limit_memory() {
-    Budget::new(None).apply();
-    // No blob cache competes with the roots here.
-    parmix_crypto::set_root_cache_bytes(ROOT_CACHE_BYTES);
+    Budget::new(None).apply_to_verifier();
 }
 
 fn read_known(path: &Path) -> Result<(Vec<Known>, Digest)> {

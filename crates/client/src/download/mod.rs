@@ -225,7 +225,7 @@ impl Client {
         let (called_for, checks) = mpsc::unbounded_channel();
         let is_closed = &AtomicBool::new(false);
         let hint_file = Arc::new(blobs.hint_file());
-        let mut has_reports = false;
+        let (mut has_reports, last_of_hints) = (false, hint_file.clone());
         let board = parts.board(writer, move |writer| {
             count.board(writer);
             // No check is due yet, and the verdict would otherwise wait for this.
@@ -305,6 +305,8 @@ impl Client {
             Either::Left((writer, check_all)) => (writer, check_all.await?),
             Either::Right((checked, board)) => (board.await?, checked),
         };
+        // Freeing the file's pages takes up to a second. Without a thread, that is done here.
+        let _ = std::thread::Builder::new().spawn(move || last_of_hints.clear());
         let progress = writer.progress();
         if share != Share::WHOLE
             && progress.stage() != Stage::Aborted
