@@ -21,12 +21,20 @@ pub enum Note {
     Refutation,
     /// The members who are about to vote. This one may be forgotten, at the risk of missing an outage.
     Presence,
+    /// When members could last reach it, from the close on. Without this one, a restart earns the longest calm.
+    LastWell,
 }
 
 impl Note {
     /// Every note.
-    pub const ALL: [Self; 5] =
-        [Self::Confirmations, Self::Fork, Self::Extensions, Self::Refutation, Self::Presence];
+    pub const ALL: [Self; 6] = [
+        Self::Confirmations,
+        Self::Fork,
+        Self::Extensions,
+        Self::Refutation,
+        Self::Presence,
+        Self::LastWell,
+    ];
 
     /// The name of its file.
     pub fn name(self) -> &'static str {
@@ -36,6 +44,7 @@ impl Note {
             Self::Extensions => "extensions",
             Self::Refutation => "refutation",
             Self::Presence => "presence",
+            Self::LastWell => "last-well",
         }
     }
 

@@ -35,8 +35,8 @@ use parmix_protocol::{
 use timers::{
     GRACE_MS, HOLD, MAX_STEPS, PATIENCE, PAUSE, REPEAT_MS, SILENT_MS, STEP_MS, Timer, WAKING,
 };
-pub(crate) use wellness::Trouble;
 use wellness::Wellness;
+pub(crate) use wellness::{LastWell, Trouble};
 use words::Words;
 
 use crate::{Now, WallTime, gossip::Gossip};
@@ -101,6 +101,8 @@ pub(crate) struct Closing {
     board_base_ms: u64,
     extensions: Extensions,
     wellness: Wellness,
+    /// What the node saved in its last run.
+    before_start: LastWell,
     words: Words,
     lateness: Lateness,
     last: Option<Reading>,
@@ -124,6 +126,7 @@ impl Closing {
             board_base_ms: times.cutoff_ms,
             extensions: Extensions::default(),
             wellness: Wellness::new(period),
+            before_start: LastWell::default(),
             words: Words::new(&round),
             lateness: Lateness::Unseen,
             last: None,
@@ -192,6 +195,26 @@ impl Closing {
         self.update_extensions(|held| on_board.into_iter().for_each(|last| held.adopt(last)));
     }
 
+    /// What a restart should know, once the close has come. Before that, an absence has no length.
+    pub(crate) fn last_well(&self) -> Option<LastWell> {
+        let now_ms = self.last?.now.clock.unix_ms();
+        (now_ms >= self.period.close_ms).then(|| self.wellness.last_well(now_ms))
+    }
+
+    /// Takes what [`Closing::last_well`] gave in an earlier run. It counts from the first reading on.
+    pub(crate) fn recall(&mut self, saved: LastWell) {
+        self.before_start = saved;
+    }
+
+    fn note_start(&mut self, now_ms: u64) {
+        let from_ms = self.wellness.resume(self.before_start, now_ms);
+        self.wellness.note(Trouble::Absent, from_ms, now_ms, self.clock_lead_ms());
+        if self.word_due_ms() > self.period.cutoff_ms && self.me.is_some() {
+            let down_ms = now_ms.saturating_sub(from_ms.max(self.period.close_ms));
+            tracing::info!(down_ms, "this server has started after the close");
+        }
+    }
+
     /// Notes trouble that lasted from one time to another, by the node's clock.
     pub(crate) fn note_trouble(&mut self, trouble: Trouble, from_ms: u64, until_ms: u64) {
         let was_well = self.word_due_ms() == self.period.cutoff_ms;
@@ -236,7 +259,7 @@ impl Closing {
         let Some(Reading { now: last, silence_ms: silence_before_ms, .. }) =
             self.last.replace(reading)
         else {
-            return self.note_trouble(Trouble::Absent, 0, clock.unix_ms());
+            return self.note_start(clock.unix_ms());
         };
         let elapsed = uptime.saturating_sub(last.uptime);
         let was_paused = elapsed > PAUSE;

@@ -1,8 +1,10 @@
 //! The search for a span of one closing period in which members could reach this server (spec: The word).
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 use super::{
     Period,
-    timers::{LONGEST_CALM_MS, PAUSE},
+    timers::{LONGEST_CALM_MS, PAUSE, SILENT_MS},
 };
 use crate::WallTime;
 
@@ -20,7 +22,17 @@ pub(crate) enum Trouble {
     Busy,
 }
 
-/// A server's memory of its own trouble. None of it is saved, since a restart is trouble too.
+/// What a server saves of its trouble, so that after a restart it knows how long a calm it owes. The default stands for
+/// a server that may have been down since the close.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct LastWell {
+    /// Members could reach it until then.
+    until_ms: u64,
+    /// The calm for its earlier trouble lets no span begin before then.
+    ready_ms: u64,
+}
+
+/// A server's memory of its own trouble. No span outlasts a restart, which is trouble too.
 pub(super) struct Wellness {
     close_ms: u64,
     period_ms: u64,
@@ -49,6 +61,25 @@ impl Wellness {
     pub(super) fn turn_to(&mut self, period: Period, learnt_ms: u64) {
         self.close_ms = period.close_ms;
         self.start_ms = period.close_ms.max(self.ready_ms).max(learnt_ms);
+    }
+
+    /// What to save at `now_ms`.
+    pub(super) fn last_well(&self, now_ms: u64) -> LastWell {
+        // Trouble may have begun that is not noticed yet, and would be one spell with any that ended just before it.
+        let sure_ms = now_ms.saturating_sub(SILENT_MS);
+        let goes_on = sure_ms <= self.spell_until_ms + PAUSE.as_millis() as u64;
+        let until_ms = if goes_on { self.spell_from_ms.min(sure_ms) } else { sure_ms };
+        LastWell { until_ms, ready_ms: self.ready_ms }
+    }
+
+    /// Goes on from what was `saved` before a start at `now_ms`, and returns when the absence began.
+    pub(super) fn resume(&mut self, saved: LastWell, now_ms: u64) -> u64 {
+        // A clock that has been put back cannot say how long the server was away.
+        let saved = if saved.until_ms <= now_ms { saved } else { LastWell::default() };
+        let owed_ms = saved.ready_ms.clamp(now_ms + 1, now_ms + LONGEST_CALM_MS);
+        self.ready_ms = self.ready_ms.max(owed_ms);
+        self.start_ms = self.start_ms.max(self.ready_ms);
+        saved.until_ms
     }
 
     /// Notes trouble that lasted from one time to another, by the node's clock.

@@ -1,4 +1,5 @@
-//! What a server does with members' presence: it checks, relays and saves it (spec: Presence).
+//! What a server does with members' presence: it checks, relays and saves it (spec: Presence). With it, the server saves
+//! when it was last well itself.
 
 use std::{collections::BTreeMap, io, time::Duration};
 
@@ -178,5 +179,18 @@ impl Ledger {
             return Ok(());
         }
         disk.write_note(Note::Presence, &bytes)
+    }
+
+    /// Takes what [`Ledger::save_last_well`] wrote before a restart. A damaged note counts as none.
+    pub(crate) fn load_last_well(&self, disk: &dyn Disk) {
+        let saved = disk.note(Note::LastWell).and_then(|bytes| borsh::from_slice(&bytes).ok());
+        self.intake.lock().closing.recall(saved.unwrap_or_default());
+    }
+
+    /// Writes down when this server was last well, between the close and the seal.
+    pub(crate) fn save_last_well(&self, disk: &dyn Disk) -> io::Result<()> {
+        let gives_word = self.heeds_presence(&self.snapshot().progress);
+        let current = self.intake.lock().closing.last_well().filter(|_| gives_word);
+        current.map_or(Ok(()), |current| disk.write_note(Note::LastWell, &borsh::to_vec(&current)?))
     }
 }

@@ -86,6 +86,7 @@ impl Core {
         let ledger = Ledger::new(state, roll, me);
         ledger.load_extensions(disk.as_ref())?;
         ledger.load_presence(disk.as_ref());
+        ledger.load_last_well(disk.as_ref());
         let round = ledger.round().clone();
         let mixer = match round.as_server(me) {
             Some(server) if has_worker => {
@@ -183,7 +184,7 @@ impl Core {
         self.send_challenge(root, now)
     }
 
-    /// Saves who is present, so that a restart in an outage does not hide it. Call it every
+    /// Saves who is present, so that a restart in an outage does not hide it, and when this server was last well. Call it every
     /// [`SAVE_PRESENCE_MS`](crate::closing::timers::SAVE_PRESENCE_MS), and once after the seal.
     pub fn save_presence(&self) -> Unsaved<()> {
         self.after(Write::Presence, ())

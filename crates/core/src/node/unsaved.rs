@@ -19,7 +19,7 @@ pub struct Unsaved<T> {
 pub(super) enum Write {
     /// The extension that the node holds, and whether it has voted to seal.
     Extensions,
-    /// The members who are present.
+    /// The members who are present, and when the server was last well.
     Presence,
     /// Evidence of a fork, which has been verified.
     Fork(Box<Fork>),
@@ -38,7 +38,10 @@ impl<T> Unsaved<T> {
         match self.write {
             None => {}
             Some((Write::Extensions, ledger)) => ledger.save_extensions(disk)?,
-            Some((Write::Presence, ledger)) => ledger.save_presence(disk)?,
+            Some((Write::Presence, ledger)) => {
+                ledger.save_presence(disk)?;
+                ledger.save_last_well(disk)?
+            }
             Some((Write::Fork(evidence), _)) => fork::keep(disk, &evidence)?,
         }
         Ok(self.value)

@@ -3,6 +3,8 @@
 use parmix_conformance::Plan;
 use parmix_core::{
     Event,
+    closing::timers::LONGEST_CALM_MS,
+    disk::{Disk, Note},
     gossip::Gossip,
     ledger::{Admission, Quotas, Retry},
 };
@@ -375,4 +377,83 @@ fn a_step_of_the_clock_earns_no_calm() {
     net.skews_ms = [3 * G as i64; 11];
     net.run_until(CLOSE, &ALL);
     assert!(word_by(&mut net, CLOSE + G + 100).is_some());
+}
+
+/// Long enough after the close for an absence since then to earn the longest calm.
+const LATE: u64 = CLOSE + 40_000;
+
+/// Server 0 has lacked its word until [`LATE`], since a ballot of the first half is in no block. It is cut off for the last
+/// `cut_ms`, and then has `back_ms` with its peers.
+fn late_without_a_word(cut_ms: u64, back_ms: u64) -> Net {
+    let mut net = Net::well_until(CLOSE);
+    net.node(0).admit(&net.ballot(0, 0), net.now_ms);
+    assert_eq!(word_by(&mut net, LATE - cut_ms - back_ms), None);
+    net.run_apart_until(LATE - back_ms, &[&ALL[..1]]);
+    assert_eq!(word_by(&mut net, LATE), None);
+    net
+}
+
+fn save(net: &Net) {
+    net.node(0).core.save_presence().save(net.disks[0].as_ref()).unwrap();
+}
+
+/// How long server 0 waits before the span that earns its word, if it starts again after `down_ms`.
+fn wait_after_restart(mut net: Net, down_ms: u64) -> u64 {
+    net.now_ms += down_ms;
+    net.restart(0);
+    let started_ms = net.now_ms;
+    word_by(&mut net, started_ms + LONGEST_CALM_MS + 2 * G).unwrap() - started_ms - G
+}
+
+/// The calm ends with the span's first half.
+fn assert_calm(wait_ms: u64, calm_ms: u64) {
+    let least_ms = calm_ms.saturating_sub(G / 2);
+    assert!((least_ms..least_ms + 2000).contains(&wait_ms), "{wait_ms} ms for a calm of {calm_ms}");
+}
+
+#[test]
+fn a_restart_after_the_close_earns_a_calm_as_long_as_the_absence() {
+    for down_ms in [0, 12_000, 60_000] {
+        let net = late_without_a_word(0, 0);
+        save(&net);
+        assert_calm(wait_after_restart(net, down_ms), down_ms.min(LONGEST_CALM_MS));
+    }
+}
+
+#[test]
+fn a_restart_shortens_no_calm_that_earlier_trouble_has_earned() {
+    for (cut_ms, back_ms, calm_ms) in [(20_000, 0, 20_000), (25_000, 5000, 20_000)] {
+        let net = late_without_a_word(cut_ms, back_ms);
+        save(&net);
+        assert_calm(wait_after_restart(net, 0), calm_ms);
+    }
+}
+
+#[test]
+fn restarts_in_a_row_are_one_absence() {
+    let mut net = late_without_a_word(0, 0);
+    for _ in 0..4 {
+        save(&net);
+        net.now_ms += 4000;
+        net.restart(0);
+        // A save may come before the first reading.
+        save(&net);
+        net.tick(0, &[]);
+    }
+    save(&net);
+    assert_calm(wait_after_restart(net, 0), 16_000);
+}
+
+#[test]
+fn a_server_that_cannot_tell_how_long_it_was_down_waits_for_the_longest_calm() {
+    assert_calm(wait_after_restart(late_without_a_word(0, 0), 0), LONGEST_CALM_MS);
+
+    let damaged = late_without_a_word(0, 0);
+    damaged.disks[0].write_note(Note::LastWell, b"?").unwrap();
+    assert_calm(wait_after_restart(damaged, 0), LONGEST_CALM_MS);
+
+    let mut put_back = late_without_a_word(0, 0);
+    save(&put_back);
+    put_back.skews_ms = [-5000; 11];
+    assert_calm(wait_after_restart(put_back, 0), LONGEST_CALM_MS);
 }

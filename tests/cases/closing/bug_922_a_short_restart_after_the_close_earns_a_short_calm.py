@@ -11,11 +11,12 @@ from rig.operator import AT_ONCE, Bodies
 PERIOD_S, STEP_S, SLACK_S = 20, 5, 10
 
 with Bodies() as cluster:
-    _, links = cluster.open_round("vote", more=AT_ONCE + f'auto_extend = "30m"\nclosing_period = "{PERIOD_S}s"')
+    round, links = cluster.open_round("vote", more=AT_ONCE + f'auto_extend = "30m"\nclosing_period = "{PERIOD_S}s"')
     cluster.cast("vote", [links["1"]])
     cutoff_ms = cluster.times("vote")["cutoff_ms"]
     cluster.skip(cutoff_ms / 1000 + 60 - time.time())
     until("the step", lambda: all(cluster.status(name, "vote").get("now_ms", 0) > cutoff_ms for name in cluster.names))
+    until("each server to note that it is well", lambda: len(list(cluster.dir.glob(f"n?/rounds/{round}/journal/last-well"))) == cluster.servers)
     began = time.monotonic()
     if not CONTROL:
         cluster.stop_all()
