@@ -95,13 +95,14 @@ impl RunningRound {
     /// Begins to answer on the public port, and on the port where nodes fetch blobs.
     pub(super) fn list(&mut self) {
         let (node, wiring, site) = (&self.node, &self.common.wiring, &self.common.resources.site);
-        let public = wiring.public(http::router(node, site), node);
+        let traffic = Arc::new(http::Traffic::new());
+        let public = wiring.public(http::router(node, site, traffic.clone()), node);
         let blobs =
             transfer::router(node.core.clone(), node.files.clone(), node.fetcher.arriving());
         let signer = node.clone();
         let blobs = blobs.route("/signatures", get(async move || signer.result_signatures()));
         let (round, blobs) = (node.round().clone(), wiring.blobs(blobs, node));
-        self.listed = Some(site.list(Served { round, node: node.clone(), public, blobs }));
+        self.listed = Some(site.list(Served { round, node: node.clone(), public, blobs, traffic }));
     }
 
     /// Ends the round's tasks once no write is under way, so that none fails unnoticed, or runs into the round's next start.

@@ -9,7 +9,7 @@ use parmix_protocol::{
     register::{RegisterId, Series, Standing},
 };
 
-use super::{machine::gauge, monitoring::APPROVALS_NOTICE_MS, site::Site};
+use super::{monitoring::APPROVALS_NOTICE_MS, site::Site};
 use crate::{Error, folder::RoundState, life::Plan, node::RegisterNode};
 
 const LOOK_EVERY: Duration = Duration::from_secs(10);
@@ -22,7 +22,7 @@ pub(super) struct Awaited {
     nodes: Vec<String>,
     /// What its register waits for, if the roll has yet to pass to that.
     lacks_roll: Option<String>,
-    is_urgent: bool,
+    pub(super) is_urgent: bool,
 }
 
 impl Awaited {
@@ -67,12 +67,6 @@ impl Awaited {
             .what_successor_awaits(successor)
             .unwrap_or_else(|error| error.to_string());
         Some(Self { id: document.id(), nodes: Vec::new(), lacks_roll: Some(awaited), is_urgent })
-    }
-
-    pub(super) fn metric(all: &[Self]) -> String {
-        let help =
-            "Proposals that this node has approved, and too few others, with under an hour left";
-        gauge("approvals_urgent", "", help, all.iter().filter(|it| it.is_urgent).count() as f64)
     }
 }
 

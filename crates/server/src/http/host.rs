@@ -1,17 +1,12 @@
-//! What the public port answers outside any round: which rounds there are, the health of them all, and the
+//! What the public port answers outside any round: which rounds there are, whether all are ready, and the
 //! organiser's requests.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fmt::Write,
-    io,
-    sync::Arc,
-};
+use std::{collections::BTreeSet, fmt::Write, io, sync::Arc};
 
 use axum::{
     Json, Router,
-    body::{Body, to_bytes},
-    extract::{Path, Query, Request, State},
+    body::Body,
+    extract::{Path, Query, State},
     http::{HeaderMap, StatusCode, header},
     response::{Html, IntoResponse, Response},
     routing::get,
@@ -24,14 +19,11 @@ use parmix_protocol::{federation::OneTimeKey, manifest::Manifest, register::Regi
 use parmix_system::unix_ms;
 use serde::Deserialize;
 use tokio_util::io::StreamReader;
-use tower::ServiceExt;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::{
     CATCHING_UP, Unavailable,
     approvals::Awaited,
-    machine::gauge,
-    monitoring::OPEN_METRICS,
     openapi::{Binary, JSON},
     problem,
     site::{Entry, Served, Site},
@@ -39,7 +31,7 @@ use super::{
 use crate::{
     exchange::NotStored,
     folder::FolderError,
-    life::{Asked, LiveRound, Plan, Stored, Trouble, plan},
+    life::{LiveRound, Plan, Stored, Trouble, plan},
 };
 
 type Shared = State<Arc<Site>>;
@@ -55,7 +47,7 @@ pub(super) fn routes() -> OpenApiRouter<Arc<Site>> {
         .routes(routes!(super::lines::knowledge))
         .routes(routes!(alive))
         .routes(routes!(all_ready))
-        .routes(routes!(all_metrics))
+        .routes(routes!(super::machine::all_metrics))
 }
 
 impl Site {
@@ -74,7 +66,7 @@ impl Site {
     }
 
     /// Anyone may ask for this, so the folder is read once a second at most.
-    fn stored(&self) -> Arc<Stored> {
+    pub(super) fn stored(&self) -> Arc<Stored> {
         self.stored.get(unix_ms() / 1000, || {
             let served = BTreeSet::from_iter(self.rounds().into_iter().map(|entry| entry.id));
             let (node, now_ms) = (&self.exchange.membership, self.exchange.clock.now_ms());
@@ -108,7 +100,7 @@ impl Site {
     }
 
     /// The rounds that have begun here, and are neither finished nor known to be withdrawn.
-    fn live_rounds(&self) -> Vec<Arc<Served>> {
+    pub(super) fn live_rounds(&self) -> Vec<Arc<Served>> {
         let is_live = |it: &Arc<Served>| !it.node.is_finished() && !it.node.folder.is_withdrawn();
         self.running().into_iter().filter(is_live).collect()
     }
@@ -249,101 +241,4 @@ async fn all_ready(State(site): Shared) -> Response {
     }
     let troubles = Vec::from_iter(plan.troubles.iter().map(Trouble::to_string));
     problem(StatusCode::SERVICE_UNAVAILABLE, troubles.join("; "))
-}
-
-/// The metrics of every round that is approved and not retired, for Prometheus. The label `round` tells them apart.
-#[utoipa::path(get, path = "/metrics", tag = "operator",
-    responses((status = OK, content_type = "application/openmetrics-text", body = String)),
-)]
-async fn all_metrics(State(site): Shared) -> impl IntoResponse {
-    let mut all = "# HELP parmix_running 1 unless the round is starting or has stopped.\n\
-                   # TYPE parmix_running gauge\n"
-        .to_owned();
-    let (name, version) = ("parmix_version", env!("CARGO_PKG_VERSION"));
-    let mut pages = vec![format!(
-        "# HELP {name} Always 1. The label is the program's version.\n# TYPE {name} gauge\n\
-         {name}{{version=\"{version}\"}} 1\n"
-    )];
-    let (plan, help) = (site.plan(), "Proposals that wait for `parmix approve`");
-    pages.push(gauge("proposals_waiting", "", help, plan.undecided.len() as f64));
-    let mut overdue = site.exchange.overdue_secrets().await.unwrap_or_default();
-    // A live round says so itself.
-    overdue.retain(|&id| site.live_rounds().iter().all(|live| live.round.id() != id));
-    for id in overdue {
-        let (name, help) = ("parmix_secret_overdue", super::monitoring::SECRET_OVERDUE_HELP);
-        pages.push(format!(
-            "# HELP {name} {help}.\n# TYPE {name} gauge\n{name}{{round=\"{id:.12}\"}} 1\n"
-        ));
-    }
-    if let Some(certificate) = &site.certificate {
-        let name = "parmix_certificate_renewal_seconds";
-        let help = "When two thirds of the TLS certificate's life have passed; 0 if there is none.";
-        let due = certificate.validity().map_or(0, |it| it.renew_at_ms() / 1000);
-        pages.push(format!("# HELP {name} {help}\n# TYPE {name} gauge\n{name} {due}\n"));
-    }
-    let boards = site.exchange.boards();
-    for (&id, &is_ready) in &plan.registers {
-        let label = format!("{{register=\"{:.12}\"}}", id.0);
-        let node = boards.iter().find(|node| node.register.id() == id);
-        let awaits = node.is_some_and(|node| super::monitoring::awaits_founders(node));
-        let help = "1 while its board has not begun, and has over an hour to do so";
-        pages.push(gauge("register_awaiting_approvals", &label, help, awaits.into()));
-        let help = "1 if the register's board runs here, and has a quorum";
-        pages.push(gauge("register_ready", &label, help, is_ready.into()));
-    }
-    let served = BTreeSet::from_iter(site.rounds().into_iter().map(|entry| entry.id.0));
-    for (id, vote) in &site.stored().votes {
-        let is_due = vote.lacks_register || (vote.has_begun && vote.asked == Asked::Nothing);
-        if is_due && !served.contains(id) {
-            let _ = writeln!(all, "parmix_running{{round=\"{id:.12}\"}} 0");
-        }
-    }
-    for served in site.live_rounds() {
-        let _ = writeln!(all, "parmix_running{{round=\"{:.12}\"}} 1", served.round.id());
-        pages.push(text(ask(&served, "/metrics").await).await);
-    }
-    let has_losses = plan.troubles.iter().any(Trouble::is_loss);
-    let help = "1 while it lacks a record or a proposal's secret, or has yet to learn what it lost";
-    pages.push(gauge("has_losses", "", help, has_losses.into()));
-    pages.extend(super::machine::metrics(&site));
-    pages.push(Awaited::metric(&Awaited::all(&site, &plan)));
-    ([(header::CONTENT_TYPE, OPEN_METRICS)], all + &merge_metrics(&pages))
-}
-
-/// OpenMetrics wants all the samples of a metric together, under one description.
-fn merge_metrics(pages: &[String]) -> String {
-    let mut families = BTreeMap::<&str, String>::new();
-    for family in pages.iter().flat_map(|page| page.split("# HELP ").skip(1)) {
-        let merged = families.entry(family.split(' ').next().unwrap_or_default()).or_default();
-        let lines = family.split_inclusive('\n').filter(|line| *line != "# EOF\n");
-        if merged.is_empty() {
-            merged.extend(["# HELP "].into_iter().chain(lines));
-        } else {
-            merged.extend(lines.skip(1).filter(|line| !line.starts_with('#')));
-        }
-    }
-    families.into_values().chain(["# EOF\n".into()]).collect()
-}
-
-/// What a round answers to a GET.
-async fn ask(served: &Served, path: &'static str) -> Response {
-    let mut request = Request::new(Body::empty());
-    *request.uri_mut() = axum::http::Uri::from_static(path);
-    let Ok(response) = served.public.clone().oneshot(request).await;
-    response
-}
-
-async fn text(response: Response) -> String {
-    let bytes = to_bytes(response.into_body(), usize::MAX).await.unwrap_or_default();
-    String::from_utf8_lossy(&bytes).into_owned()
-}
-
-#[test]
-fn the_metrics_of_two_rounds_share_one_description() {
-    let page = |round| {
-        format!("# HELP a A.\n# TYPE a gauge\na{{{round}}} 1\n# HELP b B.\nb{{{round}}} 2\n# EOF\n")
-    };
-    let merged =
-        "# HELP a A.\n# TYPE a gauge\na{x} 1\na{y} 1\n# HELP b B.\nb{x} 2\nb{y} 2\n# EOF\n";
-    assert_eq!(merge_metrics(&[page("x"), page("y")]), merged);
 }

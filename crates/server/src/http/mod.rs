@@ -16,6 +16,7 @@ mod intake;
 mod lines;
 mod machine;
 mod members;
+mod metrics;
 mod monitoring;
 mod on_disk;
 mod openapi;
@@ -48,6 +49,7 @@ use axum::{
 use bytes::Bytes;
 use cached::{File, Kept, Lifetime, Reader};
 use certified::Certifier;
+pub(crate) use monitoring::Traffic;
 pub(crate) use on_disk::OnDisk;
 use openapi::Binary;
 pub use pages::static_page;
@@ -101,7 +103,7 @@ struct Api {
     overview: Kept<u64, File>,
     archives: archive::Archives,
     results: results::Results,
-    traffic: monitoring::Traffic,
+    traffic: Arc<Traffic>,
     turnout: turnout::Stretches,
 }
 
@@ -179,7 +181,7 @@ fn say_if_plain(mut response: Response) -> Response {
 }
 
 /// One round's routes.
-pub(crate) fn router(node: &Arc<Node>, site: &Site) -> Router {
+pub(crate) fn router(node: &Arc<Node>, site: &Site, traffic: Arc<Traffic>) -> Router {
     // A connection whose request is being handled cannot be evicted, so submissions may take only part of the
     // connections.
     let submitting = site.limits.connections * 3 / 4;
@@ -203,7 +205,7 @@ pub(crate) fn router(node: &Arc<Node>, site: &Site) -> Router {
         overview: Kept::default(),
         archives: archive::Archives::new(),
         results: results::Results::new(node.folder.clone()),
-        traffic: monitoring::Traffic::new(),
+        traffic,
         turnout: turnout::Stretches::new(node.round()),
     };
     let api = Arc::new(api);

@@ -1,46 +1,45 @@
 //! Health and metrics. They count requests, and say nothing of who made them.
 
-use std::{sync::atomic::AtomicU64, time::Instant};
+use std::{collections::BTreeMap, time::Instant};
 
 use axum::{
     Json,
     extract::State,
-    http::{StatusCode, header::CONTENT_TYPE},
+    http::StatusCode,
     response::{IntoResponse, Response},
 };
+use parking_lot::Mutex;
 use parmix_api::{Mirror, Problem, Status};
 use parmix_board::Timings;
 use parmix_protocol::Stage;
-use prometheus_client::{
-    encoding::text::encode,
-    metrics::{
-        counter::{ConstCounter, Counter},
-        family::Family,
-        gauge::ConstGauge,
-        histogram::{Histogram, exponential_buckets},
-    },
-    registry::Registry,
+use prometheus_client::metrics::{
+    counter::ConstCounter,
+    gauge::ConstGauge,
+    histogram::{Histogram, exponential_buckets},
 };
 
-use super::{Api, Shared, Unavailable};
+use super::{
+    Shared, Unavailable,
+    metrics::{Label, Metrics, of_round},
+};
+use crate::Node;
 
 pub(super) const SECRET_OVERDUE_HELP: &str =
     "1 while it has its secret a day after the round should have ended";
 
-pub(super) const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 /// Alerts about missing approvals begin this long before they are due, which leaves time to ring the others.
 pub(super) const APPROVALS_NOTICE_MS: u64 = 3_600_000;
 
 /// What is counted as it happens. All else is read from the node's status when asked for.
-pub(super) struct Traffic {
-    answers: Family<[(&'static str, String); 2], Counter>,
+pub(crate) struct Traffic {
+    answers: Mutex<BTreeMap<String, BTreeMap<StatusCode, u64>>>,
     receipt_seconds: Histogram,
 }
 
 impl Traffic {
-    pub(super) fn new() -> Self {
+    pub(crate) fn new() -> Self {
         let receipt_seconds = Histogram::new(exponential_buckets(0.025, 2.0, 10));
-        Self { answers: Family::default(), receipt_seconds }
+        Self { answers: Mutex::default(), receipt_seconds }
     }
 
     /// Counts the answer to a request that came at `start`. Each submission of a bundle counts as one too.
@@ -48,8 +47,33 @@ impl Traffic {
         if route == "/v1/submissions" && status == StatusCode::OK {
             self.receipt_seconds.observe(start.elapsed().as_secs_f64());
         }
-        let labels = [("route", route.to_owned()), ("status", status.as_str().to_owned())];
-        self.answers.get_or_create(&labels).inc();
+        let mut answers = self.answers.lock();
+        match answers.get_mut(route) {
+            Some(by_status) => *by_status.entry(status).or_default() += 1,
+            None => _ = answers.insert(route.to_owned(), [(status, 1)].into()),
+        }
+    }
+
+    fn add_to(&self, metrics: &mut Metrics, round: &Label) {
+        for (route, by_status) in self.answers.lock().iter() {
+            for (status, &count) in by_status {
+                let labels =
+                    [round.clone(), ("route", route.clone()), ("status", status.as_str().into())];
+                metrics.add(
+                    "http_answers",
+                    "Answers on the public port",
+                    &labels,
+                    ConstCounter::new(count),
+                );
+            }
+        }
+        let receipts = self.receipt_seconds.clone();
+        metrics.add(
+            "receipt_seconds",
+            "From request to receipt",
+            std::slice::from_ref(round),
+            receipts,
+        );
     }
 }
 
@@ -68,10 +92,10 @@ pub(super) async fn ready(State(api): Shared) -> Response {
 #[utoipa::path(get, path = "/metrics", tag = "operator",
     responses((status = OK, content_type = "application/openmetrics-text", body = String)),
 )]
-pub(super) async fn metrics(State(api): Shared) -> Result<Response, StatusCode> {
-    let mut text = String::new();
-    encode(&mut text, &registry(&api)).map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)?;
-    Ok(([(CONTENT_TYPE, OPEN_METRICS)], text).into_response())
+pub(super) async fn metrics(State(api): Shared) -> Metrics {
+    let mut metrics = Metrics::default();
+    add_round(&mut metrics, &api.node, &api.traffic);
+    metrics
 }
 
 /// Whether nothing is amiss but that bodies have yet to approve, and they still have time. A node that cannot
@@ -92,7 +116,7 @@ pub(super) fn awaits_founders(node: &crate::node::RegisterNode) -> bool {
         && node.clock.now_ms() < begin_by_ms.saturating_sub(APPROVALS_NOTICE_MS)
 }
 
-fn registry(Api { node, traffic, .. }: &Api) -> Registry {
+pub(super) fn add_round(metrics: &mut Metrics, node: &Node, traffic: &Traffic) {
     let (status, manifest) = (node.status(), node.round().manifest());
     let steps = status.batches.iter().flat_map(|batch| &batch.steps);
     let accepted: Vec<_> = steps.clone().filter(|step| step.accepted.is_some()).collect();
@@ -144,7 +168,7 @@ fn registry(Api { node, traffic, .. }: &Api) -> Registry {
         ("record_verified", "1 once its copy verifies", flag(status.mirror == Mirror::Verified)),
         (
             "record_refuted",
-            "1 if its copy does not",
+            "1 if its copy does not verify",
             flag(matches!(status.mirror, Mirror::Refuted(_))),
         ),
         ("key_retired", "1 once the board has retired the round's key", flag(status.key_retired)),
@@ -160,42 +184,34 @@ fn registry(Api { node, traffic, .. }: &Api) -> Registry {
         ("peak_memory_bytes", "The most memory held", status.usage.peak_rss_bytes as f64),
     ];
 
-    let label = ("round".into(), format!("{:.12}", status.round).into());
-    let mut registry = Registry::with_prefix_and_labels("parmix", [label].into_iter());
+    let (round, usage) = (of_round(status.round), status.usage);
+    let labels = std::slice::from_ref(&round);
     for (name, help, value) in gauges {
-        registry.register(name, help, ConstGauge::new(value));
+        metrics.add(name, help, labels, ConstGauge::new(value));
     }
-    let usage = status.usage;
-    registry.register("cpu_seconds", "User and system time", ConstCounter::new(usage.cpu_s));
-    let received = Family::<[(&str, &str); 1], Counter>::default();
+    metrics.add("cpu_seconds", "User and system time", labels, ConstCounter::new(usage.cpu_s));
     for (kind, bytes) in usage.received.by_kind() {
-        received.get_or_create(&[("kind", kind)]).inc_by(bytes);
+        let labels = [round.clone(), ("kind", kind.into())];
+        metrics.add("received_bytes", "From other nodes", &labels, ConstCounter::new(bytes));
     }
-    registry.register("received_bytes", "From other nodes", received);
-    register_view_timings(&mut registry, node.chain.health().timings);
-    registry.register("http_answers", "Answers on the public port", traffic.answers.clone());
-    registry.register(
-        "receipt_seconds",
-        "From request to receipt",
-        traffic.receipt_seconds.clone(),
-    );
-    registry
+    add_view_timings(metrics, &round, node.chain.health().timings);
+    traffic.add_to(metrics, &round);
 }
 
 /// The rounds of one register share its board, and so these figures.
-fn register_view_timings(registry: &mut Registry, timings: Timings) {
-    let counts = Family::<[(&str, &str); 1], Counter>::default();
-    let seconds = Family::<[(&str, &str); 1], Counter<f64, AtomicU64>>::default();
+fn add_view_timings(metrics: &mut Metrics, round: &Label, timings: Timings) {
     for (part, spent) in timings.by_name() {
-        counts.get_or_create(&[("part", part)]).inc_by(spent.count);
-        seconds.get_or_create(&[("part", part)]).inc_by(spent.time.as_secs_f64());
+        let labels = [round.clone(), ("part", part.into())];
+        let help = "How often each part of the board's views has ended";
+        metrics.add("view_parts", help, &labels, ConstCounter::new(spent.count));
+        let help = "What each part of the board's views has taken";
+        metrics.add(
+            "view_part_seconds",
+            help,
+            &labels,
+            ConstCounter::new(spent.time.as_secs_f64()),
+        );
     }
-    registry.register("view_parts", "How often each part of the board's views has ended", counts);
-    registry.register(
-        "view_part_seconds",
-        "What each part of the board's views has taken",
-        seconds,
-    );
-    let full_blocks = ConstCounter::new(timings.full_blocks);
-    registry.register("full_blocks", "Blocks that took nearly all of their room", full_blocks);
+    let (help, full) = ("Blocks that took nearly all of their room", timings.full_blocks);
+    metrics.add("full_blocks", help, std::slice::from_ref(round), ConstCounter::new(full));
 }

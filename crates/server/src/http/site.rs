@@ -107,6 +107,7 @@ pub(crate) struct Served {
     pub node: Arc<Node>,
     pub public: Router,
     pub blobs: Router,
+    pub traffic: Arc<super::Traffic>,
 }
 
 impl Served {
