@@ -8,8 +8,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use parmix_crypto::RoundId;
 use parmix_protocol::{
     Round,
+    manifest::Manifest,
     register::{Register, Series},
 };
 
@@ -40,6 +42,25 @@ impl Progress for Silent {
 pub struct Folder {
     dir: PathBuf,
     progress: Arc<dyn Progress>,
+}
+
+/// A folder's own round. The bodies may not have approved it, and a copy of the folder may have corrected it since. So it is
+/// no [`Round`], and no act takes it: the board says which round is [in force](crate::organiser::in_force::InForce).
+pub struct Proposed(Round);
+
+impl Proposed {
+    pub fn id(&self) -> RoundId {
+        self.0.id()
+    }
+
+    pub fn manifest(&self) -> &Manifest {
+        self.0.manifest()
+    }
+
+    /// For work on this very round, whether or not members vote in it.
+    pub(crate) fn into_round(self) -> Round {
+        self.0
+    }
 }
 
 impl Folder {
@@ -84,10 +105,10 @@ impl Folder {
         self.progress.advance(task, done, total);
     }
 
-    /// The round that was proposed from here.
-    pub fn round(&self) -> Result<Round> {
+    /// The round that was last proposed from here.
+    pub fn proposed(&self) -> Result<Proposed> {
         ensure!(self.has(MANIFEST)?, Refusal::NotProposed { file: MANIFEST });
-        files::read_round(&self.path(MANIFEST))
+        files::read_round(&self.path(MANIFEST)).map(Proposed)
     }
 
     /// The register of the folder's round or series.

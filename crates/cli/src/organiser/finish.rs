@@ -1,12 +1,15 @@
 //! `parmix finish`.
 
-use std::{process::ExitCode, sync::Arc};
+use std::process::ExitCode;
 
 use anyhow::Result;
 use parmix_office::{
     Folder,
     files::{RECORD, RESULT, TOTALS},
-    organiser::finish::{self, Declaration, REPORT},
+    organiser::{
+        finish::{self, Declaration, REPORT},
+        in_force::InForce,
+    },
     result::{declare::Item, words::Words},
 };
 
@@ -34,13 +37,13 @@ pub fn run(args: &Args) -> Result<ExitCode> {
 }
 
 pub fn run_in(folder: &Folder, mirrors: &[String], output: Output) -> Result<ExitCode> {
-    parmix_office::organiser::in_force::settle(folder)?;
-    let round = Arc::new(folder.round()?);
+    let vote = InForce::settled(folder)?;
+    let round = vote.round().clone();
     let [record, result, totals_file] =
         [RECORD, RESULT, TOTALS].map(|name| folder.path(name).display().to_string());
     verify::limit_memory();
     let progress = ProgressDisplay::new(round.clone())?;
-    let followed = finish::verify(folder, mirrors, |news| progress.show(news))?;
+    let followed = finish::verify(folder, &vote, mirrors, |news| progress.show(news))?;
     drop(progress);
     let declaration = match verify::conclude_following(&round, followed, true, output)? {
         Verdict::Right(verified) => Declaration::new(folder, verified)?,

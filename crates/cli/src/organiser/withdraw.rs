@@ -4,7 +4,10 @@ use std::{process::ExitCode, time::Duration};
 
 use anyhow::{Result, ensure};
 use parmix_office::{
-    organiser::withdraw::{self, Request},
+    organiser::{
+        in_force::InForce,
+        withdraw::{self, Request},
+    },
     plan::Naming,
 };
 use parmix_system::unix_ms;
@@ -37,7 +40,9 @@ pub struct Args {
 
 pub fn run(Args { candidate, question, constituency, yes, output }: Args) -> Result<ExitCode> {
     let request = Request { candidate, question, constituency };
-    let mut withdrawal = withdraw::prepare(&terminal::here(), &request)?;
+    let folder = terminal::here();
+    let prepare = || withdraw::prepare(&folder, &InForce::ask(&folder)?, &request);
+    let mut withdrawal = prepare()?;
     let question = format!("{} That is public, and cannot be undone. Go on?", withdrawal.words);
     ensure!(yes || confirm(&question)?, "nobody was withdrawn; answer yes, or add --yes");
     while let Err(error) = withdrawal.post() {
@@ -49,7 +54,7 @@ pub fn run(Args { candidate, question, constituency, yes, output }: Args) -> Res
         eprintln!("The withdrawal is NOT on the board yet, and this keeps trying: {error}");
         std::thread::sleep(PAUSE);
         // The nodes may only now be able to say which round is in force.
-        let again = withdraw::prepare(&terminal::here(), &request)?;
+        let again = prepare()?;
         ensure!(
             again.words == withdrawal.words,
             "the round in force has another ballot; run this again"

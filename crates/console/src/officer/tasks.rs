@@ -11,7 +11,8 @@ use parmix_office::{
     mail::Kind,
     organiser::{
         check::{self, About},
-        finish, in_force,
+        finish,
+        in_force::InForce,
         invite::{self, Invited, Letters},
         propose::{self, Prepared, Ready, Review},
         withdraw,
@@ -138,7 +139,7 @@ fn begin(vote: &Arc<Vote>, task: Task, given: Particulars) -> Result<JobStatus, 
 
 /// If a correction came too late, the earlier round is the folder's again, and its result belongs under that round's key.
 fn verify(vote: &Vote, key: &str, folder: &Folder, job: &Job) -> Result<Option<Announcement>> {
-    in_force::settle(folder)?;
+    InForce::settled(folder)?;
     let settled = Task::Finish.key(folder);
     if settled == key {
         return announcement::verify(folder).map(Some);
@@ -294,10 +295,11 @@ fn invite(folder: &Folder) -> Result<Option<String>> {
 /// Returns whether the officer said yes.
 fn withdraw(folder: &Folder, job: &Job, given: Particulars) -> Result<bool> {
     let Particulars { candidate, question, region, .. } = given;
+    let vote = InForce::ask(folder)?;
     let on_ballot = |number| {
         Plan::read(folder)?.number_on_ballot(
             number,
-            &folder.round()?.manifest().form,
+            &vote.round().manifest().form,
             region.as_deref(),
         )
     };
@@ -305,6 +307,7 @@ fn withdraw(folder: &Folder, job: &Job, given: Particulars) -> Result<bool> {
         question.map(on_ballot).transpose()?.map(|number| Naming::Number(number as usize));
     let withdrawal = withdraw::prepare(
         folder,
+        &vote,
         &withdraw::Request { candidate, question, constituency: region },
     )?;
     folder.say(&withdrawal.words);

@@ -89,7 +89,7 @@ pub async fn vote_folder(officer: Officer, Path(name): Path<String>) -> Answer<V
             list_version: settings.list_version(folder.dir()),
             settings,
             as_proposed: as_proposed::text(&folder),
-            is_rerun: folder.round().is_ok_and(|round| round.manifest().follows.is_some()),
+            is_rerun: folder.proposed().is_ok_and(|round| round.manifest().follows.is_some()),
             files: files::available(&folder)?,
             pages: hosted_pages(&folder).unwrap_or_default(),
             regions: regions(&folder).unwrap_or_default(),

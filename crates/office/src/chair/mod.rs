@@ -177,7 +177,7 @@ impl Chair {
             let series = folder.series()?;
             (Some(series.file().chair), Charge::Series(series.into()))
         } else {
-            let round = folder.round()?;
+            let round = folder.proposed()?;
             (round.manifest().chair.map(|chair| chair.key), Charge::Vote(round.id()))
         };
         ensure!(chair == Some(key.public()), "{KEY} is not the key of this meeting's chair");

@@ -158,7 +158,7 @@ impl Counter {
         );
         let (list, register) = (visit.list(&plan)?, Arc::new(folder.latest_register()?));
         let terms = match folder.has(MANIFEST)? {
-            true => Terms::of(folder.round()?.manifest()),
+            true => Terms::of(folder.proposed()?.manifest()),
             false => Terms::new(true),
         };
         let map = Map::open(folder, &register)?;
@@ -351,7 +351,7 @@ impl Counter {
 
 /// Whether parmix 0.3.0 proposed this folder's round, which then has no register.
 pub fn is_of_version_3(folder: &Folder) -> Result<bool> {
-    Ok(folder.has(MANIFEST)? && folder.round()?.manifest().register.is_none())
+    Ok(folder.has(MANIFEST)? && folder.proposed()?.manifest().register.is_none())
 }
 
 pub fn in_round(slot: Slot) -> InRound {

@@ -136,7 +136,7 @@ impl Forgetting {
 
 /// Whether this folder's round is over, and the servers say that no round or series on its roll needs a help desk.
 async fn are_all_votes_over(folder: &Folder) -> Result<bool> {
-    if folder.has(files::MANIFEST)? && !is_over(folder, folder.round()?).await? {
+    if folder.has(files::MANIFEST)? && !is_over(folder, folder.proposed()?.into_round()).await? {
         return Ok(false);
     }
     if is_of_version_3(folder)? {

@@ -94,7 +94,8 @@ async fn one_by_one(folder: &Folder, counter: &Counter) -> Vec<Result<Done, Setb
 
 /// That version's board has no pseudonyms, so its notes say which slot is a member's.
 async fn in_version_3(folder: &Folder, visit: &Visit) -> Result<LookedUp> {
-    let (list, round) = (visit.list(&Plan::read(folder)?)?, Arc::new(folder.round()?));
+    let (list, round) =
+        (visit.list(&Plan::read(folder)?)?, Arc::new(folder.proposed()?.into_round()));
     let (old, terms) = (OldMap::open(folder, &round)?, Terms::of(round.manifest()));
     let client = Client::new(round.clone(), vec![], visit.options())?;
     let outcomes = each(list.members(), async |member| {

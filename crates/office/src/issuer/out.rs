@@ -41,7 +41,7 @@ pub fn undated(counter: &Counter) -> Result<Occasion> {
     Ok(match named_round(counter) {
         Some(client) => Occasion::of_round(client.round(), None),
         None if folder.is_of_series()? => Occasion::of_series(&folder.series()?),
-        None => Occasion::of_round(&folder.round()?, None),
+        None => Occasion::of_round(&folder.proposed()?.into_round(), None),
     })
 }
 

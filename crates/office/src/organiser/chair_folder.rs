@@ -21,7 +21,7 @@ pub fn own_key(folder: &Folder) -> Result<VerifyingKey> {
         if let Ok(series) = folder.series() {
             return Ok(series.file().chair);
         }
-        if let Some(chair) = folder.round().ok().and_then(|round| round.manifest().chair) {
+        if let Some(chair) = folder.proposed().ok().and_then(|round| round.manifest().chair) {
             return Ok(chair.key);
         }
         create_dir_durably(dir).with_context(|| files::cannot_write(dir))?;

@@ -15,7 +15,7 @@ use parmix_system::{
 };
 use serde::Serialize;
 
-use super::totals;
+use super::{in_force::InForce, totals};
 use crate::{
     Folder,
     blocking::block_on,
@@ -109,8 +109,7 @@ pub fn finish(folder: &Folder) -> Result<Ending> {
         Fetched::Proofs { done, total } => folder.advance("Checking the proofs", done, total),
         _ => {}
     };
-    super::in_force::settle(folder)?;
-    let declaration = match verify(folder, &[], show)? {
+    let declaration = match verify(folder, &InForce::settled(folder)?, &[], show)? {
         Followed::Right(verified) => Declaration::new(folder, verified)?,
         Followed::Wrong(flaw) => return Ok(Ending::Wrong { flaw: flaw.to_string() }),
         Followed::GivenUp(given_up) => {
@@ -130,13 +129,14 @@ pub fn finish(folder: &Folder) -> Result<Ending> {
     })
 }
 
-/// Waits for the folder's round to end, and keeps its record there.
+/// Waits for the vote's round to end, and keeps its record in the folder.
 pub fn verify(
     folder: &Folder,
+    vote: &InForce,
     mirrors: &[String],
     show: impl Fn(Fetched<'_>) + Sync,
 ) -> Result<Followed> {
-    let round = folder.round()?;
+    let round = vote.round().clone();
     let cutoff_ms = round.manifest().times.cutoff_ms;
     let is_chaired = round.manifest().series.is_some();
     if !is_chaired && let Ok(register) = folder.register() {
@@ -159,7 +159,7 @@ pub fn verify(
     let request =
         Request { keep: Keep::In(&folder.path(RECORD)), cache: None, answers_only: false };
     block_on(async {
-        let client = Client::new(round.into(), vec![], follow::options(false, mirrors))?;
+        let client = Client::new(round, vec![], follow::options(false, mirrors))?;
         follow::follow(folder, &client, request, show).await
     })
 }

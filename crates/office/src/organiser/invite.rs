@@ -101,7 +101,7 @@ pub fn invite(folder: &Folder, unapproved: bool) -> Result<Invited> {
         return Ok(Invited::NotNeeded { home });
     }
     let Some(draft) = Draft::own(folder)? else {
-        folder.round()?;
+        folder.proposed()?;
         bail!(Refusal::OtherRegister);
     };
     let (register, id) = (&draft.register, draft.document.id());

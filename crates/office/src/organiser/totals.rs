@@ -54,7 +54,7 @@ fn of_meeting(folder: &Folder) -> Result<Vec<PathBuf>> {
     let mut found = Vec::new();
     let above = folder.path("../..");
     let chair = folder.dir().parent().and_then(Path::parent).unwrap_or(&above);
-    let Some(own) = folder.round()?.manifest().series else { return Ok(found) };
+    let Some(own) = folder.proposed()?.manifest().series else { return Ok(found) };
     for dir in [Folder::silent(chair), Folder::silent(chair.join(".."))] {
         let is_ours = dir.series().is_ok_and(|it| it.id() == own.id);
         if is_ours && dir.has(TOTALS)? {

@@ -9,7 +9,9 @@ use parmix_crypto::Digest;
 use parmix_protocol::{Stage, federation::SignedTerms, register::Standing};
 use serde::Serialize;
 
-use super::{draft::Draft, explain::typical_round, in_force, office::Office, propose::NodeAnswer};
+use super::{
+    draft::Draft, explain::typical_round, in_force::InForce, office::Office, propose::NodeAnswer,
+};
 use crate::{
     Folder, Refusal,
     blocking::block_on,
@@ -74,14 +76,13 @@ pub fn approvals(folder: &Folder) -> Result<Approvals> {
 
 /// The turnout of the folder's vote so far.
 pub fn turnout(folder: &Folder) -> Result<Turnout> {
-    let (own, register) = (folder.round()?, Arc::new(folder.register()?));
-    let round = in_force::round(folder, &Board::of(&register)?, own)?;
+    let (round, register) = (InForce::ask(folder)?.round().clone(), Arc::new(folder.register()?));
     let times = round.manifest().times;
     let is_divided =
         !round.manifest().form.constituencies.is_empty() && folder.has(map::KEY_FILE)?;
     let map = is_divided.then(|| Map::open(folder, &register)).transpose()?;
     block_on(async {
-        let round = parmix_client::Client::new(round.into(), vec![], Options::default())?;
+        let round = parmix_client::Client::new(round, vec![], Options::default())?;
         let (status, mut constituencies) = (round.overview().await?, Vec::new());
         if let Some(Map(desk)) = &map {
             let register = RegisterClient::new(register, vec![], Options::default())?;

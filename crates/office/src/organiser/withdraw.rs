@@ -9,12 +9,12 @@ use parmix_protocol::{
     Reason, Round,
     constituency::ConstituencyId,
     outcome::Candidate,
-    register::{Act, SignedAct, Standing},
+    register::{Act, SignedAct},
 };
 use parmix_system::unix_ms;
 use serde::Deserialize;
 
-use super::{in_force, office::Office};
+use super::{in_force::InForce, office::Office};
 use crate::{
     Folder,
     blocking::block_on,
@@ -43,30 +43,25 @@ pub struct Withdrawal {
     board: Board,
 }
 
-pub fn prepare(folder: &Folder, request: &Request) -> Result<Withdrawal> {
-    let (own, register) = (folder.round()?, Arc::new(folder.register()?));
+pub fn prepare(folder: &Folder, vote: &InForce, request: &Request) -> Result<Withdrawal> {
+    let (round, register) = (vote.round(), Arc::new(folder.register()?));
     let board = Board::of(&register)?;
-    let fate = in_force::fate(folder, &board, &own)?;
-    let earlier = fate.and_then(in_force::uncorrected);
-    let round = earlier.map_or(Ok(own), |(id, _)| in_force::fetch(&board, id))?;
     ensure!(
         round.manifest().withdrawals.is_some(),
         "no candidate can withdraw from this round: it has no election, or was proposed with withdrawals = false"
     );
-    let (candidate, words) = find(&round, request)?;
+    let (candidate, words) = find(round, request)?;
     let key = Office::open(&Plan::read(folder)?)?.key()?;
     let act = Act::WithdrawCandidate { round: round.id(), candidate }.sign(register.id(), &key);
     board.refuse_if_withdrawn(round.id().0)?;
-    if earlier.is_some() {
+    if vote.awaits_correction() {
         folder.say(format!(
             "Round {:.12} is in force, since its correction is not approved. If that names this candidate too, take the name \
              out and propose again.",
             round.id()
         ));
     }
-    let is_unapproved = earlier.is_none()
-        && fate.is_some_and(|it| matches!(it.standing, None | Some(Standing::Proposed)));
-    let until_ms = (!is_unapproved).then_some(round.manifest().times.latest_cutoff_ms);
+    let until_ms = (!vote.is_unapproved()).then_some(round.manifest().times.latest_cutoff_ms);
     Ok(Withdrawal { candidate, words, until_ms, round: round.id(), act, board })
 }
 
