@@ -137,7 +137,7 @@ impl Board {
             let error = catch_unwind(AssertUnwindSafe(|| launch.run(wrap, &slot, stopped)));
             end.send_replace(Some(error.unwrap_or_else(|panic| Error::Engine(reason(&*panic)))));
         };
-        let thread = thread::Builder::new().name("board".into()).spawn(run);
+        let thread = parmix_system::spawn_thread("board", run);
         let thread = thread.map_err(|error| Error::Engine(error.to_string()))?;
         Ok(Self(Arc::new(Handle { replica, ended, running: Mutex::new(Some((stop, thread))) })))
     }
@@ -323,6 +323,9 @@ fn sync_probes(journal: Arc<OsFile>, data: Option<OsFile>, tasks: Tasks) -> Sync
 }
 
 fn reason(panic: &(dyn Any + Send)) -> String {
+    if let Some(refusal) = parmix_system::NoThread::behind(panic) {
+        return refusal.to_string();
+    }
     let text = panic.downcast_ref::<String>().map(String::as_str);
     text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a task panicked").into()
 }

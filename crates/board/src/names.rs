@@ -9,7 +9,6 @@ use std::{
     io,
     net::{IpAddr, ToSocketAddrs},
     sync::LazyLock,
-    thread,
     time::{Duration, Instant},
 };
 
@@ -56,8 +55,8 @@ impl Names {
         if name.send_if_modified(Name::begin_if_due) {
             let (look_up, own_host, own_name) = (self.look_up, host.to_owned(), name.clone());
             let run = move || note(&own_host, &own_name, look_up(&own_host));
-            if let Err(error) = thread::Builder::new().name("look-up".into()).spawn(run) {
-                note(host, &name, Err(error));
+            if let Err(error) = parmix_system::spawn_thread("look-up", run) {
+                note(host, &name, Err(error.into()));
             }
         }
         let mut news = name.subscribe();
@@ -117,7 +116,7 @@ mod tests {
             if host != "honest.test" {
                 STUCK.fetch_add(1, SeqCst);
                 loop {
-                    thread::park();
+                    std::thread::park();
                 }
             }
             Ok(address(1))
@@ -140,7 +139,7 @@ mod tests {
         let deadline = Instant::now() + Duration::from_secs(120);
         while block_on(names.resolve("moving.test")).unwrap() != address(2) {
             assert!(Instant::now() < deadline, "the new address never came");
-            thread::sleep(Duration::from_millis(10));
+            std::thread::sleep(Duration::from_millis(10));
         }
     }
 }

@@ -61,8 +61,8 @@ enum Command {
 fn main() -> ExitCode {
     let report_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
-        if parmix_server::is_for_want_of_a_thread(panic.payload()) {
-            eprintln!("error: {}", parmix_server::NO_THREAD);
+        if let Some(refusal) = parmix_system::NoThread::behind(panic.payload()) {
+            eprintln!("error: {refusal}");
         } else {
             report_panic(panic);
         }

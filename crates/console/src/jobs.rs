@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Result, anyhow};
 use parking_lot::{Condvar, Mutex};
-use parmix_system::{durable::create_dir_durably, unix_ms};
+use parmix_system::{NoThread, durable::create_dir_durably, spawn_thread, unix_ms};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -229,11 +229,14 @@ impl Jobs {
         create_dir_durably(&self.dir)?;
         stored::write(&path, &status)?;
         let running = job.clone();
-        std::thread::Builder::new().name(task.into()).spawn(move || {
+        spawn_thread(task, move || {
             let outcome =
                 catch_unwind(AssertUnwindSafe(|| Ok(serde_json::to_value(work(&running)?)?)));
-            let status = running
-                .ended(outcome.unwrap_or_else(|_| Err(anyhow!("parmix has a bug; try again"))));
+            let status =
+                running.ended(outcome.unwrap_or_else(|panic| match NoThread::behind(&*panic) {
+                    Some(refusal) => Err(refusal.into()),
+                    None => Err(anyhow!("parmix has a bug; try again")),
+                }));
             if let Err(error) = stored::write(&path, &status) {
                 tracing::warn!("after a restart, a job will show as interrupted: {error:#}");
             }

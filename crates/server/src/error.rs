@@ -1,9 +1,11 @@
 //! Why a node, or one of its rounds, stops.
 
-use std::{io, net::SocketAddr};
+use std::{any::Any, io, net::SocketAddr};
 
 use parmix_core::{job::JobError, register::FinalizeError};
 use parmix_protocol::{BadBlock, store::StoreError};
+use parmix_system::NoThread;
+use tokio::task::JoinError;
 
 /// Why a node, or one of its rounds, stopped.
 #[derive(Debug, thiserror::Error)]
@@ -36,15 +38,18 @@ pub enum Error {
     BadBlock(FinalizeError),
     #[error("a block that the index of chains names is not on the disk; start the node again")]
     MissingSection,
-    #[error("{}", crate::threads::NO_THREAD)]
-    NoThread,
+    #[error(transparent)]
+    NoThread(#[from] NoThread),
     #[error("a bug stopped it; please report this, with the lines before it in the log")]
     Panic,
-    #[error("a bug stopped it; please report this: {0}")]
-    Bug(#[from] tokio::task::JoinError),
 }
 
 impl Error {
+    /// The panic's own message is in the log already.
+    pub(crate) fn from_panic(panic: &(dyn Any + Send)) -> Self {
+        NoThread::behind(panic).map_or(Self::Panic, Self::from)
+    }
+
     /// The core passes on the errors of the server's own hooks as errors of the disk.
     pub(crate) fn from_disk(error: io::Error) -> Self {
         error.downcast().unwrap_or_else(|error| JobError::Disk(error).into())
@@ -57,6 +62,12 @@ impl Error {
             Self::Store(StoreError::Damaged { .. })
                 | Self::Folder(crate::folder::FolderError::Store(StoreError::Damaged { .. }))
         )
+    }
+}
+
+impl From<JoinError> for Error {
+    fn from(error: JoinError) -> Self {
+        error.try_into_panic().map_or(Self::Panic, |panic| Self::from_panic(&*panic))
     }
 }
 

@@ -38,7 +38,6 @@ pub use http::static_page;
 pub use log_writer::LogWriter;
 pub use node::{Driver, Node, WatchedLedger};
 pub use parmix_board::connect_to_any;
-pub use threads::{NO_THREAD, is_for_want_of_a_thread};
 pub use time_source::{TimeFault, check_time, is_real, is_trial};
 pub use timeline::process_cpu_ms;
 pub use transfer::PASS_HEADER;

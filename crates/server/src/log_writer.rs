@@ -35,7 +35,7 @@ impl LogWriter {
         let (lines, received) = sync_channel::<Vec<u8>>(MAX_WAITING);
         let counts = Arc::new(Counts::default());
         let writer = Self { lines, counts: counts.clone() };
-        thread::Builder::new().name("log".into()).spawn(move || {
+        parmix_system::spawn_thread("log", move || {
             for line in received {
                 // A full disk, or a reader that has gone, is no reason to stop a node.
                 let _ = out.write_all(&line);

@@ -5,6 +5,7 @@ use std::{io, sync::Arc};
 
 use futures::future::select_all;
 use parmix_core::{mixer::Lane, scheduler::Queue};
+use parmix_system::NoThread;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use rustix::process::{getpid, getpriority_process, nice, setpriority_process};
 use tokio::{
@@ -61,7 +62,8 @@ impl Threads {
             Lane::SecondSpare => ("spare", SPARE_NICENESS),
             _ => return None,
         };
-        pool(name, self.bulk.current_num_threads(), niceness).ok()
+        let own = pool(name, self.bulk.current_num_threads(), niceness);
+        own.inspect_err(|error| tracing::warn!("two jobs must share their threads: {error}")).ok()
     }
 }
 
@@ -103,19 +105,6 @@ impl PortThreads {
     }
 }
 
-/// What to tell a person when the system refuses a thread.
-pub const NO_THREAD: &str = "the system refuses this program another thread. End other programs, or raise the limit on \
-    processes (`ulimit -u`, or `TasksMax` for a service)";
-
-/// Whether this is the panic with which tokio, rayon or the standard library answers such a refusal. They have no error
-/// for it where they start a thread by themselves.
-pub fn is_for_want_of_a_thread(panic: &(dyn std::any::Any + Send)) -> bool {
-    const SIGNS: [&str; 3] =
-        ["OS can't spawn worker thread", "ThreadPoolBuildError", "failed to spawn thread"];
-    let message = panic.downcast_ref::<String>();
-    message.is_some_and(|message| SIGNS.iter().any(|sign| message.contains(sign)))
-}
-
 fn port_runtime(name: &str, threads: usize, niceness: i32) -> io::Result<Runtime> {
     // A blocking thread inherits the priority of the worker that starts it, so this one is set and not added.
     let priority = getpriority_process(Some(getpid()))? + niceness;
@@ -128,5 +117,5 @@ fn pool(name: &'static str, threads: usize, niceness: i32) -> io::Result<ThreadP
     // On Linux a priority belongs to the thread that sets it.
     let lower_priority = move |_| _ = nice(niceness);
     let builder = ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| name.to_owned());
-    builder.start_handler(lower_priority).build().map_err(io::Error::other)
+    builder.start_handler(lower_priority).build().or(Err(NoThread.into()))
 }

@@ -6,10 +6,12 @@ mod gzip;
 mod listen;
 mod open_files;
 pub mod text;
+mod threads;
 mod wall_clock;
 
 pub use address::can_be_called;
 pub use gzip::gzip;
 pub use listen::listen;
 pub use open_files::{make_room_for_files, patiently};
+pub use threads::{NoThread, spawn_thread};
 pub use wall_clock::unix_ms;

@@ -63,7 +63,7 @@ impl Port {
             let listener = parmix_system::listen(address, BACKLOG)?;
             // Nothing may fail after this, since dropping a runtime panics if the caller is in one.
             let runtime = Builder::new_current_thread().enable_all().build()?;
-            thread::Builder::new().name("board port".into()).spawn(move || {
+            parmix_system::spawn_thread("board port", move || {
                 runtime.block_on(async {
                     let Ok(listener) = TcpListener::from_std(listener) else { return };
                     tokio::select! {
@@ -72,6 +72,7 @@ impl Port {
                     }
                 })
             })
+            .map_err(io::Error::from)
         };
         let thread = start().map_err(|cause| Error::Listen { address, cause: Arc::new(cause) })?;
         Ok(Listening(Some((stop, thread))))

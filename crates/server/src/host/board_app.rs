@@ -4,7 +4,7 @@ use std::{
     collections::BTreeSet,
     io,
     sync::{Arc, OnceLock},
-    thread::{self, JoinHandle},
+    thread::JoinHandle,
     time::Duration,
 };
 
@@ -252,7 +252,10 @@ impl BoardApp {
                 tracing::warn!(%error, "cannot save a checkpoint, so a restart would take longer");
             }
         };
-        *self.saver.lock() = thread::Builder::new().name("checkpoint".into()).spawn(save).ok();
+        match parmix_system::spawn_thread("checkpoint", save) {
+            Ok(saver) => *self.saver.lock() = Some(saver),
+            Err(error) => tracing::warn!("cannot save a checkpoint: {error}"),
+        }
     }
 
     fn keep_series(&self, core: &RegisterCore, round: &Round) -> io::Result<()> {

@@ -20,7 +20,7 @@ use super::{
     Resources,
     register::{self, Tasks},
 };
-use crate::{Error, folder::RegisterFolder, threads::is_for_want_of_a_thread};
+use crate::{Error, folder::RegisterFolder};
 
 /// The limit on blocking threads for a register's tasks. Every peer and every blob can ask for one, and on
 /// an overloaded host more threads only add to the load.
@@ -45,22 +45,16 @@ impl Runner {
         failed: impl Fn(Error) + Send + 'static,
     ) -> Result<Self, Error> {
         let (stop, stopped) = oneshot::channel();
-        let thread = thread::Builder::new().name("register".into()).spawn(move || {
+        let thread = parmix_system::spawn_thread("register", move || {
             let span =
                 tracing::error_span!("register", id = %format_args!("{:.12}", folder.id().0));
             let run = || span.in_scope(|| run(&folder, &resources, stopped, &failed));
             catch_unwind(AssertUnwindSafe(run))
-                .unwrap_or_else(|panic| {
-                    Err(if is_for_want_of_a_thread(&*panic) {
-                        Error::NoThread
-                    } else {
-                        Error::Panic
-                    })
-                })
+                .unwrap_or_else(|panic| Err(Error::from_panic(&*panic)))
                 .unwrap_or_else(&failed);
             parmix_budget::memory::release_unused();
         });
-        Ok(Self { stop: Some(stop), thread: thread.map_err(Error::Start)? })
+        Ok(Self { stop: Some(stop), thread: thread? })
     }
 
     pub(super) fn stop(&mut self) {
