@@ -85,6 +85,39 @@ fn an_outage_or_a_flood_that_ends_two_periods_before_the_allowance_or_sooner_los
     assert!(play_all(&scenarios).iter().all(|report| report.saw("input owed")));
 }
 
+/// The nodes that do not lie in [`out_until`] are each down for half a second.
+fn restarts_at(at_ms: u64) -> impl Iterator<Item = Strike> {
+    let kill = Harm::Kill(Restart::with(Disk::Kept));
+    let honest = (0..11).filter(|node| !(6..9).contains(node));
+    honest.map(move |node| Strike::for_good(node, Cue::Start, at_ms, kill.clone()).lasting(500))
+}
+
+#[test]
+fn a_restart_in_the_calm_after_an_outage_loses_nothing_beside_three_liars() {
+    let (until_ms, mut scenarios) = (CLOSE_MS + 20_000, Vec::new());
+    for after_ms in [100, 3000, 9000] {
+        for harm in outage_harms() {
+            let outage = out_until(round(after_ms, 2 * AUTO_EXTEND_MS), &harm, until_ms);
+            scenarios.push(outage.with_strikes(restarts_at(until_ms + after_ms)));
+        }
+    }
+    assert!(play_all(&scenarios).iter().all(|report| report.saw("input owed")));
+}
+
+/// Every node is out for a moment at the close. The restarts then leave no clean period for half a minute.
+#[test]
+fn the_seal_soon_follows_the_last_of_many_short_restarts() {
+    let last_ms = CLOSE_MS + 36_000;
+    let restarted = |seed| {
+        let scenario = out_until(round(seed, 2 * AUTO_EXTEND_MS), &Harm::Pause, CLOSE_MS + 1000);
+        scenario.with_strikes((CLOSE_MS + 6000..=last_ms).step_by(6000).flat_map(restarts_at))
+    };
+    for report in play_all(&[0, 1].map(restarted)) {
+        let after_ms = (CUTOFF_MS + report.seal_ms).checked_sub(last_ms);
+        assert!(report.saw("input owed") && after_ms.is_some_and(|ms| ms < 20_000), "{report:?}");
+    }
+}
+
 /// Every packet is lost, for too short a time to spoil a word. Three liars keep what they are given.
 #[test]
 fn a_blackout_that_no_node_notices_loses_nothing_wherever_it_falls() {
