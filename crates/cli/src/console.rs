@@ -41,8 +41,11 @@ pub struct Args {
     output: Output,
 }
 
-#[tokio::main]
-pub async fn run(args: Args) -> Result<ExitCode> {
+pub fn run(args: Args) -> Result<ExitCode> {
+    parmix_office::blocking::block_on(serve(args))
+}
+
+async fn serve(args: Args) -> Result<ExitCode> {
     let reach = match (args.url, args.tls_certificate.zip(args.tls_key)) {
         (None, _) => Reach::Loopback,
         (Some(url), Some((certificate, key))) => Reach::Tls { url, certificate, key },

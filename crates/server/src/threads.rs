@@ -110,7 +110,11 @@ fn port_runtime(name: &str, threads: usize, niceness: i32) -> io::Result<Runtime
     let priority = getpriority_process(Some(getpid()))? + niceness;
     let mut builder = Builder::new_multi_thread();
     builder.worker_threads(threads).max_blocking_threads(PORT_BLOCKING_THREADS).thread_name(name);
-    builder.on_thread_start(move || _ = setpriority_process(None, priority)).enable_all().build()
+    builder
+        .on_thread_start(move || _ = setpriority_process(None, priority))
+        .enable_all()
+        .build()
+        .map_err(NoThread::explain)
 }
 
 fn pool(name: &'static str, threads: usize, niceness: i32) -> io::Result<ThreadPool> {

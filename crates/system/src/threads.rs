@@ -15,6 +15,11 @@ use std::{
 pub struct NoThread;
 
 impl NoThread {
+    /// Puts into plain words the error of something that starts threads, such as a runtime.
+    pub fn explain(error: io::Error) -> io::Error {
+        if error.kind() == io::ErrorKind::WouldBlock { Self.into() } else { error }
+    }
+
     /// Whether this is the panic with which tokio, rayon or the standard library answers a refusal. They have no error
     /// for it where they start a thread by themselves.
     pub fn behind(panic: &(dyn Any + Send)) -> Option<Self> {

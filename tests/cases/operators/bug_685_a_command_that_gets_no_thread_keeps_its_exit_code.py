@@ -19,6 +19,8 @@ def under_each_fault(cluster, command):
             panics.append(f"{arguments[0]} with {fault} exits with {said.code}")
         if fault.startswith("clone") and "panicked" in said.err:
             panics.append(f"{arguments[0]} with {fault} shows a panic")
+        if fault.startswith("clone") and said.code and "refuses this program another thread" not in said.err:
+            panics.append(f"{arguments[0]} with {fault} does not name the cause")
 
 
 with Cluster() as cluster:

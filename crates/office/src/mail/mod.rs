@@ -108,7 +108,7 @@ pub fn send(
     let members =
         if let Kind::Again { ids, .. } = kind { Named::Ids(ids.clone()) } else { Named::Nobody };
     let visit = Visit { members, round: round.clone(), patience: PATIENCE };
-    let runtime = Runtime::new()?;
+    let runtime = Runtime::new().map_err(parmix_system::NoThread::explain)?;
     let purpose = if let Kind::Reminder(_) = kind { Purpose::Ballots } else { Purpose::Invitation };
     let counter = runtime.block_on(Counter::open(folder, &visit, purpose))?;
     ensure!(roll::has_given_letters(folder)?, Refusal::NoLetters);

@@ -136,7 +136,10 @@ pub fn serve_with(
         print_events: options.events,
         stop_on_failure: options.stop_on_failure,
     };
-    let inner = runtime(io_threads, INNER_BLOCKING_THREADS).build().map_err(Error::Start)?;
+    let inner = runtime(io_threads, INNER_BLOCKING_THREADS)
+        .build()
+        .map_err(parmix_system::NoThread::explain)
+        .map_err(Error::Start)?;
     let outcome = run_and_leave(inner, run(options, settings, Arc::new(resources), exchange));
     // A connection moves between the port's runtimes with its timers, and would panic if either stopped first.
     // The folder stays locked for as long as any task runs.

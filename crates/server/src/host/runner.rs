@@ -75,7 +75,11 @@ fn run(
     let opened = folder.open()?;
     let (mut builder, span) = (runtime(resources.io_threads, BLOCKING_THREADS), Span::current());
     builder.on_thread_start(move || SPAN.set(Some(span.clone().entered())));
-    let runtime = builder.on_thread_stop(|| SPAN.set(None)).build().map_err(Error::Start)?;
+    let runtime = builder
+        .on_thread_stop(|| SPAN.set(None))
+        .build()
+        .map_err(parmix_system::NoThread::explain)
+        .map_err(Error::Start)?;
     run_and_end(runtime, async |tasks| {
         tokio::select! {
             outcome = register::run(folder, &opened, resources, tasks, failed) => outcome,
