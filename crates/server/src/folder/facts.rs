@@ -1,5 +1,7 @@
 //! Reading the whole folder into the facts that a node's [plan](crate::life::plan) is made from.
 
+use std::fs::File;
+
 use parmix_api::RoundState;
 use parmix_crypto::RoundId;
 use parmix_protocol::{
@@ -10,7 +12,8 @@ use parmix_protocol::{
 use super::{
     Folder, ItemFolder, Membership, RegisterFolder,
     earlier::is_register_of,
-    error::FolderError,
+    error::{At, FolderError},
+    files::{list_secrets, unless_missing},
     item::{APPROVED, BEGUN, KEY_RETIRED, REMOVED, RETIRED, WITHDRAWN},
 };
 use crate::life::{Asked, Place, Register, Stored, Vote};
@@ -43,8 +46,12 @@ impl Folder {
                 let facts = item.facts(now_ms, is_served(RoundId(id)));
                 facts.map(|facts| _ = stored.votes.insert(id, facts))
             };
+            let read = read.and_then(|()| item.check_readable());
             stored.unreadable.extend(read.err().map(|error| error.to_string()));
         }
+        stored
+            .unreadable
+            .extend(list_secrets(&self.keys_dir()).err().map(|error| error.to_string()));
         stored
     }
 }
@@ -75,6 +82,12 @@ impl RegisterFolder {
 }
 
 impl ItemFolder {
+    /// Fails if its file is there and cannot be opened. One that is missing or damaged is fetched again.
+    fn check_readable(&self) -> Result<(), FolderError> {
+        let path = self.document_file();
+        unless_missing(File::open(&path)).map(drop).at(&path)
+    }
+
     /// Only a mark that cannot be read is an error, so that no other file can put off the end of a secret.
     fn facts(&self, now_ms: u64, is_served: bool) -> Result<Vote, FolderError> {
         let (round, is_series) =

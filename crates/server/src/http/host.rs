@@ -160,6 +160,8 @@ async fn find_manifest(State(site): Shared, Query(Wanted { round }): Query<Wante
     let known = round.map(|id| site.folder.round(id)).filter(|folder| {
         site.rounds().iter().any(|entry| entry.id == folder.id())
             || folder.state() == RoundState::Approved
+            // A node that is starting serves no round yet, and others may.
+            || folder.has_begun()
     });
     match known.and_then(|folder| std::fs::read(folder.manifest_file()).ok()) {
         Some(manifest) => (JSON, manifest).into_response(),

@@ -25,7 +25,7 @@ pub(crate) struct Stored {
     pub votes: BTreeMap<Digest, Vote>,
     /// The registers of earlier federations that it has lost, and has yet to ask a peer for.
     pub lost_registers: BTreeSet<RegisterId>,
-    /// Why each item that is missing above could not be read. Nothing is done to those.
+    /// Why each file that it needs cannot be read. Nothing is done to an item that is missing above for that reason.
     pub unreadable: Vec<String>,
 }
 
