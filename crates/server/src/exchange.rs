@@ -14,7 +14,7 @@ pub(crate) mod evidence;
 mod handovers;
 mod lines;
 mod link;
-mod old_rounds;
+mod old_blocks;
 mod steward;
 mod turns;
 
@@ -54,8 +54,11 @@ use tokio::{
 };
 use tokio_util::io::ReaderStream;
 
-use self::turns::{Turn, Turns};
-pub(crate) use self::{link::Link, old_rounds::OldRound};
+pub(crate) use self::old_blocks::OldBoard;
+use self::{
+    link::Link,
+    turns::{Turn, Turns},
+};
 use crate::{
     Error,
     clock::Clock,
@@ -105,6 +108,7 @@ pub(crate) struct Exchange {
     kept_by: parking_lot::Mutex<BTreeMap<NodeId, Earlier>>,
     /// The evidence that it has made for its own old rounds and registers.
     evidence: parking_lot::Mutex<BTreeMap<Digest, Bytes>>,
+    old_boards: parking_lot::Mutex<BTreeMap<RoundId, Arc<OldBoard>>>,
     /// The earlier registers that it has asked each peer for.
     tried: parking_lot::Mutex<BTreeSet<(NodeId, RegisterId)>>,
     /// The nodes whose news it has followed up since its start, and itself.
@@ -160,6 +164,7 @@ impl Exchange {
             kept_by: Default::default(),
             evidence: Default::default(),
             asked: Default::default(),
+            old_boards: Default::default(),
             tried: Default::default(),
             lines: Default::default(),
             lines_for_peers: Quota::new(usize::MAX, 3),
@@ -285,8 +290,8 @@ impl Exchange {
     pub(crate) fn router(self: &Arc<Self>) -> Router {
         let routes =
             Router::new().route("/news", get(news)).route("/proposals/{id}", get(proposal));
-        let routes = routes.route("/old-rounds/{id}/{part}", get(old_rounds::send));
-        let routes = routes.route("/old-registers/{id}", get(earlier::send));
+        let routes = routes.route("/earlier/{id}", get(earlier::send));
+        let routes = routes.route("/earlier/{id}/{after}", get(old_blocks::send));
         let routes = routes.route("/evidence/{id}", get(evidence::send));
         let routes = routes.route("/lines/{line}", get(lines::send));
         routes.route("/successions/{id}", get(handovers::send)).with_state(self.clone())
@@ -394,7 +399,7 @@ impl Exchange {
                     self.join_proven(&link, plan.certificates_wanted).await;
                 }
                 self.recall_proven(&link).await;
-                self.mend_earlier_registers(&link).await;
+                self.mend_earlier(&link).await;
                 self.fetch_successions(|path| link.get(&path)).await;
                 // The next news tries again, and tidying logs its own failures.
                 let _ = self.blocking(move |it| it.note_asked(peer)).await;
@@ -533,7 +538,7 @@ async fn spool(
 ) -> io::Result<Option<std::fs::File>> {
     let mut file = File::from_std(tempfile::tempfile_in(item.path())?);
     for start in (0..len).step_by(1 << 20) {
-        if item.state() != RoundState::Fetching {
+        if !item.lacks_files() {
             return Ok(None);
         }
         let piece = read(source, (len - start).min(1 << 20)).await?;

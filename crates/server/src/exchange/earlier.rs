@@ -1,5 +1,5 @@
-//! How a node gets back what no proposal brings: it learns from its peers what it has lost, and fetches the files of an
-//! earlier federation's register by their id.
+//! How a node gets back what no proposal brings: it learns from its peers what it has lost, and fetches by their id the files
+//! of an earlier federation's register, or of a round of version 3.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,16 +13,18 @@ use axum::{
     http::{HeaderMap, StatusCode},
 };
 use bytes::Bytes;
+use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{
-    chain::NodeId,
+    Roll,
+    chain::{Committee, NodeId},
     federation::{Document, Kind},
     manifest::MAX_MANIFEST_BYTES,
-    register::{Register, RegisterId},
+    register::RegisterId,
 };
 use tokio::{io::AsyncReadExt, time::timeout};
 
 use super::{Exchange, Link, NotStored, PATIENCE, files_behind, read, spool};
-use crate::folder::{FolderError, Membership, RegisterFolder, RoundState};
+use crate::folder::{FolderError, ItemFolder, Membership, RoundState};
 
 impl Exchange {
     /// Takes back each old round and register that T+1 servers keep. A liar alone could make one up.
@@ -76,65 +78,94 @@ impl Exchange {
         named.into_iter().filter(|it| !tried.contains(it)).map(|(_, id)| id).collect()
     }
 
-    /// Asks one peer for the files that the registers of earlier federations lack.
-    pub(super) async fn mend_earlier_registers(self: &Arc<Self>, link: &Link) {
+    /// Asks one peer for what the registers of earlier federations and the rounds of version 3 lack.
+    pub(super) async fn mend_earlier(self: &Arc<Self>, link: &Link) {
         let peer = link.peer;
-        let lacking = self.blocking(move |it| {
-            let mut registers = it.folder.registers().unwrap_or_default();
-            registers.retain(|it| it.takes_part() && it.state() == RoundState::Fetching);
-            registers.retain(|it| it.is_of_present_federation().is_ok_and(|is| !is));
-            let named = it.named_predecessors().into_iter().filter(|&(by, _)| by == peer);
-            registers.extend(named.map(|(_, id)| it.folder.register(id)));
-            registers
-        });
-        for register in lacking.await.unwrap_or_default() {
-            let id = register.id();
-            if let Err(error) = self.mend_register(register, link).await {
-                tracing::debug!(peer = %link.peer, %id, %error, "a register was not mended");
+        let kept = self.blocking(move |it| it.earlier_to_ask_for(peer)).await;
+        for item in kept.unwrap_or_default() {
+            let (id, is_round) = (item.digest(), item.kind() == Kind::Round);
+            let mend = async {
+                self.mend_files(&item, link).await?;
+                if is_round {
+                    self.mend_blocks(&self.folder.round(RoundId(id)), link).await?;
+                }
+                Ok::<_, NotStored>(())
+            };
+            if let Err(error) = mend.await {
+                tracing::debug!(%peer, %id, %error, "a {} was not mended", item.kind().noun());
             }
-            self.tried.lock().insert((peer, id));
+            self.tried.lock().insert((peer, RegisterId(id)));
         }
     }
 
-    async fn mend_register(
-        self: &Arc<Self>,
-        folder: RegisterFolder,
-        link: &Link,
-    ) -> Result<(), NotStored> {
-        let turn = self.turns.wait(folder.digest()).await;
-        let _permit = self.receiving.acquire().await;
-        if folder.takes_part() && folder.state() != RoundState::Fetching {
+    fn earlier_to_ask_for(&self, peer: NodeId) -> Vec<ItemFolder> {
+        let mut registers = self.folder.registers().unwrap_or_default();
+        registers.retain(|it| it.takes_part() && it.state() == RoundState::Fetching);
+        registers.retain(|it| it.is_of_present_federation().is_ok_and(|is| !is));
+        let named = self.named_predecessors().into_iter().filter(|&(by, _)| by == peer);
+        registers.extend(named.map(|(_, id)| self.folder.register(id)));
+
+        let named = self.kept_by.lock().get(&peer).map(|kept| kept.rounds.clone());
+        let mut rounds = self.folder.rounds().unwrap_or_default();
+        rounds.retain(|round| {
+            named.as_ref().is_some_and(|named| named.contains(&round.digest()))
+                && round.may_be_old()
+        });
+        let registers = registers.iter().map(|register| ItemFolder::clone(register));
+        registers.chain(rounds.iter().map(|round| ItemFolder::clone(round))).collect()
+    }
+
+    async fn mend_files(self: &Arc<Self>, item: &ItemFolder, link: &Link) -> Result<(), NotStored> {
+        let (kind, id) = (item.kind(), item.digest());
+        let is_whole = || !item.lacks_files() && (kind == Kind::Round || item.takes_part());
+        if is_whole() {
             return Ok(());
         }
-        let source = &mut link.get(&format!("/old-registers/{}", folder.id())).await?;
+        let turn = self.turns.wait(id).await;
+        let _permit = self.receiving.acquire().await;
+        if is_whole() {
+            return Ok(());
+        }
+        let source = &mut link.get(&format!("/earlier/{id}")).await?;
         let len = timeout(PATIENCE, source.read_u64_le()).await.map_err(io::Error::from)??;
         let file = read(source, len.min(MAX_MANIFEST_BYTES as u64)).await?;
-        let register = Register::parse(&file).ok().filter(|it| it.id() == folder.id());
-        let register = register.ok_or(FolderError::OtherFile(folder.digest()))?;
-        let roll_bytes = register.attached_bytes();
-        if register.file().nodes().all(|node| node.key != self.membership.key.public()) {
+        let document = Document::parse(kind, &file).ok().filter(|document| document.id() == id);
+        let document = document.ok_or(FolderError::OtherFile(id))?;
+        let (committee, roll_bytes) = own_board(&document).ok_or(FolderError::OtherFile(id))?;
+        if !committee.keys().contains(&self.membership.key.public()) {
             return Err(FolderError::NotListed.into());
         }
-        let id = folder.digest();
-        self.blocking(move |it| it.folder.recall(Kind::Register, id)).await??;
+        self.blocking(move |it| it.folder.recall(kind, id)).await??;
         self.require_room(len, roll_bytes)?;
-        if let Some(roll) = spool(source, roll_bytes, &folder, &turn).await? {
-            self.blocking(move |_| folder.mend(&Document::Register(register.into()), roll))
-                .await??;
+        if let Some(roll) = spool(source, roll_bytes, item, &turn).await? {
+            let item = item.clone();
+            self.blocking(move |_| item.mend(&document, roll)).await??;
         }
         Ok(())
     }
 }
 
-/// Sends a register's file behind its length, and then its roll and any list of changes.
+/// The nodes of a board of its own, and the bytes that follow its file. A round on a register has neither, and comes back
+/// with that.
+pub(super) fn own_board(document: &Document) -> Option<(&Committee, u64)> {
+    match document {
+        Document::Register(register) => Some((register.committee(), register.attached_bytes())),
+        Document::Round(round) if round.manifest().register.is_none() => {
+            Some((round.committee(), Roll::file_len(round)))
+        }
+        Document::Round(_) | Document::Series(_) => None,
+    }
+}
+
+/// Sends a file behind its length, and then its roll and any list of changes.
 pub(super) async fn send(
     State(exchange): State<Arc<Exchange>>,
-    Path(id): Path<RegisterId>,
+    Path(id): Path<Digest>,
     headers: HeaderMap,
 ) -> Result<Body, StatusCode> {
     let from = exchange.sender(&headers).ok_or(StatusCode::FORBIDDEN)?;
     let permit = exchange.sending_old.take(from).ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
-    let paths = exchange.folder.register(id).files_to_send();
+    let paths = exchange.folder.find_item(id).ok_or(StatusCode::NOT_FOUND)?.files_to_send();
     let file = tokio::fs::metadata(paths.first().ok_or(StatusCode::NOT_FOUND)?).await;
     let len = file.or(Err(StatusCode::NOT_FOUND))?.len();
     Ok(files_behind(Bytes::copy_from_slice(&len.to_le_bytes()), paths, permit))

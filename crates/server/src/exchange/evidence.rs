@@ -13,14 +13,14 @@ use bytes::Bytes;
 use parmix_board::Stored;
 use parmix_crypto::{Digest, sign::VerifyingKey};
 use parmix_protocol::{
-    chain::{Committee, Finality, Header},
+    chain::{Finality, Header},
     federation::{Document, Kind},
     manifest::MAX_MANIFEST_BYTES,
     register::{Register, RegisterId},
 };
 use tokio::{io::AsyncReadExt, time::timeout};
 
-use super::{Exchange, Link, MOST_AT_A_TIME, MOST_NEWS_BYTES, PATIENCE};
+use super::{Exchange, Link, MOST_AT_A_TIME, MOST_NEWS_BYTES, PATIENCE, earlier::own_board};
 use crate::folder::{ItemFolder, Membership, is_register_of};
 
 /// A proof has only a quorum's votes, so a slow node's may be far from the first block.
@@ -30,15 +30,6 @@ const MOST_BLOCKS_SEARCHED: u64 = 4096;
 pub(crate) struct Evidence {
     pub file: Vec<u8>,
     pub blocks: Vec<(Header, Finality)>,
-}
-
-/// The nodes of a board of its own. A round on a register has none, and comes back with that.
-fn own_board(document: &Document) -> Option<&Committee> {
-    match document {
-        Document::Register(register) => Some(register.committee()),
-        Document::Round(round) if round.manifest().register.is_none() => Some(round.committee()),
-        Document::Round(_) | Document::Series(_) => None,
-    }
 }
 
 impl Evidence {
@@ -51,7 +42,7 @@ impl Evidence {
     /// Takes each block that has a new voter.
     fn of(item: &ItemFolder) -> Option<Self> {
         let document = item.document().ok()?;
-        let committee = own_board(&document)?;
+        let (committee, _) = own_board(&document)?;
         let stored = Stored::open(&item.data_dir(), committee).ok()?;
         let (mut voters, mut blocks) = (BTreeSet::new(), Vec::new());
         for height in 1..=stored.height().min(MOST_BLOCKS_SEARCHED) {
@@ -78,7 +69,7 @@ impl Evidence {
     /// operator's. A liar could have made up its other nodes.
     pub(crate) fn convinces(&self, node: &Membership, kind: Kind, id: Digest) -> bool {
         let document = Document::parse(kind, &self.file).ok().filter(|it| it.id() == id);
-        let Some(committee) = document.as_ref().and_then(own_board) else { return false };
+        let Some((committee, _)) = document.as_ref().and_then(own_board) else { return false };
         let mut voters = BTreeSet::<VerifyingKey>::new();
         for (header, finality) in self.blocks.iter().take(committee.keys().len()) {
             if finality.verify(committee, header).is_err() {

@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// A peer's address, and this node's pass for it.
-pub(crate) struct Link {
+pub(super) struct Link {
     pub peer: NodeId,
     http: reqwest::Client,
     url: String,
@@ -23,7 +23,7 @@ pub(crate) struct Link {
 }
 
 impl Exchange {
-    pub(crate) fn links(&self, settings: &Settings) -> io::Result<Vec<Link>> {
+    pub(super) fn links(&self, settings: &Settings) -> io::Result<Vec<Link>> {
         let (http, Membership { federation, me, key }) = (transfer::client()?, &self.membership);
         let mut links = Vec::new();
         for (peer, node) in federation.numbered().filter(|(peer, _)| peer != me) {

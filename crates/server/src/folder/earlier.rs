@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, io::Read, path::PathBuf};
 
 use parmix_api::RoundState;
 use parmix_board::Stored;
-use parmix_crypto::{Digest, sign::VerifyingKey};
+use parmix_crypto::{Digest, RoundId, sign::VerifyingKey};
 use parmix_protocol::{
     federation::{Document, Federation, Kind},
     register::{Register, RegisterId},
@@ -14,10 +14,10 @@ use parmix_system::durable::{create_dir_durably, remove_durably};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Folder, ItemFolder, RegisterFolder,
+    Folder, ItemFolder, RegisterFolder, RoundFolder,
     error::{At, FolderError},
     files::unless_missing,
-    item::{BEGUN, PROPOSAL, REMOVED, RETIRED},
+    item::{BEGUN, PROPOSAL, REMOVED, RETIRED, ROLL},
 };
 
 /// The ids of such rounds and registers.
@@ -94,6 +94,22 @@ impl Folder {
 }
 
 impl ItemFolder {
+    /// Whether a peer should supply its file and its roll. Only a round of version 3 has a roll that its state passes over.
+    pub(crate) fn lacks_files(&self) -> bool {
+        let round = self.node.round(RoundId(self.digest()));
+        let is_old = self.kind() == Kind::Round && round.may_be_old();
+        self.state() == RoundState::Fetching
+            || (is_old && (round.manifest().is_err() || !self.path().join(ROLL).exists()))
+    }
+
+    /// Stores its file and its roll. Its id proves both.
+    pub(crate) fn mend(&self, document: &Document, roll: impl Read) -> Result<(), FolderError> {
+        if document.id() != self.digest() {
+            return Err(FolderError::OtherFile(self.digest()));
+        }
+        self.node.write_files(self, document, roll)
+    }
+
     /// Whether this folder shows no decision of the operator's, and nothing that it could still approve.
     pub(crate) fn may_be_lost(&self) -> Result<bool, FolderError> {
         if self.was_approved()? || self.try_has(REMOVED)? {
@@ -125,12 +141,11 @@ pub(crate) fn is_register_of(federation: &Federation, register: &Register) -> bo
     (file.organiser, &file.servers, &file.witnesses) == (federation.organiser, &servers, &witnesses)
 }
 
-impl RegisterFolder {
-    /// Stores the file and the roll of a register that this node runs. Its id proves both.
-    pub(crate) fn mend(&self, document: &Document, roll: impl Read) -> Result<(), FolderError> {
-        if document.id() != self.digest() {
-            return Err(FolderError::OtherFile(self.digest()));
-        }
-        self.node.write_files(self, document, roll)
+impl RoundFolder {
+    /// Whether it is kept here and has no register. A restored round has none until its files show one.
+    pub(crate) fn may_be_old(&self) -> bool {
+        self.was_approved().unwrap_or(false)
+            && self.state() != RoundState::Removed
+            && self.register().is_none()
     }
 }

@@ -121,9 +121,9 @@ impl ItemFolder {
         [self.document_file()].into_iter().chain(roll).collect()
     }
 
-    /// The same, and then a successor's list of changes, which is stored before its roll.
+    /// Its file, any roll, and a successor's list of changes, which is stored before its roll. Some may not be there.
     pub(crate) fn files_to_send(&self) -> Vec<PathBuf> {
-        [self.proposed_files(), vec![self.dir.join(CHANGES)]].concat()
+        vec![self.document_file(), self.dir.join(ROLL), self.dir.join(CHANGES)]
     }
 
     /// How far it has come on this node.

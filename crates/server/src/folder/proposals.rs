@@ -101,32 +101,46 @@ impl Folder {
         self.write_files(item, &document, roll)
     }
 
-    /// Stores a file that is known to be the item's, and a register's roll and list of changes if the file names those.
+    /// Stores a file that is known to be the item's, and any roll and list of changes that it has of its own.
     pub(super) fn write_files(
         &self,
         item: &ItemFolder,
         document: &Document,
         mut roll: impl Read,
     ) -> Result<(), FolderError> {
-        let (path, mut draft) = (item.path().join(ROLL), None);
-        let mut list = None;
-        if let Document::Register(register) = document {
-            // The roll may be larger than the memory, so it is checked in the file that will hold it.
+        let path = item.path().join(ROLL);
+        // The roll may be larger than the memory, so it is checked in the file that will hold it.
+        let mut receive = |bytes| {
             remove_abandoned_rolls(item.path())?;
-            let draft = draft.insert(Draft::beside(&path).at(&path)?);
+            let draft = Draft::beside(&path).at(&path)?;
             draft.file().lock().at(&path)?;
-            let list_bytes = register.change_list().map(|list| u64::from(list.bytes));
-            let roll_bytes = list_bytes.map_or(u64::MAX, |bytes| register.attached_bytes() - bytes);
-            io::copy(&mut roll.by_ref().take(roll_bytes), &mut draft.file()).at(&path)?;
-            Roll::of_register(register, DiskRoll::open(draft.path(), Alarm::default())?)?;
-            if let Some(bytes) = list_bytes {
-                let list = list.insert(Vec::new());
-                roll.take(bytes).read_to_end(list).at(&path)?;
-                register.check_list(list)?;
+            io::copy(&mut roll.by_ref().take(bytes), &mut draft.file()).at(&path)?;
+            Ok::<_, FolderError>((DiskRoll::open(draft.path(), Alarm::default())?, draft))
+        };
+        let (mut draft, mut list) = (None, None);
+        match document {
+            Document::Register(register) => {
+                let list_bytes = register.change_list().map(|list| u64::from(list.bytes));
+                let (keys, file) = receive(
+                    list_bytes.map_or(u64::MAX, |bytes| register.attached_bytes() - bytes),
+                )?;
+                Roll::of_register(register, keys)?;
+                draft = Some(file);
+                if let Some(bytes) = list_bytes {
+                    let list = list.insert(Vec::new());
+                    roll.take(bytes).read_to_end(list).at(&path)?;
+                    register.check_list(list)?;
+                }
             }
+            Document::Round(round) if round.manifest().register.is_none() => {
+                let (keys, file) = receive(u64::MAX)?;
+                Roll::new(round, keys)?;
+                draft = Some(file);
+            }
+            Document::Round(_) | Document::Series(_) => {}
         }
         let _lock = self.lock_rounds()?;
-        if item.state() == RoundState::Fetching {
+        if item.lacks_files() {
             list.map_or(Ok(()), |list| write(&item.path().join(CHANGES), &list))?;
             draft.map_or(Ok(()), |draft| draft.persist(&path)).at(&path)?;
             write(&item.document_file(), &document.to_bytes())?;

@@ -22,13 +22,13 @@ use super::{
     Resources,
     checkpoint::Checkpoints,
     followed::{Common, Followed, Purpose},
-    own_board::OwnBoard,
     own_copy::OwnCopy,
     round::RunningRound,
     wiring::Plain,
 };
 use crate::{
     Error,
+    exchange::OldBoard,
     folder::{Opened, RoundFolder, Settings},
     http::OnDisk,
     node::{Chain, Node, RegisterNode, section_of},
@@ -84,7 +84,10 @@ pub(super) enum Source {
         checkpoints: Checkpoints,
     },
     /// In its own folder, as version 3 left them.
-    OwnBoard(Arc<OwnBoard>),
+    OwnBoard {
+        board: Arc<OldBoard>,
+        settings: Box<Settings>,
+    },
 }
 
 pub(super) struct Finished {
@@ -162,7 +165,7 @@ impl Finished {
             Source::Register { register, .. } => {
                 !register.caught_up() && !self.resources.site.is_resting(register.register.id())
             }
-            Source::OwnBoard(board) => board.lacks_end(),
+            Source::OwnBoard { board, .. } => board.stops_short_at().is_some(),
         };
         while is_behind() {
             sleep(4 * LOOK_EVERY).await;
@@ -212,7 +215,7 @@ impl Finished {
         let least_stay = LEAST_STAY + STAY_PER_INPUT * progress.inputs();
         let is_noted = self.verdict().is_some();
         let complete = async {
-            if let Source::OwnBoard(board) = &self.source
+            if let Source::OwnBoard { board, .. } = &self.source
                 && progress.ending().is_none()
             {
                 board.note_no_end_by(height);
@@ -258,7 +261,7 @@ impl Finished {
         let outgrown = async {
             match &self.source {
                 Source::Register { .. } => std::future::pending().await,
-                Source::OwnBoard(board) => board.grown_past(height).await,
+                Source::OwnBoard { board, .. } => board.grown_past(height).await,
             }
         };
         tokio::select! {
@@ -288,7 +291,7 @@ impl Finished {
                 let chain = Chain::Sections { id: id.0, board, heights };
                 Ok::<_, Error>((common.clone(), round, chain, all.len() as u64, Some(register)))
             }
-            Source::OwnBoard(_) => {
+            Source::OwnBoard { .. } => {
                 let Opened { joined, roll, .. } = folder.open()?;
                 let stored = Stored::open(&folder.data_dir(), joined.round.committee())?;
                 let common = Arc::new(Common {
@@ -355,7 +358,7 @@ impl Finished {
     fn settings(&self) -> &Settings {
         match &self.source {
             Source::Register { common, .. } => &common.settings,
-            Source::OwnBoard(board) => &board.settings,
+            Source::OwnBoard { settings, .. } => settings,
         }
     }
 

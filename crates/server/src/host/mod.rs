@@ -11,7 +11,6 @@ mod finished;
 mod followed;
 mod kept_inputs;
 mod live_rounds;
-mod old_rounds;
 mod own_board;
 mod own_copy;
 mod own_sections;
@@ -180,8 +179,7 @@ async fn run(
     tasks.spawn(listen(ports.blobs, transfer::connections(), site.for_peers()));
     tasks.spawn(keep_fresh(certificate).map_err(Error::Start));
     exchange.start(&settings, &mut tasks).map_err(Error::Start)?;
-    let links = exchange.links(&settings).map_err(Error::Start)?;
-    tasks.spawn(old_rounds::serve_all(resources.clone(), links.into(), settings));
+    tasks.spawn(own_board::serve_all(resources.clone(), settings));
     tasks.spawn(Supervisor::new(resources).run());
     tracing::info!(http = %ports.http, arithmetic = parmix_crypto::arithmetic(), memory_mib, "started");
 

@@ -1,37 +1,39 @@
-//! How far the stored blocks of a round of version 3 go. A node that was away at its end gets the rest from its peers.
+//! Serving the rounds of version 3. Each had a board to itself, so no register runs them.
 
-use parking_lot::Mutex;
-use tokio::sync::watch;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use crate::folder::Settings;
+use parmix_board::Stored;
+use tokio::{
+    task::{JoinSet, block_in_place},
+    time::sleep,
+};
 
-pub(super) struct OwnBoard {
-    pub settings: Settings,
-    /// The last block, as of the last peer that was asked.
-    height: watch::Sender<u64>,
-    /// The last height at which the round was found not to have ended.
-    no_end_by: Mutex<Option<u64>>,
-}
+use super::{
+    Resources,
+    finished::{Finished, Source},
+};
+use crate::{Error, folder::Settings};
 
-impl OwnBoard {
-    pub(super) fn new(settings: Settings) -> Self {
-        Self { settings, height: watch::Sender::new(0), no_end_by: Mutex::default() }
-    }
+const LOOK_EVERY: Duration = Duration::from_secs(2);
 
-    pub(super) fn note_height(&self, height: u64) {
-        self.height.send_replace(height);
-    }
-
-    pub(super) fn note_no_end_by(&self, height: u64) {
-        *self.no_end_by.lock() = Some(height);
-    }
-
-    /// Whether the blocks are known to hold no record that could be copied and verified.
-    pub(super) fn lacks_end(&self) -> bool {
-        self.no_end_by.lock().is_some_and(|height| height >= *self.height.borrow())
-    }
-
-    pub(super) async fn grown_past(&self, height: u64) {
-        let _ = self.height.subscribe().wait_for(|&now| now > height).await;
+/// Serves each such round from when it has its files, which peers may supply while the node runs.
+pub(super) async fn serve_all(resources: Arc<Resources>, settings: Settings) -> Result<(), Error> {
+    let (mut served, mut tasks) = (BTreeSet::new(), JoinSet::new());
+    loop {
+        for folder in block_in_place(|| resources.folder.rounds()).unwrap_or_default() {
+            let is_due = || {
+                Stored::exists(&folder.data_dir()) && folder.may_be_old() && !folder.lacks_files()
+            };
+            if !served.contains(&folder.id()) && block_in_place(is_due) {
+                served.insert(folder.id());
+                let board = resources.site.exchange.old_board(folder.id());
+                let source = Source::OwnBoard { board, settings: Box::new(settings.clone()) };
+                tasks.spawn(Finished { resources: resources.clone(), folder, source }.serve(None));
+            }
+        }
+        tokio::select! {
+            Some(ended) = tasks.join_next() => ended??,
+            () = sleep(LOOK_EVERY) => {}
+        }
     }
 }
