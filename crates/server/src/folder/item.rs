@@ -74,7 +74,10 @@ impl Folder {
 
     pub(super) fn ids_of(&self, kind: Kind) -> Result<Vec<Digest>, FolderError> {
         let id = |path: &PathBuf| path.file_name()?.to_str()?.parse().ok();
-        let mut ids = Vec::from_iter(list(&self.dir_of(kind))?.iter().filter_map(id));
+        let mut paths = list(&self.dir_of(kind))?;
+        // Only what is known to be a plain file is passed over, so a folder that cannot be read still counts.
+        paths.retain(|path| !path.is_file());
+        let mut ids = Vec::from_iter(paths.iter().filter_map(id));
         ids.sort();
         Ok(ids)
     }
