@@ -123,6 +123,8 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [timing-release-0-4-0](timing-release-0-4-0.md): three turns against 0.3.0; 1.6 times as fast at 500,000 and 2.3 with constituencies, with slower receipts
 - [one-rule-for-which-vote-is-meant](one-rule-for-which-vote-is-meant.md): one rule says which vote is meant
 - [membership-runs-a-board](membership-runs-a-board.md): one function for a node's life, a certificate in place of a second approval, and the simulation that finds three old bugs
+- [old-rounds-keep-their-blocks](old-rounds-keep-their-blocks.md): a plain record has one certificate, so rounds of 0.3.0 are not migrated; one rule mends them
+- [the-rooms-of-the-server](the-rooms-of-the-server.md): three new crates, a type for the vote in force, metrics and threads; the lines have not fallen
 - [the-folder-follows-the-board](the-folder-follows-the-board.md): a node's folder follows the board
 - [what-the-first-fixes-cost](what-the-first-fixes-cost.md): what the first fixes after 0.4.0 cost
 - [which-formats-changed](which-formats-changed.md): which formats changed after 0.4.0, and why the others did not
@@ -875,6 +877,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [898](bug-898-a-question-is-named-by-its-title.md), fixed: paper votes could go to the wrong question
 - [899](bug-899-old-rules-for-a-zone.md), fixed: old rules for a zone moved the close
 - [908](bug-908-a-reply-in-latin-1.md), fixed: a reply in Latin-1 sent every mail twice
+- [922](bug-922-a-short-restart.md), fixed: a short restart after the close earned the longest calm
 - [920](bug-920-roles-by-title.md), fixed: a refusal's example reversed the motion
 - [883](bug-883-a-footer-among-cells-that-differ.md), fixed: a page's footer revokes member 1, if the list's other cells all differ
 - [888](bug-888-a-mailing-to-a-later-namesake.md), fixed: a mailing sends the code of a later namesake's slot
