@@ -46,6 +46,8 @@ const MARGIN: u32 = 3;
 const MAX_GROWTH: f64 = 16.0;
 /// Each view that ends with a block multiplies the short timeout's growth by this.
 const DECAY: f64 = 0.98;
+/// Of the leaders that have failed, those that were not seen in so many views are the first to be skipped.
+const GONE_VIEWS: u64 = 3;
 const SMALL_BLOCK_BYTES: usize = 1 << 15;
 /// After a rest this long, whatever made views slow is taken to be over. A board that owes a block never pauses so long.
 const LULL: Duration = Duration::from_secs(5);
@@ -476,7 +478,12 @@ impl Pacemaker {
         let leader = self.keys.leader(view);
         let voted_in = state.peers.get(leader.index()).map_or(0, |leader| leader.notarized_in);
         let is_away = leader != self.me && voted_in < view.saturating_sub(state.peers.len() as u64);
-        match state.reputation.treatment(leader, view, |node| state.is_silent(node)) {
+        // Or else nodes that failed worse long ago, and are sound now, would be skipped in the place of those that are gone.
+        let is_gone = |node: usize| {
+            let is_behind = |peer: &Peer| peer.alive_in < view.saturating_sub(GONE_VIEWS);
+            state.is_silent(node) || state.peers.get(node).is_some_and(is_behind)
+        };
+        match state.reputation.treatment(leader, view, is_gone) {
             // A node that has voted for no block in a whole rotation is gone, or is still catching up. Its trial would
             // only hold up entries, and put off the next one.
             Treatment::Trial if is_away => Treatment::Skip,

@@ -455,7 +455,8 @@ fn waits_with_half_failures(seed: u64) -> Waits {
 
 #[test]
 fn three_nodes_that_half_fail_hold_entries_up_for_less_than_a_second() {
-    (0..4).into_par_iter().for_each(|seed| {
+    // In the last, four leaders that have recovered are still skipped by some when three others fail.
+    [0, 1, 2, 3, 23].into_par_iter().for_each(|seed| {
         let waits = waits_with_half_failures(seed);
         println!("half failures: {waits:?}");
         assert!(waits.longest < Duration::from_secs(1), "{seed}: {waits:?}");
