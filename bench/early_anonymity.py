@@ -29,6 +29,11 @@ class Manifest:
     servers: int
     min_cell: int
 
+    @property
+    def batches(self) -> int:
+        bytes_per_server = self.slots * 32 * (self.width + 3) // self.servers
+        return self.servers * max(1, min(4, bytes_per_server // (16 << 20)))
+
     def want(self, rows: int, unit: int) -> int:
         batch_rows = (48 << 20) // (32 * (self.width + 3))
         if self.slots > self.servers * batch_rows:
@@ -49,16 +54,16 @@ class Kept(NamedTuple):
 
 def kept(manifest: Manifest, inputs: int, early: int) -> Kept | None:
     """Spec 3.19, with no `assumed_known`."""
-    want, servers, cell = manifest.want, manifest.servers, manifest.min_cell
-    batches = min(want(min(3 * early // 2, manifest.slots), servers), isqrt(early // cell))
+    want, unit, cell = manifest.want, manifest.batches, manifest.min_cell
+    batches = min(want(min(3 * early // 2, manifest.slots), unit), isqrt(early // cell))
     crowd, unknown = cell * (batches + min(cell, 60)), early - 2 * early // 5
     held_back = max(ceil_div(early, 16), ceil_div(4 * crowd * early, unknown))
     rows, known, late = early - held_back, 2 * inputs // 5, inputs - early
     if batches <= 1 or rows <= 0:
         return None
-    early_batches = min(want(rows, servers), rows * unknown // (2 * crowd * early))
+    early_batches = min(want(rows, unit), rows * unknown // (2 * crowd * early))
     cover = held_back * min(early, inputs - known) + early * max(0, late - known)
-    late_batches = min(want(late + held_back, servers), cover // (crowd * early))
+    late_batches = min(want(late + held_back, unit), cover // (crowd * early))
     fits = early_batches >= want(rows, 1) and late_batches >= want(late + held_back, 1) and batches >= want(inputs, 1)
     has_crowd = early_batches * crowd * early <= rows * (early - known)
     return Kept(inputs, early, held_back, early_batches, late_batches, batches) if fits and has_crowd else None

@@ -383,6 +383,11 @@ impl<'a> Organiser<'a> {
             tolerate: settings.tolerate,
             servers,
             witnesses,
+            batches: settings.batches.unwrap_or(manifest::default_batches(
+                &form,
+                members,
+                settings.servers,
+            )),
             batch_rows: unless_named(manifest::default_batch_rows(
                 &form,
                 members,
@@ -399,7 +404,6 @@ impl<'a> Organiser<'a> {
             times: Times { early_seal_ms, ..times },
             assumed_known: settings.assumed_known,
             min_inputs: settings.min_inputs,
-            batches: settings.batches.unwrap_or(settings.servers),
             // A workload that names its batches gets them, however small they are.
             min_cell: if settings.batches.is_some() { 1 } else { manifest::DEFAULT_MIN_CELL },
             strict_secrecy: settings.strict_secrecy,

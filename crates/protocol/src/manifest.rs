@@ -53,6 +53,15 @@ pub fn batch_bytes(form: &Form, rows: u64) -> u64 {
     rows * parmix_crypto::ciphertext_len(widest.unwrap_or(0) + 2) as u64
 }
 
+/// The default for [`Manifest::batches`]. With several for each server, one is worked on while another travels, and a slow
+/// server has seats to give away. See `journal/handing-over-seats.md`.
+pub fn default_batches(form: &Form, slots: u32, servers: u16) -> u16 {
+    const LEAST_BYTES: u64 = 16 << 20;
+    const MOST_PER_SERVER: u64 = 4;
+    let bytes_per_server = batch_bytes(form, slots.into()) / u64::from(servers.max(1));
+    servers.saturating_mul((bytes_per_server / LEAST_BYTES).clamp(1, MOST_PER_SERVER) as u16)
+}
+
 /// The default for [`Manifest::batch_rows`]. No turnout then gives phase two larger batches than a full one.
 pub fn default_batch_rows(form: &Form, slots: u32, servers: u16) -> u32 {
     let most = (DEFAULT_BATCH_BYTES / batch_bytes(form, 1)) as u32;

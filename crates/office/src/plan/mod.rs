@@ -28,7 +28,7 @@ use parmix_protocol::{
     federation::{Federation, RoundKeys},
     manifest::{
         DEFAULT_MIN_CELL, IssuerInfo, Issuing, Manifest, Times, VERSION, default_batch_rows,
-        default_one_batch_rows,
+        default_batches, default_one_batch_rows,
     },
     text::Text,
 };
@@ -318,7 +318,11 @@ impl Plan {
             languages: self.languages.clone(),
             nonce: keys.nonce(federation),
             tolerate: federation.tolerate,
-            batches: self.batches.unwrap_or(servers.len().try_into()?),
+            batches: self.batches.unwrap_or(default_batches(
+                &form,
+                slots,
+                servers.len().try_into()?,
+            )),
             batch_rows: unless_named(default_batch_rows(&form, slots, servers.len().try_into()?)),
             one_batch_rows: unless_named(default_one_batch_rows(&form)),
             servers,
