@@ -256,6 +256,7 @@ _STATEMENTS = [
     ("EarlyCoin", [Reader.bytes]),
     ("Speed", [Reader.u64, Reader.u32]),
     ("Pledge", [lambda reader: Task("shuffle", reader.u32(), reader.u16()), Reader.digest]),
+    ("Handover", [lambda reader: Task("shuffle", reader.u32(), reader.u16()), Reader.u16]),
 ]
 
 

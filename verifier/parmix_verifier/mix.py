@@ -34,6 +34,7 @@ class Mix:
         self.tag, self.batches = track.tag(self.attempt), range(first_batch, first_batch + track.layout.batches)
         self.offers, self.accepted, self.is_released, self.split = {}, {}, False, split
         self.pledges = {}
+        self.handed_over = set()
         if manifest.version >= 4 and len(self.batches) == 1:
             self.last_step = self.tolerate
         if split and not split.late:
@@ -145,6 +146,14 @@ class Mix:
         require(task._replace(step=task.step - 1) not in self.accepted, f"{task} has its input already")
         require(task not in self.pledges, f"{task} has a pledge already")
         self.pledges[task] = s, digest
+
+    def handover(self, s: int, task: Task, to: int) -> None:
+        m = self.manifest
+        require(m.version >= 5, "this round has no handovers")
+        require(task.step in self.steps[task.batch] and task.step % (m.tolerate + 1) == 0, f"{task} begins no phase")
+        require(to < m.servers and to != s, "it does not name another server")
+        require((s, task) not in self.handed_over, "the server has said so already")
+        self.handed_over.add((s, task))
 
     def _open_to(self, s, task, author, digest):
         require(s not in self.blamed and author not in self.blamed, "the server or the author is blamed")

@@ -188,6 +188,7 @@ class State:
             "Speed": self._speed,
             "Offer": lambda s, offer: self.mix_of(offer.task).offer(s, offer),
             "Pledge": lambda s, task, digest: self.mix_of(task).pledge(s, task, digest),
+            "Handover": lambda s, task, to: self.mix_of(task).handover(s, task, to),
             "Vouch": lambda s, task, *rest: self.mix_of(task).vouch(s, task, *rest),
             "Accuse": lambda s, task, *rest: self.mix_of(task).accuse(s, task, *rest),
             "Abort": self._abort,
@@ -252,6 +253,7 @@ class State:
                 split = early.Split(self.early_plan, begun.coin, begun.split.early, numbers, track.layout.inputs)
                 mix = Mix(self.manifest, track, first_batch, self.keys, coin, self.blamed, split=split)
                 mix.offers, mix.accepted = begun.offers, begun.accepted
+                mix.handed_over = begun.handed_over
                 return mix
         return Mix(self.manifest, track, first_batch, self.keys, coin, self.blamed)
 

@@ -441,6 +441,7 @@ fn a_round() {
         ("EarlyCoin", Statement::EarlyCoin(play.early_coin_share(4))),
         ("Speed", Statement::Speed { deadline_ms: 1_800_000_000_000, speed: 30_000 }),
         ("Pledge", Statement::Pledge { batch: BatchId(2), step: Step(1), input: Digest::of(b"an output") }),
+        ("Handover", Statement::Handover { batch: BatchId(2), first_step: Step(3), to: ServerId(1) }),
     ]
     .map(|(name, statement)| json!({"name": name, "server": 4, "entry": hex(play.says(4, statement))}));
 

@@ -106,6 +106,8 @@ pub struct Heartbeat {
     pub changes: u64,
     /// The nodes whose clocks it finds ahead of its own, and by how many milliseconds.
     pub ahead: Vec<(NodeId, u64)>,
+    /// How fast it has lately got its part of the mix done, if it can give and take seats.
+    pub work_rate: Option<u32>,
 }
 
 /// What it takes to handle a message, so that a driver can choose a thread for it.

@@ -14,6 +14,9 @@ pub(crate) const MAX_DRAFTS: usize = 4;
 /// The same, for a server that runs [two jobs in each lane](crate::mixer::Lane::Second).
 pub(crate) const MAX_DRAFTS_IN_PAIRS: usize = 2 * MAX_DRAFTS;
 
+/// How many shares such a server makes before they are due. They take the memory of its second jobs, which are idle then.
+pub(crate) const MAX_SHARES_AHEAD: usize = 12;
+
 /// Something for a [`Worker`] to do. Its outcome depends only on the round secret and final state.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 #[allow(missing_docs, reason = "the fields are what their types say")]

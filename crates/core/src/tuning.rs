@@ -30,7 +30,7 @@ pub mod link {
     /// The link is full at a quarter of its best rate. Liars must deliver that much to make it look full.
     pub const FULL_RATE_DIVISOR: u64 = 4;
     /// The link is thin if one offer takes it this long. Transfers then outlast the arithmetic.
-    pub const THIN_MS: u64 = 1500;
+    pub const THIN_MS: u64 = 750;
     /// While a thin link carries the mix, auditors together get this share of its best rate. The record is a
     /// quarter of what servers send each other, so one auditor can about keep up.
     pub const PUBLIC_RATE_DIVISOR: u64 = 4;
@@ -119,6 +119,33 @@ pub mod routes {
     /// How much it counts that no batch meets several slow servers, in each pass over the routes. As it falls,
     /// slow servers are taken in where they hold a batch up least.
     pub const CHAIN_COSTS: [f64; 8] = [4.0, 2.0, 1.2, 0.8, 0.6, 0.4, 0.2, 0.2];
+}
+
+/// When a server that is behind gives a seat to another. See `journal/handing-over-seats.md`.
+pub mod handover {
+    /// What it costs to make a shuffle's output. This and the next five are in proportion to the CPU that was measured.
+    pub const PERMUTE: u64 = 6;
+    /// What it costs to prove a shuffle.
+    pub const PROVE: u64 = 6;
+    /// What it costs to check one.
+    pub const CHECK: u64 = 4;
+    /// What a decryption share costs.
+    pub const SHARE: u64 = 7;
+    /// What it costs to combine shares, and to endorse the output.
+    pub const COMBINE: u64 = 12;
+    /// What it costs to endorse another's output.
+    pub const ENDORSE: u64 = 3;
+    /// A server's rate is that of about so many jobs, which are three seconds' at full size.
+    pub const JOBS_FOR_RATE: u32 = 32;
+    /// The heir must end sooner even with this many times the seat's work, or a shuffle's if that is more. It has a download to
+    /// make, and rates are rough.
+    pub const MARGIN: u64 = 3;
+    /// The heir's least rate, as a share of the giver's. A server with one job at a time shows three quarters of its rate.
+    pub const LEAST_RATE: f64 = 0.7;
+    /// A server gives up one seat in this time, so that others' handovers are on the board before its next.
+    pub const PAUSE_MS: u64 = 400;
+    /// Seats move only in a track with so many batches for each server.
+    pub const BATCHES_PER_SERVER: usize = 2;
 }
 
 /// When the scheduler takes a server for late.

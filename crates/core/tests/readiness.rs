@@ -138,6 +138,7 @@ fn a_node_is_not_ready_while_the_board_stands_still_or_its_clock_is_behind() {
         holds_back: false,
         changes: 0,
         ahead: Vec::new(),
+        work_rate: None,
     };
     for peer in node.round().nodes().filter(|&peer| peer != ME) {
         assert!(node.hear(peer, Gossip::Heartbeat(heartbeat.clone()), TIMES.open_ms));

@@ -1,14 +1,14 @@
 //! When one server takes over from another.
 
-#![allow(clippy::unwrap_used, reason = "this is test code")]
+#![allow(clippy::indexing_slicing, clippy::unwrap_used, reason = "this is test code")]
 
 use parmix_conformance::{Plan, Play};
 use parmix_core::{
     peers::Contact,
     scheduler::{Duty, Scheduler},
 };
-use parmix_crypto::ServerId;
-use parmix_protocol::Statement;
+use parmix_crypto::{BatchId, ServerId, Step};
+use parmix_protocol::{OfferId, Statement, Task};
 
 const TICK_MS: u64 = 10;
 
@@ -84,4 +84,37 @@ fn its_first_timeout_demotes_only_a_server_that_said_it_was_fast() {
         watch.takeover_ms(duty, None);
         assert_eq!(watch.order(duty).last() == Some(&server), is_demoted, "at speed {speed}");
     }
+}
+
+/// The committee of batch 0 after these handovers.
+fn committee_after(handovers: &[(u16, u16)]) -> Vec<u16> {
+    let mut play = Play::new(Plan::nine(81)).start_mixing().clone();
+    let (batch, first_step) = (BatchId(0), Step(0));
+    for &(from, to) in handovers {
+        play.say(from, Statement::Handover { batch, first_step, to: ServerId(to) });
+    }
+    let order = Watch::new(&play).order(Duty::Do(Task::Shuffle { batch, step: first_step }));
+    order[..4].iter().map(|server| server.0).collect()
+}
+
+#[test]
+fn a_server_can_give_away_its_own_seat_but_can_neither_take_one_nor_pass_one_on() {
+    assert_eq!(committee_after(&[]), [0, 1, 2, 3]);
+    assert_eq!(committee_after(&[(0, 7), (2, 5)]), [7, 1, 5, 3]);
+    assert_eq!(committee_after(&[(7, 0), (1, 2)]), [0, 1, 2, 3]);
+    assert_eq!(committee_after(&[(0, 6), (6, 8), (1, 6)]), [6, 1, 2, 3]);
+}
+
+#[test]
+fn the_heir_of_a_server_that_has_shuffled_checks_in_its_place_and_does_not_shuffle() {
+    let mut play = Play::new(Plan::nine(81)).start_mixing().clone();
+    let batch = BatchId(0);
+    for step in 0..3 {
+        play.accept(&play.shuffle(0, step, step));
+    }
+    play.say(2, Statement::Handover { batch, first_step: Step(0), to: ServerId(7) });
+    let (watch, task) = (Watch::new(&play), Task::Shuffle { batch, step: Step(3) });
+    assert_eq!(watch.order(Duty::Do(task))[0], ServerId(3));
+    let checkers = watch.order(Duty::Check(OfferId { task, author: ServerId(3) }));
+    assert_eq!(checkers[..3], [0, 1, 7].map(ServerId));
 }

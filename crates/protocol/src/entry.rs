@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use parmix_crypto::{BatchId, Digest, Domain, Step};
+use parmix_crypto::{BatchId, Digest, Domain, ServerId, Step};
 
 use crate::{
     Extension, Invalid, Mark, Offer, OfferId, Remix, Round, Signable, Signed, SignedChange,
@@ -108,6 +108,15 @@ pub enum Statement {
         step: Step,
         /// What it takes for the output of that other step.
         input: Digest,
+    },
+    /// Another server is to take its place in one phase of a batch. See [`Mix::handovers`](crate::Mix::handovers).
+    Handover {
+        /// The batch.
+        batch: BatchId,
+        /// The step that begins the phase.
+        first_step: Step,
+        /// The other server.
+        to: ServerId,
     },
 }
 

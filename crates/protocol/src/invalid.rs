@@ -46,6 +46,8 @@ pub enum Invalid {
     CannotPledge(Task),
     #[error("{0} is pledged to another input")]
     OtherPledge(OfferId),
+    #[error("a handover needs protocol version 5, a phase of a batch, and another server")]
+    NoSuchSeat,
     #[error("{0} is not on the board as named")]
     UnknownOffer(OfferId),
     #[error("{0} is accepted already")]

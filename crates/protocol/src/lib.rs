@@ -79,7 +79,7 @@ pub use signed_result::{ResultName, ResultSignatures};
 pub use state::{
     AcceptedMix, Attempt, Blamed, Bookmark, Changes, Credentials, Draft, Electorate, Ending,
     Evidence, Half, Inputs, Keygen, Mix, MixTrack, Offered, Opened, Pledge, Progress, Remixed,
-    Seal, Stage, State, ToConfirm, Transition, milestone,
+    Seal, SeatHandover, Stage, State, ToConfirm, Transition, milestone,
 };
 pub use submission::{MAX_VERSION, Submission};
 pub use task::{Blob, Held, Offer, OfferId, Task, TaskInput, TwoOffers, concat};

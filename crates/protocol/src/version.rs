@@ -23,6 +23,8 @@ pub const WITH_LINEAGE: u32 = 5;
 pub const WITH_RULE_BOOKS: u32 = 5;
 /// The first version in which a server may pledge its input for a step.
 pub const WITH_PLEDGES: u32 = 5;
+/// The first version in which a server may hand over its seat on a committee.
+pub const WITH_SEAT_HANDOVERS: u32 = 5;
 
 /// What an issuer or a node signs to found a successor (spec 5.8).
 pub const ENDORSEMENT_TAG: &str = "parmix v5 endorsement";

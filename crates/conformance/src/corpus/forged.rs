@@ -36,6 +36,7 @@ pub fn cases() -> Vec<Case> {
         .chain(super::stored::forged())
         .chain(super::registered::forged())
         .chain(super::rulebook::forged())
+        .chain(super::seats::forged())
         .chain(super::speeds::forged())
         .chain(super::pledges::forged())
         .chain(super::divided::forged())

@@ -84,6 +84,7 @@ pub fn cases() -> Vec<Case> {
     cases.extend(super::archived::honest());
     cases.extend(super::registered::honest());
     cases.extend(super::rulebook::honest());
+    cases.extend(super::seats::honest());
     cases.extend(super::speeds::honest());
     cases.extend(super::pledges::honest());
     cases.extend(super::stored::honest());

@@ -12,6 +12,7 @@ mod pledges;
 mod registered;
 mod remixed;
 mod rulebook;
+mod seats;
 mod short;
 mod speeds;
 mod stored;

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use parmix_crypto::{ServerId, Step};
 use parmix_protocol::{Blob, Mix, OfferId, Progress, Statement, Task};
 
-use super::Mixer;
+use super::{Mixer, shares_ahead::ahead_of};
 use crate::{
     job::{Job, MAX_DRAFTS},
     scheduler::{Duty, follows_on, is_chained, is_small_batch, is_spare},
@@ -67,8 +67,11 @@ impl Mixer {
         self.disk.can_read(held.blob).then_some(held.blob)
     }
 
-    /// Whether `job` is a shuffle that has been made in advance, and has only to be released.
+    /// Whether `job` is a shuffle or a share that has been made in advance, and has only to be released.
     pub(super) fn is_ready(&self, mix: &Mix, job: &Job) -> bool {
+        if let Some(ahead) = ahead_of(mix, job) {
+            return self.done.contains_key(&ahead);
+        }
         let &Job::Shuffle { batch, step: step @ Step(1..) } = job else { return false };
         let before = mix.accepted_offer(Task::Shuffle { batch, step: Step(step.0 - 1) });
         let input = before.and_then(|offered| offered.offer().blobs.first());

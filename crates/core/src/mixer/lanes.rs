@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use parmix_protocol::Mix;
 
-use super::Mixer;
+use super::{Mixer, shares_ahead::ahead_of};
 use crate::{
     job::Job,
     scheduler::{Queue, is_small_batch, is_spare},
@@ -49,7 +49,11 @@ impl Mixer {
         if second.is_some() && self.running.serves_duty_of(job) {
             return None;
         }
-        if mix.is_some_and(|mix| is_unsigned(mix, job)) {
+        let ahead = mix.and_then(|mix| ahead_of(mix, job));
+        if ahead.is_some_and(|ahead| self.running.jobs.contains_key(&ahead)) {
+            return None;
+        }
+        if matches!(job, Job::ShareAhead { .. }) || mix.is_some_and(|mix| is_unsigned(mix, job)) {
             let is_idle = second.is_none_or(|second| self.running.taken(second) == 0);
             return (is_idle && self.running.admit(job, first)).then_some(first);
         }
@@ -92,6 +96,10 @@ impl Running {
             self.jobs.insert(job.clone(), lane);
         }
         fits
+    }
+
+    pub(super) fn has(&self, fits: impl Fn(&Job) -> bool) -> bool {
+        self.jobs.keys().any(fits)
     }
 
     fn serves_duty_of(&self, job: &Job) -> bool {

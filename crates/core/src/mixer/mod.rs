@@ -7,12 +7,15 @@ mod ahead;
 mod chain;
 mod early;
 mod fetching;
+mod handing_over;
 mod lanes;
 mod losses;
 mod naming;
 mod repair;
 mod second_phase;
+mod shares_ahead;
 mod speed;
+mod throughput;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -53,6 +56,8 @@ pub struct Plan {
     pub missing: Vec<Held>,
     /// Those of them that it fetches only to learn whether they are lost. It need not keep them.
     pub probes: Vec<Held>,
+    /// What to tell the others for their [`Contact::work_rates`].
+    pub work_rate: Option<u32>,
 }
 
 /// The outcome of a job.
@@ -84,6 +89,8 @@ pub struct Mixer {
     /// The blobs that this server was fetching when it could last work.
     fetching: Vec<Held>,
     running: Running,
+    throughput: throughput::Throughput,
+    handing: handing_over::Handing,
     expected: Option<Mix>,
     foreseen: chain::Foreseen,
     done: BTreeMap<Job, Done>,
@@ -114,6 +121,8 @@ impl Mixer {
             held_vouches_ms: None,
             fetching: Vec::new(),
             running: Running::default(),
+            throughput: Default::default(),
+            handing: Default::default(),
             expected: None,
             foreseen: chain::Foreseen::default(),
             done: BTreeMap::new(),
@@ -138,6 +147,9 @@ impl Mixer {
         }
         let elapsed_ms = now_ms.saturating_sub(std::mem::replace(&mut self.polled_ms, now_ms));
         let mut plan = Plan { early_outputs: std::mem::take(&mut self.untold), ..Plan::default() };
+        self.throughput.pass_time(elapsed_ms);
+        // On a thin link the cores are not the limit, and a seat that moves costs a download.
+        plan.work_rate = self.throughput.rate().filter(|_| contact.thin_link_rate.is_none());
         let can_work = contact.in_step && contact.present.len() >= progress.round().threshold();
         let is_working = can_work && progress.ending().is_none();
         if is_working {
@@ -153,6 +165,7 @@ impl Mixer {
             if let Some(mix) = progress.mix() {
                 self.running.promote(mix);
                 self.early_outputs.update(mix, contact);
+                plan.post.extend(self.hand_over(progress, mix));
                 let chains = self.chains(progress, mix, &mut plan);
                 plan.fetch.extend(self.wanted(
                     progress,
@@ -169,6 +182,7 @@ impl Mixer {
                 let ahead = self.shuffles_ahead(progress, mix);
                 jobs.extend(self.in_parts(mix, [duties, beaten, ahead].concat()));
                 jobs.extend(chains);
+                jobs.extend(self.next_share(progress, mix));
                 early_parts = self.early_parts(progress, mix);
                 jobs.extend(self.hint_findings(&early_parts));
             }
@@ -209,6 +223,7 @@ impl Mixer {
         outcome: Result<Outcome, JobError>,
     ) -> Result<(), JobError> {
         self.running.finish(&job);
+        self.throughput.finish(&job, outcome.is_ok());
         let Outcome { statements, sent } = match outcome {
             Ok(outcome) => outcome,
             Err(JobError::Missing | JobError::Overtaken) => return Ok(()),
@@ -241,10 +256,14 @@ impl Mixer {
             }
             return;
         }
+        if self.handing.concerns(&job) {
+            return;
+        }
         let needs = progress.mix().map(|mix| job.needs(mix)).unwrap_or_default();
         if !self.holds(&needs) {
             plan.fetch.extend(needs);
         } else if let Some(lane) = self.admit(progress.mix(), &job) {
+            progress.mix().inspect(|mix| self.throughput.begin(mix, &job, lane));
             plan.start.push((job, lane));
         }
     }

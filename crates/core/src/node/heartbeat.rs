@@ -20,6 +20,7 @@ impl Core {
         }
         let in_step = peers.contact(caught_up, steady_ms).in_step;
         let announcement = peers.announcement(steady_ms);
+        let work_rate = peers.presence.own_work_rate();
         drop(peers);
         self.assurances.lock().caught_up = caught_up;
         // A time in the future was read from a clock that has since been set back.
@@ -37,6 +38,7 @@ impl Core {
             holds_back: self.ledger.holds_back(now.clock),
             changes: self.ledger.change_count(),
             ahead: self.clocks.lock().peers_ahead(),
+            work_rate,
         };
         let mut send = vec![Outgoing::to_all(Gossip::Heartbeat(heartbeat))];
         if let Some(announcement) = announcement {
@@ -51,14 +53,23 @@ impl Core {
 
     /// Returns whether an honest node could have sent it.
     pub(super) fn hear_heartbeat(&self, from: NodeId, heartbeat: Heartbeat, now: Now) -> bool {
-        let Heartbeat { can_work, catching_up, gave_up, clock_ms, holds_back, changes, ahead } =
-            heartbeat;
+        let Heartbeat {
+            can_work,
+            catching_up,
+            gave_up,
+            clock_ms,
+            holds_back,
+            changes,
+            ahead,
+            work_rate,
+        } = heartbeat;
         let own_changes = self.ledger.change_count();
         self.clocks.lock().hear(from, clock_ms, &ahead, now.clock.unix_ms());
         let (mut peers, steady_ms) = self.peers(now);
         peers.presence.note_catching_up(from, catching_up);
         peers.presence.note_holding_back(from, holds_back);
         peers.presence.note_changes(from, changes, own_changes, steady_ms);
+        peers.presence.note_work_rate(from, work_rate);
         peers.presence.heartbeat(from, can_work, steady_ms);
         drop(peers);
         gave_up.is_none_or(|notice| {

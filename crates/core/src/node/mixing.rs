@@ -52,9 +52,10 @@ impl Core {
         let progress = mixer.foresee_coin(last, || self.ledger.with_waiting_coin());
         mixer.expect(self.ledger.expected_mix());
         mixer.foresee(&progress, || self.ledger.waiting_offers());
-        let Plan { fetch, start, post, early_outputs, appeal, missing, probes } =
+        let Plan { fetch, start, post, early_outputs, appeal, missing, probes, work_rate } =
             mixer.poll(&progress, contact, now.steady_ms());
         drop(mixer);
+        self.peers.lock().presence.note_work_rate(me.into(), work_rate);
         self.notices.lock().missing_blobs = missing.iter().map(|held| held.blob.digest).collect();
 
         if let Some(appeal) = appeal {

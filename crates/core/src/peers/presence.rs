@@ -32,6 +32,8 @@ pub struct Contact {
     pub thin_link_rate: Option<u64>,
     /// The bytes of ciphertexts that its cores shuffle in a second. The driver measures that, and fills it in.
     pub shuffle_rate: Option<u64>,
+    /// How fast each server says that it gets work done, itself included. Those that take no seats from others say nothing.
+    pub work_rates: BTreeMap<ServerId, u32>,
     /// Whether it has the memory to run a [second job](crate::mixer::Lane::Second) in each lane. The driver fills it in.
     pub has_room_for_pairs: bool,
     /// Who says that it cannot get which blob, itself included.
@@ -84,6 +86,7 @@ struct Peer {
     could_work_ms: Option<u64>,
     catching_up: bool,
     holds_back: bool,
+    work_rate: Option<u32>,
     /// The worst recent delay of its heartbeats, and when that heartbeat came.
     delay_ms: u64,
     delayed_at_ms: u64,
@@ -156,6 +159,16 @@ impl Presence {
         self.peers.entry(from).and_modify(|peer| peer.holds_back = holds_back);
     }
 
+    /// Notes how fast a node, which may be this one, says that it gets work done.
+    pub fn note_work_rate(&mut self, from: NodeId, rate: Option<u32>) {
+        self.peers.entry(from).and_modify(|peer| peer.work_rate = rate);
+    }
+
+    /// What was last noted of this node's own.
+    pub fn own_work_rate(&self) -> Option<u32> {
+        self.peers.get(&self.me)?.work_rate
+    }
+
     /// Notes how many changes to the roll a node says that its board has. This node's has `own`.
     pub fn note_changes(&mut self, from: NodeId, theirs: u64, own: u64, now_ms: u64) {
         if let Some(peer) = self.peers.get_mut(&from).filter(|peer| peer.changes.0 <= own) {
@@ -189,7 +202,8 @@ impl Presence {
     pub fn block(&mut self, inputs: u32, age_ms: u64, now_ms: u64, uptime_ms: u64) {
         self.board_well_ms = self.board_well_ms.max(Some(now_ms));
         self.up_to_date_ms = self.up_to_date_ms.max(uptime_ms.saturating_sub(age_ms));
-        let rows = u64::from(inputs) / self.round.server_count() as u64;
+        let batches = self.round.server_count().max(self.round.manifest().batches.into());
+        let rows = u64::from(inputs) / batches as u64;
         self.silence_ms = ABSENT_MS + rows / ROWS_PER_EXTRA_MS;
     }
 
@@ -238,7 +252,10 @@ impl Presence {
             let is_able = |peer: &Peer| peer.can_work || peer.could_work_ms >= Some(since_ms);
             self.heard(NodeId::from(server), since_ms).is_some_and(is_able)
         };
+        let work_rate =
+            |server: ServerId| Some((server, self.peers.get(&server.into())?.work_rate?));
         Contact {
+            work_rates: self.round.servers().filter_map(work_rate).collect(),
             in_step: caught_up && self.board_moves(now_ms),
             present: self.round.servers().filter(can_work).collect(),
             congested: link.is_full(),

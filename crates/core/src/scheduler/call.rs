@@ -21,6 +21,8 @@ pub(super) struct Call {
     pub(super) is_late: bool,
     /// Whether the server said in time that it cannot get the offer that it is to check.
     pub(super) is_starved: bool,
+    /// Whether the server has given up its seat, and its wait until then has been weighed.
+    pub(super) is_handed_over: bool,
     /// Whether it was let go before it delivered, because those before it had become enough.
     is_let_go: bool,
     pub(super) state: CallState,
@@ -42,6 +44,7 @@ impl Call {
             total_ms: 0,
             is_late: false,
             is_starved: false,
+            is_handed_over: false,
             is_let_go: false,
             state: CallState::Unasked,
         }

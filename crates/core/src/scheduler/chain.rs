@@ -56,7 +56,8 @@ impl Scheduler {
         let is_able = |server: &&ServerId| {
             self.contact.present.contains(server) && !progress.blamed().contains_key(server)
         };
-        let mut route = Vec::from_iter(self.order.route(mix, task).iter().filter(is_able));
+        let route = self.order.routes().of(mix, task);
+        let mut route = Vec::from_iter(route.iter().filter(is_able));
         let seats = route.len().min(mix.phase_steps().into());
         route.rotate_left(seats);
         servers.sort_by_key(|server| route.iter().position(|&other| other == server));

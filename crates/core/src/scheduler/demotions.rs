@@ -43,6 +43,10 @@ impl Demotions {
         self.timed_out.contains(&(server, queue)) || self.slowest.contains(&server)
     }
 
+    pub(super) fn contains_in_any_queue(&self, server: ServerId) -> bool {
+        self.contains(server, Queue::Making) || self.contains(server, Queue::Checking)
+    }
+
     pub(super) fn changes(&self) -> u64 {
         self.changes
     }

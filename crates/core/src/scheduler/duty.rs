@@ -11,7 +11,7 @@ use parmix_protocol::{Attempt, Mix, OfferId, Offered, Progress, Task};
 
 use super::{
     group::{current, is_spare},
-    routes::last_step_by,
+    routes::{Routes, last_step_by},
     window::Window,
 };
 
@@ -164,11 +164,14 @@ pub(super) fn beaten_shuffles(
 pub(super) struct StrayShares(BTreeMap<ServerId, OfferId>);
 
 impl StrayShares {
-    pub(super) fn update(&mut self, mix: &Mix, changed: &[&Attempt]) {
+    pub(super) fn update(&mut self, mix: &Mix, routes: &Routes, changed: &[&Attempt]) {
         let rank = |share: &Offered| (share.vouchers().len(), Reverse(share.id()));
         let batches = changed.iter().flat_map(|attempt| attempt.track().layout().batch_ids());
         for task in batches.map(|batch| Task::Share { batch }) {
-            let committee = LazyCell::new(|| committee(mix, task).0);
+            let committee = LazyCell::new(|| {
+                let authors = committee(mix, task).0.into_iter();
+                Vec::from_iter(authors.map(|author| routes.holder(mix, task, author)))
+            });
             for share in mix.offers_for(task).filter(|it| !committee.contains(&it.id().author)) {
                 let chosen = self.0.entry(share.id().author).or_insert(share.id());
                 if mix.offer(*chosen).map(rank) < Some(rank(share)) {

@@ -17,13 +17,15 @@
 //! A delivery starts a new wait, so a doubted server is counted on again when its offer appears, and its
 //! stand-in is let go. No change of the order starts a new wait: whoever is called again has only the rest of
 //! its timeout. `lateness.rs` has every timeout rule, and `timeouts.rs` learns their
-//! lengths. Servers that have been slow are *demoted* to the end of every order (`demotions.rs`).
+//! lengths. Servers that have been slow are *demoted* to the end of every order (`demotions.rs`). One that is merely behind
+//! gives seats away (`handovers.rs`).
 
 mod call;
 mod chain;
 mod demotions;
 mod duty;
 mod group;
+mod handovers;
 mod lateness;
 mod order;
 mod routes;
@@ -42,9 +44,11 @@ pub use duty::{Duty, Queue};
 use duty::{StrayShares, beaten_shuffles, needed, open_duties};
 pub use group::{Group, current};
 pub(crate) use group::{is_small_batch, is_spare};
+pub(crate) use handovers::work_unit;
 use order::Order;
 use parmix_crypto::{BatchId, ServerId};
 use parmix_protocol::{Attempt, Mix, OfferId, Progress, Task};
+pub(crate) use routes::first_step;
 pub use routes::{Routes, follows_on};
 use speeds::Speeds;
 use timeouts::Timeouts;
@@ -103,6 +107,7 @@ impl Scheduler {
         let are_routes_same = !self.order.update(progress, mix);
         self.pass_time(progress, mix, elapsed_ms);
         self.note_deliveries(mix, &changed);
+        self.note_handovers(mix);
         self.note_starved(mix);
         // At most T servers are faulty. If more seem so, the others are slow from doing their work.
         let absent = progress.round().server_count() - contact.present.len();
@@ -154,7 +159,7 @@ impl Scheduler {
         }
         let changed = Vec::from_iter(mix.changed_since(seen.as_ref()));
         self.window.update(mix, &changed);
-        self.strays.update(mix, &changed);
+        self.strays.update(mix, self.order.routes(), &changed);
         let batches = changed.iter().flat_map(|attempt| attempt.track().layout().all_batches());
         let batches = BTreeSet::from_iter(batches);
         let has_output = |&&batch: &&BatchId| {
@@ -201,6 +206,12 @@ impl Scheduler {
         servers.retain(|server| self.contact.present.contains(server));
         if let Some(mix) = progress.mix() {
             let (mut committee, to_come) = committee(mix, duty.task());
+            // The heir of an author checks and decrypts in its place, but has no turn to shuffle.
+            if !matches!(duty, Duty::Do(Task::Shuffle { .. })) {
+                for member in &mut committee {
+                    *member = self.order.routes().holder(mix, duty.task(), *member);
+                }
+            }
             let mut next =
                 Vec::from_iter(servers.iter().filter(|server| !committee.contains(server)));
             next.sort_by_key(|&&server| self.is_demoted(server, Duty::Do(duty.task())));

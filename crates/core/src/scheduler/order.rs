@@ -54,9 +54,8 @@ impl Order {
         self.in_phase_one.len() < before
     }
 
-    /// The route of a task's batch in the task's phase.
-    pub(super) fn route(&self, mix: &Mix, task: Task) -> &[ServerId] {
-        self.routes.of(mix, task)
+    pub(super) fn routes(&self) -> &Routes {
+        &self.routes
     }
 
     /// Every server that may do a duty, in the order in which they are called.
@@ -64,7 +63,7 @@ impl Order {
         let Some(mix) = progress.mix() else { return Vec::new() };
         let first = match duty {
             Duty::Do(task) => self.routes.first_choice(mix, task),
-            Duty::Check(id) => Some(id.author),
+            Duty::Check(id) => Some(self.routes.holder(mix, id.task, id.author)),
         };
         let Some(first) = first else { return Vec::new() };
         let eligible = |&server: &ServerId| {
@@ -74,7 +73,7 @@ impl Order {
             };
             fits && !progress.blamed().contains_key(&server)
         };
-        starting_at(self.routes.of(mix, duty.task()), first).filter(eligible).collect()
+        starting_at(&self.routes.of(mix, duty.task()), first).filter(eligible).collect()
     }
 
     /// Of the offers that an author made out of turn for `batches` at the step of `id`, the task of the one to check. One such offer
@@ -117,8 +116,8 @@ impl Order {
             for step in 0..mix.phase_steps() {
                 let task = Task::Shuffle { batch, step: Step(step) };
                 let accepted = mix.accepted_offer(task)?;
-                let route =
-                    starting_at(self.routes.of(mix, task), self.routes.first_choice(mix, task)?);
+                let route = self.routes.of(mix, task);
+                let route = starting_at(&route, self.routes.first_choice(mix, task)?);
                 skipped.extend(route.take_while(|&server| server != accepted.id().author));
                 if step + 1 == mix.phase_steps() {
                     active.extend(accepted.vouchers().union(accepted.accusers()));

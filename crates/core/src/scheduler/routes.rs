@@ -6,14 +6,16 @@
 //!
 //! The plan begins as a ring, in which each batch moves on by one server a step. That is best if the servers are equal
 //! and each has as many batches. One seat at a time is then changed, for as long as that evens out the work.
+//! During the mix a server can [hand over](super::handovers) a seat, and then changes places with its heir in that route.
 
 use std::{
+    borrow::Cow,
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet, VecDeque},
 };
 
 use parmix_crypto::{BatchId, ServerId, Step};
-use parmix_protocol::{Mix, Progress, Task, layout::Layout};
+use parmix_protocol::{Mix, Progress, SeatHandover, Task, layout::Layout};
 
 use super::{group::weight, speeds::Speeds};
 use crate::tuning::routes::{CHAIN_COSTS, STEP_COST};
@@ -78,20 +80,62 @@ impl Routes {
         match task {
             Task::Shuffle { .. } if !follows_on(mix, task) => route.first().copied(),
             Task::Shuffle { step, .. } => {
-                starting_at(route, author_before(mix, task, step)?).nth(1)
+                let before = self.holder(mix, task, author_before(mix, task, step)?);
+                starting_at(&route, before).nth(1)
             }
             Task::Share { batch } | Task::Output { batch } => {
-                author_before(mix, task, Step(mix.steps_of(batch).end))
+                let last = author_before(mix, task, Step(mix.steps_of(batch).end))?;
+                Some(self.holder(mix, task, last))
             }
         }
     }
 
     /// The route of a task's batch in the task's phase.
-    pub(super) fn of(&self, mix: &Mix, task: Task) -> &[ServerId] {
-        let step = last_step_by(mix, task);
-        self.0
-            .get(&(task.batch(), Step(step - step % mix.phase_steps())))
-            .map_or(&[], Vec::as_slice)
+    pub(super) fn of(&self, mix: &Mix, task: Task) -> Cow<'_, [ServerId]> {
+        let mut route = Cow::from(self.planned(mix, task));
+        for SeatHandover { from, to } in self.followed(mix, task) {
+            for server in route.to_mut().iter_mut().filter(|it| [from, to].contains(it)) {
+                *server = if *server == from { to } else { from };
+            }
+        }
+        route
+    }
+
+    /// Who now has the seat that `server` had in a task's batch and phase.
+    pub(super) fn holder(&self, mix: &Mix, task: Task, server: ServerId) -> ServerId {
+        self.followed(mix, task).iter().find(|it| it.from == server).map_or(server, |it| it.to)
+    }
+
+    /// Whether the board would take this handover, and nodes would follow it.
+    pub(super) fn would_follow(&self, mix: &Mix, task: Task, from: ServerId, to: ServerId) -> bool {
+        mix.handovers(task.batch(), first_step(mix, task)).iter().all(|it| it.from != from)
+            && self.fits(mix, task, &self.followed(mix, task), SeatHandover { from, to })
+    }
+
+    fn planned(&self, mix: &Mix, task: Task) -> &[ServerId] {
+        self.0.get(&(task.batch(), first_step(mix, task))).map_or(&[], Vec::as_slice)
+    }
+
+    /// The handovers that change the route of a task's batch in the task's phase.
+    fn followed(&self, mix: &Mix, task: Task) -> Vec<SeatHandover> {
+        let mut followed = Vec::new();
+        for &handover in mix.handovers(task.batch(), first_step(mix, task)) {
+            if self.fits(mix, task, &followed, handover) {
+                followed.push(handover);
+            }
+        }
+        followed
+    }
+
+    /// The heir must be a stand-in further down the route, or a liar could give itself a seat. And no server moves twice, or
+    /// liars could pass one seat around.
+    fn fits(&self, mix: &Mix, task: Task, earlier: &[SeatHandover], next: SeatHandover) -> bool {
+        let place = |server| self.planned(mix, task).iter().position(|&it| it == server);
+        let has_moved = |server| earlier.iter().any(|it| it.from == server || it.to == server);
+        place(next.to) > place(next.from)
+            && place(next.to) >= Some(mix.phase_steps().into())
+            && !has_moved(next.from)
+            && !has_moved(next.to)
     }
 
     /// Sets the routes of `batches` in the phase that begins with `first_step`.
@@ -138,6 +182,12 @@ pub fn follows_on(mix: &Mix, task: Task) -> bool {
 /// The step of a shuffle, or the last one of a batch that is decrypted.
 pub(super) fn last_step_by(mix: &Mix, task: Task) -> u16 {
     if let Task::Shuffle { step, .. } = task { step.0 } else { mix.steps_of(task.batch()).end - 1 }
+}
+
+/// The step that begins a task's phase.
+pub(crate) fn first_step(mix: &Mix, task: Task) -> Step {
+    let step = last_step_by(mix, task);
+    Step(step - step % mix.phase_steps())
 }
 
 /// Once round a route, from `first` on.

@@ -15,10 +15,12 @@ use crate::job::JobError;
 
 /// For each batch, the latest share that was made ahead, with its input.
 #[derive(Default)]
-pub(super) struct HeldBack(Mutex<BTreeMap<BatchId, (Blob, Zeroizing<Vec<u8>>)>>);
+pub(super) struct HeldBack(Mutex<BTreeMap<BatchId, (Blob, Share)>>);
+
+type Share = Zeroizing<Vec<u8>>;
 
 impl HeldBack {
-    fn take(&self, accepted: AcceptedMix<'_>) -> Option<Zeroizing<Vec<u8>>> {
+    fn take(&self, accepted: AcceptedMix<'_>) -> Option<Share> {
         let (input, share) = self.0.lock().remove(&accepted.batch())?;
         accepted.source()?.blobs().iter().map(|held| held.blob).eq([input]).then_some(share)
     }

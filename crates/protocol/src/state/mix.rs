@@ -10,6 +10,7 @@ mod attempt;
 mod attempts;
 mod confirming;
 mod exposing;
+mod handing_over;
 mod hinting;
 mod judging;
 mod pledging;
@@ -32,7 +33,8 @@ use parmix_crypto::{
 
 use self::attempts::{Attempts, Condition};
 pub use self::{
-    attempt::Attempt, confirming::ToConfirm, pledging::Pledge, remixing::Remixed, track::MixTrack,
+    attempt::Attempt, confirming::ToConfirm, handing_over::SeatHandover, pledging::Pledge,
+    remixing::Remixed, track::MixTrack,
 };
 use super::Offered;
 use crate::{

@@ -24,7 +24,7 @@ pub use credentials::{Changes, Credentials, Electorate, Half};
 use inputs::Added;
 pub use inputs::Inputs;
 pub use keygen::Keygen;
-pub use mix::{AcceptedMix, Attempt, Mix, MixTrack, Pledge, Remixed, ToConfirm};
+pub use mix::{AcceptedMix, Attempt, Mix, MixTrack, Pledge, Remixed, SeatHandover, ToConfirm};
 pub use offered::Offered;
 use parmix_crypto::{Digest, MemberId};
 pub use progress::{Ending, Opened, Progress, Seal, Stage};

@@ -211,6 +211,7 @@ fn junk_and_replays_from_a_peer_cost_bounded_memory_and_do_not_stop_the_round() 
             holds_back: false,
             changes: 0,
             ahead: vec![],
+            work_rate: None,
         })),
         says(0, Statement::Abort("in another's name".into())),
         junk(round.0, 0xff, 100_000),

@@ -44,7 +44,14 @@ fn uneven_servers_take_little_longer_than_even_ones_with_as_many_cores() {
     // With one batch a server, nothing fills the time in which a batch waits for a slow one.
     for (batches, members, percent) in [(9, 81, 120), (18, 324, 110)] {
         let took = [(EVEN, EVEN), (UNEVEN, UNEVEN), (UNEVEN, EVEN)].map(|(cores, stated)| {
-            mean_ms(|seed| Scenario { batches, members, ..machines(seed, cores, stated) })
+            // Handovers would make up for much of what the last has left unsaid.
+            let has_fixed_seats = cores != stated;
+            mean_ms(|seed| Scenario {
+                batches,
+                members,
+                has_fixed_seats,
+                ..machines(seed, cores, stated)
+            })
         });
         println!("{batches} batches; even, uneven, and uneven but stated as even: {took:?} ms");
         assert!(100 * took[1] <= percent * took[0] && 2 * took[2] > 3 * took[0]);

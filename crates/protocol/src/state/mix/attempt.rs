@@ -2,9 +2,9 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use parmix_crypto::Step;
+use parmix_crypto::{BatchId, Step};
 
-use super::{MixTrack, Pledge};
+use super::{MixTrack, Pledge, SeatHandover};
 use crate::{OfferId, Offered, Task, Track};
 
 /// The offers for the batches of one [`MixTrack`], and which were accepted. Each track goes at its own pace.
@@ -15,6 +15,8 @@ pub struct Attempt {
     unsettled: BTreeMap<OfferId, Arc<Offered>>,
     pub(super) accepted: BTreeMap<Task, Arc<Offered>>,
     pub(super) pledges: BTreeMap<Task, Pledge>,
+    /// By batch, and by the first step of the phase.
+    pub(super) handovers: BTreeMap<(BatchId, Step), Arc<[SeatHandover]>>,
     pub(super) may_decrypt: bool,
     /// How many batches have passed each step.
     passed: BTreeMap<Step, u16>,
@@ -29,6 +31,7 @@ impl Attempt {
             unsettled: BTreeMap::new(),
             accepted: BTreeMap::new(),
             pledges: BTreeMap::new(),
+            handovers: BTreeMap::new(),
             may_decrypt: false,
             passed: BTreeMap::new(),
             outputs: 0,

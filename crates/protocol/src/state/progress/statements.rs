@@ -10,8 +10,8 @@ use parmix_crypto::{
 
 use super::{Ending, Progress, Stage};
 use crate::{
-    BadExtension, Extension, Invalid, MAX_REASON_BYTES, Place, Remix, Round, Signed, Statement,
-    ballot::Comments, partition, state::Mix,
+    BadExtension, Extension, Invalid, MAX_REASON_BYTES, Place, Remix, Round, SeatHandover, Signed,
+    Statement, ballot::Comments, partition, state::Mix,
 };
 
 impl Progress {
@@ -35,6 +35,9 @@ impl Progress {
             Statement::Offer(offer) => mix?.add_offer(server, offer, blamed),
             Statement::Pledge { batch, step, input } => {
                 mix?.add_pledge(server, (*batch, *step), *input)
+            }
+            &Statement::Handover { batch, first_step, to } => {
+                mix?.add_handover((batch, first_step), SeatHandover { from: server, to })
             }
             Statement::Vouch { id, offer, endorsement } => {
                 mix?.vouch(server, *id, offer, endorsement, blamed)
