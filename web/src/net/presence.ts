@@ -82,6 +82,8 @@ export class Presence {
     const answered = await Promise.all(asked.map((server) => this.#send(server, body, isHere)));
     const failed = asked.filter((_, n) => !answered[n]);
     this.#queue = [...this.#queue!.filter((server) => !failed.includes(server)), ...failed];
+    // The ballot must not pay again to learn what this has learnt.
+    if (failed.includes(this.servers.order()[0]!)) this.servers.first = this.#queue[0]!;
     if (this.#saidAtMs !== atMs) return;
 
     if (failed.length === 0 || (!isHere && answered.includes(true))) {

@@ -57,8 +57,6 @@ export class Servers {
   /** The servers that have answered a look-up, and brought no such proof. */
   readonly #doubters = new Set<number>();
   #onNamed: (() => void) | undefined;
-  /** The server to ask first. */
-  #first: number;
   /** How long the latest answer to a look-up took. */
   #answerMs = 0;
   #looking: AbortController | undefined;
@@ -69,14 +67,14 @@ export class Servers {
     readonly round: Round,
     private readonly member: number,
     readonly timing = TIMING,
-    first = member,
+    /** The server to ask first. */
+    public first = member,
   ) {
     this.clock = new Clock(round.threshold);
     this.cutoff = new Cutoff(round);
     this.withdrawals = new Withdrawals(round.threshold);
     this.unfinished = rememberedUnfinished(round, round.manifest.servers.length);
     this.#receiptLimit = new ReceiptLimit(round.threshold);
-    this.#first = first;
   }
 
   presume(): void {
@@ -140,7 +138,7 @@ export class Servers {
   async connect(stopped: AbortSignal): Promise<void> {
     const errand: Errand<number> = {
       send: this.#sender("/v1/key?keep"),
-      judge: ({ server, answer }) => (answer.status === OK ? (this.#first = server) : undefined),
+      judge: ({ server, answer }) => (answer.status === OK ? (this.first = server) : undefined),
       closeInMs: () => Infinity,
     };
     await deliver(this.#schedule(this.timing.silenceMs, true), errand, stopped);
@@ -205,7 +203,7 @@ export class Servers {
     let endedBy: number | undefined;
     // The next question goes to a server that has just answered, or else to one that has not just failed.
     looking.signal.onabort = () => {
-      [this.#first, this.#looking] = [endedBy ?? schedule.next, undefined];
+      [this.first, this.#looking] = [endedBy ?? schedule.next, undefined];
     };
     const challenge = this.isPresumed ? `&nonce=${toHex(inquiry.nonce)}` : "";
     const errand: Errand<Known> = {
@@ -256,7 +254,7 @@ export class Servers {
   }
 
   /** The servers as they would be asked now. */
-  order = () => orderOf(this.member, this.round.manifest.servers.length, this.#first);
+  order = () => orderOf(this.member, this.round.manifest.servers.length, this.first);
 
   #schedule(hedgeMs: number, isSparing = false): Schedule {
     const { threshold } = this.round;

@@ -114,7 +114,7 @@ async function firefoxVotes(t: TestContext, taps: Tap[]): Promise<void> {
   await until("it is cast", async () => /confirmed$/.test(await either.textOf(page, "#standing")));
 }
 
-async function labVotes(t: TestContext, taps: Tap[], think_ms = 8_000): Promise<void> {
+async function labVotes(t: TestContext, taps: Tap[], think_ms = 10_000): Promise<void> {
   const { round } = cluster;
   const certificate = await (await fetch(`${cluster.urls[0]}/v1/key`)).arrayBuffer();
   const key = checkKey(round, new Uint8Array(certificate));
@@ -174,6 +174,7 @@ const CASES: [Cluster, string, Silence | undefined, number, number][] = [
   [large, "when the member's first server is silent", "always", 0, 2],
   [large, "when that server resets every connection", "resets", 0, 3],
   [large, "when that server swallows the ballot", "at the ballot", 0, 2],
+  [large, "when that server falls silent during the review", "at the presence", 0, 2],
   [small, "in a healthy round", undefined, 1, 2],
   [small, "when the member's first server is silent", "always", 2, 3],
   [small, "when that server resets every connection", "resets", 2, 4],

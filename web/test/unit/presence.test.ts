@@ -69,6 +69,15 @@ test("on a large roll a page tells one server from the review on, every 5 s, unt
   assert.deepEqual(await page.after(70_000), []);
 });
 
+test("the ballot goes where the presence has gone, if its first server fails during the review", async (t) => {
+  const page = open(t, LARGE, 60_000);
+  page.presence.reach("review");
+  await page.after(1_000);
+  page.state.down = [0, 1];
+  assert.deepEqual(await page.after(8_000), ["5 0 here", "6 1 here", "8 2 here"]);
+  assert.equal(page.servers.order()[0], 2);
+});
+
 test("on a small roll it tells T+1 from the ballot on, and replaces one that fails", async (t) => {
   const page = open(t, SMALL, 60_000);
   page.state.down = [1];

@@ -20,7 +20,10 @@ use tokio::{
     time::{Instant, sleep_until, timeout, timeout_at},
 };
 
-use super::network::{Network, Reply};
+use super::{
+    network::{Network, Reply},
+    presence::Screen,
+};
 use crate::clock::Clock;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
@@ -55,6 +58,9 @@ pub struct Page<'a> {
     pub told_ahead: Cell<Duration>,
     /// Whether it holds a checked proof of the opening.
     pub has_proof: watch::Sender<bool>,
+    /// Whether its member has pressed Cast.
+    pub has_cast: Cell<bool>,
+    pub shown: watch::Sender<Screen>,
 }
 
 impl Site {
@@ -113,6 +119,8 @@ impl<'a> Page<'a> {
             answer_took: Cell::default(),
             told_ahead: Cell::default(),
             has_proof: watch::Sender::new(false),
+            has_cast: Cell::new(false),
+            shown: watch::Sender::new(Screen::Loading),
         }
     }
 

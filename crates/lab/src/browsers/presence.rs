@@ -37,13 +37,14 @@ pub fn present_from(round: &Round) -> Option<Screen> {
     (manifest.times.auto_extend_ms > 0).then_some(screen)
 }
 
-/// Keeps the servers told, for as long as this is polled. The lab's pages are always in view.
+/// Keeps the servers told until Cast. A request that is then under way goes on, and leaves its connection to the ballot.
+/// The lab's pages are always in view.
 pub async fn attend(page: &Page<'_>, credential: &Credential) -> ! {
     let round = &page.site.round;
     let spread_ms = rand::random_range(0..=round.manifest().times.closing_ms() / 4) as i64;
     let mut queue = page.plan(page.first.get(), 0).order;
     let (mut said, mut repeat_at, mut retry) = (Attendance::Left, None, FIRST_RETRY);
-    loop {
+    while !page.has_cast.get() {
         let (began, until_close_ms) = (Instant::now(), page.until_close_ms());
         let until_leaving_ms = until_close_ms + spread_ms;
         let is_here = until_leaving_ms > 0 && until_close_ms <= LEAD_MS as i64;
@@ -60,7 +61,10 @@ pub async fn attend(page: &Page<'_>, credential: &Credential) -> ! {
         let failed = tell(page, credential, attendance, asked, retry.max(LEAST_PATIENCE)).await;
         let is_enough = failed.is_empty() || (!is_here && failed.len() < asked.len());
         queue.retain(|server| !failed.contains(server));
-        queue.extend(failed);
+        queue.extend(&failed);
+        if failed.contains(&page.first.get()) {
+            page.first.update(|first| queue.first().copied().unwrap_or(first));
+        }
         said = attendance;
         (repeat_at, retry) = if is_enough {
             (is_here.then_some(began + RENEW), FIRST_RETRY)
@@ -70,6 +74,7 @@ pub async fn attend(page: &Page<'_>, credential: &Credential) -> ! {
         // Each presence must be dated later than the last.
         sleep(Duration::from_millis(1)).await;
     }
+    std::future::pending().await
 }
 
 /// Sends one presence to each of the `servers`, and returns those that did not take it.

@@ -23,7 +23,6 @@ use parmix_crypto::ServerId;
 use parmix_protocol::Round;
 use serde::{Deserialize, Serialize};
 use tokio::{
-    sync::watch,
     task::{LocalSet, spawn_local},
     time::{Instant, sleep, sleep_until, timeout_at},
 };
@@ -190,8 +189,10 @@ impl Worker {
         let page = Page::open(site, network, member, ServerId(via));
         if is_abandoned {
             let mut sent_ms = 0.0;
-            let prepare = self.prepare(&page, at_ms, credential, &mut sent_ms);
-            _ = timeout_at(site.after_open(at_ms), prepare).await;
+            tokio::select! {
+                _ = timeout_at(site.after_open(at_ms), self.prepare(&page, at_ms, &mut sent_ms)) => {}
+                _ = self.be_present(&page, credential) => {}
+            }
             return;
         }
         let mut answer = Answer { sent_ms: at_ms as f64, ..Answer::default() };
@@ -204,11 +205,14 @@ impl Worker {
         let gives_up = site.after_open(stop_ms(at_ms, self.job.last_cutoff_ms));
         let visit = async {
             let vote = async {
-                self.prepare(&page, at_ms, credential, &mut answer.sent_ms).await;
+                self.prepare(&page, at_ms, &mut answer.sent_ms).await;
+                page.has_cast.set(true);
                 self.cast(&page, &bytes, &mut answer.sent_ms).await
             };
             tokio::select! {
+                biased;
                 verdict = vote => Some(verdict),
+                _ = self.be_present(&page, credential) => None,
                 () = sleep_until(gives_up) => None,
                 _ = page.watch_for_extension(async || _ = look_up(&page, Occasion::Certainty).await) => None,
             }
@@ -235,50 +239,37 @@ impl Worker {
     }
 
     /// From opening the link until the ballot can leave. It notes in `sent_ms` when the member pressed Cast.
-    async fn prepare(
-        &self,
-        page: &Page<'_>,
-        at_ms: i64,
-        credential: Option<Credential>,
-        sent_ms: &mut f64,
-    ) {
+    async fn prepare(&self, page: &Page<'_>, at_ms: i64, sent_ms: &mut f64) {
         let site = &self.site;
         let [review_at, cast_at] =
             [at_ms - REVIEW_MS.min(self.job.think_ms / 2), at_ms].map(|ms| site.after_open(ms));
-        let (show, mut shown) = watch::channel(Screen::Loading);
-        let read = async {
-            if page.presumes_opening(at_ms - self.job.think_ms) {
-                return self.read_unasked(page, [review_at, cast_at], &show, sent_ms).await;
-            }
-            ask_for_opening(page).await;
-            // The member waits for no look-up, and each gives way to the next.
-            for (occasion, screen, until) in [
-                (Occasion::Arrival, Screen::Ballot, review_at),
-                (Occasion::Review, Screen::Review, cast_at),
-            ] {
-                if Instant::now() < until {
-                    _ = timeout_at(until, look_up(page, occasion)).await;
-                }
-                if Instant::now() < until && *page.has_proof.borrow() {
-                    show.send_replace(screen);
-                }
-                sleep_until(until).await;
-            }
-            *sent_ms = site.clock.now_ms();
-        };
-        let be_present = async {
-            if let Some((credential, from)) = credential.zip(present_from(&site.round))
-                && shown.wait_for(|&screen| screen >= from).await.is_ok()
-            {
-                attend(page, &credential).await
-            }
-            std::future::pending().await
-        };
-        tokio::select! {
-            biased;
-            () = read => {}
-            () = be_present => {}
+        if page.presumes_opening(at_ms - self.job.think_ms) {
+            return self.read_unasked(page, [review_at, cast_at], sent_ms).await;
         }
+        ask_for_opening(page).await;
+        // The member waits for no look-up, and each gives way to the next.
+        for (occasion, screen, until) in [
+            (Occasion::Arrival, Screen::Ballot, review_at),
+            (Occasion::Review, Screen::Review, cast_at),
+        ] {
+            if Instant::now() < until {
+                _ = timeout_at(until, look_up(page, occasion)).await;
+            }
+            if Instant::now() < until && *page.has_proof.borrow() {
+                page.shown.send_replace(screen);
+            }
+            sleep_until(until).await;
+        }
+        *sent_ms = site.clock.now_ms();
+    }
+
+    async fn be_present(&self, page: &Page<'_>, credential: Option<Credential>) -> ! {
+        if let Some((credential, from)) = credential.zip(present_from(&self.site.round))
+            && page.shown.subscribe().wait_for(|&screen| screen >= from).await.is_ok()
+        {
+            attend(page, &credential).await
+        }
+        std::future::pending().await
     }
 
     /// The same for a page that asks nothing until the review. Its one look-up goes on past Cast, until it brings the
@@ -287,7 +278,6 @@ impl Worker {
         &self,
         page: &Page<'_>,
         [review_at, cast_at]: [Instant; 2],
-        show: &watch::Sender<Screen>,
         sent_ms: &mut f64,
     ) {
         let site = &self.site;
@@ -296,7 +286,7 @@ impl Worker {
             sleep_until(review_at.max(site.after_open(0)).min(cast_at)).await;
             look_up(page, Occasion::Confirmation).await;
             if Instant::now() < cast_at && *page.has_proof.borrow() {
-                show.send_replace(Screen::Review);
+                page.shown.send_replace(Screen::Review);
             }
         };
         let mut confirm = pin!(confirm.fuse());
