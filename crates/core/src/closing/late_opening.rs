@@ -64,6 +64,11 @@ impl Closing {
             (None, Some(open)) if !open.closed() => (open.cutoff_ms(), 0),
             _ => return,
         };
+        // A meeting does not move, and an extension would take the close out of its chair's hands, or undo it.
+        let close_ms = manifest.times.close_ms;
+        if manifest.early_close().is_some_and(|terms| terms.earliest_ms(opens_ms) <= close_ms) {
+            return;
+        }
         let wanted_ms = manifest.times.cutoff_if_opened_at(opens_ms, self.period.cutoff_ms);
         let wanted_ms = wanted_ms.filter(|&ms| ms >= self.period.cutoff_ms + least_ms);
         // The servers may be waiting past that time already, and an extension must be later than the last.

@@ -2,7 +2,12 @@
 
 use std::sync::Arc;
 
-use parmix_protocol::{Round, manifest::Times, register::Standing};
+use parmix_conformance::Parties;
+use parmix_protocol::{
+    Round,
+    manifest::{Chair, Times},
+    register::Standing,
+};
 
 use crate::net::{FOUR, Net};
 
@@ -106,4 +111,46 @@ fn a_round_that_is_approved_long_after_it_was_due_keeps_its_close() {
     net.await_standing(&round, Standing::Open);
     net.run_for(1000);
     assert_eq!(net.progress(&round).extensions(), []);
+}
+
+/// A round that the chair can close after 20 s, and that else stays open for 200 s. The nodes stand still for
+/// `outage_ms`, across its opening.
+fn chaired_and_opened(net: &mut Net, outage_ms: u64) -> Arc<Round> {
+    let mut manifest = net.round("A merger", 10_000, None).manifest().clone();
+    let times = &mut manifest.times;
+    let chair =
+        Chair { key: Parties::chair_key().public(), from_ms: times.close_ms, notice_ms: 1000 };
+    (times.close_ms, times.cutoff_ms) = (times.close_ms + 180_000, times.cutoff_ms + 180_000);
+    (times.latest_cutoff_ms, times.auto_extend_ms) = (times.cutoff_ms + 600_000, 600_000);
+    manifest.chair = Some(chair);
+    let round = Arc::new(Round::new(manifest).unwrap());
+    net.propose(&round);
+    net.approve(round.id().0);
+    net.run_for(5000);
+    net.now_ms += outage_ms;
+    net.await_standing(&round, Standing::Open);
+    net.run_for(1000);
+    round
+}
+
+#[test]
+fn a_chairs_close_stands_whether_the_round_opened_in_time_or_late() {
+    for outage_ms in [0, 5100, 100_000] {
+        let mut net = Net::new(FOUR);
+        let round = chaired_and_opened(&mut net, outage_ms);
+        (0..7).for_each(|member| _ = net.cast(&round, member, 0));
+        // After an outage, a server gives its word only once it has been well for a while.
+        let close_ms = net.now_ms + 60_000;
+        net.post(&net.close(&round, close_ms));
+        net.run_for(close_ms + round.manifest().times.closing_ms() + 1000 - net.now_ms);
+        assert_eq!(net.progress(&round).extensions(), [], "after {outage_ms} ms");
+        assert_eq!(net.standing(&round), Standing::Sealed, "after {outage_ms} ms");
+    }
+}
+
+#[test]
+fn a_round_that_opens_too_late_for_its_chair_to_close_it_closes_as_much_later() {
+    let mut net = Net::new(FOUR);
+    let round = chaired_and_opened(&mut net, 200_000);
+    assert!(net.progress(&round).base_cutoff_ms() - net.now_ms > 190_000);
 }
