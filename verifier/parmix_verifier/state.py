@@ -123,8 +123,10 @@ class State:
         self.randomness.add(randomness_of(submission))
         constituency = self.manifest.constituencies.number_of(member)
         self.inputs.append(offset, constituency)
-        self.turnout.add(constituency, self.roll.is_late(member), signer != member)
-        self.inputs_with_new_keys += any(versions)
+        is_new = any(versions) or self.roll.is_late(member)
+        self.inputs_with_new_keys += is_new
+        is_too_many = is_new and self.inputs_with_new_keys > self.manifest.voters.new_codes_in_crowd
+        self.turnout.add(constituency, self.roll.is_late(member) or is_too_many, signer != member)
 
     def change(self, change, index: int):
         self._check_open_to(change.member)

@@ -25,6 +25,10 @@ class Voters:
         lengths = (end - start for start, end in zip(self._ends[::2], self._ends[1::2], strict=True))
         self._before = [0, *accumulate(lengths)]
         require(not self.has_own or self._before[-1] == m["electors"]["members"], "the electorate is miscounted")
+        self.new_codes_in_crowd = slots
+        if self.has_own:
+            allowed = m["issuing"]["reissues"] + m["issuing"]["late_members"]
+            self.new_codes_in_crowd = max(10, -(-allowed * self._before[-1] // max(1, m["members"])))
 
         held = m.get("proxies", {}).get("held", [])
         require(all(len(pair) == 2 for pair in held), "a proxy is no pair")

@@ -212,7 +212,7 @@ pub struct Status {
     pub extension: Option<Extension>,
     /// The turnout so far.
     pub inputs: u32,
-    /// Those of them from late slots, which do not count towards the manifest's `min_inputs`.
+    /// Those of them, such as from late slots or by proxy, that do not count towards the manifest's `min_inputs`.
     #[serde(default)]
     pub late_inputs: u32,
     /// The members who are entitled to take part: the roll, with those added and without those revoked.

@@ -517,6 +517,16 @@ impl Manifest {
         Some(EarlyClose { chair: self.chair?, least_window_ms })
     }
 
+    /// With its own electorate, how many inputs with new codes count towards a crowd: the electors' share of what the
+    /// whole roll is allowed. With all of that, an issuer could vote for every elector but one.
+    pub fn new_codes_in_crowd(&self) -> Option<u32> {
+        const LEAST: u32 = 10;
+        let allowed = u128::from(self.issuing.reissues) + u128::from(self.issuing.late_members);
+        let electors = u128::from(self.electors.as_ref()?.members);
+        let share = (allowed * electors).div_ceil(self.members.max(1).into());
+        Some(u32::try_from(share).unwrap_or(u32::MAX).max(LEAST))
+    }
+
     /// How many may vote in it, before any change to the roll.
     pub fn entitled(&self) -> u32 {
         self.electors.as_ref().map_or(self.members, |electors| electors.members)

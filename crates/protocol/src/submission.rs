@@ -177,6 +177,20 @@ impl Submission {
         self.signer != self.member
     }
 
+    /// Whether the issuers could have made it up, so that it counts towards no crowd. With it, so many of the round's
+    /// inputs rest on `changes`.
+    pub fn is_late(&self, round: &Round, changes: u32) -> bool {
+        let manifest = round.manifest();
+        let is_too_many = || manifest.new_codes_in_crowd().is_some_and(|most| changes > most);
+        self.member().0 >= manifest.members
+            || (self.rests_on_a_change(manifest.members) && is_too_many())
+    }
+
+    /// Whether it took a change to a roll of so many `members`: its signer has a new key, or its member was added.
+    pub fn rests_on_a_change(&self, members: u32) -> bool {
+        self.member().0 >= members || self.versions().iter().any(|&version| version > 0)
+    }
+
     /// The version of each half of the credential that it claims to be signed with.
     pub fn versions(&self) -> &[u8] {
         self.versions.get(..self.issuers.into()).unwrap_or_default()

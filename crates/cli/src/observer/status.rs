@@ -442,7 +442,14 @@ fn write_shortfall(f: &mut fmt::Formatter<'_>, round: &Round, status: &Status) -
     }
     write!(f, "  Without {lacking} more, the round aborts.")?;
     if status.late_inputs > 0 {
-        write!(f, " The {} of late members do not count towards that.", status.late_inputs)?;
+        let manifest = round.manifest();
+        let new_codes = if manifest.electors.is_some() { " or with new codes" } else { "" };
+        let proxies = if manifest.proxies.is_some() { " or by proxy" } else { "" };
+        write!(
+            f,
+            " The {} of late members{new_codes}{proxies} do not count towards that.",
+            status.late_inputs
+        )?;
     }
     writeln!(f)
 }

@@ -83,6 +83,40 @@ fn with_proxies() -> Play {
     play
 }
 
+/// The issuer replaces so many codes of 12 electors, of whom 12 make a crowd, and all vote. Their share of its allowance
+/// is 10.
+fn with_new_codes(replaced: u32) -> Play {
+    let plan = Plan { inputs: 17, reissues: 14, min_inputs: 12, ..PROPOSED };
+    let mut play = Play::of(Parties::edited(plan, |manifest| manifest.electors = electors(0..12)));
+    let p = play.parties.clone();
+    play.open().post((0..replaced).map(|member| p.issue(member, 0, 0)));
+    let ballots = Vec::from_iter(
+        (0..12).map(|member| play.submission_at(member, 0, &[u8::from(member < replaced)])),
+    );
+    play.changes = Some(Changes {
+        reissued: vec![replaced],
+        added: 0,
+        revoked: 0,
+        inputs: replaced,
+        on_paper: 0,
+    });
+    play.submit(&ballots).at(TIMES.cutoff_ms - 1).post([]).seal();
+    play
+}
+
+/// A holder casts for a member who was added.
+fn for_a_late_member() -> Play {
+    let mut play = Play::of(Parties::edited(PROPOSED, |manifest| {
+        manifest.proxies = Some(Proxies { most_each: 1, held: vec![[14, 0]] });
+    }));
+    let added = play.parties.issue(14, 0, 0);
+    let by_proxy = play.open().post([added]).submission_by(0, 14, 0, &[0]);
+    play.changes =
+        Some(Changes { reissued: vec![0], added: 1, revoked: 0, inputs: 1, on_paper: 0 });
+    play.submit(&[by_proxy]).finish();
+    play
+}
+
 pub(super) fn honest() -> Vec<Case> {
     let played = |name, plan| Case::valid(name, Play::new(plan).finish().files());
     let mut changed = opened(PROPOSED, delegates);
@@ -138,6 +172,9 @@ pub(super) fn honest() -> Vec<Case> {
             "closed-in-the-hall",
             opened(PROPOSED, chaired).close(FROM_MS).finish().files(),
         ),
+        Case::valid("new-codes-within-an-electorates-share", with_new_codes(10).finish().files()),
+        Case::valid("new-codes-beyond-an-electorates-share", with_new_codes(11).abort([3]).files()),
+        Case::valid("proxy-of-an-added-member", for_a_late_member().files()),
         Case::valid("not-closed-in-the-hall", opened(PROPOSED, chaired).finish().files()),
     ]
 }

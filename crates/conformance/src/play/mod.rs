@@ -437,10 +437,11 @@ impl Play {
     pub fn turnout(&self) -> Vec<Turnout> {
         let constituencies = self.round().constituencies();
         let mut turnout = vec![Turnout::default(); constituencies.count()];
+        let mut changes = 0;
         for input in &self.inputs {
-            let member = input.member();
-            let id = constituencies.of(member).unwrap_or_default();
-            let is_late = constituencies.late_slots(id).contains(&member.0);
+            let id = constituencies.of(input.member()).unwrap_or_default();
+            changes += u32::from(input.rests_on_a_change(self.round().manifest().members));
+            let is_late = input.is_late(self.round(), changes);
             turnout[id.index()].inputs += 1;
             turnout[id.index()].late_inputs +=
                 u32::from(is_late && !input.is_by_proxy() && !self.counts_late_slots);

@@ -206,3 +206,21 @@ proptest! {
         prop_assert!(must_abort || mixed == turnout.iter().map(|it| it.inputs).sum::<u32>());
     }
 }
+
+/// The issuer may replace 40 codes of 103. It replaces those of all 30 electors but one, and votes with them.
+#[test]
+fn an_issuer_cannot_fill_an_electorates_crowd_with_the_whole_rolls_allowance() {
+    let plan = Plan { inputs: 100, reissues: 40, min_inputs: 18, ..PLAN };
+    let mut play = Play::of(Parties::edited(plan, |manifest| {
+        manifest.electors = Some(Electors::new("Some".into(), &(0..30).map(MemberId).collect()));
+    }));
+    let p = play.parties.clone();
+    play.open().post((1..30).map(|member| p.issue(member, 0, 0)));
+    let ballots = Vec::from_iter(
+        (0..30).map(|member| play.submission_at(member, 0, &[u8::from(member > 0)])),
+    );
+    let state = play.submit(&ballots).state();
+    let turnout = state.progress().turnout();
+    assert_eq!((turnout[0].inputs, turnout[0].counted()), (30, 1 + 13));
+    assert!(partition::tracks(play.round(), turnout).is_none());
+}

@@ -610,7 +610,7 @@ impl Credentials {
     }
 
     pub(super) fn count_input(&mut self, submission: &Submission) {
-        self.inputs += u32::from(submission.versions().iter().any(|&version| version > 0));
+        self.inputs += u32::from(submission.rests_on_a_change(self.members));
     }
 
     fn is_on_paper(&self, member: MemberId) -> bool {

@@ -467,7 +467,7 @@ impl Progress {
             turnout.inputs += 1;
             if submission.is_by_proxy() {
                 turnout.by_proxy += 1;
-            } else if member.0 >= self.round.manifest().members {
+            } else if submission.is_late(&self.round, self.credentials.inputs) {
                 turnout.late_inputs += 1;
             }
         }

@@ -120,7 +120,7 @@ impl Node {
             cutoff_ms: self.ledger.cutoff_ms(),
             extension: self.ledger.extension(),
             inputs: progress.inputs(),
-            late_inputs: progress.turnout().iter().map(|it| it.late_inputs).sum(),
+            late_inputs: progress.turnout().iter().map(|it| it.inputs - it.counted()).sum(),
             electorate: progress.credentials().entitled(),
             roll_changes: progress.credentials().alterations(),
             waiting,
