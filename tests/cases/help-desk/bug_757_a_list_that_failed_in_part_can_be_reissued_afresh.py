@@ -9,7 +9,9 @@ with Cluster() as cluster:
     _, links = cluster.open_round("vote", more="reissues = 10")
     change(cluster, "vote", "reissue", "9")
     cluster.cast("vote", [] if CONTROL else [links["5"]])
+    written = []
     for out in "lost", "new":
         cluster.run("issuer", "reissue", "4", "5", "--out", out, cwd="vote")
-    lost, new = (merge_rows(cluster.dir / "vote" / out)[0]["link"] for out in ("lost", "new"))
+        written.append(merge_rows(cluster.dir / "vote" / out)[0]["link"])
+    lost, new = written
     promise(lost != new, "the second reissue gives the lost code again")

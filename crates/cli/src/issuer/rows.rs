@@ -9,7 +9,7 @@ use parmix_office::{
     issuer::{
         copies,
         desk::{Counter, Named, Visit},
-        import::{Amendment, Difference, Import, PassedOver},
+        import::{Amendment, Difference, Import, PassedOver, Settled},
     },
     log::Authors,
     output::count,
@@ -104,8 +104,12 @@ pub async fn import(ImportArgs { list, store }: ImportArgs) -> Result<ExitCode> 
     let kept = |Difference { id, heading, on_file, given }: &_| {
         format!("{id} {heading}: {on_file:?} stays, and the list has {given:?}")
     };
+    let settled = |Settled { id, heading, stands, dropped }: &_| {
+        format!("{id} {heading}: {stands:?} stands, and {dropped:?} is dropped")
+    };
     section(&mut words, "New headings", import.headings.iter().cloned());
     section(&mut words, "Changed", import.changed.iter().map(changed));
+    section(&mut words, "In conflict until now", import.settled.iter().map(settled));
     section(
         &mut words,
         "Filed as the list has them, so that they can be sent their codes",

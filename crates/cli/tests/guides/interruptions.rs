@@ -213,11 +213,13 @@ fn forget_destroys_the_drafts_that_a_killed_command_left() {
 fn a_list_that_failed_for_some_is_finished_and_its_next_reissue_gives_new_codes() {
     let (federation, organiser) = invited_vote(toml::toml! { reissues = 4 });
     organiser.expect(3, "parmix issuer reissue 1 2 eve --out first");
+    let first = links(&organiser, "first");
     assert!(organiser.expect(0, "parmix issuer resume").contains("Nothing is unfinished"));
     organiser.expect(3, "parmix issuer reissue 2 eve --out second");
+    let second = links(&organiser, "second");
     organiser.expect(3, "parmix issuer reissue 2 eve --out third");
+    let third = links(&organiser, "third");
     open(&federation);
-    let [first, second, third] = ["first", "second", "third"].map(|name| links(&organiser, name));
     assert!(votes(&organiser, &[&first["1"]]) && !votes(&organiser, &[&first["2"]]));
     assert!(!votes(&organiser, &[&second["2"]]) && votes(&organiser, &[&third["2"]]));
 }

@@ -517,5 +517,5 @@ async fn write_letters(
         Ok(Done::Code { credential, .. }) => Some(credential.clone()),
         _ => None,
     };
-    out.write(counter, &links, credential).await
+    post::write_out(out, counter, &links, credential).await
 }

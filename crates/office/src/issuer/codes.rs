@@ -108,6 +108,15 @@ impl<'a> Codes<'a> {
         }
     }
 
+    /// The same, but a member whom only this issuer has moved holds the code of their new slot.
+    pub fn newest_of(&self, id: &[u8]) -> Result<Option<Held>> {
+        if !self.is_half_moved(id) {
+            return self.of(id);
+        }
+        let newest = self.slots_of(id).into_iter().rfind(|slot| self.last_keys.contains_key(slot));
+        Ok(newest.and_then(|slot| self.in_slot(slot)))
+    }
+
     /// Whether this issuer has revoked a member who can vote until the other does too.
     pub fn is_half_revoked(&self, id: &[u8]) -> bool {
         self.slot_of(id) == Err(Refusal::HalfRevoked)

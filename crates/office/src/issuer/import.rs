@@ -38,6 +38,8 @@ pub struct Import {
     pub changed: Vec<Difference>,
     /// Members with a vote whose rows the store lacked or doubted, and now takes.
     pub filed: Vec<String>,
+    /// Cells that were in conflict, and that it settles: each value that is dropped, beside the one that stands.
+    pub settled: Vec<Settled>,
     /// Headings that are new, or spelt anew.
     pub headings: Vec<String>,
     /// Cells that stay as they are, since the list has a value that was replaced, or another constituency.
@@ -75,6 +77,14 @@ impl Difference {
     fn cell(&self, value: &str) -> Digest {
         Digest::of([&self.id, &self.heading, value].join("\0").as_bytes())
     }
+}
+
+#[derive(Serialize)]
+pub struct Settled {
+    pub id: String,
+    pub heading: String,
+    pub stands: String,
+    pub dropped: String,
 }
 
 #[derive(Serialize)]
@@ -259,6 +269,19 @@ impl Import {
     }
 
     fn file(&mut self, fitted: &Fitted, mut filed: Filed) {
+        let record = &filed.record;
+        if let Some(Doubt::Conflict(rivals)) = &record.doubt {
+            for (column, cell) in
+                rivals.iter().filter(|(column, cell)| cell != record.cell(*column))
+            {
+                self.settled.push(Settled {
+                    id: record.cell(fitted.columns.id).to_owned(),
+                    heading: fitted.heading(*column).to_owned(),
+                    stands: record.cell(*column).to_owned(),
+                    dropped: cell.clone(),
+                });
+            }
+        }
         filed.record.settle();
         self.filed.push(filed.record.cell(fitted.columns.id).to_owned());
         self.work.records.push(filed);

@@ -29,8 +29,8 @@ const RESERVED: [&str; 6] =
 
 /// A name that is free. It stays so while this holds its lock.
 pub struct Out {
-    name: PathBuf,
-    occasion: Occasion,
+    pub(super) name: PathBuf,
+    pub(super) occasion: Occasion,
     _lock: Option<File>,
 }
 
@@ -102,6 +102,7 @@ impl Out {
             name.parent() == Some(Path::new("")),
             "--out takes the name of a new folder, which is made in this one"
         );
+        ensure!(name.to_str().is_some(), "--out takes a name in UTF-8");
         ensure!(
             RESERVED.iter().all(|&reserved| name != Path::new(reserved)),
             "parmix needs the folder {} for itself; name another",
@@ -122,8 +123,8 @@ impl Out {
 
     /// When this returns, the folder is on the disk. It never appears half written, so a command that was cut short
     /// can be run again with the same name.
-    pub async fn write(
-        self,
+    pub(super) async fn write(
+        &self,
         counter: &Counter,
         hosts: &Hosts,
         credential: impl Fn(usize) -> Option<Credential> + Sync,

@@ -1,4 +1,4 @@
-//! The folders of letters that wait for the post: that of the last mailing, and one for each day's resends.
+//! The folders of letters that wait for the post: that of the last mailing, one for each day's resends, and those of `--out`.
 //!
 //! `to-post.json` says whom each is for. The letters are made from that, with the rows on file and the codes in force,
 //! and are made again whenever this desk changes one of those members, and when they are [asked for](super::printing).
@@ -13,6 +13,7 @@ use std::{
 use anyhow::{Context, Result};
 use parmix_client::{Credential, Purpose};
 use parmix_crypto::MemberId;
+use parmix_pages::Hosts;
 use parmix_system::durable::write_secret;
 
 use super::{
@@ -45,6 +46,17 @@ pub fn today() -> String {
     format!("{FOLDER}-{}", jiff::Zoned::now().date())
 }
 
+/// Whether `--out` has named this folder.
+fn is_of_change(name: &str) -> bool {
+    !name.starts_with(FOLDER)
+}
+
+/// A name from `--out` may since have been given to a folder of something else.
+fn is_waiting(folder: &Folder, name: &str) -> bool {
+    let dir = folder.path(name);
+    if is_of_change(name) { letters::is_folder_of_letters(&dir) } else { dir.is_dir() }
+}
+
 /// The right to write these folders. While it is held, no other command writes or destroys letters.
 pub struct Post<'a> {
     counter: &'a Counter,
@@ -69,11 +81,18 @@ impl<'a> Post<'a> {
     /// A folder that was posted and removed, or forgotten, stays away.
     pub fn folders(&self) -> Vec<String> {
         let folder = &self.counter.plan.folder;
-        self.waiting.keys().filter(|name| folder.path(name).is_dir()).cloned().collect()
+        self.waiting.keys().filter(|name| is_waiting(folder, name)).cloned().collect()
     }
 
     pub fn into_lock(self) -> Option<File> {
         self._lock
+    }
+
+    /// Notes whom each folder is for.
+    fn save(&self) -> Result<()> {
+        let path = self.counter.plan.folder.path(TO_POST);
+        write_secret(&path, &serde_json::to_vec_pretty(&self.waiting)?)
+            .with_context(|| files::cannot_write(&path))
     }
 
     /// Writes all of a folder's letters anew.
@@ -86,9 +105,7 @@ impl<'a> Post<'a> {
         let hosts = plan.hosts_in_use(&occasion.manifest)?;
         let stamp = Stamp::now(plan, store, occasion, &hosts)?;
         // The ids go first. A change is then either read below, or its desk finds its member here and follows it.
-        let path = plan.folder.path(TO_POST);
-        write_secret(&path, &serde_json::to_vec_pretty(&self.waiting)?)
-            .with_context(|| files::cannot_write(&path))?;
+        self.save()?;
         let ids = Table::of_column(
             TO_POST,
             &plan.id_column,
@@ -98,11 +115,19 @@ impl<'a> Post<'a> {
         let (codes, mut held) = (Codes::fetch(self.counter).await?, Vec::new());
         let (withheld, earlier) =
             (store.withheld()?, LazyCell::new(|| first_codes(&plan.folder, name)));
+        // A reissue may be for a folder that has been seen, and brings its own letter. So this one gets no other code.
+        let own = is_of_change(name)
+            .then(|| HashSet::<_>::from_iter(codes_in(&plan.folder, name).map(name_of)));
         for (row, member) in list.members().iter().enumerate() {
-            let mut code = codes
-                .of(&member.id)?
-                .and_then(|held| held.code.or_else(|| earlier.get(&held.slot).cloned()));
+            // A change's letter is for the new slot, though the other issuer has yet to fill it.
+            let now =
+                if is_of_change(name) { codes.newest_of(&member.id) } else { codes.of(&member.id) };
+            let mut code =
+                now?.and_then(|held| held.code.or_else(|| earlier.get(&held.slot).cloned()));
             code.take_if(|_| withheld.contains_key(&member.id));
+            code.take_if(|code| {
+                own.as_ref().is_some_and(|own| !own.contains(&name_of(code.clone())))
+            });
             if code.take_if(|_| store::lacks_row(&list, row)).is_some() {
                 plan.folder.say(format!(
                     "Warning: {name}/ has no letter for {:?}, for whom no row is on file. Import one, and send \
@@ -149,12 +174,35 @@ pub(super) async fn follow_before(
     rewrite(out, folder, &changed).await
 }
 
+/// Writes the folder `out`, which later changes then follow. `credential` gives the code for each row of the counter's list.
+pub(super) async fn write_out(
+    out: out::Out,
+    counter: &Counter,
+    hosts: &Hosts,
+    credential: impl Fn(usize) -> Option<Credential> + Sync,
+) -> Result<()> {
+    let (mut post, name) = (Post::under(counter, None)?, out.name.to_string_lossy());
+    let rows = counter.list.members().iter().enumerate();
+    let codes = Vec::from_iter(rows.filter_map(|(row, it)| Some((&it.id, credential(row)?))));
+    *post.ids(&name) = codes.iter().map(|(id, _)| String::from_utf8_lossy(id).into()).collect();
+    post.save()?;
+    out.write(counter, hosts, credential).await?;
+    // From here on a change finds this folder. One that another command has made meanwhile is on file.
+    let now = Codes::on_file(counter)?;
+    for (id, code) in codes {
+        if now.newest_of(id)?.and_then(|held| held.code).map(name_of) != Some(name_of(code)) {
+            return post.write(&name, &out.occasion).await;
+        }
+    }
+    Ok(())
+}
+
 /// Makes again each folder that has one of these normalised ids.
 async fn rewrite(out: Option<&out::Out>, folder: &Folder, changed: &HashSet<String>) -> Result<()> {
     let outdated = |waiting: &Waiting| {
         let mut names = Vec::new();
         for (name, ids) in waiting {
-            if folder.path(name).is_dir() && ids.iter().any(|id| changed.contains(id)) {
+            if is_waiting(folder, name) && ids.iter().any(|id| changed.contains(id)) {
                 names.push(name.clone());
             }
         }
@@ -171,6 +219,11 @@ async fn rewrite(out: Option<&out::Out>, folder: &Folder, changed: &HashSet<Stri
         let post = if out.is_some() { Post::under(&counter, None) } else { Post::lock(&counter) }?;
         for name in outdated(&post.waiting) {
             post.write(&name, &occasion).await?;
+            if is_of_change(&name) {
+                folder.say(format!(
+                    "{name}/ is made again, without any letter whose code is void, or whose row is in doubt."
+                ));
+            }
         }
         anyhow::Ok(())
     };
@@ -179,12 +232,18 @@ async fn rewrite(out: Option<&out::Out>, folder: &Folder, changed: &HashSet<Stri
     )
 }
 
+/// What tells a code from every other of this issuer's.
+fn name_of(code: Credential) -> (MemberId, u8) {
+    (code.member(), code.version())
+}
+
+fn codes_in(folder: &Folder, name: &str) -> impl Iterator<Item = Credential> {
+    written(folder, name, "link", |link| link.parse().ok()).into_iter().flatten()
+}
+
 /// The first codes in a folder of letters. A desk without the letters' secret cannot make them again.
 fn first_codes(folder: &Folder, name: &str) -> HashMap<MemberId, Credential> {
-    let codes = written(folder, name, "link", |link| link.parse::<Credential>().ok());
-    codes
-        .into_iter()
-        .flatten()
+    codes_in(folder, name)
         .filter(|code| code.version() == 0)
         .map(|code| (code.member(), code))
         .collect()

@@ -18,7 +18,7 @@ use super::{
     import,
     letters::{self, Occasion},
     out,
-    post::{self, Post},
+    post::Post,
     roll,
     stamp::Stamp,
 };
@@ -86,7 +86,7 @@ pub fn bring_up_to_date(folder: &Folder, name: &str) -> Result<Option<File>> {
         let (hosts, post) = (plan.hosts_in_use(&occasion.manifest)?, Post::lock(&counter)?);
         ensure!(folder.has(name)?, "these letters have been destroyed");
         if !Stamp::now(plan, counter.store()?, &occasion, &hosts)?.is_on(folder, name) {
-            if name.starts_with(post::FOLDER) {
+            if name != letters::FOLDER {
                 post.write(name, &occasion).await?;
             } else {
                 write_all(&counter, &occasion, &hosts)?;
