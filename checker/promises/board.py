@@ -11,10 +11,10 @@ from blake3 import blake3
 from nacl.exceptions import BadSignatureError
 from nacl.signing import VerifyKey
 
-from .census import Census
+from .census import BY_PROXY, Census
 
 Header = namedtuple("Header", "height view parent time_ms count root")
-Input = namedtuple("Input", "digest member randomness time_ms")
+Input = namedtuple("Input", "digest member randomness time_ms is_by_proxy", defaults=[False])
 Task = namedtuple("Task", "kind batch step")
 Statement = namedtuple("Statement", "server position time_ms body")
 Extension = namedtuple("Extension", "cutoff_ms consents")
@@ -231,7 +231,7 @@ class Record:
 
     @cached_property
     def census(self):
-        return Census(self.manifest, (entry.member for entry in self.inputs))
+        return Census(self.manifest, self.inputs)
 
     @property
     def cutoff_ms(self):
@@ -292,8 +292,8 @@ class Record:
                 if entry[0] % 2 == 0:
                     if not has_opened:
                         raise Invalid("an input stands before the opening")
-                    member = int.from_bytes(entry[1:5], "little")
-                    self.inputs.append(Input(blake3(entry).hexdigest(), member, entry[5:37], time_ms))
+                    is_by_proxy, member = divmod(int.from_bytes(entry[1:5], "little"), BY_PROXY)
+                    self.inputs.append(Input(blake3(entry).hexdigest(), member, entry[5:37], time_ms, bool(is_by_proxy)))
                 elif entry[0] == OPENING:
                     has_opened = True
                 elif entry[:2] == CLOSE:

@@ -3,7 +3,18 @@
 from bisect import bisect_right
 from collections.abc import Iterable
 from dataclasses import dataclass
+from itertools import accumulate
 from typing import Any
+
+BY_PROXY = 2**31
+
+
+def electors_of(settings: dict[str, Any]) -> set[int] | None:
+    """The slots of a manifest's or a workload's own electorate, if it has one (spec-rule-books.md, 6.3)."""
+    if "electors" not in settings:
+        return None
+    ends = list(accumulate(map(int, settings["electors"]["slots"].split())))
+    return {slot for first, end in zip(ends[::2], ends[1::2], strict=True) for slot in range(first, end)}
 
 
 @dataclass
@@ -16,11 +27,12 @@ class Constituency:
     questions: list
     inputs: int = 0
     late_inputs: int = 0
+    by_proxy: int = 0
 
     @property
     def count(self):
-        """Late slots do not count, since an issuer can fill them."""
-        return self.inputs - self.late_inputs
+        """Late slots do not count, since an issuer can fill them. Nor do the ballots that a holder knows."""
+        return self.inputs - self.late_inputs - self.by_proxy
 
     @property
     def is_short(self):
@@ -40,7 +52,7 @@ def hides_its_members(constituencies):
 
 
 class Census:
-    def __init__(self, manifest: dict[str, Any], voters: Iterable[int]) -> None:
+    def __init__(self, manifest: dict[str, Any], inputs: Iterable[Any]) -> None:
         # A round that lists no constituencies is one.
         whole = manifest | {"late_members": manifest["issuing"]["late_members"]}
         self.is_listed, self.all = "constituencies" in manifest["form"], []
@@ -51,10 +63,11 @@ class Census:
             self.all.append(Constituency(number, slots, late, *limits, it.get("questions", [])))
             first, first_late = slots.stop, late.stop
         self._ends = [one.slots.stop for one in self.all] + [one.late_slots.stop for one in self.all]
-        for member in voters:
-            home = self.all[self.home(member)]
+        for entry in inputs:
+            home = self.all[self.home(entry.member)]
             home.inputs += 1
-            home.late_inputs += member in home.late_slots
+            home.by_proxy += entry.is_by_proxy
+            home.late_inputs += entry.member in home.late_slots and not entry.is_by_proxy
         self._min_inputs = manifest["min_inputs"]
         self.blocs = manifest["form"].get("weighting", {}).get("blocs", [])
 

@@ -130,7 +130,7 @@ def only_a_majority_moves_the_cutoff_and_in_public(run):
             willing = set(range(run.round["servers"]))
         if 2 * len(signers) <= run.round["servers"] or signers - willing - run.lies.keys():
             yield f"servers {sorted(signers)} signed an extension that only {sorted(willing)} had reason to"
-        if not times["cutoff_ms"] < extension.cutoff_ms <= times["latest_cutoff_ms"]:
+        if not run.record.planned_cutoff_ms < extension.cutoff_ms <= times["latest_cutoff_ms"]:
             yield f"the extension to {cutoff_ms} ms is outside the manifest's limits"
     if run.record.result.get("extensions", []) != listed:
         yield "the result does not list the board's extensions"

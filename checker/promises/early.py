@@ -24,9 +24,11 @@ def wanted(manifest: dict[str, Any], rows: int, unit: int) -> int:
 
 
 def inputs_and_known(manifest: dict[str, Any], census: Any, group: list[Any]) -> tuple[int, int]:
-    inputs, known = sum(one.inputs for one in group), sum(min(one.assumed_known, one.inputs) for one in group)
-    known = max([known, *(min(it["assumed_known"], inputs) for it in census.blocs if census.of_bloc(it) == group)])
-    return inputs, max(known, manifest["assumed_known"]) if len(group) == len(census.all) else known
+    inputs, by_proxy = sum(one.inputs for one in group), sum(one.by_proxy for one in group)
+    known = sum(min(one.assumed_known, one.inputs - one.by_proxy) for one in group)
+    whole = (min(it["assumed_known"], inputs - by_proxy) for it in census.blocs if census.of_bloc(it) == group)
+    known = max([known, *whole, manifest["assumed_known"] if len(group) == len(census.all) else 0])
+    return inputs, known + by_proxy
 
 
 def early_work(record: Any) -> Early:
@@ -34,7 +36,7 @@ def early_work(record: Any) -> Early:
     if len(record.early_coin_times) <= manifest["tolerate"]:
         return Early([], [], 0)
     seal_ms = manifest["times"]["early_seal_ms"]
-    then = Census(manifest, (entry.member for entry in record.inputs if entry.time_ms < seal_ms))
+    then = Census(manifest, (entry for entry in record.inputs if entry.time_ms < seal_ms))
     early, assumed = inputs_and_known(manifest, then, then.all)
     room = min(3 * early // 2, manifest["members"] + manifest["issuing"]["late_members"])
     batches = min(wanted(manifest, room, manifest["batches"]), isqrt((early - assumed) // cell))

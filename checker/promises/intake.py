@@ -1,6 +1,8 @@
 """What clients sent and got, held against the sealed board."""
 
 from collections import Counter
+from collections.abc import Iterator
+from typing import Any
 
 from .board import Invalid, fields
 from .checks import check
@@ -52,7 +54,10 @@ def the_round_is_the_workloads(run):
             ("nodes", len(run.record.keys), run.nodes),
             ("tolerate", manifest["tolerate"], run.tolerate),
             ("members", manifest["members"], run.round["members"]),
-            ("window", times["close_ms"] - times["open_ms"], run.window_ms),
+            ("window", times["close_ms"] - times["open_ms"], run.window_ms + 1000 * run.round.get("chair_spares_s", 0)),
+            ("cutoff, after any close", run.record.planned_cutoff_ms - times["open_ms"], run.first_cutoff_ms),
+            ("electors", manifest.get("electors"), run.round.get("electors")),
+            ("proxies", manifest.get("proxies"), run.round.get("proxies")),
             ("closing period", times["cutoff_ms"] - times["close_ms"], run.closing_ms),
             ("auto_extend", times.get("auto_extend_ms", 0), round(1000 * run.round.get("auto_extend_s", 0))),
             ("embargo", times.get("reveal_ms", times["cutoff_ms"]) - times["cutoff_ms"], embargo_ms),
@@ -113,6 +118,8 @@ def true_reasons(run, line):
     request = run.origin(line)
     if request["do"] == "mangled":
         return [MANGLED[request["how"]]]
+    if request["do"] == "outsider":
+        return ["not-an-elector", *["closed"] * (line["done_ms"] >= run.cutoff_ms)]
     if not is_good(request):
         return NOT_AUTHENTIC
     if rival := run.input_of.get(request["member"]):
@@ -150,6 +157,21 @@ def every_input_is_one_that_its_member_sent(run):
 def a_member_has_one_input(run):
     yield from (f"{digest} is an input twice" for digest in repeats(i["submission"] for i in run.inputs))
     yield from (f"member {m} has two inputs" for m in repeats(r["member"] for r in run.ballots.values()))
+
+
+@check("2")
+def only_electors_and_their_own_holders_count(run: Any) -> Iterator[str]:
+    if not run.record:
+        return
+    for entry in run.record.inputs:
+        if run.electors is not None and entry.member not in run.electors:
+            yield f"member {entry.member} has an input, and is outside the electorate"
+        if (request := run.ballots.get(entry.digest)) and entry.is_by_proxy != (request["do"] == "proxy"):
+            yield f"the board is wrong about whether request {request['id']} was cast by proxy"
+    by_proxy = sum(request["do"] == "proxy" for request in run.ballots.values())
+    wanted = by_proxy, None if run.electors is None else len(run.electors)
+    if (said := (run.record.result.get("by_proxy", 0), run.record.result.get("electorate"))) != wanted:
+        yield f"the result has {said} for the ballots by proxy and the electorate, not {wanted}"
 
 
 @check("6")

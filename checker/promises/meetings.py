@@ -1,6 +1,7 @@
 """Annual meetings: uneven constituencies, rules and an embargo, while nodes fail or lie."""
 
 from functools import partial
+from itertools import groupby
 from random import Random
 from typing import Any
 
@@ -67,7 +68,7 @@ def nodes_of(settings):
 
 def draw_the_lines(settings, requests):
     """Sets each constituency's limits from the number of its members who will vote in time."""
-    in_time = (it for it in requests if is_good(it) and it["at_ms"] <= 1000 * settings["window_s"])
+    in_time = (it for it in requests if is_good(it) and it["do"] != "proxy" and it["at_ms"] <= 1000 * settings["window_s"])
     voters, first = {request["member"] for request in in_time}, 0
     for constituency in settings["constituencies"]:
         count = sum(member in voters for member in range(first, first + constituency["members"]))
@@ -232,3 +233,58 @@ def shares_and_liars(random: Random) -> Scenario:
 @scenario
 def small_weights(_: Random) -> Scenario:
     return Scenario([fault("kill", 2, "open", 1)], SMALL | {"window_s": 4}, 600, divide=weigh)
+
+
+def delegate(random: Random, settings: dict[str, Any], requests: list[dict[str, Any]]) -> None:
+    """Leaves a tenth of the members out, and has a fifth of the others give a proxy. Some of those race their holder."""
+    members = range(settings["members"])
+    spoilers = {it["member"] for it in requests if it["do"] == "garbage"}
+    electors = {member for member in members if member in spoilers or random.random() < 0.9}
+    runs = [len(list(run)) for _, run in groupby(members, electors.__contains__)]
+    runs = [0] * (0 in electors) + runs
+    slots = " ".join(map(str, runs[: len(runs) // 2 * 2]))
+    settings["electors"] = {"who": "Delegates", "members": len(electors), "slots": slots}
+    givers = set(random.sample(sorted(electors), len(electors) // 5))
+    others = [member for member in members if member not in givers]
+    holders = {member: random.choice(others[::7]) for member in sorted(givers)}
+    settings["proxies"] = {"most_each": len(holders), "held": [list(pair) for pair in holders.items()]}
+
+    for request in [it for it in requests if it["do"] == "submit"]:
+        member, chance = request["member"], random.random()
+        if member in electors and member not in holders and chance > 0.02:
+            continue
+        request.pop("known", None)
+        beside = request | {"id": len(requests), "via": random.randrange(settings["servers"])}
+        if member not in electors:
+            request["do"] = "outsider"
+        elif member not in holders or chance < 0.1:
+            by = next(other for other in others if other != holders.get(member))
+            requests.append(beside | {"do": "pretender", "by": by, "at_ms": max(0, request["at_ms"] - 300)})
+        elif chance < 0.5:
+            requests.append(beside | {"do": "proxy", "comment": ""})
+        else:
+            request["do"] = "proxy"
+    requests.sort(key=lambda request: request["at_ms"])
+
+
+@twice
+def delegates_and_liars(random: Random) -> Scenario:
+    """Delegates and their holders vote by weight until the chair closes. Two servers lie, and a third dies twice."""
+    a, b, c = random.sample(range(9), 3)
+    faults = liar(a, "censor", "forge", "false-refuse") + liar(b, "admit-late", "false-consent", "false-tally")
+    faults += [fault("kill", c, "open", random.uniform(8, 12), 2), fault("kill", c, "close", -random.random(), 3)]
+    settings = {"window_s": 24, "chair_spares_s": 3600, "auto_extend_s": 120}
+    return Scenario(faults, settings, 5000, divide=weigh, amend=delegate)
+
+
+@scenario
+def outage_at_a_chairs_close(random: Random) -> Scenario:
+    """Every node dies after the chair has closed, and just before that takes effect. The servers must wait from there."""
+    faults = [fault("kill", node, "close", -2, random.uniform(12, 15)) for node in range(11)]
+    settings = {"window_s": 20, "chair_spares_s": 3600, "auto_extend_s": 120}
+    return Scenario(faults, settings, 2000, amend=delegate)
+
+
+@scenario
+def small_delegates(_: Random) -> Scenario:
+    return Scenario([fault("kill", 2, "open", 1)], SMALL | {"window_s": 4}, 600, divide=weigh, amend=delegate)

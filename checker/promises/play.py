@@ -51,6 +51,8 @@ def write_round(folder, random, scenario, voters):
         settings |= scenario.divide(random, settings)
     folder.mkdir(parents=True, exist_ok=True)
     requests = clients.requests(random, settings, voters, scenario.more_requests)
+    if scenario.amend:
+        scenario.amend(random, settings, requests)
     if scenario.divide:
         meetings.draw_the_lines(settings, requests)
     (folder / "round.json").write_text(json.dumps(settings) + "\n")

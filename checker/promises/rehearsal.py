@@ -7,6 +7,7 @@ from functools import cached_property
 from math import inf
 
 from .board import Invalid, Record, quorum, read_receipt, tagged
+from .census import electors_of
 from .outages import Outages
 from .waiting import bases
 
@@ -27,7 +28,7 @@ def write_lines(path, values):
 
 
 def is_good(request):
-    return request["do"] in ("submit", "garbage")
+    return request["do"] in ("submit", "garbage", "proxy")
 
 
 def moments_of(settings):
@@ -181,7 +182,11 @@ class Rehearsal:
         return cast
 
     def electorate(self, constituency):
-        return len(constituency.slots)
+        return len(constituency.slots if self.electors is None else self.electors.intersection(constituency.slots))
+
+    @cached_property
+    def electors(self) -> set[int] | None:
+        return electors_of(self.round)
 
     @cached_property
     def input_lines(self):

@@ -23,6 +23,8 @@ class Scenario:
     flags: tuple = ()
     # A function of the randomness and the settings. It gives the settings that divide the roll into constituencies.
     divide: object = None
+    # A function of the randomness, the settings and the requests. It may change both.
+    amend: object = None
 
     @property
     def has_answers_to_follow(self):

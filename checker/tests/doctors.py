@@ -996,3 +996,14 @@ def no_record_of_the_answers(run):
 def count_a_weighted_motion_by_head(run):
     majorities = run.record.result["declarations"][0]["majorities"]
     majorities[0] = majorities[-1]
+
+
+@caught_by(intake.only_electors_and_their_own_holders_count, "small-delegates")
+def count_a_member_outside_the_electorate(run):
+    outsider = next(request["member"] for request in run.requests.values() if request["do"] == "outsider")
+    run.record.inputs[0] = run.record.inputs[0]._replace(member=outsider)
+
+
+@caught_by(intake.only_electors_and_their_own_holders_count, "small-delegates")
+def report_one_more_ballot_by_proxy(run):
+    run.record.result["by_proxy"] = run.record.result.get("by_proxy", 0) + 1

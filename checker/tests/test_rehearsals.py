@@ -15,7 +15,7 @@ from promises.rehearsal import Rehearsal, lines
 
 from .doctors import DOCTORS
 
-NAMES = "browsers crashes liars blackout aftermath apart latecomer extended auto-extended strict remix two-rounds regions early weights"
+NAMES = "browsers crashes liars blackout aftermath apart latecomer extended auto-extended strict remix two-rounds regions early weights delegates"
 SCENARIOS = [f"small-{name}" for name in NAMES.split()]
 PARMIX = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")) / "debug/parmix"
 RUNS = ROOT / "out/promises/tests"

@@ -4,14 +4,15 @@ use std::{
     fs,
     path::Path,
     sync::Arc,
+    thread,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
-use parmix_client::RegisterClient;
+use anyhow::{Context, Result, bail, ensure};
+use parmix_client::{Outcome, RegisterClient};
 use parmix_protocol::{
     chain::NodeId,
-    register::{Call, Series, Wording},
+    register::{Act, Call, Series, Wording},
 };
 use parmix_system::unix_ms;
 use rayon::prelude::*;
@@ -152,6 +153,21 @@ impl Rehearsal {
         };
         chair.runtime.block_on(chair.await_nodes(workload, &cluster))?;
         chair.call(workload, options, out, cluster.into())
+    }
+
+    /// If the round has a chair of its own, has them bring its close forward to the end of the window, halfway there.
+    pub(crate) fn close_as_chair(&self) -> Result<()> {
+        let Some(chair) = self.round.manifest().chair else { return Ok(()) };
+        let register = self.register.clone().context("a chair needs nodes on this machine")?;
+        let close = Act::Close { round: self.round.id(), close_ms: chair.from_ms };
+        let close = close.sign(register.id(), &self.seed.chair());
+        let client = RegisterClient::new(register, Vec::new(), Default::default())?;
+        thread::sleep(self.clock.at(self.window_ms() / 2) - Instant::now());
+        match self.runtime.block_on(client.post(&close)) {
+            Outcome::Receipt(_) => Ok(()),
+            Outcome::Refused(reason) => bail!("the board refused the chair's close: {reason}"),
+            Outcome::Unknown(_) => bail!("the chair's close got no answer"),
+        }
     }
 
     /// Whether no round of a series follows this one.

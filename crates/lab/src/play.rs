@@ -102,7 +102,9 @@ impl Rehearsal {
                 });
             }
             let beside = self.beside.as_ref().map(|it| scope.spawn(|| it.follow()));
-            (self.follow(), beside.map(join).transpose())
+            let chair = scope.spawn(|| self.close_as_chair());
+            let played = self.follow();
+            (join(chair).and(played), beside.map(join).transpose())
         });
         if !self.is_last() {
             self.await_short_faults();

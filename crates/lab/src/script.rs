@@ -17,6 +17,7 @@ use parmix_protocol::{
     Submission,
     ballot::{Ballot, Form},
     constituency::ConstituencyId,
+    proxies::by_proxy,
 };
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -126,8 +127,8 @@ fn completed(
 ) -> Result<(ConstituencyId, Ballot)> {
     let constituency = ConstituencyId(round.constituency_of(action.member().unwrap_or(0)) as u16);
     let mut ballot = action.ballot().context("the request has no ballot")?.clone();
-    // Only a `submit` is ever decrypted, so only its local answers need fit the member's constituency.
-    if ballot.local.is_empty() || !matches!(action, Action::Submit { .. }) {
+    // Only these are ever decrypted, so only their local answers need fit the member's constituency.
+    if ballot.local.is_empty() || !matches!(action, Action::Submit { .. } | Action::Proxy { .. }) {
         ballot.local = vec![Vec::new(); form.local_questions(constituency).len()];
     }
     Ok((constituency, ballot))
@@ -262,6 +263,21 @@ impl Author<'_> {
                 let body = self.encrypt(self.round, id, member, &plaintext)?;
                 (self.sign(member, &body), valid(member, Some(&vote)))
             }
+            &Action::Proxy { member, .. } => {
+                let holder = round.holder_of(member).context("nobody holds that proxy")?;
+                let body = self.encrypt(self.round, id, member, &encoded()?)?;
+                (
+                    self.sign_for(member, holder, &body),
+                    valid(member, Some(&completed(self.form, round, action)?.1)),
+                )
+            }
+            &Action::Pretender { member, by, .. } => (
+                self.sign_for(member, by, &self.encrypt(self.round, id, member, &encoded()?)?),
+                None,
+            ),
+            &Action::Outsider { member, .. } => {
+                (self.sign(member, &self.encrypt(self.round, id, member, &encoded()?)?), None)
+            }
             &Action::Garbage { member } => {
                 let body = self.encrypt(self.round, id, member, &self.garbage(id))?;
                 (self.sign(member, &body), valid(member, None))
@@ -312,6 +328,11 @@ impl Author<'_> {
 
     fn sign(&self, member: u32, body: &[u8]) -> Bytes {
         self.sign_in(self.round, member, body)
+    }
+
+    fn sign_for(&self, member: u32, holder: u32, body: &[u8]) -> Bytes {
+        let key = self.seed.issuer().signing_key(MemberId(holder));
+        Submission::sign(self.round, by_proxy(MemberId(member)), &key, body)
     }
 
     fn sign_in(&self, round: RoundId, member: u32, body: &[u8]) -> Bytes {

@@ -18,7 +18,7 @@ use parmix_protocol::{
     chain::NodeId,
     constituency::Constituency,
     federation::{Document, Federation, OnRegister, RoundKeys, SignedTerms, Terms},
-    manifest::{self, Issuing, Manifest, Times},
+    manifest::{self, Chair, Issuing, Manifest, Times},
     register::{LEAST_LENGTH_MS, Register, Series, SeriesFile, Sort},
 };
 use parmix_server::folder::{Folder, Listen, Moderation, NewNode, Peer, Settings};
@@ -360,6 +360,7 @@ impl<'a> Organiser<'a> {
             Some(0.0) => 0,
             Some(lead_s) => times.close_ms - (lead_s * 1000.0).round() as u64,
         };
+        let spared_ms = settings.spared_ms();
         let unless_named = |rows| if settings.batches.is_some() { 0 } else { rows };
         // The last constituency has whoever the workload leaves over, and the guests.
         if let Some((last, others)) = form.constituencies.split_last_mut() {
@@ -372,9 +373,13 @@ impl<'a> Organiser<'a> {
             series: None,
             follows: None,
             withdrawals: None,
-            chair: None,
-            electors: None,
-            proxies: None,
+            chair: (spared_ms > 0).then(|| Chair {
+                key: self.seed.chair().public(),
+                from_ms: times.close_ms,
+                notice_ms: LEAST_LENGTH_MS,
+            }),
+            electors: settings.electors.clone(),
+            proxies: settings.proxies.clone(),
             languages: vec![],
             title: settings.wording.as_ref().map_or("A rehearsal", |it| &it.title).into(),
             description: None,
@@ -401,7 +406,12 @@ impl<'a> Organiser<'a> {
                 reissues: self.reissues,
                 ..Issuing::fixed(self.seed.issuer().key().public())
             },
-            times: Times { early_seal_ms, ..times },
+            times: Times {
+                early_seal_ms,
+                close_ms: times.close_ms + spared_ms,
+                cutoff_ms: times.cutoff_ms + spared_ms,
+                ..times
+            },
             assumed_known: settings.assumed_known,
             min_inputs: settings.min_inputs,
             // A workload that names its batches gets them, however small they are.

@@ -141,7 +141,7 @@ impl Rehearsal {
                 manifest.node_count(),
                 manifest.members,
                 manifest.times.cutoff_ms - manifest.times.open_ms
-            ) == (settings.nodes(), settings.members, settings.cutoff_ms()),
+            ) == (settings.nodes(), settings.members, settings.cutoff_ms() + settings.spared_ms()),
             "this round was prepared for another workload"
         );
         let survey = Survey::of(workload, &manifest.form)?;

@@ -113,7 +113,7 @@ pub struct Ballots {
     /// The inputs on the board, and those of them that no client was seen to send.
     pub inputs: u32,
     unseen_inputs: usize,
-    /// The members that the inputs on the board name.
+    /// The numbers that the inputs on the board name: a member's, with `BY_PROXY` if a holder signed.
     pub voters: BTreeSet<u32>,
 }
 

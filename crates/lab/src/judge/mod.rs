@@ -184,7 +184,9 @@ impl Judge {
     /// Takes the next final block.
     pub fn block(&mut self, round: &Round, block: &Block) -> Vec<MixChange> {
         self.has_board = true;
-        if block.header().time_ms >= round.manifest().times.cutoff_ms + self.extended_by_ms {
+        if block.header().time_ms
+            >= round.manifest().times.cutoff_ms - self.terms.spared_ms + self.extended_by_ms
+        {
             self.seal();
         }
         let manifest = round.manifest();
@@ -200,7 +202,9 @@ impl Judge {
                 Ok(Entry::Submission(input)) => {
                     let is_early = manifest.register.is_some() && !self.has_opened;
                     self.found.note_if(is_early, 2, "an input comes before the opening", case);
-                    self.input(Digest::of(bytes), input.member().0)
+                    let flag =
+                        if input.is_by_proxy() { parmix_protocol::proxies::BY_PROXY } else { 0 };
+                    self.input(Digest::of(bytes), input.member().0 | flag)
                 }
                 Ok(Entry::Opening(_)) => {
                     let is_wrong = self.has_opened || self.is_sealed;
@@ -212,6 +216,7 @@ impl Judge {
                     );
                     self.has_opened = true;
                 }
+                Ok(Entry::Close(_)) if self.terms.spared_ms > 0 => {}
                 Ok(Entry::Change(change)) if change.check(round).is_ok() => {
                     self.ballots.change(&change.body, &mut self.found)
                 }
@@ -255,7 +260,7 @@ impl Judge {
         let times = round.manifest().times;
         let signed = extension.consents().filter(|consent| consent.check(round).is_ok());
         let signers: BTreeSet<_> = signed.map(|consent| consent.server).collect();
-        let by_ms = extension.cutoff_ms.saturating_sub(times.cutoff_ms);
+        let by_ms = extension.cutoff_ms.saturating_sub(times.cutoff_ms - self.terms.spared_ms);
         let is_valid = !self.is_sealed
             && 2 * signers.len() > self.terms.servers
             && by_ms > self.extended_by_ms

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use parmix_crypto::ServerId;
-use parmix_protocol::{ballot::Comments, manifest::Manifest, weighting::Bloc};
+use parmix_protocol::{ballot::Comments, manifest::Manifest, proxies::BY_PROXY, weighting::Bloc};
 
 /// A constituency, as far as the promises depend on it.
 #[derive(Clone, Debug, Default)]
@@ -55,6 +55,8 @@ pub struct Terms {
     pub assumed_known: u32,
     /// The cutoff.
     pub cutoff_ms: f64,
+    /// By how much a chair is to bring the manifest's close forward. The cutoff allows for that.
+    pub spared_ms: u64,
     /// Nothing first sent later than this after the cutoff may be counted.
     pub tolerance_ms: f64,
     /// How far the clocks that decide the seal may be from the observer's.
@@ -71,6 +73,7 @@ impl Terms {
     /// The terms of a round with true clocks, no liars and no guests, for an observer whose clock
     /// shows 0 at `epoch_ms` after 1970.
     pub fn of(manifest: &Manifest, epoch_ms: u64) -> Self {
+        let spared_ms = manifest.chair.map_or(0, |chair| manifest.times.close_ms - chair.from_ms);
         Self {
             servers: manifest.servers.len(),
             tolerate: manifest.tolerate,
@@ -84,7 +87,8 @@ impl Terms {
             one_batch_rows: manifest.one_batch_rows,
             min_cell: manifest.min_cell,
             assumed_known: manifest.assumed_known,
-            cutoff_ms: manifest.times.cutoff_ms as f64 - epoch_ms as f64,
+            cutoff_ms: (manifest.times.cutoff_ms - spared_ms) as f64 - epoch_ms as f64,
+            spared_ms,
             tolerance_ms: manifest.times.tolerance_ms as f64,
             clock_error_ms: 0.0,
             liars: Vec::new(),
@@ -112,7 +116,8 @@ fn regions(manifest: &Manifest) -> Vec<Region> {
         (slot, late_slot) = (slot + listed.members, late_slot + listed.late_members);
     }
     if regions.is_empty() {
-        let (slots, late_slots) = (0..manifest.members, manifest.members..u32::MAX);
+        let (slots, late_slots) =
+            (0..manifest.members, manifest.members..BY_PROXY.max(manifest.members));
         regions.push(Region { slots, late_slots, ..Region::default() });
     }
     regions

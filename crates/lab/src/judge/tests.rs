@@ -94,6 +94,7 @@ impl History {
             min_cell: 1,
             assumed_known: 0,
             cutoff_ms: 10_000.0,
+            spared_ms: 0,
             tolerance_ms: 1000.0,
             clock_error_ms: 0.0,
             liars: vec![LIAR.into()],

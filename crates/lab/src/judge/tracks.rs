@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::BTreeSet, ops::Range};
 
-use parmix_protocol::{Track, ballot::Comments, weighting::Bloc};
+use parmix_protocol::{Track, ballot::Comments, proxies::BY_PROXY, weighting::Bloc};
 
 use super::terms::{Region, Terms};
 
@@ -96,7 +96,9 @@ struct Sealed<'a> {
     number: usize,
     region: &'a Region,
     inputs: u32,
+    /// Those that the roll's members cast themselves.
     on_roll: u32,
+    by_proxy: u32,
 }
 
 impl Sealed<'_> {
@@ -109,8 +111,10 @@ fn sealed<'a>(terms: &'a Terms, voters: &BTreeSet<u32>) -> Vec<Sealed<'a>> {
     let mut sealed = Vec::new();
     for (number, region) in terms.regions.iter().enumerate() {
         let on_roll = voters.range(region.slots.clone()).count() as u32;
-        let inputs = on_roll + voters.range(region.late_slots.clone()).count() as u32;
-        sealed.push(Sealed { number, region, inputs, on_roll });
+        let by_proxy =
+            voters.range(BY_PROXY..).filter(|&&it| region.has(it - BY_PROXY)).count() as u32;
+        let inputs = on_roll + by_proxy + voters.range(region.late_slots.clone()).count() as u32;
+        sealed.push(Sealed { number, region, inputs, on_roll, by_proxy });
     }
     sealed
 }
@@ -202,14 +206,16 @@ fn pool(sealed: &[Sealed<'_>], regions: &BTreeSet<usize>) -> Option<BTreeSet<usi
 fn inputs_and_known(terms: &Terms, sealed: &[Sealed<'_>], regions: &BTreeSet<usize>) -> (u32, u32) {
     let own = || sealed.iter().filter(|it| regions.contains(&it.number));
     let inputs: u32 = own().map(|it| it.inputs).sum();
-    let mut known: u32 = own().map(|it| it.inputs.min(it.region.assumed_known)).sum();
+    let by_proxy: u32 = own().map(|it| it.by_proxy).sum();
+    let mut known: u32 =
+        own().map(|it| (it.inputs - it.by_proxy).min(it.region.assumed_known)).sum();
     if let Some(bloc) = terms.blocs.iter().find(|bloc| regions_of(bloc) == *regions) {
-        known = known.max(bloc.assumed_known.min(inputs));
+        known = known.max(bloc.assumed_known.min(inputs - by_proxy));
     }
     if regions.len() == sealed.len() {
         known = terms.assumed_known.max(known);
     }
-    (inputs, known)
+    (inputs, known + by_proxy)
 }
 
 fn batches(terms: &Terms, sealed: &[Sealed<'_>], regions: &BTreeSet<usize>) -> u32 {

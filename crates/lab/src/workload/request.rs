@@ -37,6 +37,25 @@ pub enum Action {
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         known: bool,
     },
+    /// The same, which the holder of `member`'s proxy signs.
+    Proxy {
+        member: u32,
+        #[serde(flatten, with = "Vote")]
+        vote: Ballot,
+    },
+    /// A `vote` for `member`, signed as by proxy `by` a member who holds no proxy of theirs.
+    Pretender {
+        member: u32,
+        by: u32,
+        #[serde(flatten, with = "Vote")]
+        vote: Ballot,
+    },
+    /// The `vote` of a `member` who is outside the round's electorate.
+    Outsider {
+        member: u32,
+        #[serde(flatten, with = "Vote")]
+        vote: Ballot,
+    },
     /// The very bytes `of` another request.
     Resend { of: i64 },
     /// `member`'s well-formed submission of a plaintext that is no ballot.
@@ -98,10 +117,13 @@ pub enum Mangling {
 }
 
 impl Action {
-    /// The member who signs, if the request names one.
+    /// The member whose slot it is for, if the request names one.
     pub fn member(&self) -> Option<u32> {
         match *self {
             Self::Submit { member, .. }
+            | Self::Proxy { member, .. }
+            | Self::Pretender { member, .. }
+            | Self::Outsider { member, .. }
             | Self::Garbage { member }
             | Self::Copy { member, .. }
             | Self::Mangled { member, .. }
@@ -121,9 +143,12 @@ impl Action {
     /// The ballot that the request names, if any.
     pub fn ballot(&self) -> Option<&Ballot> {
         match self {
-            Self::Submit { vote, .. } | Self::Stranger { vote } | Self::Foreign { vote, .. } => {
-                Some(vote)
-            }
+            Self::Submit { vote, .. }
+            | Self::Proxy { vote, .. }
+            | Self::Pretender { vote, .. }
+            | Self::Outsider { vote, .. }
+            | Self::Stranger { vote }
+            | Self::Foreign { vote, .. } => Some(vote),
             _ => None,
         }
     }
@@ -141,6 +166,18 @@ impl Request {
         if let Some(member) = self.action.member() {
             ensure!(member < round.members, "the roll has no member {member}");
         }
+        match self.action {
+            Action::Proxy { member, .. } => {
+                ensure!(round.holder_of(member).is_some(), "member {member} has given no proxy")
+            }
+            Action::Pretender { member, by, .. } => {
+                ensure!(
+                    by < round.members && round.holder_of(member) != Some(by),
+                    "{by} is no member, or holds that proxy"
+                )
+            }
+            _ => {}
+        }
         Ok(())
     }
 }
@@ -153,6 +190,9 @@ mod tests {
     fn every_kind_of_request_is_read_and_written_back_the_same() {
         for fields in [
             r#""do":"submit","member":1,"choices":[[0],[]],"comment":"a\u0000é","known":true"#,
+            r#""do":"proxy","member":1,"choices":[[0]],"comment":"""#,
+            r#""do":"pretender","member":1,"by":2,"choices":[[0]],"comment":"""#,
+            r#""do":"outsider","member":1,"choices":[[0]],"comment":"""#,
             r#""do":"resend","of":3"#,
             r#""do":"garbage","member":1"#,
             r#""do":"copy","member":1,"of":3,"how":"rerandomized""#,

@@ -5,7 +5,9 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use parmix_protocol::{
     ballot::{self, Comments},
+    electors::Electors,
     manifest::{DEFAULT_CLOSING_MS, witnesses_fit},
+    proxies::Proxies,
     weighting::Weighting,
 };
 use serde::{Deserialize, Serialize};
@@ -45,6 +47,15 @@ pub struct Round {
     /// The constituencies' weights and colleges, as a manifest has them.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub weighting: Option<Weighting>,
+    /// Who may vote, if not all members may, as a manifest has it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub electors: Option<Electors>,
+    /// The same for the proxies.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub proxies: Option<Proxies>,
+    /// The manifest's close is so many seconds after the window, and a chair brings it forward.
+    #[serde(default)]
+    pub chair_spares_s: u32,
     /// Board-only nodes. By default, as many as bring the board to 3T+2, or as the witness rule allows.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub witnesses: Option<u16>,
@@ -228,6 +239,11 @@ impl Round {
         self.constituencies.len().saturating_sub(1)
     }
 
+    /// Who holds a member's proxy.
+    pub fn holder_of(&self, member: u32) -> Option<u32> {
+        Some(self.proxies.as_ref()?.holder_of(parmix_crypto::MemberId(member))?.0)
+    }
+
     /// What a node is called.
     pub fn node_name(&self, node: usize) -> String {
         let role = if node < self.servers.into() { "Region" } else { "Witness" };
@@ -262,6 +278,11 @@ impl Round {
     /// Milliseconds from open to the manifest's cutoff.
     pub fn cutoff_ms(&self) -> u64 {
         self.window_ms() + self.closing_ms()
+    }
+
+    /// Milliseconds from the chair's close to the manifest's.
+    pub fn spared_ms(&self) -> u64 {
+        1000 * u64::from(self.chair_spares_s)
     }
 
     /// The most by which servers may extend the cutoff by themselves, in milliseconds.
@@ -331,6 +352,15 @@ impl Round {
             [0, self.servers.into()].contains(&self.server_cores.len())
                 && !self.server_cores.contains(&0),
             "server_cores must give each server one core or more"
+        );
+        ensure!(
+            !self.has_browsers()
+                || (self.electors.is_none() && self.proxies.is_none() && self.chair_spares_s == 0),
+            "browsers play no electors, proxies or chair_spares_s"
+        );
+        ensure!(
+            self.chair_spares_s == 0 || (self.repeat == 1 && self.reveal_s == 0.0),
+            "chair_spares_s goes with neither repeat nor reveal_s"
         );
         let divided: u64 = self.constituencies.iter().map(|it| u64::from(it.members)).sum();
         ensure!(
