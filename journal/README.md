@@ -234,6 +234,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [checking-0-5-0](checking-0-5-0.md): checking the promises of 0.5.0
 - [testing-the-last-fixes](testing-the-last-fixes.md): what testers found in the third fixes' code, and in the last fixes
 - [testing-changes-of-bodies](testing-changes-of-bodies.md): independent tests of a change of bodies with no board, and of the upgrade from 0.5.0
+- [testing-a-general-meeting](testing-a-general-meeting.md): weights, electorates, the chair's close, proxies and messages, from the guide alone
 - [testing-the-desks-store](testing-the-desks-store.md): independent tests of the desk, its copies, lists, letters and mail
 
 ## Independent checks
@@ -879,6 +880,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [908](bug-908-a-reply-in-latin-1.md), fixed: a reply in Latin-1 sent every mail twice
 - [922](bug-922-a-short-restart.md), fixed: a short restart after the close earned the longest calm
 - [920](bug-920-roles-by-title.md), fixed: a refusal's example reversed the motion
+- [933](bug-933-void-codes-in-a-folder.md): a folder from `--out` kept a void code
 - [883](bug-883-a-footer-among-cells-that-differ.md), fixed: a page's footer revokes member 1, if the list's other cells all differ
 - [888](bug-888-a-mailing-to-a-later-namesake.md), fixed: a mailing sends the code of a later namesake's slot
 - [889](bug-889-a-roll-that-went-elsewhere.md), fixed: a restored node waited for a roll that had gone to another register

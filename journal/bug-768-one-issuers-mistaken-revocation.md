@@ -12,3 +12,6 @@
 
 **Cost.** It takes one of the other issuer's revocations. If the mistake was the second's, the member cannot vote between the two additions.
 That gap is open, and its case is expected to fail: the first issuer's move revokes the last live half.
+
+**Designed on 2027-01-10, and not built.** If the issuer who made the mistake adds first, the other's move fills the new slot and voids the old one at once, and the board allows that today.
+But the first issuer's desk would then have to refuse the order that 0.5.0's guide gives, and to follow the second's offer, with no tester left to try it. Keeping the order takes a new rule in both verifiers.

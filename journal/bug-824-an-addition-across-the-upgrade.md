@@ -10,4 +10,6 @@
 But a new test showed that the second issuer alone can then bring a revoked member's mark for paper to any newcomer, who cannot vote online in the rerun. The board cannot tell an addition of 0.4.0 from a newcomer's.
 That is worse than the bug, and changes a voting rule, so it was dropped. The property test lacks that cheat.
 
+**Considered on 2027-01-10:** the same, only if the slot has no mark in any vote. That stops the cheat. But `issuers-differ` is signed as final, and would no longer be: a later revocation, or a vote that is forgotten, would make the change valid.
+
 **Test.** `known_issue_824`, which is expected to fail.

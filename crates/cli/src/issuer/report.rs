@@ -140,9 +140,27 @@ impl<'a> Reporter<'a> {
             }
             Done::Found { turnout, .. } => {
                 let (state, words) = self.turnout(turnout, fields);
-                (state, format!("{words} ({})", self.place(slot)))
+                (state, format!("{words} ({}){}", self.place(slot), self.proxies(slot, fields)))
             }
         }
+    }
+
+    /// Who holds this member's proxy in the round, or whose they hold.
+    fn proxies(&self, slot: MemberId, fields: &mut Fields) -> String {
+        let (Some(round), number) = (self.round, self.terms.number) else { return String::new() };
+        if let Some(holder) = round.holder_of(slot) {
+            fields.insert("holder".into(), json!(holder));
+            return format!(". Their proxy is held by {number} {}", holder.0);
+        }
+        let held = Vec::from_iter(round.held_by(slot));
+        if held.is_empty() {
+            return String::new();
+        }
+        fields.insert("holds".into(), json!(held));
+        let held = Vec::from_iter(held.iter().map(|member| member.0.to_string())).join(", ");
+        format!(
+            ". They hold the proxy of {number} {held}, and lose it if they are revoked or moved"
+        )
     }
 
     fn turnout(&self, turnout: Turnout, fields: &mut Fields) -> (&'static str, String) {

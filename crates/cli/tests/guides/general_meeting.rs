@@ -113,6 +113,8 @@ fn members_vote_in_advance_and_in_the_hall_and_then_delegates_with_proxies_while
     assert!(by_id(5).expect(1, &submit("For")).contains("only for: Delegates who registered"));
     assert_eq!(issuer(&agm, 0, "look-up 5")["state"], "left-out");
     let number_of = |id| issuer(&agm, 0, &format!("look-up {id}"))["voter_number"].to_string();
+    assert_eq!(issuer(&agm, 0, "look-up 4")["holder"].to_string(), number_of(1));
+    assert_eq!(issuer(&agm, 0, "look-up 1")["holds"].as_array().unwrap().len(), 2);
     let (mut holder, mut stranger) = (by_id(1).clone(), by_id(2).clone());
     stranger.set("NUMBER", number_of(4));
     assert!(stranger.expect(1, block("step=vote-by-proxy")).contains("you do not hold the proxy"));
@@ -152,14 +154,21 @@ fn a_weight_that_would_name_its_voter_is_refused_and_a_chair_cannot_close_before
         ("open = true", "open = false", "too few can vote in \"Trust\""),
         ("weight = 2", "weight = 0", "must be 1 or more"),
         ("in Borrowers", "in Lenders", "\"Lenders\" is the title of no college"),
+        (
+            "in Investors and more than half of the votes in Borrowers",
+            "in each college",
+            "leave out the votes of \"Borrowers\"",
+        ),
         ("weight = 2", "share = \"50%\"", "must add up to 100%"),
         ("in 4h", "in 6h", "chair_closes_from must be"),
     ] {
         agm.write("round.toml", &plan.replace(setting, slip));
         assert!(agm.answer(1, "propose", "yes").contains(why), "{slip}");
     }
-    agm.write("round.toml", &plan);
-    propose_from(&mut agm);
+    agm.write("round.toml", &plan.replace("late_members = 1", ""));
+    assert!(
+        propose_from(&mut agm).contains("more members than there are to Trust (10 of weight 5)")
+    );
     start(&mut federation, &agm);
     agm.wait_for("parmix invite");
     member(&federation, &agm, 1).wait_for(&submit("For --answer For"));

@@ -12,6 +12,7 @@ use super::{attendance::Attendance, ledger, list::List, map::Map, members, roll}
 use crate::{
     Folder,
     names::normalised,
+    output::some_of,
     plan::{Lists, Plan},
     table::{Problems, Stated},
 };
@@ -26,6 +27,7 @@ struct Roll<'a> {
     id_column: String,
     map: Map,
     changes: Attendance,
+    warnings: Vec<String>,
 }
 
 pub fn lists(plan: &Plan) -> Result<Lists> {
@@ -33,7 +35,7 @@ pub fn lists(plan: &Plan) -> Result<Lists> {
     if of_electors.is_none() && of_proxies.is_none() {
         return Ok(Lists::default());
     }
-    let roll = Roll::of(plan)?;
+    let mut roll = Roll::of(plan)?;
     let electors = of_electors.map(|(path, count)| roll.electors(path, count)).transpose()?;
     let proxies =
         of_proxies.map(|(path, count, most)| roll.proxies(path, count, most, electors.as_ref()));
@@ -41,10 +43,13 @@ pub fn lists(plan: &Plan) -> Result<Lists> {
     let givers = Slots::from_iter(proxies.iter().map(|&[member, _]| MemberId(member)));
     let mut parts = Vec::new();
     for [on_roll, late] in roll.desk().slots_by_constituency() {
-        let count = |slots: &Slots| slots.count_in(on_roll.clone()) + slots.count_in(late.clone());
-        parts.push((electors.as_ref().map_or(on_roll.len() as u32, count), count(&givers)));
+        let (of_roll, late) = match &electors {
+            Some(slots) => (slots.count_in(on_roll.clone()), slots.count_in(late)),
+            None => (on_roll.len() as u32, 0),
+        };
+        parts.push((of_roll + late, of_roll - givers.count_in(on_roll)));
     }
-    Ok(Lists { electors, proxies, parts })
+    Ok(Lists { electors, proxies, parts, warnings: roll.warnings })
 }
 
 impl<'a> Roll<'a> {
@@ -60,7 +65,13 @@ impl<'a> Roll<'a> {
         let map = Map::open(&home, &register)
             .context("only the help desk's secrets can find members on the roll")?;
         let changes = Attendance::after(&register, &ledger::changes(&home)?);
-        Ok(Self { folder: &plan.folder, id_column: Plan::read(&home)?.id_column, map, changes })
+        Ok(Self {
+            folder: &plan.folder,
+            id_column: Plan::read(&home)?.id_column,
+            map,
+            changes,
+            warnings: Vec::new(),
+        })
     }
 
     fn desk(&self) -> &Desk {
@@ -91,29 +102,32 @@ impl<'a> Roll<'a> {
         }
     }
 
-    fn warn_of_revoked(&self, list: &List, count: usize) {
-        if count > 0 {
+    /// `so` says what follows for the members in these `rows`.
+    fn warn_of_revoked(&mut self, list: &List, whom: &str, rows: &[usize], so: &str) {
+        if !rows.is_empty() {
+            let ids = some_of(&Vec::from_iter(
+                rows.iter().map(|&row| format!("{:?}", list.given_id(row))),
+            ));
             let file = list.table().name();
-            self.folder.say(format!("Warning: the help desk has revoked {count} of those in {file}. Their codes do not work."));
+            self.warnings.push(format!("In {file}, the help desk has revoked {whom}{ids}. {so}"));
         }
     }
 
-    fn electors(&self, path: &Path, count: usize) -> Result<Slots> {
+    fn electors(&mut self, path: &Path, count: usize) -> Result<Slots> {
         let list = self.read(path, &Stated { count, by: "member_count", of: "members" })?;
         let found: Vec<_> = list.members().par_iter().map(|member| self.slot(&member.id)).collect();
         let unknown =
             found.iter().enumerate().filter_map(|(row, it)| Some((row, it.clone().err()?)));
         Problems::from_iter(unknown.map(|(row, why)| list.table().problem(row, why)))
             .refuse(list.table().name())?;
-        self.warn_of_revoked(
-            &list,
-            found.iter().flatten().filter(|(_, is_revoked)| *is_revoked).count(),
-        );
+        let revoked =
+            (0..).zip(&found).filter(|(_, it)| matches!(it, Ok((_, true)))).map(|(row, _)| row);
+        self.warn_of_revoked(&list, "", &Vec::from_iter(revoked), "They cannot vote.");
         Ok(found.into_iter().flatten().map(|(slot, _)| slot).collect())
     }
 
     fn proxies(
-        &self,
+        &mut self,
         path: &Path,
         count: usize,
         most: u32,
@@ -122,7 +136,7 @@ impl<'a> Roll<'a> {
         let list = self.read(path, &Stated { count, by: "proxy_count", of: "proxies" })?;
         let (table, mut problems) = (list.table(), Problems::default());
         let column = table.column(HOLDER_COLUMN)?;
-        let (mut held, mut revoked) = (BTreeMap::new(), 0);
+        let (mut held, mut revoked, mut stranded) = (BTreeMap::new(), Vec::new(), Vec::new());
         for (at, (member, row)) in list.members().iter().zip(table.rows()).enumerate() {
             let holder = self.slot(normalised(row.cell(column)).as_bytes());
             let holder = holder.map_err(|why| format!("as its {HOLDER_COLUMN}, {why}"));
@@ -136,8 +150,14 @@ impl<'a> Roll<'a> {
                         )
                     });
                 }
+                Ok(((member, _), (holder, _))) if member == holder => {
+                    problems.add(|| {
+                        table.problem(at, "this member is named as their own holder".into())
+                    });
+                }
                 Ok(((member, is_revoked), (holder, is_holder_revoked))) => {
-                    revoked += usize::from(is_revoked) + usize::from(is_holder_revoked);
+                    revoked.extend(is_revoked.then_some(at));
+                    stranded.extend((is_holder_revoked && !is_revoked).then_some(at));
                     held.insert(member.0, (holder.0, at));
                 }
                 Err(why) => problems.add(|| table.problem(at, why)),
@@ -162,7 +182,13 @@ impl<'a> Roll<'a> {
             }
         }
         problems.refuse(table.name())?;
-        self.warn_of_revoked(&list, revoked);
+        self.warn_of_revoked(&list, "", &revoked, "Nobody can vote for them.");
+        self.warn_of_revoked(
+            &list,
+            "the holder for ",
+            &stranded,
+            "They must name another, or vote themselves.",
+        );
         Ok(held.into_iter().map(|(member, (holder, _))| [member, holder]).collect())
     }
 }

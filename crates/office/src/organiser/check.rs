@@ -70,6 +70,7 @@ impl Checked {
         let federation = self.unless_fault(About::Federation, office::read_federation(&plan))?;
         let lists = self.unless_fault(About::List, entitlement::lists(&plan)).unwrap_or_default();
         self.members = lists.electors.as_ref().map(|it| it.count_in(0..u32::MAX)).or(self.members);
+        let of_lists = lists.warnings.clone();
         let trial = Trial::new(&plan, federation, parts, lists);
         for (about, error) in self.unless_fault(About::Plan, plan.faults(&trial.ingredients()))? {
             self.add(about, &error);
@@ -84,6 +85,7 @@ impl Checked {
             );
             self.warnings =
                 self.unless_fault(About::Plan, Explanation::of(&draft.document))?.warnings;
+            self.warnings.extend(of_lists);
         }
         Some(())
     }

@@ -297,6 +297,9 @@ fn review(
     if let Some(list) = list {
         notes += &letters::preview(plan, list)?;
     }
+    for warning in crate::issuer::entitlement::lists(plan)?.warnings {
+        notes += &format!("\nWarning: {warning}\n");
+    }
     notes += &explain::about_register(&draft.register);
 
     let round = explain::typical_round(&draft.document)?;

@@ -24,7 +24,10 @@ fn least_minutes(members: u32) -> u64 {
 /// Fails if `new` is too short to take the place of the round `earlier`. Only one that opened has pages to catch up.
 pub(super) fn check_window(board: &Board, earlier: Digest, new: &Manifest) -> Result<()> {
     let (times, least) = (new.times, least_minutes(new.members));
-    let close_ms = times.cutoff_ms - times.closing_ms();
+    let (setting, close_ms) = match new.chair {
+        Some(chair) => ("chair_closes_from", chair.from_ms),
+        None => ("close", times.cutoff_ms - times.closing_ms()),
+    };
     if close_ms.saturating_sub(times.open_ms) >= least * MINUTE_MS {
         return Ok(());
     }
@@ -32,7 +35,7 @@ pub(super) fn check_window(board: &Board, earlier: Digest, new: &Manifest) -> Re
     ensure!(
         block_on(async { Ok(has_opened.await) })? != Said::Agreed(true),
         "this holds again a vote that had opened, and a member's page that is still open on that one may not look for \
-         news for {} minutes. Set close at least {least} minutes after open",
+         news for {} minutes. Set {setting} at least {least} minutes after open",
         least.div_ceil(2)
     );
     Ok(())

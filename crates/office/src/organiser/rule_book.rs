@@ -44,7 +44,7 @@ pub fn write_weighting(f: &mut fmt::Formatter<'_>, round: &Round) -> fmt::Result
         "\nHow the ballots count\n  may vote   weight  short under  least crowd  constituencies"
     )?;
     for bloc @ Bloc { constituencies, weight, min_inputs, .. } in &weighting.blocs {
-        let members: u32 = constituencies.iter().filter_map(|id| entitled.get(id.index())).sum();
+        let members = members_of(bloc, &entitled);
         let crowd = if bloc.open { "NOT SECRET".into() } else { crowd(bloc).to_string() };
         let college = bloc.college.and_then(|at| weighting.colleges.get(usize::from(at)));
         let college =
@@ -77,7 +77,9 @@ pub fn warnings(round: &Round) -> Vec<String> {
         warnings
             .push(format!("The ballots of {} are NOT SECRET. Their pages say so.", some_of(&open)));
     }
-    let small = blocs().filter(|bloc| !bloc.open && crowd(bloc) < SMALL_CROWD);
+    let entitled = manifest.entitled_by_constituency();
+    let small = blocs()
+        .filter(|bloc| !bloc.open && crowd(bloc) < SMALL_CROWD && members_of(bloc, &entitled) > 0);
     let small = Vec::from_iter(small.map(|bloc| format!("{} ({})", name(bloc), crowd(bloc))));
     if !small.is_empty() {
         warnings.push(format!(
@@ -85,12 +87,29 @@ pub fn warnings(round: &Round) -> Vec<String> {
             some_of(&small)
         ));
     }
-    let Some(electors) = &manifest.electors else { return warnings };
+    let Some(electors) = &manifest.electors else {
+        let late = Vec::from_iter(manifest.form.constituencies.iter().map(|it| it.late_members));
+        let outnumbered = blocs()
+            .filter(|bloc| bloc.open && members_of(bloc, &late) > members_of(bloc, &entitled));
+        let outnumbered = Vec::from_iter(outnumbered.map(|bloc| {
+            format!("{} ({} of weight {})", name(bloc), members_of(bloc, &late), bloc.weight)
+        }));
+        if !outnumbered.is_empty() {
+            warnings.push(format!(
+                "The help desk can add more members than there are to {}. For a block vote, set late_members = 1 under \
+                 its [constituency.NAME], before the letters are made.",
+                some_of(&outnumbered)
+            ));
+        }
+        return warnings;
+    };
     if manifest.issuing.reissues > electors.members / 2 {
         warnings.push(format!(
-            "An issuer may replace {} codes, which is set for the whole roll, and so most of this electorate's. Compare the \
-             result's count of ballots with a replaced code with the desk's requests.",
-            manifest.issuing.reissues
+            "An issuer may replace {} codes, which is set for the whole roll, and so most of this electorate's. Only the \
+             first {} ballots with such a code count towards the least crowd. Compare the result's number of them with \
+             the desk's requests.",
+            manifest.issuing.reissues,
+            manifest.new_codes_in_crowd().unwrap_or_default()
         ));
     }
     if electors.slots.len() > LONG_LIST_BYTES {
@@ -100,6 +119,11 @@ pub fn warnings(round: &Round) -> Vec<String> {
         ));
     }
     warnings
+}
+
+/// The sum over its constituencies, of so many members in `each`.
+fn members_of(bloc: &Bloc, each: &[u32]) -> u32 {
+    bloc.constituencies.iter().filter_map(|id| each.get(id.index())).sum()
 }
 
 fn crowd(bloc: &Bloc) -> u32 {

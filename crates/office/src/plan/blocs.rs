@@ -20,7 +20,7 @@ pub struct Standing<'a> {
     pub fewest_ballots: Option<u32>,
     /// Its members who may vote.
     pub entitled: u32,
-    /// Those of them who have given no proxy.
+    /// Those of them who are no late members, and have given no proxy.
     pub in_person: u32,
     /// Its lowest turnout.
     pub expected: u32,
@@ -40,6 +40,15 @@ impl Plan {
             self.paper_ballots == 0,
             "paper ballots cannot be counted by weight, by college or openly; take paper_ballots out"
         );
+        for (at, college) in (0..).zip(&colleges.list) {
+            let mut own = parts.iter().zip(&colleges.of_parts).filter(|(_, it)| **it == Some(at));
+            ensure!(
+                !colleges.are_needed.contains(&at) || own.any(|(part, _)| part.entitled > 0),
+                "nobody in {:?} may vote this time, so a motion that needs their majority could never be carried. Look \
+                 for them in the electorate's list, or take that majority out",
+                &*college.name
+            );
+        }
         let mut blocs = Vec::<Bloc>::new();
         for ((id, part), &college) in (0..).map(ConstituencyId).zip(parts).zip(&colleges.of_parts) {
             let (weight, open) = (part.weight, part.is_open);

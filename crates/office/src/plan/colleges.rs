@@ -33,6 +33,8 @@ pub struct Colleges {
     pub list: Vec<College>,
     /// The college of each part of the roll.
     pub of_parts: Vec<Option<u16>>,
+    /// Those in which some motion needs a majority.
+    pub are_needed: Vec<u16>,
 }
 
 /// One majority of a `carried_by`, such as "at least 3/4 of the votes in Savers by head".
@@ -111,7 +113,8 @@ impl Plan {
     }
 
     pub(super) fn colleges(&self, roll: &RollSummary) -> Result<Colleges> {
-        let mut colleges = Colleges { list: Vec::new(), of_parts: vec![None; roll.parts.len()] };
+        let mut colleges =
+            Colleges { of_parts: vec![None; roll.parts.len()], ..Colleges::default() };
         for (name, Table { title, constituencies, share }) in &self.college {
             let title = title.as_ref().map_or_else(|| names::tidy(name).into(), |it| self.text(it));
             let parts = constituencies.iter().map(|name| self.find_constituency(roll, name));
@@ -127,6 +130,7 @@ impl Plan {
             "with colleges, no majority can be needed \"in each constituency\"; write \"in each college\""
         );
         let overrides = self.overrides(roll)?;
+        let mut in_none = Vec::new();
         for (at, part) in roll.parts.iter().enumerate().filter(|(_, part)| !part.name.is_empty()) {
             let own = overrides.get(&at);
             let title = self.title_of(part, own.copied());
@@ -139,10 +143,25 @@ impl Plan {
                 colleges
                     .add(roll, title, share, &[at])
                     .with_context(|| format!("in {:?}", part.name))?;
+            } else if is_free {
+                in_none.push(format!("{:?}", part.name));
             }
         }
+        // Whether such a constituency has a veto or no say at all is for the rule book to tell.
+        ensure!(
+            !named.contains(&EACH_COLLEGE) || in_none.is_empty(),
+            "a majority \"in each college\" would leave out the votes of {}, in no college. Give every constituency a \
+             college, or name those that count, as in \"more than half of the votes in A and more than half of the votes in B\"",
+            some_of(&in_none)
+        );
         if let Some(title) = namesake(colleges.list.iter().map(|it| &it.name), &self.languages) {
             bail!("two colleges have the title {title:?}; give each its own");
+        }
+        for (at, college) in (0..).zip(&colleges.list) {
+            let means_it = |name: &&str| {
+                [EACH_COLLEGE, EACH_CONSTITUENCY].contains(name) || is_called(&college.name, name)
+            };
+            colleges.are_needed.extend(named.iter().any(means_it).then_some(at));
         }
         Ok(colleges)
     }

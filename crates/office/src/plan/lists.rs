@@ -16,15 +16,17 @@ pub struct Lists {
     pub electors: Option<Slots>,
     /// Each member's slot, in ascending order, with their holder's.
     pub proxies: Vec<[u32; 2]>,
-    /// For each part of the roll: how many may vote, and how many of those have given a proxy. It is empty without a list.
+    /// For each part of the roll: how many may vote, and how many of those can be part of a crowd, since they are no late
+    /// members and have given no proxy. It is empty without a list.
     pub parts: Vec<(u32, u32)>,
+    /// What the organiser should know of those who are listed.
+    pub warnings: Vec<String>,
 }
 
 impl Lists {
-    /// How many may vote in a part of the roll that has so many `members`, and how many of them have given no proxy.
+    /// How many may vote in a part of the roll that has so many `members`, and how many of them can be part of a crowd.
     pub(super) fn voters_in(&self, part: usize, members: u32) -> (u32, u32) {
-        let (entitled, givers) = self.parts.get(part).copied().unwrap_or((members, 0));
-        (entitled, entitled.saturating_sub(givers))
+        self.parts.get(part).copied().unwrap_or((members, members))
     }
 }
 

@@ -264,7 +264,7 @@ fn refuse_parent(dir: &Path) -> Result<()> {
 
 /// What a download will take. It rests on the roll, since no node's word about the turnout can be checked yet.
 pub fn forecast(round: &Round, answers_only: bool, keeps_record: bool) -> String {
-    let members = round.manifest().members;
+    let members = round.manifest().entitled();
     let Size { record, scratch, index } = Size::of(round, members, answers_only);
     let is_short = answers_only && round.answers_extent() != Extent::Whole;
     let what = if is_short {

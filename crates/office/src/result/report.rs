@@ -6,7 +6,7 @@ use minijinja::{Environment, UndefinedBehavior};
 use parmix_client::printable;
 use parmix_crypto::ServerId;
 use parmix_protocol::{
-    Round, Track,
+    Entry, Round, Track,
     anonymity::Scenario,
     ballot::Kind,
     constituency::ConstituencyId,
@@ -65,6 +65,7 @@ pub fn html(verified: &Verified, added: &[Added], log: &Log) -> Result<String> {
         "witnesses": Vec::from_iter(manifest.witnesses.iter().map(|it| &it.name)),
         "tolerate": manifest.tolerate,
         "changes": result.changes,
+        "changed_by_bloc": changed_by_bloc(verified)?,
         "accounts": log.is_given.then(|| Accounts::of(verified, log)).transpose()?,
         "ending": ending(round, result),
         "has_added": !added.is_empty(),
@@ -224,6 +225,38 @@ fn conduct(round: &Round, result: &RoundResult) -> Value {
         "remixes": Vec::from_iter(remixes),
         "blamed": Vec::from_iter(blamed),
     })
+}
+
+/// The inputs that rest on a change to the roll, in each bloc that has any. A margin is in votes, and not in ballots.
+fn changed_by_bloc(verified: &Verified) -> Result<Vec<Value>> {
+    let (record, round) = (verified.record(), verified.record().round());
+    let has_any = verified.result().changes.as_ref().is_some_and(|changes| changes.inputs > 0);
+    let Some(weighting) = round.manifest().form.weighting.as_ref().filter(|_| has_any) else {
+        return Ok(Vec::new());
+    };
+    let mut homes = Vec::new();
+    for block in record.blocks()? {
+        for bytes in block?.entries() {
+            if let Ok(Entry::Submission(input)) =
+                Entry::parse_in(round, record.extent(), bytes.clone())
+                && input.rests_on_a_change(round.manifest().members)
+            {
+                homes.extend(round.constituencies().of(input.member()));
+            }
+        }
+    }
+    let mut rows = Vec::new();
+    for bloc in &weighting.blocs {
+        let inputs =
+            homes.iter().filter(|home| bloc.constituencies.binary_search(home).is_ok()).count()
+                as u64;
+        if inputs > 0 {
+            let (name, votes) =
+                (names(round, &bloc.constituencies), inputs * u64::from(bloc.weight));
+            rows.push(json!({"name": name, "inputs": inputs, "votes": votes}));
+        }
+    }
+    Ok(rows)
 }
 
 /// For each track, the crowd that hides its least hidden voter.

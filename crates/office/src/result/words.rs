@@ -281,7 +281,14 @@ fn write_changes(f: &mut fmt::Formatter<'_>, round: &Round, changes: &Changes) -
     for (issuer, count) in round.manifest().issuing.issuers.iter().zip(reissued) {
         writeln!(f, "{count:>10}  credentials reissued by {}", printable(&issuer.name))?;
     }
-    writeln!(f, "{inputs:>10}  inputs came with a reissued or added credential")
+    writeln!(f, "{inputs:>10}  inputs came with a reissued or added credential")?;
+    if *inputs > 0 && round.manifest().form.weighting.is_some() {
+        writeln!(
+            f,
+            "Those are ballots. `parmix report` gives the votes that they carry, to compare with the margins."
+        )?;
+    }
+    Ok(())
 }
 
 /// The local track that hides a voter least from the attacker that the manifest assumes, and among how many.
