@@ -143,6 +143,13 @@ impl Demotions {
         self.changes += u64::from(self.slowest != before);
     }
 
+    /// Early work has only the cores that intake leaves, so its delays say little about the mix after the seal. And a server
+    /// does not know that it is demoted: it would make each of its shuffles beside its stand-in.
+    pub(super) fn forget_delays(&mut self) {
+        self.total_ms.clear();
+        self.exceeded_ms.clear();
+    }
+
     pub(super) fn begin_group(&mut self, speeds: Speeds) {
         self.speeds = speeds;
         self.usual.clear();

@@ -147,7 +147,11 @@ impl Scheduler {
     fn follow(&mut self, progress: &Progress, mix: &Mix) -> BTreeSet<BatchId> {
         // Each group has batches of its own sizes, and a remix brings new ones.
         let work = (current(mix).has_questions(), mix.is_early(), mix.remixes().len());
-        if self.work.replace(work) != Some(work) {
+        let before = self.work.replace(work);
+        if before != Some(work) {
+            if before.is_some_and(|(_, was_early, _)| was_early) && !mix.is_early() {
+                self.demotions.forget_delays();
+            }
             (self.order, self.timeouts) = (Order::new(progress, mix), Timeouts::new(progress, mix));
             self.demotions.begin_group(Speeds::of(progress));
             (self.seen, self.strays, self.outputs_on_offer) = Default::default();

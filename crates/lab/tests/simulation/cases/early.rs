@@ -12,7 +12,7 @@ use super::{
 use crate::{
     model::{Report, run},
     random::{Dice, scenario},
-    scenario::{CLOSE_MS, CUTOFF_MS, Cue, Demand, Harm, OPEN_MS, Restart, Scenario, Strike},
+    scenario::{CLOSE_MS, CUTOFF_MS, Cue, Demand, Harm, OPEN_MS, Restart, Scenario, Strike, Work},
 };
 
 const EARLY_SEAL_MS: u64 = OPEN_MS + 3000;
@@ -141,4 +141,18 @@ fn two_jobs_in_each_lane_keep_every_promise_under_random_faults_and_lies() {
     assert!(
         reports.iter().any(|report| report.ending == Some(Ending::Published) && is_kept(report))
     );
+}
+
+/// Early work has only the cores that intake leaves. If the others went on standing in for this server, both would make each
+/// of its shuffles.
+#[test]
+fn a_server_that_was_slow_in_the_early_work_is_counted_on_again_after_the_seal() {
+    let slow = [Harm::Dawdle(Work::Shuffling, 700), Harm::Dawdle(Work::Checking, 800)]
+        .map(|harm| Strike::for_good(1, Cue::Start, 0, harm).lasting(CUTOFF_MS));
+    let round =
+        Scenario { batches: 9, members: 400, ..with_early_seal(Scenario::nine_batches(0), 4) };
+    let report = publish_all(&[round.with_strikes(slow)]).remove(0);
+    let makers = report.computed.keys().filter(|&&(_, _, step)| step >= 4);
+    assert!(is_kept(&report));
+    assert_eq!(makers.count(), 36, "shuffles of phase two");
 }
