@@ -11,8 +11,8 @@ use parmix_crypto::ServerId;
 use tokio::time::timeout;
 
 use super::{
-    page::Page,
-    presence::{Screen, present_from},
+    page::{Page, Screen},
+    presence::present_from,
 };
 
 const SILENCE: Duration = Duration::from_secs(1);

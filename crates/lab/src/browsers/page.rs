@@ -20,10 +20,7 @@ use tokio::{
     time::{Instant, sleep_until, timeout, timeout_at},
 };
 
-use super::{
-    network::{Network, Reply},
-    presence::Screen,
-};
+use super::network::{Network, Reply};
 use crate::clock::Clock;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
@@ -31,6 +28,14 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const EARLY_MS: i64 = 60_000;
 /// It connects between once and twice this long before the opening, or at once if it is opened later.
 const LEAD_MS: i64 = 5000;
+
+/// A screen of the page.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Screen {
+    Loading,
+    Ballot,
+    Review,
+}
 
 /// What all the pages of one process share.
 pub struct Site {

@@ -13,21 +13,13 @@ use parmix_protocol::{
 };
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::page::Page;
+use super::page::{Page, Screen};
 
 const RENEW: Duration = Duration::from_millis(RENEW_MS);
 const FIRST_RETRY: Duration = Duration::from_secs(1);
 const LEAST_PATIENCE: Duration = Duration::from_secs(2);
 /// An extension may move the close at any time.
 const RECHECK: Duration = Duration::from_secs(1);
-
-/// A screen of the page.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Screen {
-    Loading,
-    Ballot,
-    Review,
-}
 
 /// From which screen on a page says that it is here, if it ever does.
 pub fn present_from(round: &Round) -> Option<Screen> {

@@ -32,8 +32,8 @@ use super::{
     look_up::{Occasion, look_up},
     network::{Internet, Network},
     opening::ask_for_opening,
-    page::{Page, Site},
-    presence::{Screen, attend, present_from},
+    page::{Page, Screen, Site},
+    presence::{attend, present_from},
     route::Conditions,
 };
 use crate::{

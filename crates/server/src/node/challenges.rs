@@ -3,14 +3,13 @@
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
+use parmix_core::Effects;
+use parmix_crypto::Digest;
 use parmix_protocol::{Assurance, Signed, assurance::Nonce, chain::Tree};
 use tokio::{
     sync::{Notify, oneshot},
     time::sleep,
 };
-
-use super::Driver;
-use crate::Error;
 
 /// The least time between two challenges. Each costs every other server a signature, however many pages it serves.
 const BETWEEN_CHALLENGES: Duration = Duration::from_millis(50);
@@ -54,23 +53,26 @@ impl Challenges {
         }
         Some(())
     }
-}
 
-impl Driver {
-    pub(super) async fn keep_challenging(self: Arc<Self>) -> Result<(), Error> {
-        let Challenges { gathered, has_any, sent } = &self.challenges;
+    /// Makes a tree of the nonces that gather, again and again. The effects of each `challenge` are carried out only
+    /// once its answer can be taken.
+    pub(super) async fn run(
+        &self,
+        challenge: impl Fn(Digest) -> Option<Effects>,
+        carry_out: impl Fn(Effects),
+    ) -> ! {
         loop {
-            has_any.notified().await;
+            self.has_any.notified().await;
             let (nonces, askers): (Vec<_>, Vec<_>) =
-                mem::take(&mut *gathered.lock()).into_iter().unzip();
+                mem::take(&mut *self.gathered.lock()).into_iter().unzip();
             if nonces.is_empty() {
                 continue;
             }
-            sent.lock().retain(|(_, askers)| !askers.iter().all(Asker::is_closed));
+            self.sent.lock().retain(|(_, askers)| !askers.iter().all(Asker::is_closed));
             let tree = Tree::of(&nonces);
-            if let Some(effects) = self.core.challenge(tree.root(), self.clock.now()) {
-                sent.lock().push_back((tree, askers));
-                self.carry_out(effects);
+            if let Some(effects) = challenge(tree.root()) {
+                self.sent.lock().push_back((tree, askers));
+                carry_out(effects);
             } else {
                 drop(askers);
             }

@@ -221,6 +221,11 @@ impl Driver {
         }
     }
 
+    async fn keep_challenging(self: Arc<Self>) -> Result<(), Error> {
+        let challenge = |root| self.core.challenge(root, self.clock.now());
+        self.challenges.run(challenge, |effects| self.carry_out(effects)).await
+    }
+
     async fn keep_beating(self: Arc<Self>) -> Result<(), Error> {
         loop {
             let board = self.chain.health();
