@@ -95,8 +95,8 @@ fn a_pledged_shuffle_leaves_before_its_input_is_accepted_and_is_the_only_one_aft
         worker_holding(play, inputs).0.run(&SHUFFLE, play.state().progress())
     };
 
-    assert!(matches!(shuffle(play.clone().say(4, pledged.pledge())), Err(JobError::NotDue)));
-    assert_eq!(shuffle(play.say(ME.0, pledged.pledge())).unwrap().statements, expected);
+    assert!(matches!(shuffle(play.clone().say(4, pledged.pledge(1))), Err(JobError::NotDue)));
+    assert_eq!(shuffle(play.say(ME.0, pledged.pledge(1))).unwrap().statements, expected);
     assert_eq!(shuffle(play.accept(&winner)).unwrap().statements, expected);
 }
 
@@ -106,7 +106,7 @@ fn an_offer_is_checked_ahead_only_against_the_input_that_it_names() {
     let (pledged, other) = (play.shuffle(0, 0, 5), play.shuffle(0, 0, 0));
     let [right, astray] = [&pledged, &other].map(|it| play.clone().adopt(it).shuffle(0, 1, 1));
     let wrong = right.clone().marked();
-    play.say(1, pledged.pledge());
+    play.say(1, pledged.pledge(1));
     let check = |attempt: &Attempt| {
         let blobs = [&pledged, &other, attempt].map(|it| &it.blobs).into_iter().flatten();
         let (worker, _) = worker_holding(&play, blobs.map(|bytes| &bytes[..]));

@@ -12,7 +12,7 @@ fn of_nothing(batch: u32, step: u16) -> Statement {
 
 /// Server 5 pledges itself to server 0's first shuffle, and offers the next step once `winner`'s is accepted.
 fn follow(play: &mut Play, winner: u16) -> &mut Play {
-    play.say(5, play.shuffle(0, 0, 0).pledge());
+    play.say(5, play.shuffle(0, 0, 0).pledge(1));
     play.accept(&play.shuffle(0, 0, winner));
     play.accept(&play.shuffle(0, 1, 5))
 }

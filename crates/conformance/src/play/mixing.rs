@@ -148,12 +148,10 @@ impl Attempt {
         Statement::Vouch { id: self.id, offer, endorsement }
     }
 
-    /// A pledge of a shuffle's output, as the input of the next step.
-    pub fn pledge(&self) -> Statement {
-        let Some(Task::Shuffle { batch, step }) = self.id.task.next_step() else {
-            panic!("{} is no shuffle", self.id)
-        };
-        Statement::Pledge { batch, step, input: Digest::of_bulk(&self.blobs[0]) }
+    /// A pledge of its output, as the input of `step`.
+    pub fn pledge(&self, step: u16) -> Statement {
+        let input = Digest::of_bulk(&self.blobs[0]);
+        Statement::Pledge { batch: self.id.task.batch(), step: Step(step), input }
     }
 
     /// An accusation of it.
