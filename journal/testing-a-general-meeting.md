@@ -37,7 +37,7 @@ Five nodes shared three cores of a busy host, with the dev build. The pages and 
 | | what happened | cause, and the mend |
 |---|---|---|
 | 1 | With Savers and the Trust in a college, and Borrowers in none, "in each college" needed only the first. The guide's own society is so divided | It meant the colleges that happened to exist. It is now refused unless every constituency has one. To count each of the others as a college would give a card vote a veto |
-| 2 | At `chair close`, one server of four, and in the second run two, consented to a cutoff an hour later. The seal waited a minute for more. Three would have made an extension | A server that saw the round shut for a few milliseconds compared its whole window with the *chair's* cutoff, and took the difference for lateness. On real links most servers would see that. A round whose chair can still close it now gets no such consent. The simulation had a chair only in a series |
+| 2 | At `chair close`, one server of four, and in the second run two, consented to a cutoff an hour later. The seal waited a minute for more. In the simulation all did, and the close was undone | A server that saw the round shut for a few milliseconds compared its whole window with the *chair's* cutoff, and took the difference for lateness. On real links most servers would see that. A round whose chair can still close it now gets no such consent. The simulation had a chair only in a series |
 | 3 | On a roll of 300 an issuer may replace 30 codes. For 300 delegates of 240,000 it was 24,000, so it could vote for all but one, and read that one. This follows from the limits that `propose` showed, and was then played on the state machine | Only the electorate's share of the allowance now counts towards a crowd ([6.3](../docs/spec-rule-books.md#63-a-rounds-own-electorate)). To refuse the further ballots would have turned honest delegates away, and the register cannot refuse the changes, which are for all its votes |
 | 4 | A motion was lost by 3 votes, which one added member of weight 11 had turned. The report gave "4 submissions with a new code" to compare with that margin, and left out one by proxy for an added member | It now gives their votes, by bloc, and counts that proxy. `propose` warns if a card vote has more late places than members |
 | 5 | An electorate of 299 late members and one other was taken, and needed 105 ballots that no late member can give | The least crowd is now set from those who can be part of it |
@@ -65,4 +65,4 @@ Five nodes shared three cores of a busy host, with the dev build. The pages and 
 ## The lab and the checker
 
 A workload can now have electors, proxies and a chair's close. CI plays `small-delegates`, which has the first two. A chair's close must land within its window, which a crowded host cannot promise, so
-`delegates-and-liars` and `outage-at-a-chairs-close` are among `checker/play meetings`.
+`delegates-and-liars` and `outage-at-a-chairs-close` are among `checker/play meetings`. Each held every promise in one run of 800 voters, on three crowded cores.
