@@ -1,8 +1,10 @@
 //! What the arithmetic of mixing costs for one row, in µs of one thread's CPU, so that a busy machine will do.
 //!
-//! `cargo run --release -p parmix-crypto --example ballot_costs ROWS WIDTH [RUNS]`
+//! `cargo run --release -p parmix-crypto --example ballot_costs ROWS WIDTH [RUNS] [THREADS]`
+//!
+//! With more threads it gives the time that passed, times their number. That needs idle cores, and shows what they waste.
 
-use std::{env, error::Error, fs, thread};
+use std::{env, error::Error, fs, sync::LazyLock, thread, time::Instant};
 
 use parmix_crypto::{
     BatchId, Digest, PublicKey, RoundId, RoundSecret, ServerId, Step, ciphertext_len,
@@ -33,6 +35,10 @@ const STEPS: [(&str, f64); 8] = [
 ];
 
 fn cpu_micros() -> Result<f64> {
+    static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+    if let threads @ 2.. = rayon::current_num_threads() {
+        return Ok(START.elapsed().as_secs_f64() * 1e6 * threads as f64);
+    }
     // Linux brings the figure up to date when the thread yields.
     thread::yield_now();
     let fields = fs::read_to_string("/proc/thread-self/schedstat")?;
@@ -130,7 +136,7 @@ fn audit(keys: &RoundKeys, secret: &RoundSecret, input: &[u8]) -> Result<Vec<f64
 fn main() -> Result<()> {
     let argument = |place, default| env::args().nth(place).map_or(Ok(default), |it| it.parse());
     let (rows, width, runs) = (argument(1, 55_555)?, argument(2, 5)?, argument(3, 3)?);
-    rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build_global()?;
+    rayon::ThreadPoolBuilder::new().num_threads(argument(4, 1)?).use_current_thread().build_global()?;
     set_root_cache_bytes(8 * rows * ciphertext_len(width));
     let local = LocalKeys::new(ROUND, 9, 3, width)?;
     let (key, secret) = (local.keys.public_key(), local.secrets.last().ok_or("no server")?);

@@ -132,14 +132,11 @@ impl Fe {
     #[inline]
     #[apply(vectorised)]
     pub fn or_where(&self, mask: Mask, other: &Self) -> Self {
-        let masks = lane_masks(mask);
-        let mut halves = self.0;
-        for h in 0..2 {
-            for (limb, other) in halves[h].iter_mut().zip(&other.0[h]) {
-                *limb = blend(*limb, *other, masks[h]);
-            }
-        }
-        Self(halves)
+        let [low, high] = lane_masks(mask);
+        Self([
+            each_limb(&self.0[0], &other.0[0], |a, b| blend(a, b, low)),
+            each_limb(&self.0[1], &other.0[1], |a, b| blend(a, b, high)),
+        ])
     }
 
     #[inline]
@@ -195,7 +192,7 @@ impl Fe {
     /// After a carry the value lies between `−p` and `p`, so `p` is added once if it is negative.
     #[apply(vectorised)]
     pub fn canonical(&self) -> Self {
-        let mut halves = carry(self.0).0;
+        let mut halves = carry(&self.0).0;
         for limbs in &mut halves {
             let mut borrow = ZERO;
             for k in 0..6 {
@@ -216,19 +213,19 @@ impl Wide {
     #[inline]
     #[apply(vectorised)]
     pub fn carry(&self) -> Fe {
-        carry(self.0)
+        carry(&self.0)
     }
 
     #[inline]
     #[apply(vectorised)]
     pub fn add(&self, other: &Self) -> Fe {
-        carry(each(&self.0, &other.0, |a, b| add(a, b)))
+        carry(&each(&self.0, &other.0, |a, b| add(a, b)))
     }
 
     #[inline]
     #[apply(vectorised)]
     pub fn sub(&self, other: &Self) -> Fe {
-        carry(each(&self.0, &other.0, |a, b| sub(a, b)))
+        carry(&each(&self.0, &other.0, |a, b| sub(a, b)))
     }
 }
 
@@ -312,34 +309,44 @@ fn gather(z: &[Column; 6]) -> Half {
     limbs
 }
 
+// These take one half at a time. An element fills twelve of the sixteen registers, and the compiler would copy it with a call.
+
+#[inline]
+#[apply(vectorised)]
+fn carry([low, high]: &[Half; 2]) -> Fe {
+    Fe([carry_half(*low), carry_half(*high)])
+}
+
 /// Every limb hands the nearest multiple of the next unit to the next limb, all at once.
 #[inline]
 #[apply(vectorised)]
-fn carry(mut halves: [Half; 2]) -> Fe {
-    for limbs in &mut halves {
-        let mut carries = [ZERO; 6];
-        for k in 0..6 {
-            carries[k] = sub(add(limbs[k], rounder(k + 1)), rounder(k + 1));
-            limbs[k] = sub(limbs[k], carries[k]);
-        }
-        limbs[0] = mul_add(carries[5], WRAP, limbs[0]);
-        for k in 1..6 {
-            limbs[k] = add(limbs[k], carries[k - 1]);
-        }
+fn carry_half(mut limbs: Half) -> Half {
+    let mut carries = [ZERO; 6];
+    for k in 0..6 {
+        carries[k] = sub(add(limbs[k], rounder(k + 1)), rounder(k + 1));
+        limbs[k] = sub(limbs[k], carries[k]);
     }
-    Fe(halves)
+    limbs[0] = mul_add(carries[5], WRAP, limbs[0]);
+    for k in 1..6 {
+        limbs[k] = add(limbs[k], carries[k - 1]);
+    }
+    limbs
 }
 
 #[inline]
 #[apply(vectorised)]
 fn each(a: &[Half; 2], b: &[Half; 2], with: impl Fn(__m256d, __m256d) -> __m256d) -> [Half; 2] {
-    let mut halves = *a;
-    for h in 0..2 {
-        for k in 0..6 {
-            halves[h][k] = with(a[h][k], b[h][k]);
-        }
+    [each_limb(&a[0], &b[0], &with), each_limb(&a[1], &b[1], &with)]
+}
+
+#[inline]
+#[apply(vectorised)]
+fn each_limb(a: &Half, b: &Half, with: impl Fn(__m256d, __m256d) -> __m256d) -> Half {
+    let mut limbs = *a;
+    for k in 0..6 {
+        limbs[k] = with(a[k], b[k]);
     }
-    halves
+    limbs
 }
 
 /// Rounds down to a multiple of `unit`, which is a power of two.

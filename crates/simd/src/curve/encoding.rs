@@ -33,11 +33,13 @@ pub fn decode_with_roots(column: Column, roots: &mut [Word]) -> Option<Points> {
         }
         let words = words.get(..column.len - first).unwrap_or(&words);
         let roots = roots.next().unwrap_or_default();
-        if words.len() > LANES {
-            vectors.extend(all_valid(decode_abreast::<ABREAST>(words, roots))?);
+        let keep = |point| vectors.push(point);
+        let are_valid = if words.len() > LANES {
+            decode_abreast::<ABREAST>(words, roots, keep) == [Mask::MAX; ABREAST]
         } else {
-            vectors.extend(all_valid(decode_abreast::<1>(words, roots))?);
-        }
+            decode_abreast::<1>(words, roots, keep) == [Mask::MAX]
+        };
+        are_valid.then_some(())?;
     }
     Some(Points { vectors, len: column.len })
 }
@@ -46,17 +48,12 @@ pub fn decode_with_roots(column: Column, roots: &mut [Word]) -> Option<Points> {
 pub fn are_points(words: &[Word]) -> Vec<bool> {
     let mut verdicts = Vec::with_capacity(words.len() + ABREAST * LANES);
     for words in words.chunks(ABREAST * LANES) {
-        let (_, masks) = decode_abreast::<ABREAST>(words, &mut []);
-        for mask in masks {
+        for mask in decode_abreast::<ABREAST>(words, &mut [], drop) {
             verdicts.extend((0..LANES).map(|lane| mask >> lane & 1 == 1));
         }
     }
     verdicts.truncate(words.len());
     verdicts
-}
-
-fn all_valid<const N: usize>((points, masks): ([Addend; N], [Mask; N])) -> Option<[Addend; N]> {
-    (masks == [Mask::MAX; N]).then_some(points)
 }
 
 /// As [`inverse_roots`]. It takes `known` if they are right, and otherwise overwrites them.
@@ -79,12 +76,13 @@ fn inverse_roots_or_known<const N: usize>(
     roots
 }
 
-/// The points, and which lanes held one. Lanes that have no word decode zero, which is the identity.
+/// Gives the points to `keep`, and returns which lanes held one. Lanes that have no word decode zero, which is the identity.
 #[apply(vectorised)]
 fn decode_abreast<const N: usize>(
     words: &[Word],
     known_roots: &mut [Word],
-) -> ([Addend; N], [Mask; N]) {
+    mut keep: impl FnMut(Addend),
+) -> [Mask; N] {
     let words = words.chunks(LANES).chain(std::iter::repeat(&[][..]));
     let mut valid = [Mask::MAX; N];
     let mut parts = [[Fe::ZERO; 4]; N];
@@ -101,19 +99,16 @@ fn decode_abreast<const N: usize>(
         (*parts, *radicand) = ([s, u1, u2, v], v.mul(&u2_sqr));
     }
     let roots = inverse_roots_or_known(&radicands, known_roots);
-    let mut points = [Addend::IDENTITY; N];
-    for ((([s, u1, u2, v], (invsqrt, was_square)), point), valid) in
-        parts.iter().zip(&roots).zip(&mut points).zip(&mut valid)
-    {
+    for (([s, u1, u2, v], (invsqrt, was_square)), valid) in parts.iter().zip(&roots).zip(&mut valid) {
         let den_x = invsqrt.mul(u2);
         let den_y = invsqrt.mul(&den_x).mul(v);
         let x = s.add(s).mul(&den_x).abs();
         let y = u1.mul(&den_y);
         let t = x.mul(&y);
         *valid &= was_square & !t.is_negative() & !y.equals(&Fe::ZERO);
-        *point = Addend::new(&x, &y, &t);
+        keep(Addend::new(&x, &y, &t));
     }
-    (points, valid)
+    valid
 }
 
 /// What encoding eight points has found: each one's representative `(x/z, y/z)` that decoding will give,
