@@ -136,7 +136,10 @@ fn audit(keys: &RoundKeys, secret: &RoundSecret, input: &[u8]) -> Result<Vec<f64
 fn main() -> Result<()> {
     let argument = |place, default| env::args().nth(place).map_or(Ok(default), |it| it.parse());
     let (rows, width, runs) = (argument(1, 55_555)?, argument(2, 5)?, argument(3, 3)?);
-    rayon::ThreadPoolBuilder::new().num_threads(argument(4, 1)?).use_current_thread().build_global()?;
+    rayon::ThreadPoolBuilder::new()
+        .num_threads(argument(4, 1)?)
+        .use_current_thread()
+        .build_global()?;
     set_root_cache_bytes(8 * rows * ciphertext_len(width));
     let local = LocalKeys::new(ROUND, 9, 3, width)?;
     let (key, secret) = (local.keys.public_key(), local.secrets.last().ok_or("no server")?);

@@ -9,17 +9,14 @@ use curve25519_dalek::{RistrettoPoint, Scalar, ristretto::RistrettoBasepointTabl
 use parmix_simd::{Backend, Points, SecretWeights};
 use rayon::prelude::*;
 
-use super::{
-    CHUNK, FEW_THREADS,
-    secret::{self, Sums},
-};
+use super::secret::{self, Sums};
 use crate::stream::Stream;
 
 /// Generators that one thread makes at a time.
 const BLOCK: usize = 256;
 
-/// The fewest and the most terms in one task of [`secret_sums`], which has no columns to spread over threads.
-const SECRET_CHUNK: (usize, usize) = (512, 2048);
+/// The fewest terms in one task of a sum.
+const SHORTEST_SUM: usize = 512;
 
 /// `H`, which carries a commitment's blinding.
 pub(crate) static BLINDING: LazyLock<RistrettoBasepointTable> = LazyLock::new(|| {
@@ -76,7 +73,9 @@ pub(crate) fn prepare(n: usize) {
 
 /// `Σᵢ values[i]·Gᵢ`, for public values.
 pub(crate) fn sum(values: &[Scalar]) -> RistrettoPoint {
-    (values.par_chunks(CHUNK).zip(blocks(values.len()).par_chunks(CHUNK / BLOCK)))
+    let for_threads = values.len().div_ceil(rayon::current_num_threads());
+    let terms = for_threads.next_multiple_of(BLOCK).max(SHORTEST_SUM);
+    (values.par_chunks(terms).zip(blocks(values.len()).par_chunks(terms / BLOCK)))
         .map(|(values, blocks)| Backend::get().sum(values, blocks.iter().map(|it| it.points())))
         .sum()
 }
@@ -86,17 +85,25 @@ pub(crate) fn secret_sums(lists: &[SecretWeights]) -> Sums {
     let longest = lists.iter().map(|list| list.values.len()).max().unwrap_or(0);
     if longest <= FIRST.len() {
         let sum = |list: &SecretWeights| FIRST.iter().zip(list.values).map(|(g, v)| g * v).sum();
-        return Sums::new(lists.iter().map(sum).collect());
+        return Sums::new(lists.par_iter().map(sum).collect());
     }
-    let for_threads = longest.div_ceil(rayon::current_num_threads().min(FEW_THREADS));
-    let terms = for_threads.next_multiple_of(BLOCK).clamp(SECRET_CHUNK.0, SECRET_CHUNK.1);
-    let blocks = blocks(longest);
-    let parts = blocks.par_chunks(terms / BLOCK).enumerate().map(|(index, blocks)| {
-        let chunks = Vec::from_iter(lists.iter().map(|list| SecretWeights {
-            values: list.values.chunks(terms).nth(index).unwrap_or_default(),
-            bytes: list.bytes,
-        }));
-        Backend::get().secret_sums(&chunks, blocks.iter().map(|block| block.points()))
-    });
-    parts.reduce(|| secret::no_sums(lists.len()), secret::add_sums)
+    // Lists that are apart make their tables twice, which costs less than finishing each list's sum several times.
+    let threads = rayon::current_num_threads();
+    let groups = lists.par_chunks(lists.len().div_ceil(threads));
+    let for_threads = longest.div_ceil(threads / groups.len()).next_multiple_of(BLOCK);
+    let (terms, blocks) = (for_threads.max(SHORTEST_SUM), blocks(longest));
+    let of_group = |lists: &[SecretWeights]| {
+        let parts = blocks.par_chunks(terms / BLOCK).enumerate().map(|(index, blocks)| {
+            let chunks = Vec::from_iter(lists.iter().map(|list| SecretWeights {
+                values: list.values.chunks(terms).nth(index).unwrap_or_default(),
+                bytes: list.bytes,
+            }));
+            Backend::get().secret_sums(&chunks, blocks.iter().map(|block| block.points()))
+        });
+        parts.reduce(|| secret::no_sums(lists.len()), secret::add_sums)
+    };
+    let (by_group, mut sums) =
+        (groups.map(of_group).collect::<Vec<_>>(), secret::no_sums(lists.len()));
+    sums.iter_mut().zip(by_group.iter().flat_map(|it| it.iter())).for_each(|(sum, it)| *sum = *it);
+    sums
 }

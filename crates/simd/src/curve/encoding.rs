@@ -99,7 +99,8 @@ fn decode_abreast<const N: usize>(
         (*parts, *radicand) = ([s, u1, u2, v], v.mul(&u2_sqr));
     }
     let roots = inverse_roots_or_known(&radicands, known_roots);
-    for (([s, u1, u2, v], (invsqrt, was_square)), valid) in parts.iter().zip(&roots).zip(&mut valid) {
+    for (([s, u1, u2, v], (invsqrt, was_square)), valid) in parts.iter().zip(&roots).zip(&mut valid)
+    {
         let den_x = invsqrt.mul(u2);
         let den_y = invsqrt.mul(&den_x).mul(v);
         let x = s.add(s).mul(&den_x).abs();
