@@ -66,7 +66,7 @@ fn answers(backend: Backend) -> Option<Vec<Word>> {
     words.extend(backend.multiples(&points, scalars.get(2..3)?).words.iter());
     // `2P − P` is `P` again.
     let twice = [backend.decode(words.get(..COUNT)?)?, points];
-    let [_, points] = backend.combine_both_signs(&[Scalar::from(2_u8), Scalar::ONE], &twice);
+    let points = backend.combine_decoded(&[Scalar::from(2_u8), -Scalar::ONE], &twice);
     let negated = backend.combine_decoded(&[-Scalar::ONE], &[points]);
     words.extend(backend.combine(&[Scalar::from(35_u8)], &[negated]).words.iter());
 

@@ -1,5 +1,5 @@
 //! Records in which nodes said that they held an earlier record. The small round has seven servers, a witness and T = 2, so
-//! six nodes retire its key, or five servers in version 4.
+//! six nodes retire its key.
 
 use parmix_protocol::Statement;
 
@@ -31,13 +31,9 @@ pub(super) fn forged() -> Vec<Case> {
     let mut ended = Play::new(Plan::SMALL);
     let end = ended.finish().height();
     let entry = after("entry", &ended);
-    let mut ended_4 = Play::new(Plan { version: 4, ..Plan::SMALL });
-    let end_4 = ended_4.finish().height();
-    let entry_4 = after("entry", &ended_4);
     let alone = |check, name, says, play: &mut Play| Case::refused(check, name, says, play.files());
-    let (mut old, mut apart) =
-        (Play::new(Plan { version: 3, ..Plan::SMALL }), Play::new(Plan::APART));
-    let (old_end, answers_end) = (old.finish().height(), apart.finish_track().height());
+    let mut apart = Play::new(Plan::APART);
+    let answers_end = apart.finish_track().height();
     vec![
         entry("remix-after-the-key-is-retired", "is retired", &|p| p.archive(2..8, end).remix(0))
             .by(1),
@@ -49,13 +45,6 @@ pub(super) fn forged() -> Vec<Case> {
         entry("remix-by-a-witness", "signature", &|p| {
             p.say(7, Statement::Remix(p.parties.remix(0..4, p.loss(0), 0)))
         }),
-        entry_4("archived-by-a-witness-in-version-4", "signature", &|p| {
-            p.archive([7], end_4).remix(0)
-        }),
-        entry_4("remix-after-five-servers-in-version-4", "is retired", &|p| {
-            p.archive(2..7, end_4).remix(0)
-        })
-        .by(1),
         entry("archived-twice", "said before", &|p| p.archive([3, 3], end).remix(0)).by(3),
         entry("archived-during-a-remix", "not at the stage", &|p| p.remix(0).archive([3], end))
             .by(3),
@@ -72,13 +61,6 @@ pub(super) fn forged() -> Vec<Case> {
             "archived-the-answers-alone",
             "not at the stage",
             apart.archive([3], answers_end).finish(),
-        )
-        .by(3),
-        alone(
-            "entry",
-            "archived-in-version-3",
-            "version 3",
-            old.archive([3], old_end).remix(0).finish(),
         )
         .by(3),
         alone(

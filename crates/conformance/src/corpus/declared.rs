@@ -127,18 +127,9 @@ fn paper() -> Vec<Case> {
     let three = [11, 12, 13].map(|member| p.mark(member, 0, 0));
     let mut without = Play::new(Plan::SMALL);
     let mark = without.parties.mark(11, 0, 0);
-    let mut old = Play::new(Plan { version: 3, ..Plan::PAPER });
-    let new_mark = old.parties.mark(11, 0, 0);
-    let (old_mark, old_reissue) =
-        (old.parties.change(11, 1, 0, Action::MarkWithoutStub, 1), old.parties.issue(11, 0, 0));
-    let old_stamped = old.parties.stamped(&old_reissue, 1);
-    let in_version_3 = with_block(old.open());
     vec![
-        in_version_3("mark-with-a-stub-in-version-3", "refused", &[new_mark]),
         case("ballot-after-a-mark", "on paper", &marked(ballot.clone())),
         case("mark-after-the-ballot", "already submitted", &[ballot, p.mark(11, 1, 0)]),
-        in_version_3("reissue-after-a-mark-in-version-3", "on paper", &[old_mark, old_reissue]),
-        in_version_3("stamped-change-in-version-3", "refused", &[old_stamped]),
         case(
             "ballot-with-a-code-reissued-after-a-mark",
             "on paper",

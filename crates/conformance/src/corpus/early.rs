@@ -26,7 +26,6 @@ pub(super) fn honest() -> Vec<Case> {
     vec![
         whole("one-batch-by-its-rows", Plan { one_batch_rows: 11, ..Plan::SMALL }),
         whole("one-row-too-many-for-one-batch", Plan { one_batch_rows: 10, ..Plan::SMALL }),
-        whole("one-batch-in-version-3", Plan { batches: 1, version: 3, ..Plan::SMALL }),
         whole(
             "batches-follow-the-turnout",
             Plan { inputs: 30, batches: 2, batch_rows: 14, ..Plan::SMALL },
@@ -133,7 +132,6 @@ fn steps() -> Vec<Case> {
     let early = after("entry", sealed_early(Plan::EARLY).open_early_coin().mix_early());
     let dropped = after("entry", sealed_early(Plan::EARLY_DROPPED).open_early_coin());
     let lone = after("entry", &Play::new(Plan { batches: 1, ..Plan::SMALL }));
-    let old = after("entry", &Play::new(Plan { batches: 1, version: 3, ..Plan::SMALL }));
     let two = after("entry", &Play::new(Plan { batches: 2, ..Plan::SMALL }));
     let cases = [
         unopened("early-shuffle-before-its-coin", "not at the stage", &|p| {
@@ -152,7 +150,6 @@ fn steps() -> Vec<Case> {
         }),
         lone("lone-batch-in-phase-two", "not due", &|p| shuffles(p.mix(), 0, 3)),
         lone("lone-batch-decrypted-a-step-early", "not due", &|p| decrypts(p.mix_until(2), 0)),
-        old("one-phase-in-version-3", "not due", &|p| decrypts(p.mix_until(3), 0)),
         two("one-phase-for-two-batches", "not due", &|p| decrypts(p.mix_until(3), 0)),
     ];
     cases.map(|case| case.by(3)).into()

@@ -64,7 +64,6 @@ pub(super) fn forged() -> Vec<Case> {
             "not at the stage",
             &|p| p.open().intake().seal().say(5, of_nothing(0, 1)),
         ),
-        in_other("pledge-in-version-4", Plan { version: 4, ..Plan::SMALL }),
         in_other(
             "pledge-among-too-few",
             Plan { servers: 7, tolerate: 3, witnesses: 4, ..Plan::SMALL },

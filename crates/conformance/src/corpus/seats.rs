@@ -24,7 +24,6 @@ pub(super) fn honest() -> Vec<Case> {
 
 pub(super) fn forged() -> Vec<Case> {
     let (entry, why) = (after("entry", &mixing(Plan::SMALL)), "a handover needs");
-    let old_entry = after("entry", &mixing(Plan { version: 4, ..Plan::SMALL }));
     let unmixed_entry = after("entry", &Play::new(Plan::SMALL));
     let cases = [
         entry("seat-within-a-phase", why, &|p| p.say(5, handover(0, 1, 6))),
@@ -35,7 +34,6 @@ pub(super) fn forged() -> Vec<Case> {
         entry("seat-handed-over-twice", "said before", &|p| {
             p.say(5, handover(0, 0, 6)).say(5, handover(0, 0, 4))
         }),
-        old_entry("seat-in-version-4", why, &|p| p.say(5, handover(0, 0, 6))),
         unmixed_entry("seat-before-the-coin", "not at the stage", &|p| {
             p.open().intake().seal().say(5, handover(0, 0, 6))
         }),

@@ -17,8 +17,8 @@ pub(super) fn honest() -> Vec<Case> {
 }
 
 pub(super) fn forged() -> Vec<Case> {
-    let (new, old) = (Play::new(Plan::SMALL), Play::new(Plan { version: 3, ..Plan::SMALL }));
-    let (entry, old_entry) = (after("entry", &new), after("entry", &old));
+    let new = Play::new(Plan::SMALL);
+    let entry = after("entry", &new);
     let cases = [
         entry("speed-before-the-opening", "not at the stage", &|p| {
             p.say(3, speed(&new, 0, 1)).finish()
@@ -31,9 +31,6 @@ pub(super) fn forged() -> Vec<Case> {
         }),
         entry("speed-twice", "said before", &|p| {
             p.open().say(3, speed(&new, 0, 1)).say(3, speed(&new, 0, 2)).finish()
-        }),
-        old_entry("speed-in-version-3", "version 3", &|p| {
-            p.open().say(3, speed(&old, 0, 1)).finish()
         }),
     ];
     cases.into_iter().map(|case| case.by(3)).collect()

@@ -113,7 +113,11 @@ fn a_wide_shuffle_is_refused_if_a_column_or_any_word_of_its_proof_changes() {
     let (world, rows) = (World::of_width(16), 193);
     for argument in [Argument::Groth, Argument::BayerGroth4] {
         let (key, input) = (world.key().clone().with_argument(argument), world.batch(rows));
-        let Shuffled { output, proof } = shuffle::shuffle(&SLOT, &key, &secret(1), &input).unwrap();
+        let permuted = shuffle::Permuted::new(&SLOT, &key, &secret(1), &input).unwrap();
+        let (output, proof) = match argument {
+            Argument::Groth => (permuted.output().to_vec(), permuted.prove().unwrap()),
+            _ => (permuted.output().to_vec(), include_bytes!("wide-version-4.proof").to_vec()),
+        };
         let verify =
             |output: &[u8], proof: &[u8]| shuffle::verify(&SLOT, &key, &input, output, proof);
         assert_eq!(verify(&output, &proof), Ok(()));

@@ -8,7 +8,7 @@ use parmix_crypto::{
     Digest, Error, PublicKey, ServerId, coin, decrypt, encoding,
     keygen::{Deal, Setup},
     permutation,
-    shuffle::{self, Argument, Shuffled},
+    shuffle::{Argument, Permuted},
     sign::SigningKey,
     submission,
 };
@@ -21,13 +21,19 @@ use crate::model::{
 };
 use crate::shuffle::{SLOT, THREE_BLOCKS, equations, forgery, honest, tampered};
 
+fn path_of(name: &str) -> String {
+    format!("{}/../../vectors/{name}.json", env!("CARGO_MANIFEST_DIR"))
+}
+
+fn stored(name: &str) -> Value {
+    serde_json::from_slice(&std::fs::read(path_of(name)).unwrap()).unwrap()
+}
+
 fn pin(name: &str, vectors: &Value) {
-    let path = format!("{}/../../vectors/{name}.json", env!("CARGO_MANIFEST_DIR"));
     if std::env::var_os("UPDATE_VECTORS").is_some() {
-        std::fs::write(&path, format!("{vectors:#}\n")).unwrap();
+        std::fs::write(path_of(name), format!("{vectors:#}\n")).unwrap();
     }
-    let stored: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
-    assert!(stored == *vectors, "the format behind {path} has changed");
+    assert!(stored(name) == *vectors, "the format behind {} has changed", path_of(name));
 }
 
 /// `valid`, once the crate has agreed.
@@ -199,9 +205,19 @@ fn shuffle_case(name: &str, statement: &Statement, proof: &[u8], valid: bool) ->
 fn real_shuffle(argument: Argument, (rows, width): (usize, usize)) -> Value {
     let world = World::of_width(width);
     let (key, input) = (world.key().clone().with_argument(argument), world.batch(rows));
-    let Shuffled { output, proof } = shuffle::shuffle(&SLOT, &key, &secret(1), &input).unwrap();
-    let statement = Statement { slot: SLOT, key, input, output };
-    shuffle_case(&format!("{rows} by {width}"), &statement, &proof, true)
+    let name = format!("{rows} by {width}");
+    let permuted = Permuted::new(&SLOT, &key, &secret(1), &input).unwrap();
+    let proof = match argument {
+        Argument::Groth => permuted.prove().unwrap(),
+        // Their prover is gone, so these proofs can never be written anew.
+        Argument::BayerGroth3 | Argument::BayerGroth4 => {
+            let cases = stored("shuffles");
+            let case = cases.as_array().unwrap().iter().find(|case| case["name"] == name);
+            hex::decode(case.unwrap()["proof"].as_str().unwrap()).unwrap()
+        }
+    };
+    let statement = Statement { slot: SLOT, key, input, output: permuted.output().to_vec() };
+    shuffle_case(&name, &statement, &proof, true)
 }
 
 /// The cases that both arguments have.

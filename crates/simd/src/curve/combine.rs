@@ -7,8 +7,7 @@ use super::{
     element::invert_nonzero,
     encoding::encode_with_roots,
     field::Fe,
-    pairs::Pairs,
-    point::{Addend, Fraction, Point, Points},
+    point::{Addend, Point, Points},
     vectorised,
 };
 use crate::{Encoded, LANES, Mask};
@@ -56,27 +55,6 @@ pub fn combine_decoded(factors: &[Scalar], columns: &[&Points]) -> Points {
         }));
     }
     Points { vectors, len }
-}
-
-#[apply(vectorised)]
-pub fn combine_both_signs(factors: &[Scalar], columns: &[&Points]) -> [Points; 2] {
-    let len = columns.iter().map(|column| column.len).min().unwrap_or(0);
-    let steps = plan(factors.iter().take(columns.len()));
-    let (even, odd): (Vec<_>, Vec<_>) = steps.into_iter().partition(|step| step.term % 2 == 0);
-    let count = len.div_ceil(LANES);
-    let [mut sums, mut differences] = [(); 2].map(|()| Vec::with_capacity(count));
-    let mut pairs = Pairs::default();
-    for first in (0..count).step_by(INVERTED_TOGETHER) {
-        for index in (first..count).take(INVERTED_TOGETHER) {
-            let odd = Fraction::of(&sum_of_columns(&odd, columns, index));
-            pairs.push(&sum_of_columns(&even, columns, index), &odd);
-        }
-        for [difference, sum] in pairs.finish() {
-            differences.push(difference);
-            sums.push(sum);
-        }
-    }
-    [sums, differences].map(|vectors| Points { vectors, len })
 }
 
 /// The combination of vector number `index` of each column.

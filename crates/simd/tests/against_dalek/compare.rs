@@ -129,10 +129,6 @@ pub fn combine(factors: &[Scalar], points: &[RistrettoPoint]) {
     let column = |k| Vec::from_iter(rows.clone().filter_map(|row| row.get(k).copied()));
     let expected =
         encoded(rows.clone().map(|row| RistrettoPoint::vartime_multiscalar_mul(factors, row)));
-    let signs = [Scalar::ONE, -Scalar::ONE].into_iter().cycle();
-    let alternating = Vec::from_iter(factors.iter().zip(signs).map(|(factor, sign)| factor * sign));
-    let other =
-        encoded(rows.clone().map(|row| RistrettoPoint::vartime_multiscalar_mul(&alternating, row)));
     for backend in Backend::detect() {
         let columns = Vec::from_iter((0..factors.len()).map(|k| decoded(backend, &column(k))));
         let sums = backend.combine(factors, &columns);
@@ -140,9 +136,6 @@ pub fn combine(factors: &[Scalar], points: &[RistrettoPoint]) {
         if backend != Backend::PORTABLE {
             assert_roots_are_right(backend, &sums.words, &sums.roots);
         }
-        let [plus, minus] = backend.combine_both_signs(factors, &columns);
-        assert_eq!(encode(backend, plus), expected, "{backend:?}");
-        assert_eq!(encode(backend, minus), other, "{backend:?}");
         let sums = backend.combine_decoded(factors, &columns);
         assert_eq!(encode(backend, sums), expected, "{backend:?}");
     }

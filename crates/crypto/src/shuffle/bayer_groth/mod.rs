@@ -1,10 +1,5 @@
 #![doc = include_str!("notes.md")]
 
-#[cfg(feature = "lab")]
-mod diagonals;
-#[cfg(feature = "lab")]
-pub(super) mod prover;
-
 use curve25519_dalek::{RistrettoPoint, Scalar, traits::VartimeMultiscalarMul};
 
 use super::{
