@@ -14,21 +14,15 @@ use crate::Mask;
 macro_rules! add_in_place {
     ($point:ident, $other:ident, $d:expr, $minus:ident) => {
         let Addend { y_plus_x, y_minus_x, two_d_t } = $other;
-        // In this order no product needs the one just before it, so the processor overlaps them.
-        let c = $point.t.mul_wide(two_d_t);
         let a = y_minus_x.or_where($minus, y_plus_x).mul_difference(&$point.y, &$point.x);
-        let d = $d;
-        let (f, g) = (d.sub(&c), d.add(&c));
         let b = y_plus_x.or_where($minus, y_minus_x).mul_sum(&$point.y, &$point.x);
-        let z = f.mul_wide(&g);
         let (e, h) = (b.sub(&a), b.add(&a));
-        $point.z = z.carry();
-        let x = e.mul_wide(&f.or_where($minus, &g));
-        let y = g.or_where($minus, &f).mul_wide(&h);
-        $point.x = x.carry();
-        let t = e.mul_wide(&h);
-        $point.y = y.carry();
-        $point.t = t.carry();
+        let (c, d) = ($point.t.mul_wide(two_d_t), $d);
+        let (f, g) = (d.sub(&c), d.add(&c));
+        $point.t = e.mul(&h);
+        $point.z = f.mul(&g);
+        $point.x = e.mul(&f.or_where($minus, &g));
+        $point.y = g.or_where($minus, &f).mul(&h);
     };
 }
 
