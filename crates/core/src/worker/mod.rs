@@ -197,14 +197,21 @@ impl Honest {
         offer: impl Fn(OfferId) -> Option<&'a Offered>,
     ) -> Result<Statement, JobError> {
         let offer = |id| offer(id).ok_or(JobError::NotDue);
-        match *job {
-            Job::Check(id) => self.check(progress, mix, offer(id)?),
+        let statement = match *job {
+            Job::Check(id) => self.check(progress, mix, offer(id)?)?,
             Job::Combine { batch, ref shares } => {
                 let share_of = |author| offer(OfferId { task: Task::Share { batch }, author });
-                self.combine(progress, accepted(progress, batch)?, shares, share_of)
+                self.combine(progress, accepted(progress, batch)?, shares, share_of)?
             }
-            _ => Err(JobError::NotDue),
+            _ => return Err(JobError::NotDue),
+        };
+        // The job may have read blobs that are still being written. A verdict promises them, also after a power cut.
+        if let Statement::Vouch { id, .. } | Statement::Accuse { id, .. } = statement
+            && !offer(id)?.offer().blobs.iter().all(|&blob| self.disk.holds_after_writing(blob))
+        {
+            return Err(JobError::Missing);
         }
+        Ok(statement)
     }
 
     fn combine<'a>(
@@ -257,10 +264,6 @@ impl Honest {
             self.with_hints(output, hints::Batch::keep_for_next_step);
             holds.then(Vec::new)
         };
-        // A vouch promises the blobs to whoever asks, also after a power cut.
-        if !offered.offer().blobs.iter().all(|&blob| self.disk.holds_after_writing(blob)) {
-            return Err(JobError::Missing);
-        }
         Ok(match endorsement {
             Some(endorsement) => Statement::Vouch { id, offer: offered.digest(), endorsement },
             None => accuse(offered),
