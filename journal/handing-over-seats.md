@@ -63,6 +63,26 @@ In the lab's simulation, with 36 batches and one queue on each server:
 **Our mistake.** Until six rates were known, all counted as equal. So fast servers with many seats gave them to slow ones, and a round took 49 s for 43. We first blamed slow heirs, and added a floor for the heir's rate, which changed nothing there.
 It stays, since a batch on a much slower server would be the last. Now no seat moves until the rates are known.
 
+## On nine 8-core machines
+
+One round each, with the same seed, and hosts that took 6%. The builds also differ by the chain and by others' changes, so **no change here has a measured gain of its own.**
+
+| | result | verdict | servers' CPU | busy | made twice | largest server |
+|---|---|---|---|---|---|---|
+| that morning's tree | 25.3 s | 31.6 s | 1,035 s | 57% | | 2,299 MiB |
+| with cheaper transfers and jobs | 24.2 s | 26.0 s | 1,079 s | | 9%, as below | 1,836 MiB |
+| and all three changes | 22.7 s | 24.7 s | 1,009 s | 62% | none | 1,676 MiB |
+
+Servers made 17 to 53 shuffles, and the drain before the comments' decryption is gone. **The aim of 85% is missed.** Cores that waited for a download or for other servers fell from 14% to 9%, and 15% idle while a job runs.
+
+| jobs running on a server | 0 | 1 | 2 | 3 | 4 | 5 or more |
+|---|---|---|---|---|---|---|
+| for how long, s | 2.3 | 3.2 | 5.9 | 4.9 | 4.3 | 1.9 |
+| its idle cores, of 8 | 6.0 | 2.6 | 1.5 | 1.2 | 1.0 | 0.95 |
+
+So a third job in each lane would gain 3% at most, and in the model it loses a second. One core stays idle beside forty threads. We suspect a lock or the kernel's placing of threads, and took no trace.
+The server with the lowest rate, 0.7 of the others', was left with too little: it gave seats away and was too slow to be an heir. And the quickest got seven batches to combine, for a mean of four, and ended last.
+
 ## What 36 batches cost
 
 The model gives 2% more CPU and 7% more bytes, with the handovers. By `bench/early_anonymity.py`, at 40% known, the worst sender of 2.4 million loses 0.0038 bit for 0.0031, and of 12 million 0.0059 for 0.0045.
