@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use parmix_protocol::chain::{BASE_BLOCK_BYTES, MAX_BLOCK_BYTES};
+use parmix_protocol::chain::{BASE_BLOCK_BYTES, Block, MAX_BLOCK_BYTES};
 
 /// Each view that ends with a block multiplies what earlier ones have shown by this.
 const DECAY: f64 = 0.95;
@@ -15,6 +15,11 @@ const MAX_USE: f64 = 0.85;
 const MAX_GROWTH: f64 = 1.5;
 /// Unless this share of a view is known not to depend on its block, a larger one would carry little more in a second.
 const MIN_FIXED_SHARE: f64 = 0.25;
+
+/// Whether a block is within a twentieth of `room`.
+pub(crate) fn is_full(block: &Block, room: usize) -> bool {
+    block.encoded_len() >= room - room / 20
+}
 
 /// What the views since the last failure or lull have shown.
 #[derive(Default)]

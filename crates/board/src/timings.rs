@@ -5,6 +5,8 @@ use std::time::{Duration, SystemTime};
 use parking_lot::Mutex;
 use parmix_protocol::chain::Block;
 
+use crate::room::is_full;
+
 /// Something that takes time in a view. The first two are whole views, and the others are parts of them, which may overlap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Part {
@@ -107,8 +109,7 @@ impl Stopwatch {
 
     /// Notes that this node can vote for `block` once that is stored, and would have given it `room` bytes.
     pub fn note_ready(&self, block: &Block, room: usize, now: SystemTime) {
-        let is_full = block.encoded_len() >= room - room / 20;
-        self.timings.lock().full_blocks += u64::from(is_full);
+        self.timings.lock().full_blocks += u64::from(is_full(block, room));
         *self.ready.lock() = Some((block.header().view, now));
     }
 

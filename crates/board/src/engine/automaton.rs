@@ -17,9 +17,13 @@ use commonware_consensus::{
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_utils::channel::oneshot;
 use parmix_crypto::Digest;
-use parmix_protocol::chain::{Block, Verdict};
+use parmix_protocol::chain::{Block, Proposal, Verdict};
 
-use super::{app_calls::AppCalls, network::Network};
+use super::{
+    ahead::{Ahead, Built, MIN_PARENT_BYTES},
+    app_calls::AppCalls,
+    network::Network,
+};
 use crate::{
     compact::CompactBlocks,
     config::Timeouts,
@@ -41,6 +45,7 @@ pub(crate) struct Automaton {
     pub(super) follower: Arc<BlockFollower>,
     pub(super) network: Arc<Network>,
     compact: Arc<CompactBlocks>,
+    ahead: Arc<Ahead>,
     pacemaker: Arc<Pacemaker>,
     timeouts: Timeouts,
 }
@@ -55,7 +60,8 @@ impl Automaton {
         pacemaker: Arc<Pacemaker>,
         timeouts: Timeouts,
     ) -> Self {
-        Self { app, is_unsure_of, follower, network, compact, pacemaker, timeouts }
+        let ahead = Arc::default();
+        Self { app, is_unsure_of, follower, network, compact, ahead, pacemaker, timeouts }
     }
 
     /// Whether this node may help `block` to become final, and with it the `pending` ones.
@@ -71,21 +77,55 @@ impl Automaton {
         tasks.stopwatch.note_ready(block, self.pacemaker.room(), tasks.now());
     }
 
+    async fn make(
+        &self,
+        view: u64,
+        height: u64,
+        parent: Digest,
+        pending: Arc<[Arc<Block>]>,
+    ) -> Result<Built, Error> {
+        let (tasks, compact, room) =
+            (&self.follower.tasks, self.compact.clone(), self.pacemaker.room());
+        let (began, made) = (
+            tasks.now(),
+            self.app.call(move |app, now_ms| {
+                let Proposal { time_ms, entries } = app.propose(&pending, now_ms, room);
+                let block = Arc::new(Block::new(height, parent, time_ms, entries).in_view(view));
+                (compact.announce(&block), block)
+            }),
+        );
+        let (message, block) = tasks.timed(Part::Build, made).await?;
+        Ok(Built { block, message, began, took: tasks.since(began) })
+    }
+
+    /// Begins the block after `parent`, which this node has just voted for, if it leads the next view.
+    fn build_ahead(&self, pending: &[Arc<Block>], parent: Arc<Block>) {
+        let (view, height, name) =
+            (parent.header().view + 1, parent.header().height + 1, parent.digest());
+        if self.network.keys.leader(view) != self.follower.blocks.links.me()
+            || parent.encoded_len() < MIN_PARENT_BYTES
+            || self.pacemaker.is_skipped(view)
+        {
+            return;
+        }
+        let (this, built) = (self.clone(), self.ahead.expect(view, name));
+        let pending = pending.iter().cloned().chain([parent]).collect();
+        self.follower.tasks.spawn(async move {
+            let _ = built.send(this.make(view, height, name, pending).await?);
+            Ok(())
+        });
+    }
+
     async fn build(self, view: u64, parent: Digest) -> Result<Option<Payload>, Error> {
         let tasks = &self.follower.tasks;
         self.pacemaker.time_to_propose(view).await;
         let Ancestry { height, pending } = self.follower.ancestry(parent).await?;
         self.pacemaker.note_own_proposal(view);
-        let (compact, ancestors) = (self.compact.clone(), pending.clone());
-        let room = self.pacemaker.room();
-        let block = self.app.call(move |app, now_ms| {
-            let content = app.propose(&ancestors, now_ms, room);
-            let block = Arc::new(
-                Block::new(height, parent, content.time_ms, content.entries).in_view(view),
-            );
-            (compact.announce(&block), block)
-        });
-        let (message, block) = tasks.timed(Part::Build, block).await?;
+        let Built { block, message, .. } =
+            match self.ahead.take(view, parent, self.pacemaker.room(), tasks).await {
+                Some(built) => built,
+                None => self.make(view, height, parent, pending.clone()).await?,
+            };
         if let Err(error) = block.check_size() {
             tracing::error!(%error, "proposing nothing in this view");
             return Ok(None);
@@ -114,11 +154,12 @@ impl Automaton {
             return Ok(Some(false));
         }
         loop {
-            let (pending, judged) = (pending.clone(), block.clone());
-            let verdict = self.app.call(move |app, now_ms| app.verify(&pending, &judged, now_ms));
+            let (before, judged) = (pending.clone(), block.clone());
+            let verdict = self.app.call(move |app, now_ms| app.verify(&before, &judged, now_ms));
             match tasks.timed(Part::Check, verdict).await? {
                 Verdict::Accept => {
                     self.back(&block);
+                    self.build_ahead(&pending, block);
                     return Ok(Some(true));
                 }
                 Verdict::Reject => return Ok(Some(false)),

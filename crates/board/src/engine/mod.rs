@@ -1,5 +1,6 @@
 //! Commonware's Simplex engine, and the adapters between it and the rest of the board.
 
+mod ahead;
 mod app_calls;
 mod automaton;
 mod context;

@@ -82,3 +82,16 @@ fn blocks_that_thin_links_make_slow_do_not_grow_past_the_timeout_on_slow_disks()
         });
     }
 }
+
+/// A view takes two hops. A block that is built as its parent arrives, and not when that has its votes, is one hop older.
+#[test]
+fn full_blocks_are_built_while_their_parents_wait_for_votes() {
+    simulate(0, 4, async |world| {
+        start_lightly_loaded(world, 60 * MS).await;
+        let (blocks, ..) = drain(world, 150_000).await;
+        let gaps = Vec::from_iter(blocks.windows(2).map(|pair| pair[1].time_ms - pair[0].time_ms));
+        // The first such block follows its parent sooner, and the last block, which is not full, later.
+        assert!(gaps.iter().any(|gap| (55..80).contains(gap)), "{gaps:?}");
+        assert!(gaps.last() > Some(&170), "{gaps:?}");
+    });
+}
