@@ -34,6 +34,9 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [board-engine-and-store](board-engine-and-store.md): consensus from a library, and blocks in a file of our own
 - [one-vote-log](one-vote-log.md): one file for the votes, an engine that waits for no disk, and a slow node that keeps up (bug 912)
 - [larger-blocks](larger-blocks.md): blocks of 4 MiB, which a leader fills only as far as a view has time for
+- [two-syncs-a-view](two-syncs-a-view.md): a sync that no vote waits for is put off, blocks grow on slow disks, and memory stays flat
+- [a-view-at-the-peak](a-view-at-the-peak.md): intake's roofline, and what a leader and a voter do for each ballot
+- [what-a-silent-leader-costs](what-a-silent-leader-costs.md): a quarter of a second, once; and three changes to who is skipped
 - [board-timeouts](board-timeouts.md): skipping a dead leader quickly, and a slow one never
 - [slowest-receipts](slowest-receipts.md): short timeouts, leader reputation and hedged requests; and why not a board without leaders
 - [a-quiet-board](a-quiet-board.md): no timer until a block is due, heartbeats for all else that blocks did, and how long ballots gather

@@ -29,4 +29,4 @@ A reader's usual limit on a page of blocks rose from 3 to 6 MiB, since an honest
 
 **Where it does not help.** Views of over 500 ms leave no time by this rule, so blocks stay at 1 MiB even if syncs, and not bytes, make them slow. On five real nodes 200 ms apart, with syncs of 200 ms on all for 8 s, 3,600 ballots a second were too many.
 With no `auto_extend` and a closing period of 3 s, 18,146 of 50,000 then missed the cutoff. With an allowance all were counted, blocks reached 1.97 MB once the disks were quick, and an auditor verified the record. The old program was not run on this.
-Fitting a view's time as a fixed part and a part for each byte would let blocks grow there.
+Fitting a view's time as a fixed part and a part for each byte would let blocks grow there, and [now does](two-syncs-a-view.md#room).

@@ -58,7 +58,7 @@ Two more runs at 5,000, one of each program, did not end within 100 s, and were 
 Other work had priority on those cores, which is the likely cause, and is not proved.
 
 **The roofline** is two syncs a view, the leader's and a voter's, and we are at four. A vote usually finds a sync under way, for a certificate or for the vote before, and waits for that and then for its own.
-Two ways remain, and neither was built. Syncs side by side would let a power cut tear a record that is not the last. Not syncing for certificates would let the blocks' file get ahead of every journal, unless a start took its last finalization from that file.
+Two ways remain, and neither was built, but [a third was](two-syncs-a-view.md). Syncs side by side would let a power cut tear a record that is not the last. Not syncing for certificates would let the blocks' file get ahead of every journal, unless a start took its last finalization from that file.
 
 ## Upgrades and power cuts
 
