@@ -124,10 +124,17 @@ impl<'a> Post<'a> {
                 if is_of_change(name) { codes.newest_of(&member.id) } else { codes.of(&member.id) };
             let mut code =
                 now?.and_then(|held| held.code.or_else(|| earlier.get(&held.slot).cloned()));
-            code.take_if(|_| withheld.contains_key(&member.id));
             code.take_if(|code| {
                 own.as_ref().is_some_and(|own| !own.contains(&name_of(code.clone())))
             });
+            // Such a folder knows its codes only from its letters, so this one does not come back.
+            if code.take_if(|_| withheld.contains_key(&member.id)).is_some() && own.is_some() {
+                plan.folder.say(format!(
+                    "Warning: {name}/ has no letter for {:?} any more, since their row is in doubt. Settle that, and \
+                     send their code again.",
+                    list.given_id(row)
+                ));
+            }
             if code.take_if(|_| store::lacks_row(&list, row)).is_some() {
                 plan.folder.say(format!(
                     "Warning: {name}/ has no letter for {:?}, for whom no row is on file. Import one, and send \
