@@ -9,7 +9,7 @@ use parmix_pages::{
     Basis, Extras, Hosts, Page, Translations, inherited_translation, lacking, sha256,
     take_translation, untranslated,
 };
-use parmix_protocol::{Round, manifest::Manifest, register::Series};
+use parmix_protocol::{Round, manifest::Manifest, presence::SMALL_ROLL, register::Series};
 use parmix_system::{durable::create_dir_durably, gzip};
 use serde::{Deserialize, Serialize};
 
@@ -68,7 +68,8 @@ pub fn read_manifest(path: &Path) -> Result<Basis> {
 }
 
 /// Writes the pages into this folder. If it has some for another round of the same register, they stay as they are,
-/// but for their addresses and translations.
+/// but for their addresses and translations. On a large roll a page shows its own round's ballot before it asks any server,
+/// so there they give way to those of a round that has its key.
 pub fn write(
     plan: &Plan,
     mut basis: Basis,
@@ -79,8 +80,11 @@ pub fn write(
     if let Some(warnings) = warnings(&translations, basis.manifest()).strip_suffix('\n') {
         plan.folder.say(warnings);
     }
-    if let Ok(earlier) = own_listing(&plan.folder, basis.manifest())
-        && earlier.basis.manifest() != basis.manifest()
+    let manifest = basis.manifest();
+    let is_large = manifest.members.saturating_add(manifest.issuing.late_members) > SMALL_ROLL;
+    if let Ok(earlier) = own_listing(&plan.folder, manifest)
+        && earlier.basis.manifest() != manifest
+        && (!is_large || key_receipt.is_empty())
     {
         (basis, key_receipt) = (earlier.basis, earlier.extras.key_receipt);
     }
