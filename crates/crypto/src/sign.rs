@@ -109,7 +109,11 @@ pub fn verify_all(signed: &[(VerifyingKey, impl AsRef<[u8]>, Signature)]) -> Res
         let ([r, s], []) = signature.0.as_chunks() else { return Err(Error::Signature) };
         let s = Scalar::from_canonical_bytes(*s).into_option().ok_or(Error::Signature)?;
         let k = challenge(r, key, message.as_ref());
-        factors.extend([weight, weight * k]);
+        // A message of statements has one signer, whose key then needs one term. The last term is always a key's.
+        let has_term = points.last() == Some(&key.0);
+        let of_key = factors.pop_if(|_| has_term).unwrap_or(Scalar::ZERO);
+        points.pop_if(|_| has_term);
+        factors.extend([weight, of_key + weight * k]);
         points.extend([*r, key.0]);
         of_base -= weight * s;
     }

@@ -131,6 +131,19 @@ fn two_false_signatures_do_not_cancel_in_a_crowd() {
 }
 
 #[test]
+fn in_runs_of_signatures_by_one_key_each_is_checked() {
+    let keys = [0, 0, 0, 1, 1, 0].map(|seed| SigningKey::from_seed(&[seed; 32]));
+    let signed = keys.iter().zip(0..).map(|(key, n)| (key.public(), [n], key.sign(&[n])));
+    let signed = Vec::from_iter(signed);
+    assert!(sign::verify_all(&signed).is_ok());
+    for place in 0..signed.len() {
+        let mut forged = signed.clone();
+        forged[place].1 = [9];
+        assert!(sign::verify_all(&forged).is_err(), "{place}");
+    }
+}
+
+#[test]
 fn the_first_example_of_rfc_8032_is_reproduced() {
     let seed =
         hex::decode("9d61b19deffd5a60ba844af492ec2cc44449c5697b326919703bac031cae7f60").unwrap();
