@@ -255,7 +255,7 @@ class State:
                 split = early.Split(self.early_plan, begun.coin, begun.split.early, numbers, track.layout.inputs)
                 mix = Mix(self.manifest, track, first_batch, self.keys, coin, self.blamed, split=split)
                 mix.offers, mix.accepted = begun.offers, begun.accepted
-                mix.handed_over = begun.handed_over
+                mix.handed_over, mix.pledges = begun.handed_over, begun.pledges
                 return mix
         return Mix(self.manifest, track, first_batch, self.keys, coin, self.blamed)
 
