@@ -6,14 +6,17 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use parmix_download::{Board, Downloader, File, Order, Piece, Reader, Small};
 use parmix_protocol::{Blob, Held, ResultName, Round};
-use parmix_record::{Arriving, Blobs, Paper, Replay, Writer};
+use parmix_record::{Arriving, Blobs, Paper, Replay, Writer, index::PIECE_BYTES};
 use tokio::sync::{OnceCell, Semaphore};
 
 use super::transport::Sources;
 use crate::Error;
 
 /// Enough downloads at once to keep every node busy. Each may hold 16 MiB while the disk is slow.
-const BLOBS_AT_ONCE: usize = 12;
+const LONG_BLOBS_AT_ONCE: usize = 12;
+/// So many blobs of one piece count as one long one. Each is a single request, so a round of many tracks would
+/// otherwise come at twelve blobs a round trip.
+const SHORT_PER_LONG_BLOB: u32 = 6;
 
 pub(super) struct Parts<'a> {
     round: &'a Arc<Round>,
@@ -34,7 +37,7 @@ impl<'a> Parts<'a> {
     ) -> Self {
         let patience_ms = patience.as_millis().try_into().unwrap_or(u64::MAX);
         let reader = Reader::new(Downloader::new(sources.kinds(), patience_ms));
-        let room = Semaphore::new(BLOBS_AT_ONCE);
+        let room = Semaphore::new(LONG_BLOBS_AT_ONCE * SHORT_PER_LONG_BLOB as usize);
         Self { round, sources, reader, first, room, stored: Mutex::default() }
     }
 
@@ -111,7 +114,8 @@ impl<'a> Parts<'a> {
         &Held { blob, ref holders, .. }: &Held,
         blobs: &Blobs,
     ) -> Result<(), Error> {
-        let _reserved = self.room.acquire().await;
+        let turns = if blob.len <= PIECE_BYTES { 1 } else { SHORT_PER_LONG_BLOB };
+        let _reserved = self.room.acquire_many(turns).await;
         let mut order = self.order();
         order.first.extend(self.sources.caches());
         order.holders = holders.iter().map(|server| server.index()).collect();

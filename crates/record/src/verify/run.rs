@@ -20,6 +20,9 @@ use crate::Error;
 const MEMORY_BUDGET: usize = 320 << 20;
 /// Each check uses every core. A few at once fill the gaps that one leaves while it reads and hashes.
 const MAX_LIVE_CHECKS: usize = 4;
+/// A check that needs no more memory than this keeps only one core busy, so more of them run at once.
+const SMALL_CHECK_BYTES: usize = 4 << 20;
+const MAX_LIVE_SMALL_CHECKS: usize = 16;
 
 /// Runs `checks` in order on the current rayon pool, and starts no more once one has failed.
 /// `done` hears how many have finished.
@@ -88,7 +91,9 @@ where
         while let Some((&(batch, _), check)) =
             ready.iter().find(|((batch, _), _)| !busy.contains(batch))
         {
-            let bytes = check.memory_bytes().clamp(MEMORY_BUDGET / MAX_LIVE_CHECKS, MEMORY_BUDGET);
+            let is_small = check.memory_bytes() <= SMALL_CHECK_BYTES;
+            let at_once = if is_small { MAX_LIVE_SMALL_CHECKS } else { MAX_LIVE_CHECKS };
+            let bytes = check.memory_bytes().clamp(MEMORY_BUDGET / at_once, MEMORY_BUDGET);
             if bytes > free_bytes {
                 break;
             }
