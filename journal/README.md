@@ -101,7 +101,8 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [a-heap-for-each-thread](a-heap-for-each-thread.md): a series' memory grew in glibc's 200 heaps
 - [a-long-roll-on-a-node](a-long-roll-on-a-node.md): a start that does not read the roll, and peers that send it in turn
 - [no-bundles](no-bundles.md): why small tracks share no statement in the record, and what a small track costs
-- [a-chain-of-named-outputs](a-chain-of-named-outputs.md): a meeting's timeline, and the checked model of a design that is not built yet
+- [a-chain-of-named-outputs](a-chain-of-named-outputs.md): a meeting's timeline, and the checked model of a design that was not built
+- [a-chain-of-pledges](a-chain-of-pledges.md): a meeting's steps overlap, with one new statement and no second shuffle
 - [a-meetings-timeline](a-meetings-timeline.md): a meeting's wait was four proofs on two threads each, one after another; and why a series' first receipts are slow
 - [catching-up-at-the-links-rate](catching-up-at-the-links-rate.md): reading ahead, and sending a lagging node less
 - [resuming-a-round](resuming-a-round.md): a checkpoint made of the blocks without their ballots, over files that only grow

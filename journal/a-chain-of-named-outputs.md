@@ -1,6 +1,6 @@
 # A chain of named outputs
 
-2027-01-10. Not in force: it is modelled, and not built. It follows [a-meetings-timeline](a-meetings-timeline.md). The aim of 1.5 s for a meeting is missed.
+2027-01-10. Replaced by [a-chain-of-pledges](a-chain-of-pledges.md), and never built. It follows [a-meetings-timeline](a-meetings-timeline.md). The aim of 1.5 s for a meeting is missed.
 
 ## Where a meeting waits
 
@@ -31,7 +31,7 @@ Together that is 0.4 s, and with the new proof and shares about 2.1 s are left, 
 A server *names* its output on the board as soon as it has permuted, and proves afterwards. The next server may release its own output once that name is final. A step then takes one block and no check, about 130 ms, and the four proofs and their checks overlap.
 By estimate the four steps take 0.8 s in place of 1.55, and the round about 1.5 s with warm connections.
 
-[`models/Chain.tla`](../models/Chain.tla) has one phase of one batch. With two liars of five servers, its four invariants hold in all 670,116 states. With one liar of three, every run ends in a decryption. Timeouts may be wrong at any time.
+[Its model](patches/named-outputs-model.patch) has one phase of one batch. With two liars of five servers, its four invariants hold in all 670,116 states. With one liar of three, every run ends in a decryption. Timeouts may be wrong at any time.
 Each rule has a configuration that leaves it out, and TLC finds the break:
 
 | rule | without it |
