@@ -33,7 +33,7 @@ impl Mixer {
     /// The state to work on: the `last` final one, or that with the coin, if the shares that wait for a block open it.
     ///
     /// Any T+1 shares give the same coin on a final seal, so the mix is the very one that the board will have. But its
-    /// assignment of the inputs is then made twice, so large rounds wait for the block.
+    /// assignment of the inputs is then made twice, and only a chained round gains enough for that.
     pub fn foresee_coin(
         &mut self,
         last: Arc<Progress>,
@@ -47,12 +47,13 @@ impl Mixer {
         } else if known.is_none() {
             *known = with_coin().map(Arc::new);
         }
-        known.clone().unwrap_or(last)
+        self.foreseen_coin().cloned().unwrap_or(last)
     }
 
-    /// Whether it works on a coin whose shares still have to reach the board.
-    pub(super) fn is_coin_foreseen(&self) -> bool {
-        self.foreseen.with_coin.is_some()
+    /// The state that it works on, while the coin's shares still have to reach the board.
+    pub(super) fn foreseen_coin(&self) -> Option<&Arc<Progress>> {
+        let with_coin = self.foreseen.with_coin.as_ref()?;
+        is_chained(with_coin, with_coin.mix()?).then_some(with_coin)
     }
 
     /// Tells it of the authentic offers that wait for a block. They are asked for only if they are of use.

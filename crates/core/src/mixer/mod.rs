@@ -336,7 +336,7 @@ impl Mixer {
             jobs.push(Job::AnnounceKey);
         }
         let lacks_share = progress.sealed_mix().is_none() && !progress.has_coin_share(*me);
-        if to_mix && (lacks_share || self.is_coin_foreseen()) {
+        if to_mix && (lacks_share || self.foreseen_coin().is_some()) {
             jobs.push(Job::Coin);
         }
         if progress.early_coin_due(*me).is_some() {
