@@ -8,6 +8,8 @@ pub const MOST_BYTES: usize = 32 << 10;
 /// A client that names this in `Accept` gets 202 as soon as a server has its one submission. The body is then
 /// that submission's frame, whose index comes at once.
 pub const FRAME_TYPE: &str = "application/vnd.parmix.frame";
+/// A bundle with this header says that its sender has ballots which wait for their turn to leave.
+pub const BACKLOG_HEADER: &str = "parmix-backlog";
 const HEAD_LEN: usize = 2 + 2 + 4;
 
 /// What a server would have answered if one submission of a bundle had come alone.

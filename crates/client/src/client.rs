@@ -51,7 +51,7 @@ pub(crate) struct Shared {
     pub told: ToldTimes,
     /// Set once the round is known to take no more ballots.
     pub ended: OnceCell<()>,
-    pub under_way: Semaphore,
+    pub under_way: Arc<Semaphore>,
     /// A cache of certificates already verified: the hash of each header together with its proof of
     /// finality.
     pub certified: Mutex<HashSet<Digest>>,
@@ -69,9 +69,10 @@ impl Client {
         let nodes = Endpoint::sharing(&urls, &options, receipt_limit)?;
         let mirrors = Endpoint::all(&options.mirrors, &options)?;
         let (key, told, certified) = Default::default();
-        let under_way = Semaphore::new(options.submissions);
-        let outbox =
-            |it: &Endpoint| Outbox::new(it.clone(), options.clone(), Submission::len(&round));
+        let under_way = Arc::new(Semaphore::new(options.submissions));
+        let outbox = |it: &Endpoint| {
+            Outbox::new(it.clone(), options.clone(), Submission::len(&round), under_way.clone())
+        };
         let outboxes = nodes.iter().take(round.server_count()).map(outbox).collect();
         Ok(Self(Arc::new(Shared {
             round,

@@ -3,7 +3,11 @@
 use std::{error::Error as _, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use parmix_api::{Problem, bundle::FRAME_TYPE, shortage::Shortage};
+use parmix_api::{
+    Problem,
+    bundle::{BACKLOG_HEADER, FRAME_TYPE},
+    shortage::Shortage,
+};
 use reqwest::{
     Certificate, RequestBuilder, Response, StatusCode,
     header::{ACCEPT, ACCEPT_RANGES, CONTENT_TYPE, RANGE},
@@ -208,8 +212,14 @@ impl Endpoint {
 
     /// Posts submissions whose answers may come as frames, and waits for the head of the response. The caller must
     /// hold a [`connection`](Self::connection).
-    pub async fn begin_submitting(&self, path: &str, body: Bytes) -> Result<Response, NodeError> {
+    pub async fn begin_submitting(
+        &self,
+        path: &str,
+        body: Bytes,
+        has_backlog: bool,
+    ) -> Result<Response, NodeError> {
         let request = self.http.post(format!("{}{path}", self.url)).header(ACCEPT, FRAME_TYPE);
+        let request = if has_backlog { request.header(BACKLOG_HEADER, "1") } else { request };
         self.begin(request.header(CONTENT_TYPE, BINARY).body(body)).await
     }
 

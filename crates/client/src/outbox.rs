@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use parmix_api::bundle::{Frame, MOST_BYTES};
 use reqwest::{Response, StatusCode};
 use tokio::{
-    sync::{OwnedSemaphorePermit, oneshot},
+    sync::{OwnedSemaphorePermit, Semaphore, oneshot},
     time::{Instant, sleep},
 };
 
@@ -66,6 +66,8 @@ pub(crate) struct Outbox {
     server: Endpoint,
     options: Options,
     submission_len: usize,
+    /// The client's room for submissions. When none is left, others wait where no server can see them.
+    under_way: Arc<Semaphore>,
     /// `Some` while a task is emptying it.
     queue: Mutex<Option<VecDeque<(Bytes, Reply)>>>,
     open_requests: AtomicU32,
@@ -74,12 +76,18 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
-    pub fn new(server: Endpoint, options: Options, submission_len: usize) -> Arc<Self> {
+    pub fn new(
+        server: Endpoint,
+        options: Options,
+        submission_len: usize,
+        under_way: Arc<Semaphore>,
+    ) -> Arc<Self> {
         let (queue, open_requests, refuses_bundles, round_trip) = Default::default();
         Arc::new(Self {
             server,
             options,
             submission_len,
+            under_way,
             queue,
             open_requests,
             refuses_bundles,
@@ -184,8 +192,9 @@ impl Outbox {
     ) -> Result<Answer, NodeError> {
         let is_bundle = submissions.len() > 1;
         let path = if is_bundle { "/v1/bundles" } else { "/v1/submissions" };
+        let has_backlog = is_bundle && self.under_way.available_permits() == 0;
         let began = Instant::now();
-        let head = self.server.begin_submitting(path, submissions.concat().into());
+        let head = self.server.begin_submitting(path, submissions.concat().into(), has_backlog);
         let response = replies.while_wanted(head).await?;
         let status = response.status();
         if status == StatusCode::ACCEPTED || (is_bundle && status.is_success()) {
@@ -265,7 +274,7 @@ fn a_quick_server_may_be_silent_for_a_round_trip_and_100_ms_and_an_uneven_one_fo
     let silence_ms = |samples_ms: &[u64]| {
         let options = Options::default();
         let server = Endpoint::all(&["http://127.0.0.1:1".into()], &options).unwrap().remove(0);
-        let outbox = Outbox::new(server, options, 1);
+        let outbox = Outbox::new(server, options, 1, Semaphore::new(1).into());
         for &sample_ms in samples_ms.repeat(50).iter() {
             outbox.note_round_trip(Duration::from_millis(sample_ms));
         }

@@ -329,6 +329,20 @@ async fn many_submissions_get_past_silent_servers_in_few_requests() {
 }
 
 #[tokio::test]
+async fn a_client_tells_the_servers_of_a_backlog_only_while_it_has_one() {
+    static BACKLOGS: AtomicUsize = AtomicUsize::new(0);
+    let nodes = Nodes::start(|request| {
+        BACKLOGS.fetch_add(request.has_backlog.into(), SeqCst);
+        bundled(request, honest_frame)
+    })
+    .await;
+    assert_all_receipts(&nodes.client()).await;
+    assert_eq!(BACKLOGS.load(SeqCst), 0);
+    assert_all_receipts(&nodes.client_with(Options { submissions: 4, ..untimed() })).await;
+    assert!(BACKLOGS.load(SeqCst) > 0);
+}
+
+#[tokio::test]
 async fn false_and_missing_answers_to_a_bundle_send_the_client_on() {
     let nodes = Nodes::start(|request| match request.node {
         0 => bundled(request, |index, bytes| honest_frame(index ^ 1, bytes)),
@@ -480,7 +494,12 @@ async fn the_record_is_right_whichever_nodes_lie_about_its_parts() {
 #[tokio::test]
 async fn with_only_liars_there_is_no_record() {
     let nodes = Nodes::start(|it| {
-        false_record(&Request { node: 4, path: it.path.clone(), body: Bytes::new() })
+        false_record(&Request {
+            node: 4,
+            path: it.path.clone(),
+            body: Bytes::new(),
+            has_backlog: false,
+        })
     });
     let client = nodes.await.client_with(Options { patience: Duration::ZERO, ..untimed() });
     let dir = tempfile::tempdir().unwrap();

@@ -17,7 +17,7 @@ use axum::{
 };
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use parmix_api::bundle::Frame;
+use parmix_api::bundle::{BACKLOG_HEADER, Frame};
 use parmix_client::{Client, Options};
 use parmix_conformance::{Parties, Plan, Play};
 use parmix_crypto::{Digest, ServerId};
@@ -42,6 +42,7 @@ pub struct Request {
     pub node: u16,
     pub path: String,
     pub body: Bytes,
+    pub has_backlog: bool,
 }
 
 pub struct Nodes {
@@ -66,9 +67,10 @@ impl Nodes {
         let (mut urls, asked) = (vec![], Arc::<[AtomicUsize; 8]>::default());
         for node in 0..count {
             let (script, asked) = (script.clone(), asked.clone());
-            let answer = move |uri: Uri, body| async move {
+            let answer = move |uri: Uri, headers: axum::http::HeaderMap, body| async move {
                 asked[usize::from(node)].fetch_add(1, SeqCst);
-                match script(&Request { node, path: uri.to_string(), body }) {
+                let has_backlog = headers.contains_key(BACKLOG_HEADER);
+                match script(&Request { node, path: uri.to_string(), body, has_backlog }) {
                     Some(response) => response,
                     None => std::future::pending().await,
                 }
@@ -122,7 +124,7 @@ pub fn first_block(path: &str) -> Option<usize> {
 }
 
 /// What an honest node of `play` answers.
-pub fn truth(play: &Play, Request { node, path, body }: &Request) -> Vec<u8> {
+pub fn truth(play: &Play, Request { node, path, body, .. }: &Request) -> Vec<u8> {
     if let Some(from) = first_block(path) {
         let blocks = play.blocks.iter().skip(from - 1).take(PAGE_BLOCKS);
         let page = blocks.map(|block| (block, play.parties.certify(block.header())));

@@ -13,12 +13,18 @@ use std::{
     time::Instant,
 };
 
-use axum::{Extension, body::Body, extract::State, http::StatusCode, response::IntoResponse};
+use axum::{
+    Extension,
+    body::Body,
+    extract::State,
+    http::{HeaderMap, StatusCode},
+    response::IntoResponse,
+};
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parmix_api::{
     Problem,
-    bundle::{Frame, MOST_BYTES},
+    bundle::{BACKLOG_HEADER, Frame, MOST_BYTES},
 };
 use parmix_core::{
     closing::timers::PAUSE,
@@ -104,6 +110,7 @@ impl Turns {
 pub(super) async fn submit(
     State(api): Shared,
     Extension(origin): Extension<Origin>,
+    headers: HeaderMap,
     body: Bytes,
 ) -> Result<impl IntoResponse, Unavailable> {
     let (began, node) = (Instant::now(), api.ready()?);
@@ -134,6 +141,10 @@ pub(super) async fn submit(
     api.port.turns.note_checked(origin, has_new_ballot);
     if has_new_ballot {
         api.port.settle(origin, Admission::Accepted);
+        // Members wait at the sender as they would at this port. To say so takes a credential each time.
+        if headers.contains_key(BACKLOG_HEADER) {
+            node.turned_away.note_busy(arrived_ms);
+        }
     }
 
     let answers = FuturesUnordered::new();

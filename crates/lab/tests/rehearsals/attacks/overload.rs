@@ -12,7 +12,9 @@ use std::{
 };
 
 use bytes::Bytes;
+use parmix_api::bundle::BACKLOG_HEADER;
 use parmix_client::Outcome;
+use parmix_crypto::ServerId;
 use parmix_port::net::Access;
 use parmix_protocol::{Receipt, Stage};
 use serde_json::json;
@@ -297,6 +299,29 @@ fn ports_that_turn_callers_away_after_the_close_put_the_seal_off_until_a_whole_p
 #[test]
 fn ports_that_do_so_only_in_the_second_half_of_the_period_move_nothing() {
     assert_eq!(delays_by_a_crowd_ms(6500).0, 0);
+}
+
+#[test]
+fn a_listed_sender_who_has_a_backlog_after_the_close_puts_the_seal_off() {
+    let mut nodes = Nodes::with(json!({"auto_extend_s": 1800}));
+    nodes.open();
+    let times = nodes.stage.round.manifest().times;
+    nodes.set_time(times.close_ms - 3000);
+    let (mut now_ms, header) = (0, format!("{BACKLOG_HEADER}: 1\r\n"));
+    while now_ms < times.close_ms + 4000 {
+        for server in 0..SERVERS {
+            let port = Port { target: nodes.settings(server).listen.http, prefix: nodes.prefix() };
+            let ballot = nodes.ballot();
+            let bundle = port.request("/v1/bundles", &header, &ballot);
+            let answer = nodes.runtime.block_on(port.ask(Ipv4Addr::LOCALHOST, &bundle));
+            assert_eq!(answer.unwrap().status, 200);
+            nodes.keep(nodes.runtime.block_on(nodes.client.submit(ballot, ServerId(1))));
+        }
+        now_ms = nodes.until_status(WITNESS, |status| status.now_ms >= now_ms + 500).now_ms;
+    }
+    let sealed = nodes.until_status(WITNESS, |status| status.stage > Stage::Intake);
+    assert!(sealed.now_ms >= times.cutoff_ms + 2000, "{}", sealed.now_ms - times.cutoff_ms);
+    nodes.finish(0);
 }
 
 #[test]
