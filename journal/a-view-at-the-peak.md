@@ -55,6 +55,9 @@ Nine servers of 8 cores and two witnesses of 2, 40 ms apart, with release builds
 The run at 50,000 was stopped before its judge had the clients' own times. Those at 80,000 were sealed 34,108 and 20,287 short. In the second, which was judged, all of those were still in the queue of one player that ran 15 s late.
 
 So c fell from 21 µs to 13. At the ceiling the servers are still 57% idle, and the witnesses 85% busy. A quorum waits for its slowest member, and some servers lose a third or more to their hosts.
+That is a quarter of the limit. What stands in the way is the 13 µs, and the 4 MiB that a view can carry.
+
+**Step 3 has not been timed.** By those metrics it should take a full view from 184 ms to about 135, and the ceiling to about 70,000. Nor were steps 1 and 2 timed apart, or their changes one by one: no quiet machine was free.
 
 ## Not built
 
@@ -67,4 +70,4 @@ So c fell from 21 µs to 13. At the ceiling the servers are still 57% idle, and 
 | Trusting the pool that a ballot is still admissible | Counted: 0.7 µs. Validity would then rest on the pool, which does not track randomness |
 | Sending the leader's newest ballots whole | For the busiest server that is 125 kB to each of ten peers, and a check of each at every voter, all within the view |
 
-**A false start.** Our first timing of step 1 showed views a third longer. The host was compiling at a load of 80, and the nodes waited for memory and for cores. Only a quiet machine could tell.
+**A false start.** Our first timing of step 1 showed views a third longer. The host was compiling at a load of 80, and the nodes waited for memory and for cores. We gave up timing there.
