@@ -63,6 +63,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [where-the-time-goes](where-the-time-goes.md): the main job beside its limit, phase by phase, and what gives way under more load
 - [handing-over-seats](handing-over-seats.md): a server that falls behind gives work away; smaller batches, shares made ahead, and why late binding lost
 - [hints](hints.md): one store for square roots, which serves early decoding, small caches and fast links
+- [where-a-servers-cycles-go](where-a-servers-cycles-go.md): the roofline, jobs that start before the sync, reused memory; and why the CPU is still not halved
 - [holding-back-less](holding-back-less.md): why the early seal still holds back a sixteenth, and comes once
 - [hundreds-of-tracks](hundreds-of-tracks.md): scheduling all constituencies' batches as one set, and the polls that cost twenty times the mix
 - [following-the-bottleneck](following-the-bottleneck.md): wider tables, shuffling in advance and thin links, at full size

@@ -60,7 +60,7 @@ The second verifier was written from the specification alone, and passed every v
 
 The argument was merged switched off, to wait for that verifier. But the default of a bare key had changed, and five forgeries and one honest record of the corpus take such a key. They failed until the switch. We had run the corpus only with it on.
 
-## What is left
+## The old prover is deleted
 
-The old prover is compiled only with the feature `lab`. The corpus uses it to play rounds of versions 3 and 4, and two tests to make old proofs. To delete it, store those records as fixtures.
-`bayer_groth/prover.rs`, `diagonals.rs` and `Backend::combine_both_signs` then go.
+The twelve records of the corpus that needed it are in `vectors/old-versions`, and two tests read stored proofs. Storing only the proofs would have taken 200 KB in place of 9 MB.
+But any change to the test's parties would then have broken those records, with no prover to mend them. No new case of version 3 or 4 can now go past its first shuffle.

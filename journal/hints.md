@@ -1,6 +1,6 @@
 # Hints: one store for the square roots
 
-2027-01-10. In force. **Its gain is by count, and [the one small comparison](why-servers-idle.md#what-was-changed) showed none.**
+2027-01-10. In force, with [a stricter rule for asking](where-a-servers-cycles-go.md#hints-on-links-have-still-shown-no-gain). **Its gain is by count, and [the one small comparison](why-servers-idle.md#what-was-changed) showed none.**
 
 **The problem.** Square roots are 16% of the servers' CPU after the cutoff, and 29% of the auditor's. Three wishes looked like three features: decode phase two's input before the cutoff, send roots with a blob,
 and stop decoding a layer twice. The third was news. The cache of roots has 85 MB on a server of 1 GiB, where one step's layers take 270 MB, and 224 MB in an auditor, where they take 614 MB. So by count
