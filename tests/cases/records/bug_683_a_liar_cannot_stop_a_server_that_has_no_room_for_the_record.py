@@ -1,4 +1,4 @@
-"""Server 6 has room for the board and the outputs, and not for the record. It is in no committee of the one batch.
+"""Server 7 has room for the board and the outputs, and not for the record. It is the last to be asked to shuffle or check the one batch.
 Server 8 says that a blob of the record is lost. With `--control` it is honest."""
 
 import re
@@ -7,7 +7,7 @@ from rig import CONTROL, promise, until, within
 from rig.strangers import wait_until
 from rig.stress import Federation
 
-SMALL, LIAR, ROOM = 6, 8, 200 << 10
+SMALL, LIAR, ROOM = 7, 8, 200 << 10
 
 nodes = Federation("-n 12000 --window-s 5 --comment-bytes 0 --tidy", opens_in=15)
 # On a fast machine the round would finish before the liar speaks. With so few verified copies, it stays on the board.
