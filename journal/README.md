@@ -77,6 +77,8 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [the-door](the-door.md): accounts for addresses, shedding before the handshake, and why a reset is not cheap
 - [the-end-of-a-backlog](the-end-of-a-backlog.md): why nine handshakes in ten carried nothing after an overload
 - [one-connection-a-member](one-connection-a-member.md): a page that asks only at the review, T + 1 signatures from one server, a hedge on silence, and why resets and not pauses fed an overload
+- [assurances-with-a-nonce](assurances-with-a-nonce.md): how one server proves what T + 1 found after the page asked, with no clock; and a receipt that hid a correction
+- [where-a-members-wait-goes](where-a-members-wait-goes.md): a hall in debt at the opening, the floor of four round trips, and what keeps the ports from their targets
 - [overload](overload.md): why intake collapsed past its capacity, which was not the board
 - [inputs-on-disk](inputs-on-disk.md): plain files with checksums in memory against redb, a replay in place of a checkpoint, and what 100 million ballots need
 - [one-memory-budget](one-memory-budget.md): a node in 1 GiB: shares for its caches, downloads that spill, and more batches for large rolls
