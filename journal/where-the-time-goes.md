@@ -77,3 +77,49 @@ The same build, and one run each.
 
 **Eleven nodes and the lab on one crowded core** lost 15,000 to 18,000 of 30,000 timely ballots, in three runs of three, and the lab called each void. It sent its requests up to 9 s late, and took 20 s to read some answers.
 No server logged a backlog or turned a ballot away, so we take them to have waited in the lab. On two cores the same workload lost none. One loss of 15 on four crowded cores was probably the same, but its logs were not kept.
+
+## After each big change
+
+The same workload and seed, one run each, on other machines of the same kind.
+
+| | result; verdict, s | servers' CPU, s | computing; kernel; host, % | idle in a job; for disk and downloads; for others, % | made twice | a receipt, typical; slowest 1%, ms |
+|---|---|---|---|---|---|---|
+| before | 25.3; 31.6 | 1,035 | 48; 16; 6 | 13; 12; 5 | 0 | 214; 365 |
+| [fewer copies and waits in a job](where-a-servers-cycles-go.md), and [the auditor](an-auditor-that-keeps-up.md) | 24.2; 26.0 | 1,079 | 54; 15; 6 | 12; 7; 6 | **20 of 216** | 211; 449 |
+| [seats handed over, 36 batches, shares ahead](handing-over-seats.md), and [a quicker board](a-view-at-the-peak.md) | **22.7; 24.7** | 1,009 | 53; 15; 6 | 15; 8; 3 | 0 | 195; 306 |
+
+The second row found a bug. One server had lost half its time during the early work, so others stood in for it on every seat after the seal, while it made those shuffles too.
+
+| the third row, by phase | began | half | 90% | last | the last server's % lost to its host; the mean |
+|---|---|---|---|---|---|
+| phase one, of the late batches | 0.1 | 4.1 | 4.3 | 4.4 | 18; 8 |
+| the answers' phase two | 3.0 | 9.2 | 9.5 | 9.7 | 23; 10 |
+| their decryption | 7.5 | 13.3 | 13.4 | 13.5 | 1; 7 |
+| the comments' phase two | 4.6 | 17.7 | 18.0 | 18.1 | 3; 7 |
+| their decryption | 14.9 | 22.4 | 22.6 | 22.6 | 1; 3 |
+| the auditor | | | | 24.7 | 2 |
+
+The last server of the last phase was the quickest one. It had been handed seven batches to combine, where the mean was four.
+
+| intake on those machines, one run each | before | after [the board's changes](a-view-at-the-peak.md) |
+|---|---|---|
+| 50,000 a second for a minute | p99 39 s; the cutoff moved by 25 s | All were counted on time, 99.4% within 0.8 s by the servers' own histograms. We stopped the judge too soon, so there is no client's figure |
+| 20,000 a second, syncs of 10 ms, and three servers stopped for 10 ms of every 20 | not run | 365 ms typically, 574 at p99, and 1,121 at worst |
+| 80,000 a second for 40 s | not run | 50,000 a second were counted throughout. [Ballots that waited at a slow sender were lost](bug-1120-a-senders-own-backlog.md) |
+
+## What stands in the way
+
+**24.7 s is 2.6 times the limit,** so the aim of twice is missed.
+
+| | seconds | the measurement |
+|---|---|---|
+| the limit | 9.4 | |
+| code that is not at the multipliers' rate: buckets, digits, copies, and kernels that wait for memory | 4.6 | The servers use 1,009 s, or 14 s of all their cores. One undisturbed thread adds up to 600 s |
+| hosts and tunnels, outside the nodes' processes | 2.7 | 6% stolen, and 6% in other processes |
+| a core that stays idle while jobs run | 3.4 | 15%. It is one core of eight even with five jobs, so a lock or the kernel's placing of threads. We did not find which |
+| the first 3 s and the last 2.5 s, where steps follow each other | 2.5 | 11% idle for downloads, the disk and other servers |
+| the auditor | 2.0 | It needs 120 s of its eight cores |
+
+Half the CPU needs fewer products. The ways that we know are those that were declined: doubled points, masks made ahead, and the relayed proof.
+
+**A mistake.** Our first loop to time the multipliers kept its sums in memory, and so gave a third of their rate. Twice we stopped a judge before its verdict, and had to play a round again or do without.
