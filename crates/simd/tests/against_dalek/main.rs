@@ -121,6 +121,26 @@ fn a_long_sum_fills_every_bucket() {
     compare::secret_sums(&terms[..1000], 251, 1);
 }
 
+/// The longest weight and the number of terms decide the digits, and how the last passes are cut into slices.
+#[test]
+fn sums_agree_for_weights_of_every_length_even_if_they_are_lopsided() {
+    let points = multiples(1100);
+    for bits in 1..=252_usize {
+        let ones = (BigUint::from(1_u8) << bits) - 1_u8;
+        let cut = |it: Scalar| BigUint::from_bytes_le(it.as_bytes()) & &ones;
+        let scalar = |number: &BigUint| Scalar::from_bytes_mod_order(word(number));
+        let squares = std::iter::successors(Some(-Scalar::from(3_u8)), |it| Some(it * it));
+        let len = [1, 9, 65, 300, 1100][bits % 5];
+        let random = Vec::from_iter(squares.skip(8).take(len).map(|it| scalar(&cut(it))));
+        let mut lone = vec![Scalar::ZERO; len];
+        lone[len / 2] = scalar(&ones);
+        let two_sizes = (0..len).map(|at| if at % 3 == 0 { scalar(&ones) } else { Scalar::ONE });
+        for weights in [random, lone, two_sizes.collect(), vec![scalar(&ones); len]] {
+            compare::sum(&Vec::from_iter(weights.into_iter().zip(points.iter().copied())), 256);
+        }
+    }
+}
+
 #[test]
 fn a_combination_that_needs_several_inversions_agrees() {
     compare::combine(&[1_u8, 8, 64].map(Scalar::from), &multiples(3 * 1100));
