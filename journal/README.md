@@ -242,6 +242,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [the-package-of-0-5-0](the-package-of-0-5-0.md): the package of 0.5.0
 - [checking-0-5-0](checking-0-5-0.md): checking the promises of 0.5.0
 - [testing-the-last-fixes](testing-the-last-fixes.md): what testers found in the third fixes' code, and in the last fixes
+- [reading-the-chain-and-work-ahead](reading-the-chain-and-work-ahead.md): a second reading of pledges, handovers and early starts, and bugs 1130 and 1131
 - [testing-changes-of-bodies](testing-changes-of-bodies.md): independent tests of a change of bodies with no board, and of the upgrade from 0.5.0
 - [testing-a-general-meeting](testing-a-general-meeting.md): weights, electorates, the chair's close, proxies and messages, from the guide alone
 - [testing-the-mends-of-a-general-meeting](testing-the-mends-of-a-general-meeting.md): those mends, the page on a large roll under liars, and bugs 1150 to 1152
