@@ -105,6 +105,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [a-heap-for-each-thread](a-heap-for-each-thread.md): a series' memory grew in glibc's 200 heaps
 - [a-long-roll-on-a-node](a-long-roll-on-a-node.md): a start that does not read the roll, and peers that send it in turn
 - [no-bundles](no-bundles.md): why small tracks share no statement in the record, and what a small track costs
+- [hundreds-of-constituencies](hundreds-of-constituencies.md): the auditor had too few blobs in flight, and the rest of the profile is flat
 - [a-chain-of-named-outputs](a-chain-of-named-outputs.md): a meeting's timeline, and the checked model of a design that was not built
 - [a-chain-of-pledges](a-chain-of-pledges.md): a meeting's steps overlap, with one new statement and no second shuffle
 - [a-meetings-timeline](a-meetings-timeline.md): a meeting's wait was four proofs on two threads each, one after another; and why a series' first receipts are slow
