@@ -9,7 +9,7 @@ The code was read against [the specification](../docs/spec.md) before any author
 | | what | how it was found | state |
 |---|---|---|---|
 | 1130 | Two accusations left before their blob was on the disk: of an output that does not unpack, and of a share that a combiner finds false. Spec 3.10 forbids that. With three lying accusers and a power cut, the record could name a blob that no honest node holds | reading; `unwritten_blobs.rs` then failed on both | mended, and those tests pass |
-| 1131 | The Python verifier forgot early pledges at the real coin, so it would accept a forged record that the Rust one refuses | reading | mended. It has no test yet: [two forged records](patches/early-pledges-in-the-corpus.patch) compile, but there was no time to run the corpus |
+| 1131 | The Python verifier forgot early pledges at the real coin, so it would accept a forged record that the Rust one refuses | reading | mended. Two forged records in the corpus show it: the old verifier took both, and now both verifiers refuse them |
 | | With 36 batches, early work is kept only if more ballots come before the early seal: from 60% of 2.4 million, where it was 45%, in steps of 5% | the model in `bench/early_anonymity.py`, with two fifths known | open. It costs time after a very large closing surge, and no anonymity |
 
 ## Examined

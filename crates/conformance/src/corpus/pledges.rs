@@ -69,5 +69,21 @@ pub(super) fn forged() -> Vec<Case> {
             Plan { servers: 7, tolerate: 3, witnesses: 4, ..Plan::SMALL },
         ),
     ];
-    cases.into_iter().map(|case| case.by(5)).collect()
+    cases.into_iter().map(|case| case.by(5)).chain(forged_in_early_work()).collect()
+}
+
+/// A pledge for an early batch still binds after the real coin.
+fn forged_in_early_work() -> [Case; 2] {
+    let entry = after("entry", Play::new(Plan::EARLY).open().seal_early().open_early_coin());
+    let cases = [
+        entry("early-pledge-repeated-after-the-coin", "said before", &|p| {
+            p.say(2, of_nothing(0, 1)).start_mixing().say(3, of_nothing(0, 1))
+        }),
+        entry("early-pledge-broken-after-the-coin", "pledged to another input", &|p| {
+            p.say(3, of_nothing(0, 1)).start_mixing();
+            p.accept(&p.shuffle(0, 0, 0));
+            p.accept(&p.shuffle(0, 1, 3))
+        }),
+    ];
+    cases.map(|case| case.by(3))
 }
