@@ -1,6 +1,6 @@
 # Checking the chain, the handovers, the board's syncs and a node's life
 
-2027-01-10. A record of a test, which decides nothing. It follows [checking-the-faster-version-5](checking-the-faster-version-5.md).
+2027-01-10. In force. It follows [checking-the-faster-version-5](checking-the-faster-version-5.md).
 
 A model that wrote none of the product recorded what clients sent and got back while nodes failed, and held that against [the promises](../docs/promise-list.md) and the brief.
 The outside check judged 181 rounds of eleven nodes, with 115,300 receipts and 6,125 faults, of which 2,401 were true power cuts. The lab played 28 more, which `browsers.py` judged again.
