@@ -1,6 +1,6 @@
 # A second reading of the chain, the handovers and the work ahead
 
-2027-01-10. A record of a test, by a reader who wrote none of the code. It decides nothing.
+2027-01-10. In force. A record of a test, by a reader who wrote none of the code. It decides nothing.
 
 The code was read against [the specification](../docs/spec.md) before any author's entry. The host was overloaded throughout, so no time here is a figure.
 
