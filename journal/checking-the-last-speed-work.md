@@ -3,7 +3,7 @@
 2027-01-10. In force. It follows [checking-the-faster-version-5](checking-the-faster-version-5.md).
 
 A model that wrote none of the product recorded what clients sent and got back while nodes failed, and held that against [the promises](../docs/promise-list.md) and the brief.
-The outside check judged 181 rounds of eleven nodes, with 115,300 receipts and 6,125 faults, of which 2,401 were true power cuts. The lab played 28 more, which `browsers.py` judged again.
+The outside check judged 213 rounds of eleven nodes, with 136,242 receipts and 6,954 faults, of which 2,401 were true power cuts. The lab played 30 more, which `browsers.py` judged again.
 [The patch](../bench/results/outside-check-version-5.patch) has both, and the rig for power cuts.
 
 **No ballot with a receipt was lost, no result was wrong, and no honest server shuffled twice or was blamed.** Ballots with no receipt were lost in three plays, each at a limit that [the known issues](../docs/known-issues.md#when-a-ballot-can-be-lost) now state.
@@ -17,7 +17,7 @@ The plays shared six cores, on a host with a load of 40 to 700, so no time here 
 | C | pledges, two syncs a view, ballots named in nine bytes, and assurances with a nonce | 720001, 720002 |
 | D | handovers, shares made ahead, bugs 922 and 1092 to 1094, and the repair of rounds of 0.3.0 | 730001 |
 | E | the mends of a general meeting | 740001, 740002 |
-| F | building ahead, the auditor's changes, and bugs 1120, 1130, 1131, 1151 and 1152. It is a release build | 750001 |
+| F | building ahead, the auditor's changes, and bugs 1120, 1130, 1131, 1151 and 1152. It is a release build, and the nodes did not change after it | 750001, 760001 |
 
 ## What failed
 
@@ -46,6 +46,7 @@ Four plays never began, since the check wrote too long a comment or an address w
 | D | `stutter-liars`, `liars-in-the-dark`, `at-the-close`, `each-phase`, `blackouts`, `rollback`, `remix`, `rejoin-after-seal`, `four-restored`, `litter`, `full-disks`, `chaos` |
 | E | 19 plays of `within`, `beyond`, `register`, `remixes`, `life` and `presence`, and `baited` and `full-disks` with blobs of over 1 MiB. With power cuts: `mix-flicker` twice with such blobs, `flicker`, `errors`, `intake-blackouts` |
 | F | `at-the-close`, `each-phase`, `liars`, `baited-in-the-dark`, `feigned-backlog`. With power cuts: `flicker`, `dark-phases`, `liars-in-the-dark` |
+| F, with 760001 | 21 plays of `within`, eight of `beyond` and two of `remixes`, which were all that ended. `keygen`, `strict-waits` and `clocks-in-embargo` were stopped unfinished, to make room for CI |
 
 No node lost its vote log or found it bad. After the power cuts, servers had the blob in each of 5,426 cases in which they had signed for one.
 
@@ -59,9 +60,9 @@ The lab's plays were all exact, and lost no timely ballot but as above:
 | D | 110,000, with an early seal and an embargo | restores, a blackout and a liar while shares were held |
 | D | 40,000 in 12 s; 24,000 | three liars with four paused; slow disks; liars, losses and blackouts in the mix |
 | E | 400 browsers | an outage of 27 s and then a restart of a moment (bug 922), also with liars; a third of the members cut off, with a blackout or liars |
-| F | 24,000; 40,000; 2,600; 3,000 | a backlog that drains across the cutoff, with equivocating leaders; liars in intake, in a chain, in 40 constituencies and in the mix |
+| F | 2,600 to 70,000 | a backlog that drains across the cutoff, with equivocating leaders; liars in intake, in a chain, in 40 constituencies and in the mix; restores in the mix; three lost after an early seal |
 
-**Not explained:** with the three who shirk, receipts took 3.2 s at the median, where the other play of that size had 0.28 s at p99. Five other tests shared its cores then. The lab's plays are not judged on P8, and some with three faults had 1.2 to 1.4 s.
+**Not explained:** with the three who shirk, receipts took 3.2 s at the median, where the other play of that size had 0.28 s at p99. Five other tests shared its cores then. The lab's plays are not judged on P8, and some with three faults had 1.2 to 1.7 s.
 
 ## Tried by hand, from the guides
 
@@ -76,7 +77,7 @@ The lab's plays were all exact, and lost no timely ballot but as above:
 | A chair's close: three nodes lag, three are dead, or all are down across the opening or the close | E | Every ballot is counted, and no node says that it opens late |
 | 39 or 4 of 40 delegates get new codes; a college is left out; `--out` and later changes | E | The first aborts and the second counts; refused; void letters leave |
 
-**Not tried:** the groups `use`, `long` and most of `limits`; most of `within`, `beyond` and `register` on F; handovers on F, in a remix, or before the second verifier; floods; delay between nodes; Firefox; the memory limits with the new allocator, which we only read;
+**Not tried:** the groups `use`, `long` and most of `limits`; on F, four plays of `within`, half of `beyond`, `load`, `life`, and `register` but for `declined`; handovers on F, in a remix, or before the second verifier; floods; delay between nodes; Firefox; the memory limits with the new allocator, which we only read;
 the metrics' names; bugs 1065 to 1067, 1151 and 1152; bug 1120 with the real library; a server that falls silent after the review; proxies, weights in the report, and two issuers with `--out`.
 
 ## What changed in the check's rules
@@ -102,8 +103,8 @@ The third loose check, and a late opening as a cause of an extension, had been d
 | the limit in `download::sources`, the padding in `audit::served`, `test_edges` | Each follows a block's growth to 4 MiB. A node may now pad twice as much unnoticed |
 | `--patience 5`, `INVALID_ON_A_REGISTER`, `fill()`, cases 639 and 806 | No assertion changed, and every record of the corpus is still judged |
 | the rewritten mutations of `core` and `board` | Each breaks the rule that it names. Nine were run, and **`extends-without-cause` was missed.** `servers_that_have_enough_words_consent_to_nothing_however_late_the_seal_is` now catches it |
-| `assurances.rs`, `presuming.test.ts`, `slow_disks.rs`, the hints' limits, cases 685 and 922, `order_of_work.rs`, `speeds.rs` | As strict, or stricter |
+| `assurances.rs`, `presuming.test.ts`, `slow_disks.rs`, the hints' limits, cases 685, 757 and 922, the guides' `interruptions.rs`, `order_of_work.rs`, `speeds.rs` | As strict, or stricter |
 | the simulation's `lies.rs` and `remix.rs` | Their assertions stand, but they play less: a liar who is 2 s late now misses the whole mix, and a lone batch loses a blob only at its first step |
 
 Case 683 failed in CI, and in its control too: the first stand-ins now check a lone batch, so its server had work. We gave the small disk to the last stand-in. That change has had no second reader.
-We did not read the changes to `simd/digits.rs`, the guides' `interruptions.rs`, case 757, or the stored corpus of old versions.
+We did not read the changes to `simd/digits.rs`, the mutation `vouches-unheld`, `unwritten_blobs.rs`, or the stored corpus of old versions.
