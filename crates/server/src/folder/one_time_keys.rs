@@ -90,12 +90,23 @@ impl Folder {
         // An earlier call may have made a key, and then failed to sync its name.
         let keys = self.keys_dir();
         unless_missing(File::open(&keys).and_then(|keys| keys.sync_all())).at(&keys)?;
-        (fresh..FRESH_KEYS)
-            .try_for_each(|_| self.add_key(&random_seed(), now_ms + KEY_LIFE_MS).map(drop))
+        (fresh..FRESH_KEYS).try_for_each(|_| {
+            self.write_one_time_key(&random_seed(), now_ms + KEY_LIFE_MS).map(drop)
+        })
     }
 
     /// Adds the key whose secret is `seed`. Outside rehearsals, that must be fresh randomness.
     pub fn add_key(&self, seed: &[u8; 32], expires_ms: u64) -> Result<OneTimeKey, FolderError> {
+        // A running node that renews its keys would destroy the half-written file.
+        let _lock = self.lock_rounds()?;
+        self.write_one_time_key(seed, expires_ms)
+    }
+
+    fn write_one_time_key(
+        &self,
+        seed: &[u8; 32],
+        expires_ms: u64,
+    ) -> Result<OneTimeKey, FolderError> {
         let signer = SigningKey::from_seed(&*self.key_seed()?);
         let key = OneTimeKey::new(box_key(seed), expires_ms, &signer);
         create_private_dir(&self.keys_dir())?;

@@ -334,3 +334,20 @@ fn a_latecomer_can_join_a_round_that_opens_after_eight_unapproved_corrections() 
         "bug 116: corrections that nobody approved have cost a latecomer its secret"
     );
 }
+
+#[test]
+fn a_key_that_is_added_while_the_node_renews_its_keys_is_not_destroyed() {
+    let bodies = Bodies::new();
+    let (folder, now_ms) = (&bodies.folders[0], bodies.now_ms);
+    std::thread::scope(|scope| {
+        let adding = scope.spawn(|| {
+            for seed in 0..40 {
+                folder.add_key(&[seed; 32], now_ms + KEY_LIFE_MS).unwrap();
+            }
+        });
+        while !adding.is_finished() {
+            folder.renew_keys(now_ms).unwrap();
+            std::thread::sleep(std::time::Duration::from_millis(1));
+        }
+    });
+}
