@@ -894,7 +894,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [922](bug-922-a-short-restart.md), fixed: a short restart after the close earned the longest calm
 - [920](bug-920-roles-by-title.md), fixed: a refusal's example reversed the motion
 - [933](bug-933-void-codes-in-a-folder.md): a folder from `--out` kept a void code
-- [1120](bug-1120-a-senders-own-backlog.md), fixed: ballots that waited at their sender missed the cutoff
+- [1120](bug-1120-a-senders-own-backlog.md), partly fixed: ballots that waited at their sender missed the cutoff
 - [883](bug-883-a-footer-among-cells-that-differ.md), fixed: a page's footer revokes member 1, if the list's other cells all differ
 - [888](bug-888-a-mailing-to-a-later-namesake.md), fixed: a mailing sends the code of a later namesake's slot
 - [889](bug-889-a-roll-that-went-elsewhere.md), fixed: a restored node waited for a roll that had gone to another register

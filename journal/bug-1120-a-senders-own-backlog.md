@@ -1,6 +1,6 @@
 # Bug 1120: ballots that waited at their sender missed the cutoff
 
-2027-01-10. In force. Fixed.
+2027-01-10. In force. Fixed for a sender that goes on sending.
 
 **How it showed.** Eight machines offered 80,000 ballots a second for 40 s to servers that count 50,000. The servers extended the cutoff, as they should, and sealed once they had been well for a period.
 In two runs of two, ballots were left out: 34,108 and 20,287 of 3.2 million. We had stopped the first run's judge too soon, and took it for a late player, whose ballots are not owed a place. The second had a verdict: promise 7 was broken.
@@ -20,4 +20,8 @@ Only listed addresses may send bundles, and they could already make a server bus
 
 **Tests.** `a_client_tells_the_servers_of_a_backlog_only_while_it_has_one`, and `a_listed_sender_who_has_a_backlog_after_the_close_puts_the_seal_off` on real nodes.
 
+With the fix, the same offer on slower machines moved the cutoff by 125 s, and the seal had all 3.2 million. We stopped that judge too before its verdict.
+
 **Left.** A sender that no server lists, and a queue in the caller's own code, are still unseen.
+[A tester](checking-the-last-speed-work.md) showed a third gap: a sender that brings no new ballot for half a closing period loses the rest of its queue, 18 and 27 ballots in two plays.
+A longer wait would only move that edge, and delay the seal after every backlog. We have not built one, and no test in CI shows this gap.

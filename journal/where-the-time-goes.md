@@ -122,4 +122,4 @@ The last server of the last phase was the quickest one. It had been handed seven
 
 Half the CPU needs fewer products. The ways that we know are those that were declined: doubled points, masks made ahead, and the relayed proof.
 
-**A mistake.** Our first loop to time the multipliers kept its sums in memory, and so gave a third of their rate. Twice we stopped a judge before its verdict, and had to play a round again or do without.
+**A mistake.** Our first loop to time the multipliers kept its sums in memory, and so gave a third of their rate. Three times we stopped a judge before its verdict, and had to play a round again or do without.
