@@ -107,9 +107,31 @@ The last server of the last phase was the quickest one. It had been handed seven
 | 20,000 a second, syncs of 10 ms, and three servers stopped for 10 ms of every 20 | not run | 365 ms typically, 574 at p99, and 1,121 at worst |
 | 80,000 a second for 40 s | not run | 40,000 to 50,000 a second were counted while the queues lasted. [Ballots that waited at a slow sender were lost](bug-1120-a-senders-own-backlog.md) |
 
+## In turn with 0.5.0
+
+The tree with all of those changes, and release 0.5.0, took turns on the same machines. **These were Zen 4, and about two thirds as fast** as those above.
+Their multipliers gave 22 billion 512-bit products a second on eight cores, so their limit is about 12 s.
+
+| seed | build | result; verdict, s | servers' CPU, s | busy | the auditor's CPU in all, s | a receipt: typical; p99; worst, s | % lost to their hosts: in the window; in the mix |
+|---|---|---|---|---|---|---|---|
+| 82001 | now | 34.6; **35.5** | 1,716 | 68% | 413 | 0.25; 0.43; 0.63 | 6 to 30; 1 to 23 |
+| 82001 | 0.5.0 | 47.9; 62.4 | 2,296 | | 618 | 2.0; 19.4; 64 | 2 to 14; 1 to 7 |
+| 82002 | now | 32.5; **33.4** | 1,674 | 71% | 393 | 0.22; 0.46; 0.66 | 2 to 25; 2 to 11 |
+| 82002 | 0.5.0 | 68.8; we stopped its judge too soon | | | | | 2 to 63; 0 to 54 |
+| 82003 | now | 38.9; **42.5** | 1,793 | 63% | 492 | 0.25; **0.62**; 1.38 | 4 to 59; 1 to 52 |
+| 82003 | 0.5.0 | 69.0; 70.5 | 2,727 | | not kept | 0.90; 28.9; 74 | 6 to 40; 2 to 37 |
+
+- **The verdict comes 1.76 and 1.66 times as soon, where 3 was asked.** The servers use 75 and 66% of the CPU, where half was asked. The second pair's 2.1 for the result owes much to the hosts.
+- **Receipts miss their 0.6 s in the worst run, by 15 ms.** Both judged rounds of 0.5.0 ended with exit code 4, since 2 and 16 requests had no answer in a minute.
+- In the three new rounds every output was exact, and no timely ballot was lost. The cores computed for 56 to 65% of the time, and were idle for 16 to 18%.
+- **Three neighbours paused for good at 11 s,** on other machines of that kind: 48.5 and 49.8 s, with three shuffles made twice. That is 1.4 times the middle clean round, where 1.35 was asked. The six others were all at work.
+- At 80,000 a second those machines counted 33,000. **So building the next block ahead has no measured gain:** no run without it had such machines.
+
+The machines took 293 core-hours in all.
+
 ## What stands in the way
 
-**24.7 s is 2.6 times the limit,** so the aim of twice is missed.
+On the quicker machines, **24.7 s is 2.6 times the limit,** and on the slower ones 35.5 s is three times. So the aim of twice is missed.
 
 | | seconds | the measurement |
 |---|---|---|
@@ -122,4 +144,4 @@ The last server of the last phase was the quickest one. It had been handed seven
 
 Half the CPU needs fewer products. The ways that we know are those that were declined: doubled points, masks made ahead, and the relayed proof.
 
-**A mistake.** Our first loop to time the multipliers kept its sums in memory, and so gave a third of their rate. Three times we stopped a judge before its verdict, and had to play a round again or do without.
+**A mistake.** Our first loop to time the multipliers kept its sums in memory, and so gave a third of their rate. Four times we stopped a judge before its verdict, and had to play a round again or do without.
