@@ -301,604 +301,604 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 
 Those that are open are also in [the known issues](../docs/known-issues.md).
 
-- [01](bug-01-declined-correction.md), fixed: after a declined correction, the issuer revokes another member
-- [02](bug-02-reissue-loses-codes.md), fixed: `reissue` voids codes before it has kept the new ones
-- [03](bug-03-the-answers-for-the-whole.md), fixed: the answers' record passed for the whole one
-- [04](bug-04-a-live-round-deleted.md), fixed: a node deleted a live round with its secret, and refused its backup
-- [05](bug-05-the-good-backup.md), fixed: `backup` and `approve` overwrote the only good backup
-- [06](bug-06-restarts-in-the-drain.md), fixed: two restarts in the drain let three liars seal out an accepted ballot
-- [07](bug-07-checker-least-points.md), fixed: a false ballot page passed the checker, and spoiled the votes that it disliked
-- [08](bug-08-a-number-for-a-text.md), fixed: `submit --answer 2` cast another option
-- [09](bug-09-the-earlier-answers.md), fixed: `submit` cast earlier answers in place of new ones
-- [10](bug-10-second-tab.md), fixed: a second tab turned green for the first tab's answers
-- [11](bug-11-a-stray-quote.md), fixed: a stray quote dropped members
-- [12](bug-12-retire-picks-a-round.md), fixed: `retire --remove` deleted another round
-- [13](bug-13-the-record-is-never-synced.md), fixed: `finish` synced nothing of the record
-- [14](bug-14-reference-rule.md), fixed: a ranked election seated another candidate than the specified rule
-- [15](bug-15-false-refutation.md), fixed: every honest node called a right record wrong
-- [16](bug-16-resumed-for-the-answers.md), fixed: a download that went on with `--answers` was called wrong
-- [17](bug-17-extend-believes-witnesses.md), fixed: `extend` called one signature certain
-- [18](bug-18-one-liar-speaks-for-the-round.md), fixed: one liar spoke for the round in `status` and `abort`
-- [19](bug-19-carried-online.md), fixed: the pages said "Carried" of a motion that the meeting defeated
-- [20](bug-20-local-crowds-and-aborts.md), fixed: the public page overstated anonymity, and the CSV files and the audit left out aborted local questions
-- [21](bug-21-page-beliefs.md), fixed: the ballot page told a wrong time left, "not confirmed" of a counted ballot, and "has not opened" during the vote
-- [22](bug-22-audit-offer-and-tar.md), fixed: the audit page said that there was nothing to check, and passed a tar that unpacked to a forged result
-- [23](bug-23-twice-corrected.md), fixed: a replaced round opens beside the right one
-- [24](bug-24-second-issuers-list.md), fixed: the second issuer never reads its own list
-- [25](bug-25-liars-take-turns.md), fixed: three liars held up the mix for ever
-- [26](bug-26-compressed-answer.md), partly fixed: one liar kept a member in Chromium from voting
-- [27](bug-27-overload-at-the-cutoff.md), fixed while the allowance lasts: overload at the cutoff loses timely ballots
-- [28](bug-28-a-held-seal.md), fixed: with `auto_extend`, the seal waits over a minute for dead servers
-- [29](bug-29-a-clock-put-back.md), fixed: a clock that is put back takes its node off the board for as long as the step
-- [30](bug-30-blocks-that-are-not-final.md), fixed: liars who let no block become final keep an absent node from ever catching up
-- [31](bug-31-one-bad-address.md), fixed: one body's address stops every round
-- [32](bug-32-a-strict-round-without-keys.md), fixed: a strict round can neither decrypt nor abort
-- [33](bug-33-waiting-for-ever.md), fixed: a follower waited for ever
-- [34](bug-34-rankings-in-memory.md), fixed: a ranked question outgrew a node's memory
-- [35](bug-35-the-auditors-memory.md), fixed: the auditor needed more than 1 GiB
-- [36](bug-36-revocations-fill-memory.md), fixed: one issuer's revocations fill every node's memory
-- [37](bug-37-a-long-absence.md), fixed: a node that was cut off for days runs out of memory when its link returns
-- [38](bug-38-a-timeout-for-each-small-batch.md), fixed: one liar held up a round with many constituencies
-- [39](bug-39-junk-fills-disks.md), fixed: liars filled honest disks with junk
-- [40](bug-40-remixes-in-turn.md), fixed in part: remixes come a few at a time
-- [41](bug-41-the-board-port.md), fixed: a stranger keeps the board's links down
-- [42](bug-42-page-crashes.md), fixed: the ballot page crashed on one liar's status, and in the language `zh-yue`
-- [43](bug-43-hidden-tab.md), fixed: a page in a background tab tried one server a minute
-- [44](bug-44-slow-phones.md), fixed: slow phones never got the result, and the public page offered a record too early
-- [45](bug-45-slow-links.md), fixed: `finish` and `propose` failed on a slow link
-- [46](bug-46-half-failures.md), fixed: receipts are slow when three nodes half fail
-- [47](bug-47-ready-while-behind.md), fixed: a node says "ready" while it is behind, and restored nodes wait in silence
-- [48](bug-48-a-round-that-cannot-end.md), fixed: a round that could not end did not say so
-- [49](bug-49-pool-reads-a-lone-voter.md), fixed: a pool gave away the lone voter of a short constituency
-- [50](bug-50-answers-on-disk.md), fixed: answers and links stayed on the device's disk after casting
-- [51](bug-51-strangers-hide-the-record.md), fixed: strangers kept everyone from the record
-- [52](bug-52-a-secret-that-stays.md), fixed: a round's secret outlived its time
-- [53](bug-53-the-organiser-arranges-the-lot.md), fixed: the organiser can arrange who wins a tie
-- [54](bug-54-a-stranger-fills-the-node.md), fixed: a stranger filled the uplink and the kernel's memory
-- [55](bug-55-floods-from-shared-addresses.md), fixed while the allowance lasts: a flood from addresses that members share costs ballots
-- [56](bug-56-forged-time.md), fixed: forged time seals the board early, and no node warns
-- [57](bug-57-the-tolerance-is-not-shown.md), fixed: bodies approved a tolerance that they were not shown
-- [58](bug-58-link-in-history.md), replaced: an unused link survives "Start afresh" in the browser's history
-- [59](bug-59-liars-delay-relays.md), fixed: liars delay relays, or fill thin links in the drain
-- [60](bug-60-all-but-one-of-a-track.md), open: whoever casts all but one of a track's ballots reads that one
-- [61](bug-61-aborted-record.md), fixed: an aborted round's record could become unverifiable
-- [61](bug-61-already-submitted.md), fixed: `submit` said "already submitted" of a counted ballot
-- [61](bug-61-lost-changes.md), fixed: journals lost before the opening undo confirmed changes to the roll
-- [62](bug-62-failed-syncs.md), fixed: after a failed sync a node signed blocks that its disk lacked
-- [63](bug-63-late-slots-of-another-round.md), fixed: after a correction a moved member votes twice
-- [64](bug-64-correction-undoes-changes.md), fixed: a correction undoes every revocation, paper mark and addition
-- [65](bug-65-confirmed-letters-vanish.md), fixed: `reissue --out` confirms codes whose file a power cut then takes
-- [66](bug-66-two-commands-one-folder.md), fixed: of two commands with one `--out`, the second destroys the first one's letters
-- [67](bug-67-a-list-with-two-votes.md), fixed: a list gave one member two codes
-- [68](bug-68-many-candidates.md), fixed: one ballot for candidate 257 left every ranked election uncounted
-- [69](bug-69-winners-cut-short.md), fixed: outcomes were cut at 500 characters
-- [70](bug-70-namesakes.md), fixed: equal titles sent votes to the wrong place
-- [71](bug-71-replaces-is-ignored.md), fixed: `--replaces` is ignored, and `invite` writes letters for the wrong round
-- [72](bug-72-slips-in-adding.md), fixed: `add` confirms a wrong number, and added or moved members end with no vote
-- [73](bug-73-torn-late-member.md), fixed: a torn write gives a late member another member's vote
-- [74](bug-74-a-space-after-a-name.md), fixed: a constituency's settings were dropped
-- [75](bug-75-copied-totals.md), fixed: last year's totals are counted
-- [76](bug-76-aborts-with-enough-ballots.md), fixed: a round aborted with more ballots than it was said to need
-- [77](bug-77-one-track-for-all.md), fixed: `verify --known` gave one track's figure
-- [78](bug-78-twice-the-paper.md), fixed: two issuers hand out twice `paper_ballots`
-- [79](bug-79-letters.md), fixed: a letter loses its postcode, or gives a cutoff that has passed
-- [80](bug-80-an-older-record.md), fixed: a record of an older version is called wrong
-- [81](bug-81-dead-names.md), fixed: two names that timed out stopped nine healthy servers
-- [82](bug-82-a-slow-resolver.md), fixed: a node whose first resolver was down never joined a board
-- [83](bug-83-an-outage-after-a-hiccup.md), fixed: after a hiccup, `auto_extend` misses an outage of 4 to 10 s
-- [84](bug-84-a-poor-line.md), fixed: a node on a poor line never catches up after a restart
-- [85](bug-85-relays-fill-thin-links.md), fixed: the nodes fill their own links with relays
-- [86](bug-86-torn-letters-secret.md), fixed: a power cut in `invite` leaves an approved round without letters
-- [87](bug-87-the-first-mark.md), fixed: a power cut as a proposal arrived made a sound node count as restored
-- [88](bug-88-a-botched-certificate.md), fixed: a node with a bad certificate did not start
-- [89](bug-89-a-moved-peer.md), fixed: nodes called the wrong body after a new federation
-- [90](bug-90-an-old-identity-backup.md), fixed: a restored node never ran its live round
-- [91](bug-91-a-busy-year.md), fixed: a restored node refused every new round
-- [92](bug-92-a-full-xfs-disk.md), fixed: a round could not be removed from a full XFS disk
-- [93](bug-93-a-dead-round-slows-auditors.md), fixed: a retired round slowed every auditor
-- [94](bug-94-distant-nodes.md), open: receipts are slow when nodes are far apart
-- [95](bug-95-a-command-as-root.md), fixed: one command run as root kept a round from retiring
-- [96](bug-96-a-cache-of-comments.md), fixed: a cache served a removed round's comments
-- [97](bug-97-the-verifiers-own-files.md), fixed: a right record was called wrong on NTFS and other FUSE mounts
-- [98](bug-98-the-key-one-node-at-a-time.md), fixed: `submit` lost a timely ballot while it waited for the key
-- [99](bug-99-fetch-begins-again.md), fixed: `fetch` could not be resumed
-- [100](bug-100-a-folder-with-the-manifest.md), fixed: `verify --follow` said WRONG before any record existed
-- [101](bug-101-a-second-consent.md), fixed: a second `extend` erased the first consent
-- [102](bug-102-a-slow-clock-and-liars.md), fixed: liars and a slow clock together get late ballots counted
-- [103](bug-103-slow-after-a-bad-spell.md), fixed: after a bad minute the board stays slow
-- [104](bug-104-a-forgotten-vote-for-the-seal.md), fixed: `extend` called an extension of a sealed board certain
-- [105](bug-105-an-earlier-time-for-the-cutoff.md), fixed: `extend` called an earlier time the cutoff
-- [106](bug-106-no-consent-on-a-full-disk.md), fixed: a server with a full disk could not sign an extension
-- [107](bug-107-comments-of-another-round.md), fixed: `comments --withhold` acted on another round
-- [108](bug-108-keys-used-up.md), fixed: eight lost proposals used up every one-time key
-- [109](bug-109-a-correction-after-the-opening.md), fixed: a correction that nobody approved destroyed the secrets of an open round
-- [110](bug-110-a-wrong-date.md), fixed: two seconds with a wrong date cost a node its place in a coming round
-- [111](bug-111-letters-of-an-aborted-round.md), fixed: `invite` writes the letters of an aborted round
-- [112](bug-112-forget-misses-drafts.md), fixed: `forget` leaves working codes behind
-- [113](bug-113-local-questions-alone.md), fixed: with local questions alone, a short constituency's voter was told that part of the ballot was counted
-- [114](bug-114-signing-before-the-opening.md), fixed: the ballot page signed up to 10 s before the opening
-- [115](bug-115-ready-with-a-hung-disk.md), fixed: a node whose data disk hung said "ready", with none of the ballots
-- [116](bug-116-a-correction-before-the-opening.md), fixed: a correction that nobody approves costs latecomers a round that then opens
-- [117](bug-117-an-abandoned-download.md), fixed: an abandoned download wiped the evidence of a wrong record
-- [118](bug-118-a-list-reissued-twice.md), fixed: a half-finished list of reissues spent them twice
-- [119](bug-119-an-older-secret.md), fixed: an older `issuer.secret` gave a late member a second vote
-- [120](bug-120-the-same-code-again.md), fixed: `reissue` gave back the code that it should void
-- [121](bug-121-the-checker-bans-honest-servers.md), fixed: the checker stopped asking honest servers
-- [122](bug-122-a-slow-first-node.md), fixed: `fetch` never left a slow first node
-- [123](bug-123-a-panic-at-the-stop.md), fixed: a node that was stopped logged a panic
-- [124](bug-124-a-liar-and-a-fast-device.md), fixed: one liar had a fast device sign before the opening
-- [125](bug-125-the-page-stops-sending.md), fixed: the ballot page stopped sending for good
-- [126](bug-126-padded-pages.md), fixed: one liar captured the audit page's download of the board
-- [127](bug-127-white-space-in-a-result.md), fixed: white space made a right result wrong
-- [128](bug-128-a-refused-correction.md), fixed: after a change of federation a replaced round stayed
-- [129](bug-129-the-federations-backup.md), fixed: with the federation's folder from a backup, a round could get no letters
-- [130](bug-130-false-words-of-invite-and-propose.md), fixed: `invite` waited for an aborted round, and `propose` called a changed list unchanged
-- [131](bug-131-a-void-slot-filled.md), fixed: a revoked late member came back into the electorate
-- [132](bug-132-silent-links.md), fixed in part: a node whose connections fall silent needs 6 s to rejoin
-- [133](bug-133-a-hung-disk.md), fixed: a node whose disk hangs blames the others
-- [134](bug-134-a-lone-vote-to-nullify.md), fixed: single ballots were slow with three nodes down
-- [135](bug-135-slow-after-hung-disks.md), fixed: after a spell of hung disks the board stays slow
-- [136](bug-136-a-jump-owed-twice.md), fixed: a restart owed a clock's jump a second time
-- [137](bug-137-a-look-up-behind-a-receipt.md), fixed: an issuer's command went by a look-up from before its last change
-- [138](bug-138-a-thousand-light-readers.md), fixed: a thousand light readers kept newcomers from the public page
-- [139](bug-139-a-query-fills-the-cache.md), fixed: nginx kept the roll once for each query
-- [140](bug-140-an-audit-starts-each-file-again.md), fixed: the audit page began a file again after every pause or break
-- [141](bug-141-penalties-that-stay.md), fixed: a follower never forgot a node's failures
-- [142](bug-142-a-count-hides-the-outcomes.md), fixed: a long ranked count hid every other outcome on the members' pages
-- [143](bug-143-a-port-in-the-proxys-header.md), fixed: behind a proxy that adds ports, all members counted as one address
-- [144](bug-144-retired-by-a-jump.md), fixed: a clock that ran ahead destroyed a round's secret early
-- [145](bug-145-vouching-for-forged-time.md), fixed: three liars and one rebooted server vouched for forged time
-- [146](bug-146-an-error-for-an-answer.md), fixed: a node took its proxy's quick errors for health
-- [147](bug-147-submit-on-a-fast-clock.md), fixed: `parmix submit` signed before the opening on a fast clock
-- [148](bug-148-a-lost-packet.md), fixed: one lost packet on each of a few links extended a calm vote
-- [149](bug-149-a-lost-change-tried-once.md), fixed: a lost change that could not be put back at once was never tried again
-- [150](bug-150-two-nodes-one-address.md), fixed: `federation` took two nodes with one address
-- [151](bug-151-room-for-an-ended-round.md), fixed: `preflight` kept room for a full turnout in a round that had ended
-- [152](bug-152-the-fifth-server-waits.md), fixed: past four silent servers, a ballot waits up to 16 s for the fifth
-- [153](bug-153-two-pages-over-150-kb.md), open: the ballot page and the checker are over 150 KB
-- [154](bug-154-paper-in-a-correction.md), fixed: in a correction a revoked member got paper, and another got it from both issuers
-- [155](bug-155-a-mended-clock-leaves-cause.md), fixed: a fast clock that was mended long before the cutoff still moved it
-- [156](bug-156-a-late-finalization.md), fixed: single ballots were slow between distant nodes, with three down
-- [157](bug-157-a-neighbours-calls.md), fixed: a stranger near a peer used up its calls to the board's port
-- [158](bug-158-replayed-hellos.md), fixed: a replayed hello pushed out its signer's true call
-- [159](bug-159-one-side-of-a-resting-fork.md), fixed: one side of a resting fork got no evidence from the board
-- [160](bug-160-a-shuffle-redone-after-catching-up.md), fixed: a server that caught up slowly computed an accepted shuffle again
-- [161](bug-161-browsers-beside-silent-servers.md), fixed: beside silent servers, browsers wait over a second for receipts
-- [162](bug-162-a-replaced-round-on-an-absent-node.md), fixed: a replaced round stayed on a node that was away
-- [163](bug-163-forget-after-the-nodes-are-gone.md), fixed: `forget` kept the issuer's secret after `finish`, once the nodes were gone
-- [164](bug-164-a-deleted-manifest.md), fixed: after a deleted manifest, the second issuer's marks vanished
-- [165](bug-165-a-void-letter.md), fixed: `invite` wrote a void letter for a member who had moved
-- [166](bug-166-a-list-finished-apart.md), fixed: a list of reissues that was finished apart stayed unfinished
-- [167](bug-167-empty-pages.md), fixed: a liar's empty pages kept a download from the board
-- [168](bug-168-a-liar-who-wins-each-race.md), fixed: one liar stalled the audit page by winning each race
-- [169](bug-169-a-drop-in-an-aborted-correction.md), fixed: a `drop` in an aborted correction cancelled the kept round's changes
-- [170](bug-170-paper-twice-after-a-drop.md), fixed: a second paper after a `drop`, or after the old folders were gone
-- [171](bug-171-a-round-that-never-started.md), fixed: a replaced round that never started stops its correction's changes
-- [172](bug-172-two-shuffles-together.md), fixed: a slow server won back its delay by delivering two shuffles together
-- [173](bug-173-ballots-of-the-last-instant.md), fixed: beside three liars, a ballot of the last instant waits over 2 s
-- [174](bug-174-four-journals-in-turn.md), fixed: three journals lost while a fourth node rejoined stopped the board for good
-- [185](bug-185-two-results-of-one-vote.md), fixed: `finish` said to announce both a round and its correction
-- [186](bug-186-a-comparison-that-failed.md), fixed: `finish` said to announce though it could not compare the changes
-- [175](bug-175-an-unanswered-check.md), fixed: an unanswered check for lost changes passed for a clean one
-- [176](bug-176-a-result-that-breaks-off.md), fixed: the audit page called a right count wrong when a download broke off
-- [177](bug-177-one-address-in-two-spellings.md), fixed: `federation` took one address in two spellings
-- [178](bug-178-a-look-up-locks-the-desk.md), fixed: `look-up --list` locked the help desk out
-- [179](bug-179-failed-after-the-seal.md), fixed: changes that had landed were called FAILED after the seal
-- [180](bug-180-an-id-without-its-zeros.md), fixed: `add 315` gave the member 0315 a second vote
-- [181](bug-181-a-restore-cut-short.md), fixed: a `restore` that was cut short could not be run again
-- [182](bug-182-a-move-keeps-no-place.md), fixed: `revoke --to` kept no place
-- [183](bug-183-paper-twice-after-the-letters.md), fixed: a second paper after `invite`, once an aborted round's folder was forgotten
-- [187](bug-187-a-padded-result.md), fixed: white space hid the servers' false result from the audit page
-- [184](bug-184-paper-after-an-uncertain-mark.md), fixed: after an uncertain `paper`, the member had a void code and the desk was told to give no paper
-- [188](bug-188-a-status-vouches-for-an-old-state.md), fixed: a starting node's status said "caught up" beside an old phase and turnout
-- [189](bug-189-all-restored-and-no-cure-in-the-guide.md), fixed: the guide omitted the cure when every node was restored before the start
-- [190](bug-190-errors-on-a-full-disk.md), fixed: a command that cannot write its errors exits with 101
-- [191](bug-191-receipts-across-an-extension.md), fixed: a ballot that is cast as the cutoff moves waits over 2 s
-- [192](bug-192-an-extension-by-hand-ends-the-allowance.md), fixed: the ladder was counted from the manifest's cutoff
-- [193](bug-193-a-second-tap-casts.md), fixed: a second tap on Review cast the ballot unread
-- [194](bug-194-an-id-with-a-decimal-point.md), fixed: a member voted as 1041, and again as 1041.0
-- [195](bug-195-a-row-of-totals.md), fixed: a row of totals became a member
-- [196](bug-196-an-abstention-counted-against.md), fixed: a motion was carried by 3 to 5
-- [197](bug-197-a-constituency-in-two-spellings.md), fixed: a second spelling made a constituency of one
-- [198](bug-198-a-letter-to-the-employer.md), fixed: a code went to the employer, or to no town
-- [199](bug-199-a-date-without-a-time.md), fixed: a date alone closed the vote a day early
-- [200](bug-200-no-byte-order-mark.md), fixed: exports had no byte order mark
-- [201](bug-201-a-look-up-that-gave-up.md), fixed: a member who had voted was shown a blank ballot
-- [202](bug-202-you-can-still-vote.md), fixed: "You can still vote" after the end
-- [203](bug-203-a-good-record-called-altered.md), fixed: a good record was called altered
-- [204](bug-204-a-seat-won-by-lot.md), fixed: a seat won by lot was not told as such
-- [205](bug-205-time-called-authenticated.md), fixed: `preflight` called plain NTP authenticated
-- [206](bug-206-a-returning-member-is-accused.md), fixed: a member who came back was warned of a thief
-- [207](bug-207-one-desk-undoes-another.md), fixed: one desk undid another's work
-- [212](bug-212-links-with-additions.md), fixed: a link's check finds it among whatever a mail program has added
-- [213](bug-213-acme-orders.md), fixed: a node threw its certificate orders away
-- [215](bug-215-a-restored-node-takes-no-proposal.md), fixed: a restored node took no new proposal after a busy week
-- [216](bug-216-ready-while-behind.md), fixed: a node that hardly ran said "ready"
-- [217](bug-217-ports.md), fixed: a taken board port panicked, and a host name meant IPv4 only
-- [218](bug-218-commonware.md), guarded against: three faults that a later commonware mends
-- [270](bug-270-a-port-that-stands-still.md), fixed: a port that could not run could not report either, and 50 timely ballots were lost
-- [271](bug-271-words-for-what-was-not-watched.md), fixed: bugs 271 to 273, three ways to an honest word that was not true
-- [275](bug-275-a-tap-dropped-in-silence.md), fixed: a tap on Cast was dropped, and nothing said so
-- [276](bug-276-an-old-answer-outlives-the-vote.md), fixed: a page that was left open said "Not cast yet" after the round was removed
-- [280](bug-280-against-counted-for.md), fixed: "Against the motion" counted as a vote for
-- [281](bug-281-a-count-taken-for-a-member.md), fixed: a count got a code, and a member could not
-- [282](bug-282-a-workbook-misread.md), fixed: a workbook gave other letters than its CSV file
-- [285](bug-285-two-desks-add-one-member.md), fixed: two desks gave one late member two votes
-- [286](bug-286-an-export-drops-a-moved-member.md), fixed: an export dropped a member who was being moved
-- [290](bug-290-slow-members-evicted-unnoticed.md), fixed: a full table evicted slow members, and the server said that it was well
-- [295](bug-295-secrets-that-the-board-did-not-decide.md), fixed: two ways in which a secret went without its board's word
-- [300](bug-300-two-restored-folders.md), fixed: two restored folders could give a vote two results
-- [324](bug-324-a-reissue-called-refused.md), fixed: a reissue that another overtook at once was called refused
-- [367](bug-367-a-report-with-no-victim.md), fixed: with 90% known, the report showed 0.005 bit lost where it was 3.2
-- [373](bug-373-two-results-on-one-register.md), fixed: one vote had two results on one register
-- [374](bug-374-a-chair-kept-a-round-shut.md), fixed: a chair could keep the organiser's round from opening
-- [375](bug-375-a-desk-looked-in-the-old-round.md), fixed: a desk said that a member who had voted had not
-- [377](bug-377-a-round-read-two-clocks.md), fixed: a later round read its register's clock, and extended itself on healthy nodes
-- [386](bug-386-a-page-that-could-not-hear.md), fixed: a page that reached no server promised to show the next vote
-- [391](bug-391-a-second-loss-voids-nothing.md), fixed: a second `reissue` left a lost code valid
-- [470](bug-470-a-board-left-as-it-starts.md), fixed: a server left a board just as it started, and the others could not approve
-- [392](bug-392-a-code-that-two-desks-gave.md), fixed: an unfinished reissue gave a code that another desk had sent
-- [480](bug-480-a-correction-undid-a-withdrawal.md), fixed: a correction brought back a withdrawn candidate, who won
-- [481](bug-481-a-lot-that-was-not-told.md), fixed: a lot between equal surpluses changed a winner, and was not told
-- [482](bug-482-a-mended-address-was-ignored.md), fixed: new codes went to an address that had been mended
-- [490](bug-490-a-finished-round-with-a-rotten-page.md), fixed: a finished round with one rotten page gave no receipts while anyone asked
-- [500](bug-500-a-roll-passed-to-a-board-that-cannot-start.md), fixed: old servers handed over before the successor had a quorum
-- [510](bug-510-a-mail-server-showed-a-clerk-a-code.md), fixed: a mail server's refusal showed a clerk a member's code
-- [511](bug-511-a-replaced-code-that-nobody-could-send.md), fixed: in a vote by post, a replaced code could not be sent
-- [512](bug-512-the-question-form-changed-the-rules.md), fixed: the console's form gave a question rules that nobody chose
-- [513](bug-513-the-projector-ignored-the-room.md), fixed: the projector kept an outcome that votes in the room had overturned
-- [460](bug-460-a-roll-outside-the-cache.md), fixed: under a hard limit of 2 GiB, intake slows and timely ballots miss the cutoff
-- [540](bug-540-paper-and-a-correction.md), fixed: after a correction, a member with a paper could vote online too
-- [541](bug-541-an-emptied-address-came-back.md), fixed: a code could go to an address that the list had dropped; with 542 and 543
-- [565](bug-565-the-projector-kept-an-old-outcome.md), fixed: a recount between two requests left "Carried" on the screen
-- [580](bug-580-a-rung-of-an-earlier-ladder.md), fixed: a rung of an earlier ladder holds up the seal
-- [581](bug-581-submitting-to-a-removed-round.md), fixed: `submit` keeps trying a round that the nodes have removed
-- [550](bug-550-a-mark-lost-by-a-revocation.md), open: a member who is revoked and added again loses their mark for paper
-- [582](bug-582-a-removed-round-kept-running.md), fixed: a removed round ran on in a folder that was being deleted
-- [583](bug-583-approve-deleted-a-board.md), fixed: `approve` deleted a meeting's board
-- [584](bug-584-a-restored-node-deleted-its-register.md), fixed: a node that was restored between rounds deleted the register
-- [585](bug-585-another-board-destroyed-a-secret.md), fixed: the organiser's key alone destroyed an open round's secrets
-- [586](bug-586-terms-were-believed.md), fixed: the organiser's key alone approved any register
-- [587](bug-587-an-id-listed-twice.md), fixed: an id that was listed twice let the organiser withdraw an open vote
-- [588](bug-588-forget-on-silence.md), fixed: `forget` destroyed the desk of an open vote
-- [589](bug-589-a-say-without-an-approval.md), fixed in part: a body that had not approved a round could not abort or extend it
-- [590](bug-590-a-full-disk-dropped-the-register.md), fixed: a node that missed the whole first vote dropped the register
-- [591](bug-591-too-few-to-confirm.md), fixed: under `strict_secrecy` a vote could neither decrypt nor abort
-- [592](bug-592-terms-removed-a-called-round.md), fixed: a proposal that nobody approved removed a meeting's next vote
-- [593](bug-593-a-replaced-series.md), fixed in part: a replaced series stayed in force
-- [594](bug-594-a-later-vote-has-a-name.md), fixed in part: a later vote was counted twice if its folder came from a backup
-- [595](bug-595-lateness-is-no-refusal.md), fixed: the chair was told that a call or a close was refused, and it took effect
-- [597](bug-597-an-ended-series-replaces-nothing.md), fixed: approving a series that had ended deleted its correction
-- [601](bug-601-a-look-up-after-a-removal.md), fixed in part: the desk could look nobody up once the last round was removed
-- [602](bug-602-a-role-from-a-first-word.md), fixed: a motion with 2 for and 7 against was carried
-- [603](bug-603-ballots-of-a-lots-loser.md), fixed: a Scottish count with a reserved seat elected the wrong person
-- [604](bug-604-a-tie-for-an-open-seat.md), fixed: a Scottish tie that an earlier stage should break went to the lot
-- [605](bug-605-the-chairs-totals.md), fixed: the chair's totals were ignored
-- [606](bug-606-a-total-in-a-desks-list.md), fixed: a row of totals in a desk's list took a member's vote away
-- [607](bug-607-number-formats.md), fixed: a workbook lost its zeros and fixed text
-- [608](bug-608-an-id-with-punctuation.md), fixed in part: a member was added again as `1’028` or `1014,`
-- [612](bug-612-a-spreadsheets-error.md), fixed: `#N/A` became a constituency or a candidate
-- [613](bug-613-a-sheet-left-out.md), fixed: the console left a sheet out under "No problem was found"
-- [615](bug-615-two-ties-as-one.md), fixed: two separate ties were declared as one
-- [616](bug-616-letters-with-no-address.md), fixed in part: codes were voided, and the new letters had no address
-- [617](bug-617-true-members-refused.md), fixed: `member_count` did not vouch for every true member
-- [618](bug-618-a-formula-in-the-counts.md), fixed: a candidate's name ran as a formula
-- [619](bug-619-a-letter-with-no-code.md), fixed: letters were written with no code in them
-- [621](bug-621-three-slips-with-lists.md), fixed: three right or faulty files got the wrong answer
-- [622](bug-622-digits-of-another-script.md), fixed: a right code was called mistyped
-- [623](bug-623-paper-marked-in-the-wrong-vote.md), fixed: a copy of a desk marked paper in the wrong vote
-- [624](bug-624-the-desk-took-the-wrong-vote.md), fixed: the desk and the reminders took the wrong vote
-- [625](bug-625-the-checker-denied-a-counted-ballot.md), fixed: the checker denied a ballot that counted, and called that final
-- [626](bug-626-a-void-ballot-seemed-to-stand.md), fixed: after an abort the page said that the ballot stood
-- [627](bug-627-an-early-member-read-that-voting-was-over.md), fixed: a member who was early for the next vote read "Voting is over"
-- [628](bug-628-submit-took-the-old-vote.md), fixed: `submit --url` took the old vote after a change of bodies
-- [636](bug-636-a-waiting-page-stood-still.md), fixed: a waiting page never said that it was cut off, and kept an old date
-- [639](bug-639-an-aborted-round-looked-like-its-rerun.md), fixed in part: an aborted round and its rerun looked alike
-- [642](bug-642-untrue-words-for-a-replaced-code.md), fixed in part: a replaced code, and the checker's user, were told untrue things
-- [644](bug-644-a-reload-dropped-the-code.md), open: a reload without a network drops the code
-- [646](bug-646-half-a-removal-called-done.md), fixed: with two issuers, the console called half a removal done
-- [647](bug-647-a-mailing-was-a-snapshot.md), fixed: a mailing ignored what the desk did while it ran
-- [648](bug-648-a-mailbox-that-could-not-be-mended.md), fixed in part: a late member's wrong mailbox could not be emptied or mended by command
-- [649](bug-649-an-old-roll-from-a-liar-and-a-late-server.md), fixed: one liar and one late server made mail use an old roll
-- [650](bug-650-a-saved-address-in-mail.md), fixed in part: a page address that was only saved went into mail, with the code
-- [651](bug-651-destroyed-letters-written-again.md), fixed: letters that were destroyed during a mailing were written again
-- [653](bug-653-adding-again-erased-a-row.md), fixed: adding a revoked member again erased their row
-- [666](bug-666-the-archive-filled-a-disk.md), fixed: one request for `record.tar` filled a node's disk
-- [667](bug-667-old-rounds-are-mended.md), fixed in part: a round of 0.3.0 was never fetched again
-- [669](bug-669-restore-mends-the-small-files.md), fixed in part: `restore` said "Restored" of a node that could not start
-- [670](bug-670-a-lost-folder-is-no-old-disk.md), fixed: a node that had lost a round's folder refused its backup
-- [678](bug-678-preflight-on-a-new-proposal.md), fixed: `preflight` failed every server that had a new proposal
-- [680](bug-680-a-silent-outage.md), fixed in part: after a silent outage, the servers sealed before a page could reach them
-- [681](bug-681-a-register-that-slept.md), fixed: a register slept for a minute after its disk had room again
-- [686](bug-686-a-failed-write-that-nobody-awaited.md), fixed: a failed write was forgotten, and `make test` failed now and then
-- [687](bug-687-restores-wore-a-record-away.md), fixed: restores, one at a time, lost a finished vote's record
-- [688](bug-688-in-a-meeting-a-restored-node-copies.md), fixed: in a meeting a restored node copies the records again, but says "ready" before it has them
-- [689](bug-689-with-mirror-false-a-server-never-fetches.md), fixed: with `mirror = false`, a server never fetches again what it signed for in a finished round
-- [690](bug-690-a-restored-server-confirms.md), fixed: restores during a meeting's vote left it stuck under `strict_secrecy`
-- [691](bug-691-in-a-meeting-extend-calls-a-cutoff.md), fixed: in a meeting, `extend` calls a cutoff certain that is not the cutoff, and `chair close` then tells a false close
-- [692](bug-692-chair-close-is-refused-for-a-vote.md), fixed: `chair close` is refused for a vote that opened late, and blames the chair's clock
-- [693](bug-693-a-reissue-in-the-middle-of-a-move.md), fixed: in the middle of a move, a reissue left the lost code working
-- [694](bug-694-a-request-taken-back-too-late.md), fixed: a removal that was taken back in the console still took the vote
-- [695](bug-695-no-mail-in-the-middle-of-a-move.md), fixed in part: with two issuers, a member who could vote got no code and no reminder
-- [696](bug-696-a-code-stored-again.md), fixed: the first of two codes was stored again after the member had removed it
-- [697](bug-697-a-meetings-report-is-never-held-against.md), fixed: a meeting's report is never held against the help desk's log
-- [698](bug-698-on-a-full-disk-the-chair-is.md), fixed: on a full disk the chair is told that a call failed, while the vote is open and cannot be shown or closed
-- [699](bug-699-a-meetings-letter-for-one-motion.md), fixed: a letter that was reissued during a meeting was for one motion
-- [700](bug-700-an-officers-draft-stops-every-motion-and.md), fixed: an officer's draft stops every motion and election of an approved meeting
-- [701](bug-701-mail-on-a-full-disk.md), fixed: on a full disk, each run of `mail` sent the same members their code again
-- [702](bug-702-an-embargo-missing-from-the-mail.md), fixed: the mail did not say when an embargoed result is due
-- [703](bug-703-after-an-abort-submit-says-that-the.md), fixed: after an abort, `submit` says that the void ballot "stands"
-- [704](bug-704-submit-url-gives-up-at-once-if.md), fixed: `submit --url` gives up at once if its node is restarting
-- [705](bug-705-in-a-second-series-the-console-offers.md), fixed: in a second series the console offers the first series' report for the new vote
-- [706](bug-706-two-more-untrue-screens-on-the-ballot.md), fixed: two more untrue screens on the ballot page (of the kind of 642)
-- [707](bug-707-a-desk-that-asked-for-a-series.md), fixed: after a change of bodies, a short outage made the desk ask for `series.json`
-- [708](bug-708-a-roll-passed-after-a-call-off.md), fixed: a change of bodies that was called off still passed the roll on
-- [709](bug-709-a-restored-node-withdrew-from-its-register.md), fixed: a restored node withdrew its own approval of the register
-- [710](bug-710-after-restores-in-a-meeting-the-chairs.md), fixed: after restores in a meeting, the chair's call takes the lost keys, and the vote never opens
-- [711](bug-711-after-a-change-of-bodies-the-desk.md), fixed: after a change of bodies the desk is shut for up to three days more
-- [712](bug-712-serverblamed-misses-a-proved-liar-and-clockoff.md), fixed: ServerBlamed misses a proved liar, and ClockOff has nothing to fire on between a meeting's votes
-- [713](bug-713-preflight-passes-a-clock-that-is-a.md), fixed: `preflight` passes a clock that is a minute off, before a round begins and for a meeting
-- [714](bug-714-after-a-change-of-bodies-the-desk.md), fixed: after a change of bodies, the desk and the chair cannot reach earlier votes
-- [715](bug-715-a-replaced-round-keeps-a-restored-node.md), fixed: a replaced round keeps a restored node unready
-- [716](bug-716-the-way-to-replace-a-lost-organisers.md), fixed: the way to replace a lost organiser's key fails if its folder is lost with it
-- [717](bug-717-the-guides-remedy-for-a-lost-board.md), fixed: the guide's remedy for a lost board proposes the vote on the lost board again
-- [718](bug-718-the-package-replaces-a-restored-node-of.md), fixed: the package replaces a restored node of 0.3.0 during its round
-- [719](bug-719-a-server-that-was-away-for-a.md), fixed: a server that was away for a vote keeps that vote's secret after a change of bodies, and shows the round as retired
-- [720](bug-720-a-server-that-was-down-while-a.md), fixed: a server that was down while a series ended and the bodies changed can never join the new federation
-- [721](bug-721-a-meetings-period-after-an-outage.md), fixed: after a silent outage, a meeting's period can be too short for Chromium
-- [724](bug-724-a-reminder-between-two-votes.md), fixed: between two votes, a reminder takes the finished one
-- [729](bug-729-a-newcomer-with-only-a-name.md), fixed: a newcomer with only a name gets a late member's code
-- [222](bug-222-open-after-the-cutoff.md), fixed: the public page called a vote open after its cutoff
-- [596](bug-596-a-withdrawn-rounds-page.md), fixed: a withdrawn round's page said that it would open
-- [596](bug-596-commands-and-a-withdrawn-round.md), fixed: commands took a withdrawn round for a live one
-- [598](bug-598-a-stranded-later-vote.md), fixed: a correction of the list stranded a later vote
-- [599](bug-599-a-late-correction.md), fixed: a late correction stranded the organiser
-- [600](bug-600-declined-votes-filled-the-board.md), fixed: declined votes filled the board
-- [601](bug-601-the-opening-of-a-removed-round.md), fixed: /v1/opening answered 503 once the latest round was removed
-- [609](bug-609-an-addition-completed-a-move.md), fixed: one issuer of two gave a moved member a second vote
-- [610](bug-610-a-move-copied-a-mark.md), fixed: one issuer of two copied a mark past its allowance
-- [611](bug-611-a-rerun-forgot-marks-and-withdrawals.md), fixed: a vote that was held again forgot marks and withdrawals
-- [614](bug-614-a-tick-that-was-ignored.md), fixed: "Ask it only in North" was ticked and ignored
-- [620](bug-620-a-moved-members-letter.md), fixed: a moved member's letter had the old constituency, and did not say that the old code is void
-- [629](bug-629-a-right-record-called-wrong.md), fixed: a right record was called wrong
-- [630](bug-630-a-damaged-series-file.md), fixed: a node served a damaged series.json
-- [631](bug-631-a-repeated-call.md), fixed: a repeated call made a second vote
-- [632](bug-632-a-delayed-close.md), fixed: a delayed close closed the next vote
-- [633](bug-633-the-chairs-previous-vote.md), fixed: `chair result` gave the previous vote, and failed in a second series
-- [634](bug-634-closed-of-an-open-vote.md), fixed: the chair and the projector said "closed" of an open vote
-- [635](bug-635-an-early-close-out-of-view.md), fixed: the warning of an early close was out of view
-- [637](bug-637-the-reports-dates.md), fixed: the report gave the dates of the plan
-- [638](bug-638-changes-that-the-report-missed.md), fixed: the report missed changes that were in no log
-- [640](bug-640-a-changed-manifest.md), fixed: a changed manifest crashed the audit page
-- [641](bug-641-false-sentences-about-a-count.md), fixed: sentences about a count were false
-- [643](bug-643-closing-an-announced-vote.md), fixed: closing an announced vote hung, and blamed the nodes
-- [645](bug-645-four-faults-of-the-public-pages.md), fixed: four faults of the audit page and the public page
-- [652](bug-652-a-resumed-reminder.md), fixed: a resumed second reminder sent nothing, and said "Sent"
-- [654](bug-654-an-officers-work-was-lost.md), fixed: the console lost an officer's list, wording or statement
-- [655](bug-655-a-code-that-could-not-be-sent.md), fixed: the desk voided a code, and could not send the new one
-- [656](bug-656-one-refusal-stopped-a-mailing.md), fixed: one member's refusal stopped a mailing for good
-- [657](bug-657-a-quota-blamed-the-members.md), fixed: a used-up quota sent the rest of the roll to the post
-- [658](bug-658-one-mail-three-times.md), fixed: a slow server got one mail three times, and a resent code went once more
-- [659](bug-659-stale-screens.md), fixed: the address on file, the count of members and the list for the post were stale
-- [660](bug-660-a-draft-stopped-the-desk.md), fixed: a slip in a draft stopped the desk, and an open question hung it
-- [661](bug-661-a-corrected-list-for-two-issuers.md), fixed: with two issuers, a corrected list was a dead end
-- [662](bug-662-two-finishes.md), fixed: two finishes in one folder collided
-- [663](bug-663-stop-did-nothing.md), fixed: Stop did nothing while the server put off every mail
-- [664](bug-664-question-numbers-and-cut-searches.md), fixed: the withdrawal form numbered questions otherwise, and a search was cut in silence
-- [665](bug-665-columns-that-no-template-could-print.md), fixed: a template could not print some columns
-- [668](bug-668-an-old-registers-files.md), fixed: an old register's files were never fetched again
-- [671](bug-671-an-old-round-seemed-to-run.md), fixed: a round that was given up seemed to take ballots after an upgrade
-- [672](bug-672-an-index-in-an-old-record.md), fixed: an upgraded node served a record that the vote's audit page refused
-- [673](bug-673-no-alert-for-an-old-secret.md), fixed: no alert fired for an overdue secret of 0.3.0
-- [674](bug-674-an-upgrade-with-two-issuers.md), fixed: an upgrade with two issuers was a dead end
-- [675](bug-675-a-stale-mirror.md), fixed: a stale mirror hung the reader of a remixed record
-- [676](bug-676-calling-a-change-off.md), fixed: a change of bodies could not be called off
-- [677](bug-677-an-old-board-needs-no-quorum.md), fixed: nodes that stayed through a change of bodies were never ready again
-- [679](bug-679-nobody-named-the-missing-approvals.md), fixed: nothing named the bodies that had not approved
-- [682](bug-682-an-outage-between-members-and-servers.md), fixed for groups of members: an outage between members and servers lost timely ballots
-- [683](bug-683-a-named-blob-filled-a-disk.md), fixed: one liar stopped a server that had no room for the record
-- [684](bug-684-a-backlog-that-was-not-granted.md), fixed: servers gave their word while the kernel dropped callers
-- [685](bug-685-a-command-with-no-thread.md), fixed: a command that got no thread exited with 101
-- [691](bug-691-an-extension-to-an-earlier-time.md), fixed: an extension to an earlier time was told as the cutoff
-- [692](bug-692-a-vote-that-opened-late.md), fixed: a vote that opened late could not be closed
-- [698](bug-698-a-call-on-a-full-disk.md), fixed: on a full disk a call was said to have failed
-- [700](bug-700-a-draft-stopped-the-chair.md), fixed: an officer's draft stopped the chair
-- [703](bug-703-a-void-ballot-that-stands.md), fixed: after an abort, `submit` said that the void ballot stands
-- [704](bug-704-a-node-that-is-restarting.md), fixed: `submit --url` gave up at once on a node that was restarting
-- [705](bug-705-the-first-series-report.md), fixed: a second series offered the first one's report
-- [706](bug-706-a-moved-member.md), fixed: a moved member was told that they were off the list
-- [714](bug-714-the-chairs-old-votes.md), fixed: after a change of bodies the chair could not show an earlier vote
-- [722](bug-722-two-desks-two-spellings.md), fixed: two desks added one late member in two spellings
-- [723](bug-723-a-letter-with-no-address.md), fixed: a desk with no row voided a late member's code, and wrote a letter with no address
-- [725](bug-725-an-old-list-brought-a-mailbox-back.md), fixed: an old list of late members brought a mended mailbox back
-- [726](bug-726-what-no-proposal-brings-back.md), fixed: a restored node never got its rounds of 0.3.0 back
-- [727](bug-727-a-refutation-was-forgotten.md), fixed: a restarted node served a result that it had refuted
-- [728](bug-728-a-dead-round-keeps-its-files.md), open: a removed round that can never end keeps its files
-- [730](bug-730-a-leaver-signed-at-once.md), fixed: a body that left could pass the roll to a board that never started
-- [731](bug-731-a-newcomer-that-stays-away.md), fixed: a newcomer that says it is ready, and stays away
-- [732](bug-732-a-restore-without-authenticated-time.md), fixed: a restored node voted without authenticated time
-- [733](bug-733-a-withdrawal-from-the-wrong-round.md), fixed: a candidate could not withdraw while a correction waited
-- [734](bug-734-an-unsigned-word-that-a-vote-is-dead.md), fixed: a vote moved to a new register on unsigned word
-- [735](bug-735-a-withdrawal-gave-up.md), fixed: `withdraw` gave up in an outage
-- [736](bug-736-a-notice-missed-its-own-node.md), fixed: `give-up` missed its own node
-- [737](bug-737-a-zeroed-public-file.md), fixed: a kill could leave a public file full of zeros
-- [738](bug-738-a-registers-acts-among-the-readers.md), fixed: nginx sent a register's acts on the readers' connections
-- [739](bug-739-a-code-to-an-old-address.md), fixed: a live code could go to an address that had been replaced
-- [740](bug-740-a-withdrawn-candidate-on-the-ballot.md), fixed: the ballot page offered a candidate who had withdrawn
-- [741](bug-741-reserved-seats-in-a-blt-file.md), fixed: a BLT file was silent on reserved seats
-- [742](bug-742-a-note-dropped-between-two-votes.md), fixed: a page that came back between two votes dropped its note
-- [743](bug-743-a-page-that-is-cut-off.md), fixed: a meeting's page took 34 s to say that it was cut off
-- [744](bug-744-members-with-no-row.md), fixed: a mailing missed members whose rows had left the list, and exited with 0
-- [745](bug-745-a-reminder-overwrote-the-reasons.md), fixed: a reminder overwrote why members got no code
-- [746](bug-746-a-void-code-for-a-paper-voter.md), fixed: a member on paper was sent a code that is void
-- [747](bug-747-a-review-in-utc.md), fixed: the review gave times only in UTC
-- [748](bug-748-locks-on-nfs.md), fixed: on NFS no request could be confirmed
-- [749](bug-749-an-approval-went-unnoticed.md), fixed: a node missed an approval on a file system with no times of change
-- [750](bug-750-a-fetch-pinned-a-round.md), fixed: a reader's fetch kept a finished round in memory
-- [751](bug-751-a-checkpoint-outlived-its-run.md), fixed: a checkpoint could be written into a register's next run
-- [752](bug-752-a-renewal-fetched-the-old-certificate.md), fixed: a renewal fetched the old certificate
-- [753](bug-753-a-vote-that-keeps-the-next-shut.md), fixed: an open vote keeps the next round shut
-- [754](bug-754-a-replaced-round-was-listed.md), fixed: nodes listed a round that a correction had replaced
-- [755](bug-755-abandoned-proposals-piled-up.md), fixed: abandoned proposals kept out new ones
-- [756](bug-756-secrets-on-stacks.md), fixed: copies of a retired secret may stay on threads' stacks
-- [757](bug-757-a-restored-note.md), fixed: after a restore, a reissue gave the lost code again
-- [758](bug-758-restores-after-a-change-of-bodies.md), fixed: restores after a change of bodies lost the earlier records
-- [759](bug-759-ready-with-nothing-fetched.md), fixed: a restored node that had fetched nothing was ready
-- [760](bug-760-no-alert-for-a-round-that-never-began.md), fixed: no alert fired for the secret of an approved round that never began
-- [761](bug-761-a-missed-round-stopped-its-register.md), fixed: removing a missed round took the node off its register
-- [762](bug-762-an-abandoned-register.md), fixed: an abandoned register made healthy nodes unready
-- [763](bug-763-a-statement-about-another-vote.md), fixed: `abort` and `end-series` answered for another vote
-- [764](bug-764-a-round-sealed-for-good.md), fixed: a round that was retired by hand stopped the desk and `forget`
-- [765](bug-765-a-strangers-letters.md), fixed: a workbook's `A0111` revoked member 111
-- [766](bug-766-an-id-that-became-a-date.md), fixed: an id that had become a date went on the roll
-- [769](bug-769-a-newcomer-took-a-moved-members-code.md), fixed: a newcomer's row took the code of a member who was moved
-- [770](bug-770-a-newcomers-code-went-to-a-revoked-member.md), fixed: a newcomer's code was mailed to the revoked member who had had the id
-- [771](bug-771-an-additions-letter-ignored-the-file.md), fixed: the letters of `add --out` ignored the address on file
-- [772](bug-772-a-mailbox-that-the-list-emptied.md), fixed: a late member's mailbox that the list had emptied still got the code
-- [773](bug-773-a-meeting-on-earlier-letters.md), fixed: the desk could not send codes for a meeting on an earlier vote's letters
-- [774](bug-774-letters-of-0-4-0-followed-no-change.md), fixed: `letters-by-post/` of 0.4.0 followed no change
-- [775](bug-775-a-closed-votes-turnout-moved.md), fixed: a closed vote's turnout by region changed afterwards
-- [776](bug-776-votes-before-a-change-of-bodies.md), fixed: after a change of bodies the pages denied the earlier votes
-- [777](bug-777-early-for-a-meeting.md), fixed: a member who was early for a meeting heard nothing of it
-- [778](bug-778-a-strict-vote-that-never-opened.md), fixed: T absent servers voided a strict vote
-- [779](bug-779-an-old-rung-renews-the-allowance.md), fixed: liars could renew the allowance with a rung of an earlier ladder
-- [780](bug-780-a-blob-set-aside-too-late.md), fixed: a finished round's damaged blob was set aside, and not fetched
-- [781](bug-781-ready-without-its-board.md), fixed: a node that was restored between rounds was ready without its board
-- [782](bug-782-a-damaged-note-blames-the-disk.md), fixed: a damaged note of an extension is called a full disk
-- [783](bug-783-a-lost-record-held-up-the-rest.md), fixed: a record that nobody had held up the other copies
-- [784](bug-784-a-late-abort.md), fixed: a late `abort` signed for the next vote
-- [785](bug-785-an-approval-without-its-key.md), fixed: a failed `approve` hid the key of a round that it had approved
-- [786](bug-786-a-given-up-round-blocked-upgrades.md), fixed: a given-up round of 0.3.0 blocked later upgrades
-- [787](bug-787-an-invitation-to-an-ended-meeting.md), fixed: `mail` invited everyone to a meeting that had ended
-- [789](bug-789-three-silent-phones.md), fixed: three phones that fall silent move the cutoff
-- [790](bug-790-a-proposal-just-after-a-restart.md), fixed: `propose` refused a change of bodies just after the nodes had joined
-- [767](bug-767-an-old-list-undid-a-revocation.md), fixed: mending one row added a list's revoked members again
-- [768](bug-768-one-issuers-mistaken-revocation.md), open: one issuer of two could not undo its revocation
-- [788](bug-788-a-paper-voter-could-not-return.md), fixed: a revoked holder of a paper ballot could not be added to a rerun
-- [791](bug-791-a-removed-register-started-again.md), fixed: a removed register started again
-- [792](bug-792-an-empty-round-did-not-abort.md), fixed: an empty round with no secrets left did not abort
-- [793](bug-793-an-approval-still-counts.md), fixed: `retire` did not say that an approval still counts
-- [794](bug-794-successor-json-was-deleted.md), fixed: `propose` deleted `successor.json`
-- [795](bug-795-a-withdrawn-candidate-before-a-successor.md), fixed: a withdrawn candidate passed before a successor started
-- [796](bug-796-extend-without-the-manifest.md), fixed: `extend` failed with 1 on a node without the manifest
-- [797](bug-797-a-late-auditor-timed-out.md), fixed: a late auditor timed out on dropped early work
-- [798](bug-798-a-successors-pages-lost-their-words.md), fixed: a successor's pages lost the organiser's translations
-- [799](bug-799-a-lost-board-cannot-abort.md), a limit: a round whose board is lost cannot be aborted
-- [800](bug-800-copies-when-a-key-is-retired.md), open: how many copies there are when a key is retired
+- [01](bugs/bug-01-declined-correction.md), fixed: after a declined correction, the issuer revokes another member
+- [02](bugs/bug-02-reissue-loses-codes.md), fixed: `reissue` voids codes before it has kept the new ones
+- [03](bugs/bug-03-the-answers-for-the-whole.md), fixed: the answers' record passed for the whole one
+- [04](bugs/bug-04-a-live-round-deleted.md), fixed: a node deleted a live round with its secret, and refused its backup
+- [05](bugs/bug-05-the-good-backup.md), fixed: `backup` and `approve` overwrote the only good backup
+- [06](bugs/bug-06-restarts-in-the-drain.md), fixed: two restarts in the drain let three liars seal out an accepted ballot
+- [07](bugs/bug-07-checker-least-points.md), fixed: a false ballot page passed the checker, and spoiled the votes that it disliked
+- [08](bugs/bug-08-a-number-for-a-text.md), fixed: `submit --answer 2` cast another option
+- [09](bugs/bug-09-the-earlier-answers.md), fixed: `submit` cast earlier answers in place of new ones
+- [10](bugs/bug-10-second-tab.md), fixed: a second tab turned green for the first tab's answers
+- [11](bugs/bug-11-a-stray-quote.md), fixed: a stray quote dropped members
+- [12](bugs/bug-12-retire-picks-a-round.md), fixed: `retire --remove` deleted another round
+- [13](bugs/bug-13-the-record-is-never-synced.md), fixed: `finish` synced nothing of the record
+- [14](bugs/bug-14-reference-rule.md), fixed: a ranked election seated another candidate than the specified rule
+- [15](bugs/bug-15-false-refutation.md), fixed: every honest node called a right record wrong
+- [16](bugs/bug-16-resumed-for-the-answers.md), fixed: a download that went on with `--answers` was called wrong
+- [17](bugs/bug-17-extend-believes-witnesses.md), fixed: `extend` called one signature certain
+- [18](bugs/bug-18-one-liar-speaks-for-the-round.md), fixed: one liar spoke for the round in `status` and `abort`
+- [19](bugs/bug-19-carried-online.md), fixed: the pages said "Carried" of a motion that the meeting defeated
+- [20](bugs/bug-20-local-crowds-and-aborts.md), fixed: the public page overstated anonymity, and the CSV files and the audit left out aborted local questions
+- [21](bugs/bug-21-page-beliefs.md), fixed: the ballot page told a wrong time left, "not confirmed" of a counted ballot, and "has not opened" during the vote
+- [22](bugs/bug-22-audit-offer-and-tar.md), fixed: the audit page said that there was nothing to check, and passed a tar that unpacked to a forged result
+- [23](bugs/bug-23-twice-corrected.md), fixed: a replaced round opens beside the right one
+- [24](bugs/bug-24-second-issuers-list.md), fixed: the second issuer never reads its own list
+- [25](bugs/bug-25-liars-take-turns.md), fixed: three liars held up the mix for ever
+- [26](bugs/bug-26-compressed-answer.md), partly fixed: one liar kept a member in Chromium from voting
+- [27](bugs/bug-27-overload-at-the-cutoff.md), fixed while the allowance lasts: overload at the cutoff loses timely ballots
+- [28](bugs/bug-28-a-held-seal.md), fixed: with `auto_extend`, the seal waits over a minute for dead servers
+- [29](bugs/bug-29-a-clock-put-back.md), fixed: a clock that is put back takes its node off the board for as long as the step
+- [30](bugs/bug-30-blocks-that-are-not-final.md), fixed: liars who let no block become final keep an absent node from ever catching up
+- [31](bugs/bug-31-one-bad-address.md), fixed: one body's address stops every round
+- [32](bugs/bug-32-a-strict-round-without-keys.md), fixed: a strict round can neither decrypt nor abort
+- [33](bugs/bug-33-waiting-for-ever.md), fixed: a follower waited for ever
+- [34](bugs/bug-34-rankings-in-memory.md), fixed: a ranked question outgrew a node's memory
+- [35](bugs/bug-35-the-auditors-memory.md), fixed: the auditor needed more than 1 GiB
+- [36](bugs/bug-36-revocations-fill-memory.md), fixed: one issuer's revocations fill every node's memory
+- [37](bugs/bug-37-a-long-absence.md), fixed: a node that was cut off for days runs out of memory when its link returns
+- [38](bugs/bug-38-a-timeout-for-each-small-batch.md), fixed: one liar held up a round with many constituencies
+- [39](bugs/bug-39-junk-fills-disks.md), fixed: liars filled honest disks with junk
+- [40](bugs/bug-40-remixes-in-turn.md), fixed in part: remixes come a few at a time
+- [41](bugs/bug-41-the-board-port.md), fixed: a stranger keeps the board's links down
+- [42](bugs/bug-42-page-crashes.md), fixed: the ballot page crashed on one liar's status, and in the language `zh-yue`
+- [43](bugs/bug-43-hidden-tab.md), fixed: a page in a background tab tried one server a minute
+- [44](bugs/bug-44-slow-phones.md), fixed: slow phones never got the result, and the public page offered a record too early
+- [45](bugs/bug-45-slow-links.md), fixed: `finish` and `propose` failed on a slow link
+- [46](bugs/bug-46-half-failures.md), fixed: receipts are slow when three nodes half fail
+- [47](bugs/bug-47-ready-while-behind.md), fixed: a node says "ready" while it is behind, and restored nodes wait in silence
+- [48](bugs/bug-48-a-round-that-cannot-end.md), fixed: a round that could not end did not say so
+- [49](bugs/bug-49-pool-reads-a-lone-voter.md), fixed: a pool gave away the lone voter of a short constituency
+- [50](bugs/bug-50-answers-on-disk.md), fixed: answers and links stayed on the device's disk after casting
+- [51](bugs/bug-51-strangers-hide-the-record.md), fixed: strangers kept everyone from the record
+- [52](bugs/bug-52-a-secret-that-stays.md), fixed: a round's secret outlived its time
+- [53](bugs/bug-53-the-organiser-arranges-the-lot.md), fixed: the organiser can arrange who wins a tie
+- [54](bugs/bug-54-a-stranger-fills-the-node.md), fixed: a stranger filled the uplink and the kernel's memory
+- [55](bugs/bug-55-floods-from-shared-addresses.md), fixed while the allowance lasts: a flood from addresses that members share costs ballots
+- [56](bugs/bug-56-forged-time.md), fixed: forged time seals the board early, and no node warns
+- [57](bugs/bug-57-the-tolerance-is-not-shown.md), fixed: bodies approved a tolerance that they were not shown
+- [58](bugs/bug-58-link-in-history.md), replaced: an unused link survives "Start afresh" in the browser's history
+- [59](bugs/bug-59-liars-delay-relays.md), fixed: liars delay relays, or fill thin links in the drain
+- [60](bugs/bug-60-all-but-one-of-a-track.md), open: whoever casts all but one of a track's ballots reads that one
+- [61](bugs/bug-61-aborted-record.md), fixed: an aborted round's record could become unverifiable
+- [61](bugs/bug-61-already-submitted.md), fixed: `submit` said "already submitted" of a counted ballot
+- [61](bugs/bug-61-lost-changes.md), fixed: journals lost before the opening undo confirmed changes to the roll
+- [62](bugs/bug-62-failed-syncs.md), fixed: after a failed sync a node signed blocks that its disk lacked
+- [63](bugs/bug-63-late-slots-of-another-round.md), fixed: after a correction a moved member votes twice
+- [64](bugs/bug-64-correction-undoes-changes.md), fixed: a correction undoes every revocation, paper mark and addition
+- [65](bugs/bug-65-confirmed-letters-vanish.md), fixed: `reissue --out` confirms codes whose file a power cut then takes
+- [66](bugs/bug-66-two-commands-one-folder.md), fixed: of two commands with one `--out`, the second destroys the first one's letters
+- [67](bugs/bug-67-a-list-with-two-votes.md), fixed: a list gave one member two codes
+- [68](bugs/bug-68-many-candidates.md), fixed: one ballot for candidate 257 left every ranked election uncounted
+- [69](bugs/bug-69-winners-cut-short.md), fixed: outcomes were cut at 500 characters
+- [70](bugs/bug-70-namesakes.md), fixed: equal titles sent votes to the wrong place
+- [71](bugs/bug-71-replaces-is-ignored.md), fixed: `--replaces` is ignored, and `invite` writes letters for the wrong round
+- [72](bugs/bug-72-slips-in-adding.md), fixed: `add` confirms a wrong number, and added or moved members end with no vote
+- [73](bugs/bug-73-torn-late-member.md), fixed: a torn write gives a late member another member's vote
+- [74](bugs/bug-74-a-space-after-a-name.md), fixed: a constituency's settings were dropped
+- [75](bugs/bug-75-copied-totals.md), fixed: last year's totals are counted
+- [76](bugs/bug-76-aborts-with-enough-ballots.md), fixed: a round aborted with more ballots than it was said to need
+- [77](bugs/bug-77-one-track-for-all.md), fixed: `verify --known` gave one track's figure
+- [78](bugs/bug-78-twice-the-paper.md), fixed: two issuers hand out twice `paper_ballots`
+- [79](bugs/bug-79-letters.md), fixed: a letter loses its postcode, or gives a cutoff that has passed
+- [80](bugs/bug-80-an-older-record.md), fixed: a record of an older version is called wrong
+- [81](bugs/bug-81-dead-names.md), fixed: two names that timed out stopped nine healthy servers
+- [82](bugs/bug-82-a-slow-resolver.md), fixed: a node whose first resolver was down never joined a board
+- [83](bugs/bug-83-an-outage-after-a-hiccup.md), fixed: after a hiccup, `auto_extend` misses an outage of 4 to 10 s
+- [84](bugs/bug-84-a-poor-line.md), fixed: a node on a poor line never catches up after a restart
+- [85](bugs/bug-85-relays-fill-thin-links.md), fixed: the nodes fill their own links with relays
+- [86](bugs/bug-86-torn-letters-secret.md), fixed: a power cut in `invite` leaves an approved round without letters
+- [87](bugs/bug-87-the-first-mark.md), fixed: a power cut as a proposal arrived made a sound node count as restored
+- [88](bugs/bug-88-a-botched-certificate.md), fixed: a node with a bad certificate did not start
+- [89](bugs/bug-89-a-moved-peer.md), fixed: nodes called the wrong body after a new federation
+- [90](bugs/bug-90-an-old-identity-backup.md), fixed: a restored node never ran its live round
+- [91](bugs/bug-91-a-busy-year.md), fixed: a restored node refused every new round
+- [92](bugs/bug-92-a-full-xfs-disk.md), fixed: a round could not be removed from a full XFS disk
+- [93](bugs/bug-93-a-dead-round-slows-auditors.md), fixed: a retired round slowed every auditor
+- [94](bugs/bug-94-distant-nodes.md), open: receipts are slow when nodes are far apart
+- [95](bugs/bug-95-a-command-as-root.md), fixed: one command run as root kept a round from retiring
+- [96](bugs/bug-96-a-cache-of-comments.md), fixed: a cache served a removed round's comments
+- [97](bugs/bug-97-the-verifiers-own-files.md), fixed: a right record was called wrong on NTFS and other FUSE mounts
+- [98](bugs/bug-98-the-key-one-node-at-a-time.md), fixed: `submit` lost a timely ballot while it waited for the key
+- [99](bugs/bug-99-fetch-begins-again.md), fixed: `fetch` could not be resumed
+- [100](bugs/bug-100-a-folder-with-the-manifest.md), fixed: `verify --follow` said WRONG before any record existed
+- [101](bugs/bug-101-a-second-consent.md), fixed: a second `extend` erased the first consent
+- [102](bugs/bug-102-a-slow-clock-and-liars.md), fixed: liars and a slow clock together get late ballots counted
+- [103](bugs/bug-103-slow-after-a-bad-spell.md), fixed: after a bad minute the board stays slow
+- [104](bugs/bug-104-a-forgotten-vote-for-the-seal.md), fixed: `extend` called an extension of a sealed board certain
+- [105](bugs/bug-105-an-earlier-time-for-the-cutoff.md), fixed: `extend` called an earlier time the cutoff
+- [106](bugs/bug-106-no-consent-on-a-full-disk.md), fixed: a server with a full disk could not sign an extension
+- [107](bugs/bug-107-comments-of-another-round.md), fixed: `comments --withhold` acted on another round
+- [108](bugs/bug-108-keys-used-up.md), fixed: eight lost proposals used up every one-time key
+- [109](bugs/bug-109-a-correction-after-the-opening.md), fixed: a correction that nobody approved destroyed the secrets of an open round
+- [110](bugs/bug-110-a-wrong-date.md), fixed: two seconds with a wrong date cost a node its place in a coming round
+- [111](bugs/bug-111-letters-of-an-aborted-round.md), fixed: `invite` writes the letters of an aborted round
+- [112](bugs/bug-112-forget-misses-drafts.md), fixed: `forget` leaves working codes behind
+- [113](bugs/bug-113-local-questions-alone.md), fixed: with local questions alone, a short constituency's voter was told that part of the ballot was counted
+- [114](bugs/bug-114-signing-before-the-opening.md), fixed: the ballot page signed up to 10 s before the opening
+- [115](bugs/bug-115-ready-with-a-hung-disk.md), fixed: a node whose data disk hung said "ready", with none of the ballots
+- [116](bugs/bug-116-a-correction-before-the-opening.md), fixed: a correction that nobody approves costs latecomers a round that then opens
+- [117](bugs/bug-117-an-abandoned-download.md), fixed: an abandoned download wiped the evidence of a wrong record
+- [118](bugs/bug-118-a-list-reissued-twice.md), fixed: a half-finished list of reissues spent them twice
+- [119](bugs/bug-119-an-older-secret.md), fixed: an older `issuer.secret` gave a late member a second vote
+- [120](bugs/bug-120-the-same-code-again.md), fixed: `reissue` gave back the code that it should void
+- [121](bugs/bug-121-the-checker-bans-honest-servers.md), fixed: the checker stopped asking honest servers
+- [122](bugs/bug-122-a-slow-first-node.md), fixed: `fetch` never left a slow first node
+- [123](bugs/bug-123-a-panic-at-the-stop.md), fixed: a node that was stopped logged a panic
+- [124](bugs/bug-124-a-liar-and-a-fast-device.md), fixed: one liar had a fast device sign before the opening
+- [125](bugs/bug-125-the-page-stops-sending.md), fixed: the ballot page stopped sending for good
+- [126](bugs/bug-126-padded-pages.md), fixed: one liar captured the audit page's download of the board
+- [127](bugs/bug-127-white-space-in-a-result.md), fixed: white space made a right result wrong
+- [128](bugs/bug-128-a-refused-correction.md), fixed: after a change of federation a replaced round stayed
+- [129](bugs/bug-129-the-federations-backup.md), fixed: with the federation's folder from a backup, a round could get no letters
+- [130](bugs/bug-130-false-words-of-invite-and-propose.md), fixed: `invite` waited for an aborted round, and `propose` called a changed list unchanged
+- [131](bugs/bug-131-a-void-slot-filled.md), fixed: a revoked late member came back into the electorate
+- [132](bugs/bug-132-silent-links.md), fixed in part: a node whose connections fall silent needs 6 s to rejoin
+- [133](bugs/bug-133-a-hung-disk.md), fixed: a node whose disk hangs blames the others
+- [134](bugs/bug-134-a-lone-vote-to-nullify.md), fixed: single ballots were slow with three nodes down
+- [135](bugs/bug-135-slow-after-hung-disks.md), fixed: after a spell of hung disks the board stays slow
+- [136](bugs/bug-136-a-jump-owed-twice.md), fixed: a restart owed a clock's jump a second time
+- [137](bugs/bug-137-a-look-up-behind-a-receipt.md), fixed: an issuer's command went by a look-up from before its last change
+- [138](bugs/bug-138-a-thousand-light-readers.md), fixed: a thousand light readers kept newcomers from the public page
+- [139](bugs/bug-139-a-query-fills-the-cache.md), fixed: nginx kept the roll once for each query
+- [140](bugs/bug-140-an-audit-starts-each-file-again.md), fixed: the audit page began a file again after every pause or break
+- [141](bugs/bug-141-penalties-that-stay.md), fixed: a follower never forgot a node's failures
+- [142](bugs/bug-142-a-count-hides-the-outcomes.md), fixed: a long ranked count hid every other outcome on the members' pages
+- [143](bugs/bug-143-a-port-in-the-proxys-header.md), fixed: behind a proxy that adds ports, all members counted as one address
+- [144](bugs/bug-144-retired-by-a-jump.md), fixed: a clock that ran ahead destroyed a round's secret early
+- [145](bugs/bug-145-vouching-for-forged-time.md), fixed: three liars and one rebooted server vouched for forged time
+- [146](bugs/bug-146-an-error-for-an-answer.md), fixed: a node took its proxy's quick errors for health
+- [147](bugs/bug-147-submit-on-a-fast-clock.md), fixed: `parmix submit` signed before the opening on a fast clock
+- [148](bugs/bug-148-a-lost-packet.md), fixed: one lost packet on each of a few links extended a calm vote
+- [149](bugs/bug-149-a-lost-change-tried-once.md), fixed: a lost change that could not be put back at once was never tried again
+- [150](bugs/bug-150-two-nodes-one-address.md), fixed: `federation` took two nodes with one address
+- [151](bugs/bug-151-room-for-an-ended-round.md), fixed: `preflight` kept room for a full turnout in a round that had ended
+- [152](bugs/bug-152-the-fifth-server-waits.md), fixed: past four silent servers, a ballot waits up to 16 s for the fifth
+- [153](bugs/bug-153-two-pages-over-150-kb.md), open: the ballot page and the checker are over 150 KB
+- [154](bugs/bug-154-paper-in-a-correction.md), fixed: in a correction a revoked member got paper, and another got it from both issuers
+- [155](bugs/bug-155-a-mended-clock-leaves-cause.md), fixed: a fast clock that was mended long before the cutoff still moved it
+- [156](bugs/bug-156-a-late-finalization.md), fixed: single ballots were slow between distant nodes, with three down
+- [157](bugs/bug-157-a-neighbours-calls.md), fixed: a stranger near a peer used up its calls to the board's port
+- [158](bugs/bug-158-replayed-hellos.md), fixed: a replayed hello pushed out its signer's true call
+- [159](bugs/bug-159-one-side-of-a-resting-fork.md), fixed: one side of a resting fork got no evidence from the board
+- [160](bugs/bug-160-a-shuffle-redone-after-catching-up.md), fixed: a server that caught up slowly computed an accepted shuffle again
+- [161](bugs/bug-161-browsers-beside-silent-servers.md), fixed: beside silent servers, browsers wait over a second for receipts
+- [162](bugs/bug-162-a-replaced-round-on-an-absent-node.md), fixed: a replaced round stayed on a node that was away
+- [163](bugs/bug-163-forget-after-the-nodes-are-gone.md), fixed: `forget` kept the issuer's secret after `finish`, once the nodes were gone
+- [164](bugs/bug-164-a-deleted-manifest.md), fixed: after a deleted manifest, the second issuer's marks vanished
+- [165](bugs/bug-165-a-void-letter.md), fixed: `invite` wrote a void letter for a member who had moved
+- [166](bugs/bug-166-a-list-finished-apart.md), fixed: a list of reissues that was finished apart stayed unfinished
+- [167](bugs/bug-167-empty-pages.md), fixed: a liar's empty pages kept a download from the board
+- [168](bugs/bug-168-a-liar-who-wins-each-race.md), fixed: one liar stalled the audit page by winning each race
+- [169](bugs/bug-169-a-drop-in-an-aborted-correction.md), fixed: a `drop` in an aborted correction cancelled the kept round's changes
+- [170](bugs/bug-170-paper-twice-after-a-drop.md), fixed: a second paper after a `drop`, or after the old folders were gone
+- [171](bugs/bug-171-a-round-that-never-started.md), fixed: a replaced round that never started stops its correction's changes
+- [172](bugs/bug-172-two-shuffles-together.md), fixed: a slow server won back its delay by delivering two shuffles together
+- [173](bugs/bug-173-ballots-of-the-last-instant.md), fixed: beside three liars, a ballot of the last instant waits over 2 s
+- [174](bugs/bug-174-four-journals-in-turn.md), fixed: three journals lost while a fourth node rejoined stopped the board for good
+- [185](bugs/bug-185-two-results-of-one-vote.md), fixed: `finish` said to announce both a round and its correction
+- [186](bugs/bug-186-a-comparison-that-failed.md), fixed: `finish` said to announce though it could not compare the changes
+- [175](bugs/bug-175-an-unanswered-check.md), fixed: an unanswered check for lost changes passed for a clean one
+- [176](bugs/bug-176-a-result-that-breaks-off.md), fixed: the audit page called a right count wrong when a download broke off
+- [177](bugs/bug-177-one-address-in-two-spellings.md), fixed: `federation` took one address in two spellings
+- [178](bugs/bug-178-a-look-up-locks-the-desk.md), fixed: `look-up --list` locked the help desk out
+- [179](bugs/bug-179-failed-after-the-seal.md), fixed: changes that had landed were called FAILED after the seal
+- [180](bugs/bug-180-an-id-without-its-zeros.md), fixed: `add 315` gave the member 0315 a second vote
+- [181](bugs/bug-181-a-restore-cut-short.md), fixed: a `restore` that was cut short could not be run again
+- [182](bugs/bug-182-a-move-keeps-no-place.md), fixed: `revoke --to` kept no place
+- [183](bugs/bug-183-paper-twice-after-the-letters.md), fixed: a second paper after `invite`, once an aborted round's folder was forgotten
+- [187](bugs/bug-187-a-padded-result.md), fixed: white space hid the servers' false result from the audit page
+- [184](bugs/bug-184-paper-after-an-uncertain-mark.md), fixed: after an uncertain `paper`, the member had a void code and the desk was told to give no paper
+- [188](bugs/bug-188-a-status-vouches-for-an-old-state.md), fixed: a starting node's status said "caught up" beside an old phase and turnout
+- [189](bugs/bug-189-all-restored-and-no-cure-in-the-guide.md), fixed: the guide omitted the cure when every node was restored before the start
+- [190](bugs/bug-190-errors-on-a-full-disk.md), fixed: a command that cannot write its errors exits with 101
+- [191](bugs/bug-191-receipts-across-an-extension.md), fixed: a ballot that is cast as the cutoff moves waits over 2 s
+- [192](bugs/bug-192-an-extension-by-hand-ends-the-allowance.md), fixed: the ladder was counted from the manifest's cutoff
+- [193](bugs/bug-193-a-second-tap-casts.md), fixed: a second tap on Review cast the ballot unread
+- [194](bugs/bug-194-an-id-with-a-decimal-point.md), fixed: a member voted as 1041, and again as 1041.0
+- [195](bugs/bug-195-a-row-of-totals.md), fixed: a row of totals became a member
+- [196](bugs/bug-196-an-abstention-counted-against.md), fixed: a motion was carried by 3 to 5
+- [197](bugs/bug-197-a-constituency-in-two-spellings.md), fixed: a second spelling made a constituency of one
+- [198](bugs/bug-198-a-letter-to-the-employer.md), fixed: a code went to the employer, or to no town
+- [199](bugs/bug-199-a-date-without-a-time.md), fixed: a date alone closed the vote a day early
+- [200](bugs/bug-200-no-byte-order-mark.md), fixed: exports had no byte order mark
+- [201](bugs/bug-201-a-look-up-that-gave-up.md), fixed: a member who had voted was shown a blank ballot
+- [202](bugs/bug-202-you-can-still-vote.md), fixed: "You can still vote" after the end
+- [203](bugs/bug-203-a-good-record-called-altered.md), fixed: a good record was called altered
+- [204](bugs/bug-204-a-seat-won-by-lot.md), fixed: a seat won by lot was not told as such
+- [205](bugs/bug-205-time-called-authenticated.md), fixed: `preflight` called plain NTP authenticated
+- [206](bugs/bug-206-a-returning-member-is-accused.md), fixed: a member who came back was warned of a thief
+- [207](bugs/bug-207-one-desk-undoes-another.md), fixed: one desk undid another's work
+- [212](bugs/bug-212-links-with-additions.md), fixed: a link's check finds it among whatever a mail program has added
+- [213](bugs/bug-213-acme-orders.md), fixed: a node threw its certificate orders away
+- [215](bugs/bug-215-a-restored-node-takes-no-proposal.md), fixed: a restored node took no new proposal after a busy week
+- [216](bugs/bug-216-ready-while-behind.md), fixed: a node that hardly ran said "ready"
+- [217](bugs/bug-217-ports.md), fixed: a taken board port panicked, and a host name meant IPv4 only
+- [218](bugs/bug-218-commonware.md), guarded against: three faults that a later commonware mends
+- [270](bugs/bug-270-a-port-that-stands-still.md), fixed: a port that could not run could not report either, and 50 timely ballots were lost
+- [271](bugs/bug-271-words-for-what-was-not-watched.md), fixed: bugs 271 to 273, three ways to an honest word that was not true
+- [275](bugs/bug-275-a-tap-dropped-in-silence.md), fixed: a tap on Cast was dropped, and nothing said so
+- [276](bugs/bug-276-an-old-answer-outlives-the-vote.md), fixed: a page that was left open said "Not cast yet" after the round was removed
+- [280](bugs/bug-280-against-counted-for.md), fixed: "Against the motion" counted as a vote for
+- [281](bugs/bug-281-a-count-taken-for-a-member.md), fixed: a count got a code, and a member could not
+- [282](bugs/bug-282-a-workbook-misread.md), fixed: a workbook gave other letters than its CSV file
+- [285](bugs/bug-285-two-desks-add-one-member.md), fixed: two desks gave one late member two votes
+- [286](bugs/bug-286-an-export-drops-a-moved-member.md), fixed: an export dropped a member who was being moved
+- [290](bugs/bug-290-slow-members-evicted-unnoticed.md), fixed: a full table evicted slow members, and the server said that it was well
+- [295](bugs/bug-295-secrets-that-the-board-did-not-decide.md), fixed: two ways in which a secret went without its board's word
+- [300](bugs/bug-300-two-restored-folders.md), fixed: two restored folders could give a vote two results
+- [324](bugs/bug-324-a-reissue-called-refused.md), fixed: a reissue that another overtook at once was called refused
+- [367](bugs/bug-367-a-report-with-no-victim.md), fixed: with 90% known, the report showed 0.005 bit lost where it was 3.2
+- [373](bugs/bug-373-two-results-on-one-register.md), fixed: one vote had two results on one register
+- [374](bugs/bug-374-a-chair-kept-a-round-shut.md), fixed: a chair could keep the organiser's round from opening
+- [375](bugs/bug-375-a-desk-looked-in-the-old-round.md), fixed: a desk said that a member who had voted had not
+- [377](bugs/bug-377-a-round-read-two-clocks.md), fixed: a later round read its register's clock, and extended itself on healthy nodes
+- [386](bugs/bug-386-a-page-that-could-not-hear.md), fixed: a page that reached no server promised to show the next vote
+- [391](bugs/bug-391-a-second-loss-voids-nothing.md), fixed: a second `reissue` left a lost code valid
+- [470](bugs/bug-470-a-board-left-as-it-starts.md), fixed: a server left a board just as it started, and the others could not approve
+- [392](bugs/bug-392-a-code-that-two-desks-gave.md), fixed: an unfinished reissue gave a code that another desk had sent
+- [480](bugs/bug-480-a-correction-undid-a-withdrawal.md), fixed: a correction brought back a withdrawn candidate, who won
+- [481](bugs/bug-481-a-lot-that-was-not-told.md), fixed: a lot between equal surpluses changed a winner, and was not told
+- [482](bugs/bug-482-a-mended-address-was-ignored.md), fixed: new codes went to an address that had been mended
+- [490](bugs/bug-490-a-finished-round-with-a-rotten-page.md), fixed: a finished round with one rotten page gave no receipts while anyone asked
+- [500](bugs/bug-500-a-roll-passed-to-a-board-that-cannot-start.md), fixed: old servers handed over before the successor had a quorum
+- [510](bugs/bug-510-a-mail-server-showed-a-clerk-a-code.md), fixed: a mail server's refusal showed a clerk a member's code
+- [511](bugs/bug-511-a-replaced-code-that-nobody-could-send.md), fixed: in a vote by post, a replaced code could not be sent
+- [512](bugs/bug-512-the-question-form-changed-the-rules.md), fixed: the console's form gave a question rules that nobody chose
+- [513](bugs/bug-513-the-projector-ignored-the-room.md), fixed: the projector kept an outcome that votes in the room had overturned
+- [460](bugs/bug-460-a-roll-outside-the-cache.md), fixed: under a hard limit of 2 GiB, intake slows and timely ballots miss the cutoff
+- [540](bugs/bug-540-paper-and-a-correction.md), fixed: after a correction, a member with a paper could vote online too
+- [541](bugs/bug-541-an-emptied-address-came-back.md), fixed: a code could go to an address that the list had dropped; with 542 and 543
+- [565](bugs/bug-565-the-projector-kept-an-old-outcome.md), fixed: a recount between two requests left "Carried" on the screen
+- [580](bugs/bug-580-a-rung-of-an-earlier-ladder.md), fixed: a rung of an earlier ladder holds up the seal
+- [581](bugs/bug-581-submitting-to-a-removed-round.md), fixed: `submit` keeps trying a round that the nodes have removed
+- [550](bugs/bug-550-a-mark-lost-by-a-revocation.md), open: a member who is revoked and added again loses their mark for paper
+- [582](bugs/bug-582-a-removed-round-kept-running.md), fixed: a removed round ran on in a folder that was being deleted
+- [583](bugs/bug-583-approve-deleted-a-board.md), fixed: `approve` deleted a meeting's board
+- [584](bugs/bug-584-a-restored-node-deleted-its-register.md), fixed: a node that was restored between rounds deleted the register
+- [585](bugs/bug-585-another-board-destroyed-a-secret.md), fixed: the organiser's key alone destroyed an open round's secrets
+- [586](bugs/bug-586-terms-were-believed.md), fixed: the organiser's key alone approved any register
+- [587](bugs/bug-587-an-id-listed-twice.md), fixed: an id that was listed twice let the organiser withdraw an open vote
+- [588](bugs/bug-588-forget-on-silence.md), fixed: `forget` destroyed the desk of an open vote
+- [589](bugs/bug-589-a-say-without-an-approval.md), fixed in part: a body that had not approved a round could not abort or extend it
+- [590](bugs/bug-590-a-full-disk-dropped-the-register.md), fixed: a node that missed the whole first vote dropped the register
+- [591](bugs/bug-591-too-few-to-confirm.md), fixed: under `strict_secrecy` a vote could neither decrypt nor abort
+- [592](bugs/bug-592-terms-removed-a-called-round.md), fixed: a proposal that nobody approved removed a meeting's next vote
+- [593](bugs/bug-593-a-replaced-series.md), fixed in part: a replaced series stayed in force
+- [594](bugs/bug-594-a-later-vote-has-a-name.md), fixed in part: a later vote was counted twice if its folder came from a backup
+- [595](bugs/bug-595-lateness-is-no-refusal.md), fixed: the chair was told that a call or a close was refused, and it took effect
+- [597](bugs/bug-597-an-ended-series-replaces-nothing.md), fixed: approving a series that had ended deleted its correction
+- [601](bugs/bug-601-a-look-up-after-a-removal.md), fixed in part: the desk could look nobody up once the last round was removed
+- [602](bugs/bug-602-a-role-from-a-first-word.md), fixed: a motion with 2 for and 7 against was carried
+- [603](bugs/bug-603-ballots-of-a-lots-loser.md), fixed: a Scottish count with a reserved seat elected the wrong person
+- [604](bugs/bug-604-a-tie-for-an-open-seat.md), fixed: a Scottish tie that an earlier stage should break went to the lot
+- [605](bugs/bug-605-the-chairs-totals.md), fixed: the chair's totals were ignored
+- [606](bugs/bug-606-a-total-in-a-desks-list.md), fixed: a row of totals in a desk's list took a member's vote away
+- [607](bugs/bug-607-number-formats.md), fixed: a workbook lost its zeros and fixed text
+- [608](bugs/bug-608-an-id-with-punctuation.md), fixed in part: a member was added again as `1’028` or `1014,`
+- [612](bugs/bug-612-a-spreadsheets-error.md), fixed: `#N/A` became a constituency or a candidate
+- [613](bugs/bug-613-a-sheet-left-out.md), fixed: the console left a sheet out under "No problem was found"
+- [615](bugs/bug-615-two-ties-as-one.md), fixed: two separate ties were declared as one
+- [616](bugs/bug-616-letters-with-no-address.md), fixed in part: codes were voided, and the new letters had no address
+- [617](bugs/bug-617-true-members-refused.md), fixed: `member_count` did not vouch for every true member
+- [618](bugs/bug-618-a-formula-in-the-counts.md), fixed: a candidate's name ran as a formula
+- [619](bugs/bug-619-a-letter-with-no-code.md), fixed: letters were written with no code in them
+- [621](bugs/bug-621-three-slips-with-lists.md), fixed: three right or faulty files got the wrong answer
+- [622](bugs/bug-622-digits-of-another-script.md), fixed: a right code was called mistyped
+- [623](bugs/bug-623-paper-marked-in-the-wrong-vote.md), fixed: a copy of a desk marked paper in the wrong vote
+- [624](bugs/bug-624-the-desk-took-the-wrong-vote.md), fixed: the desk and the reminders took the wrong vote
+- [625](bugs/bug-625-the-checker-denied-a-counted-ballot.md), fixed: the checker denied a ballot that counted, and called that final
+- [626](bugs/bug-626-a-void-ballot-seemed-to-stand.md), fixed: after an abort the page said that the ballot stood
+- [627](bugs/bug-627-an-early-member-read-that-voting-was-over.md), fixed: a member who was early for the next vote read "Voting is over"
+- [628](bugs/bug-628-submit-took-the-old-vote.md), fixed: `submit --url` took the old vote after a change of bodies
+- [636](bugs/bug-636-a-waiting-page-stood-still.md), fixed: a waiting page never said that it was cut off, and kept an old date
+- [639](bugs/bug-639-an-aborted-round-looked-like-its-rerun.md), fixed in part: an aborted round and its rerun looked alike
+- [642](bugs/bug-642-untrue-words-for-a-replaced-code.md), fixed in part: a replaced code, and the checker's user, were told untrue things
+- [644](bugs/bug-644-a-reload-dropped-the-code.md), open: a reload without a network drops the code
+- [646](bugs/bug-646-half-a-removal-called-done.md), fixed: with two issuers, the console called half a removal done
+- [647](bugs/bug-647-a-mailing-was-a-snapshot.md), fixed: a mailing ignored what the desk did while it ran
+- [648](bugs/bug-648-a-mailbox-that-could-not-be-mended.md), fixed in part: a late member's wrong mailbox could not be emptied or mended by command
+- [649](bugs/bug-649-an-old-roll-from-a-liar-and-a-late-server.md), fixed: one liar and one late server made mail use an old roll
+- [650](bugs/bug-650-a-saved-address-in-mail.md), fixed in part: a page address that was only saved went into mail, with the code
+- [651](bugs/bug-651-destroyed-letters-written-again.md), fixed: letters that were destroyed during a mailing were written again
+- [653](bugs/bug-653-adding-again-erased-a-row.md), fixed: adding a revoked member again erased their row
+- [666](bugs/bug-666-the-archive-filled-a-disk.md), fixed: one request for `record.tar` filled a node's disk
+- [667](bugs/bug-667-old-rounds-are-mended.md), fixed in part: a round of 0.3.0 was never fetched again
+- [669](bugs/bug-669-restore-mends-the-small-files.md), fixed in part: `restore` said "Restored" of a node that could not start
+- [670](bugs/bug-670-a-lost-folder-is-no-old-disk.md), fixed: a node that had lost a round's folder refused its backup
+- [678](bugs/bug-678-preflight-on-a-new-proposal.md), fixed: `preflight` failed every server that had a new proposal
+- [680](bugs/bug-680-a-silent-outage.md), fixed in part: after a silent outage, the servers sealed before a page could reach them
+- [681](bugs/bug-681-a-register-that-slept.md), fixed: a register slept for a minute after its disk had room again
+- [686](bugs/bug-686-a-failed-write-that-nobody-awaited.md), fixed: a failed write was forgotten, and `make test` failed now and then
+- [687](bugs/bug-687-restores-wore-a-record-away.md), fixed: restores, one at a time, lost a finished vote's record
+- [688](bugs/bug-688-in-a-meeting-a-restored-node-copies.md), fixed: in a meeting a restored node copies the records again, but says "ready" before it has them
+- [689](bugs/bug-689-with-mirror-false-a-server-never-fetches.md), fixed: with `mirror = false`, a server never fetches again what it signed for in a finished round
+- [690](bugs/bug-690-a-restored-server-confirms.md), fixed: restores during a meeting's vote left it stuck under `strict_secrecy`
+- [691](bugs/bug-691-in-a-meeting-extend-calls-a-cutoff.md), fixed: in a meeting, `extend` calls a cutoff certain that is not the cutoff, and `chair close` then tells a false close
+- [692](bugs/bug-692-chair-close-is-refused-for-a-vote.md), fixed: `chair close` is refused for a vote that opened late, and blames the chair's clock
+- [693](bugs/bug-693-a-reissue-in-the-middle-of-a-move.md), fixed: in the middle of a move, a reissue left the lost code working
+- [694](bugs/bug-694-a-request-taken-back-too-late.md), fixed: a removal that was taken back in the console still took the vote
+- [695](bugs/bug-695-no-mail-in-the-middle-of-a-move.md), fixed in part: with two issuers, a member who could vote got no code and no reminder
+- [696](bugs/bug-696-a-code-stored-again.md), fixed: the first of two codes was stored again after the member had removed it
+- [697](bugs/bug-697-a-meetings-report-is-never-held-against.md), fixed: a meeting's report is never held against the help desk's log
+- [698](bugs/bug-698-on-a-full-disk-the-chair-is.md), fixed: on a full disk the chair is told that a call failed, while the vote is open and cannot be shown or closed
+- [699](bugs/bug-699-a-meetings-letter-for-one-motion.md), fixed: a letter that was reissued during a meeting was for one motion
+- [700](bugs/bug-700-an-officers-draft-stops-every-motion-and.md), fixed: an officer's draft stops every motion and election of an approved meeting
+- [701](bugs/bug-701-mail-on-a-full-disk.md), fixed: on a full disk, each run of `mail` sent the same members their code again
+- [702](bugs/bug-702-an-embargo-missing-from-the-mail.md), fixed: the mail did not say when an embargoed result is due
+- [703](bugs/bug-703-after-an-abort-submit-says-that-the.md), fixed: after an abort, `submit` says that the void ballot "stands"
+- [704](bugs/bug-704-submit-url-gives-up-at-once-if.md), fixed: `submit --url` gives up at once if its node is restarting
+- [705](bugs/bug-705-in-a-second-series-the-console-offers.md), fixed: in a second series the console offers the first series' report for the new vote
+- [706](bugs/bug-706-two-more-untrue-screens-on-the-ballot.md), fixed: two more untrue screens on the ballot page (of the kind of 642)
+- [707](bugs/bug-707-a-desk-that-asked-for-a-series.md), fixed: after a change of bodies, a short outage made the desk ask for `series.json`
+- [708](bugs/bug-708-a-roll-passed-after-a-call-off.md), fixed: a change of bodies that was called off still passed the roll on
+- [709](bugs/bug-709-a-restored-node-withdrew-from-its-register.md), fixed: a restored node withdrew its own approval of the register
+- [710](bugs/bug-710-after-restores-in-a-meeting-the-chairs.md), fixed: after restores in a meeting, the chair's call takes the lost keys, and the vote never opens
+- [711](bugs/bug-711-after-a-change-of-bodies-the-desk.md), fixed: after a change of bodies the desk is shut for up to three days more
+- [712](bugs/bug-712-serverblamed-misses-a-proved-liar-and-clockoff.md), fixed: ServerBlamed misses a proved liar, and ClockOff has nothing to fire on between a meeting's votes
+- [713](bugs/bug-713-preflight-passes-a-clock-that-is-a.md), fixed: `preflight` passes a clock that is a minute off, before a round begins and for a meeting
+- [714](bugs/bug-714-after-a-change-of-bodies-the-desk.md), fixed: after a change of bodies, the desk and the chair cannot reach earlier votes
+- [715](bugs/bug-715-a-replaced-round-keeps-a-restored-node.md), fixed: a replaced round keeps a restored node unready
+- [716](bugs/bug-716-the-way-to-replace-a-lost-organisers.md), fixed: the way to replace a lost organiser's key fails if its folder is lost with it
+- [717](bugs/bug-717-the-guides-remedy-for-a-lost-board.md), fixed: the guide's remedy for a lost board proposes the vote on the lost board again
+- [718](bugs/bug-718-the-package-replaces-a-restored-node-of.md), fixed: the package replaces a restored node of 0.3.0 during its round
+- [719](bugs/bug-719-a-server-that-was-away-for-a.md), fixed: a server that was away for a vote keeps that vote's secret after a change of bodies, and shows the round as retired
+- [720](bugs/bug-720-a-server-that-was-down-while-a.md), fixed: a server that was down while a series ended and the bodies changed can never join the new federation
+- [721](bugs/bug-721-a-meetings-period-after-an-outage.md), fixed: after a silent outage, a meeting's period can be too short for Chromium
+- [724](bugs/bug-724-a-reminder-between-two-votes.md), fixed: between two votes, a reminder takes the finished one
+- [729](bugs/bug-729-a-newcomer-with-only-a-name.md), fixed: a newcomer with only a name gets a late member's code
+- [222](bugs/bug-222-open-after-the-cutoff.md), fixed: the public page called a vote open after its cutoff
+- [596](bugs/bug-596-a-withdrawn-rounds-page.md), fixed: a withdrawn round's page said that it would open
+- [596](bugs/bug-596-commands-and-a-withdrawn-round.md), fixed: commands took a withdrawn round for a live one
+- [598](bugs/bug-598-a-stranded-later-vote.md), fixed: a correction of the list stranded a later vote
+- [599](bugs/bug-599-a-late-correction.md), fixed: a late correction stranded the organiser
+- [600](bugs/bug-600-declined-votes-filled-the-board.md), fixed: declined votes filled the board
+- [601](bugs/bug-601-the-opening-of-a-removed-round.md), fixed: /v1/opening answered 503 once the latest round was removed
+- [609](bugs/bug-609-an-addition-completed-a-move.md), fixed: one issuer of two gave a moved member a second vote
+- [610](bugs/bug-610-a-move-copied-a-mark.md), fixed: one issuer of two copied a mark past its allowance
+- [611](bugs/bug-611-a-rerun-forgot-marks-and-withdrawals.md), fixed: a vote that was held again forgot marks and withdrawals
+- [614](bugs/bug-614-a-tick-that-was-ignored.md), fixed: "Ask it only in North" was ticked and ignored
+- [620](bugs/bug-620-a-moved-members-letter.md), fixed: a moved member's letter had the old constituency, and did not say that the old code is void
+- [629](bugs/bug-629-a-right-record-called-wrong.md), fixed: a right record was called wrong
+- [630](bugs/bug-630-a-damaged-series-file.md), fixed: a node served a damaged series.json
+- [631](bugs/bug-631-a-repeated-call.md), fixed: a repeated call made a second vote
+- [632](bugs/bug-632-a-delayed-close.md), fixed: a delayed close closed the next vote
+- [633](bugs/bug-633-the-chairs-previous-vote.md), fixed: `chair result` gave the previous vote, and failed in a second series
+- [634](bugs/bug-634-closed-of-an-open-vote.md), fixed: the chair and the projector said "closed" of an open vote
+- [635](bugs/bug-635-an-early-close-out-of-view.md), fixed: the warning of an early close was out of view
+- [637](bugs/bug-637-the-reports-dates.md), fixed: the report gave the dates of the plan
+- [638](bugs/bug-638-changes-that-the-report-missed.md), fixed: the report missed changes that were in no log
+- [640](bugs/bug-640-a-changed-manifest.md), fixed: a changed manifest crashed the audit page
+- [641](bugs/bug-641-false-sentences-about-a-count.md), fixed: sentences about a count were false
+- [643](bugs/bug-643-closing-an-announced-vote.md), fixed: closing an announced vote hung, and blamed the nodes
+- [645](bugs/bug-645-four-faults-of-the-public-pages.md), fixed: four faults of the audit page and the public page
+- [652](bugs/bug-652-a-resumed-reminder.md), fixed: a resumed second reminder sent nothing, and said "Sent"
+- [654](bugs/bug-654-an-officers-work-was-lost.md), fixed: the console lost an officer's list, wording or statement
+- [655](bugs/bug-655-a-code-that-could-not-be-sent.md), fixed: the desk voided a code, and could not send the new one
+- [656](bugs/bug-656-one-refusal-stopped-a-mailing.md), fixed: one member's refusal stopped a mailing for good
+- [657](bugs/bug-657-a-quota-blamed-the-members.md), fixed: a used-up quota sent the rest of the roll to the post
+- [658](bugs/bug-658-one-mail-three-times.md), fixed: a slow server got one mail three times, and a resent code went once more
+- [659](bugs/bug-659-stale-screens.md), fixed: the address on file, the count of members and the list for the post were stale
+- [660](bugs/bug-660-a-draft-stopped-the-desk.md), fixed: a slip in a draft stopped the desk, and an open question hung it
+- [661](bugs/bug-661-a-corrected-list-for-two-issuers.md), fixed: with two issuers, a corrected list was a dead end
+- [662](bugs/bug-662-two-finishes.md), fixed: two finishes in one folder collided
+- [663](bugs/bug-663-stop-did-nothing.md), fixed: Stop did nothing while the server put off every mail
+- [664](bugs/bug-664-question-numbers-and-cut-searches.md), fixed: the withdrawal form numbered questions otherwise, and a search was cut in silence
+- [665](bugs/bug-665-columns-that-no-template-could-print.md), fixed: a template could not print some columns
+- [668](bugs/bug-668-an-old-registers-files.md), fixed: an old register's files were never fetched again
+- [671](bugs/bug-671-an-old-round-seemed-to-run.md), fixed: a round that was given up seemed to take ballots after an upgrade
+- [672](bugs/bug-672-an-index-in-an-old-record.md), fixed: an upgraded node served a record that the vote's audit page refused
+- [673](bugs/bug-673-no-alert-for-an-old-secret.md), fixed: no alert fired for an overdue secret of 0.3.0
+- [674](bugs/bug-674-an-upgrade-with-two-issuers.md), fixed: an upgrade with two issuers was a dead end
+- [675](bugs/bug-675-a-stale-mirror.md), fixed: a stale mirror hung the reader of a remixed record
+- [676](bugs/bug-676-calling-a-change-off.md), fixed: a change of bodies could not be called off
+- [677](bugs/bug-677-an-old-board-needs-no-quorum.md), fixed: nodes that stayed through a change of bodies were never ready again
+- [679](bugs/bug-679-nobody-named-the-missing-approvals.md), fixed: nothing named the bodies that had not approved
+- [682](bugs/bug-682-an-outage-between-members-and-servers.md), fixed for groups of members: an outage between members and servers lost timely ballots
+- [683](bugs/bug-683-a-named-blob-filled-a-disk.md), fixed: one liar stopped a server that had no room for the record
+- [684](bugs/bug-684-a-backlog-that-was-not-granted.md), fixed: servers gave their word while the kernel dropped callers
+- [685](bugs/bug-685-a-command-with-no-thread.md), fixed: a command that got no thread exited with 101
+- [691](bugs/bug-691-an-extension-to-an-earlier-time.md), fixed: an extension to an earlier time was told as the cutoff
+- [692](bugs/bug-692-a-vote-that-opened-late.md), fixed: a vote that opened late could not be closed
+- [698](bugs/bug-698-a-call-on-a-full-disk.md), fixed: on a full disk a call was said to have failed
+- [700](bugs/bug-700-a-draft-stopped-the-chair.md), fixed: an officer's draft stopped the chair
+- [703](bugs/bug-703-a-void-ballot-that-stands.md), fixed: after an abort, `submit` said that the void ballot stands
+- [704](bugs/bug-704-a-node-that-is-restarting.md), fixed: `submit --url` gave up at once on a node that was restarting
+- [705](bugs/bug-705-the-first-series-report.md), fixed: a second series offered the first one's report
+- [706](bugs/bug-706-a-moved-member.md), fixed: a moved member was told that they were off the list
+- [714](bugs/bug-714-the-chairs-old-votes.md), fixed: after a change of bodies the chair could not show an earlier vote
+- [722](bugs/bug-722-two-desks-two-spellings.md), fixed: two desks added one late member in two spellings
+- [723](bugs/bug-723-a-letter-with-no-address.md), fixed: a desk with no row voided a late member's code, and wrote a letter with no address
+- [725](bugs/bug-725-an-old-list-brought-a-mailbox-back.md), fixed: an old list of late members brought a mended mailbox back
+- [726](bugs/bug-726-what-no-proposal-brings-back.md), fixed: a restored node never got its rounds of 0.3.0 back
+- [727](bugs/bug-727-a-refutation-was-forgotten.md), fixed: a restarted node served a result that it had refuted
+- [728](bugs/bug-728-a-dead-round-keeps-its-files.md), open: a removed round that can never end keeps its files
+- [730](bugs/bug-730-a-leaver-signed-at-once.md), fixed: a body that left could pass the roll to a board that never started
+- [731](bugs/bug-731-a-newcomer-that-stays-away.md), fixed: a newcomer that says it is ready, and stays away
+- [732](bugs/bug-732-a-restore-without-authenticated-time.md), fixed: a restored node voted without authenticated time
+- [733](bugs/bug-733-a-withdrawal-from-the-wrong-round.md), fixed: a candidate could not withdraw while a correction waited
+- [734](bugs/bug-734-an-unsigned-word-that-a-vote-is-dead.md), fixed: a vote moved to a new register on unsigned word
+- [735](bugs/bug-735-a-withdrawal-gave-up.md), fixed: `withdraw` gave up in an outage
+- [736](bugs/bug-736-a-notice-missed-its-own-node.md), fixed: `give-up` missed its own node
+- [737](bugs/bug-737-a-zeroed-public-file.md), fixed: a kill could leave a public file full of zeros
+- [738](bugs/bug-738-a-registers-acts-among-the-readers.md), fixed: nginx sent a register's acts on the readers' connections
+- [739](bugs/bug-739-a-code-to-an-old-address.md), fixed: a live code could go to an address that had been replaced
+- [740](bugs/bug-740-a-withdrawn-candidate-on-the-ballot.md), fixed: the ballot page offered a candidate who had withdrawn
+- [741](bugs/bug-741-reserved-seats-in-a-blt-file.md), fixed: a BLT file was silent on reserved seats
+- [742](bugs/bug-742-a-note-dropped-between-two-votes.md), fixed: a page that came back between two votes dropped its note
+- [743](bugs/bug-743-a-page-that-is-cut-off.md), fixed: a meeting's page took 34 s to say that it was cut off
+- [744](bugs/bug-744-members-with-no-row.md), fixed: a mailing missed members whose rows had left the list, and exited with 0
+- [745](bugs/bug-745-a-reminder-overwrote-the-reasons.md), fixed: a reminder overwrote why members got no code
+- [746](bugs/bug-746-a-void-code-for-a-paper-voter.md), fixed: a member on paper was sent a code that is void
+- [747](bugs/bug-747-a-review-in-utc.md), fixed: the review gave times only in UTC
+- [748](bugs/bug-748-locks-on-nfs.md), fixed: on NFS no request could be confirmed
+- [749](bugs/bug-749-an-approval-went-unnoticed.md), fixed: a node missed an approval on a file system with no times of change
+- [750](bugs/bug-750-a-fetch-pinned-a-round.md), fixed: a reader's fetch kept a finished round in memory
+- [751](bugs/bug-751-a-checkpoint-outlived-its-run.md), fixed: a checkpoint could be written into a register's next run
+- [752](bugs/bug-752-a-renewal-fetched-the-old-certificate.md), fixed: a renewal fetched the old certificate
+- [753](bugs/bug-753-a-vote-that-keeps-the-next-shut.md), fixed: an open vote keeps the next round shut
+- [754](bugs/bug-754-a-replaced-round-was-listed.md), fixed: nodes listed a round that a correction had replaced
+- [755](bugs/bug-755-abandoned-proposals-piled-up.md), fixed: abandoned proposals kept out new ones
+- [756](bugs/bug-756-secrets-on-stacks.md), fixed: copies of a retired secret may stay on threads' stacks
+- [757](bugs/bug-757-a-restored-note.md), fixed: after a restore, a reissue gave the lost code again
+- [758](bugs/bug-758-restores-after-a-change-of-bodies.md), fixed: restores after a change of bodies lost the earlier records
+- [759](bugs/bug-759-ready-with-nothing-fetched.md), fixed: a restored node that had fetched nothing was ready
+- [760](bugs/bug-760-no-alert-for-a-round-that-never-began.md), fixed: no alert fired for the secret of an approved round that never began
+- [761](bugs/bug-761-a-missed-round-stopped-its-register.md), fixed: removing a missed round took the node off its register
+- [762](bugs/bug-762-an-abandoned-register.md), fixed: an abandoned register made healthy nodes unready
+- [763](bugs/bug-763-a-statement-about-another-vote.md), fixed: `abort` and `end-series` answered for another vote
+- [764](bugs/bug-764-a-round-sealed-for-good.md), fixed: a round that was retired by hand stopped the desk and `forget`
+- [765](bugs/bug-765-a-strangers-letters.md), fixed: a workbook's `A0111` revoked member 111
+- [766](bugs/bug-766-an-id-that-became-a-date.md), fixed: an id that had become a date went on the roll
+- [769](bugs/bug-769-a-newcomer-took-a-moved-members-code.md), fixed: a newcomer's row took the code of a member who was moved
+- [770](bugs/bug-770-a-newcomers-code-went-to-a-revoked-member.md), fixed: a newcomer's code was mailed to the revoked member who had had the id
+- [771](bugs/bug-771-an-additions-letter-ignored-the-file.md), fixed: the letters of `add --out` ignored the address on file
+- [772](bugs/bug-772-a-mailbox-that-the-list-emptied.md), fixed: a late member's mailbox that the list had emptied still got the code
+- [773](bugs/bug-773-a-meeting-on-earlier-letters.md), fixed: the desk could not send codes for a meeting on an earlier vote's letters
+- [774](bugs/bug-774-letters-of-0-4-0-followed-no-change.md), fixed: `letters-by-post/` of 0.4.0 followed no change
+- [775](bugs/bug-775-a-closed-votes-turnout-moved.md), fixed: a closed vote's turnout by region changed afterwards
+- [776](bugs/bug-776-votes-before-a-change-of-bodies.md), fixed: after a change of bodies the pages denied the earlier votes
+- [777](bugs/bug-777-early-for-a-meeting.md), fixed: a member who was early for a meeting heard nothing of it
+- [778](bugs/bug-778-a-strict-vote-that-never-opened.md), fixed: T absent servers voided a strict vote
+- [779](bugs/bug-779-an-old-rung-renews-the-allowance.md), fixed: liars could renew the allowance with a rung of an earlier ladder
+- [780](bugs/bug-780-a-blob-set-aside-too-late.md), fixed: a finished round's damaged blob was set aside, and not fetched
+- [781](bugs/bug-781-ready-without-its-board.md), fixed: a node that was restored between rounds was ready without its board
+- [782](bugs/bug-782-a-damaged-note-blames-the-disk.md), fixed: a damaged note of an extension is called a full disk
+- [783](bugs/bug-783-a-lost-record-held-up-the-rest.md), fixed: a record that nobody had held up the other copies
+- [784](bugs/bug-784-a-late-abort.md), fixed: a late `abort` signed for the next vote
+- [785](bugs/bug-785-an-approval-without-its-key.md), fixed: a failed `approve` hid the key of a round that it had approved
+- [786](bugs/bug-786-a-given-up-round-blocked-upgrades.md), fixed: a given-up round of 0.3.0 blocked later upgrades
+- [787](bugs/bug-787-an-invitation-to-an-ended-meeting.md), fixed: `mail` invited everyone to a meeting that had ended
+- [789](bugs/bug-789-three-silent-phones.md), fixed: three phones that fall silent move the cutoff
+- [790](bugs/bug-790-a-proposal-just-after-a-restart.md), fixed: `propose` refused a change of bodies just after the nodes had joined
+- [767](bugs/bug-767-an-old-list-undid-a-revocation.md), fixed: mending one row added a list's revoked members again
+- [768](bugs/bug-768-one-issuers-mistaken-revocation.md), open: one issuer of two could not undo its revocation
+- [788](bugs/bug-788-a-paper-voter-could-not-return.md), fixed: a revoked holder of a paper ballot could not be added to a rerun
+- [791](bugs/bug-791-a-removed-register-started-again.md), fixed: a removed register started again
+- [792](bugs/bug-792-an-empty-round-did-not-abort.md), fixed: an empty round with no secrets left did not abort
+- [793](bugs/bug-793-an-approval-still-counts.md), fixed: `retire` did not say that an approval still counts
+- [794](bugs/bug-794-successor-json-was-deleted.md), fixed: `propose` deleted `successor.json`
+- [795](bugs/bug-795-a-withdrawn-candidate-before-a-successor.md), fixed: a withdrawn candidate passed before a successor started
+- [796](bugs/bug-796-extend-without-the-manifest.md), fixed: `extend` failed with 1 on a node without the manifest
+- [797](bugs/bug-797-a-late-auditor-timed-out.md), fixed: a late auditor timed out on dropped early work
+- [798](bugs/bug-798-a-successors-pages-lost-their-words.md), fixed: a successor's pages lost the organiser's translations
+- [799](bugs/bug-799-a-lost-board-cannot-abort.md), a limit: a round whose board is lost cannot be aborted
+- [800](bugs/bug-800-copies-when-a-key-is-retired.md), open: how many copies there are when a key is retired
 - [witnesses-keep-the-record](witnesses-keep-the-record.md): a key is retired on the word of all nodes but T
-- [bug-893-nothing-is-deleted-unread](bug-893-nothing-is-deleted-unread.md): stray files, and unknown errors
-- [bug-909-a-slow-node-blamed-the-others](bug-909-a-slow-node-blamed-the-others.md): a node that is behind names nobody
+- [bug-893-nothing-is-deleted-unread](bugs/bug-893-nothing-is-deleted-unread.md): stray files, and unknown errors
+- [bug-909-a-slow-node-blamed-the-others](bugs/bug-909-a-slow-node-blamed-the-others.md): a node that is behind names nobody
 - [version-5-on-older-registers](version-5-on-older-registers.md): a new protocol version on the same letters
-- [801](bug-801-a-strangers-row-took-a-late-members-code.md), fixed: a late member's code went to whoever the list later gave that id
-- [802](bug-802-a-respelt-list-undid-an-address.md), fixed: saving the list again undid a desk's change of address
-- [803](bug-803-ready-and-out-of-every-vote.md), fixed: a restored server was ready, and out of every vote of its meeting
-- [804](bug-804-totals-that-came-late.md), fixed: the projector passed over totals that came after the count
-- [805](bug-805-a-chair-after-a-removal.md), fixed: the chair's screen stopped once the latest vote was removed
-- [806](bug-806-a-hidden-box.md), fixed: a motion needed a box that was hidden
-- [807](bug-807-the-turnout-of-a-correction.md), fixed: the console asked for the turnout of a correction that nobody had approved
-- [808](bug-808-a-vote-on-a-removed-register.md), fixed: a vote was proposed on a register that every node had removed
-- [809](bug-809-a-long-silent-member.md), fixed: a full server evicted a member who was silent for 10 s, and gave its word
-- [810](bug-810-starved-browsers.md), fixed: the lab could not tell starved browsers from servers that lose ballots
-- [811](bug-811-a-listed-caller-was-reset.md), fixed: a member at a listed address was reset in a flood of bundles
-- [812](bug-812-a-hall-that-wakes-at-once.md), fixed: a hall that wakes its phones at the chair's word was treated as a flood
-- [814](bug-814-a-slow-device-and-a-liar.md), fixed: a slow device that only a liar had answered did not hurry at the close
-- [815](bug-815-a-hidden-tab.md), fixed: a hidden tab could miss half of a short closing period
-- [816](bug-816-the-same-codes-for-two-votes.md), fixed: a copy of a vote's secrets was thought to give its codes to a second vote
-- [817](bug-817-ready-before-its-board-had-started.md), fixed: a restored node was ready before its board had started
-- [818](bug-818-sent-to-a-declined-register.md), fixed: a restored node was told to approve a register that all had declined
-- [819](bug-819-no-alert-for-a-restored-node.md), fixed: a restored node fired no alert
-- [820](bug-820-a-repeat-that-was-refused.md), fixed: `reissue --out` refused the repeat that it had advised
-- [821](bug-821-a-job-that-lost-its-name.md), fixed: "Verify the result" ended in "There is no such job"
-- [822](bug-822-an-invisible-character.md), fixed: an address with an invisible character was mailed as it was
-- [823](bug-823-two-steps-of-the-upgrade.md), fixed: a step of the upgrade named the wrong command
-- [825](bug-825-a-void-ballot-was-called-voted.md), fixed: `look-up --json` said only "voted" of an aborted round's ballot
-- [833](bug-833-a-silent-board-hid-paper-ballots.md), fixed: a silent board suppressed the warning about paper ballots
-- [834](bug-834-both-halves-on-a-disk.md), fixed: two visits could leave both typed codes on a browser's disk
-- [835](bug-835-sending-to-a-removed-round.md), fixed: a page that sent to a removed round never showed the next vote
-- [836](bug-836-smaller-faults-of-the-pages.md), fixed: three smaller faults of the pages
-- [837](bug-837-readiness-after-the-term.md), fixed: `/readyz` was wrong both ways after a register's term
-- [838](bug-838-the-rolls-own-workbook.md), fixed: a desk found nobody in the workbook that made an old roll
-- [839](bug-839-a-third-federation-lost-the-marks.md), fixed: a corrected rerun lost its marks when it went to a third federation
-- [840](bug-840-a-first-vote-lost-its-marks.md), fixed: a first vote that was held again with other bodies lost its marks
-- [841](bug-841-a-starting-node-refused-a-backup.md), fixed: a restored node that was starting refused a second backup
-- [842](bug-842-a-sender-who-is-shut-in.md), fixed: a closed relay sent good addresses to the post
-- [843](bug-843-a-refused-try-hid-a-mark.md), fixed: a refused try accounted for another member's mark
-- [844](bug-844-giving-up-a-finished-vote.md), fixed: `give-up` gave up a finished vote
-- [845](bug-845-a-candidate-with-no-seat-from-the-start.md), fixed: with every seat reserved, a Scottish count could elect the wrong person
-- [813](bug-813-a-waiting-register.md), open: a register that waits takes over 0.2% of a core
-- [824](bug-824-an-addition-across-the-upgrade.md), open: the second issuer cannot complete 0.4.0's addition of a revoked member
-- [826](bug-826-a-ballot-before-its-code.md), fixed: a ballot that came before its code held up no word
-- [827](bug-827-second-copies.md), fixed: second copies of ballots filled thin links
-- [828](bug-828-a-power-cut-on-slow-disks.md), fixed: a slow seal after a power cut
-- [829](bug-829-faults-in-turn.md), fixed: faults in turn move the cutoff
-- [830](bug-830-an-unnamed-liar.md), open: a liar with false tallies can go unnamed
-- [831](bug-831-many-batches.md), fixed: many batches on few cores repeat work
-- [832](bug-832-three-nodes-cut-off.md), fixed: receipts took over a second with three nodes cut off
-- [846](bug-846-a-missed-correction.md), fixed: a node that missed a corrected list keeps the replaced round
-- [847](bug-847-a-look-up-with-two-pseudonyms.md), fixed: a look-up by the specification of 0.4.0 was refused
-- [848](bug-848-all-restored-after-approve-by.md), fixed: a round never opens if every node is restored after `approve_by`
-- [849](bug-849-forget-after-a-failed-invite.md), fixed: `forget` destroyed the codes after an `invite` that had written none
-- [850](bug-850-an-aborted-vote-looked-closed.md), fixed: the console's turnout called an aborted vote closed
-- [851](bug-851-a-panic-at-a-stop.md), fixed: a node could panic as it stopped
-- [852](bug-852-a-no-undid-a-removal.md), fixed: a no to `approve` undid the removal of a register
-- [853](bug-853-directory-not-empty.md), fixed: `retire --remove` failed with "Directory not empty"
-- [854](bug-854-a-successor-that-waits-in-silence.md), fixed: a change of bodies that was stuck raised no alert
-- [855](bug-855-a-liars-used-key.md), open: a liar can have proposals refused after a change of bodies
-- [856](bug-856-a-remix-in-words.md), fixed: `result` and `verify` did not mention a remix
-- [857](bug-857-memory-that-was-measured.md), fixed: `preflight` passed less memory than was measured at 12 million
-- [858](bug-858-eleven-restored-nodes.md), fixed: no test took eleven restored nodes to a result
-- [859](bug-859-a-full-short-backlog.md), fixed: a full backlog of held callers was reported late, or never
-- [860](bug-860-evicted-after-the-handshake.md), fixed: with TLS, a slow member was evicted after the handshake, and the server gave its word
-- [861](bug-861-pooled-starvation.md), fixed: one starved process of browsers excused every lost ballot
-- [862](bug-862-an-absent-servers-used-keys.md), fixed: a server that was down had proposals refused after a change of bodies
-- [866](bug-866-a-register-refused-for-good.md), fixed: a register that was refused for a key was never founded anew
-- [867](bug-867-restores-while-a-successor-waits.md), fixed: restores in turn stranded a successor that waited for its roll
-- [869](bug-869-a-removed-register-that-never-ran.md), fixed: a restored node is sent to a register that all have removed
-- [870](bug-870-an-issuers-key-as-a-one-time-key.md), fixed: one liar could stop every later proposal
-- [871](bug-871-pages-after-the-first-vote.md), fixed: the upgrade could not make new pages once the first vote was over
-- [874](bug-874-a-liars-succession.md), fixed: one peer's succession took a node to several GiB
-- [875](bug-875-a-pause-in-an-outage.md), fixed: servers that were paused in an outage forgot it
-- [877](bug-877-pages-from-before-a-change-of-bodies.md), fixed: the upgrade put up pages on which nobody could vote
-- [878](bug-878-a-marker-after-what-it-guards.md), fixed: `forget` could still destroy the codes before any letter was made
-- [879](bug-879-a-server-that-asks-for-a-login.md), fixed: a mail server that asked for a login sent good addresses to the post
-- [880](bug-880-a-greeting-took-the-town.md), fixed: a greeting took the town out of every address
-- [863](bug-863-a-restore-from-the-tarball.md), fixed: a machine that was set up from the tarball could not restore a round
-- [876](bug-876-a-halls-new-address.md), fixed: after a hall's address changes, a vote stays open
-- [881](bug-881-ready-before-rejoining-the-old-board.md), fixed: in a change of bodies, a restored node was ready before it had rejoined the old board
-- [884](bug-884-a-false-alarm-for-a-later-meeting.md), fixed: a server that was once restored raises an alarm for each later meeting
-- [885](bug-885-told-to-pass-the-roll-on.md), fixed: a restored node's operator was told to approve a successor that had never run
-- [886](bug-886-one-wording-of-a-translation.md), fixed: an organiser's translation had one wording for votes and for messages
-- [900](bug-900-a-key-with-one-point-twice.md), fixed: the library took a key with one point twice
+- [801](bugs/bug-801-a-strangers-row-took-a-late-members-code.md), fixed: a late member's code went to whoever the list later gave that id
+- [802](bugs/bug-802-a-respelt-list-undid-an-address.md), fixed: saving the list again undid a desk's change of address
+- [803](bugs/bug-803-ready-and-out-of-every-vote.md), fixed: a restored server was ready, and out of every vote of its meeting
+- [804](bugs/bug-804-totals-that-came-late.md), fixed: the projector passed over totals that came after the count
+- [805](bugs/bug-805-a-chair-after-a-removal.md), fixed: the chair's screen stopped once the latest vote was removed
+- [806](bugs/bug-806-a-hidden-box.md), fixed: a motion needed a box that was hidden
+- [807](bugs/bug-807-the-turnout-of-a-correction.md), fixed: the console asked for the turnout of a correction that nobody had approved
+- [808](bugs/bug-808-a-vote-on-a-removed-register.md), fixed: a vote was proposed on a register that every node had removed
+- [809](bugs/bug-809-a-long-silent-member.md), fixed: a full server evicted a member who was silent for 10 s, and gave its word
+- [810](bugs/bug-810-starved-browsers.md), fixed: the lab could not tell starved browsers from servers that lose ballots
+- [811](bugs/bug-811-a-listed-caller-was-reset.md), fixed: a member at a listed address was reset in a flood of bundles
+- [812](bugs/bug-812-a-hall-that-wakes-at-once.md), fixed: a hall that wakes its phones at the chair's word was treated as a flood
+- [814](bugs/bug-814-a-slow-device-and-a-liar.md), fixed: a slow device that only a liar had answered did not hurry at the close
+- [815](bugs/bug-815-a-hidden-tab.md), fixed: a hidden tab could miss half of a short closing period
+- [816](bugs/bug-816-the-same-codes-for-two-votes.md), fixed: a copy of a vote's secrets was thought to give its codes to a second vote
+- [817](bugs/bug-817-ready-before-its-board-had-started.md), fixed: a restored node was ready before its board had started
+- [818](bugs/bug-818-sent-to-a-declined-register.md), fixed: a restored node was told to approve a register that all had declined
+- [819](bugs/bug-819-no-alert-for-a-restored-node.md), fixed: a restored node fired no alert
+- [820](bugs/bug-820-a-repeat-that-was-refused.md), fixed: `reissue --out` refused the repeat that it had advised
+- [821](bugs/bug-821-a-job-that-lost-its-name.md), fixed: "Verify the result" ended in "There is no such job"
+- [822](bugs/bug-822-an-invisible-character.md), fixed: an address with an invisible character was mailed as it was
+- [823](bugs/bug-823-two-steps-of-the-upgrade.md), fixed: a step of the upgrade named the wrong command
+- [825](bugs/bug-825-a-void-ballot-was-called-voted.md), fixed: `look-up --json` said only "voted" of an aborted round's ballot
+- [833](bugs/bug-833-a-silent-board-hid-paper-ballots.md), fixed: a silent board suppressed the warning about paper ballots
+- [834](bugs/bug-834-both-halves-on-a-disk.md), fixed: two visits could leave both typed codes on a browser's disk
+- [835](bugs/bug-835-sending-to-a-removed-round.md), fixed: a page that sent to a removed round never showed the next vote
+- [836](bugs/bug-836-smaller-faults-of-the-pages.md), fixed: three smaller faults of the pages
+- [837](bugs/bug-837-readiness-after-the-term.md), fixed: `/readyz` was wrong both ways after a register's term
+- [838](bugs/bug-838-the-rolls-own-workbook.md), fixed: a desk found nobody in the workbook that made an old roll
+- [839](bugs/bug-839-a-third-federation-lost-the-marks.md), fixed: a corrected rerun lost its marks when it went to a third federation
+- [840](bugs/bug-840-a-first-vote-lost-its-marks.md), fixed: a first vote that was held again with other bodies lost its marks
+- [841](bugs/bug-841-a-starting-node-refused-a-backup.md), fixed: a restored node that was starting refused a second backup
+- [842](bugs/bug-842-a-sender-who-is-shut-in.md), fixed: a closed relay sent good addresses to the post
+- [843](bugs/bug-843-a-refused-try-hid-a-mark.md), fixed: a refused try accounted for another member's mark
+- [844](bugs/bug-844-giving-up-a-finished-vote.md), fixed: `give-up` gave up a finished vote
+- [845](bugs/bug-845-a-candidate-with-no-seat-from-the-start.md), fixed: with every seat reserved, a Scottish count could elect the wrong person
+- [813](bugs/bug-813-a-waiting-register.md), open: a register that waits takes over 0.2% of a core
+- [824](bugs/bug-824-an-addition-across-the-upgrade.md), open: the second issuer cannot complete 0.4.0's addition of a revoked member
+- [826](bugs/bug-826-a-ballot-before-its-code.md), fixed: a ballot that came before its code held up no word
+- [827](bugs/bug-827-second-copies.md), fixed: second copies of ballots filled thin links
+- [828](bugs/bug-828-a-power-cut-on-slow-disks.md), fixed: a slow seal after a power cut
+- [829](bugs/bug-829-faults-in-turn.md), fixed: faults in turn move the cutoff
+- [830](bugs/bug-830-an-unnamed-liar.md), open: a liar with false tallies can go unnamed
+- [831](bugs/bug-831-many-batches.md), fixed: many batches on few cores repeat work
+- [832](bugs/bug-832-three-nodes-cut-off.md), fixed: receipts took over a second with three nodes cut off
+- [846](bugs/bug-846-a-missed-correction.md), fixed: a node that missed a corrected list keeps the replaced round
+- [847](bugs/bug-847-a-look-up-with-two-pseudonyms.md), fixed: a look-up by the specification of 0.4.0 was refused
+- [848](bugs/bug-848-all-restored-after-approve-by.md), fixed: a round never opens if every node is restored after `approve_by`
+- [849](bugs/bug-849-forget-after-a-failed-invite.md), fixed: `forget` destroyed the codes after an `invite` that had written none
+- [850](bugs/bug-850-an-aborted-vote-looked-closed.md), fixed: the console's turnout called an aborted vote closed
+- [851](bugs/bug-851-a-panic-at-a-stop.md), fixed: a node could panic as it stopped
+- [852](bugs/bug-852-a-no-undid-a-removal.md), fixed: a no to `approve` undid the removal of a register
+- [853](bugs/bug-853-directory-not-empty.md), fixed: `retire --remove` failed with "Directory not empty"
+- [854](bugs/bug-854-a-successor-that-waits-in-silence.md), fixed: a change of bodies that was stuck raised no alert
+- [855](bugs/bug-855-a-liars-used-key.md), open: a liar can have proposals refused after a change of bodies
+- [856](bugs/bug-856-a-remix-in-words.md), fixed: `result` and `verify` did not mention a remix
+- [857](bugs/bug-857-memory-that-was-measured.md), fixed: `preflight` passed less memory than was measured at 12 million
+- [858](bugs/bug-858-eleven-restored-nodes.md), fixed: no test took eleven restored nodes to a result
+- [859](bugs/bug-859-a-full-short-backlog.md), fixed: a full backlog of held callers was reported late, or never
+- [860](bugs/bug-860-evicted-after-the-handshake.md), fixed: with TLS, a slow member was evicted after the handshake, and the server gave its word
+- [861](bugs/bug-861-pooled-starvation.md), fixed: one starved process of browsers excused every lost ballot
+- [862](bugs/bug-862-an-absent-servers-used-keys.md), fixed: a server that was down had proposals refused after a change of bodies
+- [866](bugs/bug-866-a-register-refused-for-good.md), fixed: a register that was refused for a key was never founded anew
+- [867](bugs/bug-867-restores-while-a-successor-waits.md), fixed: restores in turn stranded a successor that waited for its roll
+- [869](bugs/bug-869-a-removed-register-that-never-ran.md), fixed: a restored node is sent to a register that all have removed
+- [870](bugs/bug-870-an-issuers-key-as-a-one-time-key.md), fixed: one liar could stop every later proposal
+- [871](bugs/bug-871-pages-after-the-first-vote.md), fixed: the upgrade could not make new pages once the first vote was over
+- [874](bugs/bug-874-a-liars-succession.md), fixed: one peer's succession took a node to several GiB
+- [875](bugs/bug-875-a-pause-in-an-outage.md), fixed: servers that were paused in an outage forgot it
+- [877](bugs/bug-877-pages-from-before-a-change-of-bodies.md), fixed: the upgrade put up pages on which nobody could vote
+- [878](bugs/bug-878-a-marker-after-what-it-guards.md), fixed: `forget` could still destroy the codes before any letter was made
+- [879](bugs/bug-879-a-server-that-asks-for-a-login.md), fixed: a mail server that asked for a login sent good addresses to the post
+- [880](bugs/bug-880-a-greeting-took-the-town.md), fixed: a greeting took the town out of every address
+- [863](bugs/bug-863-a-restore-from-the-tarball.md), fixed: a machine that was set up from the tarball could not restore a round
+- [876](bugs/bug-876-a-halls-new-address.md), fixed: after a hall's address changes, a vote stays open
+- [881](bugs/bug-881-ready-before-rejoining-the-old-board.md), fixed: in a change of bodies, a restored node was ready before it had rejoined the old board
+- [884](bugs/bug-884-a-false-alarm-for-a-later-meeting.md), fixed: a server that was once restored raises an alarm for each later meeting
+- [885](bugs/bug-885-told-to-pass-the-roll-on.md), fixed: a restored node's operator was told to approve a successor that had never run
+- [886](bugs/bug-886-one-wording-of-a-translation.md), fixed: an organiser's translation had one wording for votes and for messages
+- [900](bugs/bug-900-a-key-with-one-point-twice.md), fixed: the library took a key with one point twice
 - [901 to 903](between-two-votes.md), fixed: between two votes, a page missed a rerun, promised a vote that was called off, or trusted a void code
-- [904](bug-904-an-empty-message.md), fixed: an empty message used up a member's only one
-- [905](bug-905-a-tie-by-an-earlier-stage.md), fixed: a Scottish tie for a seat was told falsely
-- [906](bug-906-the-printed-report.md), fixed: the printed report lost columns, and the terminal overstated the crowd
-- [907](bug-907-a-search-that-denied.md), fixed: the search denied comments that were there
-- [915](bug-915-a-dead-second-address.md), fixed: a name's dead second address delayed a node's return
-- [913](bug-913-a-queue-is-no-lateness.md), fixed: with hundreds of constituencies, honest servers repeated each other's shuffles
-- [914](bug-914-a-log-that-nobody-reads.md), fixed: a log that nobody read stopped a node
-- [918](bug-918-small-falsehoods-of-the-pages.md), fixed in part: small falsehoods and dead ends of the pages
-- [919](bug-919-a-call-while-the-nodes-start.md), fixed: a chair's call was refused while the nodes were starting
-- [887](bug-887-a-false-help-text.md), fixed: the help of `submit` offered a way that is refused
-- [864](bug-864-a-backup-held-a-vote-again.md), fixed: after a change of bodies, a backup gave a vote a second result
-- [865](bug-865-any-id-to-replace.md), fixed: with the old board gone, `--replaces` took any id
-- [872](bug-872-a-filled-in-name.md), fixed: filling in a first name wiped the member's row
-- [873](bug-873-a-board-that-has-handed-over.md), fixed: once the leavers had stopped, the old board counted as silent
-- [882](bug-882-an-amendment-is-no-row.md), fixed: a changed member who left the list got a letter with no address
+- [904](bugs/bug-904-an-empty-message.md), fixed: an empty message used up a member's only one
+- [905](bugs/bug-905-a-tie-by-an-earlier-stage.md), fixed: a Scottish tie for a seat was told falsely
+- [906](bugs/bug-906-the-printed-report.md), fixed: the printed report lost columns, and the terminal overstated the crowd
+- [907](bugs/bug-907-a-search-that-denied.md), fixed: the search denied comments that were there
+- [915](bugs/bug-915-a-dead-second-address.md), fixed: a name's dead second address delayed a node's return
+- [913](bugs/bug-913-a-queue-is-no-lateness.md), fixed: with hundreds of constituencies, honest servers repeated each other's shuffles
+- [914](bugs/bug-914-a-log-that-nobody-reads.md), fixed: a log that nobody read stopped a node
+- [918](bugs/bug-918-small-falsehoods-of-the-pages.md), fixed in part: small falsehoods and dead ends of the pages
+- [919](bugs/bug-919-a-call-while-the-nodes-start.md), fixed: a chair's call was refused while the nodes were starting
+- [887](bugs/bug-887-a-false-help-text.md), fixed: the help of `submit` offered a way that is refused
+- [864](bugs/bug-864-a-backup-held-a-vote-again.md), fixed: after a change of bodies, a backup gave a vote a second result
+- [865](bugs/bug-865-any-id-to-replace.md), fixed: with the old board gone, `--replaces` took any id
+- [872](bugs/bug-872-a-filled-in-name.md), fixed: filling in a first name wiped the member's row
+- [873](bugs/bug-873-a-board-that-has-handed-over.md), fixed: once the leavers had stopped, the old board counted as silent
+- [882](bugs/bug-882-an-amendment-is-no-row.md), fixed: a changed member who left the list got a letter with no address
 - [a-second-fact-for-every-list](a-second-fact-for-every-list.md): required counts and `--expect`, in place of guesses about totals
 - [letters-are-printouts](letters-are-printouts.md): letters and downloads follow the store, a No erases nothing, and mail tells of a rerun
-- [58, again](bug-58-a-link-without-a-secret.md), fixed: a mail's link holds no secret
-- [894](bug-894-settings-that-cannot-hold.md), fixed: a later vote ignored its list of members
-- [898](bug-898-a-question-is-named-by-its-title.md), fixed: paper votes could go to the wrong question
-- [899](bug-899-old-rules-for-a-zone.md), fixed: old rules for a zone moved the close
-- [908](bug-908-a-reply-in-latin-1.md), fixed: a reply in Latin-1 sent every mail twice
-- [922](bug-922-a-short-restart.md), fixed: a short restart after the close earned the longest calm
-- [920](bug-920-roles-by-title.md), fixed: a refusal's example reversed the motion
-- [933](bug-933-void-codes-in-a-folder.md): a folder from `--out` kept a void code
-- [1120](bug-1120-a-senders-own-backlog.md), partly fixed: ballots that waited at their sender missed the cutoff
-- [883](bug-883-a-footer-among-cells-that-differ.md), fixed: a page's footer revokes member 1, if the list's other cells all differ
-- [888](bug-888-a-mailing-to-a-later-namesake.md), fixed: a mailing sends the code of a later namesake's slot
-- [889](bug-889-a-roll-that-went-elsewhere.md), fixed: a restored node waited for a roll that had gone to another register
-- [890](bug-890-unready-in-a-third-federation.md), fixed: a restored node turned unready when it joined a third federation
-- [891](bug-891-a-vote-far-ahead.md), fixed: a vote that lay far ahead turns off the guard of bug 881
-- [892](bug-892-a-revoked-slip-hides-a-namesake.md), fixed: a revoked slip hides a live namesake
+- [58, again](bugs/bug-58-a-link-without-a-secret.md), fixed: a mail's link holds no secret
+- [894](bugs/bug-894-settings-that-cannot-hold.md), fixed: a later vote ignored its list of members
+- [898](bugs/bug-898-a-question-is-named-by-its-title.md), fixed: paper votes could go to the wrong question
+- [899](bugs/bug-899-old-rules-for-a-zone.md), fixed: old rules for a zone moved the close
+- [908](bugs/bug-908-a-reply-in-latin-1.md), fixed: a reply in Latin-1 sent every mail twice
+- [922](bugs/bug-922-a-short-restart.md), fixed: a short restart after the close earned the longest calm
+- [920](bugs/bug-920-roles-by-title.md), fixed: a refusal's example reversed the motion
+- [933](bugs/bug-933-void-codes-in-a-folder.md): a folder from `--out` kept a void code
+- [1120](bugs/bug-1120-a-senders-own-backlog.md), partly fixed: ballots that waited at their sender missed the cutoff
+- [883](bugs/bug-883-a-footer-among-cells-that-differ.md), fixed: a page's footer revokes member 1, if the list's other cells all differ
+- [888](bugs/bug-888-a-mailing-to-a-later-namesake.md), fixed: a mailing sends the code of a later namesake's slot
+- [889](bugs/bug-889-a-roll-that-went-elsewhere.md), fixed: a restored node waited for a roll that had gone to another register
+- [890](bugs/bug-890-unready-in-a-third-federation.md), fixed: a restored node turned unready when it joined a third federation
+- [891](bugs/bug-891-a-vote-far-ahead.md), fixed: a vote that lay far ahead turns off the guard of bug 881
+- [892](bugs/bug-892-a-revoked-slip-hides-a-namesake.md), fixed: a revoked slip hides a live namesake

@@ -3,7 +3,7 @@
 2027-01-08. In force.
 
 **The problem.** If every node that held a board loses it, the nodes cannot tell that from a board that never began. They were allowed to begin it again until the opening, since no ballot was at stake. But changes to the roll
-were, so a revoked member could vote ([bug 61](bug-61-lost-changes.md)). The issuer put lost changes back at its next command, which bred bugs 149 and 175, and left the time until that command.
+were, so a revoked member could vote ([bug 61](bugs/bug-61-lost-changes.md)). The issuer put lost changes back at its next command, which bred bugs 149 and 175, and left the time until that command.
 
 **The wrong guess.** That entry says that no fix is possible. Its argument takes for granted that a board may begin again at a time when changes are valid. The two times can be made disjoint.
 
@@ -12,7 +12,7 @@ while its own clock is more than five minutes before `deal_by_ms`. Beginning aga
 
 The slack is on the nodes' side, and not on the desk's. A desk in a short round therefore waits for nothing, and such a round gives up beginning again.
 
-**Options.** Never beginning again would also do, but a federation whose nodes are all restored before their first start ([bug 189](bug-189-all-restored-and-no-cure-in-the-guide.md)) would lose its round for nothing. Taking changes only from the opening would keep the old window,
+**Options.** Never beginning again would also do, but a federation whose nodes are all restored before their first start ([bug 189](bugs/bug-189-all-restored-and-no-cure-in-the-guide.md)) would lose its round for nothing. Taking changes only from the opening would keep the old window,
 but lost letters are reported in the three weeks before it.
 
 **What it costs.** A desk waits until `approve_by`: by default three days after the proposal, and never past the opening. Letters exist from the last approval and spend days in the post, so little of that is felt.

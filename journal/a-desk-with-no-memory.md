@@ -1,9 +1,9 @@
 # A desk with no memory
 
-2027-01-08. In force. [Bug 391](bug-391-a-second-loss-voids-nothing.md) has since changed what names a plain reissue, and [one desk, one store](one-desk-one-store.md) has ended the work in several copies.
+2027-01-08. In force. [Bug 391](bugs/bug-391-a-second-loss-voids-nothing.md) has since changed what names a plain reissue, and [one desk, one store](one-desk-one-store.md) has ended the work in several copies.
 
 **The problem.** `issuer.secret` was a second database beside the board, with 8 kinds of note and 11 of note about a slot. Each copy of the folder was another replica, and nothing kept them in step.
-A restored copy gave a second vote ([119](bug-119-an-older-secret.md)), one desk voided another's code ([207](bug-207-one-desk-undoes-another.md)), and a move that was cut in half lost its place ([182](bug-182-a-move-keeps-no-place.md)).
+A restored copy gave a second vote ([119](bugs/bug-119-an-older-secret.md)), one desk voided another's code ([207](bugs/bug-207-one-desk-undoes-another.md)), and a move that was cut in half lost its place ([182](bugs/bug-182-a-move-keeps-no-place.md)).
 Each fix added a kind of note.
 
 **The decision.** A desk remembers nothing. A request's id is a keyed hash of its words, a new code follows from the seed and that id, and the board takes one change for each id.
@@ -19,7 +19,7 @@ A job looks, signs, sends, and looks again until the servers show its request as
 | the day | right until midnight | voided only the next day |
 | **the words, and an optional name** | the same code, at any desk and stage | needs `--request NAME` |
 
-Without memory, no program can tell "again, since I saw no answer" from "again, since that code was seen too". So the clerk must say which. This reopens what [bug 120](bug-120-the-same-code-again.md) closed:
+Without memory, no program can tell "again, since I saw no answer" from "again, since that code was seen too". So the clerk must say which. This reopens what [bug 120](bugs/bug-120-the-same-code-again.md) closed:
 a plain second `reissue` voids nothing. It says so in capitals, and in JSON by `left_over`. A repeat whose effect a later change has undone is called superseded, so it never shows a void code, and running an old list of additions revives nobody.
 
 Paper is the other way round, since a repeat that says HAND OUT is a second vote. A stub that the clerk does not name is drawn at random, so a second run is told the first one's stub.

@@ -34,6 +34,6 @@ These held in Chromium on real nodes, and are now `absence.test.ts` and `correct
 - Neither a reload nor a stale second tab carries answers into the next vote.
 - Cast after an abort and a correction casts nothing. `parmix submit` asks which round is meant, or says that nothing was cast.
 
-One thing broke: [bug 386](bug-386-a-page-that-could-not-hear.md).
+One thing broke: [bug 386](bugs/bug-386-a-page-that-could-not-hear.md).
 
 Not tried: three lying or stale servers on real nodes, a device that really sleeps, and a crowd at a single vote, where news earns no credit.

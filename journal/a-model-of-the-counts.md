@@ -4,7 +4,7 @@
 
 `stv/tests/rulebook/guide.rs` was written from `docs/elections.md`, before its author had read the specification's rules or either counter. It has both methods. Three tests hold the Rust counter and the second verifier against its winners.
 
-It found [bug 845](bug-845-a-candidate-with-no-seat-from-the-start.md) at once. Two things then had to come from the specification, to which the guide leaves the exact rules:
+It found [bug 845](bugs/bug-845-a-candidate-with-no-seat-from-the-start.md) at once. Two things then had to come from the specification, to which the guide leaves the exact rules:
 
 - Nobody wins if all ballots are blank.
 - Meek's rounding. With two seats and the ballots A; B, C; B, C, exact numbers tie A and C. The reference rule's quota is 10⁻⁹ higher, so B passes on that much less, and A wins with no lot.

@@ -59,4 +59,4 @@ absence and of outages both count on their present rate.
 seeds and two speeds, one run in eighteen was over the bound with either model (at worst 2.33 with idle blocks and 2.10 without; means 48.5 and 46.5 s), as [one-scheduler](one-scheduler.md#left) already found. The cause was in the scheduler. The limit on a server's total delay follows the usual times, and when those rose a little, a
 slow server fell below it without having won back any time. It was called again mid-phase with its queue full, and held one batch up for 16 s. A server now stays demoted until it is below the
 limit that it exceeded. Over eight seeds and four speeds the worst run takes 1.89 times, and the test plays on the quiet board. The bound remains no guarantee.
-Played again with 25 seeds and the test's two speeds, one run of 50 was over it: 2.03 times, with seed 1 ([bug 172](bug-172-two-shuffles-together.md), since fixed). A seed gives the same run each time, so only a change of the code can make the test fail.
+Played again with 25 seeds and the test's two speeds, one run of 50 was over it: 2.03 times, with seed 1 ([bug 172](bugs/bug-172-two-shuffles-together.md), since fixed). A seed gives the same run each time, so only a change of the code can make the test fail.

@@ -5,7 +5,7 @@
 ## The problem
 
 A row of totals can be, byte for byte, a member: `3,` below three rows is member 3. Each earlier fix added a rule about looks, and each rule met a list that it misjudged, in one direction
-([281](bug-281-a-count-taken-for-a-member.md), [617](bug-617-true-members-refused.md)) or the other ([606](bug-606-a-total-in-a-desks-list.md), [883](bug-883-a-footer-among-cells-that-differ.md)). Four cases were expected failures, since no rule on the bytes can pass them.
+([281](bugs/bug-281-a-count-taken-for-a-member.md), [617](bugs/bug-617-true-members-refused.md)) or the other ([606](bugs/bug-606-a-total-in-a-desks-list.md), [883](bugs/bug-883-a-footer-among-cells-that-differ.md)). Four cases were expected failures, since no rule on the bytes can pass them.
 
 ## Options
 

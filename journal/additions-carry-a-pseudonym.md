@@ -2,7 +2,7 @@
 
 2027-01-08. Replaced by [a desk with no memory](a-desk-with-no-memory.md).
 
-**The problem.** The first fix of [bug 285](bug-285-two-desks-add-one-member.md) had each desk search the board after its addition, and revoke it if the member had another slot. That failed if T+1 servers lagged, or if the desk
+**The problem.** The first fix of [bug 285](bugs/bug-285-two-desks-add-one-member.md) had each desk search the board after its addition, and revoke it if the member had another slot. That failed if T+1 servers lagged, or if the desk
 was killed in between, and it spent a revocation. Only the board sees all additions in one order, and it could not tell whose they were.
 
 **The rule.** Under version 4 an addition has a pseudonym and a count, `earlier`, of that issuer's additions with it so far. The board takes it only if the count is right and the last of those halves is revoked (spec 3.15).

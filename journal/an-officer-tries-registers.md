@@ -4,7 +4,7 @@
 
 We read the register's rules, the desk and the officers' commands against the design, and then ran the guides on four servers and a witness.
 
-**What broke.** One vote got [two results](bug-373-two-results-on-one-register.md). A chair [kept a round shut](bug-374-a-chair-kept-a-round-shut.md). A desk [looked in the old round](bug-375-a-desk-looked-in-the-old-round.md). A meeting's vote [would not close](bug-377-a-round-read-two-clocks.md).
+**What broke.** One vote got [two results](bugs/bug-373-two-results-on-one-register.md). A chair [kept a round shut](bugs/bug-374-a-chair-kept-a-round-shut.md). A desk [looked in the old round](bugs/bug-375-a-desk-looked-in-the-old-round.md). A meeting's vote [would not close](bugs/bug-377-a-round-read-two-clocks.md).
 And after a meeting, `forget` never offered to destroy the key for pseudonyms (bug 376): a series stays approved after its hours, so a vote seemed still to come. A register's status now gives each item's end.
 In a later vote's folder, `forget` said that nothing was left to destroy. It now names the folder that has the secrets.
 Each took two features that had been tested apart.

@@ -1,7 +1,7 @@
 # An outage at the cutoff
 
 2027-01-05. Replaced by [closing-period](closing-period.md).
-[83](bug-83-an-outage-after-a-hiccup.md) have since changed what is cause, and how long a signer holds back.
+[83](bugs/bug-83-an-outage-after-a-hiccup.md) have since changed what is cause, and how long a signer holds back.
 
 ## The problem
 

@@ -20,7 +20,7 @@ No receipted ballot was lost, no result was wrong, and no refusal was false.
 **`parmix chair result` gave up if it began during an outage.** It asked once for the list of rounds, and only then began to wait. It now waits for the list too.
 
 **A cutoff moved by itself with three faults at a time (P22).** That was in four later rounds of a register, and cost 10 to 20 s and no ballot. Starved cores were blamed at first.
-Then two healthy series moved theirs at every rung. That fits [bug 377](bug-377-a-round-read-two-clocks.md), which was fixed after these runs. The log does not say why a server gave no word, which made it hard to tell.
+Then two healthy series moved theirs at every rung. That fits [bug 377](bugs/bug-377-a-round-read-two-clocks.md), which was fixed after these runs. The log does not say why a server gave no word, which made it hard to tell.
 Receipts and seals were also slow in some rounds, and need a run on idle cores.
 
 ## Wrong guesses

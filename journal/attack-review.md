@@ -159,7 +159,7 @@ That is arithmetic, and was not played against a real resolver: at worst three l
 larger board easily. No rehearsal has a hostile name server.
 
 Each name now has one lookup at a time. Without that, `a_name_that_never_resolves_leaves_threads_for_other_work` fails.
-The board dials each peer once at a time, on threads of its own, and was left alone. That was wrong: see [bug 81](bug-81-dead-names.md), whose
+The board dials each peer once at a time, on threads of its own, and was left alone. That was wrong: see [bug 81](bugs/bug-81-dead-names.md), whose
 fix and tests replace these.
 
 ### Nothing pinned the bytes of a large shuffle

@@ -2,9 +2,9 @@
 
 2027-01-08. In force.
 
-**The problem.** Whoever holds the network can forge plain NTP, and so seal a board early or end an embargo ([bug 56](bug-56-forged-time.md)). Version 3 only advised NTS, and defended itself with an *older clock*:
+**The problem.** Whoever holds the network can forge plain NTP, and so seal a board early or end an embargo ([bug 56](bugs/bug-56-forged-time.md)). Version 3 only advised NTS, and defended itself with an *older clock*:
 what the time would be had it not jumped. That could not see time that was false from a machine's start, and it could not tell a jump from a correction, so peers and operators had to vouch for jumps
-([bug 145](bug-145-vouching-for-forged-time.md)). And the advice was checked by reading the daemon's files, which [gave wrong answers](bug-205-time-called-authenticated.md).
+([bug 145](bugs/bug-145-vouching-for-forged-time.md)). And the advice was checked by reading the daemon's files, which [gave wrong answers](bugs/bug-205-time-called-authenticated.md).
 
 **The decision.** `parmix approve` refuses a real round unless the running daemon is synchronised and every source that it uses is authenticated. The package sets that up. The older clock is deleted.
 The price is that false time from an authenticated source, or from root, is now an assumption. Version 3 put off the seal after such a step if a running machine saw it.
@@ -41,6 +41,6 @@ For the same reason the service waits only three minutes for the first synchroni
 
 **The upgrade.** The package's `preinst` refuses while the node has an approved round of version 3 that has not ended. It asks the program that it is about to replace, whose `status` knows whether the round is given up.
 
-**Types.** [Bug 29](bug-29-a-clock-put-back.md) and [bug 155](bug-155-a-mended-clock-leaves-cause.md) were the time of day used for a duration, and all three of the core's clocks were a `u64`. `Now` now holds a `WallTime`, which can be held
+**Types.** [Bug 29](bugs/bug-29-a-clock-put-back.md) and [bug 155](bugs/bug-155-a-mended-clock-leaves-cause.md) were the time of day used for a duration, and all three of the core's clocks were a `u64`. `Now` now holds a `WallTime`, which can be held
 against a deadline and has no subtraction, and two `Duration`s. The closing period and its timers take those types. The ledger, the mixer and the board still count in milliseconds, and get the time of day by `unix_ms()`, which is easy to search for.
 Two of those uses are still durations: how long a pooled ballot has waited before it is relayed again, and the age of a block. A step of the clock can mistime a relay or the node's readiness, and nothing else.

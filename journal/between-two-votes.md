@@ -1,6 +1,6 @@
 # What a page says between two votes (bugs 626, 901, 902 and 903)
 
-2027-01-10. In force. It ends [bug 626](bug-626-a-void-ballot-seemed-to-stand.md).
+2027-01-10. In force. It ends [bug 626](bugs/bug-626-a-void-ballot-seemed-to-stand.md).
 
 A page knew the rounds that had opened and those that were approved. Whatever else had happened to a vote or a code, it filled in with a promise.
 

@@ -39,7 +39,7 @@ A round on a successor follows nothing. What an earlier register holds is now on
 
 **A corrected list before the letters** is withdrawn on a best effort. A board that does not answer in 5 s gets a warning, where it took `retire --remove --unfinished` at each body.
 We first kept that refusal for a round that the node had seen begin. But each approval of the correction takes a node off the old board, so the last operators would always have met it.
-Three refusals stay, since they cost nobody a step: the old round has opened, its roll has been changed, or the organiser's folder does not know it. So does [734](bug-734-an-unsigned-word-that-a-vote-is-dead.md), for a round that the node has seen end.
+Three refusals stay, since they cost nobody a step: the old round has opened, its roll has been changed, or the organiser's folder does not know it. So does [734](bugs/bug-734-an-unsigned-word-that-a-vote-is-dead.md), for a round that the node has seen end.
 
 ## Lines, which did not shrink
 
@@ -77,8 +77,8 @@ New, in `tests/known-issues/mended`:
 
 | old test | successor, or why it is gone |
 |---|---|
-| expected failure 731 | mended. It asked that the first attempt start, which [cannot be had](bug-731-a-newcomer-that-stays-away.md). It now asks that the roll outlast it |
-| expected failure 799 | `bug_799_a_lost_board_costs_no_letters`. The abort that it asked for is [a limit](bug-799-a-lost-board-cannot-abort.md) |
+| expected failure 731 | mended. It asked that the first attempt start, which [cannot be had](bugs/bug-731-a-newcomer-that-stays-away.md). It now asks that the roll outlast it |
+| expected failure 799 | `bug_799_a_lost_board_costs_no_letters`. The abort that it asked for is [a limit](bugs/bug-799-a-lost-board-cannot-abort.md) |
 | expected failure 848 | `bug_848_letters_outlast_restores_before_the_first_block`. The round itself still never opens, and a new one does |
 | expected failure 891; 881, 890 | gone with the guard that kept a restored node unready for the old board, which no change needs now. See the first new case |
 | `867_a_node_restored_while_a_successor_waits_is_not_ready` | the second new case. 889 still waits for the same words in `/readyz` |

@@ -16,7 +16,7 @@ version, and a one-issuer submission has the bytes that it had before.
 **Two keys, or their sum.** With the sum, a submission would keep one signature. But the second issuer could choose its key to cancel the first's. That is mended by a
 proof of possession for each of 2.4 million keys, or by MuSig's coefficients, which a verifier must then multiply by. Two plain signatures need no argument, cost 65
 bytes, and nothing at all in a round with one issuer. Their price is that an issuer can sign its half of a ballot afresh, so that the member's own bytes are refused
-although the ballot counts. The page then finds the receipt by its ciphertext, and [so does `parmix submit`](bug-61-already-submitted.md).
+although the ballot counts. The page then finds the receipt by its ciphertext, and [so does `parmix submit`](bugs/bug-61-already-submitted.md).
 
 **A version for each half.** The design had one for the slot. But then a member with one old half and one new has no number to give, one issuer could use up the other's
 versions, and their changes would race.

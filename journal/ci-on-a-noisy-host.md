@@ -7,7 +7,7 @@
 ## The three failures
 
 **A panic when a register stops (bug 1011, mended).** The checker's federation has a round that fails at every start, so each node ends that register's runtime about ten times.
-A task in `block_in_place` runs on after its runtime is dropped, and panics at its next timer. That is [bug 851](bug-851-a-panic-at-a-stop.md), which was mended only for the host's own runtime.
+A task in `block_in_place` runs on after its runtime is dropped, and panics at its next timer. That is [bug 851](bugs/bug-851-a-panic-at-a-stop.md), which was mended only for the host's own runtime.
 A register's tasks are now aborted and awaited before its runtime goes. Nothing was lost by it. We cannot prove that CI's panic was this one.
 
 | how we tried to bring it about | runs | with a panic |

@@ -3,7 +3,7 @@
 2027-01-08. In force, but for the ladder: see [waiting-for-members](waiting-for-members.md). It replaces [the-drain](the-drain.md), [an-outage-at-the-cutoff](an-outage-at-the-cutoff.md) and [a-drain-that-filled-its-links](a-drain-that-filled-its-links.md).
 
 **The problem.** Two promises stood a second apart: a ballot begun 250 ms before the cutoff counts, and none sent 1 s after it does. Lists, echoes, pulses, reports, a grace, a saved pool and seven kinds of cause tried to keep both.
-Each fix bred the next bug (see [bug 27](bug-27-overload-at-the-cutoff.md)), because a member had no time to try again, and so the nodes had to notice every hiccup. In a live vote of 15,000 with a failed server,
+Each fix bred the next bug (see [bug 27](bugs/bug-27-overload-at-the-cutoff.md)), because a member had no time to try again, and so the nodes had to notice every hiccup. In a live vote of 15,000 with a failed server,
 5 to 12 ballots of the last 175 ms were still lost, in each of four runs.
 
 **The options.**
@@ -24,7 +24,7 @@ A node no longer writes its pool to disk. In the simulator, with 11 nodes and a 
 |---|---|---|
 | the margin before the time that members are told | 250 ms | none |
 | from the cutoff to the seal, with three nodes faulty | at least the tolerance of 1 s if a server is silent; the test allowed 15 s | 0.17 s at the median and 1.95 s at most, in 128 runs |
-| a ballot of the last 65 ms beside three liars ([bug 173](bug-173-ballots-of-the-last-instant.md)) | up to 2.7 s | 0.71 s before the close, and 1.4 s before the cutoff |
+| a ballot of the last 65 ms beside three liars ([bug 173](bugs/bug-173-ballots-of-the-last-instant.md)) | up to 2.7 s | 0.71 s before the close, and 1.4 s before the cutoff |
 | the first extension | 1 or 2 minutes | two periods |
 
 3,000 further random seeds, each with its faults at the close and at the cutoff, lost no timely ballot and let no late one in. In 899 of those 6,000 runs ballots were owed across an extension.
@@ -38,7 +38,7 @@ And if too few servers come back to give words or to extend, the seal waits unti
   and have its members send them a millisecond before the cutoff. No server would be well (`a_liars_relay_does_not_make_a_ballot_timely`).
 - **The board rests while the seal waits.** The drain counted its grace in blocks, so it made empty ones at full speed. Now the wait can be half an hour. A node has work only if it would propose the seal, or has a statement.
   Late ballots are no work, or voters would time out honest leaders who rightly leave them out.
-- **A late ballot is pooled, and its request waits.** That mends [bug 191](bug-191-receipts-across-an-extension.md), and takes the cutoff out of admission altogether. Changes go the same way.
+- **A late ballot is pooled, and its request waits.** That mends [bug 191](bugs/bug-191-receipts-across-an-extension.md), and takes the cutoff out of admission altogether. Changes go the same way.
 - **Words are passed on,** T + 1 at most. Liars can give theirs to the leader alone, and its seal must still find a quorum. A voter waits 250 ms for them. It also lets nodes that restart after the cutoff seal on the words of servers that have since died.
 - **Repeats no longer stop for a backlog.** Liars could cause one at a single server, by filling their own queues there, and so stop its repeats. Repeats have a ration anyway: 3.3 Mbit/s in the period.
 - **A relay that is ahead of its change is dropped.** It used to be kept, with a quota and a lifetime. Its server now repeats it within 400 ms in the period, and its client asks every server.
@@ -46,7 +46,7 @@ And if too few servers come back to give words or to extend, the seal waits unti
 
 **Wrong guesses.**
 
-- That the closing period would end [bug 155](bug-155-a-mended-clock-leaves-cause.md) by itself. A clock that is fast for 2 s lacks words, and consents. The wait now counts by most nodes' clocks.
+- That the closing period would end [bug 155](bugs/bug-155-a-mended-clock-leaves-cause.md) by itself. A clock that is fast for 2 s lacks words, and consents. The wait now counts by most nodes' clocks.
 - That `parmix extend` needed no change. It tells an operator whose time was overtaken to run it again with the later one, and printed that in whole seconds. A rung ends in an odd millisecond, so the advice would never have worked.
 
 **What is left.**

@@ -1,6 +1,6 @@
 # Constituencies
 
-2027-01-05. In force, but the pool now takes [the largest others](bug-49-pool-reads-a-lone-voter.md). It widens [two-tracks](two-tracks.md): a track is now some columns of *some* inputs. [hundreds-of-tracks](hundreds-of-tracks.md) has the scheduling and the timings.
+2027-01-05. In force, but the pool now takes [the largest others](bugs/bug-49-pool-reads-a-lone-voter.md). It widens [two-tracks](two-tracks.md): a track is now some columns of *some* inputs. [hundreds-of-tracks](hundreds-of-tracks.md) has the scheduling and the timings.
 
 ## The problem
 

@@ -4,8 +4,8 @@
 
 **The problem.** A round secret must last while the record may need a remix, and no longer, since T + 1 of them open every ballot for ever. Version 3 kept it for a week.
 A date can be forged, so the week gathered defences: the time of the ending in a file, a doubt about that time, an older clock, four servers' vote on the date, a signature on that vote,
-a week counted by the process itself, and a day after which a lone node believed its own clock. [Bug 52](bug-52-a-secret-that-stays.md) kept secrets too long and
-[bug 144](bug-144-retired-by-a-jump.md) destroyed them too soon. Each fix to one made the other worse, and both were still open in 0.3.0. Even a right week proved nothing: it did not say that anybody had the record.
+a week counted by the process itself, and a day after which a lone node believed its own clock. [Bug 52](bugs/bug-52-a-secret-that-stays.md) kept secrets too long and
+[bug 144](bugs/bug-144-retired-by-a-jump.md) destroyed them too soon. Each fix to one made the other worse, and both were still open in 0.3.0. Even a right week proved nothing: it did not say that anybody had the record.
 
 **The decision.** Ask the question itself. A server posts `Archived` once it holds and has verified the whole record. M − T of those, or an abort, retire the key ([spec 3.18](../docs/spec.md#318-retiring-the-key)).
 
@@ -38,7 +38,7 @@ With M = 2T + 1 only one copy is certain. Such a federation has no server to spa
 and it would be one more timer. The rehearsals that lose a blob after the result turned out to run with no mirrors already, so they needed no hook.
 
 **What a date still does.** It warns: a secret that is there a day after the round should have ended is *overdue* in the status, the metrics and `parmix rounds`. That covers a round that never ends,
-and every round of version 3, whose board has no such statement. A date also expires unused one-time keys, [if it is authenticated](bug-295-secrets-that-the-board-did-not-decide.md), and clears away an old proposal for which the node holds no secret.
+and every round of version 3, whose board has no such statement. A date also expires unused one-time keys, [if it is authenticated](bugs/bug-295-secrets-that-the-board-did-not-decide.md), and clears away an old proposal for which the node holds no secret.
 
 **The price.** A blob that is lost from all of at least three honest disks after the key is retired cannot be mended, where version 3 had a week. A round that never ends needs its operators, as before.
 

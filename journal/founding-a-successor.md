@@ -4,8 +4,8 @@
 
 ## The problem
 
-A change of bodies was a commit between two boards. The old one passed its roll on for good, and only then could the new one start. So the roll was lost whenever the new board never started ([867](bug-867-restores-while-a-successor-waits.md), [731](bug-731-a-newcomer-that-stays-away.md)), or the old one was gone ([799](bug-799-a-lost-board-cannot-abort.md), [848](bug-848-all-restored-after-approve-by.md)).
-The guards that kept operators from getting there bred 881, 890 and [891](bug-891-a-vote-far-ahead.md). Of the 205 bugs from 687 to 892, 31 lay in this mechanism (model-labelled).
+A change of bodies was a commit between two boards. The old one passed its roll on for good, and only then could the new one start. So the roll was lost whenever the new board never started ([867](bugs/bug-867-restores-while-a-successor-waits.md), [731](bugs/bug-731-a-newcomer-that-stays-away.md)), or the old one was gone ([799](bugs/bug-799-a-lost-board-cannot-abort.md), [848](bugs/bug-848-all-restored-after-approve-by.md)).
+The guards that kept operators from getting there bred 881, 890 and [891](bugs/bug-891-a-vote-far-ahead.md). Of the 205 bugs from 687 to 892, 31 lay in this mechanism (model-labelled).
 
 Now a successor names a number and a list of changes, and is founded by signatures on its id. [Section 5.8](../docs/spec-registers.md#58-successors) has the rules.
 

@@ -23,7 +23,7 @@ It was 810 ms in a run in which the old rule gave up to 1,270.
 
 **What it cannot see.** A wait for the disk, or for one virtual core. Either can fail a test on a bad host. And nodes that overload the host themselves also wait for cores, so `--crowded` says nothing about capacity.
 
-**Found on crowded cores.** [Bug 160](bug-160-a-shuffle-redone-after-catching-up.md), and two unsteady tests.
+**Found on crowded cores.** [Bug 160](bugs/bug-160-a-shuffle-redone-after-catching-up.md), and two unsteady tests.
 
 - `a_bad_deal_is_named`: the first block came after the deadline for dealing, with six deals, so the bad one never reached the board. A rehearsal now starts again with more time if that happens, before any ballot is sent.
 - The checker's doctored embargo: when the real mix had outlasted the embargo too, the doctored record gave no new complaint. The complaint now names the phases that were seen.

@@ -8,17 +8,17 @@ A reading of the history found 21 limits that had been loosened, 8 failures that
 
 | | what was loosened | what is in force |
 |---|---|---|
-| 1 | Browsers beside a faulty node: 1 s for 99% of receipts became 1.5 s | Expected failure, [bug 161](bug-161-browsers-beside-silent-servers.md): `timed/bug_161_browsers_have_receipts_within_a_second.py`. The checker reports every miss of 1 s, and still fails a miss of 1.5 s. Pages that ask other servers sooner met 1 s in small runs, but that is not in the page, since it was not measured at the peak or under overload |
+| 1 | Browsers beside a faulty node: 1 s for 99% of receipts became 1.5 s | Expected failure, [bug 161](bugs/bug-161-browsers-beside-silent-servers.md): `timed/bug_161_browsers_have_receipts_within_a_second.py`. The checker reports every miss of 1 s, and still fails a miss of 1.5 s. Pages that ask other servers sooner met 1 s in small runs, but that is not in the page, since it was not measured at the peak or under overload |
 | 2 | A backlog at the cutoff excused a lost ballot | Restored. The rehearsal exits with 3. With `--crowded` it exits with 5 if a thread was waiting for a core, and either fails a test ([hearing-the-judge](hearing-the-judge.md); `rehearsals/judged.rs`). Overload that loses ballots is bug 27 |
 | 3 | A flood from a thousand addresses costs no ballot | Kept for addresses that no member has. For addresses that members share it is an expected failure, bug 55, which has no full fix: `bug_55_a_flood_from_shared_addresses_costs_no_ballot.py`. The threat model now names the rate: 5,000 hellos a second to each server cost no ballot, and 13,000 cost some. Those are earlier runs, and nothing between was measured |
 | 4 | The network may forge anything, the time included | Restored for time that is forged while a machine runs (bugs 56, 144, 145): `mended/bug_56_forged_time_does_not_close_a_round.py`, `mended/bug_56_time_forged_while_the_nodes_are_down_closes_no_round.py`, `forged_time_ends_no_embargo_even_after_a_restart_until_the_operators_accept_it`. Time that seven machines have from their start has no fix, and is an expected failure, bug 56: `bug_56_time_forged_from_the_start_closes_no_round.py`. The pool is bug 49 |
-| 5 | A disk that goes back in time was struck from the threat model, and promise 7 lost the last half second before a crash | Both stand, and the README lists the first as beyond repair. A node that is put back has the very state that it had then, so it cannot tell while the attacker holds the network. A crash in that half second counts as one of the faults, and no receipt was given. The rest of that change is restored: [restarts in the drain](bug-06-restarts-in-the-drain.md) lose nothing |
-| 6 | One wait for a remix became two, with limits of 32 tracks and 64 MiB | Not restored: [bug 40](bug-40-remixes-in-turn.md), with three expected failures. One wait was wrong, since a server misses some blobs in the mix and the rest only when it copies the record, afterwards |
+| 5 | A disk that goes back in time was struck from the threat model, and promise 7 lost the last half second before a crash | Both stand, and the README lists the first as beyond repair. A node that is put back has the very state that it had then, so it cannot tell while the attacker holds the network. A crash in that half second counts as one of the faults, and no receipt was given. The rest of that change is restored: [restarts in the drain](bugs/bug-06-restarts-in-the-drain.md) lose nothing |
+| 6 | One wait for a remix became two, with limits of 32 tracks and 64 MiB | Not restored: [bug 40](bugs/bug-40-remixes-in-turn.md), with three expected failures. One wait was wrong, since a server misses some blobs in the mix and the rest only when it copies the record, afterwards |
 | 7 | Three of four nodes had to notice a resting fork, where all four had | Restored, and the system fixed (bug 159): a node that finds the conflict answers with its own block. `a_fork_whose_two_sides_rest_in_the_same_view_is_noticed` and its sibling fail without that |
 | 8 | The tenfold burst of 20 s became 10 s | Restored in `bench/intake.py`, but not measured at ten times capacity, which needs about 20 idle cores. On six, 2,000 a second for 20 s were counted at 1,470 a second and none was lost. So "ten times" still rests on the burst of 10 s |
 | 9 | The page asked a fifth server 1.5 s after Cast and cancelled a request after 15 s; that became 16.5 s and 30 s. The full-port test came to take either of two wordings | Expected failure, bug 152: `known_issue_152` in `web/test/unit/timing.test.ts` keeps 1.5 s. The old timing drained a backlog at 448 a second where 560 were needed, and it matters only beyond three faults. "with no answer there is no outcome…" pins the present times exactly, the 30 s too. The wording is no looser: the one old sentence was printed for any spell, and the two new ones divide the same cases between them (`more_members_than_the_port_holds…`) |
 | 10 | Any shedding is cause for an extension | Restored where it can cost a ballot (bug 27): in the last 5 s a port that falls behind at all is cause, and a ballot that is told "busy" always is. Earlier, dropped connections still need five seconds in ten, since a page then has time to try again. `ports_that_fall_behind_for_a_moment_extend_the_cutoff_only_in_its_last_seconds`. That part of the old limit is an expected failure, bug 27, and is in the README's known issues: `known_issue_27_ports_that_shed_for_a_moment_in_the_last_minute_extend_the_cutoff`. It cannot hold together with the tests against false alarms, since a node cannot tell whose connection it dropped |
-| 11 | Tests took a void run for a pass; 500 ms for browsers; no bound on receipts in a flood | A void run fails every test (`a_run_whose_browsers_stand_still_is_void_and_fails_its_test`). In tests, the browsers' lateness is net of the waits for a core that the kernel reports. The 500 ms stand: a browser may need five round trips before any server can see its ballot, which P6 allows for. The bound on receipts is restored: the checker exempts no flood (`test_a_flood_gives_a_receipt_no_more_time`). In the benchmarks, floods from an attacker's own addresses kept it, with at most 0.53 s at p99 and 0.95 s for the slowest. The checker's timed rounds with floods were not played again. A flood from members' addresses misses it, and is an expected failure of [bug 55](bug-55-floods-from-shared-addresses.md): `tests/cases/timed/bug_55_a_flood_from_shared_addresses_delays_no_receipt.py` |
+| 11 | Tests took a void run for a pass; 500 ms for browsers; no bound on receipts in a flood | A void run fails every test (`a_run_whose_browsers_stand_still_is_void_and_fails_its_test`). In tests, the browsers' lateness is net of the waits for a core that the kernel reports. The 500 ms stand: a browser may need five round trips before any server can see its ballot, which P6 allows for. The bound on receipts is restored: the checker exempts no flood (`test_a_flood_gives_a_receipt_no_more_time`). In the benchmarks, floods from an attacker's own addresses kept it, with at most 0.53 s at p99 and 0.95 s for the slowest. The checker's timed rounds with floods were not played again. A flood from members' addresses misses it, and is an expected failure of [bug 55](bugs/bug-55-floods-from-shared-addresses.md): `tests/cases/timed/bug_55_a_flood_from_shared_addresses_delays_no_receipt.py` |
 | 12 | Ten times the lag, or 5,000 waiting, excused a ballot, and no test read `left_out_in_time` | Both excuses are gone, and every rehearsal test demands 0 (`a_round_that_loses_timely_ballots_breaks_promise_7…`). In tests, one thread's wait of 50 ms or more for a core takes every ballot of that time out of that count. A lost one is then `held_up`, which makes the run void and fails the test too (`a_run_that_loses_a_few_ballots_while_some_thread_waits…`). `make check-promises` counts all time. The bounds on receipts and on the seal are still checked only there |
 | 13 | An equivocator must be named only if both offers were seen before the ending | The old rule was wrong, and this one stands. An offer that no honest node saw before the last block can be in no record. An honest server is held to one offer for ever. This was judged by reading |
 | 14 | A redone shuffle was excused, anonymity became a bound, and the seal got 60 s more | Each covers a case that did not exist before. The first applies only to a wiped server, beyond T faults, and its bytes must be the same. The second applies only after a remix of a decrypted track. The 60 s are gone from rounds that kept their quorum and that nobody extends by hand: those have 1 s again, or 15 s with a faulty node (`test_a_slow_receipt_gives_the_seal_no_more_time`) |
@@ -78,7 +78,7 @@ So those tries do not support the guess about ports. The failure was on version 
 | 1 | Promises 1 to 9 held in all the mixed rounds | It names the failure, the miss, the looser rule, and what no round covered |
 | 2 | Some rounds were late | Three also lost timely ballots |
 | 3 | Two waits at most; any outage in the last minute extends; all receipts within 2 s; "busy" excuses nothing | The promises keep their words. Bugs 40, 27 and 173 are known issues, and [the judge excuses no overload](hearing-the-judge.md) |
-| 4 | No seal passes a ballot that a quorum holds | True since [bug 6](bug-06-restarts-in-the-drain.md) was fixed. The open holes are in the README |
+| 4 | No seal passes a ballot that a quorum holds | True since [bug 6](bugs/bug-06-restarts-in-the-drain.md) was fixed. The open holes are in the README |
 | 5 | Reading by a fork takes both witnesses | After the seal, one witness and a lost journal leak a batch |
 | 6 | A firewall protects the board's port | Not from dishonest servers. Bugs 41, 157 and 158 are fixed |
 | 7 | Nobody can trace a ballot | If enough members vote honestly, also in an undivided round |

@@ -1,6 +1,6 @@
 # Many small batches, and a meeting's one
 
-2027-01-08. In force, and [bug 913](bug-913-a-queue-is-no-lateness.md) takes its next step. It replaces the mixer's survey in [hundreds-of-tracks](hundreds-of-tracks.md). [A meeting's timeline](a-meetings-timeline.md) follows its last section.
+2027-01-08. In force, and [bug 913](bugs/bug-913-a-queue-is-no-lateness.md) takes its next step. It replaces the mixer's survey in [hundreds-of-tracks](hundreds-of-tracks.md). [A meeting's timeline](a-meetings-timeline.md) follows its last section.
 
 ## The problem
 

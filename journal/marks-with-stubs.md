@@ -3,7 +3,7 @@
 2027-01-08. In force.
 
 **The problem.** A mark voids a member's code, and its receipt says to hand out a paper. If that answer is lost, the desk must ask again. But a second HAND OUT could be a second paper, since a copy of the folder would get it too.
-So each mark had a fresh nonce, no second run ever said HAND OUT, and the clerk was told to ask every desk ([bug 184](bug-184-paper-after-an-uncertain-mark.md)). A dropped connection was enough to get there.
+So each mark had a fresh nonce, no second run ever said HAND OUT, and the clerk was told to ask every desk ([bug 184](bugs/bug-184-paper-after-an-uncertain-mark.md)). A dropped connection was enough to get there.
 
 **The cause.** Handing out a paper is an act outside the computer, and no answer can make it happen exactly once. It needs a token in the world that can be used only once.
 

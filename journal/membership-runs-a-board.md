@@ -4,7 +4,7 @@
 
 ## The problem
 
-Of the last 205 bugs, 38 lay in restores and in a node's marks. Whether a node ran a board was a private mark, which a restore loses. The node then guessed the truth from its peers' news, with a rule for each field, and readiness was worked out three times. Three bugs were held back because each cure brought an earlier bug back: [846](bug-846-a-missed-correction.md), [869](bug-869-a-removed-register-that-never-ran.md) and [884](bug-884-a-false-alarm-for-a-later-meeting.md).
+Of the last 205 bugs, 38 lay in restores and in a node's marks. Whether a node ran a board was a private mark, which a restore loses. The node then guessed the truth from its peers' news, with a rule for each field, and readiness was worked out three times. Three bugs were held back because each cure brought an earlier bug back: [846](bugs/bug-846-a-missed-correction.md), [869](bugs/bug-869-a-removed-register-that-never-ran.md) and [884](bugs/bug-884-a-false-alarm-for-a-later-meeting.md).
 
 All three asked a question that nobody could answer: what did this operator decide on a disk that is gone? The board knows what matters of that.
 

@@ -1,6 +1,6 @@
 # Naming the winners of a ranked question
 
-2027-01-05. In force, but `seats` is now part of a question's [rule](declaring-the-outcome.md), and [our own count](bug-14-reference-rule.md) has replaced the library. [The rulebook](the-rulebook.md) adds the Scottish count.
+2027-01-05. In force, but `seats` is now part of a question's [rule](declaring-the-outcome.md), and [our own count](bugs/bug-14-reference-rule.md) has replaced the library. [The rulebook](the-rulebook.md) adds the Scottish count.
 
 **The problem.** The result gave first preferences and a BLT file, so an organiser needed a second program to learn who had won.
 
@@ -14,7 +14,7 @@ the cutoff and the result. They follow from the rankings, which are verified. A 
 
 **Ties go by lot.** The library's default excludes whoever is listed first, which lets the organiser choose the loser. A lot from the round's id alone
 could be ground by the organiser too. Ours also hashes the first preferences, which nobody knows before the count. That was not enough, since a tie has few
-likely counts, so it now [takes in the coin](bug-53-the-organiser-arranges-the-lot.md) too.
+likely counts, so it now [takes in the coin](bugs/bug-53-the-organiser-arranges-the-lot.md) too.
 
 **Checked** against `meeks-prf-js`, which implements the Proportional Representation Foundation's reference rule and shares nothing with the library.
 It reads our BLT files. On 6,000 random elections, a third of them small enough to be full of ties and a third with millions of ballots, the two elected the same

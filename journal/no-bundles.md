@@ -1,6 +1,6 @@
 # No bundles in the record
 
-2027-01-10. In force. It follows [bug 913](bug-913-a-queue-is-no-lateness.md).
+2027-01-10. In force. It follows [bug 913](bugs/bug-913-a-queue-is-no-lateness.md).
 
 ## The question
 

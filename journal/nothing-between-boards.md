@@ -2,7 +2,7 @@
 
 2027-01-08. Replaced by [founding-a-register](founding-a-register.md).
 
-**The problem.** A round's id is its manifest's hash, so a correction begins with an empty board. [Bug 64](bug-64-correction-undoes-changes.md) mended that by working out what the new
+**The problem.** A round's id is its manifest's hash, so a correction begins with an empty board. [Bug 64](bugs/bug-64-correction-undoes-changes.md) mended that by working out what the new
 board was owed, from the issuer's notes and from what the nodes kept of the old one. That fix bred bugs 154, 169, 170, 171 and 183. Bugs 162, 182 and 185 came from the other half: two rounds of one
 vote, and no consensus on which is in force. Six were still open in 0.3.0, and each open one needed a count of unsigned answers to mean more than it can.
 
@@ -34,7 +34,7 @@ The last row is the limit. Nothing that the nodes hold says that letters exist.
   0.3.0 removed it until the opening, when it could hold changes. Later it stays until the operator removes it. While it is unused it counts for neither `/readyz` nor the metrics, and does not stop `join`.
   That replaces the peers' signatures of bug 162, and asks nobody anything.
 
-Shelving went too. It kept the rolls of waiting proposals to eight. Now eight may wait, and 64 may be held in all: corrected ones, and [those whose cutoff has passed](bug-215-a-restored-node-takes-no-proposal.md).
+Shelving went too. It kept the rolls of waiting proposals to eight. Now eight may wait, and 64 may be held in all: corrected ones, and [those whose cutoff has passed](bugs/bug-215-a-restored-node-takes-no-proposal.md).
 
 **The export** takes who has a vote from the verified record, or from the servers, and only names from the folder. An addition's bytes follow from its member, so each name is proved against the board, also one that
 another desk added. A slot that it cannot name stops it. A move that was begun with `revoke --to` counts as made, so that an abort between its halves costs no vote. From the servers it looks up the whole roll only if they count more changes than the folder has noted.

@@ -5,8 +5,8 @@
 ## The problem
 
 The page, the library and the lab's browsers each had their own code for sending a ballot, and there were two policies. Both were built round the last 250 ms before the cutoff: probes for lost packets, a clock
-confirmed by receipts, a last call, a closing span. Ballots were still lost ([27](bug-27-overload-at-the-cutoff.md)), a fifth server waited 16 s ([152](bug-152-the-fifth-server-waits.md)), and receipts missed
-their second ([161](bug-161-browsers-beside-silent-servers.md)). Since waiting could cost the ballot, both clients also signed on a clock's word in the last minute ([124](bug-124-a-liar-and-a-fast-device.md), [147](bug-147-submit-on-a-fast-clock.md)).
+confirmed by receipts, a last call, a closing span. Ballots were still lost ([27](bugs/bug-27-overload-at-the-cutoff.md)), a fifth server waited 16 s ([152](bugs/bug-152-the-fifth-server-waits.md)), and receipts missed
+their second ([161](bugs/bug-161-browsers-beside-silent-servers.md)). Since waiting could cost the ballot, both clients also signed on a clock's word in the last minute ([124](bugs/bug-124-a-liar-and-a-fast-device.md), [147](bugs/bug-147-submit-on-a-fast-clock.md)).
 
 [The closing period](closing-period.md) asks one thing of a client: from the close on, reach every server in each half period. It also leaves seconds in which to get a proof.
 

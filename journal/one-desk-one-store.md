@@ -98,8 +98,8 @@ But `desk`, `office/issuer`, `office/help_desk` and `cli/issuer` went from 10,84
 - Whoever takes over with a backup has lost the addresses that were changed since. The command says so and asks, and no board can say whose they were.
 - A copy of 0.5.0 that sends codes before any other copy has been used is not stale yet. The upgrade's first step is therefore the merge.
 - A new register starts with no serial, so the copy that signed it is in charge. A stale copy that signs while the old board is gone cannot be told from the desk.
-- [768](bug-768-one-issuers-mistaken-revocation.md) is open. The board would allow the cure: the issuer who revoked goes first, and the other then moves the member into that slot. But look-ups show only the first issuer's slots, and a second issuer that could offer slots to the first's desk needs a review of its own. It was not built.
-- [824](bug-824-an-addition-across-the-upgrade.md) is open. The store cannot tell an addition of 0.4.0 from a cheat either.
+- [768](bugs/bug-768-one-issuers-mistaken-revocation.md) is open. The board would allow the cure: the issuer who revoked goes first, and the other then moves the member into that slot. But look-ups show only the first issuer's slots, and a second issuer that could offer slots to the first's desk needs a review of its own. It was not built.
+- [824](bugs/bug-824-an-addition-across-the-upgrade.md) is open. The store cannot tell an addition of 0.4.0 from a cheat either.
 
 ## The tests
 

@@ -3,7 +3,7 @@
 2027-01-08. In force.
 
 **The problem.** The commands and the audit page each had a downloader that fetched whole files, which it could not check before their end. So each guessed from a node's speed whether to race another,
-and liars gamed the guess: [122](bug-122-a-slow-first-node.md), [126](bug-126-padded-pages.md), [167](bug-167-empty-pages.md), [168](bug-168-a-liar-who-wins-each-race.md). The roll was held in memory,
+and liars gamed the guess: [122](bugs/bug-122-a-slow-first-node.md), [126](bugs/bug-126-padded-pages.md), [167](bugs/bug-167-empty-pages.md), [168](bugs/bug-168-a-liar-who-wins-each-race.md). The roll was held in memory,
 which is 1.7 GB for 52 million members, and the board came one page at a time.
 
 **The choice.** `crates/download` has no I/O, and asks for [pieces of 1 MiB that prove themselves](a-folder-is-a-mirror.md).

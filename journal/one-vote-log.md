@@ -19,7 +19,7 @@ A node whose syncs took 60 ms or more worked through old views at its disk's pac
 - **The engine's sync returns at once.** It puts a barrier into one queue (`engine/outbox.rs`). Votes, certificates, the resolver's answers and what the node *learns* all go through that queue, in order.
   Certificates must too: the engine counts its own vote at once, so a certificate, a heartbeat or a receipt could otherwise carry a signature that a power cut makes it forget.
 - **A block's sync is another barrier,** so it runs beside that of the vote. The engine stops when it is 1 s ahead, and after 5 s the node calls itself catching up.
-- **The log** (`engine/vote_log.rs`) takes all changed sections as one record on pages of its own. Only the last record can be torn. A bad one before a good one is damage, and the journal is set aside as [before](bug-893-nothing-is-deleted-unread.md).
+- **The log** (`engine/vote_log.rs`) takes all changed sections as one record on pages of its own. Only the last record can be torn. A bad one before a good one is damage, and the journal is set aside as [before](bugs/bug-893-nothing-is-deleted-unread.md).
   A new file replaces it by a rename at each start, and after 512 KiB.
 - **Old journals** are read through the library, and removed only once a log holds their votes. By reading its code, 0.5.0 takes a folder with a log for a lost journal, which is the safe way to go back.
 - **The block store has one writer,** which takes all blocks and proofs that wait with one sync. Without that, a slow node needs two syncs a view however quick its engine is. A view no longer waits for the last proof's sync.

@@ -2,7 +2,7 @@
 
 2027-01-09. In force. Bugs 27 and 55 are open in part.
 
-A reader of the tests found that two cases had been called mended once they were made easier. [Bug 27's](bug-27-overload-at-the-cutoff.md) was given 600 s of extension for 2 s, and [bug 55's](bug-55-floods-from-shared-addresses.md) was given nginx.
+A reader of the tests found that two cases had been called mended once they were made easier. [Bug 27's](bugs/bug-27-overload-at-the-cutoff.md) was given 600 s of extension for 2 s, and [bug 55's](bugs/bug-55-floods-from-shared-addresses.md) was given nginx.
 Both old workloads are back as expected failures, beside the easier ones. Each figure here is one run on six cores, with release nodes unless it says otherwise.
 
 ## A flood from members' addresses (55)
@@ -17,7 +17,7 @@ Both old workloads are back as expected failures, beside the easier ones. Each f
 | nginx, no `auto_extend` | 0 | 0.46 s |
 | the same on four cores, with 30 busy loops | 4,284, in a void run | |
 
-**The first row was a case in `mended/`, and it fails.** It had last passed before the lab's pages asked for the opening. Those left out had had no T + 1 answers a second after the close, so they had not seen the ballot, and the lab [blamed its own host](bug-810-starved-browsers.md).
+**The first row was a case in `mended/`, and it fails.** It had last passed before the lab's pages asked for the opening. Those left out had had no T + 1 answers a second after the close, so they had not seen the ballot, and the lab [blamed its own host](bugs/bug-810-starved-browsers.md).
 That half of the case is now an expected failure. The mended one plays rows three and four.
 
 **The attempt** was to drop the budget, which [we had expected](rationing-by-credential.md) to end the long waits. It gained nothing here, and the nodes used the same 67 s of CPU. A handshake comes before any credential, so a flood that outruns the core takes its share of them.

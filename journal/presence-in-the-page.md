@@ -2,7 +2,7 @@
 
 2027-01-10. In force.
 
-**The problem.** A server guessed from TCP probes whether its members were cut off. It saw nothing behind a proxy ([682](bug-682-an-outage-between-members-and-servers.md)), took three idle connections for a hall ([789](bug-789-three-silent-phones.md)), and took a hall with a new address for one that was gone ([876](bug-876-a-halls-new-address.md)).
+**The problem.** A server guessed from TCP probes whether its members were cut off. It saw nothing behind a proxy ([682](bugs/bug-682-an-outage-between-members-and-servers.md)), took three idle connections for a hall ([789](bugs/bug-789-three-silent-phones.md)), and took a hall with a new address for one that was gone ([876](bugs/bug-876-a-halls-new-address.md)).
 Only a page knows that its member is about to cast. So the page now says so, signed with its credential. [The specification](../docs/spec-closing.md#presence) has the servers' rule. This entry is about the page, the port and the judges.
 
 ## Choices in the page
@@ -21,7 +21,7 @@ So an authentic presence clears the address's debt. We first meant to pay for ea
 **Waiting does not move the close.** The page used to take every extension for a new close, and relaxed its schedule until then. With steps of 5 s it would have been slow for a part of each.
 It now hurries until the seal, and says that the servers wait. One flaw is left: a page that is loaded during waiting, after an extension by hand that it never saw, names the first close as the one that has passed.
 
-**Chromium after a silent outage ([721](bug-721-a-meetings-period-after-an-outage.md)).** The page is unchanged, and still needs 5.25 s with no liar and 8 s or more with three. The servers' calm now grows with the outage.
+**Chromium after a silent outage ([721](bugs/bug-721-a-meetings-period-after-an-outage.md)).** The page is unchanged, and still needs 5.25 s with no liar and 8 s or more with three. The servers' calm now grows with the outage.
 `line.test.ts` checks, for every length of outage up to 400 s, every three liars, two kernels and periods of 2, 5 and 10 s, that the next packet comes within it.
 
 ## The judges

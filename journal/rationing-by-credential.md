@@ -1,6 +1,6 @@
 # Rationing by credential: floods from members' own addresses
 
-2027-01-08. In force. [Bug 290](bug-290-slow-members-evicted-unnoticed.md) makes more evictions count. It replaces the verdict of [bug 55](bug-55-floods-from-shared-addresses.md), and the cause for an extension in [floods-among-members](floods-among-members.md).
+2027-01-08. In force. [Bug 290](bugs/bug-290-slow-members-evicted-unnoticed.md) makes more evictions count. It replaces the verdict of [bug 55](bugs/bug-55-floods-from-shared-addresses.md), and the cause for an extension in [floods-among-members](floods-among-members.md).
 
 **The problem.** A node rationed by address. All addresses in debt shared 1,733 handshakes a second, and behind a proxy 400 requests. A member at a flooded address was one of them. If that address had not yet brought
 a ballot, the node dropped the member and reported nothing. The closing period makes that worse: the seal rests on servers' word that they turned nobody away.

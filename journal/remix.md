@@ -55,7 +55,7 @@ holds evidence only from the attempts that it covers; the rest stands on four si
   each wait, and a lost disk leaves a few dozen.
 - Under `strict_secrecy` three servers can refuse to confirm the new attempt. The earlier result then stands unverifiable.
 - A remix of the answers that cannot finish also holds up comments that are still being mixed.
-- An aborted round is never remixed, so [its record holds no blob](bug-61-aborted-record.md).
+- An aborted round is never remixed, so [its record holds no blob](bugs/bug-61-aborted-record.md).
 
 ## Many tracks at once
 

@@ -3,7 +3,7 @@
 2027-01-08. In force.
 
 A reader who wrote none of this played 108 rounds on eleven real processes, on new seeds, and held what members sent and got back against the record. No receipt was lost, nobody voted twice, no server shuffled twice, and no result was wrong.
-It found [one bug](bug-490-a-finished-round-with-a-rotten-page.md). The last 28 rounds, with 38,196 receipts, ran on 26e2621a.
+It found [one bug](bugs/bug-490-a-finished-round-with-a-rotten-page.md). The last 28 rounds, with 38,196 receipts, ran on 26e2621a.
 
 | what we tried | what happened |
 |---|---|

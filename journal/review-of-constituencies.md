@@ -1,6 +1,6 @@
 # Review of constituencies, the embargo and the audit page
 
-2027-01-05. In force. It replaces one decision of [paper-beside-online](paper-beside-online.md). The hole in the pool that it admits [is closed](bug-49-pool-reads-a-lone-voter.md), and late slots can now enlarge the pool, since they count among all inputs.
+2027-01-05. In force. It replaces one decision of [paper-beside-online](paper-beside-online.md). The hole in the pool that it admits [is closed](bugs/bug-49-pool-reads-a-lone-voter.md), and late slots can now enlarge the pool, since they count among all inputs.
 
 An independent reading of the code, as an attacker with three of nine servers, both witnesses, the network and 40% of the members. What held was established by
 reading, and not by new tests. Each of the four faults was first shown by a test that failed. None needed a change of format.

@@ -11,7 +11,7 @@ No revoked code came back, and a vote that was held could not be proposed again 
 
 These broke:
 
-- [The roll could pass to a board that cannot start.](bug-500-a-roll-passed-to-a-board-that-cannot-start.md)
+- [The roll could pass to a board that cannot start.](bugs/bug-500-a-roll-passed-to-a-board-that-cannot-start.md)
 - The guide's way to call a change off got a 403 from every node that stays, since they had joined the new federation. The guide now has the steps that work.
 - If the bodies then approved the change after all, the desk was locked out of an open vote. Calling off had deleted `successor.json`, and only a proposal that succeeds wrote it. `propose` now notes where the roll is as soon as a board says so.
   The first fix asked only the old board, and its test failed because the leavers had stopped that board. So it asks the proposed successors too.

@@ -7,10 +7,10 @@ The straight way through a vote held. Nearly every fault was on a second visit t
 
 | what broke | now |
 |---|---|
-| A clerk saw a code | [bug 510](bug-510-a-mail-server-showed-a-clerk-a-code.md) |
-| A member of a vote by post lost their code | [bug 511](bug-511-a-replaced-code-that-nobody-could-send.md) |
-| The form changed a question's rules | [bug 512](bug-512-the-question-form-changed-the-rules.md) |
-| The projector kept an old outcome | [bug 513](bug-513-the-projector-ignored-the-room.md) |
+| A clerk saw a code | [bug 510](bugs/bug-510-a-mail-server-showed-a-clerk-a-code.md) |
+| A member of a vote by post lost their code | [bug 511](bugs/bug-511-a-replaced-code-that-nobody-could-send.md) |
+| The form changed a question's rules | [bug 512](bugs/bug-512-the-question-form-changed-the-rules.md) |
+| The projector kept an old outcome | [bug 513](bugs/bug-513-the-projector-ignored-the-room.md) |
 | The forms took edits after a proposal without a word. Once the vote had opened, making the codes said to propose again, and proposing refused | The screens say so, and a button puts back the settings that were proposed. Locking the forms would be simpler, but corrections need them |
 | The letters for those whom mail missed vanished after a later "No" | They are offered while their files exist |
 | A slip in `totals.toml` hid the only way to replace it, so no result could be verified | It can be replaced or removed |

@@ -6,8 +6,8 @@ A second reader tried [the rule of letters or a correction](nothing-between-boar
 
 | what broke | now |
 |---|---|
-| Two desks gave a late member two votes | [bug 285](bug-285-two-desks-add-one-member.md) |
-| An export dropped a member in the middle of a move, kept one whose move was given up, and was impossible once the board was lost | [bug 286](bug-286-an-export-drops-a-moved-member.md) |
+| Two desks gave a late member two votes | [bug 285](bugs/bug-285-two-desks-add-one-member.md) |
+| An export dropped a member in the middle of a move, kept one whose move was given up, and was impossible once the board was lost | [bug 286](bugs/bug-286-an-export-drops-a-moved-member.md) |
 | After `issuer.secret` was restored, a second member got stub 1. The line said to hand out no paper against a stub that is signed off, so that member had a void code and no paper | A stub is signed off *for a member*. The board takes one mark for each, so that is still one paper |
 | With only the federation's folder restored, `--replaces` or an old copy corrected a round that had letters | The round's own folder is asked too, where it was |
 | With every journal lost within five minutes of `approve_by`, `invite` waited for approvals and `propose` said that all had approved. Only `status` gave the cure | `invite` gives it |
@@ -18,7 +18,7 @@ A second reader tried [the rule of letters or a correction](nothing-between-boar
 Two of five nodes that were restored before a round ten minutes away had started did not stop it. In the run of bug 285, with commands and nodes killed, no member had two stubs, or a stub and a ballot, and no revoked member voted.
 Twelve mutations of these rules were played, and each was caught.
 
-**Both folders from before the letters.** That stays open, as [bug 300](bug-300-two-restored-folders.md). It takes both to be put back, the original to be out of reach, the organiser to say yes against the warning, and the bodies to approve again before any ballot or change.
+**Both folders from before the letters.** That stays open, as [bug 300](bugs/bug-300-two-restored-folders.md). It takes both to be put back, the original to be out of reach, the organiser to say yes against the warning, and the bodies to approve again before any ballot or change.
 Until five minutes before `approve_by` the first round is then removed: its letters are dead, and members need new ones. Later both rounds run, and the vote can have two results. The simple cure would be to correct no round that has its key.
 It was not taken: it misses `invite --unapproved` and nodes that are silent, and makes every slip that is found after the approvals cost an abort.
 

@@ -17,7 +17,7 @@ An independent reader used the commands against five real nodes on loopback, and
 
 ## What broke
 
-- Bugs [480](bug-480-a-correction-undid-a-withdrawal.md), [481](bug-481-a-lot-that-was-not-told.md) and [482](bug-482-a-mended-address-was-ignored.md). [392](bug-392-a-code-that-two-desks-gave.md) was known.
+- Bugs [480](bugs/bug-480-a-correction-undid-a-withdrawal.md), [481](bugs/bug-481-a-lot-that-was-not-told.md) and [482](bugs/bug-482-a-mended-address-was-ignored.md). [392](bugs/bug-392-a-code-that-two-desks-gave.md) was known.
 - 483: one address that got Postfix's "5.1.1 User unknown in relay recipient table" stopped every mailing, for the word "relay". That code now blames the address.
 - 484, found by reading: fifty refused texts anywhere in a chunk stopped every run, since a retry meets them all in a row. They are now counted only in the list's order.
 - The guide allowed a withdrawal from the approval on, but the board takes none before `approve_by`. `parmix status` did not say in which constituency a candidate had withdrawn.

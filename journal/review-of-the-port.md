@@ -17,7 +17,7 @@ We checked [rationing by credential](rationing-by-credential.md) and bugs 213, 2
 **The guess was wrong: connections did reach the servers,** 4,000 to 7,000 a second in all, with almost no overflow of a backlog. At one look there were 60,000 open. 130 had bytes that a server had not read, and 20,838 had bytes that a browser had not.
 So the servers answered, and the browsers' processes were too starved to finish a handshake. Each of them plays 1,700 members on one thread, and opens more connections as the old ones age. Real browsers share no thread, so that spiral is the lab's.
 
-But the servers were not right to call themselves well. Their tables were full, and at that rate of arrivals they evicted a connection after about nine seconds, unreported. That is [bug 290](bug-290-slow-members-evicted-unnoticed.md).
+But the servers were not right to call themselves well. Their tables were full, and at that rate of arrivals they evicted a connection after about nine seconds, unreported. That is [bug 290](bugs/bug-290-slow-members-evicted-unnoticed.md).
 Its fix cannot rescue clients that do not run, and we have no run of this size with enough cores for its browsers.
 
 The hall's timed case fails in the same way beside ten busy loops: 1,262 of 3,000 were refused, and the cutoff did not move. At most 28 connections had bytes that a server had not read, and 3,000 had bytes that a browser had not.
@@ -25,7 +25,7 @@ The lab called that run void, but only just: it measures the lateness of Cast, w
 
 When the ports were what was short, the servers knew it, extended, and lost nothing. The first run went on extending after its last receipt. We take it that the kernel was still delivering connections that browsers had given up.
 
-We also stopped the ports' threads across the close, and lost 55 of 200 ballots. That is [bug 270](bug-270-a-port-that-stands-still.md), which was mended at the same time in another way.
+We also stopped the ports' threads across the close, and lost 55 of 200 ballots. That is [bug 270](bugs/bug-270-a-port-that-stands-still.md), which was mended at the same time in another way.
 Our fix had every server call its own port, as one behind a proxy does. It passed the same case, and would also see a lost SYN or a missing certificate. We dropped it, since one mechanism is enough and the other needs no connection.
 
 ## What else we tried

@@ -4,7 +4,7 @@
 
 A check of [events in place of clocks](events-in-place-of-clocks.md) and [authenticated time](authenticated-time.md) by someone who wrote neither. Unless it says otherwise, each trial had four servers and a witness as real processes.
 
-**What broke.** A secret went after a fork, and a wrong date expired a key that a proposal had taken ([bug 295](bug-295-secrets-that-the-board-did-not-decide.md)).
+**What broke.** A secret went after a fork, and a wrong date expired a key that a proposal had taken ([bug 295](bugs/bug-295-secrets-that-the-board-did-not-decide.md)).
 And a proposal that nobody approved kept its secret with no alarm: thirty days on, the node was ready and its metrics said nothing, since only a running round had any. Version 3 removed it after a week.
 `parmix_secret_overdue` now covers the rounds that do not run.
 

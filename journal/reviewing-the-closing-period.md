@@ -8,8 +8,8 @@ An independent reading of [the closing period](closing-period.md), its tests and
 
 | bug | what | how we know |
 |---|---|---|
-| [270](bug-270-a-port-that-stands-still.md) | Ports whose threads stood still were well. 50 timely ballots were lost, with no liar | real nodes |
-| [271 to 273](bug-271-words-for-what-was-not-watched.md) | A word for a period that nobody watched, for a first half that a fast clock cut short, and from a server with an old roll | the core's tests |
+| [270](bugs/bug-270-a-port-that-stands-still.md) | Ports whose threads stood still were well. 50 timely ballots were lost, with no liar | real nodes |
+| [271 to 273](bugs/bug-271-words-for-what-was-not-watched.md) | A word for a period that nobody watched, for a first half that a fast clock cut short, and from a server with an old roll | the core's tests |
 | 274 | While four operators held the seal back, every node said that it was ready, and none said why it waited. The board rests then, so it was not stalled, and the status named only absent servers | the checker's `extended` |
 
 For 274, a node is now not ready once the seal is 5 s overdue, and its status names the servers that could still join the signers. We left `stalled` alone, since clients count that towards giving a round up.
@@ -55,6 +55,6 @@ We read the differences of the simulator's outages, the judges and the checker's
 
 ## Left open
 
-- If honest servers signed a rung that never got its majority, and operators then move the base, that consent looks like one by hand. Those servers hold back the seal, until the rung or for a minute. We only read this. It is now [bug 580](bug-580-a-rung-of-an-earlier-ladder.md), with a test.
+- If honest servers signed a rung that never got its majority, and operators then move the base, that consent looks like one by hand. Those servers hold back the seal, until the rung or for a minute. We only read this. It is now [bug 580](bugs/bug-580-a-rung-of-an-earlier-ladder.md), with a test.
 - `parmix extend` tells members to vote by a close that may have passed, if the new cutoff is less than a period ahead. Since fixed: it says that the close has passed.
 - Not tried: floods of valid gossip from liars, a member who fills peers' queues with ballots that repeat each other's randomness, `latest_cutoff` as the top on real nodes, and a proxy in front.

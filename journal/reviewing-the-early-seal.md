@@ -2,7 +2,7 @@
 
 2027-01-08. In force.
 
-A review of [the early seal](the-early-seal.md) and [one phase for one batch](one-phase-for-one-batch.md), from the specification and on real processes. It found [one wrong answer](bug-367-a-report-with-no-victim.md), in the anonymity report.
+A review of [the early seal](the-early-seal.md) and [one phase for one batch](one-phase-for-one-batch.md), from the specification and on real processes. It found [one wrong answer](bugs/bug-367-a-report-with-no-victim.md), in the anonymity report.
 
 ## What the worst sender loses
 

@@ -5,7 +5,7 @@
 **What was tried.** 19 workbooks from openpyxl, most saved again by LibreOffice 7.4 as `.xlsx`, `.xls`, `.ods` and CSV. 36 lists, 35 sets of a motion's options and 10 sets of times, each proposed with 0.3.0 too.
 `letter.html` in 20 other forms, and a list in 46, through to the letters.
 
-**What broke.** Bugs [280](bug-280-against-counted-for.md), [281](bug-281-a-count-taken-for-a-member.md) and [282](bug-282-a-workbook-misread.md). An empty `letter.html` gave empty letters and no error, and is now refused.
+**What broke.** Bugs [280](bugs/bug-280-against-counted-for.md), [281](bugs/bug-281-a-count-taken-for-a-member.md) and [282](bugs/bug-282-a-workbook-misread.md). An empty `letter.html` gave empty letters and no error, and is now refused.
 No test asserted the refusal "gave the letters of round". It is still reachable, when the federation's folder was restored from a backup, and has a test and a mutation again.
 
 **What held.** Titles, separators, encodings, line ends, long numbers, calculated formulas, and the times. Text is decoded by one call. LibreOffice opens `credentials.csv` with whole codes and no formula.

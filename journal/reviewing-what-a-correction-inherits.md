@@ -8,7 +8,7 @@ A short review of [inherited marks and withdrawals](what-a-correction-inherits.m
 A member who was moved between an abort and the rerun could not vote online.
 
 **What broke.** A marked member who was revoked and added again between an abort and the rerun got a receipt online, while holding a paper. That limit was known, but it is easier to reach than it seemed:
-the console's help desk has no move, and told a clerk "to move them, revoke and add them". It stays open, as [bug 550](bug-550-a-mark-lost-by-a-revocation.md). Until the rerun is approved, use `parmix issuer move`.
+the console's help desk has no move, and told a clerk "to move them, revoke and add them". It stays open, as [bug 550](bugs/bug-550-a-mark-lost-by-a-revocation.md). Until the rerun is approved, use `parmix issuer move`.
 
 **The changed tests** in the guides' `model.rs`, `reruns.rs` and `rulebook.rs`, and in the core's `leaders.rs`, `seeded.rs` and `sharing.rs`, were read. None is weaker for the new rule.
 

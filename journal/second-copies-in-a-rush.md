@@ -28,4 +28,4 @@ Those servers fall behind, their members ask others, and it lasts until the wave
 At 5,000 members a second, three liars can make each honest server want about 60 in that time, so up to that rate they gain nothing by themselves. Beyond it, or with accomplices who use up the ration, a ballot can be a second later.
 From the close on nothing waits, so promise 7's relay is as it was, and the closing period gains nothing. Second copies of one-point ballots now take at most 10 Mbit/s of a link.
 
-It was left out of 0.4.0, since one of its two tests failed. [The fault was the test's](bug-827-second-copies.md), and the ration is back.
+It was left out of 0.4.0, since one of its two tests failed. [The fault was the test's](bugs/bug-827-second-copies.md), and the ration is back.

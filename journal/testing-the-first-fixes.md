@@ -34,7 +34,7 @@ From reading:
 - A strict round that is proposed while a server has no key may never open, while `status` blames an approval.
 - The console's turnout calls an aborted vote "closed". A page that still sends to a removed round may never reach the next vote.
 
-Four of these were judged by reading. Restores in one vote take M − T lost disks, and are now a stated limit. A stale prekey counts its server as down, which it is, and one that is back refuses a call that takes a lost key ([710](bug-710-after-restores-in-a-meeting-the-chairs.md)).
+Four of these were judged by reading. Restores in one vote take M − T lost disks, and are now a stated limit. A stale prekey counts its server as down, which it is, and one that is back refuses a call that takes a lost key ([710](bugs/bug-710-after-restores-in-a-meeting-the-chairs.md)).
 What `has_moved` lets an organiser do is in the threat model, and an approval by the register's id now outweighs it. A strict round with too few keys is refused as a proposal.
 
 Seen once:

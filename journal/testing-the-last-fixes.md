@@ -16,9 +16,9 @@ The tester of the core recorded 123 rounds with 48,321 receipts. None was lost, 
 
 **On the last fixes,** four more testers found 13 faults, nine of them regressions. Eleven are repaired, and bugs 891 and 892 are the others. Three rules each took three or more tries:
 
-- **Whom a mail server's 530 blames** ([879](bug-879-a-server-that-asks-for-a-login.md)). Each try was right for the server in front of us.
-- **Whether a vote was held before a change of bodies** ([864](bug-864-a-backup-held-a-vote-again.md)). The office pieces that together from old boards, since a handover does not carry it.
-- **When a restored node is ready during a change of bodies** (867, 881, 889, 890, [891](bug-891-a-vote-far-ahead.md)). A node stores no order of its federations.
+- **Whom a mail server's 530 blames** ([879](bugs/bug-879-a-server-that-asks-for-a-login.md)). Each try was right for the server in front of us.
+- **Whether a vote was held before a change of bodies** ([864](bugs/bug-864-a-backup-held-a-vote-again.md)). The office pieces that together from old boards, since a handover does not carry it.
+- **When a restored node is ready during a change of bodies** (867, 881, 889, 890, [891](bugs/bug-891-a-vote-far-ahead.md)). A node stores no order of its federations.
 
 The last two need a change of format to end. No independent tester has tried the last repair of 879, which is the cure that its finder proposed.
 

@@ -44,5 +44,5 @@ From reading:
 - `A01B02` and `A1B2` pass as two ids. With two issuers, both halves of a code could reach a browser's disk over two visits.
 - A server that restarts during an outage between it and its members forgets that they fell silent.
 
-Those about a round's life became bugs 791 to 795, 798 and 808. `signatures.json` is now synced, and has no test of that. `join` marks a proposal as stale, which the board takes back ([726](bug-726-what-no-proposal-brings-back.md)).
+Those about a round's life became bugs 791 to 795, 798 and 808. `signatures.json` is now synced, and has no test of that. `join` marks a proposal as stale, which the board takes back ([726](bugs/bug-726-what-no-proposal-brings-back.md)).
 A newcomer that was restored before it approved has lost the round's secret, so it is rightly unready.

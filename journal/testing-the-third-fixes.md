@@ -26,7 +26,7 @@ Of the twelve others than 721, eleven are repaired, and bug 768 has the last. **
 **A reader** compared 75 changed files of tests with their old forms, and found eight weaker. Five are put right, though the timed case of 27 has not run since. These are left:
 
 - Bug 55 is open again. Its case had been filed as mended, and fails. It is now an expected failure with a ceiling on the loss.
-- One starved process of the lab's browsers makes a run void, where a ballot that another process lost should make it broken. Tests fail either way. It is now [mended](bug-861-pooled-starvation.md).
+- One starved process of the lab's browsers makes a run void, where a ballot that another process lost should make it broken. Tests fail either way. It is now [mended](bugs/bug-861-pooled-starvation.md).
 - An idle page makes 19 requests in its first minute, where 16 were allowed. That is the cost of 743's fix.
 
 After that reading, two tests of the guides gave their later votes titles of their own, since `propose` now refuses the old ones (594, 840).
@@ -41,7 +41,7 @@ Another reader found three older tests looser than in 0.3.0. Two have their asse
 
 That could give a second vote or lose a ballot:
 
-- A door holds back up to 512 callers, and a short backlog has room for 128 (now [859](bug-859-a-full-short-backlog.md)). With TLS, an eviction after 10 s of silence that follows the handshake goes unnoticed (now [860](bug-860-evicted-after-the-handshake.md)).
+- A door holds back up to 512 callers, and a short backlog has room for 128 (now [859](bugs/bug-859-a-full-short-backlog.md)). With TLS, an eviction after 10 s of silence that follows the handshake goes unnoticed (now [860](bugs/bug-860-evicted-after-the-handshake.md)).
 
 Others:
 

@@ -31,7 +31,7 @@ It had cover for two late batches, where the rule now has four.
 | 12 million | dropped | dropped | 0.0040 | 0.0008 | 0.0006 |
 
 A test holds the product's own report under 0.01 bit from 150,000 to 2.4 million inputs. Two layouts that the rule refuses lose over 2 bits in that report: a flood before the early seal, and late batches with hardly any cover.
-The rule covers two fifths known, or `assumed_known` if that is more. **At 90% known an early seal can cost whole bits,** where a round without one loses next to nothing. The report's fourth scenario shows it, [since bug 367](bug-367-a-report-with-no-victim.md). [The review](reviewing-the-early-seal.md) has figures that were worked out independently.
+The rule covers two fifths known, or `assumed_known` if that is more. **At 90% known an early seal can cost whole bits,** where a round without one loses next to nothing. The report's fourth scenario shows it, [since bug 367](bugs/bug-367-a-report-with-no-victim.md). [The review](reviewing-the-early-seal.md) has figures that were worked out independently.
 
 ## Yielding to intake
 

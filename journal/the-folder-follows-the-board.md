@@ -31,7 +31,7 @@ A round's life on a node was held in five marks, its proposal and the board, and
 | what | where | evidence |
 |---|---|---|
 | the letters, and the secret that makes them | `office/issuer/forget.rs` | the issuer's `forget`, or the console's task for it |
-| the desk's secrets and requests | the same | that, and also the servers' word that no vote is left ([588](bug-588-forget-on-silence.md)) |
+| the desk's secrets and requests | the same | that, and also the servers' word that no vote is left ([588](bugs/bug-588-forget-on-silence.md)) |
 | the former secrets of a roll that is made again | `office/issuer/roll.rs`, `map.rs` | the organiser's `propose`, or `issuer second`, on another list |
 | a desk's request, and its note of an unfinished change | `office/help_desk/requests.rs`, `office/issuer/unfinished.rs` | the request is settled or declined, or the change has ended |
 | the totals that were counted by hand, and the mail's settings | `console/officer` | an officer's request that names them |

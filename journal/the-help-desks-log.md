@@ -2,7 +2,7 @@
 
 2027-01-08. In force.
 
-**The problem.** Every clerk needed the key that can vote for anybody, and nothing showed who had made a change ([bug 207](bug-207-one-desk-undoes-another.md)). A log answers the second, and brings two dangers.
+**The problem.** Every clerk needed the key that can vote for anybody, and nothing showed who had made a change ([bug 207](bugs/bug-207-one-desk-undoes-another.md)). A log answers the second, and brings two dangers.
 It can become [the notebook that was just removed](a-desk-with-no-memory.md). And a line with a member's id and a request's id links that person to a slot for ever, since the board is public.
 
 **Nothing is decided from it.** Only the report and the console's view read it. A request that waits for a second person is a file of its own, whose ticket names the change on the board, so confirming it twice makes one change.

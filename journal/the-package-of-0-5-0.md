@@ -19,7 +19,7 @@ The old check stays whole, as the part `upgrade-0.3`. Only there does the packag
 |---|---|
 | `again` | The same bytes twice: the package `2586743b…`, the tarball `ce6f3e94…` |
 | `lint` | Nothing found |
-| `round` | Passed. With the guide of `eb006f7a` it had failed: [bug 863](bug-863-a-restore-from-the-tarball.md) |
+| `round` | Passed. With the guide of `eb006f7a` it had failed: [bug 863](bugs/bug-863-a-restore-from-the-tarball.md) |
 | `upgrade` | Passed, in 8 minutes |
 | `upgrade-0.3` | Passed, in 4 minutes |
 

@@ -6,7 +6,7 @@
 The projector knows only meetings, so the meeting comes first. A paused node serves no fresh public page.
 It found one fault: in an outage, a meeting's fresh checker said only that no vote was shown as opened. It now adds that too few servers answered.
 
-**T10.** `absence.test.ts` again lets a page come back before the next vote has opened, as it first did. It passes since [bug 742](bug-742-a-note-dropped-between-two-votes.md).
+**T10.** `absence.test.ts` again lets a page come back before the next vote has opened, as it first did. It passes since [bug 742](bugs/bug-742-a-note-dropped-between-two-votes.md).
 
 **T18.** The old assertion, that a server stands in for one that was dead from the start, held only by chance: a server that states no speed gets no turns. `takeover.test.ts` kills an honest server once its speed is on the board, and requires its name.
 

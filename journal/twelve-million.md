@@ -36,7 +36,7 @@ The largest servers get most requests. The clients are the library's, and the cu
 | `b15d20ae`, every node held to 2 GiB | AVX2 | **289 s** | 279 s | 240 s | 1,548 MiB | 1,060 MiB |
 | `b15d20ae`, with faults | AVX2 | **about 592 s** | about 582 s | 360 s | 1,949 MiB | 971 MiB |
 
-In the first four the judge found every output right, and every promise kept. **The fifth broke promise 7:** 53,850 members' timely ballots [missed the cutoff](bug-460-a-roll-outside-the-cache.md).
+In the first four the judge found every output right, and every promise kept. **The fifth broke promise 7:** 53,850 members' timely ballots [missed the cutoff](bugs/bug-460-a-roll-outside-the-cache.md).
 **The sixth has no verdict of the judge,** which had not finished when the machines were given back, and so it has no line in the results. Its time is that at which the auditor ended.
 Its totals for the lists, the first preferences and the spoiled ballots were exactly those of the 12 million ballots that had receipts.
 

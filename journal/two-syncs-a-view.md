@@ -42,7 +42,7 @@ With syncs of 150 ms and whole blocks on links of 2, 4 and 8 MB/s, blocks settle
 
 ## Memory
 
-`a_node_grows_by_under_eight_bytes_for_each_block` counts what the end of a simulated node frees: 807 kB after 500 blocks, and 805 after 3,000. The store has [its own test](bug-37-a-long-absence.md), of 216,000 blocks.
+`a_node_grows_by_under_eight_bytes_for_each_block` counts what the end of a simulated node frees: 807 kB after 500 blocks, and 805 after 3,000. The store has [its own test](bugs/bug-37-a-long-absence.md), of 216,000 blocks.
 
 Four real boards in one process (`board_bench --nodes 4 --blocks 216000`) held 14.1 MB each after 18,000 blocks, 16.9 after 72,000 and 17.6 after 144,000, which is four hours' worth. We stopped it there, to free the host.
 So the second half grew by 10 bytes a block. That is resident memory, with the allocator's waste, and we did not find what it is. A whole node, with its ledger and its port, has still not been run for so long.

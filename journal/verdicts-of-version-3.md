@@ -186,9 +186,9 @@ On other machines the checker sees only the shuffles that reached the board. Non
 
 - **Promise 9 rests on [measurements](../docs/benchmarks.md#members-with-browsers),** and [a faster flood from members' own addresses](../docs/security.md#what-parmix-does-not-protect-against) would break it.
 - **Overload breaks promises 4 and 7.** Far past capacity, [not everyone has an answer within a minute](the-drain.md#what-failed), and
-  ballots begun in time [miss the cutoff](bug-27-overload-at-the-cutoff.md) if the overload outlasts `auto_extend`, or if that is off.
-- **The bounds on delay are for nodes that are near each other.** They were measured to hold 40 ms apart, and [were missed from 100 to 200 ms](bug-94-distant-nodes.md).
-- **A server has lost blobs of [32 tracks pursued at a time](remix.md#many-tracks-at-once),** and 64 MiB of them. A loss beyond that takes several waits of ten minutes, and until the last a new auditor cannot verify the result. [Liars can add waits too](bug-40-remixes-in-turn.md), so "two waits at most" is not kept.
+  ballots begun in time [miss the cutoff](bugs/bug-27-overload-at-the-cutoff.md) if the overload outlasts `auto_extend`, or if that is off.
+- **The bounds on delay are for nodes that are near each other.** They were measured to hold 40 ms apart, and [were missed from 100 to 200 ms](bugs/bug-94-distant-nodes.md).
+- **A server has lost blobs of [32 tracks pursued at a time](remix.md#many-tracks-at-once),** and 64 MiB of them. A loss beyond that takes several waits of ten minutes, and until the last a new auditor cannot verify the result. [Liars can add waits too](bugs/bug-40-remixes-in-turn.md), so "two waits at most" is not kept.
 - **Some lies [cannot be named](late-lies.md#what-cannot-be-named).** The checker excuses an offer that came after the ending, missed the board or was withheld.
   It fails a run in which a false offer was still being checked at the end.
 - Three scenarios go beyond T, and failed when last played: `too-many-liars` gets a false result served, which verifiers refuse; `wiped-in-turn` makes servers

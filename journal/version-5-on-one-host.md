@@ -33,7 +33,7 @@ The targets for CPU are missed in rows 2 and 3 too.
 - **Row 3 gains most.** Receipts at p99 are 2.3 to 5.9 times as quick, and a member makes 2.7 or 2.8 connections in place of 12 to 17. In its third turn, 0.5.0 moved the cutoff by 20 s. No other judged run moved it.
 - **Row 4 never reached the lab's own check of the record.** Its last line was "Mixing", so either the nodes or the auditor had not finished.
   The time limit also covers the set-up, which we did not time, and 20 s until the cutoff. We estimate that 90 s or more had passed since the cutoff. No answer was checked.
-  [An earlier run](bug-913-a-queue-is-no-lateness.md) took 85.5 s on four cores with IFMA.
+  [An earlier run](bugs/bug-913-a-queue-is-no-lateness.md) took 85.5 s on four cores with IFMA.
 
 ## Every run
 

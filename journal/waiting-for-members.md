@@ -1,6 +1,6 @@
 # Waiting for members who have signed their presence
 
-2027-01-10. In force, but [who is missing, and the price,](waiting-though-others-get-through.md) have changed. It replaces the ladder of [closing-period](closing-period.md), and the roll call of [bug 682](bug-682-an-outage-between-members-and-servers.md). The period and the words stay.
+2027-01-10. In force, but [who is missing, and the price,](waiting-though-others-get-through.md) have changed. It replaces the ladder of [closing-period](closing-period.md), and the roll call of [bug 682](bugs/bug-682-an-outage-between-members-and-servers.md). The period and the words stay.
 
 **The problem.** Servers inferred from TCP what only a page knows. The roll call saw nothing behind a proxy (682). Three sockets could hold a vote open, a stranger's too (789), and so could a hall's new address (876).
 Each rung of the ladder was a new close that needed four servers to be well in one period, so faults in turn added up (829), and the seal waited for the rung. A calm of at most 16 s was too short for Chromium (721).

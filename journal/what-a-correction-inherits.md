@@ -4,8 +4,8 @@
 
 **The problem.** A correction is another round. Changes to the roll are the register's, and carried over. Two other facts were a round's, and did not:
 
-- a candidate's withdrawal, so that candidate could be elected ([bug 480](bug-480-a-correction-undid-a-withdrawal.md));
-- a mark for paper, so a member with a paper could also vote online ([bug 540](bug-540-paper-and-a-correction.md)).
+- a candidate's withdrawal, so that candidate could be elected ([bug 480](bugs/bug-480-a-correction-undid-a-withdrawal.md));
+- a mark for paper, so a member with a paper could also vote online ([bug 540](bugs/bug-540-paper-and-a-correction.md)).
 
 Both were guarded in `propose`, by a comparison of names and by a warning. No check there can be right. The old round goes on taking withdrawals and marks while its correction waits, and `propose` must work while the nodes are down.
 So both rules are now in the register's state machine, which orders those events.
@@ -47,7 +47,7 @@ A lower `paper` does not refuse them, or the round could never open. With `paper
 
 ## What was left
 
-Bugs [611](bug-611-a-rerun-forgot-marks-and-withdrawals.md) and [550](bug-550-a-mark-lost-by-a-revocation.md) have since mended both of these.
+Bugs [611](bugs/bug-611-a-rerun-forgot-marks-and-withdrawals.md) and [550](bugs/bug-550-a-mark-lost-by-a-revocation.md) have since mended both of these.
 A board knows only its own votes. One that is held again on a successor starts with no marks and no shortlists, and only `propose` speaks of them. A member who is revoked and added again between an abort and the rerun loses the mark, since nothing on the board links a slot of the roll to a pseudonym.
 
 **Tests.** `core/tests/register/marks.rs`, `a_withdrawal_voids_each_correction_that_may_have_the_candidate`, and nine records of the corpus. On real nodes, the three tests with `brings_back_no_candidate` in their names have the three ways that bug 480's first fix missed, and a new register.

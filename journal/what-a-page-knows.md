@@ -5,8 +5,8 @@
 ## The problem
 
 The ballot page kept what it had heard in four fields and six predicates, and chose its words where it drew each screen. "No answer" had no words of its own, so it fell through to those for "open, and no ballot".
-[Bug 21](bug-21-page-beliefs.md) mended three such sentences, and [124](bug-124-a-liar-and-a-fast-device.md) was mended twice and stayed open. Then came [201](bug-201-a-look-up-that-gave-up.md),
-[202](bug-202-you-can-still-vote.md) and [206](bug-206-a-returning-member-is-accused.md). They have three causes: a look-up ended without an answer, an answer never grew old, and a browser's empty storage was taken as evidence.
+[Bug 21](bugs/bug-21-page-beliefs.md) mended three such sentences, and [124](bugs/bug-124-a-liar-and-a-fast-device.md) was mended twice and stayed open. Then came [201](bugs/bug-201-a-look-up-that-gave-up.md),
+[202](bugs/bug-202-you-can-still-vote.md) and [206](bugs/bug-206-a-returning-member-is-accused.md). They have three causes: a look-up ended without an answer, an answer never grew old, and a browser's empty storage was taken as evidence.
 
 ## The design
 

@@ -39,6 +39,6 @@ Rule 2 needs an honest node that did not skip the liar, and that node blames it 
 
 ## Left open
 
-- **[Bug 94](bug-94-distant-nodes.md).** Proposing before the parent is notarized would take nodes 250 ms apart from 1.5 s to four hops, which is 1.0 s and still a miss. It also lets a leader who equivocates spoil the next one's view.
-- **[Bug 132](bug-132-silent-links.md)** needs a stream that resumes on a new connection, as that entry says. It was not built.
+- **[Bug 94](bugs/bug-94-distant-nodes.md).** Proposing before the parent is notarized would take nodes 250 ms apart from 1.5 s to four hops, which is 1.0 s and still a miss. It also lets a leader who equivocates spoil the next one's view.
+- **[Bug 132](bugs/bug-132-silent-links.md)** needs a stream that resumes on a new connection, as that entry says. It was not built.
 - Each skipped leader still costs one hop. Taking it out of the rotation needs all nodes to agree on when.

@@ -14,4 +14,4 @@ We timed `parmix-lab demo --submissions 200000` on release builds of 0.4.0 (`4c7
 | the largest server | 711, 691, 697 MiB | 697, 706, 711 MiB |
 
 The medians of time and CPU are about 1% higher, and all ranges overlap. Three runs cannot tell that from nothing. The repairs after `a6013457` were not timed, and neither was any fix by itself.
-These runs have no fault. After a long outage the result comes [about two minutes later](bug-680-a-silent-outage.md#the-cost). Each bug's entry has its other costs.
+These runs have no fault. After a long outage the result comes [about two minutes later](bugs/bug-680-a-silent-outage.md#the-cost). Each bug's entry has its other costs.

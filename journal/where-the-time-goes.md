@@ -105,7 +105,7 @@ The last server of the last phase was the quickest one. It had been handed seven
 |---|---|---|
 | 50,000 a second for a minute | p99 39 s; the cutoff moved by 25 s | All were counted on time, 99.4% within 0.8 s by the servers' own histograms. We stopped the judge too soon, so there is no client's figure |
 | 20,000 a second, syncs of 10 ms, and three servers stopped for 10 ms of every 20 | not run | 365 ms typically, 574 at p99, and 1,121 at worst |
-| 80,000 a second for 40 s | not run | 40,000 to 50,000 a second were counted while the queues lasted. [Ballots that waited at a slow sender were lost](bug-1120-a-senders-own-backlog.md) |
+| 80,000 a second for 40 s | not run | 40,000 to 50,000 a second were counted while the queues lasted. [Ballots that waited at a slow sender were lost](bugs/bug-1120-a-senders-own-backlog.md) |
 
 ## In turn with 0.5.0
 

@@ -3,7 +3,7 @@
 2027-01-09. In force. It replaces the probe in [sending mail](sending-mail.md).
 
 **The problem.** No answer about one member may end a mailing, and no answer about the sender may blame a member. Servers give both after RCPT, in any words.
-The old rule asked about the sender's own address and looked for the word "relay". It failed in both directions: bugs [656](bug-656-one-refusal-stopped-a-mailing.md) and [657](bug-657-a-quota-blamed-the-members.md).
+The old rule asked about the sender's own address and looked for the word "relay". It failed in both directions: bugs [656](bugs/bug-656-one-refusal-stopped-a-mailing.md) and [657](bugs/bug-657-a-quota-blamed-the-members.md).
 
 **The rule.** Whatever happens to a recipient, be it a refusal, a hang-up or an unreadable answer, other members' addresses are offered in its place, and then reset.
 
@@ -18,7 +18,7 @@ The witnesses are the two latest addresses of each of eight domains that were ta
 The refused address's own domain is asked first, and the sender's speaks for no other. Only a new connection's refusal is final, since servers limit the mails and errors on each.
 
 **Our first version broke lists that are mostly at the sender's own domain,** as a tester of the fix found. One dead domain was then all the witnesses, and stopped the run, and a lone bad address had none.
-So if no outside address was ever taken, and most of the sample is at home or the code is 5.1.1 or 5.1.2, members at home are asked last. If one is taken, the run goes on. The address is then blamed, unless three domains are refused or the answer is one of [policy](bug-842-a-sender-who-is-shut-in.md), which put it off.
+So if no outside address was ever taken, and most of the sample is at home or the code is 5.1.1 or 5.1.2, members at home are asked last. If one is taken, the run goes on. The address is then blamed, unless three domains are refused or the answer is one of [policy](bugs/bug-842-a-sender-who-is-shut-in.md), which put it off.
 In such a list a quota with no code that is spent before the first mail can send one or two domains to the post. Nothing tells it from their death.
 
 **What we decided against.** Going on until something is taken: with a wrong relay that is days of refusals for a large roll. Our own SMTP client: lettre drops the code of an answer that is not UTF-8,

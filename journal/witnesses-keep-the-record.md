@@ -2,7 +2,7 @@
 
 2027-01-10. In force.
 
-A key was retired on the word of M − T servers, so three liars left three true copies of the record, and with 2T + 1 servers one. [We had shown](bug-800-copies-when-a-key-is-retired.md) that no threshold does better, and the proof was right. Its premise was wrong: it counted only servers. Witnesses have always copied and verified the record too, but could not say so.
+A key was retired on the word of M − T servers, so three liars left three true copies of the record, and with 2T + 1 servers one. [We had shown](bugs/bug-800-copies-when-a-key-is-retired.md) that no threshold does better, and the proof was right. Its premise was wrong: it counted only servers. Witnesses have always copied and verified the record too, but could not say so.
 
 | rule | true copies with T liars, 9 + 2 | 3 + 1 | can T silent nodes keep the secrets alive? |
 |---|---|---|---|

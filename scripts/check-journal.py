@@ -12,16 +12,16 @@ LOCAL_LINK = re.compile(r"\]\((?!https?:|#)([^)#]+)")
 
 def problems():
     index = (JOURNAL / "README.md").read_text()
-    for entry in sorted(JOURNAL.glob("*.md")):
+    for entry in sorted([*JOURNAL.glob("*.md"), *JOURNAL.glob("bugs/*.md")]):
         text = entry.read_text()
         for target in LOCAL_LINK.findall(text):
-            if not (JOURNAL / target).exists():
+            if not (entry.parent / target).exists():
                 yield f"{entry.name} links to {target}, which does not exist"
         if entry.name == "README.md":
             continue
         if not OPENING.match(text):
             yield f"{entry.name} must open with its date, and then `In force`, `Not in force` or `Replaced`"
-        if f"({entry.name})" not in index:
+        if f"({entry.relative_to(JOURNAL)})" not in index:
             yield f"{entry.name} is not listed in README.md"
 
 

@@ -36,7 +36,7 @@ pub struct Settings {
     pub certificates: Option<PathBuf>,
     // Saves each member the pasting of a code. Off, since the link stays in a browser's history, where the next user of
     // a shared computer can vote with it for the whole term. Turn it on if every member has a device of their own. The
-    // gain in turnout was not measured. See journal/bug-58-a-link-without-a-secret.md.
+    // gain in turnout was not measured. See journal/bugs/bug-58-a-link-without-a-secret.md.
     /// Whether a mail's link holds the member's code.
     #[serde(default)]
     pub one_click_links: bool,

@@ -53,12 +53,12 @@ pub struct AddArgs {
     #[arg(long, visible_alias = "to", value_name = "NAME", conflicts_with = "list")]
     constituency: Option<String>,
     // Admits a member whose id or row is like another's. Off, since that is usually one person, who would get
-    // two votes. Use it once you have checked that they are two. See journal/bug-180-an-id-without-its-zeros.md.
+    // two votes. Use it once you have checked that they are two. See journal/bugs/bug-180-an-id-without-its-zeros.md.
     /// Add them though a member has the same name and address, or an id with the same letters and digits, as 01041 and 1,041 have. You have checked that they are two people
     #[arg(long)]
     other_person: bool,
     // Admits the first id of a new kind. Off, since such an id is usually a slip, or a member's id with something added.
-    // Use it once you have checked the id. See journal/bug-608-an-id-with-punctuation.md.
+    // Use it once you have checked the id. See journal/bugs/bug-608-an-id-with-punctuation.md.
     /// Add them though no member has an id of that shape, such as M0315 among plain numbers. You have checked the id
     #[arg(long)]
     unusual_id: bool,

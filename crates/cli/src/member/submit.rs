@@ -70,7 +70,7 @@ pub struct Args {
     comment: Option<String>,
     // Sends a waiting ballot without its answers being typed again. Off, since they may not be what
     // the member now means. Use it to finish a run that was cut short. See
-    // journal/bug-09-the-earlier-answers.md.
+    // journal/bugs/bug-09-the-earlier-answers.md.
     /// Send what an earlier run has left waiting, whatever its answers were
     #[arg(long, conflicts_with_all = ["answer", "local", "comment"])]
     resend: bool,

@@ -42,7 +42,7 @@ pub struct Retire {
     record: Option<PathBuf>,
     // Destroys the secret of a round that has no record. Off, since a round that goes on loses this
     // server for good. Use it for a round that will never end. See journal/node-folder.md and
-    // journal/bug-03-the-answers-for-the-whole.md.
+    // journal/bugs/bug-03-the-answers-for-the-whole.md.
     /// Destroy the secret without that proof. If the round goes on, it must do without this server
     #[arg(long, conflicts_with = "record")]
     unfinished: bool,

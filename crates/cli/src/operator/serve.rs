@@ -33,7 +33,7 @@ pub struct Args {
     #[arg(long)]
     events: bool,
     // Lets a test move one node's clock without root. Off, since whoever writes the file moves the
-    // node's cutoff. Never use it in a real vote. See journal/bug-56-forged-time.md.
+    // node's cutoff. Never use it in a real vote. See journal/bugs/bug-56-forged-time.md.
     /// For rehearsals: a file with the milliseconds to add to the clock
     #[arg(long, value_name = "FILE", hide = true)]
     clock_offset_file: Option<PathBuf>,

@@ -2,7 +2,7 @@
 //!
 //! With 2,000 tracks all at once, every server has queues of hundreds, and every decision has to look at them all. A few
 //! dozen tracks for each server keep it just as busy. So the others wait, heaviest first, and each track that is done lets
-//! one in. That follows from the board alone, so all nodes agree. See `journal/bug-913-a-queue-is-no-lateness.md`.
+//! one in. That follows from the board alone, so all nodes agree. See `journal/bugs/bug-913-a-queue-is-no-lateness.md`.
 
 use std::{cmp::Reverse, collections::BTreeSet};
 

@@ -118,7 +118,7 @@ pub struct Plan {
     // Lets members give up their code for a paper ballot. Off, since an issuer can void that many
     // codes, and a few paper ballots hide nobody. Turn it on if many will vote on paper or in the
     // room. No gain in turnout was measured. See journal/paper-beside-online.md and
-    // journal/bug-60-all-but-one-of-a-track.md.
+    // journal/bugs/bug-60-all-but-one-of-a-track.md.
     #[serde(default)]
     paper_ballots: u32,
     /// Whether the organiser may put on the board that a candidate has withdrawn.

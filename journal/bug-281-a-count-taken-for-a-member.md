@@ -1,17 +1,0 @@
-# Bug 281: a count got a code, and a member could not
-
-2027-01-08. Replaced by [a second fact for every list](a-second-fact-for-every-list.md). Fixed.
-
-**How it showed.** Under six members, the rows `6,members` (a `COUNT` formula), `6,Total members` and `Printed,8 January by Sam` each became a member. So did a subtotal `2,,N Count` in the middle.
-`01041,Ann Berg,2020-01-01` and `1041,Ann Berg,1/1/2020` were two members, since one cell differed. And true members were refused, with no way out but another id: `Flat 5` among numbers,
-a last row with no name, and `abcdef` among hexadecimal ids. 0.3.0 took those.
-
-**Cause.** The rules of [bug 195](bug-195-a-row-of-totals.md) and [bug 194](bug-194-an-id-with-a-decimal-point.md) guess by looks, and nothing could overrule them. So they had to be mild, and were still wrong both ways.
-
-**Fix.** A guess is now apart from a certainty. `member_count` overrules a guess, since a list with a row too many fails it. That let the guesses grow: an id that is the number of the rows above,
-a label such as "North Count", a last id that alone is no number, and any two spellings of one number. Lists that only name members of the roll are no longer judged by guesses.
-A list of exceptions in `round.toml` was the other way, but a block with 200 flats would have to name each.
-
-**Left.** An organiser who copies `member_count` from the last row's number vouches for the footer too. A footer that looks just like a member still passes.
-
-**Tests.** `a_total_a_footer_or_a_rule_is_refused_at_its_line` and `a_member_who_looks_like_none_passes_only_with_the_registers_count` in `cli/tests/organiser/lists.rs`.
