@@ -297,6 +297,8 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [checking-the-last-speed-work](checking-the-last-speed-work.md): the outside check, whole, and again on the chain, the handovers and the board's syncs: no receipt lost, and a sender that pauses still loses ballots
 - [checking-the-faster-version-5](checking-the-faster-version-5.md): the outside check on the new proof, vote log and membership: an outage beside a restart lost ballots (1013), and was mended
 - [checking-version-5](checking-version-5.md): the outside check and the close on real processes: two kinds of outage lost ballots, and were mended
+- [loose-ends-of-0-6-0](loose-ends-of-0-6-0.md): what was seen once and never explained, and what was never measured
+- [a-short-manual](a-short-manual.md): what left the pages on trust, the map and the changelog, and where it stands now
 
 ## Bugs
 

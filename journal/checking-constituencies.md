@@ -3,7 +3,7 @@
 2027-01-05. In force. It adds to [checking-version-3](checking-version-3.md), and was done independently, from the documents and without reading the Rust.
 
 The checker now works out the pool, the tracks, their batches and every declaration for itself, from the manifest and from what members sent.
-[The promises](../docs/promises.md#what-is-promised) list the new rules, and each has a doctored history that it must catch. To repeat the rounds:
+[The promises](../docs/promises.md) list the new rules, and each has a doctored history that it must catch. To repeat the rounds:
 
     checker/play meetings federation --jobs 3 --parmix target/release/parmix --seed N
     checker/play branches-remixed --parmix target/release/parmix --seed N      # finding 1

@@ -2,7 +2,7 @@
 
 2027-01-10. In force. It follows [checking-version-5](checking-version-5.md).
 
-A model that wrote none of those changes played rounds of eleven nodes, and held what clients sent and got back against [the promises](../docs/promise-list.md) and the brief. It chose the faults from the documents.
+A model that wrote none of those changes played rounds of eleven nodes, and held what clients sent and got back against [the promises](../docs/promises.md) and the brief. It chose the faults from the documents.
 It had itself mended [two small bugs of the host](ci-on-a-noisy-host.md) that day.
 
 **No ballot with a receipt was lost, no result was wrong, and no honest server shuffled twice or was blamed. Two plays lost timely ballots that had no receipt.** One was bug 1013, which is mended. The other is a stated limit.

@@ -2,7 +2,7 @@
 
 2027-01-10. In force. It follows [checking-the-faster-version-5](checking-the-faster-version-5.md).
 
-A model that wrote none of the product recorded what clients sent and got back while nodes failed, and held that against [the promises](../docs/promise-list.md) and the brief.
+A model that wrote none of the product recorded what clients sent and got back while nodes failed, and held that against [the promises](../docs/promises.md) and the brief.
 The outside check judged 213 rounds of eleven nodes, with 136,242 receipts and 6,954 faults, of which 2,401 were true power cuts. The lab played 30 more, which `browsers.py` judged again.
 [The patch](../bench/results/outside-check-version-5.patch) has both, and the rig for power cuts.
 

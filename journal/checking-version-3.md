@@ -30,7 +30,7 @@ Times count from the final cutoff. No generator was void.
 
 ## What held
 
-Promises 1 to 9, as far as [the checker's rules](../docs/promises.md#what-is-promised) reach, in every run. Every client had an answer, every receipt was in the record, and every result was exact.
+Promises 1 to 9, as far as [the checker's rules](../docs/promises.md) reach, in every run. Every client had an answer, every receipt was in the record, and every result was exact.
 
 - **Floods.** With a hoarder, a paused server and a restored one under all four floods, the earliest ballot to miss the cutoff was begun 185 ms before it. The promise allows 5 s.
 - **The automatic extension.** After all eleven nodes died over the cutoff, two with lost disks and one lying, the cutoff moved by the whole minute that was allowed.

@@ -2,7 +2,7 @@
 
 2027-01-08. In force.
 
-The brief's promises, B1 to B15, keep their words. Most others of [the list](../docs/promise-list.md) that changed since 0.3.0 did so with
+The brief's promises, B1 to B15, keep their words. Most others of [the list](../docs/promises.md) that changed since 0.3.0 did so with
 [the closing period](promises-of-version-4.md) or with [registers](promises-on-a-register.md). These are the rest, and those that changed again.
 
 | id | users gain | users lose |

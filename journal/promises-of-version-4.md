@@ -2,7 +2,7 @@
 
 2027-01-08. In force.
 
-The brief's promises keep their words. These others in [the list](../docs/promise-list.md) changed with the closing period, retiring on the board, and the end of carried changes.
+The brief's promises keep their words. These others in [the list](../docs/promises.md) changed with the closing period, retiring on the board, and the end of carried changes.
 
 | id | users gain | users lose |
 |---|---|---|

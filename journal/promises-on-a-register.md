@@ -2,7 +2,7 @@
 
 2027-01-08. In force.
 
-The brief's promises keep their words. These others of [the list](../docs/promise-list.md) changed.
+The brief's promises keep their words. These others of [the list](../docs/promises.md) changed.
 
 | promise | users gain | users lose |
 |---|---|---|

@@ -4,7 +4,7 @@
 
 ## The verdicts
 
-[The frozen list](../docs/promise-list.md) has 96 promises. Testers who wrote none of the code checked them seven times on 2027-01-06 and 2027-01-07, with a client, a reader of records and a judge of their own.
+[The frozen list](../docs/promises.md) has 96 promises. Testers who wrote none of the code checked them seven times on 2027-01-06 and 2027-01-07, with a client, a reader of records and a judge of their own.
 Each of the eleven nodes was a process, under load, with kills, pauses, cuts, delay, wrong clocks, liars, failed syncs and power cuts.
 
 - **Before the fixes,** on `a3ad059`: 134 rounds and 134,183 receipts. 25 promises were broken.

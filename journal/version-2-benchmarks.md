@@ -50,7 +50,7 @@ At 600 a second, version 1 refused ballots sent up to 6 s before the cutoff unde
 [The journal](version-2-first-benchmarks.md#the-cutoff-and-the-slowest-receipts) has that comparison for eight kinds of fault.
 
 **These runs' clients flatter the servers.** One process plays them all, so it sends [many ballots in a request](bundles.md), over few connections and
-without TLS. [Members with browsers](#members-with-browsers) cost far more. The first user's peak is about 500 a second.
+without TLS. [Members with browsers](the-door.md) cost far more. The first user's peak is about 500 a second.
 
 ## On one host
 

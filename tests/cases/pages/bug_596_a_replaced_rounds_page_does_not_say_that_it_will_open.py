@@ -1,4 +1,4 @@
-"""docs/promise-list.md P55: "Status never shows a false turnout, phase, cutoff, blame or fork."
+"""docs/promises.md P55: "Status never shows a false turnout, phase, cutoff, blame or fork."
 
 A vote is corrected before it opens, and the nodes withdraw the old round. This reads the old round's public page.
 The control makes no correction, and expects the page to announce the opening.

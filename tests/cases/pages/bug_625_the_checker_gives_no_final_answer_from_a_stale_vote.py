@@ -1,4 +1,4 @@
-"""docs/member.md: the checker starts "with the latest vote". docs/promise-list.md P74: it shows "whether a voter number has a ballot".
+"""docs/member.md: the checker starts "with the latest vote". docs/promises.md P74: it shows "whether a voter number has a ballot".
 
 Member 4 votes only in the second of two votes. The member opens the checker with no connection for 8 s, and once that is
 back, waits 10 s and types their voter number. In the control the connection is there from the start.

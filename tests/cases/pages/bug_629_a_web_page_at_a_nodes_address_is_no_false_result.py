@@ -1,4 +1,4 @@
-"""docs/promise-list.md P89: "A stock web server with a record's folder is enough to verify it, with every node gone."
+"""docs/promises.md P89: "A stock web server with a record's folder is enough to verify it, with every node gone."
 
 The nodes are gone, and at two servers' addresses an ordinary web page answers every request with 200.
 In the control, nothing answers there. It needs nginx.

@@ -1,4 +1,4 @@
-"""docs/promise-list.md P69: the report is that of the record, as the public page is.
+"""docs/promises.md P69: the report is that of the record, as the public page is.
 
 One of 16 votes is 6.25%. In the control one of 10 is 10%.
 """

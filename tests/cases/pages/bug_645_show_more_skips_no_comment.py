@@ -1,4 +1,4 @@
-"""docs/operator.md: hiding "takes effect at once". docs/promise-list.md P62: a node "hides those on the list".
+"""docs/operator.md: hiding "takes effect at once". docs/promises.md P62: a node "hides those on the list".
 
 A reader has the first 8 of 16 comments on the page. The operator hides three of those, and the reader presses
 "Show more" until it is gone. In the control nothing is hidden.

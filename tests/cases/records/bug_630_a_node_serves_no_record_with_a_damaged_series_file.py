@@ -1,4 +1,4 @@
-"""docs/promise-list.md P53: damage on a node's disk "never gives a wrong answer". P57: every honest node serves the same record.
+"""docs/promises.md P53: damage on a node's disk "never gives a wrong answer". P57: every honest node serves the same record.
 
 After a meeting's series has ended, one byte changes in a node's copy of the series' file. The node is restarted, and a
 reader verifies the record.tar that it serves. The node may also refuse to serve one. The control changes nothing.

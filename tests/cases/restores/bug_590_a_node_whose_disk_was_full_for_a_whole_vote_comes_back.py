@@ -1,4 +1,4 @@
-"""docs/promise-list.md P53: "A register that stops on a failed write starts again by itself". P57: every honest node
+"""docs/promises.md P53: "A register that stops on a failed write starts again by itself". P57: every honest node
 serves the result. P56: a node that lacks blocks is not ready.
 
 A server approves a register's first vote, and its disk fills before it has begun the round. The others finish the vote.

@@ -1,4 +1,4 @@
-"""docs/auditor.md: the report gives "the dates". docs/promise-list.md P69: the report is that of the record.
+"""docs/auditor.md: the report gives "the dates". docs/promises.md P69: the report is that of the record.
 
 A chair calls a vote for an hour, and closes it within seconds. In the control it is called for 15 s, and runs out.
 """

@@ -1,4 +1,4 @@
-"""docs/auditor.md: the report gives "the dates". docs/promise-list.md P69: the report is that of the record.
+"""docs/auditor.md: the report gives "the dates". docs/promises.md P69: the report is that of the record.
 
 A vote is planned to be open for three hours, and the bodies approve it two hours late. In the control they are in time.
 """

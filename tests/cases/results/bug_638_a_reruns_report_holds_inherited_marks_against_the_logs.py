@@ -1,4 +1,4 @@
-"""docs/help-desk.md: the report "lists changes on the board that are in no log". docs/promise-list.md P85.
+"""docs/help-desk.md: the report "lists changes on the board that are in no log". docs/promises.md P85.
 
 A copy of the desk's folder marks a member for paper, and its log is not handed in. The round is aborted and held again,
 and the mark still keeps the member from voting online. In the control there is no abort.

@@ -1,4 +1,4 @@
-"""docs/auditor.md: the report gives "each stage of a ranked count". docs/promise-list.md P69.
+"""docs/auditor.md: the report gives "each stage of a ranked count". docs/promises.md P69.
 
 Two seats, one of them reserved for Di. In the first election Ann has 3 votes, Bo 3, Cy 2 and Di 1, and Cy goes since Di
 cannot. In the second Ann and Bo have 4 each and Di 1, and one of the two leaders loses the lot. The control reserves no seat.

@@ -1,4 +1,4 @@
-"""docs/elections.md: a withdrawn candidate's "votes are still published, but win no seat". docs/promise-list.md P69.
+"""docs/elections.md: a withdrawn candidate's "votes are still published, but win no seat". docs/promises.md P69.
 
 Two seats go by the most votes. Bo withdraws, and gets 2 votes to Ann's 1. In the control all three vote for Ann.
 """

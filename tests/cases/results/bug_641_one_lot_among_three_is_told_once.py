@@ -1,4 +1,4 @@
-"""docs/auditor.md: the report "gives the outcomes". docs/promise-list.md P69.
+"""docs/auditor.md: the report "gives the outcomes". docs/promises.md P69.
 
 Three seats, two of them reserved for Di and Ed. Ann, Bo and Cy each have the quota, and one lot gives one of them the
 open seat. In the control there is one seat, and none is reserved.

@@ -1,4 +1,4 @@
-"""docs/promise-list.md P57: every node "verifies its own copy". CHANGELOG.md: "A node serves its old rounds".
+"""docs/promises.md P57: every node "verifies its own copy". CHANGELOG.md: "A node serves its old rounds".
 
 Nodes of 0.3.0 verify a result, and are upgraded. The control only restarts them.
 """

@@ -1,4 +1,4 @@
-"""CHANGELOG.md: "Records ... of 0.3.0 still open. A node serves its old rounds". docs/promise-list.md P75 and P77.
+"""CHANGELOG.md: "Records ... of 0.3.0 still open. A node serves its old rounds". docs/promises.md P75 and P77.
 
 A vote is held on 0.3.0, and the nodes are upgraded. The record.tar that a node then serves is given to that vote's
 own audit page, and to the verifier of 0.3.0. The control only restarts the nodes.
