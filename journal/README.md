@@ -303,7 +303,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 
 ## Bugs
 
-Those that are open are also in [the known issues](../docs/known-issues.md).
+[The known issues](../docs/known-issues.md) list those that are open. An entry's opening line gives its standing today, and the rest is as it was written.
 
 - [01](bugs/bug-01-declined-correction.md), fixed: after a declined correction, the issuer revokes another member
 - [02](bugs/bug-02-reissue-loses-codes.md), fixed: `reissue` voids codes before it has kept the new ones
@@ -557,7 +557,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [565](bugs/bug-565-the-projector-kept-an-old-outcome.md), fixed: a recount between two requests left "Carried" on the screen
 - [580](bugs/bug-580-a-rung-of-an-earlier-ladder.md), fixed: a rung of an earlier ladder holds up the seal
 - [581](bugs/bug-581-submitting-to-a-removed-round.md), fixed: `submit` keeps trying a round that the nodes have removed
-- [550](bugs/bug-550-a-mark-lost-by-a-revocation.md), open: a member who is revoked and added again loses their mark for paper
+- [550](bugs/bug-550-a-mark-lost-by-a-revocation.md), fixed: a member who is revoked and added again loses their mark for paper
 - [582](bugs/bug-582-a-removed-round-kept-running.md), fixed: a removed round ran on in a folder that was being deleted
 - [583](bugs/bug-583-approve-deleted-a-board.md), fixed: `approve` deleted a meeting's board
 - [584](bugs/bug-584-a-restored-node-deleted-its-register.md), fixed: a node that was restored between rounds deleted the register
@@ -565,26 +565,26 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [586](bugs/bug-586-terms-were-believed.md), fixed: the organiser's key alone approved any register
 - [587](bugs/bug-587-an-id-listed-twice.md), fixed: an id that was listed twice let the organiser withdraw an open vote
 - [588](bugs/bug-588-forget-on-silence.md), fixed: `forget` destroyed the desk of an open vote
-- [589](bugs/bug-589-a-say-without-an-approval.md), fixed in part: a body that had not approved a round could not abort or extend it
+- [589](bugs/bug-589-a-say-without-an-approval.md), fixed: a body that had not approved a round could not abort or extend it
 - [590](bugs/bug-590-a-full-disk-dropped-the-register.md), fixed: a node that missed the whole first vote dropped the register
 - [591](bugs/bug-591-too-few-to-confirm.md), fixed: under `strict_secrecy` a vote could neither decrypt nor abort
 - [592](bugs/bug-592-terms-removed-a-called-round.md), fixed: a proposal that nobody approved removed a meeting's next vote
-- [593](bugs/bug-593-a-replaced-series.md), fixed in part: a replaced series stayed in force
+- [593](bugs/bug-593-a-replaced-series.md), fixed: a replaced series stayed in force
 - [594](bugs/bug-594-a-later-vote-has-a-name.md), fixed in part: a later vote was counted twice if its folder came from a backup
 - [595](bugs/bug-595-lateness-is-no-refusal.md), fixed: the chair was told that a call or a close was refused, and it took effect
 - [597](bugs/bug-597-an-ended-series-replaces-nothing.md), fixed: approving a series that had ended deleted its correction
-- [601](bugs/bug-601-a-look-up-after-a-removal.md), fixed in part: the desk could look nobody up once the last round was removed
+- [601](bugs/bug-601-a-look-up-after-a-removal.md), fixed: the desk could look nobody up once the last round was removed
 - [602](bugs/bug-602-a-role-from-a-first-word.md), fixed: a motion with 2 for and 7 against was carried
 - [603](bugs/bug-603-ballots-of-a-lots-loser.md), fixed: a Scottish count with a reserved seat elected the wrong person
 - [604](bugs/bug-604-a-tie-for-an-open-seat.md), fixed: a Scottish tie that an earlier stage should break went to the lot
 - [605](bugs/bug-605-the-chairs-totals.md), fixed: the chair's totals were ignored
 - [606](bugs/bug-606-a-total-in-a-desks-list.md), fixed: a row of totals in a desk's list took a member's vote away
 - [607](bugs/bug-607-number-formats.md), fixed: a workbook lost its zeros and fixed text
-- [608](bugs/bug-608-an-id-with-punctuation.md), fixed in part: a member was added again as `1’028` or `1014,`
+- [608](bugs/bug-608-an-id-with-punctuation.md), fixed: a member was added again as `1’028` or `1014,`
 - [612](bugs/bug-612-a-spreadsheets-error.md), fixed: `#N/A` became a constituency or a candidate
 - [613](bugs/bug-613-a-sheet-left-out.md), fixed: the console left a sheet out under "No problem was found"
 - [615](bugs/bug-615-two-ties-as-one.md), fixed: two separate ties were declared as one
-- [616](bugs/bug-616-letters-with-no-address.md), fixed in part: codes were voided, and the new letters had no address
+- [616](bugs/bug-616-letters-with-no-address.md), fixed: codes were voided, and the new letters had no address
 - [617](bugs/bug-617-true-members-refused.md), fixed: `member_count` did not vouch for every true member
 - [618](bugs/bug-618-a-formula-in-the-counts.md), fixed: a candidate's name ran as a formula
 - [619](bugs/bug-619-a-letter-with-no-code.md), fixed: letters were written with no code in them
@@ -597,22 +597,22 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [627](bugs/bug-627-an-early-member-read-that-voting-was-over.md), fixed: a member who was early for the next vote read "Voting is over"
 - [628](bugs/bug-628-submit-took-the-old-vote.md), fixed: `submit --url` took the old vote after a change of bodies
 - [636](bugs/bug-636-a-waiting-page-stood-still.md), fixed: a waiting page never said that it was cut off, and kept an old date
-- [639](bugs/bug-639-an-aborted-round-looked-like-its-rerun.md), fixed in part: an aborted round and its rerun looked alike
-- [642](bugs/bug-642-untrue-words-for-a-replaced-code.md), fixed in part: a replaced code, and the checker's user, were told untrue things
+- [639](bugs/bug-639-an-aborted-round-looked-like-its-rerun.md), fixed: an aborted round and its rerun looked alike
+- [642](bugs/bug-642-untrue-words-for-a-replaced-code.md), fixed: a replaced code, and the checker's user, were told untrue things
 - [644](bugs/bug-644-a-reload-dropped-the-code.md), open: a reload without a network drops the code
 - [646](bugs/bug-646-half-a-removal-called-done.md), fixed: with two issuers, the console called half a removal done
 - [647](bugs/bug-647-a-mailing-was-a-snapshot.md), fixed: a mailing ignored what the desk did while it ran
-- [648](bugs/bug-648-a-mailbox-that-could-not-be-mended.md), fixed in part: a late member's wrong mailbox could not be emptied or mended by command
+- [648](bugs/bug-648-a-mailbox-that-could-not-be-mended.md), fixed: a late member's wrong mailbox could not be emptied or mended by command
 - [649](bugs/bug-649-an-old-roll-from-a-liar-and-a-late-server.md), fixed: one liar and one late server made mail use an old roll
-- [650](bugs/bug-650-a-saved-address-in-mail.md), fixed in part: a page address that was only saved went into mail, with the code
+- [650](bugs/bug-650-a-saved-address-in-mail.md), fixed: a page address that was only saved went into mail, with the code
 - [651](bugs/bug-651-destroyed-letters-written-again.md), fixed: letters that were destroyed during a mailing were written again
 - [653](bugs/bug-653-adding-again-erased-a-row.md), fixed: adding a revoked member again erased their row
 - [666](bugs/bug-666-the-archive-filled-a-disk.md), fixed: one request for `record.tar` filled a node's disk
-- [667](bugs/bug-667-old-rounds-are-mended.md), fixed in part: a round of 0.3.0 was never fetched again
-- [669](bugs/bug-669-restore-mends-the-small-files.md), fixed in part: `restore` said "Restored" of a node that could not start
+- [667](bugs/bug-667-old-rounds-are-mended.md), fixed: a round of 0.3.0 was never fetched again
+- [669](bugs/bug-669-restore-mends-the-small-files.md), fixed: `restore` said "Restored" of a node that could not start
 - [670](bugs/bug-670-a-lost-folder-is-no-old-disk.md), fixed: a node that had lost a round's folder refused its backup
 - [678](bugs/bug-678-preflight-on-a-new-proposal.md), fixed: `preflight` failed every server that had a new proposal
-- [680](bugs/bug-680-a-silent-outage.md), fixed in part: after a silent outage, the servers sealed before a page could reach them
+- [680](bugs/bug-680-a-silent-outage.md), fixed: after a silent outage, the servers sealed before a page could reach them
 - [681](bugs/bug-681-a-register-that-slept.md), fixed: a register slept for a minute after its disk had room again
 - [686](bugs/bug-686-a-failed-write-that-nobody-awaited.md), fixed: a failed write was forgotten, and `make test` failed now and then
 - [687](bugs/bug-687-restores-wore-a-record-away.md), fixed: restores, one at a time, lost a finished vote's record
@@ -623,7 +623,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [692](bugs/bug-692-chair-close-is-refused-for-a-vote.md), fixed: `chair close` is refused for a vote that opened late, and blames the chair's clock
 - [693](bugs/bug-693-a-reissue-in-the-middle-of-a-move.md), fixed: in the middle of a move, a reissue left the lost code working
 - [694](bugs/bug-694-a-request-taken-back-too-late.md), fixed: a removal that was taken back in the console still took the vote
-- [695](bugs/bug-695-no-mail-in-the-middle-of-a-move.md), fixed in part: with two issuers, a member who could vote got no code and no reminder
+- [695](bugs/bug-695-no-mail-in-the-middle-of-a-move.md), fixed: with two issuers, a member who could vote got no code and no reminder
 - [696](bugs/bug-696-a-code-stored-again.md), fixed: the first of two codes was stored again after the member had removed it
 - [697](bugs/bug-697-a-meetings-report-is-never-held-against.md), fixed: a meeting's report is never held against the help desk's log
 - [698](bugs/bug-698-on-a-full-disk-the-chair-is.md), fixed: on a full disk the chair is told that a call failed, while the vote is open and cannot be shown or closed
@@ -777,7 +777,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [789](bugs/bug-789-three-silent-phones.md), fixed: three phones that fall silent move the cutoff
 - [790](bugs/bug-790-a-proposal-just-after-a-restart.md), fixed: `propose` refused a change of bodies just after the nodes had joined
 - [767](bugs/bug-767-an-old-list-undid-a-revocation.md), fixed: mending one row added a list's revoked members again
-- [768](bugs/bug-768-one-issuers-mistaken-revocation.md), open: one issuer of two could not undo its revocation
+- [768](bugs/bug-768-one-issuers-mistaken-revocation.md), fixed in part: one issuer of two could not undo its revocation
 - [788](bugs/bug-788-a-paper-voter-could-not-return.md), fixed: a revoked holder of a paper ballot could not be added to a rerun
 - [791](bugs/bug-791-a-removed-register-started-again.md), fixed: a removed register started again
 - [792](bugs/bug-792-an-empty-round-did-not-abort.md), fixed: an empty round with no secrets left did not abort
@@ -788,7 +788,7 @@ Those that are open are also in [the known issues](../docs/known-issues.md).
 - [797](bugs/bug-797-a-late-auditor-timed-out.md), fixed: a late auditor timed out on dropped early work
 - [798](bugs/bug-798-a-successors-pages-lost-their-words.md), fixed: a successor's pages lost the organiser's translations
 - [799](bugs/bug-799-a-lost-board-cannot-abort.md), a limit: a round whose board is lost cannot be aborted
-- [800](bugs/bug-800-copies-when-a-key-is-retired.md), open: how many copies there are when a key is retired
+- [800](bugs/bug-800-copies-when-a-key-is-retired.md), fixed: how many copies there are when a key is retired
 - [witnesses-keep-the-record](witnesses-keep-the-record.md): a key is retired on the word of all nodes but T
 - [bug-893-nothing-is-deleted-unread](bugs/bug-893-nothing-is-deleted-unread.md): stray files, and unknown errors
 - [bug-909-a-slow-node-blamed-the-others](bugs/bug-909-a-slow-node-blamed-the-others.md): a node that is behind names nobody

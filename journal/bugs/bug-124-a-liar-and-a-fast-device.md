@@ -1,6 +1,6 @@
 # Bug 124: one liar had a fast device sign before the opening
 
-2027-01-06. Replaced by [what-a-page-knows](../what-a-page-knows.md). Fixed: the page now signs nothing without the proof, whatever its clock shows.
+2027-01-06. Replaced by [what-a-page-knows](../what-a-page-knows.md). Fixed: the page now signs nothing without the proof, whatever its clock shows. What is called open below was so then.
 
 **How it showed.** A device was an hour fast, 20 minutes before the opening. Its first server said "open", with that same time. The page signed, and the liar kept the ballot and cast it after the
 opening. The answers were the member's own, but could no longer be changed. A tester of the clients found it, beside [bug 114](bug-114-signing-before-the-opening.md).

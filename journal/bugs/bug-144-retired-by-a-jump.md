@@ -1,6 +1,6 @@
 # Bug 144: a clock that ran ahead destroyed a round's secret early
 
-2027-01-06. Replaced by [events in place of clocks](../events-in-place-of-clocks.md).
+2027-01-06. Replaced by [events in place of clocks](../events-in-place-of-clocks.md). The bug is fixed. What is called open below was so then.
 
 **How it showed.** A tester of the clocks saw a node retire its round on a jump that nobody had accepted. The checker of the promises did it with one clock that was 30 days ahead for 3 s. Forged time could so end the week in which a lost part of the record can be mended.
 

@@ -1,6 +1,6 @@
 # Bug 145: three liars and one rebooted server vouched for forged time
 
-2027-01-06. Replaced by [authenticated time](../authenticated-time.md).
+2027-01-06. Replaced by [authenticated time](../authenticated-time.md). The bug is fixed. What is called open below was so then.
 
 **How it showed.** A reader of the fix of [bug 56](bug-56-forged-time.md) suspected it, and a test confirmed it. All clocks are forged, and one server reboots. With three liars it made every other node accept the jump, and so seal early.
 

@@ -1,6 +1,6 @@
 # Bug 147: `parmix submit` signed before the opening on a fast clock
 
-2027-01-06. Replaced by [one-client-policy](../one-client-policy.md). Fixed: the command asks no clock, and signs only with the proof of the opening. Its last case is in `tests/known-issues/mended`.
+2027-01-06. Replaced by [one-client-policy](../one-client-policy.md). Fixed: the command asks no clock, and signs only with the proof of the opening. Its last case is in `tests/cases`. What is called open below was so then.
 
 **How it showed.** A tester of the clients suspected it, and a test confirmed it. A liar could keep such a ballot, and cast it at the opening in place of the member's later answers.
 

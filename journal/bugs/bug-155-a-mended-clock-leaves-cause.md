@@ -1,6 +1,6 @@
 # Bug 155: a fast clock that was mended long before the cutoff still moved it
 
-2027-01-06. In force. Fixed, with [the closing period](../closing-period.md).
+2027-01-06. In force. Fixed, with [the closing period](../closing-period.md). What is called open below was so then.
 
 **The last part.** The closing period alone did not mend it. A clock that showed a time just past the cutoff for 2 s found no words, and consented. So a server now counts those 2 s from the cutoff by most nodes' clocks, if its own is ahead of theirs.
 If all clocks are forged alike, none is ahead, and they consent as before. `clocks_that_were_fast_for_a_while_leave_no_consent` fails without that. The rest of this entry is about the drain.

@@ -1,6 +1,6 @@
 # Bug 162: a replaced round stayed on a node that was away
 
-2027-01-06. Replaced by [nothing-between-boards](../nothing-between-boards.md).
+2027-01-06. Replaced by [nothing-between-boards](../nothing-between-boards.md). The bug is fixed. What is called open below was so then.
 
 **How it showed.** A tester of the operators' tools kept a node down while the others replaced a round, and approved the correction there after the opening time. `approve` said that the old round had opened,
 and the node ran it alone. A node that was restored from the old round's backup waited for its manifest for good. On both, `/readyz` stayed 503. No ballot was lost.

@@ -1,6 +1,6 @@
 # Bug 170: a second paper after a `drop`, or after the old folders were gone
 
-2027-01-06. Replaced by [nothing-between-boards](../nothing-between-boards.md).
+2027-01-06. Replaced by [nothing-between-boards](../nothing-between-boards.md). The bug is fixed. What is called open below was so then.
 
 **How it showed.** A tester of [bug 154's fix](bug-154-paper-in-a-correction.md) got HAND OUT twice, in two ways. `paper` refused a member whose move could not be made again and advised `drop`, which gave up her mark too.
 And with two issuers who had moved or forgotten their old folders, the second could not make its own mark again, and the first knew nothing of it.

@@ -1,6 +1,6 @@
 # Bug 171: a replaced round that never started stops its correction's changes
 
-2027-01-06. Replaced by [nothing-between-boards](../nothing-between-boards.md).
+2027-01-06. Replaced by [nothing-between-boards](../nothing-between-boards.md). The bug is fixed. What is called open below was so then.
 
 **How it showed.** A tester of [bug 64's fix](bug-64-correction-undoes-changes.md) had some bodies approve a round, too few to start it, and corrected it after its opening time. With six such bodies, or two and three other
 nodes down, the correction could revoke nobody. No abort could end the old round, since its board had no quorum.

@@ -1,6 +1,6 @@
 # Bug 173: beside three liars, a ballot of the last instant waits over 2 s
 
-2027-01-06. In force. Fixed by [the closing period](../closing-period.md).
+2027-01-06. In force. Fixed by [the closing period](../closing-period.md). What is called open below was so then.
 
 **The fix.** No ballot is proposed after the cutoff any more, so the two waits below are gone. `ballots_of_the_last_instant_have_their_outcome_within_two_seconds_beside_three_liars` has the same 24 seeds and liars, and times the client's outcome.
 In the last 65 ms before the close the slowest took 0.71 s. In the last 65 ms before the cutoff, where the outcome may be `closed`, it took 1.4 s. The rest of this entry is about the drain.

@@ -1,6 +1,6 @@
 # Bug 182: `revoke --to` kept no place
 
-2027-01-07. Replaced by [a desk with no memory](../a-desk-with-no-memory.md).
+2027-01-07. Replaced by [a desk with no memory](../a-desk-with-no-memory.md). The bug is fixed. What is called open below was so then.
 
 **How it showed.** North had one late place. Two commands each revoked a member with `--to North`, and the second member could then not be added there.
 A new late member could take the place too. This was left of [bug 72](bug-72-slips-in-adding.md). A tester of the operator's tools found it.

@@ -1,6 +1,6 @@
 # Bug 183: a second paper after `invite`, once an aborted round's folder was forgotten
 
-2027-01-07. Replaced by [nothing-between-boards](../nothing-between-boards.md).
+2027-01-07. Replaced by [nothing-between-boards](../nothing-between-boards.md). The bug is fixed. What is called open below was so then.
 
 **How it showed.** A tester of the operator's tools gave a member paper, had the round aborted, and ran `forget` to be rid of the letters. That destroyed `issuer.secret` too, so the correction took `--without-changes`.
 Its `invite` passed without a warning, and `paper` then said HAND OUT for the same member. Before `invite` it had said that it could not tell who had had paper.

@@ -1,6 +1,6 @@
 # Bug 52: a round's secret outlived its time
 
-2027-01-06. Replaced by [events in place of clocks](../events-in-place-of-clocks.md).
+2027-01-06. Replaced by [events in place of clocks](../events-in-place-of-clocks.md). The bug is fixed. What is called open below was so then.
 
 **How it showed.** A killed `restore` left a copy that `retire` missed. A clock that was fast at the end put off retiring by as much. A reviewer of the commands and the checker of the promises found them.
 

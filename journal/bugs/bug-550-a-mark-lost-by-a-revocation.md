@@ -1,6 +1,6 @@
 # Bug 550: a member who was revoked and added again lost their mark for paper
 
-2027-01-09. In force.
+2027-01-09. In force. Fixed.
 
 **Found** in [a review](../reviewing-what-a-correction-inherits.md). A member who held a paper was revoked and added between an abort and the rerun, and got a receipt online. We had filed this as a remote limit, but the console told clerks to move members in just that way.
 

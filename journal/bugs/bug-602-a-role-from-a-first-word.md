@@ -9,7 +9,7 @@
 **Fix.** Without `roles`, each whole title must be a known word for its place, the third too, and in every language. Case, accents and a closing stop are ignored. Any other sign makes a title unknown.
 No word was added to the lists: a missing word now costs a refusal, and never a wrong role. `chair call --option` has no way to give roles, so its refusal names `--file`.
 
-**Tests.** `no_option_gets_a_role_that_its_whole_title_does_not_state` is a property test that adds anything to any known title, or replaces it. The case is in `tests/known-issues/mended`.
+**Tests.** `no_option_gets_a_role_that_its_whole_title_does_not_state` is a property test that adds anything to any known title, or replaces it. The case is in `tests/cases`.
 The older unit test accepted "I accept the offer / I reject it" and an unknown Greek third title. It now expects the first to be refused, and has lost that third title.
 
 **Cost.** A plan with titles such as "Reject the offer" needs one more line. Manifests that were proposed already do not change, and neither do their results: read the line "Roles" of any that is still to be voted on.

@@ -11,7 +11,7 @@ One that names another round, or differs from one that is there already, is refu
 
 Reading the file where it lay was the first design. But the next vote's totals would replace it, and `chair result 1` would then write vote 1's report again without them.
 
-**Tests.** `a_chair_holds_two_votes_on_one_letter_and_a_majority_ends_the_series`, and the case in `tests/known-issues/mended`.
+**Tests.** `a_chair_holds_two_votes_on_one_letter_and_a_majority_ends_the_series`, and the case in `tests/cases`.
 
 **A tester of the fix** found that `parmix finish` inside `votes/1` still passed over the file, since "." has no parents by name. It now looks upwards.
 

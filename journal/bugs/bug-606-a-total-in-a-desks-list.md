@@ -1,6 +1,6 @@
 # Bug 606: a row of totals in a desk's list took a member's vote away
 
-2027-01-09. Replaced by [a second fact for every list](../a-second-fact-for-every-list.md).
+2027-01-09. Replaced by [a second fact for every list](../a-second-fact-for-every-list.md). The bug is fixed. What is called open below was so then.
 
 **Found** by a tester of the returning officer's work. A list of three leavers ended with `3,Total`, and `issuer revoke --list` revoked member 3 too. So did `reissue` and `paper`.
 
@@ -14,7 +14,7 @@
 A row whose cells all agree with the members' list is never refused, so member 3 can stand fourth.
 At first a look-up also refused an id in words among numbers, and an older test showed that to be wrong: it should say that there is no such member.
 
-**Tests.** Those in `desk_list.rs`, and the case in `tests/known-issues/mended`.
+**Tests.** Those in `desk_list.rs`, and the case in `tests/cases`.
 
 **A tester of the fix** found three holes and a false refusal. A town that many members share vouched for `3,Leeds,Total`: only a cell that no other row has vouches now.
 A breakdown by reason passed, and so did counts above their groups: a row with a label of its own is now refused if its number is the size of any group.

@@ -15,7 +15,7 @@ Anything else marks its column as unclear, and `Table::position` refuses such a 
 the first id in each format decides how that format is read. Only a new roll ignores this. On the old roll, adding M0315 is refused as [an unusual id](bug-608-an-id-with-punctuation.md).
 That refusal first asked only whether the id was right, which it is. It now names the member 315.
 
-**Tests.** Those in `number_format.rs`, two with whole workbooks in `issuer/members/tests.rs`, and the case in `tests/known-issues/mended`. No spreadsheet program was at hand to compare with.
+**Tests.** Those in `number_format.rs`, two with whole workbooks in `issuer/members/tests.rs`, and the case in `tests/cases`. No spreadsheet program was at hand to compare with.
 
 A tester of the fix then got round it by adding a true M0400 first, after which the shape was usual. So a number with and without letters are now namesakes, whatever the shapes.
 

@@ -20,7 +20,7 @@ So nothing that is stored depends on the key. Two ids on an existing roll stay t
 Late email addresses that differ only in punctuation are compared only at one desk.
 
 **Tests.** The property tests `every_spelling_of_an_id_has_its_key` and `no_respelling_of_a_members_id_becomes_a_second_member_unasked`, `no_desk_adds_another_spelling_or_an_unusual_id_unasked` with three desks,
-and the case in `tests/known-issues/mended`. Older tests that add "eve" to a roll of numbers now confirm that id.
+and the case in `tests/cases`. Older tests that add "eve" to a roll of numbers now confirm that id.
 
 Folders that 0.4.0 made were tried once, with `1-23` and `12-3` on the roll and `1014,` among the late members. Every member was found, and `invite` gave the same codes.
 

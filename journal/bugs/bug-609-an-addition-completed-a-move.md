@@ -16,7 +16,7 @@
 **Fix.** An issuer's *origin* for a pseudonym is the last filled slot that it has said the person comes from. A move names it already. A new action, the *return*, names it for a member who is added again, and needs the issuer's own half of it revoked.
 Voters give a late slot its second key only for the same pseudonym and the same origin. An honest issuer names the true one, so both have revoked it. The rule is `register/state/arrivals.rs`, and is not applied when a stored board is replayed.
 
-**Tests.** `neither_issuer_can_pair_an_addition_with_the_others_move` tries admission, a lying leader and a stored board. The tester's case is in `tests/known-issues/mended`.
+**Tests.** `neither_issuer_can_pair_an_addition_with_the_others_move` tries admission, a lying leader and a stored board. The tester's case is in `tests/cases`.
 The property test `nobody_gets_a_second_vote_and_no_candidate_returns` plays random moves, marks, aborts, corrections and handovers while either issuer cheats.
 
 **Cost.** A new action and a new refusal ([the formats](../which-formats-changed.md)). A verifier of one record does not check the rule, since old records must still verify, so it rests on the board's quorum.

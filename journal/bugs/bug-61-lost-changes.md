@@ -1,6 +1,6 @@
 # Bug 61: journals lost before the opening undo confirmed changes to the roll
 
-2027-01-06. Replaced by [a-board-with-a-change-never-begins-again](../a-board-with-a-change-never-begins-again.md).
+2027-01-06. Replaced by [a-board-with-a-change-never-begins-again](../a-board-with-a-change-never-begins-again.md). The bug is fixed. What is called open below was so then.
 
 **How it showed.** The threat model admits it, and a reviewer of the journal listed it. We revoked a member before the opening, and deleted every node's journal and
 data. The nodes began the board again, and `look-up` no longer showed the revocation. Nothing said so.

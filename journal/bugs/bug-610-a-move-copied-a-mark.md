@@ -13,6 +13,6 @@ So a move may leave an unfilled slot only under that slot's own pseudonym.
 
 We first meant to copy a mark only once both issuers have moved. That changes what a stored rerun has inherited, and its board would no longer replay. A copy on a slot that is never filled is harmless, since no round inherits it.
 
-**Tests.** `one_issuer_cannot_bring_a_mark_to_a_newcomer` has both ways. The tester's case is in `tests/known-issues/mended`.
+**Tests.** `one_issuer_cannot_bring_a_mark_to_a_newcomer` has both ways. The tester's case is in `tests/cases`.
 
 **Cost.** None beyond bug 609's.

@@ -1,6 +1,6 @@
 # Bug 612: `#N/A` became a constituency or a candidate
 
-2027-01-09. In force for errors. Totals are now caught by [a count](../a-second-fact-for-every-list.md).
+2027-01-09. In force for errors. Totals are now caught by [a count](../a-second-fact-for-every-list.md). What is called open below was so then.
 
 **Found** by a tester of the returning officer's work. So did `#REF!`, "Total" and a rule of dashes. The German `#NV` became a member's id.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The card with the number of members shows the check's other remarks, above its button.
 
-**Test.** The case in `tests/known-issues/mended`, since only a browser shows it.
+**Test.** The case in `tests/cases`, since only a browser shows it.
 
 **Cost.** None.
 

@@ -9,6 +9,6 @@
 **Fix.** `result/ties.rs` and `web/src/protocol/ties.ts` part the list again, from the counts and the rule. Each tie is declared with its own seats, and the report adds that reserved seats still hold.
 The finding should list the ties itself, but it is in the record, so that waits for a change of format. The pages use no new words, so an organiser's own translation stays whole.
 
-**Tests.** `options_are_in_one_tie_only_if_they_contest_one_seat`, its twin for the pages, and the case in `tests/known-issues/mended`.
+**Tests.** `options_are_in_one_tie_only_if_they_contest_one_seat`, its twin for the pages, and the case in `tests/cases`.
 
 **Cost.** The rule is written twice. `result.json` still has the one list.

@@ -12,7 +12,7 @@
 
 Using the row of 315 for 0315 was considered. That row may be a late member's whom another desk added, and the code would then go to the wrong person.
 
-**Tests.** `a_new_letter_has_the_row_on_file_or_no_code_is_voided`, and three cases in `tests/known-issues/mended`.
+**Tests.** `a_new_letter_has_the_row_on_file_or_no_code_is_voided`, and three cases in `tests/cases`.
 
 **A tester of the fix** gave a member's new address in the list, and the code went to the old one with no word. A cell that differs from the file is now refused, but for the name and the constituency.
 

@@ -1,6 +1,6 @@
 # Bug 626: after an abort the page said that the ballot stood
 
-2027-01-09. In force, but for the wait of an open page, which [a later entry](../between-two-votes.md) has ended.
+2027-01-09. In force, but for the wait of an open page, which [a later entry](../between-two-votes.md) has ended. What is called open below was so then.
 
 A tester of the members' pages cast a ballot and had the vote aborted. The page kept its green bar, with a word of the abort below the first screen. The rerun then said that the last ballot "was cast and confirmed". A member who believed that had no vote.
 A receipt that stayed open did not show the rerun, even after it had learnt of the abort.

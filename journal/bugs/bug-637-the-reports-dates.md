@@ -8,6 +8,6 @@
 
 **Fix.** It gives the time of the opening's section, and the close and the cutoff in force, and says if the chair brought them forward. A round with no opening or no seal in its record has that date labelled as planned.
 
-**Tests.** The tester's two cases, in `tests/known-issues/mended`.
+**Tests.** The tester's two cases, in `tests/cases`.
 
 **Cost.** None.

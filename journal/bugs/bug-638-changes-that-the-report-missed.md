@@ -8,7 +8,7 @@
 
 **Fix.** An inherited mark needs a logged mark with its desk and stub. A desk's own folder always counts as a log, and so does any file given with `--log`.
 
-**Tests.** The tester's two cases, and one in which the inherited mark is logged, in `tests/known-issues/mended`.
+**Tests.** The tester's two cases, and one in which the inherited mark is logged, in `tests/cases`.
 
 **A tester of the fix** used stub 1 in two votes, and the first vote's line accounted for the second's unlogged mark. The log now notes each mark's slot. A line counts if it is of the round that this one follows, or of the same member.
 

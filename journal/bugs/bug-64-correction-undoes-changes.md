@@ -74,4 +74,4 @@ A change waits until T+1 servers have listed their rounds, and in a correction s
 command, and two options to find or do without an old folder.
 
 A last tester found that in a chain of corrections, half a move that was made in the middle one took two `drop`s, though the first said that it was given up. `drop` now spares only a revocation
-of its own round. `tests/known-issues/mended/bug_64_one_drop_gives_up_half_a_move.py` failed before that.
+of its own round. `tests/cases/*/bug_64_one_drop_gives_up_half_a_move.py` failed before that.

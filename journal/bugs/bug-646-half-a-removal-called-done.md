@@ -15,4 +15,4 @@ Whether an addition is whole is asked of the board, and not guessed from which i
 
 **Cost.** With two issuers, one more look-up for each new code. A program that reads the console's answers meets two new kinds.
 
-**Tests.** The two cases `bug_646_*` in `tests/known-issues/mended`.
+**Tests.** The two cases `bug_646_*` in `tests/cases`.

@@ -37,4 +37,4 @@ A mailing stops if four servers of nine are away for 30 s. A change of a member 
 A rewrite drops a member whose row has left the list, and says so. Without `letters.secret` it takes first codes from the letters that it replaces.
 `not-mailed.csv` tells what happened in its run, and is not changed later.
 
-**Tests.** The cases `bug_647_*` in `tests/known-issues/mended`.
+**Tests.** The cases `bug_647_*` in `tests/cases`.

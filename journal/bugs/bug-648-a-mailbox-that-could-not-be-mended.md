@@ -29,7 +29,7 @@ Three things had to stay true, and shaped the rule:
 
 **Cost.** One more look-up for each row that is refused. `--json` has a new state, `mended`.
 
-**Tests.** Three unit tests in `issuer/amendments.rs`, and the cases `bug_648_*` in `tests/known-issues/mended`.
+**Tests.** Three unit tests in `issuer/amendments.rs`, and the cases `bug_648_*` in `tests/cases`.
 
 ## The repair's own regression
 

@@ -13,4 +13,4 @@ The plain mend, M − T lists that are alike, may never come while a desk revoke
 
 **Cost.** Mail, `look-up --list` and the turnout by constituency need six servers of nine, where four did. `invite` warns with fewer, as it did with none.
 
-**Tests.** Three unit tests in that file, and the case `bug_649_*` in `tests/known-issues/mended`.
+**Tests.** Three unit tests in that file, and the case `bug_649_*` in `tests/cases`.

@@ -12,4 +12,4 @@
 
 **Cost.** To move the pages, run `parmix invite` after the edit.
 
-**Test.** The case `bug_650_*` in `tests/known-issues/mended`.
+**Test.** The case `bug_650_*` in `tests/cases`.

@@ -11,4 +11,4 @@ The letters for the post are made from the secrets on the disk, under the lock t
 
 **Cost.** Members whom the mailing had not reached need a reissue, as after any early `forget`.
 
-**Test.** The case `bug_651_*` in `tests/known-issues/mended`.
+**Test.** The case `bug_651_*` in `tests/cases`.

@@ -10,4 +10,4 @@
 
 **What is left.** A row that 0.4.0 has erased stays so until a clerk changes the address: it looks like one that was emptied on purpose.
 
-**Test.** The case `bug_653_*` in `tests/known-issues/mended`.
+**Test.** The case `bug_653_*` in `tests/cases`.

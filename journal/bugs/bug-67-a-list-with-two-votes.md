@@ -1,6 +1,6 @@
 # Bug 67: a list gave one member two codes
 
-2027-01-06. In force. Fixed. A join that leaves no trace is caught by the number of members, which is [now required](../a-second-fact-for-every-list.md).
+2027-01-06. In force. Fixed. A join that leaves no trace is caught by the number of members, which is [now required](../a-second-fact-for-every-list.md). What is called open below was so then.
 
 **How it showed.** With lines that end in CR alone, a repeated id passed. Ada voted twice, and Bo and Chen shared a code. Two lists joined with their
 headings gave a member called "id". An id in NFC and in NFD was two members. Found by a tester of the clients, and a tester of the organiser's and

@@ -8,6 +8,6 @@
 
 **Fix.** In a folder from 0.3.0 that has no readable file for the second issuer, `propose` writes one and asks for the usual exchange. `issuer second` then makes that folder's map.
 
-**Tests.** The tester's case, in `tests/known-issues/mended`, on folders that 0.3.0 makes.
+**Tests.** The tester's case, in `tests/cases`, on folders that 0.3.0 makes.
 
 **Cost.** One more exchange between the issuers after the upgrade.

@@ -1,6 +1,6 @@
 # Bug 680: after a silent outage, the servers sealed before a page could reach them
 
-2027-01-09. In force.
+2027-01-09. In force. Fixed. What it left, bugs 682 and 721, is answered by [waiting-for-members](../waiting-for-members.md).
 
 ## How it showed
 

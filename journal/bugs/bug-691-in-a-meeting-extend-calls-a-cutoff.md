@@ -1,6 +1,6 @@
 # Bug 691: in a meeting, `extend` calls a cutoff certain that is not the cutoff, and `chair close` then tells a false close
 
-2027-01-09. In force. The bug is open.
+2027-01-09. Replaced by [its fix](bug-691-an-extension-to-an-earlier-time.md). This is the report from when the bug was open.
 
 A tester of the core found it in 0.4.0, and the line numbers are of that release.
 

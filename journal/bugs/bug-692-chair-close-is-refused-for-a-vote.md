@@ -1,6 +1,6 @@
 # Bug 692: `chair close` is refused for a vote that opened late, and blames the chair's clock
 
-2027-01-09. In force. The bug is open.
+2027-01-09. Replaced by [its fix](bug-692-a-vote-that-opened-late.md). This is the report from when the bug was open.
 
 A tester of the core found it in 0.4.0, and the line numbers are of that release.
 

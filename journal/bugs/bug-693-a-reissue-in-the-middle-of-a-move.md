@@ -11,4 +11,4 @@ A mark for paper in that state gets the same words. It used to say that the cred
 
 **Cost.** Until the other issuer has made the move, this one cannot replace the new slot's code either. That code casts nothing meanwhile.
 
-**Tests.** The case `bug_693_*` in `tests/known-issues/mended`. The register's simulation now also requires that a reissued code is of the slot that votes.
+**Tests.** The case `bug_693_*` in `tests/cases`. The register's simulation now also requires that a reissued code is of the slot that votes.

@@ -15,4 +15,4 @@ It is a file of its own because the request's file is its lock, and must not be 
 
 **Cost.** A wrong request that was sent must be finished and then undone, which for a removal spends a revocation and a late slot. One that 0.4.0 had sent bears no sign.
 
-**Test.** The cases `bug_694_*` in `tests/known-issues/mended`.
+**Test.** The cases `bug_694_*` in `tests/cases`.

@@ -16,4 +16,4 @@ So a resend is refused until the move is whole, and a mailing names those who wi
 
 **Cost.** None. `not-mailed.csv` has a third kind of row.
 
-**Test.** The cases `bug_695_*` in `tests/known-issues/mended`.
+**Test.** The cases `bug_695_*` in `tests/cases`.

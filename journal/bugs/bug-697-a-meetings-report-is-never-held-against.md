@@ -8,6 +8,6 @@
 
 **Fix.** It goes up to the meeting's folder, if that has the vote's register, and from there to the first vote's folder as for any later vote.
 
-**Tests.** The tester's case, in `tests/known-issues/mended`.
+**Tests.** The tester's case, in `tests/cases`.
 
 **Cost.** None. A chair's folder on another machine has no log, and its report still says so.

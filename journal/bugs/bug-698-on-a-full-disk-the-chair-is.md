@@ -1,6 +1,6 @@
 # Bug 698: on a full disk the chair is told that a call failed, while the vote is open and cannot be shown or closed
 
-2027-01-09. In force. The bug is open.
+2027-01-09. Replaced by [its fix](bug-698-a-call-on-a-full-disk.md). This is the report from when the bug was open.
 
 A tester of the clients found it in 0.4.0, and the line numbers are of that release.
 

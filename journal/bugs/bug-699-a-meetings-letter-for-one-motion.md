@@ -8,4 +8,4 @@
 
 **Fix.** `issuer/out.rs` passes over a round that a chair has called, and writes the letter as the folder's first ones were, without dates.
 
-**Test.** The case `bug_699_*` in `tests/known-issues/mended`.
+**Test.** The case `bug_699_*` in `tests/cases`.

@@ -1,6 +1,6 @@
 # Bug 700: an officer's draft stops every motion and election of an approved meeting
 
-2027-01-09. In force. The bug is open.
+2027-01-09. Replaced by [its fix](bug-700-a-draft-stopped-the-chair.md). This is the report from when the bug was open.
 
 A tester of the clients found it in 0.4.0, and the line numbers are of that release.
 

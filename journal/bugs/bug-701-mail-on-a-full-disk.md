@@ -10,4 +10,4 @@
 
 **What is left.** A file system that cannot reserve room behaves as before.
 
-**Test.** The case `bug_701_*` in `tests/known-issues/mended`.
+**Test.** The case `bug_701_*` in `tests/cases`.

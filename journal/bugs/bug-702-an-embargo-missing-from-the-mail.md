@@ -8,4 +8,4 @@
 
 **Fix.** It prints both. A folder's own `mail.txt` stays as it is.
 
-**Test.** The case `bug_702_*` in `tests/known-issues/mended`.
+**Test.** The case `bug_702_*` in `tests/cases`.

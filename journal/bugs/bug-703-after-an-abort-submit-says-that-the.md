@@ -1,6 +1,6 @@
 # Bug 703: after an abort, `submit` says that the void ballot "stands"
 
-2027-01-09. In force. The bug is open.
+2027-01-09. Replaced by [its fix](bug-703-a-void-ballot-that-stands.md). This is the report from when the bug was open.
 
 A tester of the clients found it in 0.4.0, and the line numbers are of that release.
 

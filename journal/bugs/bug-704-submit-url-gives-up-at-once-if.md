@@ -1,6 +1,6 @@
 # Bug 704: `submit --url` gives up at once if its node is restarting
 
-2027-01-09. In force. The bug is open.
+2027-01-09. Replaced by [its fix](bug-704-a-node-that-is-restarting.md). This is the report from when the bug was open.
 
 A tester of the clients found it in 0.4.0, and the line numbers are of that release.
 

@@ -1,6 +1,6 @@
 # Bug 705: in a second series the console offers the first series' report for the new vote
 
-2027-01-09. In force. The bug is open.
+2027-01-09. Replaced by [its fix](bug-705-the-first-series-report.md). This is the report from when the bug was open.
 
 A tester of the clients found it in 0.4.0, and the line numbers are of that release.
 

@@ -1,6 +1,6 @@
 # Bug 706: two more untrue screens on the ballot page (of the kind of 642)
 
-2027-01-09. In force. The bug is open.
+2027-01-09. Replaced by [its fix](bug-706-a-moved-member.md). This is the report from when the bug was open.
 
 A tester of the clients found it in 0.4.0, and the line numbers are of that release.
 

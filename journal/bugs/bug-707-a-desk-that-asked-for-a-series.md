@@ -8,4 +8,4 @@
 
 **Fix.** It went with the rule for which vote a desk means: `undated` now asks the plan whether this is a meeting, and otherwise takes the folder's own round.
 
-**Test.** The case `bug_707_*` in `tests/known-issues/mended`.
+**Test.** The case `bug_707_*` in `tests/cases`.

@@ -10,7 +10,7 @@
 
 We did not let a successor take changes before that date. Until then its board may begin again, and would forget a revocation that had its receipt.
 
-**Tests.** The tester's case, in `tests/known-issues/mended`.
+**Tests.** The tester's case, in `tests/cases`.
 
 **Cost.** A successor's board never begins again. If more than a third of its nodes are restored between the proposal and its first block, it cannot start. That was so before whenever the bodies approved after `approve_by`.
 A successor that 0.4.0 proposed keeps its date.

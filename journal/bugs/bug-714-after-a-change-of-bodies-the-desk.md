@@ -8,6 +8,6 @@
 
 **Fix.** A look-up takes a manifest of any register of the line, since they all have the same slots. A mark or a letter still needs the latest. An earlier register's round is named by `--manifest`, since `--round` asks the latest board.
 
-**Tests.** The tester's case, in `tests/known-issues/mended`.
+**Tests.** The tester's case, in `tests/cases`.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # Bug 721: after a silent outage, a meeting's period can be too short for Chromium
 
-2027-01-09. Replaced by [waiting-for-members](../waiting-for-members.md), which mends it.
+2027-01-09. Replaced by [waiting-for-members](../waiting-for-members.md), which mends it. What is called open below was so then.
 
 A tester of [bug 680's fix](bug-680-a-silent-outage.md) lost ballots with a period of 5 s, in an outage that ended two periods before the allowance. We mended what the page wasted. This is what remains.
 

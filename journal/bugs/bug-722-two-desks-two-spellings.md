@@ -13,7 +13,7 @@ A desk of 0.4.0 may not see a new late member. Servers refused its look-ups, unt
 
 At first the board's refusal came before the desk's own checks, so it named no member even where the desk knew one. `no_desk_adds_another_spelling_or_an_unusual_id_unasked` caught that.
 
-**Tests.** `a_misplaced_hyphen_makes_no_neighbour_of_another_desks_late_member`, and two cases in `tests/known-issues/mended`.
+**Tests.** `a_misplaced_hyphen_makes_no_neighbour_of_another_desks_late_member`, and two cases in `tests/cases`.
 
 **Cost.** Desks and nodes must be upgraded together. `desk/src/id_key.rs` can no longer change. The refusal cannot name the other spelling, which only the other desk knows.
 

@@ -1,6 +1,6 @@
 # Bug 731: a newcomer that says it is ready, and stays away
 
-2027-01-09. Replaced by [changing bodies in the office](../changing-bodies-in-the-office.md).
+2027-01-09. Replaced by [changing bodies in the office](../changing-bodies-in-the-office.md). The bug is fixed. What is called open below was so then.
 
 This is open. A reader of the journal listed it from [bug 500](bug-500-a-roll-passed-to-a-board-that-cannot-start.md).
 

@@ -1,6 +1,6 @@
 # Bug 739: a live code could go to an address that had been replaced
 
-2027-01-09. Replaced by [one desk, one store](../one-desk-one-store.md).
+2027-01-09. Replaced by [one desk, one store](../one-desk-one-store.md). The bug is fixed. What is called open below was so then.
 
 **How it showed.** We had noted three ways while fixing [bug 541](bug-541-an-emptied-address-came-back.md).
 

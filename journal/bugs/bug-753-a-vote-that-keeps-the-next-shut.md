@@ -1,6 +1,6 @@
 # Bug 753: an open vote keeps the next round shut
 
-2027-01-09. Replaced by [waiting-for-members](../waiting-for-members.md), which mends it.
+2027-01-09. Replaced by [waiting-for-members](../waiting-for-members.md), which mends it. What is called open below was so then.
 
 It is mended within the waiting round's allowance, and open beyond it.
 

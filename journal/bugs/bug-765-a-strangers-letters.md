@@ -8,6 +8,6 @@
 
 **Fix.** In a desk's list, a format that adds letters is always kept.
 
-**Tests.** The tester's case, in `tests/known-issues/mended`.
+**Tests.** The tester's case, in `tests/cases`.
 
 **Cost.** On an old roll of bare numbers, a desk's workbook with such a format finds nobody, as its CSV would.

@@ -8,6 +8,6 @@
 
 **Fix.** A date in the key's column is refused with its line, unless an existing roll has it.
 
-**Tests.** The tester's case, in `tests/known-issues/mended`.
+**Tests.** The tester's case, in `tests/cases`.
 
 **Cost.** Dates that are meant as ids or as options must be typed as text.

@@ -9,7 +9,7 @@
 **Fix.** A list that names anybody who has a vote by another request is an old one, and brings no revoked member back.
 An option for undoing a revocation was considered. It would break the documented `add` of a member who was revoked by mistake.
 
-**Test.** The case in `tests/known-issues/mended`.
+**Test.** The case in `tests/cases`.
 
 **Cost.** One more look-up for each row of a list of additions.
 

@@ -1,6 +1,6 @@
 # Bug 768: one issuer of two could not undo its revocation
 
-2027-01-09. In force.
+2027-01-09. In force. Fixed in part.
 
 **Found** by a tester of the clients. The first issuer revoked a member by mistake, and added them. The second was told that they were on the roll already, and the first could then neither resend nor reissue.
 
@@ -8,7 +8,7 @@
 
 **Fix.** If the other issuer has revoked its half, `add` is a move within the member's constituency. Both then name the same origin, as [the board demands](bug-609-an-addition-completed-a-move.md). It works for either issuer's mistake, and moves nobody to another constituency.
 
-**Tests.** The case in `tests/known-issues/mended`. The register's simulation forbade every addition of a member with a live half, and now allows just this one.
+**Tests.** The case in `tests/cases`. The register's simulation forbade every addition of a member with a live half, and now allows just this one.
 
 **Cost.** It takes one of the other issuer's revocations. If the mistake was the second's, the member cannot vote between the two additions.
 That gap is open, and its case is expected to fail: the first issuer's move revokes the last live half.

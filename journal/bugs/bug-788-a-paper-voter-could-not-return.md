@@ -15,6 +15,6 @@
 **Fix.** The register puts the mark among the round's copies, directly after the return that fills the slot. A round takes an inherited mark after its opening only there, so no ballot comes between. That form was invalid before, so stored boards replay as they did.
 A leader leaves a second change to a returning slot for the next block: the mark could refuse it, and no block could then be made.
 
-**Tests.** Two in `core/tests/register/arrivals.rs`, three records of the corpus, and the case in `tests/known-issues/mended`. The property test with a cheating issuer passes unchanged.
+**Tests.** Two in `core/tests/register/arrivals.rs`, three records of the corpus, and the case in `tests/cases`. The property test with a cheating issuer passes unchanged.
 
 **Cost.** Both verifiers and the audit page have a new rule. While only one issuer of two has revoked the member, the return is still refused, and their paper still counts.

@@ -1,6 +1,6 @@
 # Bug 800: how many copies there are when a key is retired
 
-2027-01-09. Replaced by [witnesses-keep-the-record](../witnesses-keep-the-record.md).
+2027-01-09. Replaced by [witnesses-keep-the-record](../witnesses-keep-the-record.md). The bug is fixed. What is called open below was so then.
 
 A key is retired once M − T servers say that they hold the record. If T of them lie, M − 2T honest disks have it: three of nine. We looked for a way to raise that, and changed no rule.
 

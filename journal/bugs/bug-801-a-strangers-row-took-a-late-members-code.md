@@ -8,7 +8,7 @@
 
 **Fix.** If the desk gave a member's name and the list had none then, the list's row counts only if the words of one name are all in the other. So "LEE, Ann Mary" mends Ann Lee, and "Bob Lee" does not. A mailing warns of each row that it passes over.
 
-**Tests.** `a_strangers_row_in_the_list_mends_no_late_members`, and the tester's case in `tests/known-issues/mended`.
+**Tests.** `a_strangers_row_in_the_list_mends_no_late_members`, and the tester's case in `tests/cases`.
 
 **Cost.** A late member whom the list calls quite otherwise must be mended at the desk. With no column of names, nothing shows a stranger.
 That also hits "John Smith" for a desk's "Jon Smith", as a tester showed. At first only a whole mailing warned. Now every command that reads that row does.

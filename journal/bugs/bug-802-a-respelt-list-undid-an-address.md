@@ -8,6 +8,6 @@
 
 **Fix.** A cell that only respells the replaced one is no mend. In a mailbox only case and spaces are ignored, since a dot there can be the mend. A lost heading's amendment goes to the column that is spelt alike, or that has the replaced cell.
 
-**Tests.** `a_list_that_is_saved_in_another_spelling_undoes_no_change`, and the tester's case in `tests/known-issues/mended`.
+**Tests.** `a_list_that_is_saved_in_another_spelling_undoes_no_change`, and the tester's case in `tests/cases`.
 
 **Cost.** A late member has no cell in the list by which to follow a column that gets a wholly new heading. That cell is then empty, so their code goes to no wrong address.

@@ -6,4 +6,4 @@
 
 **It does not happen,** with 0.4.0 either. The issuer's key names the vote, and `propose` asks the nodes for that vote's rounds. So the copy's proposal is a correction, and is refused once the first has opened. The review is older than that rule.
 
-**Test.** The case in `tests/known-issues/mended` plays those steps.
+**Test.** The case in `tests/cases` plays those steps.

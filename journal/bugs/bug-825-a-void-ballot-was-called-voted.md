@@ -8,7 +8,7 @@
 
 **Fix.** The JSON gets `"aborted": true`, and a named round's servers are asked. Its `state` stays, for the scripts that read it. That costs one more request to each server for a named round.
 
-**Test.** The case in `tests/known-issues/mended`.
+**Test.** The case in `tests/cases`.
 
 **A wrong guess.** The tester also saw a repeated `paper --stub` say HAND OUT after the abort. We refused that, and an older test failed: P45 promises the same answer, always.
 It is right, too. The mark holds in the rerun, whose papers go to the stubs that are signed off, so a refusal could leave the member with neither code nor paper.

@@ -6,4 +6,4 @@
 
 **Fix.** A silent board counts as having marks, if its round took paper and it has had time to begin.
 
-**Test.** The case in `tests/known-issues/mended`, which was written after the fix.
+**Test.** The case in `tests/cases`, which was written after the fix.

@@ -8,4 +8,4 @@
 
 **Fix.** That file is read as `invite` and `mail` read it.
 
-**Test.** The case in `tests/known-issues/mended`. It imitates the old roll, since the tests build only 0.3.0. The tester's script passes with the real 0.4.0.
+**Test.** The case in `tests/cases`. It imitates the old roll, since the tests build only 0.3.0. The tester's script passes with the real 0.4.0.

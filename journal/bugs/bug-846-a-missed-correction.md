@@ -1,6 +1,6 @@
 # Bug 846: a node that missed a corrected list keeps the replaced round
 
-2027-01-09. Replaced by [membership runs a board](../membership-runs-a-board.md), which mends the bug.
+2027-01-09. Replaced by [membership runs a board](../membership-runs-a-board.md), which mends the bug. What is called open below was so then.
 
 A tester of the repairs kept a server down while the list was corrected, and had the others remove the old register. The server then listed the old round as approved, and stayed unready. Its secret is destroyed, and no ballot is at risk.
 

@@ -6,6 +6,6 @@
 
 **Fix.** A server answers for as many as it is given, up to three.
 
-**Test.** The case in `tests/known-issues/mended`.
+**Test.** The case in `tests/cases`.
 
 **Cost.** Nothing stops a desk of 0.4.0 any more. It does not see a late member with signs in their id whom a newer desk added, so all desks must be upgraded together.

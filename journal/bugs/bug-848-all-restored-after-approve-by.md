@@ -1,6 +1,6 @@
 # Bug 848: a round never opens if every node is restored after `approve_by`
 
-2027-01-09. Replaced by [changing bodies in the office](../changing-bodies-in-the-office.md).
+2027-01-09. Replaced by [changing bodies in the office](../changing-bodies-in-the-office.md). The bug is fixed. What is called open below was so then.
 
 A reader of the tests noticed that 0.3.0 promised this up to the opening, and that its test was deleted with no expected failure. `bug_848_*` is that.
 

@@ -4,4 +4,4 @@
 
 **Found** by a tester of the clients, from reading. The screen took every stage after intake for a close. It now says that the vote was aborted, and that no ballot counts.
 
-**Test.** The case in `tests/known-issues/mended`.
+**Test.** The case in `tests/cases`.

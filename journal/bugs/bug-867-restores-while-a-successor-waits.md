@@ -1,6 +1,6 @@
 # Bug 867: restores in turn stranded a successor that waited for its roll
 
-2027-01-09. Replaced by [changing bodies in the office](../changing-bodies-in-the-office.md).
+2027-01-09. Replaced by [changing bodies in the office](../changing-bodies-in-the-office.md). The bug is fixed. What is called open below was so then.
 
 **How it showed.** Testers of the core and of the operator's tools both found it. One restored five of eleven nodes, each once `/readyz` passed on the last, between a change of bodies' proposal and its last approvals. The roll then passed to a board that could never start.
 

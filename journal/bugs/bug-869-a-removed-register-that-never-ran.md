@@ -1,6 +1,6 @@
 # Bug 869: a restored node is sent to a register that all have removed
 
-2027-01-09. Replaced by [membership runs a board](../membership-runs-a-board.md), which mends the bug.
+2027-01-09. Replaced by [membership runs a board](../membership-runs-a-board.md), which mends the bug. What is called open below was so then.
 
 **How it shows.** A tester of the repairs had every server decline a first vote, and remove its register too. A restored node heard of it from a witness, and `/readyz` told its operator to approve it. It then waited for a board that nobody runs. Removing the register there ends that.
 

@@ -1,6 +1,6 @@
 # Bug 876: after a hall's address changes, a vote stays open
 
-2027-01-09. Replaced by [waiting-for-members](../waiting-for-members.md), which mends it.
+2027-01-09. Replaced by [waiting-for-members](../waiting-for-members.md), which mends it. What is called open below was so then.
 
 **Found** by a tester of the repairs. 100 pages sat behind one router, whose address changed. All were back within 8 s. The chair called a vote 30 s later, and it was still open 300 s after the close. 0.4.0 seals it in 11 s. No ballot is lost.
 

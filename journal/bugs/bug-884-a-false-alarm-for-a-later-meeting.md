@@ -1,6 +1,6 @@
 # Bug 884: a server that was once restored raises an alarm for each later meeting
 
-2027-01-09. Replaced by [membership runs a board](../membership-runs-a-board.md), which mends the bug.
+2027-01-09. Replaced by [membership runs a board](../membership-runs-a-board.md), which mends the bug. What is called open below was so then.
 
 **How it shows.** A tester of the operator's tools restored a server between votes. When the others later approved a new meeting first, it was unready, and said that it had taken no part since its restore. That ends once its operator approves or declines the meeting.
 

@@ -1,6 +1,6 @@
 # Bug 891: a vote that lay far ahead turns off the guard of bug 881
 
-2027-01-09. Replaced by [changing bodies in the office](../changing-bodies-in-the-office.md).
+2027-01-09. Replaced by [changing bodies in the office](../changing-bodies-in-the-office.md). The bug is fixed. What is called open below was so then.
 
 A tester of [890's fix](bug-890-unready-in-a-third-federation.md) approved a vote 100 hours ahead, aborted it, and changed the bodies twice. A restored node was then ready, though it could not vote on the board with the roll. 0.4.0 has no such guard at all.
 

@@ -1,6 +1,6 @@
 # Bug 892: a revoked slip hides a live namesake
 
-2027-01-09. Replaced by [one desk, one store](../one-desk-one-store.md).
+2027-01-09. Replaced by [one desk, one store](../one-desk-one-store.md). The bug is fixed. What is called open below was so then.
 
 A tester of the repairs of 722 and 888 added `2024-00500` and revoked it. Two desks then added `2024-0500` and `2024-500`. A third desk mailed the last a code, and reissued it, though the second had a vote. 0.4.0 has no such guard at all.
 
