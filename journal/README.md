@@ -241,6 +241,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [the-pages-through-a-register](the-pages-through-a-register.md): testing the pages through a register's life
 - [making-the-documents-agree](making-the-documents-agree.md): making the documents agree
 - [shorter-guides](shorter-guides.md): which sentences a guide keeps, what tests read in them, and the figures that left them
+- [a-shorter-specification](a-shorter-specification.md): what left the specification, where it stands now, and why the budget was missed
 - [overload-played-again](overload-played-again.md): overload and floods, played again with their old limits
 - [testing-the-third-fixes](testing-the-third-fixes.md): what testers found in the second fixes' code, and in the third fixes
 - [the-package-of-0-5-0](the-package-of-0-5-0.md): the package of 0.5.0

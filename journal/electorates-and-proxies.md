@@ -44,3 +44,8 @@ The proof of the encryption is bound to the member's plain number, and the signa
 **Ballots by proxy hide nobody.** A holder of 20 proxies knows 20 ballots. They are left out of every count that guards a crowd, and added to the known inputs.
 
 The organiser could list a proxy that nobody gave. The member's own page says that one is listed, and the record shows the slot. That is all the defence there is.
+
+## New codes in a small electorate
+
+The issuers' allowances of reissues and late slots are for the whole roll. In a vote of a few hundred delegates they would let the issuers vote for all the electors but one, and so read the last ballot.
+So only the electorate's share of those allowances counts towards a crowd, and at least ten (spec 6.3). Further inputs with new codes are mixed, and count as late.

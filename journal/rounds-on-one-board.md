@@ -42,3 +42,5 @@ with restarts and up to three pending blocks, and no honest block was refused. I
 - A submission does not say which round it is for. A server tries one other round when a signature fails, which doubles the cost of that check. For any other round the reason is `bad-signature`.
 - A question's `rule` and `kind` count as the chair's wording. A motion's majority differs from vote to vote, and `width` bounds what a ballot can carry.
 - A lost board has no successor yet. [Its model](rejoining-and-successors.md) is done.
+
+A register has its constituencies' sizes and not their names. The names are a round's, so that a correction can mend one.

@@ -70,3 +70,7 @@ That has not been timed at full size. These runs asked only what it costs intake
 
 In the bad run no link's queue passed 20 ms during the early work, so the cause was not the links. It may have been the host, or threads at nice 19 that starve while they hold a lock. It needs an idle machine to tell.
 A round this small gains nothing, and by default it has no early seal.
+
+## Batch numbers
+
+Every batch number of 3.8 is raised by the count of early and late batches, even if the early work is dropped. Otherwise a server could shuffle twice under one number, with two inputs.

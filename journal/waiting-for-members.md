@@ -99,3 +99,9 @@ So the close has 300 lines more, where we had guessed 350 fewer. What went is th
 | `known_issue_682`, `known_issue_829` | They pass. The first has 24 pages, without which no server can miss anyone |
 | `auto_extend_is_…` in `cli/tests/organiser.rs`, the defaults in `plan/times.rs`, and the manifest's limit in both verifiers | The same, with 90 minutes and two hours |
 | the model's configurations | Runs with every kind of fault stop once the ballot is counted. `endless-outages` follows them to the seal, with an allowance of two ticks and not three, and now with an extension by hand. Most that must fail have six ticks and not eight |
+
+## What liars can still do
+
+- On a roll of over 2,000 a page renews its presence at one server. Liars that most open pages have chosen can stop relaying for them, and so cause one calm. Those pages' ballots and their `left` then reach honest servers.
+- A leader that dates an opening back can deny a late round the time that it would get back.
+- Liars can complete an extension with their own consents, and keep it from every honest node. So a client tells a member of an extension only if T + 1 servers show it.
