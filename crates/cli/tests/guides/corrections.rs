@@ -395,6 +395,9 @@ fn a_round_that_was_aborted_before_it_had_a_key_is_not_waited_for() {
         body.wait_for(block("step=abort").trim());
     }
     organiser.expect(5, "parmix status --watch");
+    for body in &federation.bodies[..3] {
+        body.wait_for(r#"curl -f "$AT/v1/status" | grep '"phase":"aborted"'"#);
+    }
     assert!(organiser.expect(5, "parmix invite").contains("was aborted"));
 }
 

@@ -163,6 +163,11 @@ impl Federation {
         fs::write(self.temp.path().join("clock"), (minutes * 60_000).to_string()).unwrap();
     }
 
+    /// The bodies whose nodes are up.
+    pub fn running(&self) -> impl Iterator<Item = &Desk> {
+        self.bodies.iter().zip(&self.nodes).filter_map(|(body, node)| node.as_ref().map(|_| body))
+    }
+
     pub fn desk(&self, name: &str) -> Desk {
         Desk::new(self.temp.path().join(name), &self.temp.path().join("authority.pem"))
     }

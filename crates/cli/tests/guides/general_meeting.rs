@@ -6,6 +6,7 @@ use crate::{
     federation::{Federation, propose_from},
     guide::{Desk, block},
     office::{issuer, links, start},
+    series::await_prekeys,
 };
 
 /// The folder of the guide's first vote, which opens at once and which its chair can close `from` then on.
@@ -70,6 +71,8 @@ fn members_vote_in_advance_and_in_the_hall_and_then_delegates_with_proxies_while
     assert!(by_id(11).expect(0, &submit("Against --answer For")).contains("NOT secret"));
     assert!(by_id(1).expect(3, &submit("Against --answer For")).contains("already submitted"));
     assert!(chair.expect(1, "parmix chair call Another").contains("for closing one vote"));
+    let manifest: Value = agm.read("manifest.json").parse().unwrap();
+    chair.wait_for(&format!("test $(date +%s%3N) -gt {}", manifest["chair"]["from_ms"]));
     chair.follow("close-agm");
     let result: Value = chair.read("votes/1/result/result.json").parse().unwrap();
     assert_eq!(majorities(&result, 0), json!([[5, 10, 8], [8, 8, 5]]));
@@ -102,6 +105,7 @@ fn members_vote_in_advance_and_in_the_hall_and_then_delegates_with_proxies_while
             "{said}"
         );
     }
+    await_prekeys(&federation);
     let chair = hand_to_chair(&federation, &floor, "floor-chair");
     chair.wait_for(&format!("{} > called", block("step=call-double").trim()));
     let round = chair.expect(0, "sed -n 's/^Round //p' called");

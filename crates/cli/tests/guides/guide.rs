@@ -104,7 +104,7 @@ impl Desk {
             command.args([LIMIT_S, "bash", "-euo", "pipefail", "-c", script]).output().unwrap();
         let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
         println!("{}$ {script}\n{said}", self.dir.file_name().unwrap().display());
-        assert_eq!(output.status.code(), Some(code), "{script}");
+        assert_eq!(output.status.code(), Some(code), "{}: {script}", output.status);
         said
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use parmix_protocol::register::Register;
 use serde_json::Value;
 
 use crate::{
@@ -153,6 +154,20 @@ pub fn abort(federation: &Federation, desk: &Desk) {
         body.expect(0, &format!("ROUND={}; {}", desk.get("ROUND"), block("step=abort")));
     }
     desk.expect(5, "parmix status --watch");
+    await_standing(federation, desk, "aborted");
+}
+
+/// Waits until every node that is up shows this in its status of the folder's register.
+pub fn await_status(federation: &Federation, desk: &Desk, text: &str) {
+    let register = Register::parse(desk.read("register.json").as_bytes()).unwrap().id();
+    let shows = format!(r#"curl -f "$URL/registers/{register:.16}/v1/status" | grep -F '{text}'"#);
+    federation.running().for_each(|body| body.wait_for(&shows));
+}
+
+/// The same for the standing of the folder's round. A command believes any two servers that agree.
+pub fn await_standing(federation: &Federation, desk: &Desk, standing: &str) {
+    let item = format!(r#""id":"{}","standing":"{standing}""#, desk.get("ROUND"));
+    await_status(federation, desk, &item);
 }
 
 pub fn invited_vote(settings: toml::Table) -> (Federation, Desk) {

@@ -1,13 +1,14 @@
 //! An election by the Scottish count, with a reserved seat, whose favourite withdraws.
 
-use parmix_protocol::register::Register;
 use serde_json::{Value, json};
 
 use crate::{
     corrections::{assert_declined, replace_member, restored},
-    federation::Federation,
     guide::{Desk, block},
-    office::{correct, invited_vote, links, open, propose, resume, start, started_vote},
+    office::{
+        await_standing, await_status, correct, invited_vote, links, open, propose, resume, start,
+        started_vote,
+    },
 };
 
 #[test]
@@ -48,18 +49,6 @@ fn the_favourite_withdraws_after_the_ballots_are_cast_and_a_reserved_seat_is_kep
     assert!(organiser.expect(1, "parmix withdraw Bo --yes").contains("voting is over"));
 }
 
-/// Waits until every node shows this in its status of the folder's register.
-fn await_status(federation: &Federation, organiser: &Desk, text: &str) {
-    let register = Register::parse(organiser.read("register.json").as_bytes()).unwrap().id();
-    let shows = format!(r#"curl -f "$URL/registers/{register:.16}/v1/status" | grep -F '{text}'"#);
-    federation.bodies.iter().for_each(|body| body.wait_for(&shows));
-}
-
-fn await_void(federation: &Federation, organiser: &Desk) {
-    let void = format!(r#""id":"{}","standing":"void""#, organiser.get("ROUND"));
-    await_status(federation, organiser, &void);
-}
-
 fn approval(organiser: &Desk) -> String {
     format!("echo yes | parmix approve node --round {}", organiser.get("ROUND"))
 }
@@ -78,7 +67,7 @@ fn a_correction_brings_back_no_candidate_who_has_withdrawn() {
     propose(&mut organiser, 0, "");
     federation.bodies[..2].iter().for_each(|body| _ = body.expect(0, &approval(&organiser)));
     old.answer(0, "withdraw", "yes");
-    await_void(&federation, &organiser);
+    await_standing(&federation, &organiser, "void");
     federation.bodies[2].expect(1, &approval(&organiser));
     assert!(organiser.expect(1, "parmix invite").contains("must propose again"));
 
@@ -102,7 +91,7 @@ fn a_backup_that_proposes_in_an_outage_brings_back_no_candidate_who_has_withdraw
     propose(&mut backup, 0, "");
     federation.bodies[0].expect(0, &approval(&backup));
     resume(&mut federation);
-    await_void(&federation, &backup);
+    await_standing(&federation, &backup, "void");
 
     backup.write("round.toml", &without_ann(&plan));
     propose(&mut backup, 0, "");

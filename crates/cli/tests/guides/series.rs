@@ -19,10 +19,19 @@ pub fn convene(federation: &Federation, organiser: &Desk, mut plan: toml::Table)
         assert!(said.contains("WITH NO FURTHER APPROVAL") && said.contains("fewer than 6 ballots"));
         assert!(!said.contains("KEY1-"), "a series has no backup");
     }
+    await_prekeys(federation);
     assert!(organiser.follow("propose").contains("unchanged"));
     let chair = federation.desk("chair");
     organiser.expect(0, &format!("mv chair/* {}", chair.dir.display()));
     chair
+}
+
+/// Waits until every server can take part in a vote. The board takes a call as soon as three can.
+pub fn await_prekeys(federation: &Federation) {
+    let status = r#"curl -f "$URL/registers/$(ls node/registers | cut -c -16)/v1/status""#;
+    for body in &federation.bodies {
+        body.wait_for(&format!(r#"{status} | grep -F '"prekeys":[0,1,2,3]'"#));
+    }
 }
 
 /// Follows a step that calls a vote, as soon as the servers are ready. Returns a member's desk for that vote.
@@ -34,6 +43,8 @@ fn call_by(federation: &Federation, chair: &Desk, command: &str) -> Desk {
     chair.wait_for(&format!("{} > called", command.trim()));
     let mut member = federation.bodies[0].clone();
     member.set("ROUND", chair.expect(0, "sed -n 's/^Round //p' called").trim());
+    let serves_it = format!(r#"curl -f "$URL/v1/rounds" | grep {}"#, member.get("ROUND"));
+    federation.running().for_each(|body| body.wait_for(&serves_it));
     member
 }
 

@@ -7,7 +7,7 @@ use serde_json::Value;
 use crate::{
     federation::{Federation, propose_from},
     guide::block,
-    office::{stall, start},
+    office::{await_all_servers, stall, start},
 };
 
 #[test]
@@ -46,6 +46,7 @@ fn in_a_round_of_messages_the_issuer_and_the_operator_hear_nothing_of_votes() {
     said += &organiser.follow("look-up");
     assert!(members[2].expect(1, r#"parmix submit "$LINK""#).contains("with --message"));
     members[2].expect(0, r#"parmix submit "$LINK" --message Hello"#);
+    await_all_servers(&federation);
     said += &organiser.follow("look-up");
     said += &organiser.expect(3, block("step=reissue"));
     said += &organiser.expect(3, "parmix issuer add 2207");
