@@ -4,7 +4,7 @@ mod support;
 
 use std::{
     fs,
-    net::TcpListener,
+    net::{TcpListener, UdpSocket},
     os::unix::fs::{FileExt, symlink},
     sync::atomic::Ordering::SeqCst,
     time::Duration,
@@ -94,14 +94,16 @@ fn a_corrupt_store_stops_its_node_and_a_restart_repairs_it() {
 #[test]
 fn gossip_reaches_a_peer_that_is_known_by_name() {
     let mut cluster = Cluster::new(4);
-    for node in 0..4 {
-        let port = cluster.addresses[node].port();
-        let free = (port..).step_by(4).find(|port| TcpListener::bind(("127.0.0.1", *port)).is_ok());
-        cluster.addresses[node] = ([127, 0, 0, 1], free.unwrap()).into();
-        cluster
-            .configs
-            .iter_mut()
-            .for_each(|c| c.peers[node] = format!("localhost:{}", free.unwrap()));
+    // Tests that share this address claim one of these ports by holding it for UDP.
+    let claim = |port| {
+        let claim = UdpSocket::bind(("127.0.0.1", port)).ok()?;
+        TcpListener::bind(("127.0.0.1", port)).is_ok().then_some(claim)
+    };
+    let claims = Vec::from_iter((8192..16_384).filter_map(claim).take(4));
+    for (node, claim) in claims.iter().enumerate() {
+        cluster.addresses[node] = claim.local_addr().unwrap();
+        let name = format!("localhost:{}", cluster.addresses[node].port());
+        cluster.configs.iter_mut().for_each(|config| config.peers[node] = name.clone());
     }
     (0..4).for_each(|node| cluster.start(node));
     let message = bytes::Bytes::from(vec![9; MAX_GOSSIP_BYTES]);

@@ -3,13 +3,13 @@
 use std::{
     fs,
     io::{BufRead, BufReader},
-    net::{TcpListener, TcpStream},
+    net::TcpStream,
     path::Path,
     process::{Child, Command, Stdio},
     thread,
 };
 
-use parmix_lab::generate::Shape;
+use parmix_lab::{Ports, generate::Shape};
 use parmix_protocol::Round;
 use parmix_system::unix_ms;
 use rustix::thread::sched_getaffinity;
@@ -60,16 +60,10 @@ fn a_rehearsal_that_is_killed_leaves_no_node_behind_not_even_a_paused_one() {
 }
 
 /// Prepares and starts five nodes, each as its own machine would, and prepares a folder for each of the `clients`.
-/// Returns the nodes, and the first of five spare ports.
-fn start_apart(dir: &TempDir, lowest_port: u16, clients: &[&str]) -> (Vec<Running>, u16) {
+fn start_apart(dir: &TempDir, ports: &mut Ports, clients: &[&str]) -> Vec<Running> {
     let shape = Shape { servers: 4, tolerate: 1, submissions: 50, batches: Some(2), ..small() };
     shape.write(&dir.path().join("workload")).unwrap();
-    // Below the ports that rehearsals take for themselves.
-    let is_free = |first: &u16| {
-        (*first..first + 20).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok())
-    };
-    let ports = (lowest_port..lowest_port + 1000).step_by(20);
-    let first_port = ports.skip(std::process::id() as usize % 40).find(is_free).unwrap();
+    let first_port = ports.reserve_run(15).unwrap().port();
     let open_at = unix_ms() / 1000 + 20;
     let prepare = |out: &str, only: &str| {
         let line = format!(
@@ -86,13 +80,14 @@ fn start_apart(dir: &TempDir, lowest_port: u16, clients: &[&str]) -> (Vec<Runnin
     };
     let nodes: Vec<_> = (0..5).map(start).collect();
     clients.iter().for_each(|out| prepare(out, "--roll roll.bin"));
-    (nodes, first_port + 15)
+    nodes
 }
 
 #[test]
 fn machines_that_each_prepare_their_own_node_make_one_round_that_clients_attach_to() {
     let (dir, _permit) = (folder(), cluster_permit());
-    let (nodes, _) = start_apart(&dir, 2000, &["out", "onlooker"]);
+    let mut ports = Ports::default();
+    let nodes = start_apart(&dir, &mut ports, &["out", "onlooker"]);
 
     // To a second rehearsal that sends nothing, the first one's ballots are stuffed.
     fs::copy(dir.path().join("workload/round.json"), dir.path().join("round.json")).unwrap();
@@ -117,8 +112,9 @@ fn machines_that_each_prepare_their_own_node_make_one_round_that_clients_attach_
 #[test]
 fn players_send_each_request_once_and_a_judge_that_misses_reports_gives_no_verdict() {
     let (dir, _permit) = (folder(), cluster_permit());
-    let (nodes, port) = start_apart(&dir, 3000, &["out", "player", "forsaken"]);
-    let [judge, other_judge] = [port, port + 1].map(|port| format!("127.0.0.1:{port}"));
+    let mut ports = Ports::default();
+    let nodes = start_apart(&dir, &mut ports, &["out", "player", "forsaken"]);
+    let [judge, other_judge] = [(); 2].map(|()| ports.reserve().unwrap().to_string());
     let attach = |flags: String| {
         let mut lab = lab();
         lab.current_dir(&dir).args(["rehearse", "workload", "--attach"]).args(flags.split(' '));

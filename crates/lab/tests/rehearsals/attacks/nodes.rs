@@ -225,17 +225,24 @@ impl Nodes {
         }
     }
 
-    /// Starts every node that is not running, and opens the round.
+    /// Starts every node that is not running, and opens the round. A quorum can do that alone, so this waits for each.
     pub fn open(&mut self) {
-        let last = self.processes.len() - 1;
-        for node in 0..=last {
+        let all = 0..self.processes.len();
+        for node in all.clone() {
             if self.processes[node].is_none() {
                 self.start(node);
             }
         }
-        self.until_status(last, |status| status.stage >= Stage::Ready);
+        // The client speaks no TLS to these nodes.
+        let plain = Vec::from_iter(all.filter(|&node| self.settings(node).tls.is_none()));
+        for &node in &plain {
+            self.until_status(node, |status| status.stage >= Stage::Ready);
+        }
         self.set_clocks(HOUR_MS);
-        self.until_status(last, |status| status.stage == Stage::Intake);
+        let open_ms = self.stage.round.manifest().times.open_ms;
+        for &node in &plain {
+            self.until_status(node, |it| it.stage == Stage::Intake && it.now_ms >= open_ms);
+        }
         self.runtime.block_on(self.client.key()).unwrap();
     }
 
