@@ -11,12 +11,12 @@ The promises stood three times, in `security.md`, `promises.md` and `promise-lis
 
 | page | words before | after | what went |
 |---|---|---|---|
-| `promises.md` with `promise-list.md` | 8,955 | 4,000 | each promise's source and the way to observe it; the table from promises to the checker's files; old verdicts, which [their entry](checking-0-5-0.md) has |
-| `security.md` with `side-channels.md` | 12,195 | 3,000 | its own list of promises, and all but 16 of the rows on attacks |
-| `rehearsal.md` | 6,783 | 3,800 | how each fault is carried out, and the experiments, which `bench/waits.py` lists |
+| `promises.md` with `promise-list.md` | 8,955 | 4,050 | each promise's source and the way to observe it; the table from promises to the checker's files; old verdicts, which [their entry](checking-0-5-0.md) has |
+| `security.md` with `side-channels.md` | 12,195 | 2,900 | its own list of promises, and all but nine of the rows on attacks |
+| `rehearsal.md` | 6,783 | 3,400 | how each fault and lie is carried out, the options that `--help` gives, and the experiments, which `bench/waits.py` lists |
 | `known-issues.md` | 3,484 | 1,100 | limits by design, now in the guides and `security.md`; figures and [loose ends](loose-ends-of-0-6-0.md) |
 | `architecture.md` | 2,417 | 1,300 | a sentence for each module. It gained three sections that answer a newcomer's questions |
-| `glossary.md` | 2,948 | 1,250 | words that only one page uses |
+| `glossary.md` | 2,948 | 1,050 | words that only one page uses |
 | `CHANGELOG.md` | 11,596 | 2,200 | the lists of additions and fixes, steps that a later release undid, and all before 0.4.0 |
 
 ## Options
