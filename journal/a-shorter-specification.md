@@ -3,7 +3,7 @@
 2027-01-10. In force.
 
 The manual may have 60,000 words, and the specification alone had 37,400. It had grown by a paragraph for each mended bug, so the ballot page's timers stood beside the formats, and
-remarks on versions 3 and 4 stood in over twenty rules. Its budget was 24,500, on the condition that a verifier and a client can still be written from it. **It has 28,700, so the budget is missed.**
+remarks on versions 3 and 4 stood in over twenty rules. Its budget was 24,500, on the condition that a verifier and a client can still be written from it. **It has 28,200, so the budget is missed.**
 
 ## What was done
 
@@ -20,15 +20,15 @@ The last row is about 4,500 words, so half of the saving is a move and half is d
 
 | option | words, by `wc -w` | verdict |
 |---|---|---|
-| Keep every format, and every rule on which another party depends | 28,700 | Chosen |
-| Also take out what only nodes and organisers need: 2.7, 3.10, 3.16, most of 5.8, 5.9 and the closing period | about 25,000 | Secrecy and the closing promise rest on those rules, the code and the models cite them by number, and they would only have moved |
-| Write tables without spaces round their bars, and formulas without spaces | about 26,000 | The page would be no shorter for a reader |
+| Keep every format, and every rule on which another party depends | 28,200 | Chosen |
+| Also take out what only nodes and organisers need: 2.7, 3.10, 3.16, most of 5.8, 5.9 and the closing period | about 24,600 | Secrecy and the closing promise rest on those rules, the code and the models cite them by number, and they would only have moved |
+| Write tables without spaces round their bars, and formulas without spaces | about 25,600 | The page would be no shorter for a reader |
 
 We guessed that tightening sentences would give a tenth. In the cryptography, the state machine and the result it gave less, because nearly every clause there is a condition that some record can break.
 
 ## How it was checked
 
-The change was made as a list of cuts from the old text, and each cut was judged by itself. A script then confirmed that all 65 tags are still in the specification, and listed each formula,
+The change was made as a list of cuts from the old text. We then read every old sentence that has no close match in the new pages, and restored five small rules. A script then confirmed that all 65 tags are still in the specification, and listed each formula,
 name and number that is not; each of those follows from a rule that stayed, or is in a README or in `openapi.json`. The rules on changes, registers, series and the state machine were read beside `verifier/`.
 
 That reading found three gaps in the old text, and no fault in the code:
