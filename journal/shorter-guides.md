@@ -10,7 +10,8 @@
 |---|---|---|
 | Move the rare cases to a reference page | 28,800 | It shortens nothing. We did not do it. |
 | Keep a sentence only if it changes what its reader does, or warns of a loss | 17,300 | The first draft. It lacked things that a reader needs and no message tells them, such as that a hidden comment goes at once. |
-| The same, and then compare each old page with the new one | 18,100 | Chosen. The second pass brought about fifty sentences back. |
+| The same, and then compare each old page with the new one | 18,100 | The second pass brought about fifty sentences back. |
+| Then cut what another page, `--help` or the commented `round.toml` also says | 17,400 | Chosen. The tables of exit codes, of `extend`'s answers and of a series' settings went. |
 
 What went was mostly of three kinds: what a refusal already explains when it happens, options that `--help` describes, and how a rule works inside, which the specification or a journal entry has. The limits that users need came in from the known issues, each at the step where it matters.
 
@@ -40,3 +41,4 @@ One of nine servers, with 2.4 million ballots in six hours and comments apart. T
 - Letters for 2.4 million members took eight CPU minutes and 5 GB. `issuer import` holds about 100 bytes a row.
 - A follower keeps a mirror that is never 0.7 s late with a piece, however slow it is.
 - A search in the console shows 20 matches.
+- A page with an uncast ballot learns of an extension 10 to 20 s after the old cutoff, and meanwhile offers to try.
