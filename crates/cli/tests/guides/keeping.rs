@@ -82,6 +82,7 @@ fn a_body_that_declined_a_series_helps_to_end_it_and_a_late_approval_keeps_its_c
     decliner
         .expect(0, &format!("cp -a ../north/node . && parmix retire node --round {old} --remove"));
     bodies[1..].iter().for_each(|body| _ = approve(body, &old));
+    bodies[1..].iter().for_each(await_an_approval);
     assert!(bodies[1].follow("end-series").contains("1 of the 3 needed"));
     bodies[2].follow("end-series");
     assert!(decliner.follow("end-series").contains("has ended"));
