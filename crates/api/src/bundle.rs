@@ -8,9 +8,38 @@ pub const MOST_BYTES: usize = 32 << 10;
 /// A client that names this in `Accept` gets 202 as soon as a server has its one submission. The body is then
 /// that submission's frame, whose index comes at once.
 pub const FRAME_TYPE: &str = "application/vnd.parmix.frame";
-/// A bundle with this header says that its sender has ballots which wait for their turn to leave.
+/// The header in which a bundle carries its sender's [`BacklogNotice`].
 pub const BACKLOG_HEADER: &str = "parmix-backlog";
 const HEAD_LEN: usize = 2 + 2 + 4;
+
+/// Says whether a sender has ballots that have had to wait for their turn to leave. It is written `SENDER-CHANGES`, in
+/// decimal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BacklogNotice {
+    /// A random number, which tells apart the senders at one address.
+    pub sender: u64,
+    /// How often a backlog of this sender's has begun or ended. Requests overtake each other, and the highest holds.
+    pub changes: u64,
+}
+
+impl BacklogNotice {
+    /// Whether the sender has a backlog.
+    pub fn stands(self) -> bool {
+        !self.changes.is_multiple_of(2)
+    }
+
+    /// Reads the header's value.
+    pub fn parse(value: &str) -> Option<Self> {
+        let (sender, changes) = value.split_once('-')?;
+        Some(Self { sender: sender.parse().ok()?, changes: changes.parse().ok()? })
+    }
+}
+
+impl std::fmt::Display for BacklogNotice {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}-{}", self.sender, self.changes)
+    }
+}
 
 /// What a server would have answered if one submission of a bundle had come alone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

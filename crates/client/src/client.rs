@@ -17,6 +17,7 @@ use tokio::{
 
 use crate::{
     Error, Failures, NodeError, Options, RoundKey,
+    backlog::Backlog,
     http::{Answer, Endpoint},
     outbox::Outbox,
     receipt_limit::ReceiptLimit,
@@ -51,7 +52,8 @@ pub(crate) struct Shared {
     pub told: ToldTimes,
     /// Set once the round is known to take no more ballots.
     pub ended: OnceCell<()>,
-    pub under_way: Arc<Semaphore>,
+    pub under_way: Semaphore,
+    pub backlog: Arc<Backlog>,
     /// A cache of certificates already verified: the hash of each header together with its proof of
     /// finality.
     pub certified: Mutex<HashSet<Digest>>,
@@ -69,9 +71,9 @@ impl Client {
         let nodes = Endpoint::sharing(&urls, &options, receipt_limit)?;
         let mirrors = Endpoint::all(&options.mirrors, &options)?;
         let (key, told, certified) = Default::default();
-        let under_way = Arc::new(Semaphore::new(options.submissions));
+        let (under_way, backlog) = (Semaphore::new(options.submissions), Backlog::new());
         let outbox = |it: &Endpoint| {
-            Outbox::new(it.clone(), options.clone(), Submission::len(&round), under_way.clone())
+            Outbox::new(it.clone(), options.clone(), Submission::len(&round), backlog.clone())
         };
         let outboxes = nodes.iter().take(round.server_count()).map(outbox).collect();
         Ok(Self(Arc::new(Shared {
@@ -85,6 +87,7 @@ impl Client {
             told,
             ended: OnceCell::new(),
             under_way,
+            backlog,
             certified,
             opening: Arc::default(),
         })))

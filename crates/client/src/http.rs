@@ -5,7 +5,7 @@ use std::{error::Error as _, ops::Range, sync::Arc, time::Duration};
 use bytes::Bytes;
 use parmix_api::{
     Problem,
-    bundle::{BACKLOG_HEADER, FRAME_TYPE},
+    bundle::{BACKLOG_HEADER, BacklogNotice, FRAME_TYPE},
     shortage::Shortage,
 };
 use reqwest::{
@@ -216,10 +216,13 @@ impl Endpoint {
         &self,
         path: &str,
         body: Bytes,
-        has_backlog: bool,
+        backlog: Option<BacklogNotice>,
     ) -> Result<Response, NodeError> {
         let request = self.http.post(format!("{}{path}", self.url)).header(ACCEPT, FRAME_TYPE);
-        let request = if has_backlog { request.header(BACKLOG_HEADER, "1") } else { request };
+        let request = match backlog {
+            Some(notice) => request.header(BACKLOG_HEADER, notice.to_string()),
+            None => request,
+        };
         self.begin(request.header(CONTENT_TYPE, BINARY).body(body)).await
     }
 

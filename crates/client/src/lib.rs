@@ -31,6 +31,7 @@
 mod acts;
 mod agenda;
 mod ask;
+mod backlog;
 mod changes;
 mod client;
 mod connect;

@@ -17,15 +17,16 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use parmix_api::bundle::{Frame, MOST_BYTES};
+use parmix_api::bundle::{BacklogNotice, Frame, MOST_BYTES};
 use reqwest::{Response, StatusCode};
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore, oneshot},
+    sync::{OwnedSemaphorePermit, oneshot},
     time::{Instant, sleep},
 };
 
 use crate::{
     NodeError, Options,
+    backlog::Backlog,
     http::{Answer, BINARY, Endpoint, by},
 };
 
@@ -34,6 +35,8 @@ use crate::{
 const PAUSE_PER_REQUEST: Duration = Duration::from_micros(500);
 /// The longest pause is a small part of the hedge.
 const LONGEST_PAUSE: Duration = Duration::from_millis(20);
+/// How often a server is told of a backlog, in case it has restarted, and of its end until it has answered.
+const REMINDER: Duration = Duration::from_secs(1);
 
 /// The way back to whoever waits for a submission's answer.
 struct Reply {
@@ -66,8 +69,11 @@ pub(crate) struct Outbox {
     server: Endpoint,
     options: Options,
     submission_len: usize,
-    /// The client's room for submissions. When none is left, others wait where no server can see them.
-    under_way: Arc<Semaphore>,
+    backlog: Arc<Backlog>,
+    /// Of which backlog the server was last reminded, and when.
+    reminded: Mutex<Option<(BacklogNotice, Instant)>>,
+    /// The last end of a backlog that the server has answered. Whoever is telling it of one holds this.
+    told_end: tokio::sync::Mutex<Option<BacklogNotice>>,
     /// `Some` while a task is emptying it.
     queue: Mutex<Option<VecDeque<(Bytes, Reply)>>>,
     open_requests: AtomicU32,
@@ -80,14 +86,16 @@ impl Outbox {
         server: Endpoint,
         options: Options,
         submission_len: usize,
-        under_way: Arc<Semaphore>,
+        backlog: Arc<Backlog>,
     ) -> Arc<Self> {
         let (queue, open_requests, refuses_bundles, round_trip) = Default::default();
         Arc::new(Self {
             server,
             options,
             submission_len,
-            under_way,
+            backlog,
+            reminded: Mutex::default(),
+            told_end: Default::default(),
             queue,
             open_requests,
             refuses_bundles,
@@ -101,6 +109,38 @@ impl Outbox {
         let hedge = self.options.hedge;
         let usual = self.round_trip.lock().map_or(hedge, |it| it.mean + 4 * it.deviation);
         hedge.min(usual.saturating_add(hedge / 3))
+    }
+
+    /// Whether the server is due to hear of this backlog, in which case the caller must send it a new ballot.
+    pub fn take_reminder(&self, backlog: BacklogNotice) -> bool {
+        let mut reminded = self.reminded.lock();
+        let is_due = !self.refuses_bundles.load(Relaxed)
+            && reminded.is_none_or(|(last, at)| last != backlog || at.elapsed() >= REMINDER);
+        if is_due {
+            *reminded = Some((backlog, Instant::now()));
+        }
+        is_due
+    }
+
+    /// Tells the server, in an empty bundle, that the backlog is over. It gives up once another has begun.
+    pub async fn tell_end_of_backlog(self: Arc<Self>) {
+        let (began, mut told) = (Instant::now(), self.told_end.lock().await);
+        while let Some(end) = self.backlog.notice().filter(|notice| !notice.stands())
+            && *told != Some(end)
+            && !self.refuses_bundles.load(Relaxed)
+        {
+            let tell = async {
+                let _connection = self.server.connection().await?;
+                self.server.begin_submitting("/v1/bundles", Bytes::new(), Some(end)).await
+            };
+            if tell.await.is_ok_and(|response| !response.status().is_server_error()) {
+                *told = Some(end);
+            } else if began.elapsed() < self.options.patience {
+                sleep(REMINDER).await;
+            } else {
+                return;
+            }
+        }
     }
 
     /// What the server answers to a submission. If this is dropped early enough, the submission is not sent.
@@ -170,8 +210,12 @@ impl Outbox {
         let (submissions, replies): (Vec<_>, Vec<_>) = taken.into_iter().unzip();
         let unanswered = replies.into_iter().map(Some).collect();
         let mut replies = Replies { unanswered, grace: self.options.hedge };
-        let for_the_rest = self.exchange(&submissions, &mut replies).await;
-        let is_refused = submissions.len() > 1
+        // Only a bundle can tell of a backlog, so then even one submission goes as a bundle.
+        let backlog = self.backlog.notice().filter(|_| !self.refuses_bundles.load(Relaxed));
+        let is_bundle = submissions.len() > 1 || backlog.is_some_and(BacklogNotice::stands);
+        let backlog = backlog.filter(|_| is_bundle);
+        let for_the_rest = self.exchange(&submissions, is_bundle, backlog, &mut replies).await;
+        let is_refused = is_bundle
             && for_the_rest.as_ref().is_ok_and(|answer| answer.status == StatusCode::FORBIDDEN);
         self.refuses_bundles.fetch_or(is_refused, Relaxed);
         for (bytes, reply) in submissions.into_iter().zip(replies.unanswered) {
@@ -188,13 +232,13 @@ impl Outbox {
     async fn exchange(
         &self,
         submissions: &[Bytes],
+        is_bundle: bool,
+        backlog: Option<BacklogNotice>,
         replies: &mut Replies,
     ) -> Result<Answer, NodeError> {
-        let is_bundle = submissions.len() > 1;
         let path = if is_bundle { "/v1/bundles" } else { "/v1/submissions" };
-        let has_backlog = is_bundle && self.under_way.available_permits() == 0;
         let began = Instant::now();
-        let head = self.server.begin_submitting(path, submissions.concat().into(), has_backlog);
+        let head = self.server.begin_submitting(path, submissions.concat().into(), backlog);
         let response = replies.while_wanted(head).await?;
         let status = response.status();
         if status == StatusCode::ACCEPTED || (is_bundle && status.is_success()) {
@@ -274,7 +318,7 @@ fn a_quick_server_may_be_silent_for_a_round_trip_and_100_ms_and_an_uneven_one_fo
     let silence_ms = |samples_ms: &[u64]| {
         let options = Options::default();
         let server = Endpoint::all(&["http://127.0.0.1:1".into()], &options).unwrap().remove(0);
-        let outbox = Outbox::new(server, options, 1, Semaphore::new(1).into());
+        let outbox = Outbox::new(server, options, 1, Backlog::new());
         for &sample_ms in samples_ms.repeat(50).iter() {
             outbox.note_round_trip(Duration::from_millis(sample_ms));
         }

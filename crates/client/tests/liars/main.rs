@@ -328,18 +328,57 @@ async fn many_submissions_get_past_silent_servers_in_few_requests() {
     assert!(nodes.asked().iter().all(|&count| count <= 3), "{:?}", nodes.asked());
 }
 
+/// Every ballot names one server as its first, and only one at a time is under way. Server 3 fails to hear the end once.
 #[tokio::test]
-async fn a_client_tells_the_servers_of_a_backlog_only_while_it_has_one() {
-    static BACKLOGS: AtomicUsize = AtomicUsize::new(0);
-    let nodes = Nodes::start(|request| {
-        BACKLOGS.fetch_add(request.has_backlog.into(), SeqCst);
+async fn a_client_tells_every_server_of_a_backlog_and_of_its_end() {
+    static HAS_FAILED: AtomicBool = AtomicBool::new(false);
+    let (heard, mut notices) = tokio::sync::mpsc::unbounded_channel();
+    let nodes = Nodes::start(move |request| {
+        if request.node == 3 && request.body.is_empty() && !HAS_FAILED.swap(true, SeqCst) {
+            return say(StatusCode::SERVICE_UNAVAILABLE);
+        }
+        if let Some(notice) = request.backlog {
+            assert_eq!(request.path, "/v1/bundles");
+            heard.send((request.node, notice.changes, request.body.is_empty())).unwrap();
+        }
         bundled(request, honest_frame)
     })
     .await;
     assert_all_receipts(&nodes.client()).await;
-    assert_eq!(BACKLOGS.load(SeqCst), 0);
-    assert_all_receipts(&nodes.client_with(Options { submissions: 4, ..untimed() })).await;
-    assert!(BACKLOGS.load(SeqCst) > 0);
+    assert!(notices.is_empty());
+
+    assert_all_receipts(&nodes.client_with(Options { submissions: 1, ..untimed() })).await;
+    let mut told = [const { Vec::new() }; 7];
+    while told.iter().any(|told| told.last() != Some(&(2, true))) {
+        let (server, changes, is_empty) = notices.recv().await.unwrap();
+        told[usize::from(server)].push((changes, is_empty));
+    }
+    for mut told in told {
+        told.dedup();
+        assert_eq!(told, [(1, false), (2, true)]);
+    }
+}
+
+#[tokio::test]
+async fn a_backlog_that_is_given_up_is_over() {
+    let (heard, mut ends) = tokio::sync::mpsc::unbounded_channel();
+    let nodes = Nodes::start(move |request| {
+        let end = request.backlog.filter(|notice| !notice.stands())?;
+        let _ = heard.send(end.changes);
+        say("")
+    });
+    let client = nodes.await.client_with(Options { submissions: 1, ..untimed() });
+    assert!(futures::FutureExt::now_or_never(assert_all_receipts(&client)).is_none());
+    assert_eq!(ends.recv().await, Some(2));
+}
+
+#[tokio::test]
+async fn a_client_whose_bundles_are_forbidden_gets_through_a_backlog() {
+    let nodes = Nodes::start(|request| match request.path.as_str() {
+        "/v1/bundles" => say(StatusCode::FORBIDDEN),
+        _ => honest(request),
+    });
+    assert_all_receipts(&nodes.await.client_with(Options { submissions: 1, ..untimed() })).await;
 }
 
 #[tokio::test]
@@ -494,12 +533,7 @@ async fn the_record_is_right_whichever_nodes_lie_about_its_parts() {
 #[tokio::test]
 async fn with_only_liars_there_is_no_record() {
     let nodes = Nodes::start(|it| {
-        false_record(&Request {
-            node: 4,
-            path: it.path.clone(),
-            body: Bytes::new(),
-            has_backlog: false,
-        })
+        false_record(&Request { node: 4, path: it.path.clone(), body: Bytes::new(), backlog: None })
     });
     let client = nodes.await.client_with(Options { patience: Duration::ZERO, ..untimed() });
     let dir = tempfile::tempdir().unwrap();

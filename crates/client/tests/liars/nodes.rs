@@ -17,7 +17,7 @@ use axum::{
 };
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use parmix_api::bundle::{BACKLOG_HEADER, Frame};
+use parmix_api::bundle::{BACKLOG_HEADER, BacklogNotice, Frame};
 use parmix_client::{Client, Options};
 use parmix_conformance::{Parties, Plan, Play};
 use parmix_crypto::{Digest, ServerId};
@@ -42,7 +42,7 @@ pub struct Request {
     pub node: u16,
     pub path: String,
     pub body: Bytes,
-    pub has_backlog: bool,
+    pub backlog: Option<BacklogNotice>,
 }
 
 pub struct Nodes {
@@ -69,8 +69,9 @@ impl Nodes {
             let (script, asked) = (script.clone(), asked.clone());
             let answer = move |uri: Uri, headers: axum::http::HeaderMap, body| async move {
                 asked[usize::from(node)].fetch_add(1, SeqCst);
-                let has_backlog = headers.contains_key(BACKLOG_HEADER);
-                match script(&Request { node, path: uri.to_string(), body, has_backlog }) {
+                let backlog = headers.get(BACKLOG_HEADER);
+                let backlog = backlog.map(|it| BacklogNotice::parse(it.to_str().unwrap()).unwrap());
+                match script(&Request { node, path: uri.to_string(), body, backlog }) {
                     Some(response) => response,
                     None => std::future::pending().await,
                 }

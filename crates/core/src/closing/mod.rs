@@ -239,6 +239,15 @@ impl Closing {
         }
     }
 
+    /// Notes that a listed sender has a backlog just now.
+    pub(crate) fn note_backlog(&mut self, clock: WallTime) {
+        let was_well = self.word_due_ms() == self.period.cutoff_ms;
+        self.wellness.note_backlog(clock.unix_ms(), self.clock_lead_ms());
+        if was_well && self.word_due_ms() > self.period.cutoff_ms {
+            tracing::info!("a listed sender has a backlog in the closing period");
+        }
+    }
+
     fn clock_lead_ms(&self) -> u64 {
         self.last.map_or(0, |last| last.clock_lead_ms)
     }

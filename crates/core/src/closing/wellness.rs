@@ -128,4 +128,12 @@ impl Wellness {
     pub(super) fn end_ms(&self) -> u64 {
         self.start_ms + self.period_ms
     }
+
+    /// A sender's backlog spoils a first half as a busy port does. It earns no calm, since its end shows that the sender
+    /// gets through.
+    pub(super) fn note_backlog(&mut self, now_ms: u64, lead_ms: u64) {
+        if (self.start_ms..self.middle_ms(lead_ms)).contains(&now_ms) {
+            self.start_ms = self.ready_ms.max(now_ms + 1);
+        }
+    }
 }

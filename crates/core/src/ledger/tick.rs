@@ -54,6 +54,11 @@ impl Ledger {
         self.intake.lock().closing.note_trouble(trouble, from_ms, until_ms);
     }
 
+    /// Notes that a listed sender has a backlog just now.
+    pub(crate) fn note_backlog(&self, clock: WallTime) {
+        self.intake.lock().closing.note_backlog(clock);
+    }
+
     /// Whether this server would refuse the seal, so that other operators can join its own.
     pub(crate) fn holds_back(&self, clock: WallTime) -> bool {
         let board = self.snapshot().progress;

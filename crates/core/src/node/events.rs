@@ -30,6 +30,8 @@ pub enum Event {
         /// From when, by the node's clock.
         at_ms: u64,
     },
+    /// A listed sender has a backlog just now. This goes before each tick for as long as that is so.
+    Backlog,
     /// This server's own operator has signed a consent to a later cutoff. It is unchecked.
     OwnConsent(Signed<Consent>),
     /// The driver has an authentic statement for the board, such as an operator's request to abort.

@@ -123,6 +123,10 @@ impl Core {
                 self.ledger.note_trouble(Trouble::Busy, at_ms, now.clock.unix_ms());
                 self.nothing_to_save(Effects::default())
             }
+            Event::Backlog => {
+                self.ledger.note_backlog(now.clock);
+                self.nothing_to_save(Effects::default())
+            }
             Event::OwnConsent(consent) => {
                 self.ledger.hear_consents(&[consent]);
                 self.after(Write::Extensions, Effects::default())

@@ -127,6 +127,24 @@ fn a_port_that_is_busy_for_a_moment_spoils_the_word_only_in_the_first_half() {
 }
 
 #[test]
+fn the_word_follows_a_whole_period_after_a_senders_backlog_and_no_calm() {
+    let cases = [
+        (CLOSE - 2000, CLOSE - 50, C),
+        (CLOSE - 2000, C + 20_000, C + 20_000 + G + 50),
+        (MIDDLE - 100, MIDDLE + 1000, MIDDLE + 1000 + G + 50),
+        (MIDDLE, C - 50, C),
+    ];
+    for (from_ms, until_ms, word_ms) in cases {
+        let mut net = Net::well_until(from_ms);
+        for now_ms in (from_ms..=until_ms).step_by(50) {
+            assert_eq!(word_by(&mut net, now_ms), None);
+            let _ = net.node(0).handle(Event::Backlog, now_ms);
+        }
+        assert_eq!(word_by(&mut net, word_ms), Some(word_ms));
+    }
+}
+
+#[test]
 fn trouble_after_the_cutoff_takes_nothing_from_a_word_that_waits_for_a_block() {
     let mut net = Net::well_until(CLOSE);
     let ballot = net.ballot(0, 0);

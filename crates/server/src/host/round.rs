@@ -211,6 +211,7 @@ fn assemble(
         events: events.clone(),
         has_worker: Default::default(),
         turned_away: Default::default(),
+        backlogs: crate::node::Backlogs::new(ledger.round().manifest().times),
         shared_checks: Default::default(),
         challenges: Default::default(),
         tick_soon: Default::default(),

@@ -24,7 +24,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parmix_api::{
     Problem,
-    bundle::{BACKLOG_HEADER, Frame, MOST_BYTES},
+    bundle::{BACKLOG_HEADER, BacklogNotice, Frame, MOST_BYTES},
 };
 use parmix_core::{
     closing::timers::PAUSE,
@@ -46,6 +46,8 @@ pub(super) const MOST_WAITING: usize = 1 << 15;
 const CHECKED_AT_ONCE: usize = 2;
 /// Addresses are hashed to this many queues, which take turns (McKenney's stochastic fairness queueing).
 const QUEUES: usize = 64;
+const BAD_NOTICE: &str =
+    "the header `parmix-backlog` must be two numbers with a hyphen between them";
 
 /// Whose bundle is checked next, in any round.
 pub(super) struct Turns {
@@ -116,6 +118,19 @@ pub(super) async fn submit(
     let (began, node) = (Instant::now(), api.ready()?);
     node.server().ok_or(WITNESS)?;
     let (len, arrived_ms) = (Submission::len(node.round()), node.clock.now_ms());
+    let notice = match headers.get(BACKLOG_HEADER) {
+        Some(value) => match value.to_str().ok().and_then(BacklogNotice::parse) {
+            None => return Ok((StatusCode::BAD_REQUEST, Body::from(BAD_NOTICE))),
+            notice => notice,
+        },
+        None => None,
+    };
+    if let Some(ended) = notice.filter(|notice| !notice.stands()) {
+        node.driver.backlogs.note(origin, ended, arrived_ms);
+        if body.is_empty() {
+            return Ok((StatusCode::OK, Body::empty()));
+        }
+    }
     if body.is_empty() || body.len() > MOST_BYTES || !body.len().is_multiple_of(len) {
         return Ok((StatusCode::BAD_REQUEST, Body::empty()));
     }
@@ -142,8 +157,8 @@ pub(super) async fn submit(
     if has_new_ballot {
         api.port.settle(origin, Admission::Accepted);
         // Members wait at the sender as they would at this port. To say so takes a credential each time.
-        if headers.contains_key(BACKLOG_HEADER) {
-            node.turned_away.note_busy(arrived_ms);
+        if let Some(notice) = notice.filter(|notice| notice.stands()) {
+            node.driver.backlogs.note(origin, notice, arrived_ms);
         }
     }
 

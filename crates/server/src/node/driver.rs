@@ -26,8 +26,8 @@ use tokio::{
 };
 
 use super::{
-    Chain, Tasks, challenges::Challenges, events::Events, inbox::Unread, ledger::WatchedLedger,
-    shared_checks::SharedChecks, turned_away::Spells,
+    Backlogs, Chain, Tasks, challenges::Challenges, events::Events, inbox::Unread,
+    ledger::WatchedLedger, shared_checks::SharedChecks, turned_away::Spells,
 };
 use crate::{Error, clock::RoundClock, disk::Files, transfer::Fetcher};
 
@@ -43,6 +43,7 @@ pub struct Driver {
     /// Whether the node has its round secret, and so does a server's jobs.
     pub(crate) has_worker: AtomicBool,
     pub(crate) turned_away: Arc<Spells>,
+    pub(crate) backlogs: Backlogs,
     pub(crate) shared_checks: SharedChecks,
     pub(crate) challenges: Challenges,
     pub(crate) tick_soon: Notify,
@@ -191,6 +192,9 @@ impl Driver {
             };
             if let Some(at_ms) = self.turned_away.take_busy_ms() {
                 self.handle(Event::Busy { at_ms })?;
+            }
+            if self.backlogs.any_stands(self.clock.now_ms()) {
+                self.handle(Event::Backlog)?;
             }
             self.handle(Event::Tick { caught_up: self.caught_up() })?;
             sleep(Duration::from_millis(pace.min_tick_ms)).await;

@@ -1,5 +1,6 @@
 //! A node's part in one round: the core, driven by the board, the disk and the clock.
 
+mod backlogs;
 mod chain;
 mod challenges;
 mod disk_room;
@@ -28,6 +29,7 @@ use std::{
     },
 };
 
+pub(crate) use backlogs::Backlogs;
 use bytes::Bytes;
 pub(crate) use chain::{Chain, Heights, section_of};
 pub use driver::Driver;

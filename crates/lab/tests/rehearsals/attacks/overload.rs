@@ -55,7 +55,8 @@ impl Port {
 
     /// A GET if `body` is empty, and otherwise a POST. `headers` are whole lines.
     fn request(&self, path: &str, headers: &str, body: &[u8]) -> Bytes {
-        let (method, prefix) = (if body.is_empty() { "GET" } else { "POST" }, &self.prefix);
+        let method = if body.is_empty() && path != "/v1/bundles" { "GET" } else { "POST" };
+        let prefix = &self.prefix;
         let head = format!("{method} {prefix}{path} HTTP/1.1\r\nhost: x\r\n{headers}");
         [format!("{head}content-length: {}\r\n\r\n", body.len()).as_bytes(), body].concat().into()
     }
@@ -301,26 +302,34 @@ fn ports_that_do_so_only_in_the_second_half_of_the_period_move_nothing() {
     assert_eq!(delays_by_a_crowd_ms(6500).0, 0);
 }
 
+/// The sender says so once, before the close, and is then silent for two closing periods. The allowance is so long that
+/// only its second notice can bring the seal in time.
 #[test]
-fn a_listed_sender_who_has_a_backlog_after_the_close_puts_the_seal_off() {
-    let mut nodes = Nodes::with(json!({"auto_extend_s": 1800}));
+fn a_listed_senders_backlog_puts_the_seal_off_through_a_pause_until_it_is_over() {
+    let mut nodes = Nodes::with(json!({"auto_extend_s": 7200}));
     nodes.open();
     let times = nodes.stage.round.manifest().times;
-    nodes.set_time(times.close_ms - 3000);
-    let (mut now_ms, header) = (0, format!("{BACKLOG_HEADER}: 1\r\n"));
-    while now_ms < times.close_ms + 4000 {
-        for server in 0..SERVERS {
-            let port = Port { target: nodes.settings(server).listen.http, prefix: nodes.prefix() };
-            let ballot = nodes.ballot();
-            let bundle = port.request("/v1/bundles", &header, &ballot);
-            let answer = nodes.runtime.block_on(port.ask(Ipv4Addr::LOCALHOST, &bundle));
-            assert_eq!(answer.unwrap().status, 200);
-            nodes.keep(nodes.runtime.block_on(nodes.client.submit(ballot, ServerId(1))));
-        }
-        now_ms = nodes.until_status(WITNESS, |status| status.now_ms >= now_ms + 500).now_ms;
+    let tell = |nodes: &Nodes, server, changes, bundle: &[u8]| {
+        let header = format!("{BACKLOG_HEADER}: 7-{changes}\r\n");
+        let port = Port { target: nodes.settings(server).listen.http, prefix: nodes.prefix() };
+        let bundle = port.request("/v1/bundles", &header, bundle);
+        let answer = nodes.runtime.block_on(port.ask(Ipv4Addr::LOCALHOST, &bundle));
+        assert_eq!(answer.unwrap().status, 200);
+    };
+    nodes.set_time(times.close_ms - 60_000);
+    for server in 0..SERVERS {
+        nodes.until_status(server, |status| status.now_ms >= times.close_ms - 60_000);
+        let ballot = nodes.ballot();
+        tell(&nodes, server, 1, &ballot);
+        nodes.keep(nodes.runtime.block_on(nodes.client.submit(ballot, ServerId(1))));
     }
-    let sealed = nodes.until_status(WITNESS, |status| status.stage > Stage::Intake);
-    assert!(sealed.now_ms >= times.cutoff_ms + 2000, "{}", sealed.now_ms - times.cutoff_ms);
+    nodes.set_time(times.close_ms - 3000);
+    let paused_until_ms = times.cutoff_ms + times.closing_ms();
+    let status = nodes.until_status(WITNESS, |status| status.now_ms >= paused_until_ms);
+    assert_eq!(status.stage, Stage::Intake);
+    nodes.vote(1);
+    (0..SERVERS).for_each(|server| tell(&nodes, server, 2, &[]));
+    nodes.until_status(WITNESS, |status| status.stage > Stage::Intake);
     nodes.finish(0);
 }
 
