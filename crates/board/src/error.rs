@@ -2,6 +2,8 @@
 
 use std::{io, net::SocketAddr, path::PathBuf, sync::Arc};
 
+use parmix_protocol::store::disk_advice;
+
 /// Why a node's board cannot start or go on. None of these costs the round a final block.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
@@ -19,7 +21,7 @@ pub enum Error {
         cause: Arc<io::Error>,
     },
     /// A read, write or sync failed.
-    #[error("cannot use {}: {cause}; free some space or replace the disk, then restart", .path.display())]
+    #[error("cannot use {}: {cause}; {}, then restart", .path.display(), disk_advice(.cause.kind()))]
     Disk {
         /// The file.
         path: PathBuf,

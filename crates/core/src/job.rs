@@ -173,7 +173,8 @@ pub enum JobError {
     #[error(transparent)]
     Crypto(#[from] parmix_crypto::Error),
     #[error(
-        "cannot write to the disk: {0}; free some space or replace it, then start the node again"
+        "cannot use the disk: {0}; {advice}, then start the node again",
+        advice = parmix_protocol::store::disk_advice(.0.kind())
     )]
     Disk(io::Error),
 }
@@ -183,4 +184,12 @@ impl From<io::Error> for JobError {
     fn from(error: io::Error) -> Self {
         error.downcast().unwrap_or_else(Self::Disk)
     }
+}
+
+#[test]
+fn a_refused_permission_is_not_worded_as_a_full_disk() {
+    let said = |kind: io::ErrorKind| JobError::Disk(kind.into()).to_string();
+    assert!(said(io::ErrorKind::StorageFull).contains("free some space"));
+    let refused = said(io::ErrorKind::PermissionDenied);
+    assert!(refused.contains("the node's user") && !refused.contains("space"), "{refused}");
 }

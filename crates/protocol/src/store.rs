@@ -19,12 +19,22 @@ use crate::{Place, Round, Submission, Track, ballot::Form};
 pub enum StoreError {
     #[error("{file} no longer holds what was written to it; check the disk")]
     Damaged { file: String },
-    #[error("cannot use {file}: {why}; free some space on that disk, or replace it")]
-    Io { file: String, why: String },
+    #[error("cannot use {file}: {why}; {}", disk_advice(*.kind))]
+    Io { file: String, why: String, kind: std::io::ErrorKind },
     #[error("there is no input {0}")]
     NoSuchInput(u32),
     #[error("the store takes no more entries")]
     Closed,
+}
+
+/// What an operator can do about a file of the node's that has failed in this way.
+pub fn disk_advice(kind: std::io::ErrorKind) -> &'static str {
+    match kind {
+        std::io::ErrorKind::PermissionDenied => {
+            "let the node's user own, read and write all of the node's folder"
+        }
+        _ => "free some space or replace the disk",
+    }
 }
 
 /// The inputs, which are numbered from 0 in board order.

@@ -74,7 +74,11 @@ pub(crate) fn checksum(page: &[u8]) -> u64 {
 }
 
 pub(crate) fn io_error(path: &Path) -> impl FnOnce(io::Error) -> StoreError {
-    move |error| StoreError::Io { file: path.display().to_string(), why: error.to_string() }
+    move |error| StoreError::Io {
+        file: path.display().to_string(),
+        why: error.to_string(),
+        kind: error.kind(),
+    }
 }
 
 impl NamedFile {
