@@ -646,11 +646,15 @@ async fn members(folder: &Folder, node: &Membership, settings: &Settings) -> Res
     } else {
         "Floods of handshakes fall on its proxy"
     };
+    // Such a page hears T + 1 servers before it shows the ballot, and then casts.
+    let connections = down + 2;
     let [by_cores, by_disk, by_link] =
         [cores, disk, link].map(|rate| (rate / 100.0).round() * 100.0);
     let fact = format!(
         "with {down} of the servers down, the vote can have about {by_cores} members a second by this machine's cores, \
-         {by_disk} by its disk, and {by_link} by each 100 Mbit/s of its link. {floods}"
+         {by_disk} by its disk, and {by_link} by each 100 Mbit/s of its link. That is for one connection a member. \
+         On a roll of up to 2,000, and in a later vote on the same letters, each takes {connections}: expect down to \
+         1/{connections} of the figures for the cores and the link. {floods}"
     );
     let advice = if disk < cores {
         "use an SSD"

@@ -84,7 +84,8 @@ fn the_guides_lead_through_two_votes_in_a_row_with_a_typo_a_lost_machine_and_an_
     assert!(bodies[1].answer(1, "restore", &mislaid).contains("another backup's key"));
     assert!(bodies[1].answer(1, "restore", "${PAPER%?}").contains("has a slip"));
     bodies[1].answer(0, "restore", "$PAPER");
-    assert!(bodies[1].follow("preflight").contains("members a second"));
+    let capacity = bodies[1].follow("preflight");
+    assert!(capacity.contains("members a second") && capacity.contains("one connection a member"));
     nodes[1] = Some(bodies[1].start("serve"));
     bodies[1].wait_for(r#"curl -f "$AT/readyz""#);
     organiser.wait_for("parmix status --manifest manifest.json --nodes");
