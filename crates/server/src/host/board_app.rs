@@ -36,7 +36,7 @@ use super::{
 use crate::{
     Error,
     clock::RoundClock,
-    folder::{RegisterFolder, RoundState},
+    folder::{FolderError, RegisterFolder, RoundState},
     node::{Heights, kept_series, section_of, series_file},
 };
 
@@ -87,8 +87,13 @@ impl BoardApp {
         let Some(checkpoint) = self.checkpoints.last() else { return Ok(None) };
         let is_whole = |&id: &RoundId| {
             let folder = self.common.resources.folder.round(id);
+            // A replay writes a lost or damaged manifest again. At one that is only unreadable it would stop the register.
+            let has_manifest = match folder.manifest() {
+                Err(FolderError::Io(_, error)) => error.kind() != io::ErrorKind::NotFound,
+                read => read.is_ok(),
+            };
             folder.state() == RoundState::Removed
-                || (folder.manifest().is_ok() && self.checkpoints.heights_of(id).is_some())
+                || (has_manifest && self.checkpoints.heights_of(id).is_some())
         };
         let block = stored.block(checkpoint.height)?.map(|block| block.digest());
         // Only a replay can write the file of a series again, once that has ended.
