@@ -18,7 +18,7 @@ use parmix_office::{
         withdraw,
     },
     output::{some_of, utc},
-    plan::{Naming, Plan},
+    plan::Naming,
 };
 use serde::Deserialize;
 use utoipa::ToSchema;
@@ -100,8 +100,8 @@ pub struct Particulars {
     reminder: u32,
     /// Who withdraws.
     candidate: String,
-    /// The election, for a candidate who stands in several. The first in `round.toml` is 1.
-    question: Option<u32>,
+    /// The election's title, for a candidate who stands in several.
+    question: Option<String>,
     /// Whose own question that is, unless it is a common one.
     region: Option<String>,
 }
@@ -296,15 +296,7 @@ fn invite(folder: &Folder) -> Result<Option<String>> {
 fn withdraw(folder: &Folder, job: &Job, given: Particulars) -> Result<bool> {
     let Particulars { candidate, question, region, .. } = given;
     let vote = InForce::ask(folder)?;
-    let on_ballot = |number| {
-        Plan::read(folder)?.number_on_ballot(
-            number,
-            &vote.round().manifest().form,
-            region.as_deref(),
-        )
-    };
-    let question =
-        question.map(on_ballot).transpose()?.map(|number| Naming::Number(number as usize));
+    let question = question.map(Naming::Title);
     let withdrawal = withdraw::prepare(
         folder,
         &vote,

@@ -49,6 +49,8 @@ pub struct Turnout {
     pub electorate: u32,
     /// Empty if the roll has no constituencies, or the desk's files are destroyed.
     pub constituencies: Vec<Attended>,
+    /// The titles of the elections in force, each once. The folder's plan may be a correction that waits.
+    pub elections: Vec<String>,
 }
 
 /// Who has approved what was last proposed from the folder.
@@ -81,6 +83,13 @@ pub fn turnout(folder: &Folder) -> Result<Turnout> {
     let is_divided =
         !round.manifest().form.constituencies.is_empty() && folder.has(map::KEY_FILE)?;
     let map = is_divided.then(|| Map::open(folder, &register)).transpose()?;
+    let mut elections = Vec::new();
+    for question in round.manifest().form.all_questions().filter(|it| it.seats().is_some()) {
+        let title = String::from(&*question.title);
+        if !elections.contains(&title) {
+            elections.push(title);
+        }
+    }
     block_on(async {
         let round = parmix_client::Client::new(round, vec![], Options::default())?;
         let (status, mut constituencies) = (round.overview().await?, Vec::new());
@@ -106,6 +115,7 @@ pub fn turnout(folder: &Folder) -> Result<Turnout> {
             voted: status.inputs,
             electorate: status.electorate,
             constituencies,
+            elections,
         })
     })
 }

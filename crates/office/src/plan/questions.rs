@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use parmix_protocol::{
-    ballot::{Choice, Form, Kind, Question},
+    ballot::{Choice, Kind, Question},
     outcome::{Decides, Method, Reserved, Rule},
     text::Text,
     weighting::College,
@@ -136,47 +136,6 @@ impl Plan {
         let (common, local) =
             self.questions(&self.question, roll).with_context(super::cannot_use)?;
         local.iter().chain([&common]).try_for_each(|together| refuse_one_title_twice(together))
-    }
-
-    /// The place of this file's question with that `number` among the common ones of a form, or among a constituency's
-    /// own. Both count from 1. The file may have been edited since the form was made, so the title must be the same.
-    pub fn number_on_ballot(
-        &self,
-        number: u32,
-        form: &Form,
-        constituency: Option<&str>,
-    ) -> Result<u32> {
-        let so_far = self.question.get(..number as usize).and_then(<[_]>::split_last);
-        let (asked, above) = so_far.with_context(|| format!("there is no question {number}"))?;
-        let questions = match constituency {
-            None if asked.is_local() => {
-                bail!("question {number} is a region's own, so name the region too")
-            }
-            None => &form.questions,
-            Some(name) => {
-                ensure!(
-                    asked.is_local(),
-                    "question {number} is for all members, so name no region"
-                );
-                let at = crate::names::find(form.constituencies.iter().map(|it| &*it.name), name);
-                &at.and_then(|at| form.constituencies.get(at))
-                    .context("there is no such region")?
-                    .questions
-            }
-        };
-        let title = self.text(&asked.title);
-        let is_alike =
-            |other: &&Asked| other.title == asked.title && other.is_local() == asked.is_local();
-        let is_asked_there = |other: &&Asked| {
-            let places = other.only_in.as_ref().zip(constituency);
-            places.is_none_or(|(places, name)| places.iter().any(|it| crate::names::same(it, name)))
-        };
-        let namesakes = above.iter().filter(is_alike).filter(is_asked_there).count();
-        let found = (1..).zip(questions).filter(|(_, it)| it.title == title).nth(namesakes);
-        Ok(found
-            .filter(|_| is_asked_there(&asked))
-            .with_context(|| format!("question {number} is not on that ballot"))?
-            .0)
     }
 
     /// A local question's options in each part of the roll. They are empty where it is not asked.

@@ -2,7 +2,6 @@
 
 import { bar } from "../../ui/counts.ts";
 import { type Child, button, foreign, h, note } from "../../ui/dom.ts";
-import { words } from "../../ui/wording.ts";
 import { moment, number, percent, share } from "../../ui/language.ts";
 import { actions, card, field, figures, form, hint, input, row, select, table } from "../forms.ts";
 import { isRunning, jobPanel, start } from "../job.ts";
@@ -17,10 +16,17 @@ export async function turnout(vote: Vote, next: () => void): Promise<StepScreen>
   const lead = "How many have voted? Nobody can see how.";
   if (!vote.folder.listed.is_proposed)
     return { lead, body: hint("The vote has not been proposed yet.") };
-  const now = live<Turnout>(`${vote.path}/turnout`, POLL_MS, (answer) => draw(answer, next));
+  const election = select([["", "The only one that they stand in"]]);
+  const standingDown = h("div", {}, withdrawal(vote, election));
+  standingDown.hidden = !vote.plan.question?.some((it) => it.seats);
+  const now = live<Turnout>(`${vote.path}/turnout`, POLL_MS, (answer) => {
+    offer(election, answer.elections);
+    standingDown.hidden = answer.elections.length === 0;
+    return draw(answer, next);
+  });
   return {
     lead,
-    body: [h("div", { class: "card" }, now), await reminders(vote), withdrawal(vote)],
+    body: [h("div", { class: "card" }, now), await reminders(vote), standingDown],
   };
 }
 
@@ -54,14 +60,18 @@ function draw(
   ];
 }
 
-function withdrawal(vote: Vote): Child {
-  if (vote.folder.listed.has_result || !vote.plan.question?.some((it) => it.seats)) return;
+/** Lists these titles after the first choice. A list that is right already stays as it is, since it may be open. */
+function offer(list: HTMLSelectElement, titles: string[]): void {
+  const old = [...list.options].slice(1);
+  if (JSON.stringify(old.map((it) => it.value)) === JSON.stringify(titles)) return;
+  for (const option of old) option.remove();
+  list.append(...titles.map((title) => h("option", { value: title }, title)));
+}
+
+function withdrawal(vote: Vote, question: HTMLSelectElement): Child {
+  if (vote.folder.listed.has_result) return;
   const job = vote.job("withdraw", "Withdraw them", "Asking the servers");
   const name = input("", { required: true });
-  const elections = vote.plan.question.flatMap(({ title, seats }, at): [string, string][] =>
-    seats ? [[String(at + 1), words(title)]] : [],
-  );
-  const question = select([["", "The only one that they stand in"], ...elections]);
   const { regions } = vote.folder;
   const region = select([
     ["", "Not a region's own"],
@@ -70,7 +80,7 @@ function withdrawal(vote: Vote): Child {
   const send = () =>
     start(job.path, {
       candidate: name.value,
-      question: Number(question.value) || null,
+      question: question.value || null,
       region: region.value || null,
     });
   const fields = row(
