@@ -96,7 +96,7 @@ export class Casting {
     const { round } = this.servers;
     const changed = !receipt.isProxy && changeTo(this.credential, versionsOf(round, receipt.entry));
     if (sent && this.#isFor(sent, receipt)) this.#confirm(receipt, "earlier");
-    else if (changed) showChanged(round, changed, true);
+    else if (changed) showChanged(round, this.credential, changed, true);
     else this.#showReceipt(receipt, "elsewhere");
   }
 
@@ -170,7 +170,7 @@ export class Casting {
     if (known?.is === "voted" && this.#isFor(submission, known.receipt))
       this.#confirm(known.receipt, "now");
     else if (!isChanged(reason)) this.#showRefusal(reason);
-    else showChanged(round, known?.is === "void" ? known.changed : reason);
+    else showChanged(round, credential, known?.is === "void" ? known.changed : reason);
   }
 
   /** One of two issuers can sign a member's ballot afresh. That changes its bytes, but not the ballot. */

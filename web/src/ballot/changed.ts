@@ -18,7 +18,7 @@ export async function checkCode(round: Round, credential: Credential): Promise<V
   if (known.is !== "void" || known.changed === "on-paper") return undefined;
   const { what, issuer, offer } = describe(round, known.changed);
   return {
-    show: () => showChanged(round, known.changed),
+    show: () => showChanged(round, credential, known.changed),
     note: () =>
       note(
         "bad",
@@ -47,11 +47,20 @@ function describe({ manifest }: Round, changed: Changed) {
 /** `isUsed` says that the newer credential has been used already. A member on paper still gets the `news` of the result. */
 export function showChanged(
   round: Round,
+  { member, isProxy }: Credential,
   changed: Changed,
   isUsed = false,
   news?: () => Child,
 ): void {
   const { what, issuer, offer } = describe(round, changed);
+  // The servers' reason does not say whether it concerns the holder or the member who gave the proxy.
+  if (isProxy && what !== "replaced") {
+    return show(() => ({
+      standing: "void",
+      title: t("proxy.void"),
+      body: h("p", {}, t("proxy.voidWhy", { member: String(member), issuer })),
+    }));
+  }
   show(() => ({
     standing: "void",
     // A mark for paper is for one vote only.

@@ -175,7 +175,9 @@ export class Visit implements Shown {
       else this.#casting.showFound(known.receipt);
     } else if (known.is === "void") {
       this.#casting.end();
-      showChanged(this.round, known.changed, false, () => newsCard(this.servers, false, member));
+      showChanged(this.round, this.credential, known.changed, false, () =>
+        newsCard(this.servers, false, member),
+      );
     } else if (known.is === "closed") {
       this.#casting.end();
       showOutcome(this.servers, () => ({

@@ -1,0 +1,18 @@
+"""A member gives a proxy, and is then revoked. The holder opens that member's ballot. In the control nobody is revoked."""
+
+from rig import CONTROL, promise
+from rig.member import Hall
+
+with Hall() as hall:
+    hall.members(10)
+    (hall.dir / "vote/proxies.csv").write_text("id,holder\n4,1\n")
+    hall.plan(more='proxies = "proxies.csv"\nproxy_count = 1\nmost_proxies = 1')
+    links = hall.invite("vote")
+    if not CONTROL:
+        hall.desk("revoke", "4")
+    phone = hall.phone(links["1"]).sees("Review my ballot")
+    phone.press("For number")
+    told = phone.sees("Review my ballot" if CONTROL else "cannot be used|has been revoked").text()
+    promise("Your code" not in told, f"a holder whose own code works reads: {told}")
+    phone.press("For yourself")
+    phone.cast("Yes")
