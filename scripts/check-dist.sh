@@ -13,7 +13,7 @@
 # OLD_PACKAGE is the last release's package, and OLDER_PACKAGE that of 0.3.0. Each is otherwise built from its commit.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-LAST_RELEASE=4c7c8802
+LAST_RELEASE=44c34d58
 RELEASE_0_3=3abadb8a
 work=$(mktemp -d --tmpdir=/var/tmp)
 trap 'rm -rf --one-file-system "$work"' EXIT

@@ -3,7 +3,7 @@
 # North's node is the packaged service, on port 443, with a certificate by ACME. Three more servers share its machine.
 #
 #   round         North loses its disk during a vote, and comes back from its backup, installed from the tarball
-#   upgrade       the last release holds a vote and approves the next. This one holds that and a third, with the same letters
+#   upgrade       the last release holds a vote and approves the next. This one holds that as a correction, and a third, with the same letters
 #   upgrade-0.3   0.3.0 holds a vote, this release replaces it, and the same nodes hold another
 set -Eeuo pipefail
 [[ $(systemd-detect-virt --container) == systemd-nspawn ]] || { echo "Run \`make check-dist\` instead." >&2 && exit 2; }
@@ -98,8 +98,8 @@ END
 open_vote() {
     step "Propose a vote, approve it, and make the letters"
     mkdir "/srv/$1" && cd "/srv/$1"
-    printf '%s\n' id 1 2 3 >members.csv
-    approve_vote 0 "member_count = 3"
+    printf '%s\n' id 1 2 3 4 >members.csv
+    if [[ $(parmix --version) == *" 0.3."* ]]; then approve_vote 0; else approve_vote 0 "member_count = 4"; fi
     retry parmix invite
     mapfile -t links < <(grep -o 'https://vote.example.org/#[^,]*' letters/credentials.csv)
 }
@@ -109,8 +109,10 @@ plan_later_vote() {
     step "Propose a later vote for the same letters, and approve it"
     parmix new "/srv/$1" --after /srv/old
     cd "/srv/$1"
-    approve_vote "$2" "$(grep '^register = ' round.toml)"
+    approve_later_vote "$2"
 }
+
+approve_later_vote() { approve_vote "$1" "$(grep '^register = ' round.toml)"; }
 
 vote() { parmix submit "${links[$1]}" --manifest manifest.json --answer "$2" --receipt "receipt-$1.bin"; }
 
@@ -193,6 +195,17 @@ replace_package() {
     cmp /usr/bin/parmix "/proc/$(systemctl show --property MainPID --value parmix)/exe"
 }
 
+# Ends the vote that is open, which has two ballots.
+refuse_upgrade_during_vote() {
+    step "The package must refuse to replace it during the vote"
+    if install_package /srv/parmix_*.deb >refusal 2>&1; then false; fi
+    grep "parmix was not replaced: this node takes part in round $round" refusal
+    [[ $(parmix --version) == "$old_version" ]]
+    retry curl -fsS $URL/readyz
+    vote 2 Yes
+    count
+}
+
 check_old_round() {
     step "The old round is still served, and verifies"
     check_record record
@@ -211,12 +224,14 @@ hold_new_vote() {
     retire
 }
 
-# The third member's first letter was replaced, and must stay void.
+# The third member's first letter was replaced, and the fourth member revoked. Both codes must stay void.
 hold_later_vote() {
     step "Vote with the old letters"
     parmix status --url $URL --round "$round" --until intake
     if parmix submit "$void_link" --manifest manifest.json --answer No --receipt void.bin >refusal 2>&1; then false; fi
     grep replaced refusal
+    if parmix submit "${links[3]}" --manifest manifest.json --answer No --receipt void.bin >refusal 2>&1; then false; fi
+    grep revoked refusal
     hold_vote
     retire
 }
@@ -225,19 +240,28 @@ upgrade() {
     install_old_package
     retry chronyc waitsync 1
     open_vote old
-    hold_vote
+    vote 0 Yes
+    vote 1 No
+    refuse_upgrade_during_vote
+    retry bash -c "sudo -iu parmix parmix rounds | grep ${round:0:12} | grep retired"
     local old_round=$round old_paper=$paper
 
-    step "Replace a letter"
+    step "Replace a letter, and revoke a member"
     void_link=${links[2]}
     links[2]=$(parmix issuer reissue 3 | grep -o 'https://vote.example.org/#[^ ]*')
-    plan_later_vote planned 60
+    parmix issuer revoke 4 <<<yes
+    plan_later_vote planned 3600
 
     replace_package
     (cd /srv/old && to_come=$round round=$old_round paper=$old_paper check_old_round)
 
-    step "Make the pages again, which keeps the codes"
+    step "Take up the desk, and make the pages again, which keeps the codes"
+    (cd /srv/old && parmix issuer resume && parmix issuer look-up 4 | grep -i revoked)
     (cd /srv/old && parmix invite && grep -qF "${links[0]}" letters/credentials.csv)
+
+    step "Propose the approved vote again, in the new protocol version"
+    retry chronyc waitsync 1
+    approve_later_vote 0
     hold_later_vote
 
     retry chronyc waitsync 1
@@ -251,14 +275,7 @@ upgrade-0.3() {
     open_vote old
     vote 0 Yes
     vote 1 No
-
-    step "The package must refuse to replace it during the vote"
-    if install_package /srv/parmix_*.deb >refusal 2>&1; then false; fi
-    grep "parmix was not replaced: this node takes part in round $round" refusal
-    [[ $(parmix --version) == "$old_version" ]]
-    retry curl -fsS $URL/readyz
-    vote 2 Yes
-    count
+    refuse_upgrade_during_vote
 
     replace_package
     check_old_round
