@@ -13,9 +13,11 @@ with Life() as cluster:
     cluster.cast("annual", [links["1"]])
     cluster.close("annual")
     cluster.await_standing(register, first, "retired", name="n0")
-    cluster.later("second", "annual")
+    cluster.later("second", "annual", open="in 2h", cutoff="in 4h")
     second = cluster.propose("second")
     cluster.approve(second)
+    cluster.await_standing(register, second, "approved", name="n0")
+    cluster.skip(7300)
     cluster.await_standing(register, second, "open", name="n0")
 
     cluster.stop("n0")
