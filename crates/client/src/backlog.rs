@@ -43,7 +43,13 @@ impl Backlog {
     /// Adds a ballot that has to wait.
     pub fn join<'a>(&'a self, outboxes: &'a [Arc<Outbox>]) -> Place<'a> {
         let mut counts = self.counts.lock();
-        counts.changes += u64::from(counts.ballots == 0);
+        if counts.ballots == 0 {
+            counts.changes += 1;
+            let notice = BacklogNotice { sender: self.sender, changes: counts.changes };
+            for outbox in outboxes {
+                tokio::spawn(outbox.clone().keep_telling(notice));
+            }
+        }
         counts.ballots += 1;
         Place { backlog: Some(self), outboxes }
     }

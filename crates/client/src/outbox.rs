@@ -70,8 +70,6 @@ pub(crate) struct Outbox {
     options: Options,
     submission_len: usize,
     backlog: Arc<Backlog>,
-    /// Of which backlog the server was last reminded, and when.
-    reminded: Mutex<Option<(BacklogNotice, Instant)>>,
     /// The last end of a backlog that the server has answered. Whoever is telling it of one holds this.
     told_end: tokio::sync::Mutex<Option<BacklogNotice>>,
     /// `Some` while a task is emptying it.
@@ -94,7 +92,6 @@ impl Outbox {
             options,
             submission_len,
             backlog,
-            reminded: Mutex::default(),
             told_end: Default::default(),
             queue,
             open_requests,
@@ -111,29 +108,31 @@ impl Outbox {
         hedge.min(usual.saturating_add(hedge / 3))
     }
 
-    /// Whether the server is due to hear of this backlog, in which case the caller must send it a new ballot.
-    pub fn take_reminder(&self, backlog: BacklogNotice) -> bool {
-        let mut reminded = self.reminded.lock();
-        let is_due = !self.refuses_bundles.load(Relaxed)
-            && reminded.is_none_or(|(last, at)| last != backlog || at.elapsed() >= REMINDER);
-        if is_due {
-            *reminded = Some((backlog, Instant::now()));
-        }
-        is_due
+    /// Sends a notice in an empty bundle, and returns whether the server has answered. It waits for no free connection,
+    /// since a client with a backlog has none.
+    async fn tell(&self, notice: BacklogNotice) -> bool {
+        let response = self.server.begin_submitting("/v1/bundles", Bytes::new(), Some(notice));
+        let Ok(status) = response.await.map(|it| it.status()) else { return false };
+        self.refuses_bundles.fetch_or(status == StatusCode::FORBIDDEN, Relaxed);
+        !status.is_server_error()
     }
 
-    /// Tells the server, in an empty bundle, that the backlog is over. It gives up once another has begun.
+    /// Tells the server of this backlog for as long as it stands.
+    pub async fn keep_telling(self: Arc<Self>, backlog: BacklogNotice) {
+        while self.backlog.notice() == Some(backlog) && !self.refuses_bundles.load(Relaxed) {
+            self.tell(backlog).await;
+            sleep(REMINDER).await;
+        }
+    }
+
+    /// Tells the server that the backlog is over. It gives up once another has begun.
     pub async fn tell_end_of_backlog(self: Arc<Self>) {
         let (began, mut told) = (Instant::now(), self.told_end.lock().await);
         while let Some(end) = self.backlog.notice().filter(|notice| !notice.stands())
             && *told != Some(end)
             && !self.refuses_bundles.load(Relaxed)
         {
-            let tell = async {
-                let _connection = self.server.connection().await?;
-                self.server.begin_submitting("/v1/bundles", Bytes::new(), Some(end)).await
-            };
-            if tell.await.is_ok_and(|response| !response.status().is_server_error()) {
+            if self.tell(end).await {
                 *told = Some(end);
             } else if began.elapsed() < self.options.patience {
                 sleep(REMINDER).await;
@@ -210,12 +209,8 @@ impl Outbox {
         let (submissions, replies): (Vec<_>, Vec<_>) = taken.into_iter().unzip();
         let unanswered = replies.into_iter().map(Some).collect();
         let mut replies = Replies { unanswered, grace: self.options.hedge };
-        // Only a bundle can tell of a backlog, so then even one submission goes as a bundle.
-        let backlog = self.backlog.notice().filter(|_| !self.refuses_bundles.load(Relaxed));
-        let is_bundle = submissions.len() > 1 || backlog.is_some_and(BacklogNotice::stands);
-        let backlog = backlog.filter(|_| is_bundle);
-        let for_the_rest = self.exchange(&submissions, is_bundle, backlog, &mut replies).await;
-        let is_refused = is_bundle
+        let for_the_rest = self.exchange(&submissions, &mut replies).await;
+        let is_refused = submissions.len() > 1
             && for_the_rest.as_ref().is_ok_and(|answer| answer.status == StatusCode::FORBIDDEN);
         self.refuses_bundles.fetch_or(is_refused, Relaxed);
         for (bytes, reply) in submissions.into_iter().zip(replies.unanswered) {
@@ -232,10 +227,10 @@ impl Outbox {
     async fn exchange(
         &self,
         submissions: &[Bytes],
-        is_bundle: bool,
-        backlog: Option<BacklogNotice>,
         replies: &mut Replies,
     ) -> Result<Answer, NodeError> {
+        let is_bundle = submissions.len() > 1;
+        let backlog = self.backlog.notice().filter(|_| is_bundle);
         let path = if is_bundle { "/v1/bundles" } else { "/v1/submissions" };
         let began = Instant::now();
         let head = self.server.begin_submitting(path, submissions.concat().into(), backlog);

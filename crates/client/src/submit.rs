@@ -36,8 +36,7 @@ pub enum Outcome {
 
 impl Client {
     /// Sends `bytes` to `first`, and then to other servers, until the outcome is certain. It gives up only when no
-    /// ballot can get in any more: see [`too_late`](Self::too_late). While the client has a backlog, a few ballots a
-    /// second begin at other servers than their `first`, so that each server hears of it.
+    /// ballot can get in any more: see [`too_late`](Self::too_late).
     pub async fn cast(&self, bytes: Bytes, first: ServerId) -> Outcome {
         self.cast_until(bytes, first, self.too_late()).await
     }
@@ -66,20 +65,13 @@ impl Client {
                     () = &mut stop => return Outcome::Unknown(Failures::default()),
                 },
             };
-            self.send_until(bytes, self.server_to_remind().unwrap_or(first), &mut stop).await
+            self.send_until(bytes, first, &mut stop).await
         };
         let outcome = outcome.await;
         if let Some(place) = place {
             place.leave().await;
         }
         outcome
-    }
-
-    /// A server that is due to hear of the backlog. It takes that only with a ballot which no other has relayed to it.
-    fn server_to_remind(&self) -> Option<ServerId> {
-        let notice = self.0.backlog.notice().filter(|notice| notice.stands())?;
-        let mut outboxes = (0..).map(ServerId).zip(&self.0.outboxes);
-        outboxes.find(|(_, outbox)| outbox.take_reminder(notice)).map(|(server, _)| server)
     }
 
     async fn send_until(

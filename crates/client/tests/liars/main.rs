@@ -328,48 +328,49 @@ async fn many_submissions_get_past_silent_servers_in_few_requests() {
     assert!(nodes.asked().iter().all(|&count| count <= 3), "{:?}", nodes.asked());
 }
 
-/// Every ballot names one server as its first, and only one at a time is under way. Server 3 fails to hear the end once.
+/// No server answers a ballot, so the backlog stands until the ballots are given up. Server 3 fails to hear the end once.
 #[tokio::test]
-async fn a_client_tells_every_server_of_a_backlog_and_of_its_end() {
+async fn a_client_tells_every_server_of_a_backlog_again_and_again_and_then_of_its_end() {
     static HAS_FAILED: AtomicBool = AtomicBool::new(false);
     let (heard, mut notices) = tokio::sync::mpsc::unbounded_channel();
     let nodes = Nodes::start(move |request| {
-        if request.node == 3 && request.body.is_empty() && !HAS_FAILED.swap(true, SeqCst) {
+        let notice = request.backlog.filter(|_| request.body.is_empty())?;
+        if request.node == 3 && !notice.stands() && !HAS_FAILED.swap(true, SeqCst) {
             return say(StatusCode::SERVICE_UNAVAILABLE);
         }
+        let _ = heard.send((request.node, notice.changes));
+        say("")
+    });
+    let client = nodes.await.client_with(Options { submissions: 1, connections: 1, ..untimed() });
+    let mut until_each_is_told = async |wanted: u64, times: usize| {
+        let mut told = [0; 7];
+        while told.iter().any(|&count| count < times) {
+            let (server, changes) = notices.recv().await.unwrap();
+            assert!(changes <= wanted);
+            told[usize::from(server)] += usize::from(changes == wanted);
+        }
+    };
+    tokio::select! {
+        _ = assert_all_receipts(&client) => panic!("no ballot was answered"),
+        () = until_each_is_told(1, 2) => {}
+    }
+    until_each_is_told(2, 1).await;
+}
+
+#[tokio::test]
+async fn a_client_tells_the_servers_of_a_backlog_only_while_it_has_one() {
+    let (heard, mut notices) = tokio::sync::mpsc::unbounded_channel();
+    let nodes = Nodes::start(move |request| {
         if let Some(notice) = request.backlog {
-            assert_eq!(request.path, "/v1/bundles");
-            heard.send((request.node, notice.changes, request.body.is_empty())).unwrap();
+            let _ = heard.send(notice.changes);
         }
         bundled(request, honest_frame)
     })
     .await;
     assert_all_receipts(&nodes.client()).await;
     assert!(notices.is_empty());
-
-    assert_all_receipts(&nodes.client_with(Options { submissions: 1, ..untimed() })).await;
-    let mut told = [const { Vec::new() }; 7];
-    while told.iter().any(|told| told.last() != Some(&(2, true))) {
-        let (server, changes, is_empty) = notices.recv().await.unwrap();
-        told[usize::from(server)].push((changes, is_empty));
-    }
-    for mut told in told {
-        told.dedup();
-        assert_eq!(told, [(1, false), (2, true)]);
-    }
-}
-
-#[tokio::test]
-async fn a_backlog_that_is_given_up_is_over() {
-    let (heard, mut ends) = tokio::sync::mpsc::unbounded_channel();
-    let nodes = Nodes::start(move |request| {
-        let end = request.backlog.filter(|notice| !notice.stands())?;
-        let _ = heard.send(end.changes);
-        say("")
-    });
-    let client = nodes.await.client_with(Options { submissions: 1, ..untimed() });
-    assert!(futures::FutureExt::now_or_never(assert_all_receipts(&client)).is_none());
-    assert_eq!(ends.recv().await, Some(2));
+    assert_all_receipts(&nodes.client_with(Options { submissions: 4, ..untimed() })).await;
+    while notices.recv().await != Some(2) {}
 }
 
 #[tokio::test]

@@ -242,7 +242,7 @@ impl Closing {
     /// Notes that a listed sender has a backlog just now.
     pub(crate) fn note_backlog(&mut self, clock: WallTime) {
         let was_well = self.word_due_ms() == self.period.cutoff_ms;
-        self.wellness.note_backlog(clock.unix_ms(), self.clock_lead_ms());
+        self.wellness.note_backlog(clock.unix_ms());
         if was_well && self.word_due_ms() > self.period.cutoff_ms {
             tracing::info!("a listed sender has a backlog in the closing period");
         }

@@ -129,10 +129,10 @@ impl Wellness {
         self.start_ms + self.period_ms
     }
 
-    /// A sender's backlog spoils a first half as a busy port does. It earns no calm, since its end shows that the sender
-    /// gets through.
-    pub(super) fn note_backlog(&mut self, now_ms: u64, lead_ms: u64) {
-        if (self.start_ms..self.middle_ms(lead_ms)).contains(&now_ms) {
+    /// A sender's backlog spoils the span anywhere, since a starved sender may be slow to tell of it. It earns no calm,
+    /// since its end shows that the sender gets through.
+    pub(super) fn note_backlog(&mut self, now_ms: u64) {
+        if now_ms >= self.start_ms {
             self.start_ms = self.ready_ms.max(now_ms + 1);
         }
     }

@@ -131,8 +131,7 @@ fn the_word_follows_a_whole_period_after_a_senders_backlog_and_no_calm() {
     let cases = [
         (CLOSE - 2000, CLOSE - 50, C),
         (CLOSE - 2000, C + 20_000, C + 20_000 + G + 50),
-        (MIDDLE - 100, MIDDLE + 1000, MIDDLE + 1000 + G + 50),
-        (MIDDLE, C - 50, C),
+        (C - 100, C - 50, C + G),
     ];
     for (from_ms, until_ms, word_ms) in cases {
         let mut net = Net::well_until(from_ms);

@@ -125,8 +125,9 @@ pub(super) async fn submit(
         },
         None => None,
     };
-    if let Some(ended) = notice.filter(|notice| !notice.stands()) {
-        node.driver.backlogs.note(origin, ended, arrived_ms);
+    // This comes before any refusal, since a sender that is behind has most of its bundles refused or repeated.
+    if let Some(notice) = notice {
+        node.driver.backlogs.note(origin, notice, arrived_ms);
         if body.is_empty() {
             return Ok((StatusCode::OK, Body::empty()));
         }
@@ -156,10 +157,6 @@ pub(super) async fn submit(
     api.port.turns.note_checked(origin, has_new_ballot);
     if has_new_ballot {
         api.port.settle(origin, Admission::Accepted);
-        // Members wait at the sender as they would at this port. To say so takes a credential each time.
-        if let Some(notice) = notice.filter(|notice| notice.stands()) {
-            node.driver.backlogs.note(origin, notice, arrived_ms);
-        }
     }
 
     let answers = FuturesUnordered::new();

@@ -1,7 +1,8 @@
 //! Which listed senders have a backlog: members who wait where no server can see them (spec: The word, rule 2).
 //!
-//! A backlog stands until its sender says that it is over, however the sender pauses. One that dies never says so.
-//! Hence each new ballot buys only as long a wait as a missing member's credential does.
+//! A backlog stands until its sender says that it is over, however the sender pauses. One that dies never says so, and
+//! one that lies or is stuck brings no ballot. So the wait also ends once the sender has been silent, or the board has
+//! had no new ballot, for as long as a missing member's credential buys.
 
 use std::{
     collections::HashMap,
@@ -17,11 +18,13 @@ use parmix_protocol::manifest::Times;
 const MAX_SENDERS: usize = 1024;
 
 pub(crate) struct Backlogs {
-    /// How long a backlog stands after its sender's last new ballot.
+    /// How long a backlog stands after its last notice, and after the board's last new ballot.
     patience_ms: u64,
     /// By the hash of the sender's address and number.
     senders: Mutex<HashMap<u64, Sender>>,
     hasher: RandomState,
+    /// How many inputs the board has, and since when.
+    inputs: Mutex<Option<(u32, u64)>>,
 }
 
 #[derive(Default)]
@@ -36,10 +39,15 @@ impl Backlogs {
     }
 
     fn with_patience(patience_ms: u64) -> Self {
-        Self { patience_ms, senders: Mutex::default(), hasher: RandomState::new() }
+        Self {
+            patience_ms,
+            senders: Mutex::default(),
+            hasher: RandomState::new(),
+            inputs: Mutex::default(),
+        }
     }
 
-    /// Takes a notice from `address`. One that says that a backlog stands must have come with a new ballot.
+    /// Takes a notice from `address`.
     pub(crate) fn note(&self, address: impl Hash, notice: BacklogNotice, now_ms: u64) {
         let name = self.hasher.hash_one((address, notice.sender));
         let mut senders = self.senders.lock();
@@ -56,8 +64,13 @@ impl Backlogs {
         }
     }
 
-    pub(crate) fn any_stands(&self, now_ms: u64) -> bool {
-        self.senders.lock().values().any(|sender| now_ms < sender.stands_until_ms)
+    /// Whether any backlog stands, while the board has so many `inputs`. It must be asked at each tick.
+    pub(crate) fn any_stands(&self, inputs: u32, now_ms: u64) -> bool {
+        let mut seen = self.inputs.lock();
+        let since_ms = seen.filter(|&(had, _)| had == inputs).map_or(now_ms, |(_, ms)| ms);
+        *seen = Some((inputs, since_ms));
+        now_ms < since_ms + self.patience_ms
+            && self.senders.lock().values().any(|sender| now_ms < sender.stands_until_ms)
     }
 }
 
@@ -74,9 +87,20 @@ mod tests {
         let backlogs =
             Backlogs::new(Times { auto_extend_ms: 1_800_000, ..parmix_conformance::TIMES });
         backlogs.note("a", notice(7, 1), 1000);
-        assert!(backlogs.any_stands(90_999) && !backlogs.any_stands(91_000));
+        assert!(backlogs.any_stands(0, 90_999) && !backlogs.any_stands(1, 91_000));
         backlogs.note("a", notice(7, 1), 80_000);
-        assert!(backlogs.any_stands(169_999) && !backlogs.any_stands(170_000));
+        assert!(backlogs.any_stands(2, 169_999) && !backlogs.any_stands(3, 170_000));
+    }
+
+    #[test]
+    fn a_sender_that_goes_on_telling_is_waited_for_only_while_the_board_gets_ballots() {
+        let backlogs = Backlogs::with_patience(1000);
+        for (inputs, now_ms, stands) in
+            [(5, 0, true), (5, 999, true), (5, 1000, false), (6, 9000, true)]
+        {
+            backlogs.note("a", notice(now_ms, 1), now_ms);
+            assert_eq!(backlogs.any_stands(inputs, now_ms), stands, "at {now_ms}");
+        }
     }
 
     #[test]
@@ -85,9 +109,9 @@ mod tests {
         backlogs.note("a", notice(7, 1), 0);
         backlogs.note("a", notice(8, 2), 0);
         backlogs.note("b", notice(7, 2), 0);
-        assert!(backlogs.any_stands(0));
+        assert!(backlogs.any_stands(0, 0));
         backlogs.note("a", notice(7, 2), 0);
-        assert!(!backlogs.any_stands(0));
+        assert!(!backlogs.any_stands(0, 0));
     }
 
     #[test]
@@ -95,7 +119,7 @@ mod tests {
         let backlogs = Backlogs::with_patience(1000);
         for (changes, stands) in [(2, false), (1, false), (5, true), (4, true), (6, false)] {
             backlogs.note("a", notice(7, changes), 0);
-            assert_eq!(backlogs.any_stands(0), stands, "after {changes}");
+            assert_eq!(backlogs.any_stands(0, 0), stands, "after {changes}");
         }
     }
 
@@ -106,7 +130,7 @@ mod tests {
         for sender in 0..2 * MAX_SENDERS as u64 {
             backlogs.note("b", notice(sender, 2), 0);
         }
-        assert!(backlogs.any_stands(0));
+        assert!(backlogs.any_stands(0, 0));
         assert_eq!(backlogs.senders.lock().len(), MAX_SENDERS);
     }
 }

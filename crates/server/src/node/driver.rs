@@ -193,7 +193,8 @@ impl Driver {
             if let Some(at_ms) = self.turned_away.take_busy_ms() {
                 self.handle(Event::Busy { at_ms })?;
             }
-            if self.backlogs.any_stands(self.clock.now_ms()) {
+            let inputs = self.ledger.snapshot().progress.inputs();
+            if self.backlogs.any_stands(inputs, self.clock.now_ms()) {
                 self.handle(Event::Backlog)?;
             }
             self.handle(Event::Tick { caught_up: self.caught_up() })?;

@@ -14,7 +14,6 @@ use std::{
 use bytes::Bytes;
 use parmix_api::bundle::BACKLOG_HEADER;
 use parmix_client::Outcome;
-use parmix_crypto::ServerId;
 use parmix_port::net::Access;
 use parmix_protocol::{Receipt, Stage};
 use serde_json::json;
@@ -309,26 +308,25 @@ fn a_listed_senders_backlog_puts_the_seal_off_through_a_pause_until_it_is_over()
     let mut nodes = Nodes::with(json!({"auto_extend_s": 7200}));
     nodes.open();
     let times = nodes.stage.round.manifest().times;
-    let tell = |nodes: &Nodes, server, changes, bundle: &[u8]| {
+    let tell = |nodes: &Nodes, server, changes| {
         let header = format!("{BACKLOG_HEADER}: 7-{changes}\r\n");
         let port = Port { target: nodes.settings(server).listen.http, prefix: nodes.prefix() };
-        let bundle = port.request("/v1/bundles", &header, bundle);
+        let bundle = port.request("/v1/bundles", &header, &[]);
         let answer = nodes.runtime.block_on(port.ask(Ipv4Addr::LOCALHOST, &bundle));
         assert_eq!(answer.unwrap().status, 200);
     };
     nodes.set_time(times.close_ms - 60_000);
     for server in 0..SERVERS {
         nodes.until_status(server, |status| status.now_ms >= times.close_ms - 60_000);
-        let ballot = nodes.ballot();
-        tell(&nodes, server, 1, &ballot);
-        nodes.keep(nodes.runtime.block_on(nodes.client.submit(ballot, ServerId(1))));
+        tell(&nodes, server, 1);
     }
+    nodes.vote(1);
     nodes.set_time(times.close_ms - 3000);
     let paused_until_ms = times.cutoff_ms + times.closing_ms();
     let status = nodes.until_status(WITNESS, |status| status.now_ms >= paused_until_ms);
     assert_eq!(status.stage, Stage::Intake);
     nodes.vote(1);
-    (0..SERVERS).for_each(|server| tell(&nodes, server, 2, &[]));
+    (0..SERVERS).for_each(|server| tell(&nodes, server, 2));
     nodes.until_status(WITNESS, |status| status.stage > Stage::Intake);
     nodes.finish(0);
 }
