@@ -114,7 +114,7 @@ impl Replaced {
         Ok(replaced)
     }
 
-    /// Fails if `other` has a result, or is in force and cannot be withdrawn. Returns whether a yes withdraws it.
+    /// Fails if `other` has a result, or is in force and cannot be withdrawn. Returns whether it is withdrawn after a yes.
     fn end(
         &mut self,
         folder: &Folder,
@@ -135,9 +135,9 @@ impl Replaced {
         }
         let withdrawal = on.withdrawals().into_iter().find(|act| act.body == Act::Withdraw { id });
         let round = folder.round(RoundId(id));
-        // The node has that from its own board, or from T + 1 servers' signed news.
+        // The node has that from its own board, or from T + 1 servers' signed news. It may be newer than `standing`.
         if round.is_withdrawn() {
-            return Ok(false);
+            return Ok(true);
         }
         if other.state() != RoundState::Removed && round.is_key_retired() {
             return require_no_result(&board, id, standing, withdrawal).map(|()| false);
