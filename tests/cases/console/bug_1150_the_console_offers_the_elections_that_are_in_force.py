@@ -20,4 +20,4 @@ with Cluster() as cluster, open_chromium() as chromium:
     page.get_by_label("Their name, as on the ballot").fill("Ann")
     page.get_by_label("The election").select_option(label="Treasurer")
     press(page, "Withdraw them")
-    page.get_by_text('Ann withdraws from question 2, "Treasurer"').first.wait_for()
+    page.get_by_text('Ann withdraws from question 3, "Treasurer"').first.wait_for()

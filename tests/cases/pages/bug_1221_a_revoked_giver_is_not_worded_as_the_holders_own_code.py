@@ -4,10 +4,11 @@ from rig import CONTROL, promise
 from rig.member import Hall
 
 with Hall() as hall:
-    hall.members(10)
-    (hall.dir / "vote/proxies.csv").write_text("id,holder\n4,1\n")
-    hall.plan(more='proxies = "proxies.csv"\nproxy_count = 1\nmost_proxies = 1')
-    links = hall.invite("vote")
+    first, links = hall.single()
+    hall.abort(first)
+    hall.ok("new", "floor", "--after", "vote")
+    (hall.dir / "floor/proxies.csv").write_text("id,holder\n4,1\n")
+    hall.plan("floor", title="From the floor", more='proxies = "proxies.csv"\nproxy_count = 1\nmost_proxies = 1')
     if not CONTROL:
         hall.desk("revoke", "4")
     phone = hall.phone(links["1"]).sees("Review my ballot")

@@ -544,7 +544,7 @@ async fn with_only_liars_there_is_no_record() {
 
 #[tokio::test]
 async fn a_submission_that_gets_no_turn_is_not_sent_and_ends_with_its_patience() {
-    let nodes = Nodes::start(honest).await;
+    let nodes = Nodes::start(|request| bundled(request, honest_frame)).await;
     let client = nodes.client_with(Options { submissions: 0, patience: BRIEF, ..untimed() });
     let outcome = submit(&client, input(0)).await;
     assert!(matches!(&outcome, Outcome::Unknown(tried) if tried.0.is_empty()), "{outcome:?}");
