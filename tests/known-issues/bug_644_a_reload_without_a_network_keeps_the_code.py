@@ -17,5 +17,5 @@ with Hall() as hall:
     phone.wait(2)
     phone.page.reload()
     phone.wait(3)
-    print(said := phone.text())
+    print(said := phone.sees("Enter the code|Is this your number|my ballot").text())
     promise("Enter the code" not in said, "the reload has dropped the member's code and answers")

@@ -19,7 +19,7 @@ table = f"table ip outage {{ chain in {{ type filter hook input priority 0; {rul
 
 with Cluster(9, 2, 3) as cluster, open_chromium("--no-proxy-server") as browser:
     page = browser.new_page()
-    _, links = cluster.open_round("vote", cutoff="in 40s", more=f'auto_extend = "30m"\nclosing_period = "{PERIOD_S}s"')
+    _, links = cluster.open_round("vote", cutoff="in 75s", more=f'auto_extend = "30m"\nclosing_period = "{PERIOD_S}s"')
     cluster.cast("vote", [links["2"], links["3"]])
     cutoff = cluster.status("n0", "vote")["cutoff_ms"] / 1000
     close = cutoff - PERIOD_S
@@ -27,16 +27,16 @@ with Cluster(9, 2, 3) as cluster, open_chromium("--no-proxy-server") as browser:
     page.goto(ballot_page.as_uri() + "#" + links["1"].split("#")[1])
     page.get_by_text("Yes", exact=True).click()
     page.get_by_role("button", name="Review my ballot").click()
-    assert time.time() < close - 3, "the set-up was too slow"
+    assert time.time() < close - 7, "the set-up was too slow"
 
-    wait_until(close - 2)
+    wait_until(close - 6)
     subprocess.run(["nft", "-f", "-"], input=table, text=True, check=True)
-    wait_until(close - 1)
+    wait_until(close - 5)
     with page.expect_request(lambda request: request.method == "POST"):
         page.get_by_role("button", name="Cast my ballot").click()
     print(f"The ballot left the page {close - time.time():.1f} s before the close.")
     assert time.time() < close
-    page.wait_for_timeout(1000 * (close - 2 + OUTAGE_S - time.time()))
+    page.wait_for_timeout(1000 * (close - 6 + OUTAGE_S - time.time()))
     subprocess.run(["nft", "delete", "table", "ip", "outage"], check=True)
     ended = time.time()
     half_open = subprocess.run(["ss", "-Htp", "state", "syn-sent"], capture_output=True, text=True).stdout.count("chromium")

@@ -11,7 +11,7 @@ from rig.strangers import wait_until
 with Cluster() as cluster, open_chromium("--no-proxy-server") as browser:
     hall = browser.new_context()
     pages = [hall.new_page() for _ in range(6)]
-    _, links = cluster.open_round("vote", cutoff="in 45s", more='auto_extend = "30m"')
+    _, links = cluster.open_round("vote", cutoff="in 70s", more='auto_extend = "30m"')
     close, cutoff = (cluster.times("vote")[name] / 1000 for name in ("close_ms", "cutoff_ms"))
     ballot_page = next(it for it in (cluster.dir / "vote/pages").rglob("*.html") if "ballot" in str(it.relative_to(cluster.dir)))
     for page, link in zip(pages, links.values(), strict=False):

@@ -14,7 +14,7 @@ from rig.presence import presence, tell
 from rig.strangers import wait_until
 
 with Bodies() as c:
-    round, links = c.open_round("vote", members=50, cutoff="in 50s", more=AT_ONCE + 'auto_extend = "30m"')
+    round, links = c.open_round("vote", members=50, cutoff="in 65s", more=AT_ONCE + 'auto_extend = "30m"')
     links, path, times = list(links.values()), c.path("vote"), c.times("vote")
     voters, phones, hall, gone, others = links[:3], links[3:6], links[6:16], links[16:26], links[26:46]
     close = times["close_ms"] / 1000

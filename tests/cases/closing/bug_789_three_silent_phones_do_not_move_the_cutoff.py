@@ -8,7 +8,7 @@ from rig import CONTROL, promise, until
 from rig.operator import AT_ONCE, Bodies
 
 with Bodies() as c:
-    round, links = c.open_round("vote", cutoff="in 50s", more=AT_ONCE + 'auto_extend = "30m"')
+    round, links = c.open_round("vote", cutoff="in 65s", more=AT_ONCE + 'auto_extend = "30m"')
     c.cast("vote", list(links.values())[:3])
     cutoff, held = c.times("vote")["cutoff_ms"], []
     time.sleep(max(0, cutoff / 1000 - 28 - time.time()))

@@ -3,7 +3,9 @@
 A step of the clocks brings them there, which has no length and begins a new closing period. In the control nothing starts again.
 """
 
+import re
 import time
+from datetime import datetime
 
 from rig import CONTROL, promise, until
 from rig.operator import AT_ONCE, Bodies
@@ -17,12 +19,19 @@ with Bodies() as cluster:
     cluster.skip(cutoff_ms / 1000 + 60 - time.time())
     until("the step", lambda: all(cluster.status(name, "vote").get("now_ms", 0) > cutoff_ms for name in cluster.names))
     until("each server to note that it is well", lambda: len(list(cluster.dir.glob(f"n?/rounds/{round}/journal/last-well"))) == cluster.servers)
-    began = time.monotonic()
+    began = time.time()
     if not CONTROL:
         cluster.stop_all()
-        began = time.monotonic()
+        began = time.time()
         for name in cluster.names:
             cluster.launch(name)
     until("the seal", lambda: cluster.status("n0", "vote").get("phase", "intake") not in ("key-generation", "ready", "intake"))
-    took_s = time.monotonic() - began
+    sealed = time.time()
+
+    def last_woke(name: str) -> float:
+        moments = re.findall(r"^(\S+) .*this node stood still", cluster.log(name), re.M)
+        return datetime.fromisoformat(moments[-1]).timestamp() if moments else 0
+
+    # A stall of the whole host is trouble too, and rightly begins the period again.
+    took_s = sealed - max(began, min(map(last_woke, cluster.names[: cluster.servers])))
     promise(took_s < PERIOD_S + STEP_S + SLACK_S, f"the seal came {took_s:.0f} s after a restart of a moment, with a closing period of {PERIOD_S} s")

@@ -10,7 +10,7 @@ from rig import CONTROL, promise, until
 from rig.life import Life
 
 with Life(6, 1, 2) as cluster:
-    cluster.new("vote", members=3, cutoff="in 30s", more='approve_by = "in 0s"\nstrict_secrecy = true\nauto_extend = "10m"')
+    cluster.new("vote", members=3, cutoff="in 45s", more='approve_by = "in 0s"\nstrict_secrecy = true\nauto_extend = "10m"')
     round = cluster.propose("vote")
     register, away = cluster.register("vote"), ["n4", "n5"]
     if not CONTROL:

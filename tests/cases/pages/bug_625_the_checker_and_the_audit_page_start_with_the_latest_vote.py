@@ -8,7 +8,7 @@ In the control the two votes are proposed in the order in which they are held.
 import re
 
 from rig import CONTROL, promises
-from rig.results import Votes, browser, propose_later, words
+from rig.results import Votes, browser, propose_later, shows, words
 
 ANNUAL = dict(open="in 2h", cutoff="in 3h")
 URGENT = dict(open="in 10m", cutoff="in 1h")
@@ -38,10 +38,11 @@ with Votes() as cluster, browser() as page:
     def start(name):
         page.goto((cluster.dir / first / "pages" / name).as_uri())
         page.wait_for_timeout(4000)
+        assert shows(page, "Annual vote|Urgent vote"), words(page)
         return words(page)
 
     def answer():
-        page.wait_for_timeout(3000)
+        assert shows(page, "Go back"), words(page)
         return page.inner_text("main")
 
     audit, checker = start("audit.html"), start("checker.html")

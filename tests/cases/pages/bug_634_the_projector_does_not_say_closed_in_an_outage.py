@@ -9,12 +9,13 @@ with Hall() as hall:
     links = hall.meeting()
     _, projector = hall.console()
     early, late = hall.phone(links["1"]), hall.phone(links["2"])
-    hall.call("Motion one", "25s")
+    hall.call("Motion one", "45s")
     early.cast("For")
     late.review("Against")
     stopped = [] if CONTROL else ["n3", "n4"]
+    left_s = int(re.search(r"0:(\d\d)", projector.sees(r"Closes in\W+0:\d\d").text().split("Closes in")[1])[1])
     hall.freeze(stopped)
-    projector.sees(r"0:0[12]").wait(20)
+    projector.wait(left_s + 18)
     print(said := projector.text())
     hall.thaw(stopped)
     if "Cast my ballot" in late.text():

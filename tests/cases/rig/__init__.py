@@ -51,13 +51,13 @@ def edit(path, old, new):
 
 
 def within(seconds, test, every_s=0.2):
-    """The first true answer of `test`, or None if there is none in time."""
+    """The first true answer of `test`, or None if there is none in time. A stall of the host does not cost it its last look."""
     end = time.monotonic() + seconds
-    while time.monotonic() < end:
-        if found := test():
-            return found
+    while not (found := test()):
+        if time.monotonic() >= end:
+            return None
         time.sleep(every_s)
-    return None
+    return found
 
 
 def until(what, test, seconds=180, every_s=0.2):

@@ -10,6 +10,7 @@ import ssl
 import subprocess
 import tempfile
 import threading
+import time
 import urllib.error
 import urllib.request
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -187,9 +188,16 @@ class Cluster:
         threading.Thread(target=server.serve_forever, daemon=True).start()
 
     def skip(self, seconds):
-        """Sets every node's clock so far ahead of the machine's."""
+        """Sets every node's clock so far ahead of the machine's. A node takes that up a moment later, so this waits for it."""
         (self.dir / "clock.new").write_text(str(int(seconds * 1000)))
         (self.dir / "clock.new").rename(self.dir / "clock")
+
+        def has_skipped(name: str) -> bool:
+            asked = time.time()
+            shown = name in self.urls and re.search(rb"^parmix_clock_seconds (\S+)", self.get(name, "/metrics") or b"", re.M)
+            return not shown or asked - 0.01 <= float(shown[1]) - seconds <= time.time() + 0.01
+
+        self.let_all(has_skipped)
 
     def keep_backup(self, name, what, said):
         """Copies the backup off the node, and writes its key down."""

@@ -5,10 +5,10 @@ import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
 import { type Socket, connect, createServer } from "node:net";
 import { type TestContext, after, before, beforeEach, test } from "node:test";
-import type { Browser, Response } from "playwright-core";
+import type { Browser, Page, Response } from "playwright-core";
 import { readCredential } from "../../src/protocol/credential.ts";
 import { PHONE, device, heading, inspect, launch, press } from "../support/browser.ts";
-import { Cluster } from "../support/cluster.ts";
+import { Cluster, PATIENCE_MS } from "../support/cluster.ts";
 import { cast, fillIn, standing } from "../support/member.ts";
 import { reservePorts } from "../support/ports.ts";
 
@@ -57,12 +57,17 @@ async function countAt(url: string, server: number): Promise<string> {
   return `MAP ${host} 127.0.0.1:${relayPort}`;
 }
 
+/** Before a page loads. A clock cannot be paused in its past, so it starts well behind. */
+async function stopClock(page: Page): Promise<void> {
+  await page.clock.install({ time: Date.now() - PATIENCE_MS });
+  await page.clock.pauseAt(Date.now());
+}
+
 /** A member who asks the servers in the order of their numbers. The page's clock stands still, so a slow host sets off no hedge. */
 async function member(t: TestContext) {
   members++;
   const { page, sent } = await device(t, browser, cluster.origins, PHONE);
-  await page.clock.install();
-  await page.clock.pauseAt(Date.now() + 1_000);
+  await stopClock(page);
   const isFirstOfOrder = (number: number) => number % 8 < 4;
   const credential = cluster.credential((text) => isFirstOfOrder(readCredential(text).member));
   const first = readCredential(credential).member % SERVERS.length;
@@ -150,8 +155,7 @@ test("presence on a small roll costs no further connection", async (t) => {
   t.after(() => own.close());
   members++;
   const { page } = await device(t, own, small.origins, PHONE);
-  await page.clock.install();
-  await page.clock.pauseAt(Date.now() + 1_000);
+  await stopClock(page);
   let taken = 0;
   const isLast = (it: Response) => it.url().includes("/v1/presence") && it.ok() && ++taken === 2;
   await Promise.all([page.waitForResponse(isLast), page.goto(small.link())]);

@@ -20,6 +20,7 @@ import { DESKTOP, device, heading, launch, press } from "../support/browser.ts";
 import { Cluster, PATIENCE_MS, PROGRAMS, until } from "../support/cluster.ts";
 import * as either from "../support/either.ts";
 import { cast, review } from "../support/member.ts";
+import { patience } from "../support/patience.ts";
 import { DELAY_MS, type Silence, type Tap, tap } from "../support/tap.ts";
 
 const SERVERS = ["North", "South", "East", "West"];
@@ -63,7 +64,7 @@ async function newTaps(t: TestContext, silenceOf?: (server: number) => Silence |
 const isLastBeforeCast = (url: string) =>
   cluster === large ? url.includes("/v1/presence") : /members.*keep/.test(url);
 
-async function openInChromium(t: TestContext, taps: Tap[]) {
+async function openInChromium(t: TestContext, taps: Tap[], script?: string) {
   const rules = taps.map(
     ({ port }, n) => `MAP ${new URL(cluster.urls[n]!).host} 127.0.0.1:${port}`,
   );
@@ -75,12 +76,13 @@ async function openInChromium(t: TestContext, taps: Tap[]) {
   ]);
   const { page } = await device(t, browser, cluster.origins, DESKTOP);
   t.after(() => browser.close());
+  if (script) await page.addInitScript(script);
   await page.goto(cluster.link(nextMember()));
   return page;
 }
 
-async function chromiumVotes(t: TestContext, taps: Tap[]): Promise<void> {
-  const page = await openInChromium(t, taps);
+async function chromiumVotes(t: TestContext, taps: Tap[], script?: string): Promise<void> {
+  const page = await openInChromium(t, taps, script);
   const lookedUp = page.waitForEvent("requestfinished", (it) => isLastBeforeCast(it.url()));
   await review(page, BALLOT);
   await lookedUp;
@@ -88,7 +90,7 @@ async function chromiumVotes(t: TestContext, taps: Tap[]): Promise<void> {
 }
 
 /** Firefox cannot be told to map a port, so it reaches the taps through a proxy. */
-async function firefoxVotes(t: TestContext, taps: Tap[]): Promise<void> {
+async function firefoxVotes(t: TestContext, taps: Tap[], script: string): Promise<void> {
   const proxy = createServer().on("connect", ({ url }, client) => {
     const found = taps[cluster.urls.findIndex((it) => new URL(it).host === url)];
     if (!found) return client.destroy();
@@ -105,6 +107,7 @@ async function firefoxVotes(t: TestContext, taps: Tap[]): Promise<void> {
   );
   t.after(() => browser.close());
   const page = await browser.newPage();
+  await page.evaluateOnNewDocument(script);
   let hasLookedUp = false;
   page.on("requestfinished", (it) => (hasLookedUp ||= isLastBeforeCast(it.url())));
   await page.goto(cluster.link(nextMember()));
@@ -143,10 +146,13 @@ async function labVotes(t: TestContext, taps: Tap[], think_ms = 10_000): Promise
   assert.equal(JSON.parse(report).answer.outcome, "receipt");
 }
 
+type Votes = (t: TestContext, taps: Tap[], script: string) => Promise<void>;
+const inLab: Votes = (t, taps) => labVotes(t, taps);
+
 /** For each server, what each connection to it offered and asked. */
-async function trace(t: TestContext, votes: typeof labVotes, silence?: Silence) {
+async function trace(t: TestContext, votes: Votes, silence?: Silence) {
   const taps = await newTaps(t, (server) => (server === FIRST ? silence : undefined));
-  await votes(t, taps);
+  await votes(t, taps, patience(cluster.origins[FIRST]!, silence));
 
   const live = taps.filter((_, server) => !silence || server !== FIRST);
   const requests = live.flatMap((it) => it.connections.flatMap(({ requests }) => requests));
@@ -189,7 +195,7 @@ for (const [roll, when, silence, forOpening, mostConnections] of CASES) {
     cluster = roll;
     const chromium = await trace(t, chromiumVotes, silence);
     t.diagnostic(JSON.stringify(chromium.map((it) => it.map(({ requests }) => requests))));
-    assert.deepEqual(await trace(t, labVotes, silence), chromium);
+    assert.deepEqual(await trace(t, inLab, silence), chromium);
     assert.equal(chromium.flat().filter(isForOpening).length, forOpening);
     assert.ok(chromium.flat().length - forOpening <= mostConnections);
   });
@@ -200,9 +206,9 @@ for (const [roll, when, silence] of CASES) {
   if (roll !== large || silence === "resets") continue;
   test(`on a large roll, they also connect and ask as Firefox does, ${when}`, async (t) => {
     cluster = roll;
-    const requestsOf = async (votes: typeof labVotes) =>
+    const requestsOf = async (votes: Votes) =>
       (await trace(t, votes, silence)).map((it) => it.map(({ requests }) => requests));
-    assert.deepEqual(await requestsOf(labVotes), await requestsOf(firefoxVotes));
+    assert.deepEqual(await requestsOf(inLab), await requestsOf(firefoxVotes));
   });
 }
 

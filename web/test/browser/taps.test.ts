@@ -26,6 +26,14 @@ after(() => Promise.all([cluster.stop(), browser?.close()]));
 
 const named = (page: Page, name: string) => page.getByRole("button", { name });
 
+/** From now on a screen takes a thousand times as long to settle, so that a slow host cannot miss that moment. */
+const STRETCH = `{
+  const { animate } = Element.prototype;
+  Element.prototype.animate = function (...how) {
+    return Object.assign(animate.apply(this, how), { playbackRate: 0.001 });
+  };
+}`;
+
 /** A ballot that is scrolled so that Review is where Cast will be. Returns the middle of both. */
 async function aligned(t: TestContext, options: BrowserContextOptions) {
   const { page, sent } = await device(t, browser, cluster.origins, options);
@@ -37,25 +45,23 @@ async function aligned(t: TestContext, options: BrowserContextOptions) {
   await page.evaluate(`document.body.style.paddingBottom = "100vh"`);
   await page.evaluate(`scrollBy(0, ${(await review.boundingBox())!.y - cast.y})`);
   assert.ok(Math.abs((await review.boundingBox())!.y - cast.y) < 2);
+  await page.evaluate(STRETCH);
   return { page, sent, x: cast.x + cast.width / 2, y: cast.y + cast.height / 2 };
 }
 
-/** Notes when each press begins, so that a test can tell if this host was too slow for it. */
-const WATCH = `presses = [], addEventListener("pointerdown", () => presses.push(performance.now()), true)`;
+const WATCH = `presses = 0, addEventListener("pointerdown", () => presses++, true)`;
 
 async function assertUnread(page: Page, presses: number) {
-  const times = await page.evaluate<number[]>("presses");
-  assert.equal(times.length, presses);
-  const gaps = times.slice(1).map((ms, n) => Math.round(ms - times[n]!));
-  assert.equal(
-    await page.innerText("h1"),
-    "Review your ballot",
-    `the gaps were ${gaps.join(", ")} ms`,
-  );
+  assert.equal(await page.evaluate("presses"), presses);
+  assert.equal(await page.innerText("h1"), "Review your ballot");
 }
 
-const hasSettled = (page: Page) =>
-  page.waitForFunction(() => document.getAnimations().length === 0);
+async function hasSettled(page: Page): Promise<void> {
+  await page.waitForFunction(() => {
+    for (const animation of document.getAnimations()) animation.playbackRate = 1;
+    return document.getAnimations().length === 0;
+  });
+}
 
 for (const gapsMs of [[450], [100, 400, 400, 400, 400]]) {
   test(`taps ${gapsMs.join(", ")} ms after one on Review cast nothing, and a later one does`, async (t) => {
@@ -64,6 +70,8 @@ for (const gapsMs of [[450], [100, 400, 400, 400, 400]]) {
     let tapped = page.touchscreen.tap(x, y);
     for (const gapMs of gapsMs) {
       await Promise.all([tapped, pause(gapMs)]);
+      // The screen counts the gap as planned, however long this host took.
+      await page.evaluate(`document.getAnimations().forEach((it) => (it.currentTime += ${gapMs}))`);
       tapped = page.touchscreen.tap(x, y);
     }
     await tapped;
@@ -80,8 +88,6 @@ test("a member whose tap on Cast came too soon is told that it did nothing", asy
   const told = page.getByText("That tap did nothing");
   await page.touchscreen.tap(x, y);
   await heading(page, "Review your ballot");
-  // The moment is stretched, so that a slow host cannot miss it.
-  await page.evaluate(`document.getAnimations().forEach((it) => it.updatePlaybackRate(0.001))`);
   const title = (await page.locator("h1").boundingBox())!;
   await page.touchscreen.tap(title.x + 5, title.y + 5);
   assert.equal(await told.count(), 0);
@@ -138,9 +144,8 @@ test("in Firefox too, a click on Cast counts only once the review has settled", 
   t.after(() => firefox.close());
   const page = await firefox.newPage();
   await page.goto(cluster.link());
+  await page.evaluate(STRETCH);
   await either.press(page, "Review my ballot");
-  // The moment is stretched, so that a slow host cannot miss it.
-  await page.evaluate(`document.getAnimations().forEach((it) => it.updatePlaybackRate(0.001))`);
   await page.click("button.primary");
   assert.equal(await either.textOf(page, "h1"), "Review your ballot");
   await page.evaluate(`document.getAnimations().forEach((it) => it.finish())`);
@@ -162,6 +167,7 @@ test("a tap does not land on what a notice has just moved under it", async (t) =
   await page.route("**/rounds/**", (route) => route.abort());
   await page.goto(cluster.link());
   await read(page, page.getByText("Too few servers have answered"));
+  await page.evaluate(STRETCH);
   await page.unrouteAll();
   await page.waitForFunction(() => !document.querySelector("[role=status] .note"));
   const { x, y } = (await page.getByLabel("Against").boundingBox())!;
