@@ -21,6 +21,7 @@ from .counts import state_counts
 
 FIRST_PORT = 20000
 STARTING, STOPPED = b"it is starting, or has stopped", "has stopped, and starts again"
+JUST_WOKEN = b"this node stood still"
 PLAN = """title = "Annual vote"
 help = "Call 0800 123 456."
 open = "{open}"
@@ -136,7 +137,14 @@ class Cluster:
         return (self.dir / f"{name}.log").read_text()
 
     def ask(self, name, path):
-        """The status and the body of a node's answer. The status is 0 if there is none."""
+        """The status and the body of a node's answer. The status is 0 if there is none.
+
+        After a stall of the host a node is rightly unready for a few seconds, and that hides what it would say.
+        """
+        answer = within(15, lambda: (it := self.ask_once(name, path)) and not (path == "/readyz" and JUST_WOKEN in it[1]) and it)
+        return answer or self.ask_once(name, path)
+
+    def ask_once(self, name: str, path: str) -> tuple[int, bytes]:
         try:
             with OPENER.open(self.urls[name] + path, timeout=5) as answer:
                 return answer.status, answer.read()

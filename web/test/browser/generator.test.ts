@@ -117,7 +117,8 @@ async function firefoxVotes(t: TestContext, taps: Tap[], script: string): Promis
   await until("it is cast", async () => /confirmed$/.test(await either.textOf(page, "#standing")));
 }
 
-async function labVotes(t: TestContext, taps: Tap[], think_ms = 10_000): Promise<void> {
+/** Returns when its member pressed Cast. */
+async function labVotes(t: TestContext, taps: Tap[], think_ms = 10_000): Promise<number> {
   const { round } = cluster;
   const certificate = await (await fetch(`${cluster.urls[0]}/v1/key`)).arrayBuffer();
   const key = checkKey(round, new Uint8Array(certificate));
@@ -125,6 +126,7 @@ async function labVotes(t: TestContext, taps: Tap[], think_ms = 10_000): Promise
   const credential = readCredential(link);
   const bytes = toHex(new SealedBallot(round, key, credential, BALLOT).cast());
   const at_ms = Date.now() + think_ms - round.manifest.times.open_ms;
+  const castAtMs = performance.now() + think_ms;
   const job = {
     manifest: readFileSync(cluster.path("manifest.json"), "hex"),
     servers: taps.map(({ port }) => `127.0.0.1:${port}`),
@@ -144,25 +146,31 @@ async function labVotes(t: TestContext, taps: Tap[], think_ms = 10_000): Promise
   const reports = createInterface(lab.stdout);
   const [report] = await once(reports, "line", { signal: AbortSignal.timeout(PATIENCE_MS) });
   assert.equal(JSON.parse(report).answer.outcome, "receipt");
+  return castAtMs;
 }
 
-type Votes = (t: TestContext, taps: Tap[], script: string) => Promise<void>;
+type Votes = (t: TestContext, taps: Tap[], script: string) => Promise<number | void>;
 const inLab: Votes = (t, taps) => labVotes(t, taps);
 
 /** For each server, what each connection to it offered and asked. */
 async function trace(t: TestContext, votes: Votes, silence?: Silence) {
   const taps = await newTaps(t, (server) => (server === FIRST ? silence : undefined));
-  await votes(t, taps, patience(cluster.origins[FIRST]!, silence));
+  const castAtMs = await votes(t, taps, patience(cluster.origins[FIRST]!, silence));
 
-  const live = taps.filter((_, server) => !silence || server !== FIRST);
-  const requests = live.flatMap((it) => it.connections.flatMap(({ requests }) => requests));
-  const [ballot] = requests
-    .filter(({ line }) => line.endsWith("/submissions"))
-    .sort((a, b) => a.atMs - b.atMs);
-  const promptUntilMs = ballot!.atMs + PROMPT_MS;
-  const { answeredAtMs = Infinity, endedAtMs = Infinity } = ballot!;
-  const isPrompt = answeredAtMs < promptUntilMs && endedAtMs < ballot!.atMs + PROMPT_RECEIPT_MS;
-  const counts = ({ atMs }: { atMs: number }) => isPrompt || atMs < promptUntilMs;
+  const firstBallot = (among: Tap[]) =>
+    among
+      .flatMap((it) => it.connections.flatMap(({ requests }) => requests))
+      .filter(({ line }) => line.endsWith("/submissions"))
+      .sort((a, b) => a.atMs - b.atMs)[0]!;
+  const ballot = firstBallot(taps.filter((_, server) => !silence || server !== FIRST));
+  // The lab's hedge runs from Cast, however late a tap on a slow host sees the ballot.
+  const lateMs = castAtMs ? firstBallot(taps).atMs - castAtMs : 0;
+  const sentAtMs = ballot.atMs - lateMs;
+  if (castAtMs) t.diagnostic(`the taps saw the lab's ballot after ${Math.round(lateMs)} ms`);
+  const { answeredAtMs = Infinity, endedAtMs = Infinity } = ballot;
+  const isPrompt = answeredAtMs < sentAtMs + PROMPT_MS && endedAtMs < sentAtMs + PROMPT_RECEIPT_MS;
+  const counts = ({ atMs }: { atMs: number }) =>
+    isPrompt || atMs <= ballot.atMs || atMs < sentAtMs + PROMPT_MS;
   return taps.map(({ connections }) =>
     connections.filter(counts).map(({ hello, isResumed, requests }) => ({
       hello,
