@@ -8,8 +8,8 @@ use crate::{
     federation::Federation,
     guide::Desk,
     office::{
-        await_all_servers, invited_vote, issuer, links, new_vote, open, propose, resume, stall,
-        start, votes,
+        await_all_servers, await_standing, invited_vote, issuer, links, new_vote, open, propose,
+        resume, stall, start, votes,
     },
 };
 
@@ -162,6 +162,7 @@ fn a_damaged_key_or_map_makes_no_member_a_stranger() {
 #[test]
 fn after_the_seal_a_repeat_gives_the_same_answer_and_the_roll_can_change_for_later_rounds() {
     let (federation, organiser) = invited_vote(toml::toml! { open = "in 0s" reissues = 10 });
+    await_standing(&federation, &organiser, "open");
     let made =
         ["revoke 5", "add eve --unusual-id --constituency North", "reissue 1 --request lost"];
     let before = made.map(|command| issuer(&organiser, 0, &format!("{command} --patience 500")));

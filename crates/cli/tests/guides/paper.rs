@@ -1,8 +1,8 @@
 //! A paper desk can always ask again, and no two stubs ever stand for one member's paper.
 
 use crate::office::{
-    await_all_servers, invited_vote, invited_vote_with_two_issuers, issuer, link, links, open,
-    votes,
+    await_all_servers, await_standing, invited_vote, invited_vote_with_two_issuers, issuer, link,
+    links, open, votes,
 };
 
 #[test]
@@ -45,6 +45,8 @@ fn the_same_desk_and_stub_get_the_same_answer_from_any_folder_and_after_the_clos
     for body in &federation.bodies[..4] {
         body.wait_for(r#"curl "$AT/v1/members/4294967295" | grep '"closed"'"#);
     }
+    // The clocks have skipped the opening. Between the seal and the abort of such a round, no vote is the desk's.
+    await_standing(&federation, &first, "aborted");
     assert_eq!(first.expect(0, &ask), said);
 }
 
