@@ -1,20 +1,9 @@
 //! A client's backlog: ballots that found no room to be under way, and so wait where no server can see them.
-//!
-//! The servers put the seal off from when they hear of it until they hear that it is over. Any one honest server's word
-//! may complete the seal, so each must hear both.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use futures::future::join_all;
 use parking_lot::Mutex;
 use parmix_api::bundle::BacklogNotice;
-use tokio::{runtime::Handle, task::JoinHandle, time::timeout};
-
-use crate::outbox::Outbox;
-
-/// A program may exit as soon as its last ballot has an outcome. So that outcome waits this long at most, for the
-/// servers to hear that the backlog is over.
-const LONGEST_TELLING: Duration = Duration::from_millis(500);
 
 pub(crate) struct Backlog {
     sender: u64,
@@ -40,53 +29,20 @@ impl Backlog {
         (changes > 0).then_some(BacklogNotice { sender: self.sender, changes })
     }
 
-    /// Adds a ballot that has to wait.
-    pub fn join<'a>(&'a self, outboxes: &'a [Arc<Outbox>]) -> Place<'a> {
+    /// Adds a ballot. If that begins a backlog, returns its notice.
+    pub fn add(&self) -> Option<BacklogNotice> {
         let mut counts = self.counts.lock();
-        if counts.ballots == 0 {
-            counts.changes += 1;
-            let notice = BacklogNotice { sender: self.sender, changes: counts.changes };
-            for outbox in outboxes {
-                tokio::spawn(outbox.clone().keep_telling(notice));
-            }
-        }
         counts.ballots += 1;
-        Place { backlog: Some(self), outboxes }
-    }
-}
-
-/// A ballot's place in the backlog, which it keeps until it has an outcome or is given up.
-pub(crate) struct Place<'a> {
-    backlog: Option<&'a Backlog>,
-    outboxes: &'a [Arc<Outbox>],
-}
-
-impl Place<'_> {
-    pub async fn leave(mut self) {
-        let telling = self.vacate();
-        if !telling.is_empty() {
-            let _ = Box::pin(timeout(LONGEST_TELLING, join_all(telling))).await;
-        }
+        let is_first = counts.ballots == 1;
+        counts.changes += u64::from(is_first);
+        is_first.then_some(BacklogNotice { sender: self.sender, changes: counts.changes })
     }
 
-    /// If this was the last ballot, starts a task for each server that tells it so.
-    fn vacate(&mut self) -> Vec<JoinHandle<()>> {
-        let Some(backlog) = self.backlog.take() else { return Vec::new() };
-        let is_over = {
-            let mut counts = backlog.counts.lock();
-            counts.ballots -= 1;
-            counts.changes += u64::from(counts.ballots == 0);
-            counts.ballots == 0
-        };
-        let Some(runtime) = is_over.then(Handle::try_current).and_then(Result::ok) else {
-            return Vec::new();
-        };
-        self.outboxes.iter().map(|it| runtime.spawn(it.clone().tell_end_of_backlog())).collect()
-    }
-}
-
-impl Drop for Place<'_> {
-    fn drop(&mut self) {
-        self.vacate();
+    /// Takes a ballot away, and returns whether that ends the backlog.
+    pub fn remove(&self) -> bool {
+        let mut counts = self.counts.lock();
+        counts.ballots -= 1;
+        counts.changes += u64::from(counts.ballots == 0);
+        counts.ballots == 0
     }
 }

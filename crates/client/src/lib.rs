@@ -50,6 +50,7 @@ mod opening;
 mod options;
 mod outbox;
 mod overview;
+mod queued;
 mod receipt_limit;
 mod register;
 pub mod schedule;

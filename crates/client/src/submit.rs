@@ -17,7 +17,9 @@ use parmix_protocol::{Reason, Receipt, Refusal, Round, Signed, Submission, chain
 use reqwest::StatusCode;
 use tokio::time::sleep;
 
-use crate::{ask::millis, client::Client, error::Failures, http::Answer, schedule::Plan};
+use crate::{
+    ask::millis, client::Client, error::Failures, http::Answer, queued::Place, schedule::Plan,
+};
 
 const MAX_CERTIFIED: usize = 1 << 14;
 /// A healthy round gives a receipt within this long.
@@ -55,7 +57,7 @@ impl Client {
     ) -> Outcome {
         let mut stop = pin!(stop);
         let room = self.0.under_way.try_acquire().ok();
-        let place = room.is_none().then(|| self.0.backlog.join(&self.0.outboxes));
+        let place = room.is_none().then(|| Place::take(&self.0.backlog, &self.0.outboxes));
         let outcome = async {
             let _room = match room {
                 Some(room) => Ok(room),
