@@ -13,7 +13,7 @@ with Hall() as hall:
         hall.desk("revoke", "4")
     phone = hall.phone(links["1"]).sees("Review my ballot")
     phone.press("For number")
-    told = phone.sees("Review my ballot" if CONTROL else "cannot be used|has been revoked").text()
+    told = phone.sees("Review my ballot" if CONTROL else "no longer works").text()
     promise("Your code" not in told, f"a holder whose own code works reads: {told}")
     phone.press("For yourself")
     phone.cast("Yes")

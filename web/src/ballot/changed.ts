@@ -47,20 +47,15 @@ function describe({ manifest }: Round, changed: Changed) {
 /** `isUsed` says that the newer credential has been used already. A member on paper still gets the `news` of the result. */
 export function showChanged(
   round: Round,
-  { member, isProxy }: Credential,
+  { isProxy }: Credential,
   changed: Changed,
   isUsed = false,
   news?: () => Child,
 ): void {
   const { what, issuer, offer } = describe(round, changed);
   // The servers' reason does not say whether it concerns the holder or the member who gave the proxy.
-  if (isProxy && what !== "replaced") {
-    return show(() => ({
-      standing: "void",
-      title: t("proxy.void"),
-      body: h("p", {}, t("proxy.voidWhy", { member: String(member), issuer })),
-    }));
-  }
+  if (isProxy && what !== "replaced")
+    return show(() => ({ standing: "void", title: t("proxy.void"), body: [] }));
   show(() => ({
     standing: "void",
     // A mark for paper is for one vote only.
