@@ -8,7 +8,7 @@ In the control the hall never comes back, and the servers must wait for it."""
 
 import time
 
-from rig import CONTROL, promise, until
+from rig import CONTROL, promise
 from rig.operator import AT_ONCE, Bodies
 from rig.presence import presence, tell
 from rig.strangers import wait_until
@@ -25,18 +25,15 @@ with Bodies() as c:
 
     old = [presence(round, link, at_s=time.time() - 60) for link in gone]
     forged = [presence(round, link)[:14] + old[0][14:] for link in others]
+    # Signing is slow here, and a page that is silent for 9 s is missed.
+    halls = {before_s: [presence(round, link, before_s > 0, close - before_s) for link in hall] for before_s in (15, 8, 3, 0)}
     assert time.time() < close - 15, "the set-up was too slow"
     wait_until(close - 15)
-    assert say([presence(round, link) for link in hall], "127.9.9.9") == {204}
+    assert say(halls[15], "127.9.9.9") == {204}
     assert say([presence(round, link) for link in phones], "127.8.8.8") == {204}
     assert (say(forged, "127.7.7.7"), say(old, "127.7.7.8")) == ({400}, {204})
     for before_s in [] if CONTROL else [8, 3, 0]:
         wait_until(close - before_s)
-        assert say([presence(round, link, is_here=before_s > 0) for link in hall], "127.10.10.10") == {204}
+        assert say(halls[before_s], "127.10.10.10") == {204}
 
-    def decided():
-        status = c.status("n0", "vote")
-        return status and (status["phase"] != "intake" or status["extension"]) and status
-
-    has_moved = until("the seal or an extension", decided)["cutoff_ms"] > times["cutoff_ms"]
-    promise(has_moved == CONTROL, "ten pages were not missed" if CONTROL else "the cutoff moved, and nobody was cut off")
+    promise(c.moves_its_cutoff("vote") == CONTROL, "ten pages were not missed" if CONTROL else "the cutoff moved, and nobody was cut off")

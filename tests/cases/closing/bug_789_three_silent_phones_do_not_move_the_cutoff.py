@@ -4,7 +4,7 @@ import socket
 import subprocess
 import time
 
-from rig import CONTROL, promise, until
+from rig import CONTROL, promise
 from rig.operator import AT_ONCE, Bodies
 
 with Bodies() as c:
@@ -23,6 +23,6 @@ with Bodies() as c:
                        text=True, check=True)
     time.sleep(10)
     print(c.run("status", cwd="vote"), c.ask("n0", "/readyz"))
-    until("the cutoff", lambda: (it := c.status("n0", "vote")) and (it["phase"] != "intake" or it["cutoff_ms"] > cutoff))
+    has_moved = c.moves_its_cutoff("vote")
     moved = (c.status("n0", "vote")["cutoff_ms"] - cutoff) / 1000
-    promise(not moved, f"the cutoff moved by {moved} s, with no fault of any node")
+    promise(not has_moved, f"the cutoff moved by {moved} s, with no fault of any node")

@@ -3,9 +3,7 @@
 A step of the clocks brings them there, which has no length and begins a new closing period. In the control nothing starts again.
 """
 
-import re
 import time
-from datetime import datetime
 
 from rig import CONTROL, promise, until
 from rig.operator import AT_ONCE, Bodies
@@ -26,12 +24,6 @@ with Bodies() as cluster:
         for name in cluster.names:
             cluster.launch(name)
     until("the seal", lambda: cluster.status("n0", "vote").get("phase", "intake") not in ("key-generation", "ready", "intake"))
-    sealed = time.time()
-
-    def last_woke(name: str) -> float:
-        moments = re.findall(r"^(\S+) .*this node stood still", cluster.log(name), re.M)
-        return datetime.fromisoformat(moments[-1]).timestamp() if moments else 0
-
     # A stall of the whole host is trouble too, and rightly begins the period again.
-    took_s = sealed - max(began, min(map(last_woke, cluster.names[: cluster.servers])))
+    took_s = time.time() - max(began, cluster.last_stall())
     promise(took_s < PERIOD_S + STEP_S + SLACK_S, f"the seal came {took_s:.0f} s after a restart of a moment, with a closing period of {PERIOD_S} s")

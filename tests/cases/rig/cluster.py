@@ -13,6 +13,7 @@ import threading
 import time
 import urllib.error
 import urllib.request
+from datetime import datetime
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
@@ -135,6 +136,15 @@ class Cluster:
 
     def log(self, name):
         return (self.dir / f"{name}.log").read_text()
+
+    def last_stall(self) -> float:
+        """The latest time since which every server has woken from a stall, or 0. To the servers a stall of the host is an outage."""
+
+        def last_woke(name: str) -> float:
+            moments = re.findall(rf"^(\S+) .*{JUST_WOKEN.decode()}", self.log(name), re.M)
+            return datetime.fromisoformat(moments[-1]).timestamp() if moments else 0
+
+        return min(map(last_woke, self.names[: self.servers]))
 
     def ask(self, name, path):
         """The status and the body of a node's answer. The status is 0 if there is none.

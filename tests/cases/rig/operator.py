@@ -9,6 +9,8 @@ from . import OLD_PARMIX, PARMIX_0_5, program, until
 from .cluster import PLAN, Cluster
 
 AT_ONCE = 'approve_by = "in 0s"\n'
+# The servers extend in steps of 5 s, and allow 2 s for an extension to reach the board.
+ROUNDING_MS = 10_000
 ELECTION = '[[question]]\ntitle = "Chair"\noptions = ["Ann", "Bo", "Cy"]\nseats = 1\n'
 MEETING = """title = "Congress"
 help = "Ask at the desk."
@@ -78,6 +80,20 @@ class Bodies(Cluster):
 
         for name in self.running:
             until(f"{name} to open the vote", lambda name=name: is_open(self.status(name, folder)))
+
+    def moves_its_cutoff(self, folder: str) -> bool:
+        """Waits for the seal or an extension. A stall of the host after the close buys a new closing period, and no more."""
+        close_ms, first_ms = (self.times(folder)[name] for name in ("close_ms", "cutoff_ms"))
+
+        def is_too_late(status: dict) -> bool:
+            woke_ms = 1000 * self.last_stall()
+            return status["cutoff_ms"] > (woke_ms + first_ms - close_ms + ROUNDING_MS if woke_ms > close_ms else first_ms)
+
+        def decided() -> dict | None:
+            status = self.status("n0", folder)
+            return status if status and (status["phase"] != "intake" or is_too_late(status)) else None
+
+        return is_too_late(until("the seal or an extension", decided))
 
     def hold(self, folder, **plan):
         """Holds a whole vote, which ends in an hour by the nodes' clocks. Returns its id, and the links."""
