@@ -446,6 +446,19 @@ fn a_restart_shortens_no_calm_that_earlier_trouble_has_earned() {
     }
 }
 
+/// The trouble is over before the extension comes, and the new close falls within its calm.
+#[test]
+fn an_extension_shortens_no_calm_that_earlier_trouble_has_earned() {
+    let (cut_ms, mut net) = (2 * G, Net::well_until(CLOSE));
+    let back_ms = CLOSE + cut_ms;
+    net.run_apart_until(back_ms, &[&ALL[..1]]);
+    assert_eq!(word_by(&mut net, back_ms + 2000), None);
+    let new_close_ms = back_ms + 3000;
+    assert!(net.consent(0, 0..5, new_close_ms + G));
+    let word_ms = word_by(&mut net, back_ms + LONGEST_CALM_MS + 2 * G).unwrap();
+    assert_calm(word_ms - back_ms - G, cut_ms);
+}
+
 #[test]
 fn restarts_in_a_row_are_one_absence() {
     let mut net = late_without_a_word(0, 0);
