@@ -2,7 +2,7 @@
 
 import time
 
-from rig import CONTROL, promise, until, within
+from rig import CONTROL, promise, until
 from rig.life import Life
 from rig.operator import AT_ONCE
 
@@ -20,4 +20,4 @@ with Life() as cluster:
     cluster.await_standing(register, series, "approved")
     time.sleep(15)
     print([line for line in cluster.get("n0", "/metrics").decode().splitlines() if line.startswith("parmix_register_")])
-    promise(within(10, lambda: cluster.get("n0", "/readyz")), f'two hours before "Approve by": {cluster.ask("n0", "/readyz")}')
+    promise(cluster.get("n0", "/readyz"), f'two hours before "Approve by": {cluster.ask("n0", "/readyz")}')

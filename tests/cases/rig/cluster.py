@@ -19,10 +19,12 @@ from pathlib import Path
 
 from . import edit, program, until, within
 from .counts import state_counts
+from .stalls import Stalls
 
 FIRST_PORT = 20000
 STARTING, STOPPED = b"it is starting, or has stopped", "has stopped, and starts again"
-JUST_WOKEN = b"this node stood still"
+# A node that has stood still is unready for as long again, and for 5 s at most.
+WAKING_S = 6
 PLAN = """title = "Annual vote"
 help = "Call 0800 123 456."
 open = "{open}"
@@ -59,6 +61,7 @@ class Cluster:
         self.names = [f"n{number}" for number in range(servers + witnesses)]
         self.servers, self.tolerate = servers, tolerate
         self.running, self.papers, self.urls = {}, {}, {}
+        self.stalls = Stalls()
 
     def __enter__(self):
         self.skip(0)
@@ -138,11 +141,12 @@ class Cluster:
         return (self.dir / f"{name}.log").read_text()
 
     def last_stall(self) -> float:
-        """The latest time since which every server has woken from a stall, or 0. To the servers a stall of the host is an outage."""
+        """When the latest stall of the host ended that the case itself and every server have felt, or 0."""
 
         def last_woke(name: str) -> float:
-            moments = re.findall(rf"^(\S+) .*{JUST_WOKEN.decode()}", self.log(name), re.M)
-            return datetime.fromisoformat(moments[-1]).timestamp() if moments else 0
+            moments = re.findall(r"^(\S+) .*this node stood still", self.log(name), re.M)
+            times = (datetime.fromisoformat(moment).timestamp() for moment in moments)
+            return max((it for it in times if self.stalls.has_ended_near(it, 2)), default=0)
 
         return min(map(last_woke, self.names[: self.servers]))
 
@@ -151,8 +155,11 @@ class Cluster:
 
         After a stall of the host a node is rightly unready for a few seconds, and that hides what it would say.
         """
-        answer = within(15, lambda: (it := self.ask_once(name, path)) and not (path == "/readyz" and JUST_WOKEN in it[1]) and it)
-        return answer or self.ask_once(name, path)
+        answer = self.ask_once(name, path)
+        while path == "/readyz" and answer[0] == 503 and self.stalls.has_ended_near(time.time(), WAKING_S):
+            time.sleep(0.2)
+            answer = self.ask_once(name, path)
+        return answer
 
     def ask_once(self, name: str, path: str) -> tuple[int, bytes]:
         try:
