@@ -233,6 +233,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [a-short-ci](a-short-ci.md): one graph of jobs, measured fractions of a core, skipping by hashes, and a cheaper demo
 - [review-of-the-redesigns-tests](review-of-the-redesigns-tests.md): which tests and judges became looser with the close, the desk's store, successors and the new CI
 - [tests-that-failed-by-chance](tests-that-failed-by-chance.md): five causes, found by repeating the Rust suites on a crowded host
+- [races-in-the-rust-tests](races-in-the-rust-tests.md): two leavers who had not heard of a successor, three more races found with paused nodes and slow syncs, and ports that clashed
 - [a-test-for-shared-nonces](a-test-for-shared-nonces.md): a test that notices shared nonces
 - [bringing-in-the-open-cases](bringing-in-the-open-cases.md): bringing in a case for every open bug
 - [testing-the-first-fixes](testing-the-first-fixes.md): independent tests of 0.4.0, and of the first fixes after it
