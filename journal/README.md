@@ -232,6 +232,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [ci-on-a-noisy-host](ci-on-a-noisy-host.md): three failures traced to slow disks (bugs 1010 to 1012), the same races in other cases, and builds before timed jobs
 - [a-short-ci](a-short-ci.md): one graph of jobs, measured fractions of a core, skipping by hashes, and a cheaper demo
 - [review-of-the-redesigns-tests](review-of-the-redesigns-tests.md): which tests and judges became looser with the close, the desk's store, successors and the new CI
+- [stalls-and-the-cases](stalls-and-the-cases.md): every case under slow syncs and stalls of the host, and a Firefox that made the page hedge
 - [tests-that-failed-by-chance](tests-that-failed-by-chance.md): five causes, found by repeating the Rust suites on a crowded host
 - [races-in-the-rust-tests](races-in-the-rust-tests.md): two leavers who had not heard of a successor, three more races found with paused nodes and slow syncs, and ports that clashed
 - [a-test-for-shared-nonces](a-test-for-shared-nonces.md): a test that notices shared nonces
