@@ -211,7 +211,10 @@ fn assemble(
         events: events.clone(),
         has_worker: Default::default(),
         turned_away: Default::default(),
-        backlogs: crate::node::Backlogs::new(ledger.round().manifest().times),
+        backlogs: crate::node::Backlogs::open(
+            ledger.round().manifest().times,
+            folder.journal_dir().join("backlogs"),
+        ),
         shared_checks: Default::default(),
         challenges: Default::default(),
         tick_soon: Default::default(),

@@ -6,13 +6,18 @@
 
 use std::{
     collections::HashMap,
-    hash::{BuildHasher, Hash, RandomState},
+    fs,
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash},
+    io,
+    path::PathBuf,
 };
 
 use parking_lot::Mutex;
 use parmix_api::bundle::BacklogNotice;
-use parmix_core::closing::timers::MISSING_FOR_ALLOWANCE;
+use parmix_core::closing::timers::{MISSING_FOR_ALLOWANCE, SAVE_PRESENCE_MS};
 use parmix_protocol::manifest::Times;
+use parmix_system::durable::write_durably;
+use tokio::sync::Notify;
 
 /// Beyond this many senders one is forgotten, and first of all one with no backlog.
 const MAX_SENDERS: usize = 1024;
@@ -22,34 +27,37 @@ pub(crate) struct Backlogs {
     patience_ms: u64,
     /// By the hash of the sender's address and number.
     senders: Mutex<HashMap<u64, Sender>>,
-    hasher: RandomState,
+    /// Where the senders are saved, since one that stands still does not tell a restarted server again.
+    file: PathBuf,
+    pub(crate) has_changed: Notify,
     /// How many inputs the board has, and since when.
     inputs: Mutex<Option<(u32, u64)>>,
 }
 
-#[derive(Default)]
+#[derive(Default, borsh::BorshSerialize, borsh::BorshDeserialize)]
 struct Sender {
     changes: u64,
     stands_until_ms: u64,
 }
 
 impl Backlogs {
-    pub(crate) fn new(times: Times) -> Self {
-        Self::with_patience((times.auto_extend_ms / MISSING_FOR_ALLOWANCE).max(times.closing_ms()))
+    /// Goes on from what `file` holds. If that is lost or damaged, senders that run tell of their backlogs again.
+    pub(crate) fn open(times: Times, file: PathBuf) -> Self {
+        let patience_ms = (times.auto_extend_ms / MISSING_FOR_ALLOWANCE).max(times.closing_ms());
+        let saved = fs::read(&file).and_then(|bytes| borsh::from_slice(&bytes));
+        let (senders, inputs, has_changed) =
+            (Mutex::new(saved.unwrap_or_default()), Mutex::default(), Notify::new());
+        Self { patience_ms, senders, file, has_changed, inputs }
     }
 
-    fn with_patience(patience_ms: u64) -> Self {
-        Self {
-            patience_ms,
-            senders: Mutex::default(),
-            hasher: RandomState::new(),
-            inputs: Mutex::default(),
-        }
+    pub(crate) fn save(&self) -> io::Result<()> {
+        let bytes = borsh::to_vec(&*self.senders.lock())?;
+        write_durably(&self.file, &bytes)
     }
 
     /// Takes a notice from `address`.
     pub(crate) fn note(&self, address: impl Hash, notice: BacklogNotice, now_ms: u64) {
-        let name = self.hasher.hash_one((address, notice.sender));
+        let name = BuildHasherDefault::<DefaultHasher>::new().hash_one((address, notice.sender));
         let mut senders = self.senders.lock();
         if senders.len() >= MAX_SENDERS && !senders.contains_key(&name) {
             let least = senders.iter().min_by_key(|(_, sender)| sender.stands_until_ms);
@@ -60,6 +68,12 @@ impl Backlogs {
         let sender = senders.entry(name).or_default();
         if notice.changes >= sender.changes {
             let stands_until_ms = if notice.stands() { now_ms + self.patience_ms } else { 0 };
+            // A beginning or an end is saved at once. Every bundle renews a backlog, and that is saved less often.
+            if notice.changes > sender.changes
+                || stands_until_ms / SAVE_PRESENCE_MS != sender.stands_until_ms / SAVE_PRESENCE_MS
+            {
+                self.has_changed.notify_one();
+            }
             *sender = Sender { changes: notice.changes, stands_until_ms };
         }
     }
@@ -76,7 +90,13 @@ impl Backlogs {
 
 #[cfg(test)]
 mod tests {
+    use parmix_conformance::TIMES;
+
     use super::*;
+
+    fn with_patience(patience_ms: u64) -> Backlogs {
+        Backlogs { patience_ms, ..Backlogs::open(TIMES, PathBuf::new()) }
+    }
 
     fn notice(sender: u64, changes: u64) -> BacklogNotice {
         BacklogNotice { sender, changes }
@@ -84,8 +104,7 @@ mod tests {
 
     #[test]
     fn a_backlog_stands_through_a_pause_and_a_dead_sender_costs_a_twentieth_of_the_allowance() {
-        let backlogs =
-            Backlogs::new(Times { auto_extend_ms: 1_800_000, ..parmix_conformance::TIMES });
+        let backlogs = Backlogs::open(Times { auto_extend_ms: 1_800_000, ..TIMES }, PathBuf::new());
         backlogs.note("a", notice(7, 1), 1000);
         assert!(backlogs.any_stands(0, 90_999) && !backlogs.any_stands(1, 91_000));
         backlogs.note("a", notice(7, 1), 80_000);
@@ -94,7 +113,7 @@ mod tests {
 
     #[test]
     fn a_sender_that_goes_on_telling_is_waited_for_only_while_the_board_gets_ballots() {
-        let backlogs = Backlogs::with_patience(1000);
+        let backlogs = with_patience(1000);
         for (inputs, now_ms, stands) in
             [(5, 0, true), (5, 999, true), (5, 1000, false), (6, 9000, true)]
         {
@@ -104,8 +123,23 @@ mod tests {
     }
 
     #[test]
+    fn a_backlog_and_its_end_outlast_a_restart_and_a_damaged_file_stops_nothing() {
+        let dir = tempfile::tempdir().unwrap();
+        let file = dir.path().join("backlogs");
+        let start = || Backlogs::open(TIMES, file.clone());
+        for (changes, stands) in [(1, true), (2, false), (1, false), (3, true)] {
+            let backlogs = start();
+            backlogs.note("a", notice(7, changes), 0);
+            backlogs.save().unwrap();
+            assert_eq!(start().any_stands(0, 0), stands, "after {changes}");
+        }
+        fs::write(&file, [0xff; 9]).unwrap();
+        assert!(!start().any_stands(0, 0));
+    }
+
+    #[test]
     fn only_its_own_sender_ends_a_backlog() {
-        let backlogs = Backlogs::with_patience(1000);
+        let backlogs = with_patience(1000);
         backlogs.note("a", notice(7, 1), 0);
         backlogs.note("a", notice(8, 2), 0);
         backlogs.note("b", notice(7, 2), 0);
@@ -116,7 +150,7 @@ mod tests {
 
     #[test]
     fn a_notice_that_was_overtaken_changes_nothing() {
-        let backlogs = Backlogs::with_patience(1000);
+        let backlogs = with_patience(1000);
         for (changes, stands) in [(2, false), (1, false), (5, true), (4, true), (6, false)] {
             backlogs.note("a", notice(7, changes), 0);
             assert_eq!(backlogs.any_stands(0, 0), stands, "after {changes}");
@@ -125,7 +159,7 @@ mod tests {
 
     #[test]
     fn senders_with_no_backlog_crowd_out_none_that_has_one() {
-        let backlogs = Backlogs::with_patience(1000);
+        let backlogs = with_patience(1000);
         backlogs.note("a", notice(0, 1), 0);
         for sender in 0..2 * MAX_SENDERS as u64 {
             backlogs.note("b", notice(sender, 2), 0);

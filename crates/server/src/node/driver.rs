@@ -61,6 +61,7 @@ impl Driver {
         tasks.spawn(self.clone().keep_beating());
         tasks.spawn(self.clone().keep_challenging());
         tasks.spawn(self.clone().keep_saving_presence());
+        tasks.spawn(self.clone().keep_saving_backlogs());
     }
 
     /// Gives the core an event, on this thread, and carries out what follows. Returns whether the event's sender
@@ -223,6 +224,19 @@ impl Driver {
             let mut blocks = self.ledger.subscribe();
             let sealed = blocks.wait_for(|now| now.progress.closed());
             let _ = timeout(Duration::from_millis(SAVE_PRESENCE_MS), sealed).await;
+        }
+    }
+
+    async fn keep_saving_backlogs(self: Arc<Self>) -> Result<(), Error> {
+        loop {
+            self.backlogs.has_changed.notified().await;
+            let this = self.clone();
+            // A sender that runs tells a restarted server again, so the node carries on.
+            if let Err(error) = spawn_blocking(move || this.backlogs.save()).await? {
+                tracing::warn!(%error, "cannot save which senders have a backlog");
+            }
+            // Many short backlogs must not keep the disk from the board.
+            sleep(Duration::from_millis(100)).await;
         }
     }
 
