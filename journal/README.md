@@ -902,7 +902,9 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [922](bugs/bug-922-a-short-restart.md), fixed: a short restart after the close earned the longest calm
 - [920](bugs/bug-920-roles-by-title.md), fixed: a refusal's example reversed the motion
 - [933](bugs/bug-933-void-codes-in-a-folder.md): a folder from `--out` kept a void code
-- [1120](bugs/bug-1120-a-senders-own-backlog.md), partly fixed: ballots that waited at their sender missed the cutoff
+- [1120](bugs/bug-1120-a-senders-own-backlog.md), fixed: ballots that waited at their sender missed the cutoff
+- [1251](bugs/bug-1251-a-restart-forgets-a-backlog.md), fixed: a server that restarted forgot a sender's backlog
+- [1150, 1220, 1221, 1250](bugs/bug-1220-small-mends-before-0-6-0.md), fixed: the form for a withdrawal, an unreadable manifest, a void proxy's words, and a race in `approve`
 - [883](bugs/bug-883-a-footer-among-cells-that-differ.md), fixed: a page's footer revokes member 1, if the list's other cells all differ
 - [888](bugs/bug-888-a-mailing-to-a-later-namesake.md), fixed: a mailing sends the code of a later namesake's slot
 - [889](bugs/bug-889-a-roll-that-went-elsewhere.md), fixed: a restored node waited for a roll that had gone to another register

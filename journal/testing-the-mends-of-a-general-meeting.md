@@ -9,7 +9,7 @@ Each play ran once, unless a row says otherwise, and each count was made apart f
 |---|---|---|
 | 1152 | The guide said to put up new pages after a correction, and for each vote. But `invite` kept those of the register's first round. On a roll of over 2,000, every member then filled in the dead round's ballot, and began again at the review. It showed when a page that was meant to be new had the old title | `invite` makes the correction's pages on such a roll, once that round has its key. A small roll's pages keep their hashes. **A later vote still has no pages of its own, so it costs T + 2 connections a member.** The guide now says so |
 | 1151 | A merge put an address in doubt, and the member's letter left its folder from `--out`. Their old code was void. The letter did not come back once an import had settled the row, and nothing named them | The desk names the member, and says to send the code again. To bring the letter back, `to-post.json` would have to say which code each folder had |
-| 1150 | While a correction waits, the console's form for a withdrawal lists the draft's elections. One that the correction renames or drops cannot be chosen. One that it adds is refused as "question 2", a number that the form does not show | Open, with an expected failure. It never acted on the wrong election. The turnout's answer should carry the elections in force, and the form should send a title |
+| 1150 | While a correction waits, the console's form for a withdrawal lists the draft's elections. One that the correction renames or drops cannot be chosen. One that it adds is refused as "question 2", a number that the form does not show | [Mended later](bugs/bug-1220-small-mends-before-0-6-0.md). It never acted on the wrong election |
 
 Smaller ones, left as they are:
 
