@@ -44,3 +44,19 @@ that vote, which then ends. The upgrade brings chrony. The old round's result an
 Both failures on the way were the script's: it guessed a round's address from its id, and its Debian lacked `systemd-sysv`, without which Debian starts no service that it installs.
 
 **Not tried:** a reboot, which is when the service waits for chrony; ntpsec under systemd; and the public NTS servers.
+
+## For release 0.6.0
+
+The check had still upgraded from 0.4.0. It now upgrades from 0.5.0, by the steps of the guide. Two things in its script were stale: it expected an approved round of version 4 to open, and it gave 0.3.0 a setting that is newer. `preinst` needed no change.
+
+| part, each in a clean Debian with no network | verdict |
+|---|---|
+| `round`: a vote, a lost machine, and a restore from the tarball | passed |
+| `upgrade`: the package is refused during a vote of 0.5.0. That desk then replaces a code and revokes a member, and a later vote is approved. After the upgrade the old record verifies, the desk resumes, the approved vote is proposed again, and it and a third are held with the old letters. Both void codes stay void | passed |
+| `upgrade-0.3` | passed |
+
+Each package was packed by `scripts/package.sh` from a program that was built already. That of 0.6.0 was a release build of the whole workspace, from before [bug 1251](bugs/bug-1251-a-restart-forgets-a-backlog.md) was mended.
+`scripts/dist.sh` built its own in a fresh clone, in 44 minutes of CPU, and found nothing of the lab in it. **That package was not installed, and `again` and `lint` were not run.** Nor did the upgrade merge a second desk, which case 892 does.
+
+**`make demo` in a fresh clone took 20 min 9 s of CPU, where 20 minutes is the target.** The crates were downloaded already. It ran once, at idle priority on 32 cores with a load of 300 to 600, and every promise held.
+It was so starved that it began its key generation four times, and such a host inflates CPU time. We did not measure it on an idle one.
