@@ -885,10 +885,10 @@ fn the_guide_s_translated_round_is_valid() {
 }
 
 #[test]
-fn every_command_that_the_guide_s_tables_name_exists() {
+fn every_command_that_the_guide_s_text_and_tables_name_exists() {
     let desk = Desk(TempDir::new().unwrap());
-    let rows = GUIDE.lines().filter(|line| line.starts_with('|'));
-    let commands = rows.flat_map(|row| row.split('`')).filter_map(|it| it.strip_prefix("parmix "));
+    let spans = GUIDE.split("```").step_by(2).flat_map(|text| text.split('`'));
+    let commands = spans.filter_map(|it| it.strip_prefix("parmix "));
     let helped = commands.map(|command| desk.run(&format!("{command} --help")).unwrap());
     assert!(helped.count() > 10);
 }
