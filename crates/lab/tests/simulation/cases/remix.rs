@@ -55,6 +55,12 @@ fn a_blob_that_is_lost_mid_mix_during_decryption_or_after_the_result_leads_to_on
 }
 
 #[test]
+fn a_blob_that_one_of_several_batches_loses_at_its_third_step_is_mixed_again_before_decryption() {
+    let rounds = [false, true].map(|silent| lose(round(1), 0, (Cue::Accepted(2), 0), silent));
+    assert_eq!(Vec::from_iter(publish_all(&rounds).iter().map(decrypted)), [[false], [false]]);
+}
+
+#[test]
 fn liars_who_say_that_they_hold_the_record_cannot_stop_a_remix_after_the_result() {
     let archived =
         |seed| (0..3).fold(round(seed), |it, liar| it.with_lie(liar, Name::FalseArchive));
