@@ -302,6 +302,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [checking-the-faster-version-5](checking-the-faster-version-5.md): the outside check on the new proof, vote log and membership: an outage beside a restart lost ballots (1013), and was mended
 - [checking-version-5](checking-version-5.md): the outside check and the close on real processes: two kinds of outage lost ballots, and were mended
 - [loose-ends-of-0-6-0](loose-ends-of-0-6-0.md): what was seen once and never explained, and what was never measured
+- [reading-0-6-0](reading-0-6-0.md): a newcomer tries the map, and reads the last changes and the changed tests; it missed bug 1251
 - [a-short-manual](a-short-manual.md): what left the pages on trust, the map and the changelog, and where it stands now
 
 ## Bugs
