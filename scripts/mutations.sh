@@ -4,8 +4,8 @@
 # usage: scripts/mutations.sh [PATCH...]        (default: tests/mutations/*.patch)
 #        scripts/mutations.sh --only-apply      checks only that each patch still fits the code
 #
-# A patch begins with "# caught by: cargo test ..." or "... scripts/test-page.sh FILE". That command must pass without it. With it,
-# the code must still compile and the command must fail. Logs stay in target/mutations.
+# A patch begins with "# caught by: cargo test ...", "... scripts/test-page.sh FILE" or "... scripts/test-case.sh BUG". That command
+# must pass without it. With it, the code must still compile and the command must fail. Logs stay in target/mutations.
 # MUTATIONS_COPIES=8 shares the patches among eight copies at once. Each takes about 5 GB.
 # Its context must match exactly: with fuzz, a hunk can slide into another function when the code changes.
 set -euo pipefail
@@ -74,6 +74,8 @@ for patch in "${patches[@]}"; do
         echo "$name: caught: $(grep -m 1 ' \.\.\. FAILED$' "$log" | cut -c 1-120)"
     elif grep -q '^✖ failing tests' "$log"; then
         echo "$name: caught: $(grep -m 1 '^✖' "$log" | cut -c 1-120)"
+    elif grep -q 'THE BUG IS BACK' "$log"; then
+        echo "$name: caught: $(grep -m 1 'BROKEN' "$log" | cut -c 1-120)"
     else
         echo "$name: DOES NOT COMPILE; see $log"
         failed=1

@@ -78,6 +78,8 @@ fn two_bodies_are_replaced_and_every_code_and_change_stays_in_force() {
         body.wait_for(&format!(
             r#"curl -f "$URL/registers/{old:.16}/v1/status" | grep '"successor":"'"#
         ));
+        let said = body.expect(0, &format!(r#"curl "$URL/registers/{old:.16}/v1/serials""#));
+        assert!(said.contains("passed to a successor"), "{said:?}");
     }
     let url = federation.bodies[0].get("URL");
     let submit =
