@@ -132,6 +132,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [what-a-correction-inherits](what-a-correction-inherits.md): withdrawals and marks for paper, as rules of the board
 - [allocators-and-receipts](allocators-and-receipts.md): more heaps and jemalloc gain little for their memory, so four heaps stay; and 5,000 browsers a second exhaust one host's memory
 - [mutations-of-0-4-0](mutations-of-0-4-0.md): the mutations of 0.4.0
+- [mutations-of-0-6-0](mutations-of-0-6-0.md): all mutants in one build; seven faults of patches and tests, and ten that did not run
 - [timing-release-0-4-0](timing-release-0-4-0.md): three turns against 0.3.0; 1.6 times as fast at 500,000 and 2.3 with constituencies, with slower receipts
 - [one-rule-for-which-vote-is-meant](one-rule-for-which-vote-is-meant.md): one rule says which vote is meant
 - [membership-runs-a-board](membership-runs-a-board.md): one function for a node's life, a certificate in place of a second approval, and the simulation that finds three old bugs
