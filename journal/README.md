@@ -299,6 +299,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [reviewing-what-a-correction-inherits](reviewing-what-a-correction-inherits.md): marks held through a restart and a move, but not through a revocation and an addition
 - [checking-0-4-0](checking-0-4-0.md): a partial outside check of 24 rounds, and two earlier findings traced
 - [promises-of-0-4-0](promises-of-0-4-0.md): what users gain and lose in the promises of 0.4.0
+- [checking-0-6-0](checking-0-6-0.md): the independent check of this release, with every verdict; a second reading of its rules; bugs 1250 to 1252
 - [checking-the-last-speed-work](checking-the-last-speed-work.md): the outside check, whole, and again on the chain, the handovers and the board's syncs: no receipt lost, and a sender that pauses still loses ballots
 - [checking-the-faster-version-5](checking-the-faster-version-5.md): the outside check on the new proof, vote log and membership: an outage beside a restart lost ballots (1013), and was mended
 - [checking-version-5](checking-version-5.md): the outside check and the close on real processes: two kinds of outage lost ballots, and were mended
