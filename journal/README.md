@@ -63,6 +63,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [where-the-time-goes](where-the-time-goes.md): the main job beside its limit, phase by phase, and what gives way under more load
 - [figures-of-0-6-0](figures-of-0-6-0.md): the release in turn with 0.5.0 on separate machines, its growth, and a round with every kind of fault
 - [an-auditor-that-keeps-up](an-auditor-that-keeps-up.md): fresh pages cost the auditor as much as its arithmetic, and hints on its link did not pay
+- [one-host-figures-of-0-6-0](one-host-figures-of-0-6-0.md): the release in turn with 0.5.0 in a meeting, an outage, overload and 1,000 constituencies; every target for speed is missed
 - [the-small-rows-on-one-host](the-small-rows-on-one-host.md): a meeting, phones and constituencies in turn with 0.5.0; all are quicker, and each misses its target
 - [handing-over-seats](handing-over-seats.md): a server that falls behind gives work away; smaller batches, shares made ahead, and why late binding lost
 - [hints](hints.md): one store for square roots, which serves early decoding, small caches and fast links
