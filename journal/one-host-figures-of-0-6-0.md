@@ -1,4 +1,4 @@
-# 0.6.0 against 0.5.0 on one host: quicker wherever both gave a figure, and every target for speed is missed
+# 0.6.0 against 0.5.0 on one host: quicker in every row that both finished, and every target for speed is missed
 
 2027-01-10. In force.
 
@@ -6,8 +6,8 @@ Release 0.5.0 (`44c34d58`) and the release's tree played two sittings of three t
 Each sitting had a fresh virtual machine with 32 cores of an AMD EPYC (family 25, model 1), 128 GiB, no IFMA, and 20,000 files a process.
 The first sitting's tree lacks the mend of bug 1251, and the second's has it.
 
-Of 55 rehearsals, 33 exited with 0, **13 were void,** all of 0.6.0, and **9 were stopped with no verdict,** all of 0.5.0.
-The 46 that were judged published a result, broke no promise, lost no timely ballot, left no request unanswered and made no shuffle twice.
+Of 61 rehearsals, 40 exited with 0, **13 were void,** all of 0.6.0, and **8 were stopped with no verdict,** all of 0.5.0.
+The 53 that were judged published a result, broke no promise, lost no timely ballot, left no request unanswered and made no shuffle twice.
 
 ## Beside the targets
 
@@ -127,7 +127,7 @@ In the second they waited for 0.2, 0.4 and 1.5 s, and for 9, 1 and 3 s.
 ## What the runs do not show
 
 - **Only the meeting had the host to itself.** The other rows ran side by side, on cores of their own and one disk. Alone, [the phones had](the-small-rows-on-one-host.md) 1.64 to 1.68 s at p99, and 0.5.0 had 6.6 to 10.6 s.
-- **The ports' capacity is rough, and probably low.** We guessed the rates from a faster processor, so the whole first sitting was past capacity. Six to ten cores were too few for the lab once pages retried, hence the void runs.
+- **The ports' capacity is rough, and probably low.** We guessed the rates from figures of another machine, and every rate of the first sitting was past capacity. Six to ten cores were too few for the lab once pages retried, hence the void runs.
   No rate held in all three turns of 0.6.0, since we tried none under 700. Those runs had the outage beside them, and two turns of 0.5.0 had not. Next time, play this row alone.
 - **The bursts are too short to show the collapse of bug 911:** 0.5.0 kept up its rate too. A long overload is worse. At 1,750 for 25 s, the slowest receipt took 94 s in the valid run.
 - The phones' row is the short form, at the peak for all of its 16 s, and not the target's vote of five minutes. The outage has 20,000 phones in 20 s, and begins 17 s before the close.
