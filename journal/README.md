@@ -148,6 +148,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 
 - [version-1-benchmarks](version-1-benchmarks.md): the last figures of version 1, with more servers and ten million ballots
 - [version-2-benchmarks](version-2-benchmarks.md): the last figures of version 2
+- [version-4-benchmarks](version-4-benchmarks.md): the last figures of versions 3 and 4
 - [version-2-first-benchmarks](version-2-first-benchmarks.md): version 2 in turn with version 1, before its last changes
 - [timing-version-4](timing-version-4.md): large rounds, meetings and a series, beside 0.3.0: no ballot lost, the targets for the wait missed, and memory that grows through a series
 - [timing-version-4-again](timing-version-4-again.md): half the memory and half a meeting's wait, slower receipts with four heaps, and a run of 5,000 browsers a second that gave nothing

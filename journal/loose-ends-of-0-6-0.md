@@ -16,7 +16,7 @@ These observations stood in `docs/known-issues.md` while this release was made. 
 Unless [the benchmarks](../docs/benchmarks.md) now say otherwise:
 
 - A member whose server falls silent just before Cast waits [four round trips and a block](where-a-members-wait-goes.md). In a meeting 120 ms away that makes p99 0.8 to 0.9 s.
-- On seven cores without IFMA, 20,000 ballots in 1,000 constituencies had their result after 44 s and the verdict after 97. [The mend](hundreds-of-constituencies.md) was not timed (bug 913).
+- On seven cores without IFMA, 20,000 ballots in 1,000 constituencies had their result after 44 s and the verdict after 97. [The mend](hundreds-of-constituencies.md) brought the verdict to [83 to 87 s](one-host-figures-of-0-6-0.md) (bug 913).
 - While a backlog of browsers drains, the ports count two thirds of what they can at first, and a quarter towards its end (bug 911). After an outage of two minutes, the last of 17,000 pages had its receipt in 23 s.
 - A burst of ten times the capacity (P10) was last tried on 0.3.0.
 - Two runs of 5,000 browsers a second with a server killed gave no verdict, since [the lab's browsers used up the host's memory](overload-played-again.md). Nor did the last round of 12 million with faults, or the timed cases of bug 27 on 0.5.0, whose browsers ran out of files.
