@@ -62,7 +62,7 @@ def extend_commands(run):
 
 def busy_spells(run):
     """Each spell in which an honest server said that it turned anyone away, with its times."""
-    open_ms = run.record.manifest["times"]["open_ms"]
+    open_ms = run.manifest["times"]["open_ms"]
     for line in run.statuses:
         for spell in line.get("turned_away") or []:
             if line["node"] not in run.lies:

@@ -74,6 +74,7 @@ class Rehearsal:
         self.anonymity = json.loads((out / "anonymity.json").read_bytes())
         self.summary = json.loads((out / "summary.json").read_bytes())
         self.record = None if self.summary["outcome"] == "waiting" else Record(out / "record")
+        self.manifest = self.record.manifest if self.record else json.loads((out / "manifest.json").read_bytes())
         has_answers = self.record and (out / "answers/result.json").exists()
         self.answers = Record(out / "answers", short=True) if has_answers else None
 
