@@ -5,7 +5,8 @@
 A model that wrote none of the product recorded what clients sent and got back while nodes failed, and held that against [the promises](../docs/promises.md) and the brief.
 [Every play](../bench/results/outside-check-0-6-0.csv) is listed with its seed, cores and verdict, and [the patch](../bench/results/outside-check-version-5.patch) has the tool.
 
-**`make check-promises` does not pass as a whole,** because of bug 1252 and two expected failures that did not fail.
+**On the release, no ballot with a receipt was lost, no result was wrong, and no honest server shuffled twice.** Timely ballots without a receipt were lost only in the expected failure of bug 27, and in votes that were aborted.
+**Neither check passed outright.** The outside check passed 64 of its 65 plays. `make check-promises` fails on bug 1252, and on two expected failures that did not fail.
 
 | build | what it is |
 |---|---|
@@ -17,10 +18,60 @@ A model that wrote none of the product recorded what clients sent and got back w
 ## The final check, on D
 
 The plays ran side by side on one host of 32 cores, each on 2 to 12 cores of its own, with the nodes' folders in memory and a fresh seed. So the parts of `make check-promises` ran with its flags, but not in turn or on all cores. No failure was played again.
+The host's cores were 34% busy at the median of readings 10 s apart, and 71% at most. Its load average was 28 to 185, since each play has hundreds of threads on a few cores.
+For the first five minutes another suite still ran. That touched `two-rounds`, `crashes-and-liars`, most of `crashes`, half of `liars`, and most of bug 46's case. A browser test on three cores went on for three minutes more. All five passed, `two-rounds` though it reported 1,002 ms at p99.
 
-For the first five minutes another suite still ran. That touched `two-rounds`, `crashes-and-liars`, most of `crashes`, half of `liars`, and most of bug 46's case. All five passed, `two-rounds` though it reported 1,002 ms at p99.
+| part | plays | passed | receipts | the worst p99 |
+|---|---|---|---|---|
+| `within` | 28 | 28 | 19,041 | 483 ms |
+| `beyond` | 20 | 20 | 11,158 | 468 ms |
+| `register` | 10 | 10 | 8,600 | 970 ms |
+| `remixes` | 3 | **2** | 2,241 | 276 ms |
+| `load` | 4 | 4 | 15,402 | 4.6 s, in an overload, where no bound is asked |
+| `senders`, in part; true power cuts | 10; 4 | all | | |
+| the checker's `deadlines` | 37 | **35,** and two once the checker was mended | | |
+| `mixtures`; `meetings` | 8; 15 | all | | |
+| `federation` | 1 | **0** | | |
+| 200,000 with `crashes`, `liars`, `two-rounds` and `crashes-and-liars` | 4 | 4 | | |
+| timed cases | 31 | 25, and four failed as expected. **Two did not** | | |
 
-The plays are still running. The list has those that have ended.
+The long timed cases of bugs 40 and 875 ran on D just before, on the shared host.
+
+| failed | cause |
+|---|---|
+| `federation`: P61 | Bug 1252, below. Just the four restored nodes served the replaced round |
+| `remix-unrest`: P57, P79 | Its seed wiped the blobs of every running node 55 s after the key was retired, with the other two gone. P27 allows no remix then, so the nodes served neither record nor result again. The organiser and the auditor had their verified copies. The scenario asks more than is promised, and we left it so. **But `fetch` then says that the servers will mix again, which is untrue,** and no status says that the loss is for good. That has no test |
+| `strict-waits`, `strict-waits-at-cutoff` | The checker crashed, since it read the opening from a record that a waiting round lacks. It now reads the rehearsal's manifest there. Both kept runs were judged again, and passed. Nobody else has read that change |
+| `bug_27_past_capacity…`, `bug_55_…_no_allowance_costs_no_ballot` | Expected failures whose promise held, which fails the run. On this host all 33,000 had an answer in 19 s, and all 4,500 a receipt. Neither bug is gone: their other cases lost 1,746 ballots, and took 36 s at p99. The workloads are too light for these cores, and we left them |
+
+The five groups had 80 rounds and 1,720 faults. Each promise held in so many of them, and the judge may test only a part of one:
+
+| rounds | promises |
+|---|---|
+| 80 | P1, P3, P4, P5, P6, P7, P8, P9, P12, P13, P15, P16, P17, P22, P23, P35, P36, P52, P55, P56, P66, P68 |
+| 79 | P2, P24, P29, P57, P59, P69, P79, P81 |
+| 73 | B9, B11, B12, B13, B14, P26, P30, P31, P32, P41, P42 |
+| 44 | P80 |
+| 43 | P38 |
+| 38 | P28 |
+| 35 | P47, P48, P49, P50, P64 |
+| 33 | P86 |
+| 32 | P39, P40 |
+| 30 | P45 |
+| 28 | P25 |
+| 27 | P51 |
+| 22 | P43, P44, P83 |
+| 21 | P54 |
+| 20 | P21 |
+| 19 | P60 |
+| 14 | P93 |
+| 10 | P18 |
+| 8 | P61 |
+| 6 | P34, P58 |
+| 3 | P14, P20, P27, P53 |
+| 1 | P19, P33, P46, P62, P70, P76 |
+
+P57 and P79 broke in one, as above. P77 and P82 are checked only for failure, and none failed. B2 to B8 are judged only through those rows, and the rest not by this tool.
 
 ## What the check found
 
@@ -34,9 +85,9 @@ The case fails in 7 s, and its control passes. CI's `small-federation` is too sh
 
 | the sender | B | C | D |
 |---|---|---|---|
-| runs 3% of the time, beside three liars | **97 lost** | none lost, in 70 s of draining |  |
-| stands still for 35 s | **114 lost** | none, also beside three liars |  |
-| stands still for 4 s in every 4.5, beside three liars | | none, also if all nodes restart |  |
+| runs 3% of the time, beside three liars | **97 lost** | none lost, in 70 s of draining | none |
+| stands still for 35 s | **114 lost** | none, also beside three liars | none, beside three liars |
+| stands still for 4 s in every 4.5, beside three liars | | none, also if all nodes restart | none, with the restart |
 | stands still for 35 s, while all nodes restart | | **112 lost** | none |
 | the same with the check's own client | | **9 lost** | none |
 
