@@ -21,6 +21,7 @@ def round_with(faults=(), liars=(), auto_extend_s=60, extended_to_ms=(), seal_s=
         round={"servers": 9, "tolerate": 3, "auto_extend_s": auto_extend_s}, tolerate=3, nodes=11, confirmers=0,
         window_ms=CLOSE_MS, first_cutoff_ms=CUTOFF_MS, closing_ms=CUTOFF_MS - CLOSE_MS, has_browsers=True,
         extended_to_ms=list(extended_to_ms), cutoff_ms=max([CUTOFF_MS, *extended_to_ms]), lies=dict.fromkeys(liars),
+        manifest={"times": {"open_ms": 0}},
         record=SimpleNamespace(manifest={"times": {"open_ms": 0}}, extensions=list(extended_to_ms)),
         summary={"faults": list(faults), "close_to_seal_s": seal_s}, statuses=[], commands=[], history=[],
     )
