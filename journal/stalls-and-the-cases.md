@@ -64,3 +64,8 @@ A thread of the rig now notes stalls. Only after one, `/readyz` is asked again, 
 - 582 casts 2.5 s before a close, 635 gives a page 2 s, and 753 has 5 s. Those limits are what they assert.
 - 51 takes one newcomer in twenty for a member of its crowd, and allows five in twenty. By calculation it fails once in 4,000 runs.
 - `new-cases` draws a fresh seed in every run, on purpose. Its slowest tests had only 9 to 15 seeds here.
+
+## One more, in the last run
+
+The release's commit passed CI once, and then failed in case 717. The case waited until one server called the board lost, and `propose` needs two. The restored servers said so a second later, and by then the proposal had gone to the lost board.
+The case now waits for all five nodes, and asserts what it did. We inferred the cause from the nodes' logs, and did not force it. Nobody else has read the change.
