@@ -280,3 +280,11 @@ fn a_key_whose_points_are_related_is_refused() {
     assert_eq!(PublicKey::from_bytes(&wide.to_bytes()), Ok(wide));
     assert_eq!(PublicKey::from_bytes(&encode(&[y]).repeat(1 << 16)), Err(Error::Length));
 }
+
+#[test]
+#[should_panic(expected = "bug 900")]
+fn known_issue_900_a_key_whose_points_differ_by_a_large_factor_is_refused() {
+    let y = G * Scalar::from_bytes_mod_order(hash(&[1]));
+    let key = PublicKey::from_bytes(&encode(&[y, y * Scalar::from(1_000_003_u32)]));
+    assert!(key.is_err(), "bug 900: the key is taken, and its maker can follow a row");
+}
