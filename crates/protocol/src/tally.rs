@@ -48,8 +48,12 @@ impl Tally {
 
     /// Counts a decrypted batch, one row of points an output, on all cores.
     pub fn of(form: &Form, plaintexts: &[u8]) -> Self {
-        let chunks = plaintexts.par_chunks(2048 * form.row_len());
-        Self::sum(form, chunks.map(|rows| Self::of_outputs(form, form.decode_rows(rows))).collect())
+        let (row_len, at_once) = (form.row_len(), form.rows_at_once());
+        let count = |rows: &[u8]| {
+            let pieces = rows.chunks(at_once * row_len);
+            Self::of_outputs(form, pieces.flat_map(|piece| form.decode_rows(piece)))
+        };
+        Self::sum(form, plaintexts.par_chunks(2048 * row_len).map(count).collect())
     }
 
     /// Counts outputs. Each is a ballot of this form, or `None` for a spoiled one.
@@ -136,19 +140,23 @@ impl Tally {
     /// The same, at any turnout up to so many inputs.
     pub fn ranking_bytes_up_to(manifest: &Manifest, inputs: u32) -> u64 {
         let (form, late) = (&manifest.form, manifest.issuing.late_members);
-        let bytes = |questions: &[Question], members: u32| -> u64 {
+        let ranked = |questions: &[Question]| {
             let ranked = questions.iter().filter(|it| matches!(it.kind, Kind::Ranked { .. }));
-            let ballots = u64::from(members.min(inputs));
-            ranked.map(|it| Rankings::most_bytes(it.options.len(), it.kind.max(), ballots)).sum()
+            Vec::from_iter(ranked.map(|it| (it.options.len(), it.kind.max())))
         };
+        let bytes = |ranked: &[(usize, usize)], members: u32| -> u64 {
+            let ballots = u64::from(members.min(inputs));
+            ranked.iter().map(|&(options, max)| Rankings::most_bytes(options, max, ballots)).sum()
+        };
+        let common = ranked(&form.questions);
         let slots = manifest.members.saturating_add(late);
-        let mut sum = bytes(&form.questions, slots);
+        let mut sum = bytes(&common, slots);
         // Each region's part of the common questions is listed too. If there is one region, it shares the total's.
         let mut regional = 0;
         for constituency in &form.constituencies {
             let members = constituency.members.saturating_add(constituency.late_members);
-            sum += bytes(&constituency.questions, members);
-            regional += bytes(&form.questions, members);
+            sum += bytes(&ranked(&constituency.questions), members);
+            regional += bytes(&common, members);
         }
         sum + if form.is_divided() { regional } else { 0 }
     }

@@ -4,7 +4,7 @@ use std::{path::Path, sync::Arc};
 
 use parmix_crypto::{BatchId, Digest};
 use parmix_protocol::{
-    Progress, Round, State, Track,
+    MixTrack, Progress, Round, State, Track,
     ballot::Ballot,
     chain::{Block, Extent},
     constituency::ConstituencyId,
@@ -126,21 +126,20 @@ impl Record {
         Input::all(&self.state)
     }
 
-    /// The outputs, one batch at a time. An aborted round has none.
+    /// The outputs in order, in pieces that take little memory. No piece spans two batches. An aborted round has none.
     pub fn outputs(&self) -> impl Iterator<Item = Result<Vec<Output>, Error>> {
         let mix = self.progress().mix().into_iter();
         let blobs = mix
             .flat_map(|mix| mix.outputs().map(|(batch, blob)| (mix.track_of(batch), batch, blob)));
-        blobs.map(move |(track, batch, blob)| {
-            let constituencies = Arc::<[_]>::from(track.listed_constituencies());
-            let plaintexts = track.unpack(batch, &self.folder.blob(blob)?);
-            let plaintexts = plaintexts.ok_or(Flaw::Blob(blob.digest))?;
-            let (form, track) = (track.form(), track.name());
-            let parts = plaintexts.par_chunks(2048 * form.row_len());
-            let ballots = parts.flat_map_iter(|rows| form.decode_rows(rows));
-            let output =
-                |ballot| Output { batch, track, constituencies: constituencies.clone(), ballot };
-            Ok(ballots.map(output).collect())
+        blobs.flat_map(move |(track, batch, blob)| {
+            let plaintexts = self.folder.blob(blob).and_then(|packed| {
+                track.unpack(batch, &packed).ok_or_else(|| Flaw::Blob(blob.digest).into())
+            });
+            let (pieces, error) = match plaintexts {
+                Ok(plaintexts) => (Some(outputs_in(track, batch, plaintexts)), None),
+                Err(error) => (None, Some(Err(error))),
+            };
+            pieces.into_iter().flatten().map(Ok).chain(error)
         })
     }
 
@@ -149,4 +148,22 @@ impl Record {
         let result = RoundResult::of(self.progress(), |blob| self.folder.blob(blob))?;
         Ok(result.ok_or(Flaw::Unfinished(self.state.height()))?)
     }
+}
+
+/// Decodes one batch, a piece at a time.
+fn outputs_in(
+    track: &MixTrack,
+    batch: BatchId,
+    plaintexts: Vec<u8>,
+) -> impl Iterator<Item = Vec<Output>> {
+    const PARTS_IN_A_PIECE: usize = 16;
+    let constituencies = Arc::<[_]>::from(track.listed_constituencies());
+    let (form, track) = (track.form(), track.name());
+    let part_len = form.rows_at_once() * form.row_len();
+    (0..plaintexts.len()).step_by(PARTS_IN_A_PIECE * part_len).map(move |start| {
+        let parts = plaintexts.split_at(start).1.par_chunks(part_len).take(PARTS_IN_A_PIECE);
+        let output =
+            |ballot| Output { batch, track, constituencies: constituencies.clone(), ballot };
+        parts.flat_map_iter(|rows| form.decode_rows(rows)).map(output).collect()
+    })
 }

@@ -8,6 +8,7 @@
 mod bits;
 mod choice;
 pub mod constituency;
+mod part;
 pub(crate) mod rule;
 pub(crate) mod seats;
 #[cfg(test)]
@@ -241,7 +242,7 @@ impl Form {
         for track in self.tracks_in(constituency) {
             // Local columns that this constituency does not need are filled.
             plaintext.resize(self.columns(track).start * BYTES_PER_POINT, FILL);
-            match self.part(track, constituency).encode_part(&ballot.part(track)) {
+            match self.borrow_part(track, constituency).encode(&ballot.part(track)) {
                 Ok(part) => plaintext.extend(part),
                 Err(error) if track == Track::Local => {
                     return Err(BallotError::Local(error.into()));
@@ -256,7 +257,7 @@ impl Form {
     /// The ballot that `plaintext` encodes, if every member is asked the same, and no part of it is spoiled.
     pub fn decode(&self, plaintext: &[u8]) -> Option<Ballot> {
         match self.tracks() {
-            [_] => self.decode_part(plaintext),
+            [track] => self.borrow_part(*track, ConstituencyId(0)).decode(plaintext),
             _ if self.has_local_questions() => None,
             _ => self.decode_in(ConstituencyId(0), plaintext),
         }
@@ -266,9 +267,9 @@ impl Form {
     pub fn decode_in(&self, constituency: ConstituencyId, plaintext: &[u8]) -> Option<Ballot> {
         let mut ballot = Ballot::default();
         for track in self.tracks_in(constituency) {
-            let form = self.part(track, constituency);
+            let layout = self.borrow_part(track, constituency);
             let start = self.columns(track).start * BYTES_PER_POINT;
-            let part = form.decode_part(plaintext.get(start..start + form.plaintext_len())?)?;
+            let part = layout.decode(plaintext.get(start..start + layout.plaintext_len())?)?;
             let answers =
                 if track == Track::Local { &mut ballot.local } else { &mut ballot.choices };
             answers.extend(part.choices);
@@ -277,47 +278,15 @@ impl Form {
         (self.encode_even_if_empty(constituency, &ballot).ok()? == plaintext).then_some(ballot)
     }
 
-    /// The plaintext for a form of one part.
-    fn encode_part(&self, ballot: &Ballot) -> Result<Vec<u8>, BallotError> {
-        let (answers, questions) = (ballot.choices.len(), self.questions.len());
-        if answers != questions {
-            return Err(BallotError::Answers { answers, questions });
-        }
-        let (bytes, limit) = (ballot.comment.len(), self.comment_bytes);
-        if bytes > limit.into() {
-            return Err(BallotError::Comment { bytes, limit });
-        }
-
-        let mut bits = BitWriter::with_capacity(self.plaintext_len());
-        bits.write(1, 1);
-        for (number, (question, answer)) in self.questions.iter().zip(&ballot.choices).enumerate() {
-            question.check_answer(number, answer)?;
-            question.write(answer, &mut bits);
-        }
-        let mut plaintext = bits.finish();
-        plaintext.extend(ballot.comment.as_bytes());
-        plaintext.resize(self.plaintext_len(), FILL);
-        Ok(plaintext)
-    }
-
-    fn decode_part(&self, plaintext: &[u8]) -> Option<Ballot> {
-        let mut bits = BitReader::new(plaintext);
-        bits.read(1)?;
-        let choices = self.questions.iter().map(|q| q.read(&mut bits)).collect::<Option<_>>()?;
-        let comment = bits.rest().split(|&byte| byte == FILL).next()?;
-        let comment = str::from_utf8(comment).ok()?.to_owned();
-        let ballot = Ballot { choices, comment, local: Vec::new() };
-        // Reading is lenient. This one comparison enforces every rule of the encoding.
-        (self.encode_part(&ballot).ok()? == plaintext).then_some(ballot)
-    }
-
     /// The most that a ballot takes in a [packed](crate::plaintexts) batch of this kind of track.
     pub fn packed_len(&self, track: Track) -> usize {
+        // Only the local tracks differ from each other.
+        let kinds = if track == Track::Local { self.constituencies.len().max(1) } else { 1 };
         let mut most = 0;
-        for constituency in (0..self.constituencies.len().max(1) as u16).map(ConstituencyId) {
-            let part = self.part(track, constituency);
+        for constituency in (0..kinds as u16).map(ConstituencyId) {
+            let part = self.borrow_part(track, constituency);
             // Each point adds its length and the low byte of its counter.
-            most = most.max(bytes_for(&part.questions, part.comment_bytes) + 2 * part.width());
+            most = most.max(part.bytes() + 2 * part.points());
         }
         most
     }
@@ -330,6 +299,14 @@ impl Form {
     /// The ballot in one row of a decrypted batch, or `None` if it is spoiled.
     pub fn decode_row(&self, points: &[u8]) -> Option<Ballot> {
         self.decode_rows(points).pop().flatten()
+    }
+
+    /// How many rows to give [`decode_rows`](Self::decode_rows) at once. An answer of two bits takes over 50 bytes
+    /// as a [`Ballot`], so a long questionnaire has few.
+    pub fn rows_at_once(&self) -> usize {
+        const MOST_ROWS: usize = 2048;
+        const MOST_ANSWERS: usize = 1 << 16;
+        (MOST_ANSWERS / self.questions.len().max(1)).clamp(1, MOST_ROWS)
     }
 
     /// [`decode_row`](Self::decode_row) for each of several rows, which is cheaper.
@@ -377,15 +354,6 @@ fn check_questions(questions: &[Question]) -> Result<(), FormError> {
         }
     }
     Ok(())
-}
-
-fn points_for(questions: &[Question], comment_bytes: u16) -> usize {
-    bytes_for(questions, comment_bytes).div_ceil(BYTES_PER_POINT)
-}
-
-fn bytes_for(questions: &[Question], comment_bytes: u16) -> usize {
-    let bits = 1 + questions.iter().map(Question::bits).sum::<usize>();
-    bits.div_ceil(8) + usize::from(comment_bytes)
 }
 
 impl Question {

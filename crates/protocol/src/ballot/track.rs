@@ -9,7 +9,7 @@ use std::{fmt, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Ballot, Form, Question, constituency::ConstituencyId, points_for};
+use super::{Ballot, Form, Question, constituency::ConstituencyId, part::Part};
 
 /// Whether a comment stays beside its answers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -113,20 +113,26 @@ impl Form {
         self.questions.iter().chain(self.constituencies.iter().flat_map(|it| &it.questions))
     }
 
-    /// The form of the outputs of a track that holds `constituency`.
+    /// The form of the outputs of a track that holds `constituency`. It is a copy, with all the words.
     pub fn part(&self, track: Track, constituency: ConstituencyId) -> Self {
+        let Part { questions, comment_bytes } = self.borrow_part(track, constituency);
+        Self { questions: questions.to_vec(), comment_bytes, ..Self::default() }
+    }
+
+    pub(super) fn borrow_part(&self, track: Track, constituency: ConstituencyId) -> Part<'_> {
         let (questions, comment_bytes) = match track {
-            Track::Ballots => (self.questions.clone(), self.comment_bytes),
-            Track::Answers => (self.questions.clone(), 0),
-            Track::Local => (self.local_questions(constituency).to_vec(), 0),
-            Track::Comments => (Vec::new(), self.comment_bytes),
+            Track::Ballots => (&self.questions[..], self.comment_bytes),
+            Track::Answers => (&self.questions[..], 0),
+            Track::Local => (self.local_questions(constituency), 0),
+            Track::Comments => (&[][..], self.comment_bytes),
         };
-        Self { questions, comment_bytes, ..Self::default() }
+        Part { questions, comment_bytes }
     }
 
     /// The points of a plaintext that are for this kind of track. There are as many local ones as the widest
     /// constituency needs, so that every submission has one length. The others' tracks carry only the first of them.
     pub fn columns(&self, track: Track) -> Range<usize> {
+        let points_for = |questions, comment_bytes| Part { questions, comment_bytes }.points();
         let (common, comment) = match self.comments {
             Comments::Together => (points_for(&self.questions, self.comment_bytes), 0),
             Comments::Apart => {

@@ -12,6 +12,7 @@ use std::{
     time::Duration,
 };
 
+use parking_lot::Mutex;
 use parmix_budget::needs::{Needs, with_slack};
 use parmix_core::disk::Disk;
 use parmix_protocol::{Held, Progress, Task};
@@ -23,11 +24,13 @@ const LOOK_EVERY: Duration = Duration::from_secs(2);
 pub(crate) struct DiskRoom {
     files: Arc<Files>,
     awaited_bytes: AtomicU64,
+    /// The last answer of [`Self::record_blobs`], after its number of inputs.
+    record_blobs: Mutex<Option<(u32, u64)>>,
 }
 
 impl DiskRoom {
     pub fn new(files: Arc<Files>) -> Self {
-        Self { files, awaited_bytes: AtomicU64::new(0) }
+        Self { files, awaited_bytes: AtomicU64::new(0), record_blobs: Mutex::default() }
     }
 
     /// The free space that the copy is waiting for, or 0.
@@ -37,8 +40,7 @@ impl DiskRoom {
 
     /// Whether to copy the early work. Up to half as many inputs again may follow it.
     pub fn allows_head_start(&self, progress: &Progress) -> bool {
-        let needs = Needs::of(progress.round(), progress.inputs());
-        self.has(with_slack(needs.record_blobs * 3 / 2))
+        self.has(with_slack(self.record_blobs(progress) * 3 / 2))
     }
 
     /// Whether a reader may have this node fetch and keep these blobs. One auditor would have it copy them all.
@@ -50,7 +52,7 @@ impl DiskRoom {
         if lacking_bytes == 0 {
             return true;
         }
-        let all = Needs::of(progress.round(), progress.inputs()).record_blobs;
+        let all = self.record_blobs(progress);
         self.has(with_slack(all.saturating_sub(self.files.held_bytes()).max(lacking_bytes)))
     }
 
@@ -71,6 +73,13 @@ impl DiskRoom {
             }
             tokio::time::sleep(LOOK_EVERY).await;
         }
+    }
+
+    /// The bytes of the record's shuffles. A reader asks once for each blob, and the sum goes through every constituency.
+    fn record_blobs(&self, progress: &Progress) -> u64 {
+        let (inputs, mut known) = (progress.inputs(), self.record_blobs.lock());
+        known.take_if(|(for_inputs, _)| *for_inputs != inputs);
+        known.get_or_insert_with(|| (inputs, Needs::of(progress.round(), inputs).record_blobs)).1
     }
 
     /// If the disk does not say, the writes will.

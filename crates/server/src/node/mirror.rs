@@ -158,7 +158,9 @@ impl Mirror {
     pub async fn copy(&self, ended: &Progress) -> Result<(), Error> {
         let record = ended.record_blobs();
         self.room.wait_for(&record).await;
-        futures::future::try_join_all(record.into_iter().map(|it| self.obtain(it))).await?;
+        let record_bytes = record_bytes(ended);
+        let fetches = record.into_iter().map(|held| self.obtain(held, record_bytes));
+        futures::future::try_join_all(fetches).await?;
         let mut status = self.status.lock();
         if *status == Status::Partial {
             *status = Status::Complete;
@@ -166,19 +168,20 @@ impl Mirror {
         Ok(())
     }
 
-    async fn obtain(&self, held: Held) -> Result<(), Error> {
+    async fn obtain(&self, held: Held, record_bytes: u64) -> Result<(), Error> {
         if !self.files.holds(held.blob) {
             let track = track_of(&held, &self.ledger.snapshot().progress);
-            let fetch =
-                self.fetches.take(track, self.yield_to_auditors(), self.fetcher.fetch(&held));
+            let fetch = self.fetches.take(
+                track,
+                self.yield_to_auditors(record_bytes),
+                self.fetcher.fetch(&held),
+            );
             fetch.await.map_err(JobError::Disk)?;
         }
         Ok(())
     }
 
-    async fn yield_to_auditors(&self) {
-        let inputs = self.ledger.snapshot().progress.inputs();
-        let record_bytes = Size::of(self.ledger.round(), inputs, false).record;
+    async fn yield_to_auditors(&self, record_bytes: u64) {
         while !self.peers.with(|peers, now_ms| peers.auditors.allow_mirror(record_bytes, now_ms)) {
             tokio::time::sleep(ASK_AGAIN).await;
         }
@@ -330,7 +333,8 @@ impl Mirror {
         let (called_for, checks) = mpsc::unbounded_channel();
         let due = pending.extract_if(.., |check| recorded.contains(&check.id()));
         due.for_each(move |check| _ = called_for.send(check));
-        let obtain = |held| async { self.obtain(held).await.map_err(Stop::Node) };
+        let record_bytes = record_bytes(ended);
+        let obtain = |held| async { self.obtain(held, record_bytes).await.map_err(Stop::Node) };
         let memory = Semaphore::new(self.budget.checks());
         let run = async |checks: Vec<Check>| {
             // A check that needs more than there is runs alone.
@@ -366,6 +370,11 @@ impl Mirror {
         let outcome = spawn_blocking(move || threads.verifying.install(work)).await;
         outcome.map_err(|panic| Stop::Node(panic.into()))?.map_err(Stop::Record)
     }
+}
+
+/// It goes through every constituency, so it is worked out once for all blobs.
+fn record_bytes(ended: &Progress) -> u64 {
+    Size::of(ended.round(), ended.inputs(), false).record
 }
 
 /// Whether the answers are published, and the round has never ended.

@@ -29,7 +29,7 @@ use crate::{
 pub struct MixTrack {
     round: Arc<Round>,
     plan: TrackPlan,
-    form: Form,
+    form: Arc<Form>,
     columns: Range<usize>,
     keys: Arc<RoundKeys>,
     coin: Digest,
@@ -55,9 +55,17 @@ impl MixTrack {
         let mut tracks = Vec::<Self>::new();
         for plan in plans {
             let (kind, whole) = (plan.layout.track(), &round.manifest().form);
-            let (form, start) =
-                (whole.part(kind, plan.layout.constituency()), whole.columns(kind).start);
-            let columns = start..start + form.width();
+            let sibling = tracks.last().filter(|before| before.name() == kind);
+            let start = sibling.map_or_else(|| whole.columns(kind).start, |it| it.columns.start);
+            // Each of a thousand regions may have a track of the common questions, whose words can take megabytes.
+            let (form, columns) = match sibling.filter(|_| kind != Track::Local) {
+                Some(sibling) => (sibling.form.clone(), sibling.columns.clone()),
+                None => {
+                    let form = whole.part(kind, plan.layout.constituency());
+                    let columns = start..start + form.width();
+                    (Arc::new(form), columns)
+                }
+            };
             // A key has tables, which are large and slow to make, so tracks of the same columns share one.
             let keys = match tracks.iter().find(|track| track.columns == columns) {
                 Some(track) => track.keys.clone(),
