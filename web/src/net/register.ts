@@ -1,6 +1,6 @@
 // What a page asks of a register's servers: which rounds it has, and their manifests.
 
-import { fromHex, toHex } from "../crypto/bytes.ts";
+import { attempt, fromHex, toHex } from "../crypto/bytes.ts";
 import { type Agenda, agendaOf, isAborted, isRerun } from "../protocol/agenda.ts";
 import type { ListedRound, RegisterStatus } from "../protocol/api.ts";
 import { presentFrom } from "../protocol/presence.ts";
@@ -8,11 +8,15 @@ import { isCertifiedIn } from "../protocol/receipt.ts";
 import { MOST_MANIFEST_BYTES, type Register, chainOf, roundOf } from "../protocol/register.ts";
 import type { Round } from "../protocol/round.ts";
 import { type Errand, deliver } from "./delivery.ts";
-import { ReceiptLimit, type Unfinished, request } from "./request.ts";
+import { Download, type LongFile, PIECE_BYTES } from "./download.ts";
+import { OK, ReceiptLimit, type Unfinished, request } from "./request.ts";
 import { Schedule, orderOf } from "./schedule.ts";
 import { type Panel, survey } from "./survey.ts";
 import { DEFAULT_CLOSING_MS, TIMING } from "./timing.ts";
 import { rememberedUnfinished } from "./unfinished.ts";
+
+/** How long a reader waits for a manifest that has begun to arrive. */
+const LONG_MANIFEST_MS = 600_000;
 
 export class RegisterServers implements Panel {
   readonly urls: string[];
@@ -40,12 +44,31 @@ export class RegisterServers implements Panel {
   }
 
   /** The round with this id. It asks until a server gives its manifest, or it is `stopped`. */
-  async round(id: Uint8Array, stopped?: AbortSignal, first?: number): Promise<Round | undefined> {
-    const [{ register, urls }, name] = [this, toHex(id)];
-    const order = orderOf(this.member, urls.length, first);
-    const judge: Errand<Round>["judge"] = ({ answer }) => roundOf(register, answer.bytes, id);
-    const round =
-      this.#rounds.get(name) ?? (await this.#fetch(`/v1/files/${name}`, judge, order, stopped));
+  round(id: Uint8Array, stopped?: AbortSignal, first?: number): Promise<Round | undefined> {
+    return this.#round(id, orderOf(this.member, this.urls.length, first), stopped, stopped);
+  }
+
+  /** It looks for a server that has the manifest until `notBegun`, and waits for the rest of a long one until `stopped`. */
+  async #round(id: Uint8Array, order: number[], notBegun?: AbortSignal, stopped?: AbortSignal) {
+    const [name, { urls, unfinished, timing }] = [toHex(id), this];
+    const known = this.#rounds.get(name);
+    if (known) return known;
+    const path = `/v1/files/${name}`;
+    const file: LongFile<Round> = {
+      order,
+      mostBytes: MOST_MANIFEST_BYTES,
+      send: (server, asked, cancelled) =>
+        request(urls[server] + path, asked, timing.timeoutMs, cancelled, unfinished[server]),
+      read: (bytes) => roundOf(this.register, bytes, id),
+    };
+    const judge: Errand<() => Promise<Round | undefined>>["judge"] = ({ server, answer }) => {
+      const whole = attempt(() => file.read(answer.bytes));
+      if (whole) return async () => whole;
+      if (answer.status !== OK || answer.bytes.length !== PIECE_BYTES) return undefined;
+      return () => new Download(file, timing).finish(server, answer.bytes, stopped);
+    };
+    const finish = await this.#fetch(path, judge, order, notBegun, PIECE_BYTES);
+    const round = await finish?.();
     if (round) this.#rounds.set(name, round);
     return round;
   }
@@ -57,9 +80,15 @@ export class RegisterServers implements Panel {
     return !!(await this.#fetch("/v1/opening", () => true, [...others, server], over.signal));
   }
 
-  #fetch<T>(path: string, judge: Errand<T>["judge"], order: number[], stopped?: AbortSignal) {
+  #fetch<T>(
+    path: string,
+    judge: Errand<T>["judge"],
+    order: number[],
+    stopped?: AbortSignal,
+    end?: number,
+  ) {
     const { urls, unfinished, threshold, timing } = this;
-    const limit = { mostBytes: MOST_MANIFEST_BYTES };
+    const limit = { mostBytes: MOST_MANIFEST_BYTES, range: { from: 0, end } };
     const send: Errand<T>["send"] = (server, cancelled) =>
       request(urls[server] + path, limit, timing.timeoutMs, cancelled, unfinished[server]);
     const plan = { order, threshold, closingMs: DEFAULT_CLOSING_MS, hedgeMs: timing.silenceMs };
@@ -68,7 +97,8 @@ export class RegisterServers implements Panel {
 
   /** The same for a reader who waits. The servers may have removed a round that is over. */
   listed({ id }: ListedRound): Promise<Round | undefined> {
-    return this.round(fromHex(id), AbortSignal.timeout(this.timing.patienceMs));
+    const limits = [this.timing.patienceMs, LONG_MANIFEST_MS].map((ms) => AbortSignal.timeout(ms));
+    return this.#round(fromHex(id), this.order, ...limits);
   }
 
   /** The agenda, if T+1 servers give the same. One that `mayBeOld` does not show which round is the latest. */

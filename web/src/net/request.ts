@@ -14,6 +14,10 @@ export interface Request {
   onHeld?: () => void;
   /** Has the browser send it even if the page is closed meanwhile. */
   outlivesPage?: boolean;
+  /** The part of a file that is wanted, if not all of it. */
+  range?: { from: number; end?: number | undefined };
+  /** Hears that a file, or the part of it, has begun. What it returns hears its bytes, each of which renews the timeout. */
+  onFile?: (isPart: boolean) => (bytes: Uint8Array) => void;
 }
 
 export interface Answer {
@@ -56,7 +60,8 @@ export async function fetchUncompressed(
   // A liar can hide that its answer is compressed, but cannot make a compressed one say this.
   const isPlain = headers.get("content-encoding") === "identity";
   // From 0, that range is the whole file.
-  return { status: status === PARTIAL ? OK : status, body, isPlain, headers };
+  const isPart = status === PARTIAL;
+  return { status: isPart ? OK : status, isPart, body, isPlain, headers };
 }
 
 export const json = <T>({ bytes }: Answer): T => JSON.parse(new TextDecoder().decode(bytes));
@@ -92,7 +97,7 @@ export async function request(
 
 async function send(
   url: string,
-  { body, mostBytes, onTooLong, onHeld, outlivesPage }: Request,
+  { body, mostBytes, onTooLong, onHeld, outlivesPage, range, onFile }: Request,
   timeoutMs: number,
   cancelled: AbortSignal | undefined,
   unfinished: Unfinished,
@@ -100,7 +105,7 @@ async function send(
 ): Promise<Answer> {
   const dropped = new AbortController();
   const drop = () => dropped.abort();
-  const timer = setTimeout(drop, timeoutMs);
+  let timer = setTimeout(drop, timeoutMs);
   let mayBePacked = false;
   const cancel = () => (mayBePacked ? setTimeout(drop, ENDING_MS) : drop());
   cancelled?.addEventListener("abort", cancel);
@@ -112,18 +117,20 @@ async function send(
       });
     }
     ensure(unfinished.count < MAX_UNFINISHED, "too many of its answers never ended");
-    const fetched = fetchUncompressed(url, {
+    const options = {
       ...(body && { method: "POST", body: body.slice() }),
       // Behind a proxy that drops the mark of a plain answer, each that is held would count as unfinished.
       ...(onHeld && !unfinished.count && { headers: TAKES_FRAME }),
       ...(outlivesPage && { keepalive: true }),
       signal: dropped.signal,
-    });
+    };
+    const fetched = fetchUncompressed(url, options, range?.from, range?.end);
     const response = await lineTo(url).carry(fetched, dropped.signal);
     mayBePacked = !response.isPlain;
     if (mayBePacked) unfinished.count++;
     const isFramed = onHeld && response.status === ACCEPTED;
     if (isFramed) onHeld();
+    const onBytes = response.status === OK ? onFile?.(response.isPart) : undefined;
     const parts: Uint8Array[] = [];
     const reader = response.body?.getReader();
     for (let part, length = 0; (part = (await reader?.read())?.value); parts.push(part)) {
@@ -133,6 +140,10 @@ async function send(
         onTooLong?.();
       }
       ensure(length <= mostBytes, "the answer is too long");
+      if (!onBytes) continue;
+      onBytes(part);
+      clearTimeout(timer);
+      timer = setTimeout(drop, timeoutMs);
     }
     const bytes = concat(...parts);
     if (isFramed)

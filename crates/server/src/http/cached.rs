@@ -1,6 +1,6 @@
 //! Answers that are made once, and that browsers and caches may keep.
 
-use std::{convert::Infallible, sync::Arc};
+use std::{convert::Infallible, ops::Range, sync::Arc};
 
 use axum::{
     extract::FromRequestParts,
@@ -12,6 +12,8 @@ use parking_lot::Mutex;
 use parmix_crypto::Digest;
 use parmix_system::gzip;
 use serde::Serialize;
+
+use super::range::Wanted;
 
 /// A larger file is sent as it is, since its first reader would wait too long for it to be compressed.
 const MAX_COMPRESSED_BYTES: usize = 1 << 20;
@@ -96,6 +98,16 @@ impl File {
 
     pub(super) fn json(lifetime: Lifetime, value: &impl Serialize) -> Self {
         Self::new("application/json", lifetime, serde_json::to_vec(value).unwrap_or_default())
+    }
+
+    /// As [`send`](Self::send), for a file that may be too long to come in one go.
+    pub(super) fn send_part(&self, reader: &Reader, wanted: Wanted) -> Response {
+        let len = self.plain.len() as u64;
+        if !wanted.is_part_of(len) {
+            return self.send(reader);
+        }
+        let part = |range: Range<u64>| self.plain.slice(range.start as usize..range.end as usize);
+        self.version.label(wanted.answer(len, |range| part(range).into()))
     }
 
     pub(super) fn send(&self, reader: &Reader) -> Response {

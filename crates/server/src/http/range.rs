@@ -34,6 +34,11 @@ fn parse(range: &str) -> Option<(u64, u64)> {
 }
 
 impl Wanted {
+    /// Whether it leaves out any of a file of `len` bytes.
+    pub(super) fn is_part_of(&self, len: u64) -> bool {
+        self.0.is_some_and(|(first, last)| first > 0 || last < len.saturating_sub(1))
+    }
+
     /// The answer for a file of `len` bytes, of which `content` gives any range.
     pub(super) fn answer(self, len: u64, content: impl FnOnce(Range<u64>) -> Body) -> Response {
         let headers =

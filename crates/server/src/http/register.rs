@@ -30,6 +30,7 @@ use super::{
     intake::{LONGEST_WAIT, UNDECIDED},
     openapi::Binary,
     problem,
+    range::Wanted,
 };
 use crate::node::RegisterNode;
 
@@ -57,6 +58,8 @@ pub(super) struct RegisterApi {
     proposed: Kept<u64, Vec<Digest>>,
     files: Mutex<Vec<(Digest, Arc<File>)>>,
     titles: Mutex<BTreeMap<Digest, Titled>>,
+    /// Held while a file is read for either of those. A crowd would otherwise have it read once for each of them.
+    reading: tokio::sync::Mutex<()>,
 }
 
 /// What a round's or a series' file says of it. The board's state forgets that once it has ended.
@@ -118,6 +121,7 @@ impl RegisterApi {
             files: Mutex::default(),
             proposed: Kept::default(),
             titles: Mutex::default(),
+            reading: Default::default(),
         }
     }
 
@@ -126,9 +130,31 @@ impl RegisterApi {
         self.node.caught_up().then_some(&self.node).ok_or(CATCHING_UP)
     }
 
+    async fn file(&self, id: Digest) -> Option<Arc<File>> {
+        let cached = || Some(self.files.lock().iter().find(|(it, _)| *it == id)?.1.clone());
+        if let Some(file) = cached() {
+            return Some(file);
+        }
+        let _reading = self.reading.lock().await;
+        if let Some(file) = cached() {
+            return Some(file);
+        }
+        let bytes = self.node.file(id).await?;
+        let (file, mut files) =
+            (Arc::new(File::new("application/json", Lifetime::Settled, bytes)), self.files.lock());
+        files.truncate(CACHED_FILES - 1);
+        files.insert(0, (id, file.clone()));
+        Some(file)
+    }
+
     async fn title(&self, listed: &Listed) -> Option<Titled> {
-        if let Some(known) = self.titles.lock().get(&listed.id) {
-            return Some(known.clone());
+        let known = || self.titles.lock().get(&listed.id).cloned();
+        if let Some(title) = known() {
+            return Some(title);
+        }
+        let _reading = self.reading.lock().await;
+        if let Some(title) = known() {
+            return Some(title);
         }
         let file = self.node.file(listed.id).await?;
         let manifest = if listed.is_series {
@@ -223,24 +249,21 @@ fn proposed_on_roll(node: &RegisterNode) -> Vec<Digest> {
     proposed
 }
 
-/// The manifest of one of the register's rounds, or a `series.json`, byte for byte. Check it against its id.
+/// The manifest of one of the register's rounds, or a `series.json`, byte for byte. Check it against its id. It takes a `Range`.
 #[utoipa::path(get, path = "/v1/files/{id}", tag = "register",
     params(("id" = Digest, Path, description = "The id of the round or the series.")),
     responses((status = OK, body = Object), (status = NOT_FOUND, body = Problem)),
 )]
-pub(super) async fn file(State(api): Shared, Path(id): Path<Digest>, reader: Reader) -> Response {
-    let cached = api.files.lock().iter().find(|(it, _)| *it == id).map(|(_, file)| file.clone());
-    if let Some(file) = cached {
-        return file.send(&reader);
+pub(super) async fn file(
+    State(api): Shared,
+    Path(id): Path<Digest>,
+    reader: Reader,
+    wanted: Wanted,
+) -> Response {
+    match api.file(id).await {
+        Some(file) => file.send_part(&reader, wanted),
+        None => problem(StatusCode::NOT_FOUND, "this node knows no round or series with that id"),
     }
-    let Some(bytes) = api.node.file(id).await else {
-        return problem(StatusCode::NOT_FOUND, "this node knows no round or series with that id");
-    };
-    let (file, mut files) =
-        (Arc::new(File::new("application/json", Lifetime::Settled, bytes)), api.files.lock());
-    files.truncate(CACHED_FILES - 1);
-    files.insert(0, (id, file.clone()));
-    file.send(&reader)
 }
 
 /// Takes a signed act of the organiser, a chair or a server, and answers with its receipt once it is final. The same

@@ -1,0 +1,29 @@
+# Bug 1361: fifty members kept each other from a long manifest
+
+2027-01-10. In force. Fixed.
+
+**How it showed.** A tester of the limits had fifty pages open a later vote whose manifest had 4.4 MB. After 157 s, 49 had no ballot. The servers had sent 2.4 GB, where 218 MB were needed.
+
+**Cause.** Three habits that suit a small answer met a large one. A page asked one more server each second, even while bytes were arriving. It dropped each request after 30 s. And it kept nothing of a dropped one. A node shares 32 Mbit/s evenly among readers, so with over 120 MB wanted at once no request ever ended.
+
+**Fix.** A node serves ranges of `/v1/files/ID`. A page asks for the first 16 KiB as before, which is the whole of most manifests. For the rest it stays with one server, resumes after a break, and has a timeout that each byte renews. `web/README.md` has the rules.
+A node also reads and parses a file once for a crowd that asks together, where it did so once for each of them.
+
+The hard part is that a page cannot tell an overloaded server from a liar who drips.
+
+| option | why not |
+|---|---|
+| Ask no further server while bytes arrive | One liar who sends a byte a second keeps the ballot from a ninth of the members |
+| Ask further servers below some rate | In a crowd or on a thin line every server is below it, and each page fetches nine copies |
+| Take different ranges from different servers | Only the whole file has a hash, so one liar spoils every try and is never named. A tree of hashes would be a new format |
+| Have the node finish a few downloads before it begins others | It halves the average wait and leaves the last member's. Slow readers would hold the places, and a waiting page still cannot tell who lies |
+| Send each page only its own region's questions | The round's id is the hash of the whole manifest |
+| **Sample another server at doubling intervals, and keep it only if it is twice as fast** | Chosen. Liars cost seconds, and a crowd wastes a few samples each |
+
+My first version paused for 1 to 4 s after each break. Meanwhile nothing flowed, so samples were promoted, and a line that broke every 256 KiB fetched four copies. It now goes on at once if the last request brought anything much.
+
+**Cost.** A manifest of over 16 KiB takes one more round trip. The fifty pages now all have their ballots, for 249 MB.
+
+**Tests.** `web/test/unit/download.test.ts` plays a crowd, breaks and four kinds of liar in simulated time, and counts the copies sent. The tester's case is in `tests/cases/timed`.
+
+**Left.** A manifest goes at the readers' rate, `readers_mbit_s`, and uncompressed. By default nine servers give one of 4 MB to nine members a second. A liar who sends a false file just fast enough not to be outrun can hold a page for up to 16 MiB.
