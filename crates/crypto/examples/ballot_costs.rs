@@ -59,7 +59,7 @@ fn run(local: &LocalKeys, input: &[u8]) -> Result<(Vec<f64>, Digest)> {
     // In a round, a server has decoded its input before, when it checked it.
     Permuted::new(&Slot { step: Step(1), ..SLOT }, key, secret, input)?;
     let permuted = timed(&mut times, || Permuted::new(&SLOT, key, secret, input))?;
-    let (batch, proof) = (permuted.output(), timed(&mut times, || permuted.prove())?);
+    let (batch, proof) = (permuted.output(), timed(&mut times, || permuted.prove(input))?);
     // A claim spends the cached roots of the output, which a checker does not have.
     Claim::of(keys, id, batch, &vec![0; batch.len() / (key.width() + 1) * key.width()])?;
     timed(&mut times, || shuffle::verify(&SLOT, key, input, batch, &proof))?;

@@ -31,7 +31,7 @@ impl CoinShare {
 }
 
 /// This server's share of the coin on `seal`. Release it only once the seal is final.
-pub fn share(keys: &RoundKeys, key_share: &KeyShare, seal: &Digest) -> Vec<u8> {
+pub fn share(keys: &RoundKeys, key_share: &KeyShare, seal: &Digest) -> Result<Vec<u8>> {
     let (secret, key) = key_share.coin();
     dlog::exponentiate(context(keys, key_share.server(), seal), base(keys, seal), key, secret)
 }

@@ -5,8 +5,8 @@ use crate::ServerId;
 /// The result of a cryptographic operation.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// What was wrong with the bytes. Every error is a fact about the arguments alone, so asking again
-/// cannot help, and whoever signed the bytes is to blame for them.
+/// What was wrong with the bytes. Every error but [`Error::Miscalculated`] is a fact about the arguments alone, so
+/// asking again cannot help, and whoever signed the bytes is to blame for them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// Too many or too few bytes.
@@ -24,6 +24,11 @@ pub enum Error {
     /// A proof is false, or one of its scalars is not canonical.
     #[error("the proof does not hold")]
     Proof,
+    /// A prover has found a fault in its own work, and gives out none of it.
+    #[error(
+        "this machine has miscalculated a proof, and has kept it back; check its memory and its processor"
+    )]
+    Miscalculated,
     /// The key is for an argument that is only verified.
     #[error("proofs of protocol versions 3 and 4 can be verified, and no longer made")]
     OldArgument,

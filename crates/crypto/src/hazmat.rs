@@ -37,7 +37,8 @@ pub fn shuffle_in_order(
         *by_input_row.get_mut(*row as usize).ok_or(Error::Length)? += rho;
     }
     (mixed.order, mixed.rho) = (order.to_vec().into(), by_input_row.into());
-    shuffle::Permuted { key: key.clone(), context, randomness, mixed }.into_shuffled()
+    let permuted = shuffle::Permuted { key: key.clone(), context, randomness, mixed };
+    Ok(Shuffled { proof: permuted.prove_unverified()?, output: permuted.mixed.output })
 }
 
 /// A true shuffle whose masks have only `bits` bits, from 129 to 155, and the number of tries that failed before its proof.

@@ -52,6 +52,8 @@ mod dlog;
 mod elgamal;
 pub mod encoding;
 mod error;
+#[cfg(test)]
+mod faults;
 mod group;
 mod hash_each;
 #[cfg(feature = "lab")]

@@ -41,7 +41,9 @@ impl SigningKey {
 
     /// Signs `message`. The same message always gets the same signature.
     pub fn sign(&self, message: &[u8]) -> Signature {
-        Signature(self.0.sign(message).to_bytes())
+        // A signature that a fault has changed would give away the key beside the right one.
+        let make = || Signature(std::hint::black_box(&self.0).sign(message).to_bytes());
+        until_repeated(make)
     }
 
     /// Signs `message` with a nonce that also depends on `noise`, so that other noise gives other bytes.
@@ -57,6 +59,18 @@ impl SigningKey {
         let r = EdwardsPoint::mul_base(&nonce).compress().0;
         let s = *nonce + challenge(&r, &self.public(), message) * *secret;
         Signature([r, s.to_bytes()].as_flattened().try_into().expect("it has two halves of 32"))
+    }
+}
+
+/// The first value that `make` gives twice running.
+pub(crate) fn until_repeated<T: PartialEq>(mut make: impl FnMut() -> T) -> T {
+    let mut last = make();
+    loop {
+        let next = make();
+        if next == last {
+            return next;
+        }
+        last = next;
     }
 }
 

@@ -27,6 +27,8 @@ impl Stream {
 
     pub fn fill(&mut self, bytes: &mut [u8]) {
         self.0.fill(bytes);
+        #[cfg(test)]
+        crate::faults::strike(bytes);
     }
 
     pub fn bytes<const N: usize>(mut self) -> Zeroizing<[u8; N]> {

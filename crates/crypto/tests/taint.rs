@@ -110,7 +110,8 @@ fn shares() {
     let batch = batch(&local, 131);
     let (keys, mut share) = (&local.keys, local.shares.remove(0));
     share.classify();
-    watching_frees(|| coin::share(keys, &share, &Digest::default()));
+    watching_frees(|| coin::share(keys, &share, &Digest::default()))
+        .expect("nothing is miscalculated");
     let points = watching_frees(|| decrypt::share(keys, &share, SLOT.batch, &batch));
     let points = points.expect("the batch is valid");
     let plaintexts = decrypt::combine(keys, SLOT.batch, &batch, &[(SLOT.server, &points)]);

@@ -337,7 +337,7 @@ impl Play {
 
     /// A server's share of the early coin, on the early seal or else on the board so far.
     pub fn early_coin_share(&self, server: u16) -> Vec<u8> {
-        coin::share(self.keys(), self.key_share(server), &self.early_root())
+        coin::share(self.keys(), self.key_share(server), &self.early_root()).unwrap()
     }
 
     /// Posts T+1 shares of the early coin, and fills the early batches.
@@ -368,7 +368,7 @@ impl Play {
 
     /// A server's share of the coin, on the seal or else on the board so far.
     pub fn coin_share(&self, server: u16) -> Vec<u8> {
-        coin::share(self.keys(), self.key_share(server), &self.seal.unwrap_or(self.tip()))
+        coin::share(self.keys(), self.key_share(server), &self.seal.unwrap_or(self.tip())).unwrap()
     }
 
     /// The coin that T+1 shares would open.
@@ -378,7 +378,7 @@ impl Play {
 
     fn coin_on(&self, root: &Digest) -> Digest {
         let check = |server| {
-            let share = coin::share(self.keys(), self.key_share(server), root);
+            let share = coin::share(self.keys(), self.key_share(server), root).unwrap();
             coin::check(self.keys(), ServerId(server), root, &share)
         };
         let shares = self.able_from(0).take(self.round().threshold()).map(|s| check(s).unwrap());

@@ -59,11 +59,19 @@ impl Worker for Honest {
             Job::AnnounceKey => Statement::Key(keys(progress)?.public_key().to_bytes()),
             Job::Coin => {
                 let seal = progress.seal().ok_or(JobError::NotDue)?;
-                Statement::Coin(coin::share(keys(progress)?, self.key_share(progress)?, &seal.root))
+                Statement::Coin(coin::share(
+                    keys(progress)?,
+                    self.key_share(progress)?,
+                    &seal.root,
+                )?)
             }
             Job::EarlyCoin => {
                 let root = progress.early_coin_due(self.me).ok_or(JobError::NotDue)?;
-                Statement::EarlyCoin(coin::share(keys(progress)?, self.key_share(progress)?, &root))
+                Statement::EarlyCoin(coin::share(
+                    keys(progress)?,
+                    self.key_share(progress)?,
+                    &root,
+                )?)
             }
             Job::Abort => Statement::Abort(TOO_FEW_INPUTS.to_owned()),
             Job::Permute { batch, step, input } => {
@@ -176,6 +184,9 @@ impl Honest {
     fn deal(&self, round: &Round, part: u16) -> Result<Statement, JobError> {
         let deal = self.deal.get_or_init(|| keygen::deal(round.setup(), self.me, &self.secret));
         // A deal that a hardware fault has changed would give away this server's polynomials.
+        if deal.is_empty() {
+            return Err(Error::Miscalculated.into());
+        }
         round.check_deal(self.me, deal)?;
         Statement::deal_part(deal, part).ok_or(JobError::NotDue)
     }

@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock, atomic::Ordering::Relaxed};
 
 use parmix_crypto::{
-    BatchId, Step,
+    BatchId, Error, Step,
     shuffle::{self, Permuted, Slot},
 };
 use parmix_protocol::{Blob, Held, Mix, Offer, OfferId, Task, TaskInput};
@@ -20,16 +20,6 @@ pub(super) struct Draft {
     input: Vec<Blob>,
     permuted: Permuted,
     proof: OnceLock<Vec<u8>>,
-}
-
-impl Draft {
-    fn proof(&self) -> Result<&[u8], JobError> {
-        if let Some(proof) = self.proof.get() {
-            return Ok(proof);
-        }
-        let proof = self.permuted.prove()?;
-        Ok(self.proof.get_or_init(|| proof))
-    }
 }
 
 impl Honest {
@@ -55,8 +45,8 @@ impl Honest {
         input: Blob,
     ) -> Result<(), JobError> {
         let source = stored(input, Task::Shuffle { batch, step });
-        let draft = self.draft(mix, self.slot(batch, step), source);
-        ignore_false_input(draft.and_then(|draft| draft.proof().map(drop)))
+        let draft = self.draft(mix, self.slot(batch, step), source.clone());
+        ignore_false_input(draft.and_then(|draft| self.proof(mix, &draft, source).map(drop)))
     }
 
     /// Leaves the square roots of another server's input or output in the cache.
@@ -90,9 +80,28 @@ impl Honest {
     pub(super) fn shuffle(&self, mix: &Mix, batch: BatchId, step: Step) -> Result<Offer, JobError> {
         let slot = self.slot(batch, step);
         let draft = self.draft(mix, slot, final_input(mix, slot)?)?;
-        let offer = self.gate.release(mix, &slot, draft.permuted.output(), draft.proof()?);
+        let proof = self.proof(mix, &draft, final_input(mix, slot)?)?;
+        let offer = self.gate.release(mix, &slot, draft.permuted.output(), proof);
         self.drafts.lock().retain(|draft| draft.slot != slot);
         offer
+    }
+
+    /// The proof of a draft that was made from `source`.
+    fn proof<'a>(
+        &self,
+        mix: &Mix,
+        draft: &'a Draft,
+        source: TaskInput,
+    ) -> Result<&'a [u8], JobError> {
+        if let Some(proof) = draft.proof.get() {
+            return Ok(proof);
+        }
+        let proof = draft.permuted.prove(&self.load(mix, Some(source))?);
+        if proof == Err(Error::Miscalculated) {
+            self.drafts.lock().retain(|kept| kept.slot != draft.slot);
+        }
+        let proof = proof?;
+        Ok(draft.proof.get_or_init(|| proof))
     }
 
     fn slot(&self, batch: BatchId, step: Step) -> Slot {
@@ -143,7 +152,7 @@ fn names(source: &TaskInput) -> Vec<Blob> {
 /// An input that cannot be shuffled is a false offer, and checking that offer will show it.
 fn ignore_false_input(outcome: Result<(), JobError>) -> Result<(), JobError> {
     match outcome {
-        Err(JobError::Crypto(_)) => Ok(()),
+        Err(JobError::Crypto(error)) if error != Error::Miscalculated => Ok(()),
         outcome => outcome,
     }
 }

@@ -49,7 +49,7 @@ pub fn endorse(
     let (secrets, public) = key_share.decryption(keys)?;
     let claim = Claim::of(keys, id, batch, plaintexts)?;
     let context = claim.context(keys, id, key_share.server());
-    let endorsement = dlog::exponentiate(context, claim.base, public, secrets);
+    let endorsement = dlog::exponentiate(context, claim.base, public, secrets)?;
     Ok((claim, endorsement))
 }
 

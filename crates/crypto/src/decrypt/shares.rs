@@ -54,7 +54,7 @@ pub(crate) fn prove_share(
     let weights = weights(&mut context, key_share.server(), batch.alike(&points, secrets.len())?);
     let base = Element::from(bulk::column_sum(batch, 0, &weights)?);
     let images = dlog::images(&base, secrets);
-    points.extend(Statement::equality(context, base, public, &images).prove(secrets));
+    points.extend(Statement::equality(context, base, public, &images).prove_repeatably(secrets)?);
     Ok(points)
 }
 

@@ -6,7 +6,7 @@ use curve25519_dalek::{RistrettoPoint, Scalar, traits::VartimeMultiscalarMul};
 
 pub(crate) use self::batch::KnowledgeBatch;
 use crate::{
-    Result,
+    Error, Result,
     group::{self, Element, G, Reader, WORD, require},
     transcript::Transcript,
 };
@@ -17,6 +17,7 @@ pub(crate) const fn proof_len(secrets: usize, bases: usize) -> usize {
 }
 
 /// The claim that each row of `images` is `bases` times one secret.
+#[derive(Clone)]
 pub(crate) struct Statement<const BASES: usize> {
     context: Transcript,
     bases: [Element; BASES],
@@ -61,6 +62,15 @@ impl<const BASES: usize> Statement<BASES> {
         Self { context, bases, images }
     }
 
+    /// The proof, for a prover that may be asked for it again. A fault can change the challenge and leave some nonces
+    /// as they are, and beside the right proof that would give away their secrets. So it is made twice, and verified.
+    pub fn prove_repeatably(self, secrets: &[Scalar]) -> Result<Vec<u8>> {
+        let proof = self.clone().prove(secrets);
+        let is_sound = self.clone().prove(secrets) == proof && self.verify(&proof).is_ok();
+        if is_sound { Ok(proof) } else { Err(Error::Miscalculated) }
+    }
+
+    /// The proof, for secrets that serve only once.
     pub fn prove(mut self, secrets: &[Scalar]) -> Vec<u8> {
         let mut private = self.context.private(secrets.iter().map(|x| x.as_bytes().as_slice()));
         let nonces = private.draw(b'k').scalars(secrets.len());
@@ -123,10 +133,10 @@ pub(crate) fn exponentiate(
     base: Element,
     keys: &[Element],
     secrets: &[Scalar],
-) -> Vec<u8> {
+) -> Result<Vec<u8>> {
     let images = images(&base, secrets);
-    let proof = Statement::equality(context, base, keys, &images).prove(secrets);
-    [group::concat(&images), proof].concat()
+    let proof = Statement::equality(context, base, keys, &images).prove_repeatably(secrets)?;
+    Ok([group::concat(&images), proof].concat())
 }
 
 /// Checks what [`exponentiate`] gave, and returns the images.

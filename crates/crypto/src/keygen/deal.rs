@@ -37,12 +37,14 @@ pub fn deal_len(setup: &Setup) -> usize {
     WORD * setup.coefficients() + proof::len(setup)
 }
 
-/// The deal of `dealer`. It is empty, and nobody accepts it, if [`Setup::check`] fails.
+/// The deal of `dealer`. It is empty, and nobody accepts it, if [`Setup::check`] fails or two makings of it differ.
 ///
 /// Check it with [`Deal::parse`] before it leaves the machine. A deal that a hardware fault changed
 /// has another challenge, and together with the right one it would show the polynomials.
 pub fn deal(setup: &Setup, dealer: ServerId, secret: &RoundSecret) -> Vec<u8> {
-    deal_spoiled(setup, dealer, secret, &[]).unwrap_or_default()
+    // With one wrong seed or coefficient a deal still holds, so the check alone would let it pass.
+    let make = || deal_spoiled(setup, dealer, secret, &[]).unwrap_or_default();
+    Some(make()).filter(|deal| *deal == make()).unwrap_or_default()
 }
 
 /// A deal that gives false shares to `victims`, and whose proof then fails.

@@ -28,7 +28,7 @@ pub fn model_coin(world: &World) -> Digest {
 }
 
 fn checked(world: &World, server: u16, seal: &Digest) -> CoinShare {
-    let bytes = coin::share(&world.keys, &world.shares[usize::from(server)], seal);
+    let bytes = coin::share(&world.keys, &world.shares[usize::from(server)], seal).unwrap();
     coin::check(&world.keys, ServerId(server), seal, &bytes).unwrap()
 }
 
@@ -40,7 +40,7 @@ fn every_quorum_opens_the_coin_of_the_specification() {
         let shares = Vec::from_iter(servers.map(|s| checked(&world, s, &SEAL)));
         assert_eq!(coin::open(&world.keys, &shares), Ok(model_coin(&world)));
     }
-    let share = coin::share(&world.keys, &world.shares[1], &SEAL);
+    let share = coin::share(&world.keys, &world.shares[1], &SEAL).unwrap();
     assert_eq!(share, model_share(&world, 1, 0, Witness::OfKey));
     assert_eq!(share.len(), coin::SHARE_LEN);
 }
@@ -71,7 +71,7 @@ fn a_value_chosen_after_the_challenge_is_refused() {
 #[test]
 fn a_share_holds_for_no_other_round_seal_or_server() {
     let world = World::small();
-    let bytes = coin::share(&world.keys, &world.shares[1], &SEAL);
+    let bytes = coin::share(&world.keys, &world.shares[1], &SEAL).unwrap();
     let check =
         |world: &World, server, seal| coin::check(&world.keys, ServerId(server), seal, &bytes);
     assert_eq!(check(&world.in_other_round(), 1, &SEAL), Err(Error::Proof));

@@ -115,7 +115,7 @@ pub static DECODERS: LazyLock<Vec<Decoder>> = LazyLock::new(|| {
         authentic("deal", &deal, Box::new(move |bytes| Deal::parse(setup, me, bytes).map(drop))),
         authentic(
             "coin_share",
-            &coin::share(keys, &shares[0], seal),
+            &coin::share(keys, &shares[0], seal).unwrap(),
             Box::new(move |bytes| coin::check(keys, me, seal, bytes).map(drop)),
         ),
         authentic(

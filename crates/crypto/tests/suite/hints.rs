@@ -75,7 +75,9 @@ fn false_hints_of_its_input_or_its_output_change_no_byte_of_a_shuffle() {
         plant(&world, &input, lie);
         let permuted = Permuted::new(&SLOT, key, &secret(1), &input).unwrap();
         plant(&world, permuted.output(), lie);
-        assert!(permuted.output() == honest.output && permuted.prove().unwrap() == honest.proof);
+        assert!(
+            permuted.output() == honest.output && permuted.prove(&input).unwrap() == honest.proof
+        );
         plant(&world, &honest.output, lie);
         assert_eq!(shuffle::verify(&SLOT, key, &input, &honest.output, &honest.proof), Ok(()));
     }

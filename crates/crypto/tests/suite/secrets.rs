@@ -123,7 +123,7 @@ fn no_plain_copy_of_a_secret_is_left_in_freed_memory() {
         keygen::deal(setup, me, &secret);
         let dealt = Vec::from_iter(deals.iter().map(|deal| deal.open(setup, me, &secret).unwrap()));
         let share = KeyShare::combine(keys, me, &dealt).unwrap();
-        coin::share(keys, &share, &Digest::default());
+        coin::share(keys, &share, &Digest::default()).unwrap();
         output = shuffle::shuffle(&SLOT, key, &secret, &input).unwrap().output;
         decrypt::share(keys, &share, SLOT.batch, &output).unwrap();
     });

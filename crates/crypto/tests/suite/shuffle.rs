@@ -115,7 +115,7 @@ fn a_wide_shuffle_is_refused_if_a_column_or_any_word_of_its_proof_changes() {
         let (key, input) = (world.key().clone().with_argument(argument), world.batch(rows));
         let permuted = shuffle::Permuted::new(&SLOT, &key, &secret(1), &input).unwrap();
         let (output, proof) = match argument {
-            Argument::Groth => (permuted.output().to_vec(), permuted.prove().unwrap()),
+            Argument::Groth => (permuted.output().to_vec(), permuted.prove(&input).unwrap()),
             _ => (permuted.output().to_vec(), include_bytes!("wide-version-4.proof").to_vec()),
         };
         let verify =

@@ -208,7 +208,7 @@ fn real_shuffle(argument: Argument, (rows, width): (usize, usize)) -> Value {
     let name = format!("{rows} by {width}");
     let permuted = Permuted::new(&SLOT, &key, &secret(1), &input).unwrap();
     let proof = match argument {
-        Argument::Groth => permuted.prove().unwrap(),
+        Argument::Groth => permuted.prove(&input).unwrap(),
         // Their prover is gone, so these proofs can never be written anew.
         Argument::BayerGroth3 | Argument::BayerGroth4 => {
             let cases = stored("shuffles");

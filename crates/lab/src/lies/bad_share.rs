@@ -19,7 +19,7 @@ impl Lie for BadShare {
         let key_share = || liar.honest.key_share(progress);
         let statement = match *job {
             Job::Coin => {
-                Statement::Coin(coin::share(keys, key_share()?, &Digest::of(b"another seal")))
+                Statement::Coin(coin::share(keys, key_share()?, &Digest::of(b"another seal"))?)
             }
             Job::Share { batch } => {
                 let task = Task::Share { batch };
