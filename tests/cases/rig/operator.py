@@ -16,6 +16,7 @@ MEETING = """title = "Congress"
 help = "Ask at the desk."
 open = "in 0s"
 close = "in 50m"
+closing_period = "5s"
 approve_by = "in 0s"
 lowest_turnout = "70%"
 fewest_ballots = 6

@@ -134,6 +134,7 @@ MEETING = """title = "Annual congress"
 help = "Ask at the desk."
 open = "in 0s"
 close = "in 5h"
+closing_period = "5s"
 lowest_turnout = "70%"
 fewest_ballots = 1
 ballot_page = "http://localhost:1/"

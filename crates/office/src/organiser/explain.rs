@@ -26,7 +26,7 @@ use super::{
 };
 use crate::{
     output::{count, local_and_utc, node_name, utc},
-    plan::LEAST_PERIODS,
+    plan::{LEAST_PERIODS, usual_closing_ms},
     terms::Terms,
 };
 
@@ -134,7 +134,19 @@ impl Explanation {
         let witnesses_would_help = !manifest.strict_secrecy
             && witnesses_fit(servers, best_board.saturating_sub(servers), manifest.tolerate);
         let least_allowance_ms = LEAST_PERIODS.saturating_mul(manifest.times.closing_ms());
+        let (times, has_chair) =
+            (manifest.times, manifest.chair.is_some() || manifest.series.is_some());
+        let usual_ms = usual_closing_ms(times.close_ms.saturating_sub(times.open_ms), has_chair);
         let checks = [
+            (
+                !has_chair && (1..usual_ms / 2).contains(&times.closing_ms()),
+                format!(
+                    "The closing period is only {} s, so a member whose network fails at the close can lose a {ballot} \
+                     that was sent in time. Give close and not cutoff, and set closing_period to \"{}s\".",
+                    times.closing_ms() / 1000,
+                    usual_ms / 1000
+                ),
+            ),
             (
                 tolerate == 0,
                 format!("Any one server can read every member's {ballot}. Tolerate 1 or more."),

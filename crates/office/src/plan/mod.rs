@@ -45,7 +45,7 @@ pub use self::{
     naming::{Naming, option_called},
     roles::Role,
     series::Vote,
-    times::LEAST_PERIODS,
+    times::{LEAST_PERIODS, usual_closing_ms},
 };
 use crate::{Folder, Refusal, files};
 

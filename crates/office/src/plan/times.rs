@@ -13,7 +13,7 @@ const HOUR_MS: u64 = 3_600_000;
 /// How far the cutoff may be extended, unless the organiser says otherwise.
 const LONGEST_EXTENSION_MS: u64 = 24 * HOUR_MS;
 /// How far the servers extend it by themselves, unless the organiser says otherwise. It rides out a provider's
-/// outage, and leaves half an hour of two for the mix.
+/// outage, and leaves half an hour of two for the closing period and the mix.
 const AUTO_EXTEND_MS: u64 = 3 * HOUR_MS / 2;
 /// The same in a meeting, where a hall waits for the result, and the chair can call the vote again.
 const MEETING_AUTO_EXTEND_MS: u64 = 5 * 60_000;
@@ -21,7 +21,14 @@ const MEETING_AUTO_EXTEND_MS: u64 = 5 * 60_000;
 const LONGEST_DEALING_MS: u64 = 72 * HOUR_MS;
 /// Half of the closing period must be enough for a receipt while three nodes are faulty.
 const SHORTEST_CLOSING_MS: u64 = 4000;
-const MEETING_CLOSING_MS: u64 = 5000;
+/// The default closing period is this part of the window. It saves whoever is away for under half of it.
+const WINDOW_PER_PERIOD: u64 = 12;
+/// With the default allowance, that still leaves 25 minutes of two hours for the mix.
+const LONGEST_USUAL_CLOSING_MS: u64 = 5 * 60_000;
+/// Wherever a chair closes, a hall waits for the result.
+const CHAIR_CLOSING_MS: u64 = 15_000;
+/// The default shrinks no further than this in a meeting, or than [`DEFAULT_CLOSING_MS`] elsewhere.
+const BRIEF_MEETING_CLOSING_MS: u64 = 5000;
 /// Members who vote from afar do not hear the chair, so they get longer than a hall does.
 const CHAIR_NOTICE_MS: u64 = 30_000;
 const USUAL_TERM_MS: u64 = 366 * 24 * HOUR_MS;
@@ -34,13 +41,18 @@ impl Plan {
     pub fn times(&self, now_ms: u64) -> Result<Times> {
         let open_ms = time(&self.open, now_ms)?;
         let (close_ms, cutoff_ms) = self.close_and_cutoff(open_ms, now_ms)?;
+        // The default latest cutoff does not grow with the default period, since it must fit in the register's term.
+        let extend_from_ms = match self.closing_period {
+            Some(_) => cutoff_ms,
+            None => close_ms + self.brief_closing_ms(),
+        };
         // A round that opens late closes as much later, and time that is already past must not count as that.
         let open_ms = open_ms.max(now_ms.min(close_ms));
         let given = |it: &Option<toml::Value>| it.as_ref().map(|it| time(it, now_ms)).transpose();
         let deal_by_ms = given(&self.approve_by)?.unwrap_or(deal_by(now_ms, open_ms));
         ensure!(deal_by_ms <= open_ms, "approve_by may not be later than the opening");
         let latest_cutoff_ms =
-            given(&self.latest_cutoff)?.unwrap_or(cutoff_ms + LONGEST_EXTENSION_MS);
+            given(&self.latest_cutoff)?.unwrap_or(extend_from_ms + LONGEST_EXTENSION_MS);
         ensure!(
             latest_cutoff_ms >= cutoff_ms,
             "latest_cutoff may not be before the cutoff, which is {} s after the close",
@@ -49,11 +61,9 @@ impl Plan {
         let tolerance_ms = self.tolerance_ms.unwrap_or(DEFAULT_TOLERANCE_MS);
         let reveal_ms = given(&self.embargo_until)?.unwrap_or(0);
         let usual_ms = if self.series.is_some() { MEETING_AUTO_EXTEND_MS } else { AUTO_EXTEND_MS };
-        let auto_extend_ms = match self.auto_extend.as_deref() {
-            None => auto_extend(usual_ms, close_ms, cutoff_ms, latest_cutoff_ms, reveal_ms),
-            Some("off") => 0,
-            Some(text) => duration(text).context("auto_extend is a length of time, or \"off\"")?,
-        };
+        let auto_extend_ms = self.given_allowance_ms()?.unwrap_or_else(|| {
+            auto_extend(usual_ms, close_ms, cutoff_ms, latest_cutoff_ms, reveal_ms)
+        });
         Ok(Times {
             deal_by_ms,
             open_ms,
@@ -118,19 +128,60 @@ impl Plan {
         self.term_ends.as_ref().map_or(Ok(begin_by_ms + USUAL_TERM_MS), |ends| time(ends, now_ms))
     }
 
+    fn brief_closing_ms(&self) -> u64 {
+        if self.series.is_some() { BRIEF_MEETING_CLOSING_MS } else { DEFAULT_CLOSING_MS }
+    }
+
+    /// The closing period of a plan that sets none, in whole seconds. It gives way to the times that the plan does set.
+    fn default_closing_ms(&self, open_ms: u64, close_ms: u64, now_ms: u64) -> Result<u64> {
+        let after_close = |it: &Option<toml::Value>| match it {
+            Some(it) => time(it, now_ms).map(|ms| ms.saturating_sub(close_ms)),
+            None => Ok(u64::MAX),
+        };
+        let (latest_ms, embargo_ms) =
+            (after_close(&self.latest_cutoff)?, after_close(&self.embargo_until)?);
+        let has_chair = self.series.is_some() || self.chair_closes_from.is_some();
+        let mut period_ms =
+            usual_closing_ms(close_ms.saturating_sub(open_ms.max(now_ms)), has_chair);
+        // The period and the least allowance must fit before the latest cutoff, and leave half of an embargo for the mix.
+        period_ms = period_ms.min(latest_ms / (1 + LEAST_PERIODS));
+        period_ms = period_ms.min(embargo_ms / (1 + 2 * LEAST_PERIODS));
+        if let Some(allowance_ms) = self.given_allowance_ms()?.filter(|&ms| ms > 0) {
+            // The close may yet be put off by a millisecond.
+            let room_ms = latest_ms.saturating_sub(allowance_ms + 1);
+            period_ms = period_ms.min(allowance_ms / LEAST_PERIODS).min(room_ms);
+        }
+        Ok((period_ms / 1000 * 1000).max(self.brief_closing_ms()))
+    }
+
+    fn given_allowance_ms(&self) -> Result<Option<u64>> {
+        let length = |text| match text {
+            "off" => Ok(0),
+            text => duration(text).context("auto_extend is a length of time, or \"off\""),
+        };
+        self.auto_extend.as_deref().map(length).transpose()
+    }
+
     /// Whichever of the two the plan gives stays as written, and the other is a closing period away.
     fn close_and_cutoff(&self, open_ms: u64, now_ms: u64) -> Result<(u64, u64)> {
-        let usual_ms = if self.series.is_some() { MEETING_CLOSING_MS } else { DEFAULT_CLOSING_MS };
-        let period_ms = self.closing_period.as_deref().map_or(Ok(usual_ms), duration)?;
+        let given_ms = self.closing_period.as_deref().map(duration).transpose()?;
         ensure!(
-            (SHORTEST_CLOSING_MS..=LONGEST_CLOSING_MS).contains(&period_ms),
-            "closing_period must be from {} seconds to {} minutes; \"5s\" suits a meeting",
+            given_ms.is_none_or(|ms| (SHORTEST_CLOSING_MS..=LONGEST_CLOSING_MS).contains(&ms)),
+            "closing_period must be from {} seconds to {} minutes",
             SHORTEST_CLOSING_MS / 1000,
             LONGEST_CLOSING_MS / 60_000
         );
-        let close_ms = match (&self.close, &self.cutoff) {
-            (Some(close), None) => time(close, now_ms)?,
-            (None, Some(cutoff)) => time(cutoff, now_ms)?.saturating_sub(period_ms),
+        let (close_ms, period_ms) = match (&self.close, &self.cutoff) {
+            (Some(close), None) => {
+                let close_ms = time(close, now_ms)?;
+                let usual = || self.default_closing_ms(open_ms, close_ms, now_ms);
+                (close_ms, given_ms.map_or_else(usual, Ok)?)
+            }
+            (None, Some(cutoff)) => {
+                // A longer period would take minutes from the members, which the organiser has not asked for.
+                let period_ms = given_ms.unwrap_or(self.brief_closing_ms());
+                (time(cutoff, now_ms)?.saturating_sub(period_ms), period_ms)
+            }
             (Some(_), Some(_)) => {
                 bail!("give close, and leave cutoff out: it follows by closing_period")
             }
@@ -156,6 +207,14 @@ impl Plan {
             self.close.as_ref().or(self.cutoff.as_ref()).and_then(|it| zoned(&written(it)).ok());
         end.map_or_else(TimeZone::system, |end| end.time_zone().clone())
     }
+}
+
+/// The closing period that suits a vote with this window, unless its other times leave no room.
+pub fn usual_closing_ms(window_ms: u64, has_chair: bool) -> u64 {
+    if has_chair {
+        return CHAIR_CLOSING_MS;
+    }
+    (window_ms / WINDOW_PER_PERIOD).clamp(DEFAULT_CLOSING_MS, LONGEST_USUAL_CLOSING_MS)
 }
 
 /// The default stays within the latest cutoff. It leaves half of an embargo for the mix, unless that would leave no
@@ -217,6 +276,64 @@ mod tests {
             ("close = 'in 1h'\nlatest_cutoff = 'in 1h'", "10 s after the close"),
         ] {
             assert!(ends(settings).unwrap_err().to_string().contains(why), "{settings}");
+        }
+    }
+
+    fn period_s(settings: &str) -> u64 {
+        let [close, cutoff, _] = ends(settings).unwrap();
+        cutoff - close
+    }
+
+    #[test]
+    fn the_default_closing_period_is_a_twelfth_of_the_window_and_15_s_with_a_chair() {
+        for (settings, wanted_s) in [
+            ("close = 'in 1m'", 10),
+            ("close = 'in 12m'", 60),
+            ("close = 'in 1h'", 300),
+            ("close = 'in 30 days'", 300),
+            ("close = 'in 9h'\nchair_closes_from = 'in 8h'", 15),
+            ("close = 'in 9h'\n[series]", 15),
+            ("close = 'in 9h'\nclosing_period = '4s'", 4),
+            ("close = 'in 9h'\nauto_extend = 'off'", 300),
+            ("close = 'in 9h'\nauto_extend = '6m'", 60),
+            ("close = 'in 9h'\nlatest_cutoff = 'in 9h 7m'", 60),
+            ("close = 'in 9h'\nembargo_until = 'in 9h 13m'", 60),
+        ] {
+            assert_eq!(period_s(settings), wanted_s, "{settings}");
+        }
+        let [close, cutoff, allowance] = ends("close = 'in 7 days'").unwrap();
+        assert_eq!(cutoff + allowance - close, 95 * 60);
+    }
+
+    #[test]
+    fn a_plan_that_gives_the_cutoff_keeps_its_close() {
+        assert_eq!(ends("cutoff = 'in 9h'").unwrap()[0], 9 * 3600 - 10);
+        assert_eq!(ends("cutoff = 'in 9h'\n[series]").unwrap()[0], 9 * 3600 - 5);
+    }
+
+    #[test]
+    fn the_default_closing_period_fits_every_plan_that_one_of_10_s_fits() {
+        let lengths_s = [None, Some(11), Some(70), Some(301), Some(1800), Some(1811), Some(7200)];
+        let line = |name, from_s: u64, it: Option<u64>| {
+            it.map_or(String::new(), |s| format!("{name} = 'in {}s'\n", from_s + s))
+        };
+        for latest in lengths_s {
+            for embargo in lengths_s {
+                for allowance in lengths_s {
+                    let settings = "close = 'in 9000s'\n".to_owned()
+                        + &line("latest_cutoff", 9000, latest)
+                        + &line("embargo_until", 9000, embargo)
+                        + &line("auto_extend", 0, allowance).replace("in ", "");
+                    let fits = |settings: &str| {
+                        let [close, cutoff, allowance] = ends(settings).unwrap();
+                        let fits_latest = latest.is_none_or(|s| cutoff + allowance <= close + s);
+                        let fits_embargo = embargo.is_none_or(|s| cutoff < close + s);
+                        [fits_latest, fits_embargo, allowance >= LEAST_PERIODS * (cutoff - close)]
+                    };
+                    let brief = format!("{settings}closing_period = '10s'");
+                    assert_eq!(fits(&settings), fits(&brief), "{settings}");
+                }
+            }
         }
     }
 

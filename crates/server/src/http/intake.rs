@@ -119,7 +119,7 @@ fn acknowledge(
     let node = &api.node;
     let is_repeat = was_pooled && node.clock.now_ms() >= node.ledger.close_ms();
     let share = Duration::from_millis(node.round().manifest().times.closing_ms() / REPEATS_SHARE);
-    let hold = if is_repeat { share } else { LONGEST_WAIT };
+    let hold = if is_repeat { share.min(LONGEST_WAIT) } else { LONGEST_WAIT };
     // Firefox shows a page no head until some of the body has come. A frame begins with its index, which is 0.
     let index = Bytes::from_static(&[0; 2]);
     let index_len = index.len();
