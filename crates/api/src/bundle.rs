@@ -10,9 +10,11 @@ pub const MOST_BYTES: usize = 32 << 10;
 pub const FRAME_TYPE: &str = "application/vnd.parmix.frame";
 /// The header in which a bundle carries its sender's [`BacklogNotice`].
 pub const BACKLOG_HEADER: &str = "parmix-backlog";
+/// The header that dates a backlog's [`Oldest`] ballot.
+pub const OLDEST_HEADER: &str = "parmix-backlog-oldest";
 const HEAD_LEN: usize = 2 + 2 + 4;
 
-/// Says whether a sender has ballots that have had to wait for their turn to leave. It is written `SENDER-CHANGES`, in
+/// Says whether a sender has ballots that are still without an outcome. It is written `SENDER-CHANGES`, in
 /// decimal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BacklogNotice {
@@ -38,6 +40,34 @@ impl BacklogNotice {
 impl std::fmt::Display for BacklogNotice {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(f, "{}-{}", self.sender, self.changes)
+    }
+}
+
+/// When a backlog's oldest ballot was handed to its sender. It is written `HANDED-WAITED`, in decimal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Oldest {
+    /// By the sender's clock.
+    pub handed_ms: u64,
+    /// How long ago that was when the notice left.
+    pub waited_ms: u64,
+}
+
+impl Oldest {
+    /// Reads the header's value.
+    pub fn parse(value: &str) -> Option<Self> {
+        let (handed_ms, waited_ms) = value.split_once('-')?;
+        Some(Self { handed_ms: handed_ms.parse().ok()?, waited_ms: waited_ms.parse().ok()? })
+    }
+
+    /// The earlier of the two times, since a sender's clock may be fast and its notice may have been slow.
+    pub fn earliest_ms(self, arrived_ms: u64) -> u64 {
+        self.handed_ms.min(arrived_ms.saturating_sub(self.waited_ms))
+    }
+}
+
+impl std::fmt::Display for Oldest {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}-{}", self.handed_ms, self.waited_ms)
     }
 }
 

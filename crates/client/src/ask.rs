@@ -136,15 +136,16 @@ impl Client {
 
     /// By the clock that is furthest ahead, so that a liar can only make the client hurry.
     fn until_close_ms(&self) -> i64 {
-        let Manifest { times, series, .. } = self.round().manifest();
+        let Manifest { times, series, chair, .. } = self.round().manifest();
         let now_ms = self.device_ms().saturating_add(self.0.told.most_ahead_ms.load(Relaxed));
         // This client does not hear a chair's close, so it takes the earliest that the chair could set.
         let earliest_ms =
             series.as_ref().map(|series| times.open_ms.saturating_add(series.least_window_ms));
+        let earliest_ms = earliest_ms.or(chair.map(|chair| chair.from_ms));
         signed(earliest_ms.unwrap_or(times.cutoff_ms - times.closing_ms())).saturating_sub(now_ms)
     }
 
-    fn device_ms(&self) -> i64 {
+    pub(crate) fn device_ms(&self) -> i64 {
         millis((self.0.options.clock)().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default())
     }
 }

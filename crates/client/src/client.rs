@@ -9,7 +9,7 @@ use std::{
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use parmix_crypto::{Digest, PublicKey, ServerId};
-use parmix_protocol::{Receipt, Round, Submission, chain::NodeId, register::Register};
+use parmix_protocol::{Receipt, Round, chain::NodeId, register::Register};
 use tokio::{
     sync::{OnceCell, Semaphore},
     time::timeout,
@@ -17,9 +17,8 @@ use tokio::{
 
 use crate::{
     Error, Failures, NodeError, Options, RoundKey,
-    backlog::Backlog,
     http::{Answer, Endpoint},
-    outbox::Outbox,
+    outbox::{Outbox, Sending},
     receipt_limit::ReceiptLimit,
 };
 
@@ -53,7 +52,7 @@ pub(crate) struct Shared {
     /// Set once the round is known to take no more ballots.
     pub ended: OnceCell<()>,
     pub under_way: Semaphore,
-    pub backlog: Arc<Backlog>,
+    pub sending: Arc<Sending>,
     /// A cache of certificates already verified: the hash of each header together with its proof of
     /// finality.
     pub certified: Mutex<HashSet<Digest>>,
@@ -71,11 +70,11 @@ impl Client {
         let nodes = Endpoint::sharing(&urls, &options, receipt_limit)?;
         let mirrors = Endpoint::all(&options.mirrors, &options)?;
         let (key, told, certified) = Default::default();
-        let (under_way, backlog) = (Semaphore::new(options.submissions), Backlog::new());
-        let outbox = |it: &Endpoint| {
-            Outbox::new(it.clone(), options.clone(), Submission::len(&round), backlog.clone())
+        let (under_way, sending) = (Semaphore::new(options.submissions), Sending::new(&round));
+        let outbox = |(number, it): (usize, &Endpoint)| {
+            Outbox::new(it.clone(), number, options.clone(), sending.clone())
         };
-        let outboxes = nodes.iter().take(round.server_count()).map(outbox).collect();
+        let outboxes = nodes.iter().take(round.server_count()).enumerate().map(outbox).collect();
         Ok(Self(Arc::new(Shared {
             round,
             nodes,
@@ -87,7 +86,7 @@ impl Client {
             told,
             ended: OnceCell::new(),
             under_way,
-            backlog,
+            sending,
             certified,
             opening: Arc::default(),
         })))

@@ -5,7 +5,7 @@ use std::{error::Error as _, ops::Range, sync::Arc, time::Duration};
 use bytes::Bytes;
 use parmix_api::{
     Problem,
-    bundle::{BACKLOG_HEADER, BacklogNotice, FRAME_TYPE},
+    bundle::{BACKLOG_HEADER, BacklogNotice, FRAME_TYPE, OLDEST_HEADER, Oldest},
     shortage::Shortage,
 };
 use reqwest::{
@@ -216,13 +216,15 @@ impl Endpoint {
         &self,
         path: &str,
         body: Bytes,
-        backlog: Option<BacklogNotice>,
+        backlog: Option<(BacklogNotice, Option<Oldest>)>,
     ) -> Result<Response, NodeError> {
-        let request = self.http.post(format!("{}{path}", self.url)).header(ACCEPT, FRAME_TYPE);
-        let request = match backlog {
-            Some(notice) => request.header(BACKLOG_HEADER, notice.to_string()),
-            None => request,
-        };
+        let mut request = self.http.post(format!("{}{path}", self.url)).header(ACCEPT, FRAME_TYPE);
+        if let Some((notice, oldest)) = backlog {
+            request = request.header(BACKLOG_HEADER, notice.to_string());
+            if let Some(oldest) = oldest {
+                request = request.header(OLDEST_HEADER, oldest.to_string());
+            }
+        }
         self.begin(request.header(CONTENT_TYPE, BINARY).body(body)).await
     }
 

@@ -44,6 +44,7 @@ mod given_up;
 mod host;
 mod http;
 mod issuer;
+mod journey;
 pub mod line;
 mod listed;
 mod opening;
@@ -60,6 +61,8 @@ mod standing;
 mod statements;
 mod submit;
 mod turnout;
+mod uplink;
+mod window;
 
 pub use agenda::{Agenda, Purpose};
 pub use client::Client;

@@ -5,12 +5,16 @@
 //! So a submission leaves at once if none has just left, and otherwise with the others that come in a short
 //! pause. A member's one ballot always travels alone. So do all, once the server has said that its operator has not
 //! listed this address.
+//!
+//! A first copy comes with its room in the server's window. A repeat waits for room, and until the first copy has had as
+//! long as this server's own requests take: a link or a board that is slow for all is no reason to repeat anything.
 
 use std::{
     collections::VecDeque,
+    pin::pin,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -18,16 +22,20 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use parmix_api::bundle::{BacklogNotice, Frame, MOST_BYTES};
+use parmix_protocol::{Round, Submission};
 use reqwest::{Response, StatusCode};
 use tokio::{
     sync::{OwnedSemaphorePermit, oneshot},
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
     NodeError, Options,
     backlog::Backlog,
     http::{Answer, BINARY, Endpoint, by},
+    journey::{Journey, Reply},
+    uplink::{Room, Uplink},
+    window::{Delay, Rank},
 };
 
 /// The pause after a request is this long for each request that is open. The slower a server answers, the
@@ -38,11 +46,58 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(20);
 /// How often a server is told of a backlog, in case it has restarted, and of its end until it has answered.
 const REMINDER: Duration = Duration::from_secs(1);
 
-/// The way back to whoever waits for a submission's answer.
-struct Reply {
-    answer: oneshot::Sender<Result<Answer, NodeError>>,
-    /// Is set once the server says that it holds the submission.
-    is_held: Arc<AtomicBool>,
+/// A notice that has had no answer for this long may be on a connection that is lost.
+const LONGEST_NOTICE: Duration = Duration::from_secs(4);
+/// How often a repeat that must wait is looked at again.
+const LOOK_AGAIN: Duration = Duration::from_millis(5);
+/// How long the copies of a request that has failed keep their room.
+const AFTER_FAILURE: Duration = Duration::from_millis(200);
+/// The bounds on [`Sending::longest_hold`].
+const HOLDS: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(4));
+
+/// What all of a client's outboxes share.
+pub(crate) struct Sending {
+    pub backlog: Arc<Backlog>,
+    pub uplink: Arc<Uplink>,
+    submission_len: usize,
+    /// The longest that an earlier request holds a copy back, since it may be lost. It is a quarter of the closing period.
+    longest_hold: Duration,
+}
+
+impl Sending {
+    pub fn new(round: &Round) -> Arc<Self> {
+        let closing = Duration::from_millis(round.manifest().times.closing_ms());
+        Self::with(round.server_count(), Submission::len(round), closing)
+    }
+
+    fn with(servers: usize, submission_len: usize, closing: Duration) -> Arc<Self> {
+        Arc::new(Self {
+            backlog: Backlog::new(),
+            uplink: Uplink::new(servers, MOST_BYTES / submission_len),
+            submission_len,
+            longest_hold: (closing / 4).clamp(HOLDS.0, HOLDS.1),
+        })
+    }
+}
+
+#[derive(Default)]
+struct Queues {
+    firsts: VecDeque<(Arc<Journey>, Room)>,
+    repeats: VecDeque<Arc<Journey>>,
+}
+
+/// A copy that is about to leave.
+struct Leaving {
+    journey: Arc<Journey>,
+    reply: Reply,
+    room: Room,
+}
+
+/// How long the requests with first copies take to be acknowledged, and to be answered in full.
+#[derive(Default)]
+struct Delays {
+    acknowledged: Delay,
+    answered: Delay,
 }
 
 /// How long a server takes to say that it holds a request's submissions, estimated as TCP does it (RFC 6298).
@@ -67,36 +122,40 @@ impl RoundTrip {
 /// The submissions that wait to be sent to one server.
 pub(crate) struct Outbox {
     server: Endpoint,
+    number: usize,
     options: Options,
-    submission_len: usize,
-    backlog: Arc<Backlog>,
+    sending: Arc<Sending>,
     /// The last end of a backlog that the server has answered. Whoever is telling it of one holds this.
     told_end: tokio::sync::Mutex<Option<BacklogNotice>>,
-    /// `Some` while a task is emptying it.
-    queue: Mutex<Option<VecDeque<(Bytes, Reply)>>>,
+    /// `Some` while a task is emptying them.
+    queues: Mutex<Option<Queues>>,
+    requests: AtomicU64,
     open_requests: AtomicU32,
     refuses_bundles: AtomicBool,
     round_trip: Mutex<Option<RoundTrip>>,
+    delays: Mutex<Delays>,
 }
 
 impl Outbox {
     pub fn new(
         server: Endpoint,
+        number: usize,
         options: Options,
-        submission_len: usize,
-        backlog: Arc<Backlog>,
+        sending: Arc<Sending>,
     ) -> Arc<Self> {
-        let (queue, open_requests, refuses_bundles, round_trip) = Default::default();
+        let (queues, open_requests, refuses_bundles, round_trip) = Default::default();
         Arc::new(Self {
             server,
+            number,
             options,
-            submission_len,
-            backlog,
+            sending,
             told_end: Default::default(),
-            queue,
+            queues,
+            requests: AtomicU64::new(0),
             open_requests,
             refuses_bundles,
             round_trip,
+            delays: Mutex::default(),
         })
     }
 
@@ -108,32 +167,35 @@ impl Outbox {
         hedge.min(usual.saturating_add(hedge / 3))
     }
 
-    /// Sends a notice in an empty bundle, and returns whether the server has answered. It waits for no free connection,
-    /// since a client with a backlog has none.
-    async fn tell(&self, notice: BacklogNotice) -> bool {
-        let response = self.server.begin_submitting("/v1/bundles", Bytes::new(), Some(notice));
-        let Ok(status) = response.await.map(|it| it.status()) else { return false };
-        self.refuses_bundles.fetch_or(status == StatusCode::FORBIDDEN, Relaxed);
-        !status.is_server_error()
+    fn notice(&self) -> Option<BacklogNotice> {
+        Some(self.sending.backlog.notice()?.0)
     }
 
-    /// Tells the server of this backlog for as long as it stands.
-    pub async fn keep_telling(self: Arc<Self>, backlog: BacklogNotice) {
-        while self.backlog.notice() == Some(backlog) && !self.refuses_bundles.load(Relaxed) {
-            self.tell(backlog).await;
-            sleep(REMINDER).await;
+    /// Sends the latest notice in an empty bundle, and returns whether the server has answered. It waits for no free
+    /// connection, since a client with a backlog has none.
+    async fn tell(&self) -> bool {
+        let notice = self.sending.backlog.notice();
+        let response = self.server.begin_submitting("/v1/bundles", Bytes::new(), notice);
+        let Ok(Ok(response)) = timeout(LONGEST_NOTICE, response).await else { return false };
+        self.refuses_bundles.fetch_or(response.status() == StatusCode::FORBIDDEN, Relaxed);
+        !response.status().is_server_error()
+    }
+
+    /// Tells the server of a backlog for as long as it stands, or of its end until the server has answered.
+    pub async fn tell_of_backlog(self: Arc<Self>) {
+        let Some(notice) = self.notice() else { return };
+        let is_news = || self.notice() == Some(notice) && !self.refuses_bundles.load(Relaxed);
+        if notice.stands() {
+            while is_news() {
+                self.tell().await;
+                sleep(REMINDER).await;
+            }
+            return;
         }
-    }
-
-    /// Tells the server that the backlog is over. It gives up once another has begun.
-    pub async fn tell_end_of_backlog(self: Arc<Self>) {
         let (began, mut told) = (Instant::now(), self.told_end.lock().await);
-        while let Some(end) = self.backlog.notice().filter(|notice| !notice.stands())
-            && *told != Some(end)
-            && !self.refuses_bundles.load(Relaxed)
-        {
-            if self.tell(end).await {
-                *told = Some(end);
+        while is_news() && *told != Some(notice) {
+            if self.tell().await {
+                *told = Some(notice);
             } else if began.elapsed() < self.options.patience {
                 sleep(REMINDER).await;
             } else {
@@ -142,39 +204,58 @@ impl Outbox {
         }
     }
 
-    /// What the server answers to a submission. If this is dropped early enough, the submission is not sent.
+    /// What the server answers to a ballot. Its first copy brings its `room`. If this is dropped early enough, the copy
+    /// is not sent.
     pub async fn send(
         self: Arc<Self>,
-        bytes: Bytes,
-        is_held: Arc<AtomicBool>,
+        journey: Arc<Journey>,
+        room: Option<Room>,
     ) -> Result<Answer, NodeError> {
-        if bytes.len() != self.submission_len {
-            return self.server.post("/v1/submissions", BINARY, bytes).await;
+        if journey.bytes.len() != self.sending.submission_len {
+            drop(room);
+            return self.server.post("/v1/submissions", BINARY, journey.bytes.clone()).await;
         }
         let (reply, answer) = oneshot::channel();
-        self.enqueue(bytes, Reply { answer: reply, is_held });
-        answer.await.unwrap_or(Err(NodeError::Slow))
+        self.enqueue(journey.clone(), reply, room);
+        // There is no answer if a later request has taken the copy over.
+        let answer = answer.await.map_err(|_| NodeError::Slow)?;
+        journey.is_rebuffed.store(true, Relaxed);
+        answer
     }
 
-    fn enqueue(self: &Arc<Self>, bytes: Bytes, reply: Reply) {
+    fn enqueue(self: &Arc<Self>, journey: Arc<Journey>, reply: Reply, room: Option<Room>) {
         let start_sending = || {
             tokio::spawn(self.clone().empty());
-            VecDeque::new()
+            Queues::default()
         };
-        self.queue.lock().get_or_insert_with(start_sending).push_back((bytes, reply));
+        if journey.wait_at(self.number, reply) {
+            let mut queues = self.queues.lock();
+            let queues = queues.get_or_insert_with(start_sending);
+            match room {
+                Some(room) => queues.firsts.push_back((journey, room)),
+                None => queues.repeats.push_back(journey),
+            }
+        }
     }
 
     async fn empty(self: Arc<Self>) {
-        let full_bundle = (MOST_BYTES / self.submission_len).max(1);
+        let full_bundle = (MOST_BYTES / self.sending.submission_len).max(1);
         loop {
             let connection = self.server.connection().await;
             let most = if self.refuses_bundles.load(Relaxed) { 1 } else { full_bundle };
-            let taken = self.take(if connection.is_ok() { most } else { usize::MAX });
-            if taken.is_empty() {
+            let Some(taken) = self.take(if connection.is_ok() { most } else { usize::MAX }) else {
                 return;
+            };
+            if taken.is_empty() {
+                drop(connection);
+                sleep(LOOK_AGAIN).await;
+                continue;
             }
-            // With no connection to be had, all that waited are dropped, and go to other servers.
-            let Ok(connection) = connection else { continue };
+            let Ok(connection) = connection else {
+                // With no connection to be had, all that waited go to other servers.
+                taken.into_iter().for_each(|copy| drop(copy.reply.send(Err(NodeError::Slow))));
+                continue;
+            };
             let (is_full, open) = (taken.len() == most, self.open_requests.fetch_add(1, Relaxed));
             tokio::spawn(self.clone().request(connection, taken));
             if !is_full {
@@ -188,58 +269,133 @@ impl Outbox {
         *round_trip = Some(RoundTrip::after(*round_trip, sample));
     }
 
-    /// Takes up to `most` submissions that are still wanted, oldest first.
-    fn take(&self, most: usize) -> Vec<(Bytes, Reply)> {
-        let mut queue = self.queue.lock();
-        let oldest = std::iter::from_fn(|| queue.as_mut()?.pop_front());
-        let taken =
-            Vec::from_iter(oldest.filter(|(_, reply)| !reply.answer.is_closed()).take(most));
-        if taken.is_empty() {
-            *queue = None;
+    /// Whether the ballot's first copy has had its time, by what this server's requests take. A liar can so delay only
+    /// the copies that are meant for itself.
+    fn is_due(&self, journey: &Journey, now: Instant) -> bool {
+        let Delays { acknowledged, answered } = &*self.delays.lock();
+        let usual = if journey.is_held() { answered } else { acknowledged }.current(now);
+        journey.is_rebuffed.load(Relaxed)
+            || now - journey.began >= self.sending.longest_hold.min(usual * 3 / 2)
+    }
+
+    /// Takes up to `most` copies that are still wanted and may leave, oldest first. `None` ends the task: none is left.
+    fn take(&self, most: usize) -> Option<Vec<Leaving>> {
+        let (mut slot, mut taken, now) = (self.queues.lock(), Vec::new(), Instant::now());
+        let Queues { firsts, repeats } = slot.as_mut()?;
+        while taken.len() < most
+            && let Some((journey, room)) = firsts.pop_front()
+        {
+            taken.extend(journey.leave(self.number).map(|reply| Leaving { journey, reply, room }));
         }
-        taken
+        while taken.len() < most
+            && let Some(journey) = repeats.front().cloned()
+        {
+            let room = || self.sending.uplink.room_for_repeat(self.number);
+            let room = self.is_due(&journey, now).then(room).flatten();
+            if room.is_none() && journey.is_wanted_at(self.number) {
+                break;
+            }
+            repeats.pop_front();
+            let leaving = journey.leave(self.number).zip(room);
+            taken.extend(leaving.map(|(reply, room)| Leaving { journey, reply, room }));
+        }
+        if taken.is_empty() && repeats.is_empty() {
+            *slot = None;
+            return None;
+        }
+        Some(taken)
     }
 
     /// Sends one request, and hands each submission its answer.
-    async fn request(
-        self: Arc<Self>,
-        _connection: OwnedSemaphorePermit,
-        taken: Vec<(Bytes, Reply)>,
-    ) {
-        let (submissions, replies): (Vec<_>, Vec<_>) = taken.into_iter().unzip();
-        let unanswered = replies.into_iter().map(Some).collect();
+    async fn request(self: Arc<Self>, connection: OwnedSemaphorePermit, taken: Vec<Leaving>) {
+        let number = self.requests.fetch_add(1, Relaxed);
+        if taken.iter().any(|copy| copy.room.rank == Rank::First) {
+            let (mut delays, now) = (self.delays.lock(), Instant::now());
+            delays.acknowledged.begin(number, now);
+            delays.answered.begin(number, now);
+        }
+        let (mut journeys, mut rooms, mut unanswered) = (Vec::new(), Vec::new(), Vec::new());
+        for Leaving { journey, reply, room } in taken {
+            journeys.push(journey);
+            rooms.push(room);
+            unanswered.push(Some(reply));
+        }
         let mut replies = Replies { unanswered, grace: self.options.hedge };
-        let for_the_rest = self.exchange(&submissions, &mut replies).await;
-        let is_refused = submissions.len() > 1
-            && for_the_rest.as_ref().is_ok_and(|answer| answer.status == StatusCode::FORBIDDEN);
-        self.refuses_bundles.fetch_or(is_refused, Relaxed);
-        for (bytes, reply) in submissions.into_iter().zip(replies.unanswered) {
+        let for_the_rest = self.exchange(number, &journeys, &mut rooms, &mut replies).await;
+        drop(connection);
+        let status = for_the_rest.as_ref().ok().map(|answer| answer.status);
+        let is_refused = journeys.len() > 1 && status == Some(StatusCode::FORBIDDEN);
+        if is_refused && !self.refuses_bundles.swap(true, Relaxed) {
+            tracing::warn!(
+                server = self.server.url,
+                "this server does not list this sender in `bundles_from`, and so will not wait for its backlog"
+            );
+        }
+        let has_failed = status.is_none_or(|status| status.is_server_error());
+        let failed = if has_failed { replies.unanswered.iter().flatten().count() } else { 0 };
+        self.note_end(number, failed);
+        for (journey, reply) in journeys.into_iter().zip(replies.unanswered) {
             match reply {
-                Some(reply) if is_refused => self.enqueue(bytes, reply),
-                Some(reply) => drop(reply.answer.send(for_the_rest.clone())),
+                Some(reply) if is_refused => self.enqueue(journey, reply, rooms.pop()),
+                Some(reply) => drop(reply.send(for_the_rest.clone())),
                 None => {}
             }
         }
         self.open_requests.fetch_sub(1, Relaxed);
+        // A server that fails at once would otherwise get the whole line, one window after another.
+        if has_failed && !rooms.is_empty() {
+            sleep(AFTER_FAILURE).await;
+        }
     }
 
-    /// Returns the answer for the submissions that have had no frame of their own.
+    fn note_end(&self, request: u64, unanswered: usize) {
+        let mut delays = self.delays.lock();
+        delays.acknowledged.abandon(request);
+        if unanswered == 0 {
+            return delays.answered.finish(request, Instant::now());
+        }
+        delays.answered.abandon(request);
+        drop(delays);
+        self.sending.uplink.update(self.number, |window| window.note_unanswered(unanswered));
+    }
+
+    /// Returns the answer for the submissions that have had no frame of their own. It gives their `rooms` back once they
+    /// have arrived, or may be lost.
     async fn exchange(
         &self,
-        submissions: &[Bytes],
+        request: u64,
+        journeys: &[Arc<Journey>],
+        rooms: &mut Vec<Room>,
         replies: &mut Replies,
     ) -> Result<Answer, NodeError> {
-        let is_bundle = submissions.len() > 1;
-        let backlog = self.backlog.notice().filter(|_| is_bundle);
+        let (is_bundle, Sending { backlog, uplink, longest_hold, .. }) =
+            (journeys.len() > 1, &*self.sending);
+        let backlog = backlog.notice().filter(|_| is_bundle);
         let path = if is_bundle { "/v1/bundles" } else { "/v1/submissions" };
+        let body = Vec::from_iter(journeys.iter().map(|it| it.bytes.as_ref())).concat();
         let began = Instant::now();
-        let head = self.server.begin_submitting(path, submissions.concat().into(), backlog);
-        let response = replies.while_wanted(head).await?;
+        let response = {
+            let head = self.server.begin_submitting(path, body.into(), backlog);
+            let mut head = pin!(replies.while_wanted(head));
+            match timeout(*longest_hold, &mut head).await {
+                Ok(response) => response?,
+                Err(_) => {
+                    uplink.update(self.number, |window| window.note_unanswered(rooms.len()));
+                    rooms.clear();
+                    head.await?
+                }
+            }
+        };
         let status = response.status();
+        if status != StatusCode::FORBIDDEN && !status.is_server_error() {
+            self.delays.lock().acknowledged.finish(request, Instant::now());
+            uplink.update(self.number, |it| it.note_acknowledged(rooms.len(), began.elapsed()));
+            rooms.clear();
+        }
         if status == StatusCode::ACCEPTED || (is_bundle && status.is_success()) {
             self.note_round_trip(began.elapsed());
-            for reply in replies.unanswered.iter().flatten() {
-                reply.is_held.store(true, Relaxed);
+            for journey in journeys {
+                journey.is_held.store(true, Relaxed);
             }
             replies
                 .read_frames(&self.server, response, Instant::now() + self.options.timeout)
@@ -265,7 +421,7 @@ impl Replies {
     ) -> Result<T, NodeError> {
         let abandoned = async {
             for reply in self.unanswered.iter_mut().flatten() {
-                reply.answer.closed().await;
+                reply.closed().await;
             }
             sleep(self.grace).await;
         };
@@ -302,7 +458,7 @@ impl Replies {
     fn deliver(&mut self, Frame { index, status, body }: Frame) -> Option<()> {
         let status = StatusCode::from_u16(status).ok()?;
         let reply = self.unanswered.get_mut(usize::from(index))?.take()?;
-        drop(reply.answer.send(Ok(Answer { status, body: Bytes::copy_from_slice(body) })));
+        drop(reply.send(Ok(Answer { status, body: Bytes::copy_from_slice(body) })));
         Some(())
     }
 }
@@ -313,7 +469,7 @@ fn a_quick_server_may_be_silent_for_a_round_trip_and_100_ms_and_an_uneven_one_fo
     let silence_ms = |samples_ms: &[u64]| {
         let options = Options::default();
         let server = Endpoint::all(&["http://127.0.0.1:1".into()], &options).unwrap().remove(0);
-        let outbox = Outbox::new(server, options, 1, Backlog::new());
+        let outbox = Outbox::new(server, 0, options, Sending::with(1, 1, Duration::ZERO));
         for &sample_ms in samples_ms.repeat(50).iter() {
             outbox.note_round_trip(Duration::from_millis(sample_ms));
         }

@@ -1,29 +1,20 @@
 //! Sending one submission to the servers until there is an answer that can be checked.
 
-use std::{
-    future::pending,
-    pin::pin,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{future::pending, pin::pin};
 
 use bytes::Bytes;
 use parmix_crypto::{Digest, MemberId, ServerId};
 use parmix_download::NodeError;
 use parmix_protocol::{Reason, Receipt, Refusal, Round, Signed, Submission, chain::Inclusion};
 use reqwest::StatusCode;
-use tokio::time::sleep;
+use tokio::{sync::SemaphorePermit, time::sleep};
 
 use crate::{
-    ask::millis, client::Client, error::Failures, http::Answer, queued::Place, schedule::Plan,
+    ask::millis, backlog::USUAL_WAIT, client::Client, error::Failures, http::Answer,
+    journey::Journey, queued::Place, schedule::Plan, uplink::Room,
 };
 
 const MAX_CERTIFIED: usize = 1 << 14;
-/// A healthy round gives a receipt within this long.
-const USUAL_WAIT: Duration = Duration::from_secs(1);
 
 /// What became of a submission.
 #[derive(Clone, Debug)]
@@ -37,7 +28,7 @@ pub enum Outcome {
 }
 
 impl Client {
-    /// Sends `bytes` to `first`, and then to other servers, until the outcome is certain. It gives up only when no
+    /// Sends `bytes` to `first`, unless many ballots are already on their way there, and then to other servers, until the outcome is certain. It gives up only when no
     /// ballot can get in any more: see [`too_late`](Self::too_late).
     pub async fn cast(&self, bytes: Bytes, first: ServerId) -> Outcome {
         self.cast_until(bytes, first, self.too_late()).await
@@ -55,47 +46,72 @@ impl Client {
         first: ServerId,
         stop: impl Future<Output = ()>,
     ) -> Outcome {
-        let mut stop = pin!(stop);
-        let room = self.0.under_way.try_acquire().ok();
-        let place = room.is_none().then(|| Place::take(&self.0.backlog, &self.0.outboxes));
-        let outcome = async {
-            let _room = match room {
-                Some(room) => Ok(room),
-                None => tokio::select! {
-                    biased;
-                    room = self.0.under_way.acquire() => room,
-                    () = &mut stop => return Outcome::Unknown(Failures::default()),
-                },
-            };
-            self.send_until(bytes, first, &mut stop).await
+        let (mut stop, now_ms) = (pin!(stop), self.device_ms().max(0).unsigned_abs());
+        let place = Place::take(&self.0.sending.backlog, &self.0.outboxes, now_ms);
+        let turn = tokio::select! {
+            biased;
+            turn = self.turn(first, &place) => turn,
+            () = &mut stop => None,
         };
-        let outcome = outcome.await;
-        if let Some(place) = place {
-            place.leave().await;
-        }
+        let outcome = match turn {
+            // Most ballots of a long backlog only wait, and need no room for the rest.
+            Some((_under_way, room)) => Box::pin(self.send_until(bytes, room, stop)).await,
+            None => Outcome::Unknown(Failures::default()),
+        };
+        place.leave().await;
         outcome
+    }
+
+    /// Waits until the ballot may be under way, and some server has room for its first copy.
+    async fn turn(
+        &self,
+        first: ServerId,
+        place: &Place<'_>,
+    ) -> Option<(SemaphorePermit<'_>, Room)> {
+        let under_way = match self.0.under_way.try_acquire() {
+            Ok(permit) => permit,
+            Err(_) => {
+                place.note_waiting();
+                self.0.under_way.acquire().await.ok()?
+            }
+        };
+        let room = match self.0.sending.uplink.enter(first.index()) {
+            Ok(room) => room,
+            Err(line) => {
+                place.note_waiting();
+                line.await.ok()?
+            }
+        };
+        Some((under_way, room))
     }
 
     async fn send_until(
         &self,
         bytes: Bytes,
-        first: ServerId,
+        room: Room,
         stop: impl Future<Output = ()>,
     ) -> Outcome {
+        let (first, journey) = (ServerId(room.server as u16), &Journey::begin(bytes.clone()));
         let (round, bytes) = (self.round(), &bytes);
         let member = Submission::parse(round, bytes.clone()).map_or(MemberId(0), |it| it.member());
-        let (hedge, is_held) = (self.0.options.hedge, &Arc::<AtomicBool>::default());
+        let (hedge, mut first_room) = (self.0.options.hedge, Some(room));
         let silence = self.0.outboxes.get(first.index()).map_or(hedge, |it| it.longest_silence());
         let plan = Plan::new(round, member, first, millis(silence));
-        let grace_ms = || if is_held.load(Relaxed) { millis(hedge) } else { 0 };
-        let post = |server: ServerId| async move {
-            let outbox = self.0.outboxes.get(server.index()).ok_or(NodeError::Slow)?;
-            let answer = outbox.clone().send(bytes.clone(), is_held.clone()).await;
-            // A server may hang up on bytes that are too long, and so cannot say why.
-            if bytes.len() > Submission::len(round) {
-                return Ok(Answer { status: StatusCode::PAYLOAD_TOO_LARGE, body: Bytes::new() });
+        let grace_ms = || if journey.is_held() { millis(hedge) } else { 0 };
+        let post = |server: ServerId| {
+            let room = first_room.take();
+            async move {
+                let outbox = self.0.outboxes.get(server.index()).ok_or(NodeError::Slow)?;
+                let answer = outbox.clone().send(journey.clone(), room).await;
+                // A server may hang up on bytes that are too long, and so cannot say why.
+                if bytes.len() > Submission::len(round) {
+                    return Ok(Answer {
+                        status: StatusCode::PAYLOAD_TOO_LARGE,
+                        body: Bytes::new(),
+                    });
+                }
+                answer
             }
-            answer
         };
         // Looking for a flaw takes as long as a server's check, so it is done once, and only after a "no".
         let mut is_examined = false;

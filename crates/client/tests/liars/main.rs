@@ -7,6 +7,7 @@ mod nodes;
 mod opening;
 mod registers;
 mod remixes;
+mod senders;
 mod status;
 
 use std::{

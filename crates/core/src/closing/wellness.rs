@@ -129,11 +129,11 @@ impl Wellness {
         self.start_ms + self.period_ms
     }
 
-    /// A sender's backlog spoils the span anywhere, since a starved sender may be slow to tell of it. It earns no calm,
-    /// since its end shows that the sender gets through.
+    /// A sender's backlog must end in the first half, as a member's ballot must arrive in it. It earns no calm, since its
+    /// end shows that the sender gets through.
     pub(super) fn note_backlog(&mut self, now_ms: u64) {
-        if now_ms >= self.start_ms {
-            self.start_ms = self.ready_ms.max(now_ms + 1);
+        if now_ms >= self.start_ms + self.period_ms / 2 {
+            self.start_ms = self.ready_ms.max(now_ms + 1 - self.period_ms / 2);
         }
     }
 }

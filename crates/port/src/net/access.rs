@@ -17,10 +17,15 @@ const READERS_MBIT_S: NonZeroU32 = NonZeroU32::new(32).unwrap();
 #[serde(deny_unknown_fields, default)]
 pub struct Access {
     // With bundles, one host took 25,000 ballots a second; without, thousands missed the cutoff at
-    // 10,000. Empty, since these networks pass the limits on floods. List a gateway, an auditor or
-    // a load test that you trust. See journal/bundles.md.
+    // 10,000. Empty, since these networks pass the limits on floods. List a gateway or a
+    // load test that you trust. See journal/bundles.md.
     /// The networks that may send bundles. They never count as a flood, and their connections are kept open.
+    /// The seal waits for their backlogs.
     pub bundles_from: Vec<IpNet>,
+    // Keeps an auditor from being crowded out by other readers. Empty, since these networks pass the
+    // limits on floods. List an auditor or a mirror that you trust. See journal/a-senders-window.md.
+    /// The networks that read past the public's limits. They may send no bundles, and so can hold no seal.
+    pub readers_from: Vec<IpNet>,
     // Lets another machine watch the node. Empty, since metrics show an attacker how well a flood
     // works. List your monitoring host. See journal/the-door.md.
     /// The networks that may read `/metrics`, besides this machine.
@@ -44,6 +49,8 @@ pub struct Access {
 pub struct Rights {
     /// Whether it may send many ballots in one request.
     pub may_send_bundles: bool,
+    /// Whether it is in `readers_from` or `bundles_from`.
+    pub may_read_freely: bool,
     /// Whether it is in `metrics_from`.
     pub is_monitor: bool,
     /// Whether it came straight from this machine, as far as its headers show.
@@ -60,9 +67,10 @@ pub(super) struct Sender {
 
 impl Default for Access {
     fn default() -> Self {
-        let (bundles_from, metrics_from, proxies) = Default::default();
+        let (bundles_from, readers_from, metrics_from, proxies) = Default::default();
         Self {
             bundles_from,
+            readers_from,
             metrics_from,
             proxies,
             address_scale: NonZeroU32::MIN,
@@ -72,11 +80,15 @@ impl Default for Access {
 }
 
 impl Access {
+    fn lists(&self, address: IpAddr) -> bool {
+        is_in(&self.bundles_from, address) || is_in(&self.readers_from, address)
+    }
+
     /// The origin of a connection from `peer`.
     pub(super) fn origin(&self, peer: IpAddr) -> Origin {
         if is_in(&self.proxies, peer) {
             Origin::proxy(peer)
-        } else if is_in(&self.bundles_from, peer) {
+        } else if self.lists(peer) {
             Origin::listed(peer)
         } else {
             Origin::of(peer)
@@ -92,6 +104,7 @@ impl Access {
         let entitled = client.filter(|_| is_proxied || !is_relayed);
         let rights = Rights {
             may_send_bundles: entitled.is_some_and(|it| is_in(&self.bundles_from, it)),
+            may_read_freely: entitled.is_some_and(|it| self.lists(it)),
             is_monitor: entitled.is_some_and(|it| is_in(&self.metrics_from, it)),
             is_local: entitled == Some(own),
         };
@@ -174,5 +187,13 @@ mod tests {
         assert!(stranger.origin == Origin::of([192, 0, 2, 7].into()));
         assert!(!stranger.rights.may_send_bundles);
         assert!(!sender("10.0.0.1", Some("192.0.2.7")).rights.may_send_bundles);
+    }
+
+    #[test]
+    fn a_listed_reader_passes_the_limits_and_can_tell_of_no_backlog() {
+        let access: Access = toml::from_str("readers_from = ['192.0.2.0/24']").unwrap();
+        let (peer, own) = ("192.0.2.7".parse().unwrap(), "10.0.0.1".parse().unwrap());
+        let Sender { origin, rights, .. } = access.sender(peer, own, &HeaderMap::new());
+        assert!(origin.is_listed() && rights.may_read_freely && !rights.may_send_bundles);
     }
 }

@@ -24,7 +24,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parmix_api::{
     Problem,
-    bundle::{BACKLOG_HEADER, BacklogNotice, Frame, MOST_BYTES},
+    bundle::{BACKLOG_HEADER, BacklogNotice, Frame, MOST_BYTES, OLDEST_HEADER, Oldest},
 };
 use parmix_core::{
     closing::timers::PAUSE,
@@ -46,8 +46,7 @@ pub(super) const MOST_WAITING: usize = 1 << 15;
 const CHECKED_AT_ONCE: usize = 2;
 /// Addresses are hashed to this many queues, which take turns (McKenney's stochastic fairness queueing).
 const QUEUES: usize = 64;
-const BAD_NOTICE: &str =
-    "the header `parmix-backlog` must be two numbers with a hyphen between them";
+const BAD_NOTICE: &str = "the headers `parmix-backlog` and `parmix-backlog-oldest` must each be two numbers with a hyphen between them";
 
 /// Whose bundle is checked next, in any round.
 pub(super) struct Turns {
@@ -118,16 +117,17 @@ pub(super) async fn submit(
     let (began, node) = (Instant::now(), api.ready()?);
     node.server().ok_or(WITNESS)?;
     let (len, arrived_ms) = (Submission::len(node.round()), node.clock.now_ms());
-    let notice = match headers.get(BACKLOG_HEADER) {
-        Some(value) => match value.to_str().ok().and_then(BacklogNotice::parse) {
-            None => return Ok((StatusCode::BAD_REQUEST, Body::from(BAD_NOTICE))),
-            notice => notice,
-        },
-        None => None,
+    let (Some(notice), Some(oldest)) = (
+        optional(&headers, BACKLOG_HEADER, BacklogNotice::parse),
+        optional(&headers, OLDEST_HEADER, Oldest::parse),
+    ) else {
+        return Ok((StatusCode::BAD_REQUEST, Body::from(BAD_NOTICE)));
     };
     // This comes before any refusal, since a sender that is behind has most of its bundles refused or repeated.
     if let Some(notice) = notice {
-        node.driver.backlogs.note(origin, notice, arrived_ms);
+        let (backlogs, close_ms) = (&node.driver.backlogs, node.ledger.close_ms());
+        backlogs.note_close(close_ms);
+        backlogs.note(origin, notice, is_timely(oldest, arrived_ms, close_ms), arrived_ms);
         if body.is_empty() {
             return Ok((StatusCode::OK, Body::empty()));
         }
@@ -185,6 +185,19 @@ pub(super) async fn submit(
     Ok((StatusCode::OK, Body::from_stream(chunks)))
 }
 
+/// A header that may be absent. `None` means that it is malformed.
+fn optional<T>(headers: &HeaderMap, name: &str, parse: fn(&str) -> Option<T>) -> Option<Option<T>> {
+    match headers.get(name) {
+        Some(value) => value.to_str().ok().and_then(parse).map(Some),
+        None => Some(None),
+    }
+}
+
+/// Whether a backlog has a ballot that was handed over by the close. Clocks differ a little, and in doubt a server waits.
+fn is_timely(oldest: Option<Oldest>, arrived_ms: u64, close_ms: u64) -> bool {
+    oldest.is_none_or(|it| it.earliest_ms(arrived_ms) <= close_ms + PAUSE.as_millis() as u64)
+}
+
 /// Checks the submissions together, pools them, and returns what became of each.
 async fn admit_all(api: &Api, submissions: &[&Submission], arrived_ms: u64) -> Vec<Admission> {
     let core = &api.node.core;
@@ -205,4 +218,14 @@ async fn admit_all(api: &Api, submissions: &[&Submission], arrived_ms: u64) -> V
         api.node.driver.wake();
     }
     all
+}
+
+#[test]
+fn a_backlog_is_timely_by_the_senders_clock_or_by_its_age() {
+    let at_20_s =
+        |handed_ms, waited_ms| is_timely(Some(Oldest { handed_ms, waited_ms }), 20_000, 10_000);
+    assert!(at_20_s(9000, 2000), "a notice that was slow");
+    assert!(at_20_s(99_000, 11_000), "a clock that is fast");
+    assert!(!at_20_s(12_000, 8000), "a late ballot");
+    assert!(is_timely(None, 20_000, 10_000));
 }

@@ -439,7 +439,7 @@ impl Site {
                 _ => route(Lane::Reading, RequestBody::Ignored(bundle::MOST_BYTES)),
             };
             // One stranger who reads without pause could fill a thin link, and leave none of it for receipts.
-            let is_stranger = !may_read_metrics && !rights.may_send_bundles;
+            let is_stranger = !may_read_metrics && !rights.may_read_freely;
             if chosen.lane == Lane::Reading && is_stranger {
                 head.extensions.insert(Shares { read, ..shares.clone() });
             }
