@@ -12,7 +12,7 @@ use parmix_protocol::presence::{Attendance, FRESH_MS, LAPSE_MS, RENEW_MS};
 use super::{
     Period,
     abandonment::{Abandonment, MOST_FINISHED},
-    timers::MISSING_FOR_ALLOWANCE,
+    timers::{LONGEST_CALM_MS, MISSING_FOR_ALLOWANCE, REVIEW_MS},
 };
 
 /// What is heard this soon after a presence may have been on its way already.
@@ -46,6 +46,13 @@ impl Seen {
     fn first(member: MemberId, heard_ms: u64, is_finished: bool) -> Self {
         Self { member, signed_ms: 0, heard_ms, direct_ms: 0, is_finished, lapse: None }
     }
+
+    fn hear(&mut self, now_ms: u64) {
+        self.heard_ms = now_ms;
+        if let Some(lapse) = &mut self.lapse {
+            lapse.back_ms.get_or_insert(now_ms);
+        }
+    }
 }
 
 /// What went on when a member fell silent. It is kept with them, so that those who finished then can be forgotten.
@@ -58,6 +65,19 @@ struct Lapse {
     finished_beside: usize,
     /// How many inputs the board had soon afterwards.
     inputs: usize,
+    /// When the member was first heard again. A restart earns a calm of its own, so this is not saved.
+    #[borsh(skip)]
+    back_ms: Option<u64>,
+}
+
+impl Lapse {
+    /// Whether the member came back so late that the rest of their group may need a calm. They then count as silent until
+    /// just after the cutoff. A page whose presences a liar has kept back has spoken by a quarter of the period.
+    fn is_barely_back(&self, Period { close_ms, cutoff_ms }: Period, now_ms: u64) -> bool {
+        let all_have_spoken_ms = close_ms + (cutoff_ms - close_ms) / 4 + IN_FLIGHT_MS;
+        let late_ms = all_have_spoken_ms.max(cutoff_ms.saturating_sub(LONGEST_CALM_MS));
+        now_ms < cutoff_ms + REVIEW_MS && self.back_ms.is_some_and(|back_ms| back_ms >= late_ms)
+    }
 }
 
 /// What a review needs to know of the round.
@@ -128,7 +148,7 @@ impl Attendees {
         let seen = self.seen.entry(member).or_insert(Seen::first(member, now_ms, is_finished));
         (seen.signed_ms, seen.is_finished) = (signed_ms, is_finished);
         if signed_ms.abs_diff(now_ms) <= FRESH_MS {
-            seen.heard_ms = now_ms;
+            seen.hear(now_ms);
         }
         true
     }
@@ -147,7 +167,7 @@ impl Attendees {
             self.seen.entry(member).or_insert(Seen::first(member, now_ms, true));
         }
         if let Some(seen) = self.seen.get_mut(&member) {
-            seen.heard_ms = now_ms;
+            seen.hear(now_ms);
             if is_direct {
                 seen.direct_ms = now_ms;
             }
@@ -209,6 +229,7 @@ impl Attendees {
                 finished_before: count(&finished, &together),
                 finished_beside: count(&finished, &(together.start..due_ms(heard_ms, vote.period))),
                 inputs: vote.inputs,
+                back_ms: None,
             });
             lapses.push(*seen.lapse.insert(lapse));
         }
@@ -224,7 +245,14 @@ impl Attendees {
         let silent = Vec::from_iter(lapses.iter().map(|lapse| lapse.heard_ms));
         let back = self.sorted_times(|seen| {
             let is_back = seen.is_finished || seen.heard_ms >= silent_before_ms;
-            Some(seen.lapse.filter(|_| is_back)?.heard_ms)
+            Some(
+                seen.lapse
+                    .filter(|lapse| is_back && !lapse.is_barely_back(period, now_ms))?
+                    .heard_ms,
+            )
+        });
+        let barely_back = self.sorted_times(|seen| {
+            Some(seen.lapse.filter(|lapse| lapse.is_barely_back(period, now_ms))?.heard_ms)
         });
         let heard = self.sorted_times(|seen| Some(seen.heard_ms));
         let direct = self.sorted_times(|seen| Some(seen.direct_ms));
@@ -233,7 +261,9 @@ impl Attendees {
         let mut groups = Vec::new();
         for lapse in lapses {
             let since_ms = lapse.heard_ms;
-            let in_group = count(&silent, &together(since_ms));
+            // Those who are back may have been the last of the group to be heard.
+            let around = together(since_ms).start..since_ms + TOGETHER_MS;
+            let in_group = count(&silent, &together(since_ms)) + count(&barely_back, &around);
             let finished = lapse.finished_beside + count(&back, &together(since_ms));
             let mut members = in_group.saturating_sub(finished / per_abandoned + TOO_FEW);
             if now_ms > since_ms + bought_ms(members, allowance_ms) {

@@ -1,7 +1,7 @@
 //! What a server does with members' presence: it checks, relays and saves it (spec: Presence). With it, the server saves
 //! when it was last well itself.
 
-use std::{collections::BTreeMap, io, time::Duration};
+use std::{cell::LazyCell, collections::BTreeMap, io, time::Duration};
 
 use bytes::Bytes;
 use parmix_crypto::{MemberId, ServerId};
@@ -118,6 +118,14 @@ impl Ledger {
         (members > 0).then_some(Missing { members, since_ms })
     }
 
+    fn givers_by_holder(&self) -> BTreeMap<MemberId, Vec<MemberId>> {
+        let mut givers = BTreeMap::<_, Vec<_>>::new();
+        for &[giver, holder] in self.round.manifest().proxies.iter().flat_map(|it| &it.held) {
+            givers.entry(MemberId(holder)).or_default().push(MemberId(giver));
+        }
+        givers
+    }
+
     /// Looks for missing members once a second, and before a word that is due at `word_due_ms`. Returns the gossip that
     /// is due.
     pub(super) fn tend_presence(
@@ -131,8 +139,14 @@ impl Ledger {
         let mut gossip = Vec::new();
         let precedes_word = attending.reviewed_ms < word_due_ms && word_due_ms <= now_ms;
         if attending.review.is_due(now.steady, REVIEW_MS) || precedes_word {
-            let has_voted =
+            let has_input =
                 |member| state.inputs().place_of(member).is_ok_and(|place| place.is_some());
+            // A holder's presence stands for their proxies too.
+            let givers = LazyCell::new(|| self.givers_by_holder());
+            let has_voted = |member| {
+                has_input(member)
+                    && givers.get(&member).is_none_or(|all| all.iter().copied().all(has_input))
+            };
             let vote = Vote {
                 period,
                 allowance_ms: self.round.manifest().times.auto_extend_ms,

@@ -174,6 +174,31 @@ fn liars_who_stop_relaying_for_their_pages_do_not_delay_the_seal() {
     assert!(seals_at_once(net));
 }
 
+/// Eight in a hall fall silent while eight at home get through. Five are back late in the period, and three need longer.
+#[test]
+fn a_hall_that_is_partly_back_just_before_the_cutoff_gets_a_calm_though_others_got_through() {
+    let mut net = net_before(27_000, 200);
+    tell(&mut net, 0..16, Here, &ALL[..9]);
+    for before_ms in [20_000, 15_000, 10_000, 5000] {
+        net.run_until(CLOSE - before_ms, &ALL);
+        tell(&mut net, 8..16, Here, &ALL[..9]);
+    }
+    net.run_until(CLOSE, &ALL);
+    tell(&mut net, 8..16, Left, &ALL[..9]);
+    let cast_at = |net: &mut Net, at_ms, members: Range<u32>| {
+        net.lead_until(at_ms, &ALL);
+        for member in members {
+            net.node(member as u16).admit(&net.ballot(member, 0), net.now_ms);
+        }
+    };
+    cast_at(&mut net, CLOSE + 2 * G / 5, 0..5);
+    cast_at(&mut net, C + 15_000, 5..7);
+    net.lead_until(TOP, &ALL);
+    assert!((0..7).all(|member| net.is_input(&net.ballot(member, 0))));
+    // The last of them has gone home.
+    assert!(net.is_sealed() && net.now_ms < C + 3000 + AFTERWARDS_MS, "{}", net.now_ms - C);
+}
+
 /// Whoever cast in the outage had no presence, and may still be waiting to connect again.
 #[test]
 fn an_outage_of_most_members_that_ends_at_the_close_is_followed_by_a_calm() {
