@@ -20,7 +20,7 @@ use tokio::sync::{oneshot, watch};
 use crate::{
     app::App,
     config::Config,
-    engine::VoteFiles,
+    engine::{VoteCount, VoteFiles},
     error::Error,
     guard::Mark,
     health::Health,
@@ -28,7 +28,7 @@ use crate::{
     mesh,
     probe::SyncDisks,
     replica::{Parts, Replica},
-    store::{File, OsFile, Store, replace, store_again, sync_folder},
+    store::{File, OsFile, SYNCED_FILE, Store, replace, store_again, sync_folder},
     tasks::Tasks,
     votes::Keys,
 };
@@ -56,6 +56,14 @@ pub fn has_journal(journal_dir: &Path) -> Result<bool, Error> {
     let path = mark_path(journal_dir);
     let is_there = path.try_exists().map_err(Error::disk(&path))?;
     Ok(is_there && Mark(Box::new(OsFile::open(&path)?)).bound()?.is_some())
+}
+
+/// As [`has_journal`], and no vote that the node has synced is missing from it. Ask only while the board does not run.
+pub fn has_whole_journal(journal_dir: &Path, data_dir: &Path) -> Result<bool, Error> {
+    let (note, votes) = (data_dir.join(SYNCED_FILE), VoteFiles::within(journal_dir.join("board")));
+    let is_short = note.try_exists().map_err(Error::disk(&note))?
+        && VoteCount::open(Box::new(OsFile::open_to_read(&note)?), &votes)?.is_log_short();
+    Ok(!is_short && has_journal(journal_dir)?)
 }
 
 fn mark_path(journal_dir: &Path) -> PathBuf {
@@ -230,7 +238,7 @@ impl Launch {
         }
         let addresses = config.peers.iter().map(|peer| mesh::address_of_peer(peer)).collect();
         let blocks = OsFile::open(&config.data_dir.join(crate::store::BLOCKS_FILE))?;
-        let synced = OsFile::open(&config.data_dir.join(crate::store::SYNCED_FILE))?;
+        let synced = OsFile::open(&config.data_dir.join(SYNCED_FILE))?;
         // A missing mark becomes an empty one, which means the same.
         OsFile::open(&mark_path(&config.journal_dir))?;
         let probe = OsFile::open(&config.journal_dir.join("board/probe"))?;
@@ -257,16 +265,18 @@ impl Launch {
                 let votes = vote_folder.read(&context).await?;
                 let mark = OsFile::open(&mark_path(&config.journal_dir))?;
                 let genesis = config.committee.genesis();
-                Ok((mark, votes, Store::open(Box::new(blocks), Box::new(synced), genesis)?))
+                let note = OsFile::open(synced.path())?;
+                let count = VoteCount::open(Box::new(note), &*vote_folder)?;
+                Ok((mark, votes, count, Store::open(Box::new(blocks), Box::new(synced), genesis)?))
             };
-            let (mark, votes, store) = match open.await {
+            let (mark, votes, vote_count, store) = match open.await {
                 Ok(opened) => opened,
                 Err(error) => return error,
             };
             let (transport, feed) =
                 mesh::connect(context.child("network"), &config, &keys, addresses);
             let (transport, mark) = (wrap(transport, &keys), Mark(Box::new(mark)));
-            let tasks = Tasks::new(context.child("node"));
+            let tasks = Tasks::real(context.child("node"));
             let probe = Arc::new(probe);
             let sync_disks = sync_probes(probe.clone(), data_probe, tasks.clone());
             let parts = Parts {
@@ -276,6 +286,7 @@ impl Launch {
                 mark,
                 vote_folder,
                 votes,
+                vote_count,
                 sync_disks,
                 transport,
                 tasks: tasks.clone(),

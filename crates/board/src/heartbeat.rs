@@ -197,6 +197,13 @@ impl Heartbeats {
         said.filter(|said| said.view >= view && said.final_view <= final_view).count() > tolerated
     }
 
+    /// Whether more peers than can be faulty have a final block from after `final_view`.
+    pub fn has_honest_peer_with_block_after(&self, final_view: u64) -> bool {
+        let (tolerated, nodes) = (self.pacemaker.tolerated(), self.nodes.lock());
+        let said = nodes.iter().filter_map(|node| node.last);
+        said.filter(|(_, said)| said.final_view > final_view).count() > tolerated
+    }
+
     fn keep(&self, from: NodeId, heartbeat: Heartbeat) {
         let mut nodes = self.nodes.lock();
         let Some(node) = nodes.get_mut(from.index()) else { return };

@@ -342,7 +342,7 @@ impl<E: Environment> Survey<'_, E> {
     fn board_has_not_started(&self, nodes: usize) -> bool {
         let Joiner { certificates, tasks, blank_until, .. } = self.joiner;
         let has_heard_all = self.answered.len() + 1 == nodes;
-        let is_harmless = tasks.now() < *blank_until;
+        let is_harmless = tasks.time_of_day() < *blank_until;
         certificates.view() == 0 && !self.has_voted && has_heard_all && is_harmless
     }
 

@@ -208,10 +208,10 @@ impl Pacemaker {
         self.state.with(|state| state.position)
     }
 
-    /// Whether more peers than can be faulty have been seen in a later view.
-    pub fn is_left_behind(&self) -> bool {
+    /// Whether more peers than can be faulty have been seen in a view after this one.
+    pub fn has_honest_peer_after(&self, view: u64) -> bool {
         self.state.with(|state| {
-            let ahead = state.peers.iter().filter(|peer| peer.alive_in > state.position.view);
+            let ahead = state.peers.iter().filter(|peer| peer.alive_in > view);
             // This node counts as alive in every view.
             ahead.count() > state.reputation.tolerated() + 1
         })

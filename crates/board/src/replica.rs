@@ -20,7 +20,7 @@ use crate::{
     config::Config,
     demand::{Demand, is_unsettled},
     engine::{
-        self, AppCalls, Automaton, Context, Environment, Network, Outbox, VoteStorage,
+        self, AppCalls, Automaton, Context, Environment, Network, Outbox, VoteCount, VoteStorage,
         vote_log::{Sections, VoteFolder},
     },
     error::Error,
@@ -56,6 +56,7 @@ pub(crate) struct Parts {
     pub vote_folder: Box<dyn VoteFolder>,
     /// What that folder holds, unless it is damaged.
     pub votes: Option<Sections>,
+    pub vote_count: VoteCount,
     pub sync_disks: SyncDisks,
     pub transport: Box<dyn Transport>,
     pub tasks: Tasks,
@@ -88,8 +89,18 @@ pub(crate) struct Replica {
 
 impl Replica {
     pub fn new(config: &Config, parts: Parts) -> Arc<Self> {
-        let Parts { app, keys, store, mark, vote_folder, votes, sync_disks, transport, tasks } =
-            parts;
+        let Parts {
+            app,
+            keys,
+            store,
+            mark,
+            vote_folder,
+            votes,
+            vote_count,
+            sync_disks,
+            transport,
+            tasks,
+        } = parts;
         let nodes = config.committee.keys().len();
         let timeouts = config.timeouts.for_nodes(nodes);
         let links = Arc::new(Links::new(config.me, nodes, transport, tasks.clone()));
@@ -148,7 +159,13 @@ impl Replica {
             certificates.clone(),
         ));
         let outbox = Arc::new(Outbox::new(tasks.clone()));
-        let votes = Arc::new(VoteStorage::new(vote_folder, votes, outbox.clone(), tasks.clone()));
+        let votes = Arc::new(VoteStorage::new(
+            vote_folder,
+            votes,
+            vote_count,
+            outbox.clone(),
+            tasks.clone(),
+        ));
         let network = Arc::new(Network::new(keys, links.clone(), outbox, votes.clone()));
         let calls = AppCalls::new(app.clone(), config, tasks.clone());
         let demand = Arc::new(Demand {
@@ -201,8 +218,13 @@ impl Replica {
         self.tasks.spawn(self.rivals.clone().compare());
         self.tasks.spawn(self.probe.clone().time_disks());
         let rng = context.child("confirming");
-        let mut context =
-            Context::new(context, self.votes.clone(), self.backoff.clone(), self.pacemaker.clone());
+        let mut context = Context::new(
+            context,
+            self.votes.clone(),
+            self.backoff.clone(),
+            self.pacemaker.clone(),
+            self.tasks.clone(),
+        );
         let take_part = async {
             let guard = self.joiner.join(&mut context).await?;
             self.tasks.spawn(self.votes.clone().write_behind());
@@ -320,13 +342,16 @@ impl Replica {
         let is_block_owed = is_unsettled(view + 1, self.certificates.final_view());
         // Nor is the others' rest any use to a node that lacks their last block.
         let rests = !is_block_owed && applied.view >= self.certificates.final_view();
+        // Peers whose disks hang are in the next view by their own unsent votes, while the board has not moved.
+        let next_view = self.pacemaker.position().view.max(view + 1) + 1;
         Health {
             mode: self.mode(),
             view,
             height: applied.height,
             last_seen_resting: self.heartbeats.last_seen_resting().filter(|_| rests),
             is_left_behind: applied.view < self.certificates.final_view()
-                || self.pacemaker.is_left_behind(),
+                || self.heartbeats.has_honest_peer_with_block_after(applied.view)
+                || self.pacemaker.has_honest_peer_after(next_view),
             received: self.links.received(),
             timings: self.tasks.stopwatch.read(),
             unheard,

@@ -2,8 +2,8 @@
 
 use std::{
     pin::pin,
-    sync::Arc,
-    time::{Duration, SystemTime},
+    sync::{Arc, LazyLock},
+    time::{Duration, Instant, SystemTime},
 };
 
 use commonware_runtime::{Clock, Spawner};
@@ -22,6 +22,8 @@ use crate::{
 #[derive(Clone)]
 pub(crate) struct Tasks {
     runtime: Arc<dyn Runtime>,
+    /// Whether the runtime's clock is the real time of day, which can step.
+    is_real: bool,
     failure: Arc<Watched<Option<Error>>>,
     /// Names the round in what the tasks log.
     span: Span,
@@ -29,22 +31,35 @@ pub(crate) struct Tasks {
 }
 
 impl Tasks {
+    /// For a simulated runtime, whose clock never steps.
+    #[cfg(test)]
     pub fn new(context: impl Spawner + Clock) -> Self {
+        Self { is_real: false, ..Self::real(context) }
+    }
+
+    pub fn real(context: impl Spawner + Clock) -> Self {
         Self {
             runtime: Arc::new(context),
+            is_real: true,
             failure: Arc::default(),
             span: Span::current(),
             stopwatch: Arc::default(),
         }
     }
 
+    /// The time for measuring durations, which never steps.
     pub fn now(&self) -> SystemTime {
+        if self.is_real { steady_now() } else { self.runtime.time() }
+    }
+
+    /// The time for comparing with dates.
+    pub fn time_of_day(&self) -> SystemTime {
         self.runtime.time()
     }
 
-    /// The time since `then`. A clock that was set back makes it long, so that nothing waits for it.
+    /// The time since `then`, which is a reading of [`now`](Self::now).
     pub fn since(&self, then: SystemTime) -> Duration {
-        self.now().duration_since(then).unwrap_or(Duration::MAX)
+        self.now().duration_since(then).unwrap_or_default()
     }
 
     pub fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
@@ -102,6 +117,14 @@ impl Tasks {
     }
 }
 
+/// The monotonic clock, in the type that the library uses.
+pub(crate) fn steady_now() -> SystemTime {
+    static START: LazyLock<(SystemTime, Instant)> =
+        LazyLock::new(|| (SystemTime::now(), Instant::now()));
+    let (time_of_day, instant) = *START;
+    time_of_day + instant.elapsed()
+}
+
 fn keep_first(failure: &Watched<Option<Error>>, error: &Error) {
     failure.update(|first| _ = first.get_or_insert_with(|| error.clone()));
 }
@@ -130,4 +153,17 @@ impl<E: Spawner + Clock> Runtime for E {
     fn start_blocking(&self, work: Box<dyn FnOnce() + Send>) {
         self.child("blocking").shared(true).spawn(|_| async { work() });
     }
+}
+
+#[test]
+fn a_real_node_measures_no_duration_on_its_runtimes_time_of_day() {
+    use commonware_runtime::{Runner, deterministic};
+    deterministic::Runner::default().start(|context| async move {
+        let (tasks, step) = (Tasks::real(context), Duration::from_hours(1));
+        let (began, date) = (tasks.now(), tasks.time_of_day());
+        // This moves the runtime's clock at once, as a step does.
+        tasks.sleep(step).await;
+        assert!(tasks.time_of_day() >= date + step && tasks.since(began) < step);
+        assert_eq!(tasks.since(began + step), Duration::ZERO);
+    });
 }

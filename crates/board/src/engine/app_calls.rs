@@ -29,7 +29,8 @@ impl AppCalls {
 
     /// The time that the app is told.
     pub fn now_ms(&self) -> u64 {
-        let now = self.tasks.now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        let now =
+            self.tasks.time_of_day().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
         (now.as_millis() as u64).saturating_add_signed(self.clock_offset_ms.load(Relaxed))
     }
 

@@ -20,7 +20,7 @@ use super::{
     NEVER,
     storage::{Section, VoteStorage},
 };
-use crate::{backoff::Backoff, pacemaker::Pacemaker};
+use crate::{backoff::Backoff, pacemaker::Pacemaker, tasks::Tasks};
 
 /// The label of the engine's task that votes. It sleeps only to wait for a view's timeout.
 const VOTER: &str = "voter";
@@ -35,6 +35,7 @@ pub(crate) struct Context<E> {
     pub(super) storage: Arc<VoteStorage>,
     backoff: Arc<Backoff>,
     pacemaker: Arc<Pacemaker>,
+    tasks: Tasks,
     is_voter: bool,
 }
 
@@ -44,14 +45,15 @@ impl<E: Environment> Context<E> {
         storage: Arc<VoteStorage>,
         backoff: Arc<Backoff>,
         pacemaker: Arc<Pacemaker>,
+        tasks: Tasks,
     ) -> Self {
-        Self { inner, storage, backoff, pacemaker, is_voter: false }
+        Self { inner, storage, backoff, pacemaker, tasks, is_voter: false }
     }
 }
 
 impl<E: Environment> Clock for Context<E> {
     fn current(&self) -> SystemTime {
-        self.backoff.engine_time(self.inner.current())
+        self.backoff.engine_time(self.tasks.now())
     }
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<E> {
@@ -116,7 +118,14 @@ impl<E: Environment> Supervisor for Context<E> {
     fn child(&self, label: &'static str) -> Self {
         let (storage, backoff) = (self.storage.clone(), self.backoff.clone());
         let (pacemaker, is_voter) = (self.pacemaker.clone(), label == VOTER);
-        Self { inner: self.inner.child(label), storage, backoff, pacemaker, is_voter }
+        Self {
+            inner: self.inner.child(label),
+            storage,
+            backoff,
+            pacemaker,
+            tasks: self.tasks.clone(),
+            is_voter,
+        }
     }
 
     fn with_attribute(self, key: &'static str, value: impl std::fmt::Display) -> Self {
@@ -139,8 +148,8 @@ impl<E: Environment> Spawner for Context<E> {
         Fut: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        let Self { inner, storage, backoff, pacemaker, is_voter } = self;
-        inner.spawn(move |inner| task(Self { inner, storage, backoff, pacemaker, is_voter }))
+        let Self { inner, storage, backoff, pacemaker, tasks, is_voter } = self;
+        inner.spawn(move |inner| task(Self { inner, storage, backoff, pacemaker, tasks, is_voter }))
     }
 
     async fn stop(self, value: i32, timeout: Option<Duration>) -> Result<(), Error> {

@@ -73,7 +73,9 @@ impl Journal {
 
     /// Gives up a corrupt journal, and returns an empty one.
     pub async fn discard<E: Environment>(context: &Context<E>) -> Result<Self, Error> {
-        tracing::warn!("the vote journal cannot be read; starting a new one");
+        tracing::warn!(
+            "the vote journal cannot be read, or lacks votes that it had; starting a new one"
+        );
         context.storage.clone().discard().await.map(|()| Self::default())
     }
 

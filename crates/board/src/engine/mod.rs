@@ -8,6 +8,7 @@ mod journal;
 mod network;
 mod outbox;
 mod storage;
+mod vote_count;
 mod vote_files;
 pub(crate) mod vote_log;
 
@@ -30,6 +31,7 @@ pub(crate) use self::{
     network::Network,
     outbox::Outbox,
     storage::VoteStorage,
+    vote_count::VoteCount,
     vote_files::VoteFiles,
 };
 use crate::{

@@ -15,7 +15,8 @@ use parmix_api::shortage::Shortage;
 
 use super::{
     outbox::Outbox,
-    vote_log::{Changes, Sections, VoteFolder, VoteLog},
+    vote_count::VoteCount,
+    vote_log::{Changes, Sections, VoteFolder, VoteLog, numbered},
 };
 use crate::{error::Error, tasks::Tasks, timings::Part, watched::Watched};
 
@@ -28,6 +29,7 @@ const PUT_OFF: (Duration, Duration) = (Duration::from_millis(2), Duration::from_
 pub(crate) struct VoteStorage {
     state: Watched<State>,
     folder: Box<dyn VoteFolder>,
+    count: VoteCount,
     outbox: Arc<Outbox>,
     tasks: Tasks,
 }
@@ -56,12 +58,14 @@ impl VoteStorage {
     pub fn new(
         folder: Box<dyn VoteFolder>,
         found: Option<Sections>,
+        count: VoteCount,
         outbox: Arc<Outbox>,
         tasks: Tasks,
     ) -> Self {
+        let found = found.filter(|_| !count.is_log_short());
         let is_damaged = found.is_none();
         let state = State { sections: found.unwrap_or_default(), is_damaged, ..State::default() };
-        Self { state: Watched::new(state), folder, outbox, tasks }
+        Self { state: Watched::new(state), folder, count, outbox, tasks }
     }
 
     pub fn is_damaged(&self) -> bool {
@@ -71,7 +75,8 @@ impl VoteStorage {
     /// Gives up a damaged journal. The engine must not have started.
     pub async fn discard(self: Arc<Self>) -> Result<(), Error> {
         self.state.with(|state| *state = State::default());
-        self.tasks.clone().blocking(move || self.folder.set_aside()).await
+        let tasks = self.tasks.clone();
+        tasks.blocking(move || self.folder.set_aside().and_then(|()| self.count.clear())).await
     }
 
     /// Says that a vote waits for the syncs that have been asked for.
@@ -91,12 +96,18 @@ impl VoteStorage {
             let (began, open) = (self.tasks.now(), log.filter(|log| !log.is_full()));
             let (asked, changes) =
                 self.state.with(|state| (state.asked, state.take_changes(open.is_none())));
+            let (storage, number) = (self.clone(), self.count.next());
+            let changes = numbered(changes, number);
+            let noted = move |log| storage.count.note(number).map(|()| log);
             let written = match open {
                 Some(open) => {
                     open.file().simulated_delay().await;
-                    self.tasks.blocking(move || open.append(&changes)).await?
+                    self.tasks.blocking(move || noted(open.append(&changes)?)).await?
                 }
-                None => self.begin_log(changes).await?,
+                None => {
+                    let log = self.begin_log(changes).await?;
+                    self.tasks.blocking(move || noted(log)).await?
+                }
             };
             (log, took) = (Some(written), self.tasks.since(began));
             self.tasks.spent(Part::SyncVote, began);
@@ -258,6 +269,10 @@ mod tests {
             self.0.begin_file(bytes)
         }
 
+        fn last_number(&self) -> Result<Option<u64>, Error> {
+            self.0.last_number()
+        }
+
         fn set_aside(&self) -> Result<(), Error> {
             self.0.set_aside()
         }
@@ -270,7 +285,9 @@ mod tests {
             let (outbox, old) = (Arc::new(Outbox::new(tasks.clone())), (1, b"old".to_vec()));
             let short = Box::new(ShortOfFiles(folder.clone(), 0.into()));
             let found = Some([old.clone()].into());
-            let storage = Arc::new(VoteStorage::new(short, found, outbox.clone(), tasks.clone()));
+            let count = VoteCount::open(Box::new(folder.file("synced")), &folder).unwrap();
+            let storage =
+                Arc::new(VoteStorage::new(short, found, count, outbox.clone(), tasks.clone()));
             tasks.spawn(outbox.release());
             tasks.spawn(storage.clone().write_behind());
             for view in 2..500_u64 {

@@ -15,7 +15,7 @@ use commonware_runtime::{self as runtime, Blob, ReadOptions, Storage};
 
 use super::{
     journal::PARTITION,
-    vote_log::{GROWTH_BYTES, Sections, VoteFolder, sections_of},
+    vote_log::{GROWTH_BYTES, Sections, VoteFolder, last_number_in, sections_of},
 };
 use crate::{
     error::Error,
@@ -131,7 +131,15 @@ impl VoteFolder for VoteFiles {
         Ok(Box::new(log))
     }
 
+    fn last_number(&self) -> Result<Option<u64>, Error> {
+        let Some(path) = self.log()? else { return Ok(Some(0)) };
+        Ok(last_number_in(&fs::read(&path).map_err(Error::disk(path))?))
+    }
+
     fn set_aside(&self) -> Result<(), Error> {
+        if !self.folder.try_exists().map_err(Error::disk(&self.folder))? {
+            return Ok(());
+        }
         let aside = rename_aside(&self.folder).map_err(Error::disk(&self.folder))?;
         tracing::warn!("the damaged vote journal is kept in {}", aside.display());
         sync_folder(&self.parent)

@@ -6,6 +6,8 @@
 //!
 //! The first record has all sections, and a file appears only once that is synced. Each later one is synced before the
 //! next is written. So a power cut can tear only the last, whose votes were never sent. Any other bad record is damage.
+//!
+//! Records are numbered on from one file to the next, and a [note](super::vote_count) in another file shows which were synced.
 
 use std::collections::BTreeMap;
 
@@ -17,6 +19,10 @@ const PAGE_LEN: usize = 4096;
 /// The file is begun afresh when it has grown by this much, or by its first record if that is longer.
 pub(super) const GROWTH_BYTES: u64 = 512 << 10;
 
+/// A record gives its number as the removal of the section so far above it. No view is that high, so a reader that knows of
+/// no numbers passes over it.
+const NUMBERS_FROM: u64 = 1 << 63;
+
 /// The engine's bytes, by view.
 pub(crate) type Sections = BTreeMap<u64, Vec<u8>>;
 /// The new content of some sections. `None` removes one.
@@ -26,6 +32,9 @@ pub(super) type Changes = BTreeMap<u64, Option<Vec<u8>>>;
 pub(crate) trait VoteFolder: Send + Sync {
     /// Durably puts a new file with these bytes in the place of the journal, all or nothing, and returns it.
     fn begin_file(&self, bytes: &[u8]) -> Result<Box<dyn File>, Error>;
+
+    /// The [`last_number_in`] the file, or 0 if there is none.
+    fn last_number(&self) -> Result<Option<u64>, Error>;
 
     /// Leaves the folder without a journal. A damaged one is all that is left of its votes, so it is not deleted.
     fn set_aside(&self) -> Result<(), Error>;
@@ -80,6 +89,22 @@ pub(crate) fn sections_of(mut file: &[u8]) -> Option<Sections> {
     }
     let mut later_pages = (0..file.len()).step_by(PAGE_LEN).filter_map(|at| file.get(at..));
     later_pages.all(|page| parse(page).is_none()).then_some(sections)
+}
+
+/// The number of the last of the intact records with which `file` begins, or 0 if there are none. `None` if it has no number.
+pub(crate) fn last_number_in(mut file: &[u8]) -> Option<u64> {
+    let mut last = None;
+    while let Some((content, rest)) = parse(file) {
+        (last, file) = (Some(content), rest);
+    }
+    let Some(last) = last else { return Some(0) };
+    borsh::from_slice::<Changes>(last).ok()?.last_key_value()?.0.checked_sub(NUMBERS_FROM)
+}
+
+/// The content of the record with this number.
+pub(super) fn numbered(mut changes: Changes, number: u64) -> Changes {
+    changes.insert(NUMBERS_FROM | number, None);
+    changes
 }
 
 fn record(changes: &Changes) -> Vec<u8> {

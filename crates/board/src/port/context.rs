@@ -7,7 +7,7 @@ use std::{
     mem::take,
     net::{IpAddr, Ipv6Addr, SocketAddr},
     sync::LazyLock,
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, SystemTime},
 };
 
 use commonware_runtime::{
@@ -117,10 +117,7 @@ impl Clock for PortContext {
     /// The links use this only for rate limits and timers. If it followed the time of day back, they would pass
     /// nothing until it had made up the step.
     fn current(&self) -> SystemTime {
-        static START: LazyLock<(SystemTime, Instant)> =
-            LazyLock::new(|| (SystemTime::now(), Instant::now()));
-        let (time_of_day, instant) = *START;
-        time_of_day + instant.elapsed()
+        crate::tasks::steady_now()
     }
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + 'static + use<> {

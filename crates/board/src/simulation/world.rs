@@ -23,6 +23,7 @@ use super::{
 use crate::{
     Config, Error, Mode,
     counter::{self, Counter},
+    engine::VoteCount,
     guard::Mark,
     lab,
     links::{Channel, Transport},
@@ -161,6 +162,8 @@ impl World {
             mark: Mark(Box::new(machine.journal.file("mark"))),
             vote_folder: Box::new(machine.journal.clone()),
             votes: Some(machine.journal.votes().expect("a power cut has damaged the journal")),
+            vote_count: VoteCount::open(Box::new(machine.data.file("synced")), &machine.journal)
+                .unwrap(),
             sync_disks: self.sync_disks(&machine.journal, self.network.disk_lag(index), &tasks),
             transport,
             tasks,

@@ -596,7 +596,32 @@ mod tests {
         assert!(matches!(store.commit(&chain(2)[1..]), Err(Error::Fork(_))));
     }
 
+    #[test]
+    fn a_torn_write_is_not_set_aside() {
+        let folder = Folder::empty();
+        open(&folder).commit(&chain(2)).unwrap();
+        let file = folder.file("blocks");
+        file.write(file.len().unwrap(), b"half a record").unwrap();
+        assert_eq!((open(&folder).tip().height, file.aside()), (2, vec![]));
+    }
+
     proptest! {
+        #[test]
+        fn a_changed_bit_costs_no_byte(place: prop::sample::Index, has_note: bool) {
+            let folder = Folder::empty();
+            open(&folder).commit(&chain(5)).unwrap();
+            let file = folder.file("blocks");
+            let all = || file.read(0, file.len().unwrap() as usize).unwrap();
+            let mut damaged = all();
+            *place.get_mut(&mut damaged) ^= 1;
+            file.write(0, &damaged).unwrap();
+            if !has_note {
+                folder.file("synced").truncate(0).unwrap();
+            }
+            prop_assert!(open(&folder).tip().height < 5);
+            prop_assert!([all(), file.aside()].concat() == damaged);
+        }
+
         #[test]
         fn a_damaged_file_opens_as_a_prefix_and_can_be_completed(
             at in 0..7000u64, junk: Vec<u8>, cut_short: bool,

@@ -2,7 +2,8 @@
 
 use std::{
     fs,
-    io::{self, Write},
+    io::{self, Read, Seek, SeekFrom, Write},
+    ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
@@ -25,6 +26,9 @@ pub(crate) trait File: Send + Sync {
     fn sync(&self) -> io::Result<()>;
     /// Asks that later reads come from the disk. It skips what has yet to be synced, and a system may ignore it.
     fn drop_cache(&self) -> io::Result<()>;
+
+    /// Durably copies these bytes to a file beside this one, and names that.
+    fn copy_aside(&self, bytes: Range<u64>) -> io::Result<PathBuf>;
 
     /// The time that a sync takes in a simulation, where no call can block. Writers await it before each sync.
     fn simulated_delay(&self) -> BoxFuture<'static, ()> {
@@ -93,6 +97,22 @@ impl File for OsFile {
 
     fn drop_cache(&self) -> io::Result<()> {
         Ok(fadvise(&self.file, 0, None, Advice::DontNeed)?)
+    }
+
+    fn copy_aside(&self, bytes: Range<u64>) -> io::Result<PathBuf> {
+        // A start that is cut short comes to the same name again, and so makes no second copy.
+        let aside = self.path.with_extension(format!("damaged-{}-{}", bytes.start, bytes.end));
+        let draft = self.path.with_extension("draft");
+        let copy = || {
+            let (mut from, mut to) = (&self.file, fs::File::create(&draft)?);
+            from.seek(SeekFrom::Start(bytes.start))?;
+            io::copy(&mut from.take(bytes.end - bytes.start), &mut to)?;
+            to.sync_all()?;
+            fs::rename(&draft, &aside)?;
+            self.path.parent().map_or(Ok(()), |folder| fs::File::open(folder)?.sync_all())
+        };
+        copy().inspect_err(|_| drop(fs::remove_file(&draft)))?;
+        Ok(aside)
     }
 }
 

@@ -7,7 +7,9 @@
 //! rest. That note is synced only with each bookmark, since an old one only means more doubt.
 //!
 //! The note also has a *bookmark*: a record that sums up all before it, so that a start need not read those. Damage among
-//! them then shows only when one is read. That removes the bookmark, so the next start finds the damage and cuts it off.
+//! them then shows only when one is read. That removes the bookmark, so the next start finds the damage.
+//!
+//! Only what lies beyond the synced length can be a torn write. After damage below it, the rest of the file is set aside.
 
 use std::{io, ops::Range};
 
@@ -29,6 +31,8 @@ const PIECE_LEN: usize = 1 << 20;
 /// Where the note has the synced length, and the bookmark. Each is 8 bytes, little-endian.
 const LENGTH_AT: u64 = 0;
 const BOOKMARK_AT: u64 = 8;
+/// The rest of the note is the vote log's.
+pub(crate) const VOTE_COUNT_AT: u64 = 16;
 
 /// Where a record starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -64,7 +68,7 @@ impl Log {
         read_record(file, place.0, file.len().ok()?).ok()?
     }
 
-    /// Gives each intact record from `first` on to `visit`, and cuts the file off at the first that is not.
+    /// Gives each intact record from `first` on to `visit`, and ends the file at the first that is not.
     /// When this returns, they are all on the disk.
     pub fn open(
         file: Box<dyn File>,
@@ -83,7 +87,14 @@ impl Log {
         let end = scan(&*file, first, len, visit)?;
         if end < len {
             let (path, bytes) = (file.path().display(), len - end);
-            tracing::warn!(%path, bytes, "dropping a torn or corrupt tail; peers will supply it");
+            // Without a note, nothing shows that the tail was never synced.
+            if noted == 0 || end < noted {
+                let aside = file.copy_aside(end..len).map_err(disk())?;
+                let aside = aside.display();
+                tracing::warn!(%path, bytes, %aside, "a block is damaged; it and all after it are set aside, and fetched again from any peer that has them");
+            } else {
+                tracing::warn!(%path, bytes, "dropping a torn tail, which was never synced");
+            }
             file.truncate(end).map_err(disk())?;
         }
         file.sync().map_err(disk())?;

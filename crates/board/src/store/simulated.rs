@@ -6,7 +6,7 @@ use std::{
     collections::BTreeMap,
     io,
     ops::Range,
-    path::Path,
+    path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicI64, Ordering::SeqCst},
@@ -22,7 +22,7 @@ use rand::{Rng, RngExt};
 use super::{Store, file::File};
 use crate::{
     Error,
-    engine::vote_log::{Sections, VoteFolder, sections_of},
+    engine::vote_log::{Sections, VoteFolder, last_number_in, sections_of},
     tasks::Tasks,
     watched::Watched,
 };
@@ -85,6 +85,8 @@ struct Content {
     failed: Vec<Change>,
     /// Where the failed writes are, in a [`Cache::Misleading`].
     misplaced: Vec<Range<usize>>,
+    /// What has been copied aside.
+    aside: Vec<u8>,
 }
 
 #[derive(Clone)]
@@ -198,6 +200,11 @@ impl Folder {
 }
 
 impl MemoryFile {
+    /// What has been copied aside.
+    pub fn aside(&self) -> Vec<u8> {
+        self.content.lock().aside.clone()
+    }
+
     /// A change that reports failure may take effect all the same.
     fn change(&self, change: Change) -> io::Result<()> {
         if self.kills && self.fuse.load(SeqCst) < 0 {
@@ -268,6 +275,12 @@ impl File for MemoryFile {
         Ok(())
     }
 
+    fn copy_aside(&self, bytes: Range<u64>) -> io::Result<PathBuf> {
+        let copy = self.read(bytes.start, (bytes.end - bytes.start) as usize)?;
+        self.content.lock().aside.extend(copy);
+        Ok("aside".into())
+    }
+
     fn simulated_delay(&self) -> BoxFuture<'static, ()> {
         wait_for_sync(self.pace.clone()).boxed()
     }
@@ -297,6 +310,11 @@ impl VoteFolder for Folder {
         };
         begin().map_err(Error::disk(VOTES))?;
         Ok(Box::new(file))
+    }
+
+    fn last_number(&self) -> Result<Option<u64>, Error> {
+        let log = self.files.lock().get(VOTES).cloned();
+        Ok(log.map_or(Some(0), |log| last_number_in(&log.content.lock().readable)))
     }
 
     fn set_aside(&self) -> Result<(), Error> {

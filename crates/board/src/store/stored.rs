@@ -18,7 +18,7 @@ impl Stored {
         Ok(Self(Arc::new(Store::open_to_read(Box::new(file), committee.genesis())?)))
     }
 
-    /// The same, in order to [`extend`](Self::extend) them. It makes the files if they are missing, and cuts off damage.
+    /// The same, in order to [`extend`](Self::extend) them. It makes the files if they are missing, and sets damage aside.
     pub fn open_to_extend(data_dir: &Path, committee: &Committee) -> Result<Self, Error> {
         let [file, synced] = [BLOCKS_FILE, SYNCED_FILE].map(|it| OsFile::open(&data_dir.join(it)));
         Ok(Self(Arc::new(Store::open(Box::new(file?), Box::new(synced?), committee.genesis())?)))
