@@ -49,6 +49,11 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} sees a board that cannot make blocks, so it gives no receipts."}
 
+      - alert: BoardForked
+        expr: parmix_board_forked == 1
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} knows of a fork of register {{ $labels.register }}. Keep its folder, and tell the organiser."}
+
       - alert: NoNodeToSpare
         expr: parmix_absent_nodes > 0 and parmix_absent_nodes >= parmix_spare_nodes and parmix_phase < 7 unless parmix_awaiting_approvals == 1 or parmix_meeting_has_no_spare_node == 1
         for: 2m

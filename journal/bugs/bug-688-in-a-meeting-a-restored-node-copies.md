@@ -1,6 +1,6 @@
 # Bug 688: a restored node was ready before it had its records
 
-2027-01-09. In force.
+2027-01-10. In force. Fixed.
 
 **How it showed.** A tester of the core restored each node of a meeting in turn, each once all passed `/readyz`. Servers were ready while they lacked up to all 36 blobs, and in one run no node had vote 5 in the end.
 
@@ -10,7 +10,9 @@
 A server whose `Archived` is on the board has signed for the whole record, unless it has no room or its mirror is now off. `verdict.json` is written only once nothing is owed, so that a plain restart is ready at once.
 That file counted blobs, and a stray file could stand in for a lost one. It now names each with its length. One of 0.4.0 still counts, unless it is of a partial copy.
 
-**Not done.** Waiting for the whole mirror on every node would make healthy nodes unready after each vote, since the key is retired once six have it. So a witness, or a server that was not among the six, is ready while it still copies.
+**Not done.** Waiting for the whole mirror on every node would make healthy nodes unready after each vote, since the key is retired once six have it. So a node that has never lost its disk is ready while it still copies.
+
+**Restored witnesses.** A tester of suspected losses found one ready while it lacked 35 of 36 blobs. Any node that has lost its journal on a register now owes the whole of each record there, whatever it has signed for.
 
 **Tests.** `tests/cases/restores/bug_688_…`, and `no_other_file_stands_in_for_a_blob_that_is_lost_or_cut_short`.
 

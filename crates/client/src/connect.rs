@@ -13,7 +13,7 @@ use crate::{
     Client, Error, NodeError, Options, RegisterClient,
     client::first_good,
     http::Endpoint,
-    register::{Address, register_from},
+    register::{Address, Listing, register_from},
 };
 
 impl Client {
@@ -37,8 +37,11 @@ impl Client {
             Found::Register(register, name) => (register, name),
         };
         let register = RegisterClient::new(register, vec![], options)?;
-        let (mut rounds, successor) = register.rounds_and_successor().await?;
+        let Listing { mut rounds, mut successor, is_idle } = register.listing().await?;
         let is_guess = id.is_some() && name.is_none();
+        if is_guess && is_idle && successor.is_none() {
+            successor = register.proven_successor(urls).await;
+        }
         // A code serves the successors' votes too.
         if is_guess && successor.is_some() {
             rounds.extend(register.later_rounds(successor).await?);

@@ -20,9 +20,11 @@ use crate::{
     Client, Error, Failures, NodeError, Options,
     client::first_good,
     http::Endpoint,
+    line::fetch_lineage,
     listed::{ListedRound, listed_in},
     receipt_limit::ReceiptLimit,
 };
+use parmix_protocol::register::Lineage;
 
 pub(crate) const MAX_STATUS_BYTES: usize = 16 << 20;
 /// A node holds a request for the next opening for 20 s.
@@ -35,6 +37,16 @@ pub struct RegisterClient {
     /// The register's address on each node.
     pub(crate) nodes: Arc<[Endpoint]>,
     pub(crate) options: Options,
+}
+
+/// A register's rounds, as T+1 servers list them.
+#[derive(Clone)]
+pub(crate) struct Listing {
+    pub rounds: Vec<ListedRound>,
+    /// The register to which it has handed its roll, if those servers have heard of one.
+    pub successor: Option<RegisterId>,
+    /// Whether any of them says that no round can still take ballots.
+    pub is_idle: bool,
 }
 
 /// An opening that the board has certified.
@@ -95,13 +107,11 @@ impl RegisterClient {
 
     /// The register's rounds, oldest first, once T+1 servers list the same.
     pub async fn rounds(&self) -> Result<Vec<ListedRound>, Error> {
-        Ok(self.rounds_and_successor().await?.0)
+        Ok(self.listing().await?.rounds)
     }
 
-    /// The same, with the register to which this one has handed its roll.
-    pub(crate) async fn rounds_and_successor(
-        &self,
-    ) -> Result<(Vec<ListedRound>, Option<RegisterId>), Error> {
+    /// The same, with what those servers say of the register's future.
+    pub(crate) async fn listing(&self) -> Result<Listing, Error> {
         let ask = async |(node, endpoint)| (endpoint, self.status(node).await);
         let mut answers = FuturesUnordered::new();
         for asked in self.register.nodes().zip(self.servers()) {
@@ -112,19 +122,43 @@ impl RegisterClient {
             let endpoint: &Endpoint = endpoint;
             match answer {
                 Ok(status) if status.caught_up => {
-                    let successor = status.successor;
-                    let list = (listed_in(status), successor);
-                    let alike = lists.iter().filter(|&other| *other == list).count();
-                    if alike + 1 >= self.register.threshold() {
-                        return Ok(list);
+                    let is_idle = !status.rounds.iter().any(|item| item.standing.is_pending());
+                    let (successor, rounds) = (status.successor, listed_in(status));
+                    let own = Listing { rounds, successor, is_idle };
+                    lists.push(own.clone());
+                    let alike = lists
+                        .iter()
+                        .filter(|it| (&it.rounds, it.successor) == (&own.rounds, own.successor));
+                    if alike.clone().count() >= self.register.threshold() {
+                        return Ok(Listing { is_idle: alike.clone().any(|it| it.is_idle), ..own });
                     }
-                    lists.push(list);
                 }
                 Ok(_) => {}
                 Err(fault) => failures.note(&endpoint.url, fault),
             }
         }
         Err(failures.of("a list of rounds that enough others confirm"))
+    }
+
+    /// The successor that any of its nodes, or of those at `urls`, can prove. Bodies that have left may never hear of one.
+    pub(crate) async fn proven_successor(&self, urls: &[String]) -> Option<RegisterId> {
+        let hosts = self.register.file().nodes().map(|node| node.url.clone());
+        let mut hosts =
+            Vec::from_iter(hosts.chain(urls.iter().map(|url| Address::of(url).host.into())));
+        hosts.sort();
+        hosts.dedup();
+        let prove = async |host: &String| {
+            let mut lineage = Lineage::new(&self.register);
+            fetch_lineage(&mut lineage, std::slice::from_ref(host), &self.options).await.ok()?;
+            lineage.successor_of(self.register.id()).map(|successor| successor.id())
+        };
+        let mut answers = FuturesUnordered::from_iter(hosts.iter().map(prove));
+        while let Some(answer) = answers.next().await {
+            if answer.is_some() {
+                return answer;
+            }
+        }
+        None
     }
 
     /// The rounds of the registers that have had the roll since this one, from its `successor` on.
@@ -137,9 +171,9 @@ impl RegisterClient {
             // Some of a register's nodes stay in its successor.
             let urls = Vec::from_iter(register.nodes.iter().map(|node| node.url.clone()));
             register = Self::connect(successor, &urls, self.options.clone()).await?;
-            let (rounds, next) = register.rounds_and_successor().await?;
-            later.extend(rounds);
-            successor = next;
+            let listing = register.listing().await?;
+            later.extend(listing.rounds);
+            successor = listing.successor;
         }
         Ok(later)
     }

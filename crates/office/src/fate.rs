@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use parmix_api::register::{Item, RegisterStatus};
 use parmix_client::{Client, Options, RegisterClient};
 use parmix_crypto::{Digest, RoundId};
@@ -19,6 +19,8 @@ pub struct Fate {
     pub standing: Option<Standing>,
     /// The other round of its vote that the board has approved, unless that is withdrawn or aborted.
     pub in_force: Option<(RoundId, Standing)>,
+    /// Whether it has yet to be sealed, and its register has a successor.
+    is_superseded: bool,
 }
 
 impl Fate {
@@ -36,6 +38,8 @@ impl Fate {
         Self {
             round: round.id(),
             standing: status.item(round.id().0).map(|item| item.standing),
+            is_superseded: status.successor.is_some()
+                && status.item(round.id().0).is_some_and(|item| item.standing.is_pending()),
             in_force: status
                 .rounds
                 .iter()
@@ -53,8 +57,13 @@ impl Fate {
         board.ask(|status| Self::of(round, &[], status)).await.agreed()
     }
 
-    /// Fails if the round can never open.
+    /// Fails if the round can never open, or take another ballot.
     pub fn refuse_if_dead(self) -> Result<()> {
+        ensure!(
+            !self.is_superseded,
+            "round {:.12} cannot go on, since the roll has passed to a later register",
+            self.round
+        );
         let why = match (self.standing, self.in_force) {
             (Some(Standing::Withdrawn), _) => "was withdrawn",
             (Some(Standing::Void), _) => "is void",

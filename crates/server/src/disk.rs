@@ -189,6 +189,14 @@ impl Files {
         self.sightings.lock().insert(blob);
     }
 
+    /// Deletes a note, which works on a full disk too.
+    pub(crate) fn erase_note(&self, note: Note) -> io::Result<()> {
+        if self.notes.write().remove(&note).is_none() {
+            return Ok(());
+        }
+        parmix_system::durable::remove_durably(&note_path(&self.journal, note))
+    }
+
     /// The blobs that this process has stored. One that was there when it started may belong to blocks that it
     /// has yet to catch up on.
     pub fn stored_since_start(&self) -> Vec<Digest> {

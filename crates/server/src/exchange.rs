@@ -91,7 +91,7 @@ pub(crate) struct Exchange {
     folder: Folder,
     pub(crate) membership: Membership,
     pub(crate) clock: Arc<Clock>,
-    pub(crate) clocks: clocks::PeerClocks,
+    clocks: clocks::PeerClocks,
     /// Bounds how many rolls are received at once, since each takes disk space. There are T+1 permits, so
     /// peers that send slowly on purpose cannot hold them all.
     receiving: Semaphore,
@@ -113,6 +113,8 @@ pub(crate) struct Exchange {
     tried: parking_lot::Mutex<BTreeSet<(NodeId, RegisterId)>>,
     /// The nodes whose news it has followed up since its start, and itself.
     asked: parking_lot::Mutex<BTreeSet<NodeId>>,
+    /// See [`Observed::failures`](crate::life::Observed::failures).
+    failures: parking_lot::Mutex<BTreeMap<Digest, String>>,
     lines: lines::Lines,
     /// By the asker's key, since it may be of another federation.
     lines_for_peers: Quota<[u8; 32]>,
@@ -166,6 +168,7 @@ impl Exchange {
             asked: Default::default(),
             old_boards: Default::default(),
             tried: Default::default(),
+            failures: Default::default(),
             lines: Default::default(),
             lines_for_peers: Quota::new(usize::MAX, 3),
             lines_for_others: Quota::new(32, 3),
@@ -348,7 +351,8 @@ impl Exchange {
         let proposals = self.folder.recent_proposals(self.clock.now_ms())?;
         let report = self.stored().report(&proposals);
         let asking = self.membership.federation.nodes.get(asker.index());
-        let earlier = self.folder.earlier_with(asking.ok_or(FolderError::NotListed)?.key)?;
+        let earlier =
+            self.folder.earlier_with(asking.ok_or(FolderError::NotListed)?.key, &proposals)?;
         let (now_ms, box_keys) = (Some(self.clock.now_ms()), self.folder.unused_keys()?);
         let news = News { now_ms, box_keys, proposals, report, earlier };
         let json = serde_json::json!(news).to_string().into_bytes();
@@ -374,6 +378,7 @@ impl Exchange {
         loop {
             let nonce = Digest(*random_seed());
             let question = link.request("/news").header(NONCE_HEADER, nonce.to_string());
+            self.clocks.note_question(peer, self.clock.now_ms());
             if let Ok(news) = Link::send(question).await {
                 for id in self.read_news(peer, nonce, news).await.unwrap_or_default() {
                     // The request follows the turn, since a connection would not outlast the wait.
@@ -424,7 +429,7 @@ impl Exchange {
         let json = json.ok_or_else(|| io::Error::other("the peer has not signed this news"))?;
         let News { now_ms, box_keys, proposals, report, earlier } = serde_json::from_slice(json)?;
         if let Some(theirs_ms) = now_ms {
-            self.clocks.note(peer, theirs_ms.abs_diff(self.clock.now_ms()), self.clock.uptime_ms());
+            self.clocks.note(peer, theirs_ms, self.clock.now_ms(), self.clock.uptime_ms());
         }
         self.kept_by.lock().insert(peer, earlier);
         self.reports.lock().insert(peer, report.into());

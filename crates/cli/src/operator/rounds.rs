@@ -12,7 +12,12 @@ use parmix_api::standing;
 use parmix_client::{Client, Options};
 use parmix_crypto::RoundId;
 use parmix_office::result::follow::verify_offline;
-use parmix_protocol::{Stage, chain::Extent, federation::Kind, register::Standing};
+use parmix_protocol::{
+    Stage,
+    chain::Extent,
+    federation::Kind,
+    register::{RegisterId, Standing},
+};
 use parmix_server::folder::{Folder, ItemFolder, RoundFolder, RoundState};
 use parmix_system::unix_ms;
 use serde_json::json;
@@ -224,7 +229,7 @@ fn remove_other(args: &Retire, item: &ItemFolder) -> Result<ExitCode> {
         args.remove && (args.round.is_named() || !item.was_approved()?),
         "a {what} has no secret to retire; to delete it, give --round {id:.12} --remove"
     );
-    if let Ok(parmix_protocol::federation::Document::Register(register)) = item.document() {
+    if item.kind() == Kind::Register {
         for round in folder.rounds()? {
             ensure!(
                 round.state() == RoundState::Removed
@@ -233,12 +238,14 @@ fn remove_other(args: &Retire, item: &ItemFolder) -> Result<ExitCode> {
                 in_one_line(&round)
             );
         }
-        let ends_ms = register.file().ends_ms;
+        let ends_ms = folder.register(RegisterId(id)).read().ok().map(|it| it.file().ends_ms);
         ensure!(
-            args.unfinished || unix_ms() > ends_ms || !item.was_approved()?,
+            args.unfinished
+                || ends_ms.is_some_and(|ends_ms| unix_ms() > ends_ms)
+                || !item.was_approved()?,
             "this register's codes can serve further votes until {}, and only the nodes hold the changes to its roll. \
              If the organiser wants no more, give --unfinished",
-            utc(ends_ms)
+            ends_ms.map_or("its term ends".into(), utc)
         );
     } else if item.was_approved()? {
         let standing = source::block_on(async { Ok(on_the_board(&folder, item).await) })?;

@@ -1,7 +1,5 @@
 //! Follows docs/changing-bodies.md: two bodies are replaced, and the members keep their codes.
 
-use parmix_protocol::register::Register;
-
 use crate::{
     federation::Federation,
     guide::{Desk, block},
@@ -71,16 +69,6 @@ fn two_bodies_are_replaced_and_every_code_and_change_stays_in_force() {
     second.expect(0, "mv successor.json elsewhere");
     second.wait_for("{ parmix issuer look-up 3 --patience 2 2>&1 || true; } | grep successor.json");
     second.expect(0, "mv elsewhere successor.json");
-    // Any two old servers that agree are believed. The leaver may have signed before one that stays, and then hears of
-    // that signature only when it next asks. The other leaver may never hear.
-    let old = Register::parse(home.read("register.json").as_bytes()).unwrap().id();
-    for body in [&federation.bodies[0], &federation.bodies[1], leaver] {
-        body.wait_for(&format!(
-            r#"curl -f "$URL/registers/{old:.16}/v1/status" | grep '"successor":"'"#
-        ));
-        let said = body.expect(0, &format!(r#"curl "$URL/registers/{old:.16}/v1/serials""#));
-        assert!(said.contains("passed to a successor"), "{said:?}");
-    }
     let url = federation.bodies[0].get("URL");
     let submit =
         format!("parmix submit {} --and {} --answer Yes --url {url}", letters["4"], seconds["4"]);

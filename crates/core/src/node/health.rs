@@ -50,6 +50,7 @@ impl Health {
         self.stalled_for_ms.is_none()
             && !self.is_seal_overdue
             && !self.is_behind
+            && self.forked_at.is_none()
             && !self.has_just_woken
             && self.clock_error_ms.is_none()
             && self.owed_blobs.is_empty()
@@ -57,6 +58,11 @@ impl Health {
 }
 
 impl Core {
+    /// Whether the node has evidence that the board has forked.
+    pub fn knows_of_fork(&self) -> bool {
+        fork::is_known(self.disk.as_ref())
+    }
+
     /// If a majority of the servers has given the round up: the first of their notices to lapse.
     pub fn given_up(&self, clock_ms: u64) -> Option<GiveUp> {
         let mut notices = self.notices.lock().all(clock_ms);

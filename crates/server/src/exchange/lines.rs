@@ -180,7 +180,9 @@ impl Exchange {
         };
         cache.lineages.insert(line, (stamp, lineage.clone()));
 
-        let current = lineage.current().number();
+        // A node that holds only a successor may know of no founded register at all.
+        let founded = lineage.registers().filter(|register| lineage.is_founded(register.id()));
+        let current = founded.map(|register| register.number()).max().unwrap_or(0);
         let mut is_urgent = false;
         let mut is_open = lineage.registers().any(|register| register.number() > current)
             || self.lines.stalled.lock().contains(&line);

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use parmix_crypto::Digest;
 use parmix_protocol::register::RegisterId;
 
 use super::Exchange;
@@ -23,12 +24,24 @@ impl Drop for RunningBoard {
 impl Exchange {
     pub(crate) fn add_board(self: &Arc<Self>, node: Arc<RegisterNode>) -> RunningBoard {
         let id = node.register.id();
+        self.note_failure(id.0, None);
         self.boards.lock().insert(id, node);
         RunningBoard(self.clone(), id)
     }
 
     pub(crate) fn boards(&self) -> Vec<Arc<RegisterNode>> {
         self.boards.lock().values().cloned().collect()
+    }
+
+    /// Notes why a register has stopped or a finished round cannot be served, or that this is over.
+    pub(crate) fn note_failure(&self, id: Digest, why: Option<String>) {
+        let mut failures = self.failures.lock();
+        failures.remove(&id);
+        failures.extend(why.map(|why| (id, why)));
+    }
+
+    pub(crate) fn is_clock_wrong(&self) -> bool {
+        self.clocks.most_differ(self.clock.uptime_ms(), self.membership.federation.tolerate.into())
     }
 
     /// What the peers and the boards show. The rounds are the site's to add.
@@ -40,6 +53,8 @@ impl Exchange {
             now_ms: self.clock.now_ms(),
             reports: reports.into_values().collect(),
             boards: self.boards().iter().map(|node| (node.register.id(), node.facts())).collect(),
+            is_clock_wrong: self.is_clock_wrong(),
+            failures: self.failures.lock().clone(),
             ..Observed::default()
         }
     }

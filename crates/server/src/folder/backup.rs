@@ -127,7 +127,14 @@ impl Folder {
     ) -> Result<(), FolderError> {
         let contents = Contents::open(backup, key)?;
         let mut damaged = Vec::new();
-        if self.key_file().try_exists().at(&self.key_file())? {
+        // A node that has only lost its key keeps all else. No restore writes the federation before the key.
+        let has_lost_key = || {
+            let own = public_key(&contents.key_seed);
+            let held = fs::read(self.federation_file()).unwrap_or_default();
+            Federation::parse(&held).is_ok_and(|held| held.number_of(own).is_some())
+                && self.read_identity().is_ok_and(|held| held.key == own)
+        };
+        if self.key_file().try_exists().at(&self.key_file())? || has_lost_key() {
             self.check_owner()?;
             self.check_format()?;
             damaged = self.damaged_secrets(backup, &contents)?;
@@ -146,8 +153,9 @@ impl Folder {
             };
             write_json(&self.public_file(), &PublicFile { node, box_keys: Vec::new() })?;
             write(&self.settings_file(), &contents.settings)?;
-            self.write_key(&contents.key_seed)?;
+            // A second try takes a folder with a key for one that has lost nothing.
             write(&self.restored_mark(), b"")?;
+            self.write_key(&contents.key_seed)?;
         }
         let _lock = self.lock_rounds()?;
         if damaged.contains(&self.key_file()) {
@@ -241,7 +249,8 @@ impl Folder {
         let is_own = self.read_identity().is_ok_and(|held| held == *node);
         let mut paths = list(&self.0)?;
         if is_own {
-            paths.retain(|path| *path != self.public_file() && *path != self.secrets_dir());
+            let own = [self.public_file(), self.secrets_dir(), self.restored_mark()];
+            paths.retain(|path| !own.contains(path));
             paths.extend(list(&self.secrets_dir())?);
             if read_if_there(&self.settings_file())?.is_some_and(|held| held == settings) {
                 paths.retain(|path| *path != self.settings_file());
@@ -296,8 +305,10 @@ impl Folder {
     ) -> Result<Vec<PathBuf>, FolderError> {
         let (own_key, mut damaged) = (public_key(&contents.key_seed), Vec::new());
         let held = read_if_there(&self.key_file())?.map(Zeroizing::new);
-        if held.ok_or_else(|| FolderError::NoKeys(self.0.clone()))?.as_slice() != contents.key_seed
-        {
+        if held.is_none() && !self.public_file().exists() {
+            return Err(FolderError::NoKeys(self.0.clone()));
+        }
+        if held.is_none_or(|held| held.as_slice() != contents.key_seed) {
             if self.read_identity()?.key != own_key {
                 return Err(FolderError::OtherBackup);
             }

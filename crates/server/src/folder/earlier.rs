@@ -1,5 +1,5 @@
 //! What a node keeps from earlier times, and no proposal can bring back: the rounds of version 3, and the registers of
-//! federations that it has left.
+//! federations that it has left, or whose proposals have expired.
 
 use std::{collections::BTreeSet, io::Read, path::PathBuf};
 
@@ -28,8 +28,13 @@ pub(crate) struct Earlier {
 }
 
 impl Folder {
-    /// Those that have run here, and in which the node with the key `peer` had a part.
-    pub(crate) fn earlier_with(&self, peer: VerifyingKey) -> Result<Earlier, FolderError> {
+    /// Those that have run here, and in which the node with the key `peer` had a part. A register that is among the `recent`
+    /// proposals comes back with that.
+    pub(crate) fn earlier_with(
+        &self,
+        peer: VerifyingKey,
+        recent: &[Digest],
+    ) -> Result<Earlier, FolderError> {
         let mut earlier = Earlier::default();
         for round in self.rounds()? {
             if Stored::exists(&round.data_dir())
@@ -41,7 +46,7 @@ impl Folder {
         }
         for register in self.registers()? {
             if register.state() == RoundState::Approved
-                && !register.is_of_present_federation()?
+                && !recent.contains(&register.digest())
                 && Stored::exists(&register.data_dir())
                 && register.read().is_ok_and(|it| it.file().nodes().any(|it| it.key == peer))
             {

@@ -112,7 +112,7 @@ pub enum FolderError {
     )]
     Unretired(Kind, Digest),
     #[error(
-        "this node has yet to read the board of register {0:.12} since its upgrade; start the node, and try again"
+        "this node has yet to read the board of register {0:.12} since an upgrade, or damage to its notes; start the node, and try again"
     )]
     Unread(Digest),
     #[error(transparent)]

@@ -1,6 +1,6 @@
 //! Reading the whole folder into the facts that a node's [plan](crate::life::plan) is made from.
 
-use std::fs::File;
+use std::{fs::File, path::PathBuf};
 
 use parmix_api::RoundState;
 use parmix_crypto::RoundId;
@@ -14,7 +14,7 @@ use super::{
     earlier::is_register_of,
     error::{At, FolderError},
     files::{list_secrets, unless_missing},
-    item::{APPROVED, BEGUN, KEY_RETIRED, REMOVED, RETIRED, WITHDRAWN},
+    item::{APPROVED, BEGUN, KEY_RETIRED, PROPOSAL, REMOVED, RETIRED, WITHDRAWN},
 };
 use crate::life::{Asked, Place, Register, Stored, Vote};
 
@@ -61,6 +61,7 @@ impl RegisterFolder {
         let mut facts = Register {
             is_approved: self.try_has(APPROVED)?,
             is_removed: self.try_has(REMOVED)?,
+            is_left: self.is_left()?,
             has_run: self.try_has(BEGUN)?,
             has_files: self.has_files(),
             has_journal: self.has_journal()?,
@@ -73,8 +74,9 @@ impl RegisterFolder {
                 Some(proposal) => proposal.terms.federation == node.federation.id(),
                 None => is_register_of(&node.federation, &register),
             };
-            facts.awaits_roll =
-                register.parent().is_some() && !facts.has_run && self.awaits_succession();
+            let awaits_proof = register.parent().is_some() && self.awaits_succession();
+            facts.awaits_roll = awaits_proof && !facts.has_run;
+            facts.lacks_proof = awaits_proof && facts.has_run;
             facts.is_passed_over = facts.awaits_roll && self.is_passed_over().unwrap_or(false);
         }
         Ok(facts)
@@ -82,10 +84,10 @@ impl RegisterFolder {
 }
 
 impl ItemFolder {
-    /// Fails if its file is there and cannot be opened. One that is missing or damaged is fetched again.
+    /// Fails if its file or its proposal is there and cannot be opened. One that is missing or damaged is fetched again.
     fn check_readable(&self) -> Result<(), FolderError> {
-        let path = self.document_file();
-        unless_missing(File::open(&path)).map(drop).at(&path)
+        let check = |path: PathBuf| unless_missing(File::open(&path)).map(drop).at(&path);
+        check(self.document_file()).and(check(self.path().join(PROPOSAL)))
     }
 
     /// Only a mark that cannot be read is an error, so that no other file can put off the end of a secret.

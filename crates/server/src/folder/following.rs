@@ -3,13 +3,14 @@
 
 use std::{fs, io::ErrorKind, path::Path};
 
+use parmix_core::disk::Note;
 use parmix_crypto::{RoundId, sign::SigningKey};
 use parmix_protocol::{
     Round,
     federation::{Document, Kind},
     register::Standing,
 };
-use parmix_system::durable::{create_dir_durably, move_durably};
+use parmix_system::durable::{create_dir_durably, move_durably, remove_durably};
 
 use super::{
     ItemFolder, RegisterFolder, RoundFolder, RoundState,
@@ -22,7 +23,10 @@ use super::{
     proposals::bears_out,
     round::CONSENT,
 };
-use crate::life::{Asked, Ending, Keep, Life, OnBoard};
+use crate::{
+    disk::note_path,
+    life::{Asked, Ending, Keep, Life, OnBoard},
+};
 
 impl ItemFolder {
     /// Destroys its secrets. With a round's go the key share and every permutation. Returns whether there was one.
@@ -242,8 +246,15 @@ impl RoundFolder {
                 self.id()
             );
         }
+        self.erase_presence()?;
         self.mark(KEY_RETIRED)?;
         self.clear()
+    }
+
+    /// Deletes the note of which members were about to vote. That works on a full disk too.
+    pub(crate) fn erase_presence(&self) -> Result<(), FolderError> {
+        let path = note_path(&self.journal_dir(), Note::Presence);
+        unless_missing(remove_durably(&path)).map(drop).at(&path)
     }
 
     fn on_board(&self) -> Result<OnBoard, FolderError> {

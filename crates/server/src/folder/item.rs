@@ -145,7 +145,10 @@ impl ItemFolder {
     }
 
     pub(super) fn has_files(&self) -> bool {
+        let list = self.dir.join(CHANGES);
+        let lacks_list = || list.with_extension("damaged").exists() && !list.exists();
         self.proposed_files().iter().all(|path| path.exists())
+            && !(self.kind == Kind::Register && lacks_list())
     }
 
     /// Whether it is approved, or is a register whose board has run. It may be removed all the same.

@@ -2,6 +2,9 @@
 //!
 //! The file `known` is a log of checksummed records. A vote waits for its record to be synced. The others are written as
 //! blocks become final, and are written again after a crash, when the board replays those blocks.
+//!
+//! Only a record that the file's end cuts short, or zeros, can be a torn write. After other damage the node judges no
+//! successor until its board has run again.
 
 use std::{
     collections::BTreeMap,
@@ -17,17 +20,22 @@ use parmix_protocol::{
     GiveUp, SignedChange,
     register::{Knowledge, RegisterId, RegisterState, parse_changes},
 };
-use parmix_system::{durable::sync_parent, unix_ms};
+use parmix_system::{
+    durable::{remove_durably, sync_parent},
+    unix_ms,
+};
 
 use super::{
-    RegisterFolder, RoundFolder, RoundState,
+    Folder, RegisterFolder, RoundFolder, RoundState,
     error::{At, FolderError},
-    files::{read_if_there, write_json},
+    files::{read_if_there, unless_missing, write, write_json},
     item::{CHANGES, KEY_RETIRED, RECORDED},
 };
 
 const KNOWN: &str = "known";
 const GIVEN_UP: &str = "given-up";
+/// A power cut leaves zeros in whole sectors.
+const SECTOR_LEN: usize = 512;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Record {
@@ -71,18 +79,56 @@ impl Summary {
         }
     }
 
-    /// Reads up to the first record that is cut short or damaged. Returns how many bytes come before that.
-    fn read(log: &[u8], mut take: impl FnMut(Vec<SignedChange>)) -> (Self, usize) {
-        let (mut summary, mut rest, mut sound) = (Self::default(), log, 0);
-        while let Ok((checksum, bytes)) = <(Digest, Vec<u8>)>::deserialize(&mut rest)
-            && Digest::of(&bytes) == checksum
-            && let Ok(record) = borsh::from_slice(&bytes)
-        {
+    /// Reads up to the first record that is cut short or damaged. Returns the bytes from there on.
+    fn read(mut log: &[u8], mut take: impl FnMut(Vec<SignedChange>)) -> (Self, &[u8]) {
+        let mut summary = Self::default();
+        while let Some((record, rest)) = Record::parse(log) {
             take(summary.apply(record));
-            sound = log.len() - rest.len();
+            log = rest;
         }
-        (summary, sound)
+        (summary, log)
     }
+}
+
+impl Record {
+    /// The checksum and the content with which `log` begins, and what follows, unless that is cut short.
+    fn frame(log: &[u8]) -> Option<(Digest, &[u8], &[u8])> {
+        let (checksum, rest) = log.split_first_chunk()?;
+        let (len, rest) = rest.split_first_chunk()?;
+        let (content, rest) = rest.split_at_checked(u32::from_le_bytes(*len) as usize)?;
+        Some((Digest(*checksum), content, rest))
+    }
+
+    fn parse(log: &[u8]) -> Option<(Self, &[u8])> {
+        let (checksum, content, rest) = Self::frame(log)?;
+        // Decoding comes first, since it soon fails on bytes that are no record.
+        let record = borsh::from_slice(content).ok()?;
+        (Digest::of(content) == checksum).then_some((record, rest))
+    }
+
+    /// The intact records anywhere in `log`.
+    fn salvage(mut log: &[u8]) -> Vec<Self> {
+        let mut records = Vec::new();
+        while let Some((_, after_first_byte)) = log.split_first() {
+            let found = Self::parse(log);
+            log = found.as_ref().map_or(after_first_byte, |(_, rest)| rest);
+            records.extend(found.map(|(record, _)| record));
+        }
+        records
+    }
+
+    fn to_bytes(&self) -> io::Result<Vec<u8>> {
+        let content = borsh::to_vec(self)?;
+        borsh::to_vec(&(Digest::of(&content), content))
+    }
+}
+
+/// Whether the bytes after the last sound record are more than a torn write.
+fn is_damage(rest: &[u8]) -> bool {
+    let is_whole = Record::frame(rest).is_some_and(|(_, content, after)| {
+        content.last().is_some() && !(after.is_empty() && content.ends_with(&[0; SECTOR_LEN]))
+    });
+    is_whole || !Record::salvage(rest).is_empty()
 }
 
 /// The log of a running board. After an error it must be opened again.
@@ -129,11 +175,7 @@ impl KnownLog {
     }
 
     fn push(&mut self, record: Record) -> Result<(), FolderError> {
-        let mut append = || -> io::Result<()> {
-            let bytes = borsh::to_vec(&record)?;
-            self.file.write_all(&borsh::to_vec(&(Digest::of(&bytes), bytes))?)
-        };
-        append().at(&self.path)?;
+        record.to_bytes().and_then(|bytes| self.file.write_all(&bytes)).at(&self.path)?;
         self.summary.apply(record);
         Ok(())
     }
@@ -142,10 +184,32 @@ impl KnownLog {
 impl RegisterFolder {
     pub(crate) fn open_known(&self) -> Result<KnownLog, FolderError> {
         let path = self.path().join(KNOWN);
-        let (summary, sound) = Summary::read(&read_if_there(&path)?.unwrap_or_default(), drop);
+        let mut log = read_if_there(&path)?.unwrap_or_default();
+        if is_damage(Summary::read(&log, drop).1) {
+            log = self.begin_known_again(&log)?;
+        }
+        let (summary, torn) = Summary::read(&log, drop);
+        let sound = log.len() - torn.len();
         let file = File::options().append(true).create(true).open(&path).at(&path)?;
         file.set_len(sound as u64).and_then(|()| sync_parent(&path)).at(&path)?;
         Ok(KnownLog { file, path, summary })
+    }
+
+    /// Sets a damaged log aside, and returns the new one. All changes in the old one count as backed, until the board has
+    /// replayed their blocks.
+    fn begin_known_again(&self, damaged: &[u8]) -> Result<Vec<u8>, FolderError> {
+        let (path, mut log) = (self.path().join(KNOWN), Vec::new());
+        tracing::warn!(
+            "{} is damaged; it is set aside, and made again from the board",
+            path.display()
+        );
+        write(&path.with_extension("damaged"), damaged)?;
+        for record in Record::salvage(damaged) {
+            let (Record::Backed { height, changes } | Record::Final { height, changes, .. }) =
+                record;
+            log.extend(Record::Backed { height, changes }.to_bytes().at(&path)?);
+        }
+        write(&path, &log).map(|()| log)
     }
 
     /// About how long its [`knowledge`](Self::knowledge) is.
@@ -158,7 +222,10 @@ impl RegisterFolder {
     pub fn knowledge(&self) -> Result<Knowledge, FolderError> {
         let log = read_if_there(&self.path().join(KNOWN))?.unwrap_or_default();
         let mut changes = Vec::new();
-        let (summary, _) = Summary::read(&log, |more| changes.extend(more));
+        let (summary, rest) = Summary::read(&log, |more| changes.extend(more));
+        if is_damage(rest) {
+            return Err(FolderError::Unread(self.digest()));
+        }
         if summary.height.is_none() {
             // A board that has run under an earlier release writes the log when it next starts.
             if self.state() == RoundState::Approved && Stored::exists(&self.data_dir()) {
@@ -182,13 +249,28 @@ impl RegisterFolder {
     }
 }
 
+impl Folder {
+    /// Notices of giving up are held in memory, so a node that starts has none.
+    pub(crate) fn forget_notices(&self) -> Result<(), FolderError> {
+        self.rounds()?.iter().try_for_each(|round| round.follow_notices(|| None))
+    }
+}
+
 impl RoundFolder {
-    /// Notes that a majority of the servers has given the round up. `oldest` is the first of their notices to lapse.
-    pub(crate) fn note_given_up(&self, oldest: &GiveUp) -> Result<(), FolderError> {
-        if self.given_up()?.as_ref() == Some(oldest) {
+    /// Keeps the folder's note that the round is given up in step with the notices that the node shows. `oldest` gives
+    /// the first of a majority's notices to lapse, if it has so many.
+    pub(crate) fn follow_notices(
+        &self,
+        oldest: impl Fn() -> Option<GiveUp>,
+    ) -> Result<(), FolderError> {
+        if self.given_up()? == oldest() {
             return Ok(());
         }
-        write_json(&self.path().join(GIVEN_UP), oldest)
+        let (path, _lock) = (self.path().join(GIVEN_UP), self.node.lock_lines()?);
+        match oldest() {
+            Some(oldest) => write_json(&path, &oldest),
+            None => unless_missing(remove_durably(&path)).map(drop).at(&path),
+        }
     }
 
     fn given_up(&self) -> Result<Option<GiveUp>, FolderError> {

@@ -272,7 +272,7 @@ impl RegisterFolder {
         Ok(read_if_there(&self.path().join(CHANGES))?.unwrap_or_default())
     }
 
-    /// Its state before its first section. What is damaged is deleted, so that peers supply it again.
+    /// Its state before its first section. What is damaged is set aside, so that peers supply it again.
     pub(super) fn first_state(
         &self,
         register: &Arc<Register>,
@@ -283,12 +283,16 @@ impl RegisterFolder {
             let path = self.node.succession_file(register.id());
             (succeed(register, &read_if_there(&path)?.unwrap_or_default()), path)
         } else if self.node.lineage(register)?.is_founded(register.id()) {
-            // The list travels only behind the roll.
-            (RegisterState::inheriting(register.clone(), &self.change_list()?), self.roll_file())
+            (
+                RegisterState::inheriting(register.clone(), &self.change_list()?),
+                self.path().join(CHANGES),
+            )
         } else {
             return Err(RegisterError::Successor.into());
         };
         state.or_else(|_| {
+            // The copy also shows that the file is wanted, so it is made of a missing one too.
+            write(&path.with_extension("damaged"), &read_if_there(&path)?.unwrap_or_default())?;
             unless_missing(remove_durably(&path)).at(&path)?;
             Err(StoreError::Damaged { file: path.display().to_string() }.into())
         })

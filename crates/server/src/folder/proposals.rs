@@ -24,7 +24,7 @@ use parmix_protocol::{
     register::{Act, RegisterId, TEXT_PART_BYTES},
 };
 use parmix_store::{Alarm, DiskRoll};
-use parmix_system::durable::{Draft, create_dir_durably};
+use parmix_system::durable::{Draft, create_dir_durably, move_durably};
 
 use super::{
     Folder, ItemFolder, Membership, RegisterFolder,
@@ -59,6 +59,7 @@ impl Folder {
         proposal.check(&membership.federation)?;
         let _lock = self.lock_rounds()?;
         let item = self.item(terms.kind, terms.id);
+        self.set_aside_if_damaged(&membership, &item)?;
         if item.read_proposal()?.is_none() {
             self.check_against_held(&membership, terms)?;
             // A restored round is approved before its proposal is here.
@@ -85,6 +86,34 @@ impl Folder {
             self.settle(&membership, &item, &stored.terms, now_ms)?;
         }
         Ok(item)
+    }
+
+    /// Has the node fetch again each proposal that has changed on its disk.
+    pub(crate) fn set_damaged_proposals_aside(&self) -> Result<(), FolderError> {
+        let (membership, _lock) = (self.membership()?, self.lock_rounds()?);
+        let outcomes =
+            self.items()?.into_iter().map(|it| self.set_aside_if_damaged(&membership, &it));
+        outcomes.fold(Ok(()), Result::and)
+    }
+
+    /// Only the present federation's organiser is known, so a proposal to an earlier one stays.
+    fn set_aside_if_damaged(
+        &self,
+        node: &Membership,
+        item: &ItemFolder,
+    ) -> Result<(), FolderError> {
+        let Some(mut held) = item.read_proposal()? else { return Ok(()) };
+        let names_present = held.terms.federation == node.federation.id();
+        // The damage may be in the federation's id.
+        held.terms.federation = node.federation.id();
+        let is_signed = !matches!(held.check(&node.federation), Err(BadProposal::NotTheOrganisers));
+        let is_damaged = is_signed != names_present && !held.terms.is_of_version_3();
+        if is_damaged {
+            let path = item.path().join(PROPOSAL);
+            tracing::warn!("{} is damaged; the node fetches it again", path.display());
+            move_durably(&path, &path.with_extension("damaged")).at(&path)?;
+        }
+        Ok(())
     }
 
     /// Checks the file of a stored proposal, and a register's roll, and stores them. A round or a series needs its
@@ -215,6 +244,7 @@ impl Folder {
         let _lock = self.lock_rounds()?;
         match register.state() {
             RoundState::Approved => register.note_begun(),
+            RoundState::Proposed if register.is_left()? => Ok(()),
             RoundState::Proposed if self.spend_founding_key(&membership, &register)? => {
                 tracing::info!("this node joins register {:.12}, whose board has run", id.0);
                 register.mark(BEGUN)

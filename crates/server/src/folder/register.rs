@@ -25,6 +25,9 @@ use super::{
 };
 
 const LOST_JOURNAL: &str = "lost-journal";
+/// The extension of a request to end a series, among the acts.
+const END: &str = "end";
+const LEFT: &str = "left";
 
 /// Where a node keeps one register. It has these beside the files of an [`ItemFolder`]:
 ///
@@ -39,6 +42,7 @@ const LOST_JOURNAL: &str = "lost-journal";
 /// | `acts/` | what the operator has signed for the board, a file for each round or series | approvals are written again |
 /// | `secrets/` | the prekeys, for rounds that a chair will call. No backup holds them | the node makes new ones |
 /// | `begun` | marks that its board has made a block, so that the node runs it with or without a yes | any peer shows that again |
+/// | `left` | marks that the operator has once removed it, so that only a yes makes the node run it again | the node joins its board |
 /// | `lost-journal` | marks that the node once started without its journal | `parmix extend` may count on a vote that it forgot |
 #[derive(Clone, Debug)]
 pub struct RegisterFolder(ItemFolder);
@@ -133,7 +137,9 @@ impl RegisterFolder {
     /// Whether this node has ever been without its journal, and so may have forgotten a vote for a seal. It must be
     /// asked before the board starts, which gives the node a journal again.
     pub fn note_lost_journal(&self) -> Result<bool, FolderError> {
-        if !self.has_journal()? {
+        let journal = self.journal_dir();
+        let is_whole = parmix_board::has_whole_journal(&journal, &self.data_dir());
+        if !is_whole.map_err(io::Error::other).at(&journal)? {
             write(&self.path().join(LOST_JOURNAL), b"")?;
         }
         self.has_lost_journal()
@@ -183,7 +189,13 @@ impl RegisterFolder {
                 series.unmark(&[APPROVED])?;
             }
         }
+        self.mark(LEFT)?;
         self.unmark(&[APPROVED, RETIRED, REMOVED])
+    }
+
+    /// Whether the operator has removed it, and has approved nothing on it since.
+    pub(super) fn is_left(&self) -> Result<bool, FolderError> {
+        Ok(self.try_has(LEFT)? && !self.was_approved()?)
     }
 
     /// The same for an operator who wants to approve it after all. A running node then fetches its files again.
@@ -192,7 +204,8 @@ impl RegisterFolder {
         if !self.is_of_present_federation()? {
             return Err(FolderError::Stale);
         }
-        self.take_back()
+        self.take_back()?;
+        self.unmark(&[LEFT])
     }
 
     /// The entries that the operator's decisions call for, in the order in which the board takes them.
@@ -203,8 +216,12 @@ impl RegisterFolder {
             let id = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok());
             let item = id.and_then(|id| self.node.find_item(id));
             // An end that the operator asked for by its own command does not lapse with any folder.
-            let stands_alone = id.is_some() && path.extension().is_some();
-            if (stands_alone || item.is_some_and(|item| item.is_approved() && !item.is_retired()))
+            if let Some(id) = id.filter(|_| path.extension() == Some(END.as_ref())) {
+                // The file's name is the request, so damage to what it holds loses nothing.
+                let end = self.sign(|server| Act::EndSeries { id, server })?;
+                entries.extend(end.as_ref().map(SignedAct::to_entry));
+            } else if item.is_some_and(|item| item.is_approved() && !item.is_retired())
+                && path.extension().is_none()
                 && let Some(bytes) = read_if_there(&path)?
             {
                 match borsh::from_slice::<Vec<SignedAct>>(&bytes) {
@@ -223,7 +240,7 @@ impl RegisterFolder {
         if let Some(act) =
             self.sign(|server| Act::EndSeries { id, server: *signer.insert(server) })?
         {
-            self.keep_acts(&format!("{id}.end"), &[act])?;
+            self.keep_acts(&format!("{id}.{END}"), &[act])?;
         }
         Ok(signer)
     }

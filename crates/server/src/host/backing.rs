@@ -91,9 +91,8 @@ pub(super) async fn keep_watching(
                 backing.exchange.note_stalled(node.register.line());
             }
             for round in node.core.rounds() {
-                if let Some(oldest) = round.given_up(node.clock.now_ms()) {
-                    node.host_folder.round(round.ledger().round().id()).note_given_up(&oldest)?;
-                }
+                let folder = node.host_folder.round(round.ledger().round().id());
+                folder.follow_notices(|| round.given_up(node.clock.now_ms()))?;
             }
             Ok::<_, FolderError>(())
         });

@@ -110,10 +110,11 @@ impl Finished {
                 Err(error) => self.complain(error.into()).await,
             }
         };
-        let mut notices = Vec::new();
+        self.note_failure(None);
+        let (mut notices, mut has_failed) = (Vec::new(), false);
         while !self.is_removed() {
             let turn = tokio::select! {
-                () = async {}, if running.is_some() => None,
+                () = async {}, if running.is_some() || has_failed => None,
                 () = listing.wanted() => None,
                 turn = self.turn_to_complete() => Some(turn),
             };
@@ -123,6 +124,7 @@ impl Finished {
             sleep(LOOK_EVERY / 10).await;
             drop(place);
             spawn_blocking(parmix_budget::memory::release_unused).await?;
+            has_failed = outcome.is_err();
             if let Err(error) = outcome
                 && !self.is_removed()
             {
@@ -137,18 +139,29 @@ impl Finished {
 
     async fn complain(&self, error: Error) {
         tracing::error!("cannot serve round {:.12} now: {error}", self.folder.id());
+        self.note_failure(Some(error.to_string()));
         sleep(TRY_AGAIN_AFTER).await;
+    }
+
+    fn note_failure(&self, why: Option<String>) {
+        self.resources.site.exchange.note_failure(self.folder.digest(), why);
     }
 
     fn is_removed(&self) -> bool {
         self.folder.is_let_go()
     }
 
-    /// Whether this is a server that has yet to find out if it holds what it signed for.
+    /// Whether this node has yet to find out if it holds what it owes.
     fn may_owe(&self, round: &Round) -> bool {
         let own_key = self.resources.site.exchange.membership.key.public();
         let is_server = round.manifest().servers.iter().any(|server| server.key == own_key);
-        is_server && !self.is_withdrawn() && self.verdict().is_none()
+        (is_server || self.owes_whole_copy()) && !self.is_withdrawn() && self.verdict().is_none()
+    }
+
+    /// Whether the node keeps whole records, and has once lost its disk. Restores in turn must not thin the copies.
+    fn owes_whole_copy(&self) -> bool {
+        matches!(&self.source, Source::Register { register, .. } if register.has_lost_votes)
+            && self.settings().mirror
     }
 
     /// Waits until there is more to do for the record, and no live round needs this node's link and cores.
@@ -193,6 +206,7 @@ impl Finished {
             }
             None => self.load(notices).await?,
         };
+        self.note_failure(None);
         let node = running.node().clone();
         // A record that nobody serves must not hold up the others. It goes on asking for as long as it has its place.
         let give_way = async {
@@ -349,7 +363,7 @@ impl Finished {
     fn owes_blobs(&self, node: &Node, excused: bool) -> bool {
         let progress = node.ledger.snapshot().progress;
         let is_archive = progress.archived_by().contains(&node.me);
-        if is_archive && self.settings().mirror && !excused {
+        if ((is_archive && self.settings().mirror) || self.owes_whole_copy()) && !excused {
             return progress.record_blobs().iter().any(|held| !node.files.holds(held.blob));
         }
         !node.owed_blobs().is_empty()

@@ -108,6 +108,9 @@ pub fn serve_with(
     if let Err(error) = folder.note_format() {
         tracing::warn!(%error, "cannot note this program's version in its folder");
     }
+    if let Err(error) = folder.forget_notices().and(folder.set_damaged_proposals_aside()) {
+        tracing::warn!(%error, "cannot check its folder");
+    }
     let budget = Budget::new(settings.memory_mib);
     budget.apply();
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
@@ -176,6 +179,7 @@ async fn run(
     let intake = public.intake.clone();
     tasks.spawn_on(listen(ports.http, site.connections(), public), &intake);
     tasks.spawn(site.clone().watch_threads());
+    tasks.spawn(site.clone().log_troubles());
     tasks.spawn(listen(ports.blobs, transfer::connections(), site.for_peers()));
     tasks.spawn(keep_fresh(certificate).map_err(Error::Start));
     exchange.start(&settings, &mut tasks).map_err(Error::Start)?;

@@ -56,10 +56,10 @@ impl RunningRound {
         let mut tasks = Tasks { set: JoinSet::new(), span: followed.span.clone() };
         let verify = common.settings.verify && verdict.is_none();
         node.load_signatures();
-        match verdict {
-            Some(verdict) => node.results.mirror.set_status(verdict),
-            None => tasks.spawn(node.clone().gather_signatures()),
+        if let Some(verdict) = verdict {
+            node.results.mirror.set_status(verdict);
         }
+        tasks.spawn(node.clone().gather_signatures());
         tasks.spawn(watch_store(followed.inputs.alarm.clone()));
         tasks.spawn(retry_unreadable(node.clone()));
         tasks.spawn(node.clone().log_trouble());

@@ -115,6 +115,7 @@ impl Supervisor {
             return Err(error);
         }
         if let Some(register) = self.registers.get_mut(&id) {
+            self.resources.site.exchange.note_failure(id.0, Some(error.to_string()));
             register.not_before = Instant::now() + RETRY_AFTER;
             tracing::error!(
                 "register {:.12} has stopped, and starts again in {RETRY_AFTER:?}: {error}",

@@ -28,7 +28,7 @@ pub(super) async fn host_status(State(site): State<Arc<Site>>) -> Json<HostStatu
         items.iter().map(|item| item.digest()).collect()
     });
     let boards = site.exchange.boards().into_iter();
-    let lost = boards.filter(|node| !node.board.health().stranded.is_empty());
+    let lost = boards.filter(|node| node.is_lost());
     let troubles = site.plan().troubles.into_iter().take(MAX_TROUBLES).map(|trouble| Trouble {
         message: trouble.to_string(),
         needs_operator: trouble.needs_operator(),
@@ -61,7 +61,7 @@ fn add_machine(metrics: &mut Metrics, site: &Site) {
     metrics.gauge("version", "Always 1. The label is the program's version", &[version], 1);
     let now_s = ConstGauge::new(clock.now_ms() as f64 / 1e3);
     metrics.add("clock_seconds", "This node's clock", &[], now_s);
-    let is_wrong = site.exchange.clocks.most_differ(clock.uptime_ms());
+    let is_wrong = site.exchange.is_clock_wrong();
     metrics.gauge("clock_wrong", "1 while it differs from most nodes'", &[], is_wrong.into());
     let help = "1 while its time daemon follows no authenticated source";
     metrics.gauge("time_unauthenticated", help, &[], clock.fault.lock().is_some().into());
@@ -93,6 +93,10 @@ fn add_life(metrics: &mut Metrics, site: &Site, plan: &Plan) {
         metrics.gauge("register_ready", help, &[of_register(id)], is_ready.into());
     }
     for node in boards {
+        let id = node.register.id();
+        let is_forked = node.knows_of_fork() && !plan.resting.contains(&id);
+        let help = "1 if it knows of a fork of a board that is still in use";
+        metrics.gauge("board_forked", help, &[of_register(id)], is_forked.into());
         let (committee, absent) = (node.register.committee(), node.board.health().unheard.len());
         let is_short = absent > 0 && committee.keys().len() - absent <= committee.quorum();
         metrics.gauge(

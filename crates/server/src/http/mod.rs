@@ -30,6 +30,7 @@ mod register;
 mod register_routes;
 mod results;
 mod site;
+mod trouble_log;
 mod turnout;
 
 use std::{
@@ -381,10 +382,9 @@ async fn statement(State(api): Shared, body: Bytes) -> StatusCode {
 async fn give_up(State(api): Shared, Json(notice): Json<Signed<GiveUp>>) -> StatusCode {
     let status = accepted_if_valid(&api, Event::GiveUp(notice));
     // The bodies may go on to a successor as soon as they have this answer. After a failure the register tries again.
-    if let Some(oldest) = api.node.core.given_up(api.node.clock.now_ms()) {
-        let folder = api.node.folder.clone();
-        let _ = tokio::task::spawn_blocking(move || folder.note_given_up(&oldest)).await;
-    }
+    let node = api.node.clone();
+    let note = move || node.folder.follow_notices(|| node.core.given_up(node.clock.now_ms()));
+    let _ = tokio::task::spawn_blocking(note).await;
     status
 }
 

@@ -34,6 +34,8 @@ pub(crate) struct Register {
     /// The operator has said yes to it, or to a vote on it.
     pub is_approved: bool,
     pub is_removed: bool,
+    /// The operator once removed it, and has approved nothing on it since a proposal brought its files back.
+    pub is_left: bool,
     /// The node has seen that its board has made a block.
     pub has_run: bool,
     pub has_files: bool,
@@ -42,6 +44,8 @@ pub(crate) struct Register {
     pub is_of_present_federation: bool,
     /// It is a successor, and the node has no proof that the roll has passed to it.
     pub awaits_roll: bool,
+    /// It is a successor that has run, and the node has yet to get that proof.
+    pub lacks_proof: bool,
     /// It awaits a roll that has gone to another register.
     pub is_passed_over: bool,
     /// From then on, nodes without journals cannot begin its board.
@@ -108,6 +112,10 @@ pub(crate) struct Observed {
     pub live_rounds: Vec<LiveRound>,
     /// The finished rounds of which it may lack what it signed for.
     pub owed_records: Vec<RoundId>,
+    /// Its clock differs from those of most peers, and of more than can lie.
+    pub is_clock_wrong: bool,
+    /// Why each register last stopped, and why each finished round cannot be served.
+    pub failures: BTreeMap<Digest, String>,
 }
 
 /// What a node tells its peers of its own life.
@@ -118,6 +126,8 @@ pub(crate) struct Report {
     pub version: u32,
     /// The registers that it runs, and the rounds and series that its operator has approved and that have not ended.
     pub backed: BTreeSet<Digest>,
+    /// Those of the registers whose boards have made a block.
+    pub running: BTreeSet<Digest>,
     /// The rounds whose boards have retired the key.
     pub retired: BTreeSet<Digest>,
     /// Those of them that never opened, and have no record.
@@ -131,6 +141,9 @@ impl Stored {
         for &id in recent {
             let register = self.registers.get(&RegisterId(id));
             report.backed.extend(register.is_some_and(Register::is_joined).then_some(id));
+            report
+                .running
+                .extend(register.is_some_and(|it| it.is_joined() && it.has_run).then_some(id));
             let Some(vote) = self.votes.get(&id) else { continue };
             report.backed.extend((vote.is_approved && vote.asked == Asked::Nothing).then_some(id));
             report.retired.extend(vote.is_key_retired.then_some(id));

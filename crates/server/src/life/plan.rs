@@ -41,6 +41,7 @@ pub(crate) fn plan(stored: &Stored, observed: &Observed) -> Plan {
     let (node, mut plan) = (Node { stored, observed }, Plan::default());
     let newer = observed.reports.iter().filter(|report| report.version > VERSION);
     plan.troubles.extend((newer.count() > stored.tolerate).then_some(Trouble::Outdated));
+    plan.troubles.extend(observed.is_clock_wrong.then_some(Trouble::WrongClock));
     plan.troubles.extend(stored.is_newly_restored.then_some(Trouble::NewlyRestored));
     plan.troubles.extend(stored.unreadable.iter().cloned().map(Trouble::Unreadable));
     plan.troubles.extend(stored.lost_registers.iter().copied().map(Trouble::Fetching));
@@ -56,6 +57,9 @@ pub(crate) fn plan(stored: &Stored, observed: &Observed) -> Plan {
     for (&id, vote) in &stored.votes {
         node.plan_vote(id, vote, &mut plan);
     }
+    if let Some((&first, more)) = node.lacking().split_first() {
+        plan.troubles.push(Trouble::Lacking { first, more: more.len() });
+    }
     plan
 }
 
@@ -65,8 +69,23 @@ struct Node<'a> {
 }
 
 impl Node<'_> {
+    /// What T + 1 servers take part in, and this node has not stored.
+    fn lacking(&self) -> Vec<Digest> {
+        let named = self.observed.reports.iter().flat_map(|report| &report.backed).copied();
+        let is_lacking = |id: &Digest| {
+            match (self.stored.registers.get(&RegisterId(*id)), self.stored.votes.get(id)) {
+                // One that it has joined has a trouble of its own.
+                (Some(it), _) => !(it.has_files || it.is_removed || it.is_left || it.is_joined()),
+                (_, Some(vote)) => !vote.has_files && vote.asked == Asked::Nothing,
+                (None, None) => true,
+            }
+        };
+        let lacking = BTreeSet::from_iter(named).into_iter().filter(is_lacking);
+        lacking.filter(|&id| self.is_attested(id, |report| &report.backed)).collect()
+    }
+
     fn plan_register(&self, id: RegisterId, register: &Register, plan: &mut Plan) {
-        if register.is_removed {
+        if register.is_removed || register.is_left {
             return;
         }
         if register.has_files && register.is_of_present_federation && !register.has_run {
@@ -74,6 +93,11 @@ impl Node<'_> {
         }
         let trouble = if let Some(board) = self.observed.boards.get(&id) {
             return self.plan_board(id, register, board, plan);
+        } else if !register.is_joined()
+            && register.has_files
+            && self.is_attested(id.0, |report| &report.running)
+        {
+            Trouble::Joining(id)
         } else if !register.is_joined() {
             if !self.is_awaited(id, register) {
                 return;
@@ -87,6 +111,10 @@ impl Node<'_> {
             Trouble::Fetching(id)
         } else if register.awaits_roll {
             return self.plan_successor(id, register, plan);
+        } else if register.lacks_proof {
+            Trouble::LacksProof(id)
+        } else if let Some(why) = self.observed.failures.get(&id.0) {
+            Trouble::Stopped(id, why.clone())
         } else {
             Trouble::NotRunning(id)
         };
@@ -175,6 +203,8 @@ impl Node<'_> {
     }
 
     fn plan_vote(&self, id: Digest, vote: &Vote, plan: &mut Plan) {
+        let failure = self.observed.failures.get(&id).filter(|_| vote.asked != Asked::Remove);
+        plan.troubles.extend(failure.map(|why| Trouble::Unserved(RoundId(id), why.clone())));
         // After a fork, T liars and an honest server on the other branch are T + 1.
         if !vote.is_series && !vote.knows_of_fork {
             if !vote.is_withdrawn && self.is_attested(id, |report| &report.withdrawn) {

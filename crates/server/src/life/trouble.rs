@@ -10,6 +10,26 @@ pub(crate) enum Trouble {
     Outdated,
     #[error("this node was restored, and has yet to hear from enough servers what it has lost")]
     NewlyRestored,
+    #[error("this node's clock differs from most other nodes'; check that NTP runs")]
+    WrongClock,
+    #[error(
+        "other servers take part in {first:.12}{and}, and this node has yet to fetch its files. If that lasts, the log \
+         says why, such as a full disk",
+        and = and_more(*.more)
+    )]
+    Lacking { first: Digest, more: usize },
+    #[error("register {:.12}: its board has run, and this node is about to join it", .0.0)]
+    Joining(RegisterId),
+    #[error(
+        "register {:.12}: this node is asking its peers for the proof that the roll has passed to it. If none has that, \
+         the organiser must run `parmix propose` again",
+        .0.0
+    )]
+    LacksProof(RegisterId),
+    #[error("register {:.12} has stopped, and is started again and again: {}", .0.0, .1)]
+    Stopped(RegisterId, String),
+    #[error("round {0:.12}: this node cannot serve its result and its record: {1}")]
+    Unserved(RoundId, String),
     #[error("{0}")]
     Unreadable(String),
     #[error("register {:.12}: this node is fetching its files", .0.0)]
@@ -46,11 +66,15 @@ pub(crate) enum Trouble {
     #[error(
         "round {first:.12}{and}: this node is still fetching or checking its part of the record, so restore no other \
          node yet. If no node has that any more, drop the round with `parmix retire --remove`",
-        and = if *.more > 0 { format!(" and {} more", .more) } else { String::new() }
+        and = and_more(*.more)
     )]
     OwedRecord { first: RoundId, more: usize },
     #[error("round {0:.12}: {LOST_SECRET}")]
     LostSecret(RoundId),
+}
+
+fn and_more(more: usize) -> String {
+    if more > 0 { format!(" and {more} more") } else { String::new() }
 }
 
 impl Trouble {
@@ -73,6 +97,8 @@ impl Trouble {
             Self::NewlyRestored
                 | Self::Unreadable(_)
                 | Self::NoJournalYet(_)
+                | Self::Lacking { .. }
+                | Self::Unserved(..)
                 | Self::OwedRecord { .. }
                 | Self::LostSecret(_)
         )

@@ -13,6 +13,7 @@ use parmix_board::Mode;
 use parmix_core::{
     Core, Effects, Event, PENALTY_MS, Vitals,
     closing::timers::SAVE_PRESENCE_MS,
+    disk::Note,
     gossip::{Cost, Outgoing},
     job::JobError,
     ledger::Admission,
@@ -213,7 +214,11 @@ impl Driver {
             let (is_last, this) = (self.ledger.snapshot().progress.closed(), self.clone());
             let saved = spawn_blocking(move || this.core.save_presence().save(this.files.as_ref()));
             // No promise of this node's rests on it, so the node carries on.
-            if let Err(error) = saved.await?
+            let (mut saved, files) = (saved.await?, self.files.clone());
+            if is_last && saved.is_err() {
+                saved = spawn_blocking(move || files.erase_note(Note::Presence)).await?;
+            }
+            if let Err(error) = saved
                 && !std::mem::replace(&mut has_warned, true)
             {
                 tracing::warn!(%error, "cannot save which members are about to vote");

@@ -1,15 +1,38 @@
 //! What a node reports as it goes: log lines for people, and JSON lines for a rehearsal.
 
-use std::{collections::HashSet, io::Write};
+use std::{
+    collections::HashSet,
+    io::Write,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use parking_lot::Mutex;
 use parmix_api::{Event, Happened};
 use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{Attempt, OfferId, Progress, Signed, Statement, result::RemixReport};
 use parmix_system::unix_ms;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 /// Enough for every offer of the largest round. A liar that signs more is not reported further.
 const MOST_OFFERS: usize = 1 << 16;
+
+/// How long a reader that is behind may hold the node up, before events are dropped.
+const PATIENCE: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
+
+/// Writes at once, and not through a queue, so that a node that is killed has told of all that it did. A reader that has
+/// gone away or does not read is no reason to stop a node.
+fn print(line: &str) {
+    static IS_UNREAD: AtomicBool = AtomicBool::new(false);
+    let mut out = std::io::stdout().lock();
+    let patience = if IS_UNREAD.load(Relaxed) { Timespec::default() } else { PATIENCE };
+    let is_unread = poll(&mut [PollFd::new(&out, PollFlags::OUT)], Some(&patience)) == Ok(0);
+    let was_unread = IS_UNREAD.swap(is_unread, Relaxed);
+    if !is_unread {
+        let _ = out.write_all(format!("{line}\n").as_bytes());
+    } else if !was_unread {
+        tracing::warn!("nothing reads the events on standard output, so they are dropped");
+    }
+}
 
 pub(crate) struct Events {
     round: RoundId,
@@ -30,8 +53,7 @@ impl Events {
             && let Ok(line) =
                 serde_json::to_string(&Event { at_ms: unix_ms(), round: self.round, what })
         {
-            // A reader that has gone away is no reason to stop a node.
-            let _ = writeln!(std::io::stdout().lock(), "{line}");
+            print(&line);
         }
     }
 

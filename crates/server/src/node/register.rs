@@ -25,6 +25,9 @@ use crate::{
     life,
 };
 
+pub(super) const FORKED: &str = "the board has forked, so this node gives no receipts and decrypts nothing. Keep its \
+                        folder as evidence, and tell the organiser. A further vote needs a new register";
+
 /// The parts of a running register, for the request handlers and for its rounds.
 pub(crate) struct RegisterNode {
     pub register: Arc<Register>,
@@ -160,6 +163,16 @@ impl RegisterNode {
         self.core.state().successor().or(*self.founded_successor.lock())
     }
 
+    /// Whether the board or any of its live rounds has shown a fork.
+    pub(crate) fn knows_of_fork(&self) -> bool {
+        self.folder.knows_of_fork() || self.core.rounds().iter().any(|round| round.knows_of_fork())
+    }
+
+    /// Whether its board can never take an entry again that counts.
+    pub(crate) fn is_lost(&self) -> bool {
+        self.knows_of_fork() || !self.board.health().stranded.is_empty()
+    }
+
     /// Why the board could take no entry from this node now, in words for its operator.
     pub(crate) fn trouble(&self) -> Option<String> {
         let (health, committee) = (self.board.health(), self.register.committee());
@@ -170,7 +183,9 @@ impl RegisterNode {
             Some(format!("the board is waiting for {names}: {why}"))
         };
         let out = if health.mode == Mode::Voting { &health.not_voting } else { &health.unheard };
-        if !health.stranded.is_empty() {
+        if self.knows_of_fork() {
+            Some(FORKED.to_owned())
+        } else if !health.stranded.is_empty() {
             waiting_for(&health.stranded, STRANDED)
         } else if nodes - out.len() < quorum {
             waiting_for(out, &format!("it needs {quorum} of its {nodes} nodes"))

@@ -214,16 +214,54 @@ fn a_log_that_is_cut_anywhere_is_made_whole_by_the_boards_replay() {
 }
 
 #[test]
+fn a_damaged_log_signs_nothing_and_loses_no_later_change() {
+    let line = Line::new();
+    let (one, two) = (line.revocation(1), line.revocation(2));
+    let register = line.bodies.folders[0].register(line.first.id());
+    let path = register.path().join("known");
+    line.log().settle(1, &line.state_with(&[&one]), Vec::new()).unwrap();
+    let first_len = fs::read(&path).unwrap().len();
+    line.log().back(3, vec![two.clone()]).unwrap();
+    let whole = fs::read(&path).unwrap();
+    for place in (0..first_len).step_by(3) {
+        let mut damaged = whole.clone();
+        damaged[place] ^= 1;
+        fs::write(&path, &damaged).unwrap();
+        assert!(matches!(register.knowledge(), Err(FolderError::Unread(_))), "{place}");
+        line.log().settle(1, &line.state_with(&[&one]), Vec::new()).unwrap();
+        let known = register.knowledge().unwrap();
+        assert_eq!((known.changes, known.backed), (vec![one.clone()], vec![two.clone()]));
+        assert_eq!(fs::read(path.with_extension("damaged")).unwrap(), damaged);
+    }
+}
+
+#[test]
 fn an_unfinished_round_holds_a_node_back_until_it_is_given_up() {
     let mut line = Line::new();
     let (successor, round) = (line.ripe(&[]), line.bodies.folders[0].round(line.sent.id()));
     line.log().settle(1, &line.state_with(&[]), vec![round.id()]).unwrap();
     assert_eq!(line.veto(&successor, &[]), Veto::Unfinished(round.id()));
     let notice = |time_ms| GiveUp { reason: String::new(), time_ms };
-    round.note_given_up(&notice(unix_ms() - 2 * DAY_MS)).unwrap();
+    round.follow_notices(|| Some(notice(unix_ms() - 2 * DAY_MS))).unwrap();
     assert_eq!(line.veto(&successor, &[]), Veto::Unfinished(round.id()));
-    round.note_given_up(&notice(unix_ms())).unwrap();
+    round.follow_notices(|| Some(notice(unix_ms()))).unwrap();
     line.bodies.folders[0].hand_over(&line.lineage, successor.id(), &[]).unwrap();
+}
+
+#[test]
+fn a_round_whose_notices_have_lapsed_holds_a_node_back_again() {
+    let mut line = Line::new();
+    let (successor, round) = (line.ripe(&[]), line.bodies.folders[0].round(line.sent.id()));
+    line.log().settle(1, &line.state_with(&[]), vec![round.id()]).unwrap();
+    let notice = GiveUp { reason: String::new(), time_ms: unix_ms() };
+    for has_restarted in [false, true] {
+        round.follow_notices(|| Some(notice.clone())).unwrap();
+        match has_restarted {
+            true => line.bodies.folders[0].forget_notices().unwrap(),
+            false => round.follow_notices(|| None).unwrap(),
+        }
+        assert_eq!(line.veto(&successor, &[]), Veto::Unfinished(round.id()));
+    }
 }
 
 #[test]

@@ -429,6 +429,7 @@ impl World {
         if self.nodes[me].lies {
             let claimed = BTreeSet::from_iter(all.into_iter().filter(|id| id.0[me] % 4 > 0));
             return Report {
+                running: claimed.clone(),
                 version: u32::MAX,
                 backed: claimed.clone(),
                 retired: claimed.clone(),
