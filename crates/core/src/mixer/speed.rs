@@ -7,11 +7,9 @@ use crate::{peers::Contact, tuning::repeat::STATEMENT_MS};
 
 /// A shuffle is as much work as this many checks.
 const CHECKS_PER_SHUFFLE: u64 = 3;
-/// The statement comes a closing period before the seal, or this long if that is less.
-const LONGEST_LEAD_MS: u64 = 10_000;
 
 impl Mixer {
-    /// The statement, if it is time to send it. It waits until shortly before the seal, so that it also shows who is alive.
+    /// The statement, if it is time to send it. It waits until a closing period before the seal, so that it also shows who is alive.
     pub(super) fn state_speed(
         &mut self,
         progress: &Progress,
@@ -19,8 +17,9 @@ impl Mixer {
         now_ms: u64,
     ) -> Option<Statement> {
         let (round, deadline_ms) = (progress.round(), progress.speed_due(self.me)?);
-        let lead_ms = round.manifest().times.closing_ms().min(LONGEST_LEAD_MS);
-        if contact.clock_ms + lead_ms < deadline_ms || now_ms < self.next_speed_ms {
+        if contact.clock_ms + round.manifest().times.closing_ms() < deadline_ms
+            || now_ms < self.next_speed_ms
+        {
             return None;
         }
         // A member of a committee shuffles a batch once, checks it T times, and downloads it T + 1 times.
