@@ -1,6 +1,6 @@
 # One connection a member, and a hedge on silence
 
-2027-01-10. In force, but for the assurances, which now [name a nonce](assurances-with-a-nonce.md). It replaces the T + 2 connections of [one-page-for-a-register](one-page-for-a-register.md) on rolls of over 2,000, the hedge of [one-client-policy](one-client-policy.md),
+2027-01-10. Replaced in part: the page [no longer presumes](bugs/bug-1304-the-page-presumed.md), and assurances [name a nonce](assurances-with-a-nonce.md). The hedge is in force. It replaces the T + 2 connections of [one-page-for-a-register](one-page-for-a-register.md) on rolls of over 2,000, the hedge of [one-client-policy](one-client-policy.md),
 and the "20 accepted for each handshake" of [the-end-of-a-backlog](the-end-of-a-backlog.md).
 
 ## The problem

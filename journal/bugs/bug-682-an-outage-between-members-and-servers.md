@@ -1,6 +1,16 @@
 # Bug 682: an outage between members and servers lost timely ballots
 
-2027-01-09. Replaced by [waiting-for-members](../waiting-for-members.md), which mends it for groups of members.
+2027-01-10. In force. Fixed in part.
+
+**The present fix.** [Presence](../waiting-for-members.md) covers groups. [A longer closing period](../a-longer-closing-period.md) covers everyone who is away for under half of it, however few: two and a half minutes in a vote of an hour or more.
+That also mends most of what readers of the known issues had listed beside it: members who return after the wait (1401), a ballot under a code that a lagging server does not know yet (1403), and a tab that is frozen for a while (275).
+A holder of proxies now has a presence (1402), and nginx gives a silent member 30 s, as the page does (809).
+
+**Tests.** `the_default_closing_period_…` in `crates/office/src/plan/times.rs`, and `timed/bug_682_lone_members_…` with a real page and `parmix submit`.
+
+**What is left.** A few members alone who stay away for longer still lose their ballots. In a chair's vote that is after 7.5 s. No server can tell them from abstainers.
+
+## The first fixes, which presence replaced
 
 **How it showed.** A tester of the main job dropped members' packets from 3 s before the close until 2 s after the cutoff. The nodes reached each other and sealed on time. 88 of 300 timely ballots were refused.
 
@@ -24,7 +34,7 @@ The case now counts all 300, with a cutoff that is 40 s later.
 
 **The second fix.** A server forgot the outage after two minutes, or at a restart. A tester lost 88 and 177 of 300 by the first, and we 86 by the second. It now remembers it until members get through, and marks it on disk (`net/missed.rs`). Both cases now count all 300. The cost is [bug 789](bug-789-three-silent-phones.md).
 
-**What is left.**
+**What was left then.**
 
 - *Few members.* A member whose packets never arrive gives a server what an abstainer gives it, and one silent phone what a flat battery does. A rule that waited for those would extend nearly every vote. `bug_682_a_lone_ballot_…` shows it.
 - *A quorum that is cut off from the members and from three servers.* It sees three dead servers, which must not move the cutoff. `known_issue_682` shows it in the simulation, which has no roll call.

@@ -16,4 +16,4 @@ A finished handshake with no request therefore kept the 10 s. That lost a ballot
 
 **Cost.** 140 idle connections a second at each server now extend a vote, where it took 820. So does a phone that vanishes in mid-handshake, if a full table evicts it in the first half of the period.
 
-**What is left.** nginx closes a connection that is silent for 10 s, and the node behind it does not know.
+**What is left.** nginx closes a connection that is silent for 30 s, which is as long as a page waits, and the node behind it does not know. [The longer closing period](../a-longer-closing-period.md) gives such a member several more tries.

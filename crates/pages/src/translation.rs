@@ -17,6 +17,8 @@ const ENGLISH: &str = include_str!("../../../web/src/strings/member.en.json");
 const FOR_MESSAGES: &str = include_str!("../../../web/src/strings/member.messages.en.json");
 /// The names that a translation made for release 0.5.0 has. It need have no others, and may keep those that are gone.
 const NAMES_OF_0_5_0: &str = include_str!("strings-0.5.0.txt");
+/// Later names that are gone, and that a translation may keep too.
+const GONE: [&str; 1] = ["unused.check"];
 
 /// A register may hold both votes and rounds of messages. These begin the name of a string for the other kind of round
 /// than the one at hand. The pages themselves take plain names for votes.
@@ -93,7 +95,8 @@ pub fn take_translation(
     let plain = |name: &str| name.trim_start_matches(MESSAGES).to_owned();
     let mut words = by_the_pages_names(basis, words);
     words.retain(|name, text| {
-        let is_gone = !english.contains_key(name) && old_names.contains(&*plain(name));
+        let was_known = old_names.contains(&*plain(name)) || GONE.contains(&&*plain(name));
+        let is_gone = was_known && !english.contains_key(name);
         !is_gone && !text.trim().is_empty()
     });
     for (name, text) in &words {

@@ -1,4 +1,4 @@
-"""On a roll of over 2,000 the page asks one server. That one, and then the first three that it asks, fail or lie in each way.
+"""On a roll of over 2,000, the first server that a page asks, and then the first three, fail or lie in each way.
 
 A relay before each node tells the phones apart by their names. In the end a real node is killed, and one is paused, under a page.
 """

@@ -1,4 +1,4 @@
-"""On a roll of over 2,000 a page shows its own round's ballot at once. The organiser corrects the vote, and puts up new pages."""
+"""On a roll of over 2,000, the organiser corrects the vote, and puts up new pages."""
 
 from rig import promise
 from rig.member import Hall

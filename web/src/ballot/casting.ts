@@ -13,6 +13,7 @@ import { type Credential, changeTo, halvesOf, isChanged } from "../protocol/cred
 import type { Receipt } from "../protocol/receipt.ts";
 import type { Reason } from "../protocol/refusal.ts";
 import { ballotCode, readSubmission, versionsOf } from "../protocol/submission.ts";
+import { holderOf } from "../protocol/voters.ts";
 import { button, h, note } from "../ui/dom.ts";
 import { showChanged } from "./changed.ts";
 import type { Knowledge } from "./knowledge.ts";
@@ -31,6 +32,8 @@ export class Casting {
   #sending: Promise<void> | undefined;
   readonly #givingUp = new AbortController();
   #hasReceipt = false;
+  /** Set once the slot is known to have another ballot than the one that this page offered. */
+  isSettled = false;
 
   constructor(
     private readonly knowledge: Knowledge,
@@ -38,6 +41,8 @@ export class Casting {
     /** What the member's code names. */
     private readonly line: Uint8Array,
     private readonly notices: Notices,
+    /** Called when the visit has no more to do. */
+    private readonly ended: () => void,
   ) {
     this.#stored = memberStorage(credential);
     this.servers = knowledge.servers;
@@ -47,6 +52,7 @@ export class Casting {
   end(): void {
     this.isOutOfHand = true;
     this.knowledge.stop();
+    this.ended();
   }
 
   /** A later round has opened, so a ballot that is on its way is in already, or never will be. Only a round that is removed cannot tell which. */
@@ -64,21 +70,26 @@ export class Casting {
 
   /** Refuses the ballot on the screen if another tab has cast one, and returns whether it did. */
   refuseIfCast(): boolean {
-    if (!this.#storedReceipt()) return false;
-    this.refuseAsSecond();
-    return true;
+    const receipt = this.#storedReceipt();
+    if (receipt) this.refuseAsSecond(receipt);
+    return receipt !== undefined;
   }
 
   /** A member who has just pressed Cast would take a green bar for that of the answers on the screen. */
-  refuseAsSecond(): void {
+  refuseAsSecond(first: Receipt): void {
     this.end();
     forgetDraft();
-    this.#showRefusal("already-submitted");
+    this.#showRefusal("already-submitted", first);
   }
 
   /** Whether a ballot has been sent from this browser. */
   get hasSent(): boolean {
     return this.#stored.submission.read() !== undefined;
+  }
+
+  /** Whether one has been sent on this visit. */
+  get hasSentNow(): boolean {
+    return this.#sending !== undefined;
   }
 
   #storedReceipt = () => storedReceipt(this.servers.round, this.credential.member);
@@ -166,10 +177,13 @@ export class Casting {
     const { credential } = this;
     const options = { credential, withinMs: this.servers.timing.lookUpMs };
     const known =
-      credential.second && (await this.servers.lookUp(credential.member, "full", options));
+      credential.second || (reason === "already-submitted" && this.#holder !== undefined)
+        ? await this.servers.lookUp(credential.member, "full", options)
+        : undefined;
     if (known?.is === "voted" && this.#isFor(submission, known.receipt))
       this.#confirm(known.receipt, "now");
-    else if (!isChanged(reason)) this.#showRefusal(reason);
+    else if (!isChanged(reason))
+      this.#showRefusal(reason, known?.is === "voted" ? known.receipt : undefined);
     else showChanged(round, credential, known?.is === "void" ? known.changed : reason);
   }
 
@@ -194,14 +208,28 @@ export class Casting {
     });
   }
 
-  #showRefusal(reason: Reason): void {
+  /** Who holds this slot's proxy. Either of the two can cast its ballot. */
+  get #holder(): number | undefined {
+    return holderOf(this.servers.round.manifest, this.credential.member);
+  }
+
+  /** `first` is the receipt of a ballot that came before this one. */
+  #showRefusal(reason: Reason, first?: Receipt): void {
     const why = reason === "already-submitted" || reason === "closed" ? reason : "invalid";
+    const { member, isProxy } = this.credential;
+    const holder = this.#holder;
+    const isOwnLink = holder === undefined || first?.isProxy === !!isProxy;
+    const isOthers = why === "already-submitted" && !isOwnLink;
+    const from = () => String(first!.isProxy ? holder : member);
+    this.isSettled = why === "already-submitted";
     showOutcome(this.servers, () => ({
       standing: "refused",
-      title: t(`refused.${why}.title`),
+      title: t(isOthers ? "proxy.taken" : `refused.${why}.title`),
       body: [
-        h("p", {}, t(`refused.${why}.text`, { reason })),
-        why !== "invalid" && newsCard(this.servers, false, this.credential.member),
+        isOthers
+          ? first && h("p", {}, t("proxy.used", { member: from() }))
+          : h("p", {}, t(`refused.${why}.text`, { reason })),
+        why !== "invalid" && newsCard(this.servers, false, member),
       ],
     }));
   }

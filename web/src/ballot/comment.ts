@@ -8,7 +8,8 @@ import { type Child, fill, h, note } from "../ui/dom.ts";
 
 const fits = (form: Form, comment: string) => utf8(comment).length <= form.comment_bytes;
 
-const VISIBLE = /[^\s\p{Cc}\p{DI}]/u;
+/** The last is a Braille cell with no dots. */
+const VISIBLE = /[^\s\p{Cc}\p{DI}\u2800]/u;
 
 /** Whether the member may go on. If not, it takes them to the field, which says why. */
 export function checkComment(form: Form, comment: string): boolean {

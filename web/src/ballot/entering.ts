@@ -16,21 +16,13 @@ import {
 } from "../protocol/credential.ts";
 import { h, note } from "../ui/dom.ts";
 import { words } from "../ui/wording.ts";
-import {
-  isLinkTaken,
-  keepLinks,
-  keptLinks,
-  offerLink,
-  offerTypedCode,
-  takeLink,
-  waitingLink,
-} from "./storage.ts";
+import { meetOtherTab } from "./halves.ts";
+import { isLinkTaken, keepLinks, keptLinks, offerLink, takeLink, waitingLink } from "./storage.ts";
 import { confirmOwner, showOwner, startAfresh } from "./whose.ts";
 
 /** Anything longer is taken for what follows the # of a link, which has 72 characters. */
 const LONGEST_CODE = 48;
-
-const LEAVING = ["blur", "visibilitychange", "pagehide"];
+const PRINTED_CODE = /(\w{4}\p{Pd}){7}\w{4}/u;
 
 /** What a page knows before it has a round: the register that codes name, and who issues them. */
 interface Term {
@@ -38,8 +30,8 @@ interface Term {
   manifest: Manifest;
 }
 
-/** A half, with the text that the browser keeps of it. */
-type Entered = Half & { link: string };
+/** A half, with its text. One that `isTyped` or pasted lives in memory only, so the device's next user finds nothing. */
+type Entered = Half & { link: string; isTyped?: boolean };
 
 /** Says what is wrong, in the present language. */
 type Problem = () => string;
@@ -50,7 +42,7 @@ export async function obtainCredential(term: Term): Promise<Credential> {
   const [given, again] = (opened ? [opened] : keptLinks()).map((link) => readLink(term, link));
   if (!opened && typeof given === "object") await confirmOwner(given.member);
   const one = typeof given === "object" ? given : await ask(term, undefined, given);
-  keepLinks([one.link]);
+  keep(one);
   showOwner(one.member);
   if (term.manifest.issuing.issuers.length === 1) return one;
 
@@ -59,18 +51,17 @@ export async function obtainCredential(term: Term): Promise<Credential> {
   const known = [again, readLink(term, waiting.read())];
   let other = known.find((it): it is Entered => typeof it === "object" && !mismatch(term, one, it));
   if (!other) {
-    const asking = new AbortController();
-    const { signal } = asking;
-    // What is stored stays on the disk, so a typed code is stored only once the member leaves this tab.
     if (opened || waiting.read() === one.link) offerLink(one);
-    else
-      for (const event of LEAVING) addEventListener(event, () => offerTypedCode(one), { signal });
     other = await ask(term, one);
-    asking.abort();
   }
   waiting.clear();
-  keepLinks([one.link, other.link]);
+  keep(one, other);
   return one.issuer === 0 ? { ...one, second: other } : { ...other, second: one };
+}
+
+/** A link is in the browser's history anyway, so the tab keeps it for a reload. */
+function keep(...halves: Entered[]): void {
+  keepLinks(halves.some((it) => it.isTyped) ? [] : halves.map((it) => it.link));
 }
 
 function readLink(term: Term, link: string): Entered | Problem {
@@ -81,7 +72,10 @@ function readLink(term: Term, link: string): Entered | Problem {
   return isKnown ? { ...half, link } : () => t("start.damaged");
 }
 
-function readTyped(term: Term, text: string): Entered | Problem {
+function readTyped(term: Term, text: string, asTyped: string): Entered | Problem {
+  // A code is often pasted with the words that the mail has around it.
+  const printed = attempt(() => linkOfCode(term.line, PRINTED_CODE.exec(asTyped)![0]));
+  if (printed) return readLink(term, printed);
   const typed = codeLetters(text).length;
   if (text.includes("#") || typed > LONGEST_CODE) return readLink(term, findLink(text) ?? "");
   if (typed !== CODE_LEN) return () => t("start.length", { typed, wanted: CODE_LEN });
@@ -108,14 +102,24 @@ function spelledOut(typed: string) {
 }
 
 /** Asks until the member enters a good half, or with `one`, the half that completes it. */
-function ask(term: Term, one?: Half, first?: Problem): Promise<Entered> {
+function ask(term: Term, one?: Entered, first?: Problem): Promise<Entered> {
   return new Promise((resolve) => {
+    const take = (half: Entered) => {
+      stopMeeting?.();
+      resolve({ ...half, isTyped: true });
+    };
+    const stopMeeting =
+      one &&
+      meetOtherTab(one, (link) => {
+        const read = readLink(term, link);
+        if (typeof read === "object" && !mismatch(term, one, read)) take(read);
+      });
     const entered = (text: string, asTyped: string) => {
-      const read = readTyped(term, text);
+      const read = readTyped(term, text, asTyped);
       if (typeof read === "function") return draw(read, asTyped);
       const problem = one && mismatch(term, one, read);
       if (problem) draw(problem, asTyped);
-      else resolve(read);
+      else take(read);
     };
     const draw = (problem?: Problem, value = "") =>
       show(() => {

@@ -8,17 +8,19 @@ import type { RegisterServers } from "../net/register.ts";
 import { Servers } from "../net/servers.ts";
 import type { Credential } from "../protocol/credential.ts";
 import type { Round } from "../protocol/round.ts";
-import { type Child, note } from "../ui/dom.ts";
+import { slotsOf } from "../protocol/voters.ts";
+import { type Child, h, note } from "../ui/dom.ts";
 import { words } from "../ui/wording.ts";
 import { lastRoundSentIn, memberStorage, storedReceipt } from "./storage.ts";
 import type { Visit } from "./vote.ts";
+import { slotName } from "./voters.ts";
 
 /** The words for a blank ballot, or if the new round `isOver` already, for the screen that says so. */
 export type Farewell = (isOver?: boolean) => Child;
 
-/** `last` is the latest visit before the `next` round in which the member could vote. */
+/** `last` has the visits of the latest round before the `next` in which the member could vote, by slot. */
 export function farewell(
-  last: Visit | undefined,
+  last: Map<number, Visit> | undefined,
   next: Round,
   { round: line, member }: Credential,
   register: RegisterServers,
@@ -29,21 +31,45 @@ export function farewell(
     return calledOff;
   if (!last) return afterReload(lastRoundSentIn(line, member, next), next, member, register);
 
-  const { fate, servers } = last;
+  const { servers } = [...last.values()][0]!;
+  const fates = fatesIn(servers.round, member, (slot) => last.get(slot)?.fate);
   if (follows === toHex(servers.round.id)) servers.end(true);
-  if (fate !== "uncast" && servers.isAborted === undefined) void learnEnd(servers);
-  return about(servers, fate);
+  if (hasSent(fates) && servers.isAborted === undefined) void learnEnd(servers);
+  return about(servers, member, fates);
+}
+
+type Fates = [slot: number, fate: Visit["fate"]][];
+
+const hasSent = (fates: Fates) => fates.some(([, fate]) => fate !== "uncast");
+
+/** What became of each of the member's slots: as a visit has `seen` it, or else by what this browser keeps. */
+function fatesIn(round: Round, member: number, seen?: (slot: number) => Visit["fate"] | undefined) {
+  const kept = (slot: number) => {
+    if (storedReceipt(round, slot)) return "cast";
+    const { submission } = memberStorage({ round: round.id, member: slot });
+    return submission.read() ? "unconfirmed" : "uncast";
+  };
+  const slots = slotsOf(round.manifest, member);
+  return (slots.length > 0 ? slots : [member]).map((slot): Fates[number] => [
+    slot,
+    seen?.(slot) ?? kept(slot),
+  ]);
 }
 
 const calledOff: Farewell = (isOver) => !isOver && note("warn", t("before.aborted"));
 
-function about(servers: Servers, fate: Visit["fate"]): Farewell {
+function about(servers: Servers, member: number, fates: Fates): Farewell {
   return (isOver) => {
     const title = words(servers.round.manifest.title);
-    if (fate !== "uncast" && servers.isAborted)
+    if (hasSent(fates) && servers.isAborted)
       return calledOff(isOver) || note("warn", titleOf(title, true), ". ", t("aborted.text"));
     const lead = !isOver && `${t("before.new")} `;
-    return note(fate === "cast" ? "calm" : "warn", lead, t(`before.${fate}`, { title }));
+    const tone = fates.every(([, fate]) => fate === "cast") ? "calm" : "warn";
+    if (fates.every(([slot]) => slot === member))
+      return note(tone, lead, t(`before.${fates[0]![1]}`, { title }));
+    const line = ([slot, fate]: Fates[number]) =>
+      h("li", {}, t(`slot.${fate}`, { slot: slotName(member, slot) }));
+    return note(tone, lead, t("before.slots", { title }), h("ul", {}, fates.map(line)));
   };
 }
 
@@ -60,7 +86,7 @@ function afterReload(
     if (!round) return;
     const servers = new Servers(round, member);
     await learnEnd(servers);
-    known = about(servers, storedReceipt(round, member) ? "cast" : "unconfirmed");
+    known = about(servers, member, fatesIn(round, member));
   };
   // A meeting's second call does not name the aborted round. Elsewhere, asking would cost every returning member connections.
   if (sent && next.manifest.series) void learn(sent);

@@ -38,15 +38,10 @@ export class Knowledge {
     private readonly changed: () => void,
   ) {}
 
-  /** Whether the page still goes by its own clock alone. */
-  get isUnasked(): boolean {
-    return this.servers.isPresumed && this.#askedAtMs < 0;
-  }
-
   get outlook(): Outlook {
     const { clock, cutoff } = this.servers;
     const [{ is }, nowMs] = [this.known, clock.nowMs()];
-    if (is === "open" || this.isUnasked) return nowMs < cutoff.closeMs ? "open" : "late";
+    if (is === "open") return nowMs < cutoff.closeMs ? "open" : "late";
     return nowMs < cutoff.closeMs ? "unknown" : "unknownLate";
   }
 
@@ -55,8 +50,6 @@ export class Knowledge {
     const { credential } = this;
     this.#askedAtMs = performance.now();
     const known = await this.servers.lookUp(credential.member, manner, { credential });
-    // A receipt comes with no assurances, and stays valid when its round is aborted and run again.
-    if (known.is === "voted" && this.servers.isPresumed) await this.servers.awaitWatch();
     if (known.is !== "unknown") this.known = known;
     this.changed();
   }

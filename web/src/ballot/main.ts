@@ -1,6 +1,6 @@
 // The ballot page. The member's credential follows the # of its address, or is typed.
 
-import { ensure, equalBytes } from "../crypto/bytes.ts";
+import { ensure } from "../crypto/bytes.ts";
 import { follow } from "../member/following.ts";
 import { builtIn, speakFor } from "../member/round.ts";
 import { offerOthers, reloadQuietly } from "../member/screen.ts";
@@ -11,7 +11,6 @@ import { checkCode } from "./changed.ts";
 import { earlierVotes } from "./earlier.ts";
 import { obtainCredential } from "./entering.ts";
 import { farewell } from "./farewell.ts";
-import { presumed } from "./presuming.ts";
 import { forgetDraft, forgetLastVisit, storedReceipt } from "./storage.ts";
 import { Visit } from "./vote.ts";
 import { proxyPicker } from "./voters.ts";
@@ -20,7 +19,8 @@ import { showOwner } from "./whose.ts";
 // A second link opened in this tab must not inherit anything from the first.
 addEventListener("hashchange", () => location.reload());
 
-// A browser may keep a page that was left, answers and all, for whoever presses Back.
+// A browser may keep a page that was left, answers and all, for whoever presses Back. It paints that before any script runs.
+addEventListener("pagehide", ({ persisted }) => persisted && document.body.replaceChildren());
 addEventListener("pageshow", ({ persisted }) => {
   if (!persisted) return;
   forgetDraft();
@@ -33,33 +33,35 @@ forgetLastVisit();
 void obtainCredential({ line: register.line, manifest }).then(async (credential) => {
   const servers = new RegisterServers(register, credential.member, ready);
   let visit: Visit | undefined;
-  let last: Visit | undefined;
-  const present = (round: Round, firstServer: number, isPresumed = false) => {
+  /** The latest visit of each slot: in the round on the screen, and in the last in which the member could vote. */
+  let visits: Map<number, Visit> | undefined;
+  let last: typeof visits;
+  const present = (round: Round, firstServer: number) => {
     speakFor(round.manifest);
     offerOthers(() => earlierVotes(servers, round, credential.member));
-    if (!last || !visit?.wasMissed) last = visit;
-    // The page may have presumed this very round open too soon.
-    if (last && equalBytes(last.servers.round.id, round.id)) last = undefined;
+    if (!last || [...visits!.values()].some((it) => !it.wasMissed)) last = visits;
     const { member } = credential;
     const [before, slots] = [
       farewell(last, round, credential, servers),
       slotsOf(round.manifest, member),
     ];
+    const bySlot = (visits = new Map<number, Visit>());
+    const isDone = (slot: number) => bySlot.get(slot)?.isDone || !!storedReceipt(round, slot);
     const enter = (slot: number) => {
-      showOwner(member, () => proxyPicker(round, member, slots, slot, (next) => void move(next)));
+      showOwner(member, () => proxyPicker(member, slots, slot, isDone, (next) => void move(next)));
       visit = new Visit(
         round,
         { ...credential, member: slot, isProxy: slot !== member },
         firstServer,
         before,
       );
-      if (isPresumed) visit.servers.presume();
+      bySlot.set(slot, visit);
       void visit.begin();
     };
     // Whoever leaves the round also takes the picker off the screen, so no move can follow that.
     const leave = () => (showOwner(member), visit!.leave());
     const move = (slot: number) => leave().then(() => enter(slot));
-    enter(slots.find((slot) => !storedReceipt(round, slot)) ?? slots[0] ?? member);
+    enter(slots.find((slot) => !isDone(slot)) ?? slots[0] ?? member);
     return {
       get servers() {
         return visit!.servers;
@@ -68,10 +70,5 @@ void obtainCredential({ line: register.line, manifest }).then(async (credential)
       leave,
     };
   };
-  follow(
-    servers,
-    present,
-    (round) => checkCode(round, credential),
-    await presumed(ready, credential.member),
-  );
+  follow(servers, present, (round) => checkCode(round, credential));
 });

@@ -52,12 +52,10 @@ export class Notices {
   /** Whatever stands between the member and a counted ballot. */
   warning(): HTMLElement {
     return this.#follow(h("div", { role: "status" }), () => {
-      const { outlook, servers, isUnasked } = this.knowledge;
+      const { outlook, servers } = this.knowledge;
       // Every vote of a meeting is short, so there the countdown says enough.
       const isShort =
-        !servers.round.manifest.series &&
-        (servers.clock.isChecked || isUnasked) &&
-        this.#leftMs() < HURRY_MS;
+        !servers.round.manifest.series && servers.clock.isChecked && this.#leftMs() < HURRY_MS;
       return {
         unknown: note("warn", t("choose.unchecked")),
         unknownLate: note("warn", t("choose.unchecked")),
@@ -70,12 +68,12 @@ export class Notices {
   }
 
   /**
-   * The time left, once a server has borne out the time, or while none is to be asked. It names the clock unless T+1 have. Only this
+   * The time left, once a server has borne out the time. It names the clock unless T+1 have. Only this
    * stays in view on a long ballot, so it also has a chair's warning, in words that fit on its line.
    */
   timer(): HTMLElement {
     return this.#follow(h("p", { role: "timer", class: "timer" }), () => {
-      const { outlook, servers, isUnasked } = this.knowledge;
+      const { outlook, servers } = this.knowledge;
       const { isChecked, isAgreed } = servers.clock;
       const early = this.#isClosingEarly() && h("strong", {}, t("left.early"));
       // The latest close would promise time that a chair can take away.
@@ -85,7 +83,7 @@ export class Notices {
         this.#leftMs() > HURRY_MS
       )
         return;
-      if (!(isChecked || isUnasked) || (outlook !== "open" && outlook !== "late")) return early;
+      if (!isChecked || (outlook !== "open" && outlook !== "late")) return early;
       const seconds = Math.floor(this.#leftMs() / 1000);
       const left = early
         ? [early, " ", seconds < 60 && quantity(seconds, "second", "short")]
@@ -124,8 +122,7 @@ export class Notices {
   /** Who says that the code is unused. One server may lie, so the member can then ask for `more`. */
   unused(more: (label: string) => Child): HTMLElement {
     return this.#follow(h("p", { class: "hint aside" }), () => {
-      const { known, servers, isUnasked } = this.knowledge;
-      if (isUnasked) return more(t("unused.check"));
+      const { known, servers } = this.knowledge;
       if (!("isAgreed" in known)) return;
       if (!known.isAgreed) return [t("unused.one"), " ", more(t("unused.ask"))];
       return t("unused.many", { threshold: servers.round.threshold });

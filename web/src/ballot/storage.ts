@@ -1,4 +1,4 @@
-// What the browser keeps between visits. A link and its answers stay in one tab, and end with it.
+// What the browser keeps between visits. A link and its answers stay in one tab, and end with it. A typed code is never kept.
 
 import {
   attempt,
@@ -72,7 +72,7 @@ export function forgetRounds(line: Uint8Array, member: number): void {
   list.clear();
 }
 
-/** With two issuers, one half waits here for the other. Alone, it is of no use to anyone. */
+/** With two issuers, the half of a link waits here for the other. Alone, it is of no use to anyone. */
 export function waitingLink({ round, member }: Half) {
   const stored = new Stored(`parmix/${toHex(round)}/${member}/half`);
   return {
@@ -135,13 +135,6 @@ export function offerLink(half: Half): void {
   const [link] = keptLinks();
   if (link && !isOffered() && waitingLink(half).write(link))
     attempt(() => sessionStorage.setItem(OFFERED, "yes"));
-}
-
-/** A removed value stays in Chromium's file. So a browser stores the typed codes of one issuer only, or two visits could leave both halves there. */
-export function offerTypedCode(half: Half): void {
-  const only = new Stored(`parmix/${toHex(half.round)}/issuer`);
-  if (!only.read()) only.write(Uint8Array.of(half.issuer));
-  if (only.read()?.[0] === half.issuer) offerLink(half);
 }
 
 /** Whether another tab has taken this one's link, which must then be kept here no longer. */

@@ -11,7 +11,6 @@ import {
   restate,
   show,
   showWaiting,
-  working,
 } from "../member/screen.ts";
 import { answers, codeCard } from "../member/summary.ts";
 import { t } from "../member/text.ts";
@@ -23,10 +22,10 @@ import type { Credential } from "../protocol/credential.ts";
 import { blankBallot, constituencyOf } from "../protocol/form.ts";
 import type { Round } from "../protocol/round.ts";
 import { SealedBallot } from "../protocol/sealed.ts";
-import { electorsAmong } from "../protocol/voters.ts";
+import { electorsAmong, holderOf, slotsOf } from "../protocol/voters.ts";
 import { button, h, note } from "../ui/dom.ts";
 import { moment } from "../ui/language.ts";
-import { prose, words } from "../ui/wording.ts";
+import { prose, spoken, words } from "../ui/wording.ts";
 import { Casting } from "./casting.ts";
 import { showChanged } from "./changed.ts";
 import { homeOf, openNote } from "./crowd.ts";
@@ -49,7 +48,10 @@ export class Visit implements Shown {
   readonly #casting: Casting;
   readonly #presence: Presence;
   readonly #constituency: number;
+  readonly #holdsProxies: boolean;
   #draft: Draft;
+  /** Whether this tab had the ballot open before a reload. */
+  readonly #wasOpen: boolean;
   #connectedAtMs = -Infinity;
   #hasOffered = false;
   #hasReviewed = false;
@@ -70,14 +72,18 @@ export class Visit implements Shown {
     this.servers.isFollowed = true;
     this.#knowledge = new Knowledge(this.servers, credential, () => this.#follow());
     this.#notices = new Notices(this.#knowledge);
-    this.#casting = new Casting(this.#knowledge, credential, entered.round, this.#notices);
-    this.#presence = new Presence(
-      this.servers,
-      credential,
-      () => !this.#casting.isOutOfHand && !credential.isProxy,
+    this.#casting = new Casting(this.#knowledge, credential, entered.round, this.#notices, () =>
+      this.#endPresence(),
     );
+    const { member, isProxy } = credential;
+    const own = isProxy ? holderOf(round.manifest, member)! : member;
+    this.#holdsProxies = slotsOf(round.manifest, own).some((slot) => slot !== own);
+    const isUncast = () => !this.#casting.isOutOfHand;
+    this.#presence = new Presence(this.servers, { ...credential, member: own }, isUncast);
     this.#constituency = constituencyOf(round.manifest, credential.member);
-    this.#draft = keptDraft(credential) ?? this.#blankDraft(newOrderSeed());
+    const kept = keptDraft(credential);
+    this.#wasOpen = !!kept;
+    this.#draft = kept ?? this.#blankDraft(newOrderSeed());
   }
 
   #blankDraft(orderSeed: string): Draft {
@@ -91,6 +97,7 @@ export class Visit implements Shown {
       return showOutcome(this.servers, () => ({
         title: t("electors.title"),
         body: [
+          h("h2", spoken(), words(manifest.title)),
           electorsNote(manifest),
           h("p", {}, t("electors.advice")),
           newsCard(this.servers, false),
@@ -100,9 +107,12 @@ export class Visit implements Shown {
     if (this.#casting.showStoredReceipt()) return;
     const fetching = this.servers.key();
     // One liar's "no ballot" must not make the page say that a ballot in the box is unconfirmed.
-    if (!this.servers.isPresumed)
-      await this.#consult(this.#knowledge.ask(this.#casting.hasSent ? "full" : "quick"));
+    await this.#consult(this.#knowledge.ask(this.#casting.hasSent ? "full" : "quick"));
+    // Nor may it hide a withdrawal or an abort of which another server has spoken.
+    const isInDoubt = this.servers.withdrawals.areInDoubt || this.servers.isEndRumoured;
+    if (isInDoubt && !this.#casting.isOutOfHand) await this.#consult(this.#knowledge.ask("full"));
     if (!this.#casting.hasSent) await this.#admitIgnorance();
+    if (!this.#casting.hasSent && !this.#wasOpen) await this.#heedClose();
     if (this.#casting.isOutOfHand) return;
     const choose = async () => this.#choose(await obtainKey(this.servers, fetching, this.#show));
     if (!this.#casting.showUnconfirmed(() => void choose())) await choose();
@@ -117,14 +127,18 @@ export class Visit implements Shown {
   async leave(): Promise<void> {
     await this.#casting.awaitOutcome();
     this.#casting.end();
-    // A round that the page has presumed open may yet open.
-    if (this.servers.hasProof) forgetDraft();
+    forgetDraft();
     showWaiting(() => t("loading.vote"));
   }
 
   /** What this browser knows to have become of the member's ballot. */
   get fate() {
     return this.#casting.fate;
+  }
+
+  /** Whether the slot is known to have a ballot, whoever cast it. */
+  get isDone(): boolean {
+    return this.fate === "cast" || this.#casting.isSettled;
   }
 
   /** Whether the round came and went with no ballot on this page. */
@@ -160,6 +174,31 @@ export class Visit implements Shown {
     });
   }
 
+  /** The closing period is for ballots that were begun in time. So a new one waits until the servers wait, or extend the vote. */
+  async #heedClose(): Promise<void> {
+    const { clock, cutoff } = this.servers;
+    const isPast = () => clock.isAgreed && clock.nowMs() >= cutoff.closeMs && !cutoff.isWaiting;
+    if (this.#casting.isOutOfHand || !isPast()) return;
+    await new Promise<void>((goOn) => {
+      this.#learnt = () => isPast() || goOn();
+      showOutcome(this.servers, () => ({
+        standing: "unused",
+        title: t("refused.closed.title"),
+        body: [
+          h("p", { class: "lead" }, t("choose.passed", { cutoff: moment(cutoff.closeMs) })),
+          this.before(true),
+          newsCard(this.servers, false, this.credential.member),
+        ],
+      }));
+    });
+  }
+
+  /** A member's own ballot tells the servers that they are done. Anything else must be said, or they would be missed. */
+  #endPresence(): void {
+    if (!this.servers.isClosed && (this.#holdsProxies || !this.#casting.hasSentNow))
+      this.#presence.end();
+  }
+
   /** Brings the screen into line with what is known, whenever that may have changed. */
   #follow(): void {
     amend(() => {
@@ -171,7 +210,7 @@ export class Visit implements Shown {
     const [{ known }, { member }] = [this.#knowledge, this.credential];
     if (known.is === "voted") {
       // Whoever has reviewed answers would take a receipt to be for those.
-      if (this.#hasReviewed) this.#casting.refuseAsSecond();
+      if (this.#hasReviewed) this.#casting.refuseAsSecond(known.receipt);
       else this.#casting.showFound(known.receipt);
     } else if (known.is === "void") {
       this.#casting.end();
@@ -230,7 +269,7 @@ export class Visit implements Shown {
           this.#constituency,
           this.#draft,
           keep,
-          () => void this.#review(key),
+          () => this.#review(key),
           this.#notices.withdrawals,
         ),
         this.#notices.unused((label) => button("plain", label, askMore)),
@@ -241,9 +280,7 @@ export class Visit implements Shown {
   }
 
   /** The ballot is encrypted, and its code shown, before the page can know if it will be tested. */
-  async #review(key: PublicKey): Promise<void> {
-    // A member who has yet to hear whether they can vote, and for whom, must not be offered Cast first.
-    if (this.#knowledge.isUnasked) await this.#consult(this.#connect());
+  #review(key: PublicKey): void {
     const { form } = this.round.manifest;
     const sealed = new SealedBallot(this.round, key, this.credential, this.#draft);
     const change = () => this.#choose(key);
@@ -253,8 +290,6 @@ export class Visit implements Shown {
       change();
     };
     const test = () => offerTest(sealed, { show: this.#show, change, restart });
-    const { isPresumed } = this.servers;
-    const withdrawals = () => this.#notices.withdrawalsIn(this.#draft, this.#constituency);
     this.#hasReviewed = true;
     void this.#connect();
     this.#show(() => ({
@@ -264,15 +299,13 @@ export class Visit implements Shown {
         h("p", { class: "lead" }, t("review.lead")),
         openNote(homeOf(this.round.manifest, this.#constituency)),
         answers(form, this.#constituency, this.#draft),
-        // This member may have chosen from a list that was out of date, and must not miss that.
-        isPresumed && withdrawals(),
         actions(
           button("primary", t("review.cast"), () => void this.#cast(sealed, change)),
           button("plain", t("review.change"), change),
         ),
         // Above the buttons, a warning that comes or goes would hold them up.
         this.#notices.warning(),
-        !isPresumed && withdrawals(),
+        this.#notices.withdrawalsIn(this.#draft, this.#constituency),
         codeCard(
           sealed.code,
           t("review.codeHint"),
@@ -291,11 +324,6 @@ export class Visit implements Shown {
   }
 
   async #cast(sealed: SealedBallot, change: () => void): Promise<void> {
-    if (!this.servers.hasProof) {
-      this.#show(() => ({ title: t("send.title"), body: working(t("send.text")) }));
-      await new Promise<void>((proven) => (this.servers.onProof = proven));
-      if (this.#casting.isOutOfHand) return;
-    }
     // Another tab may have sent a ballot meanwhile, and only the first counts.
     if (this.#casting.refuseIfCast() || this.#casting.showUnconfirmed(change)) return;
     await this.#casting.send(sealed.cast());

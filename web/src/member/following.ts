@@ -1,6 +1,6 @@
 // Which of a register's rounds a page shows, and what it says until there is one.
 
-import { equalBytes, toHex } from "../crypto/bytes.ts";
+import { toHex } from "../crypto/bytes.ts";
 import { Prospects } from "../net/prospects.ts";
 import type { RegisterServers } from "../net/register.ts";
 import type { Servers } from "../net/servers.ts";
@@ -33,22 +33,17 @@ export interface Shown {
   leave(): Promise<void> | void;
 }
 
-/** A round that the page takes to be open, and the server to ask first. */
-export type Presumed = [round: Round, first: number];
-
 /** How a member is told that their code no longer works: on a screen of its own, or above another. */
 export interface Void {
   show: () => void;
   note: () => Child;
 }
 
-/** Calls `present` with the latest round that has opened, and then with each later one. Between them, it has the member's code checked.
- * A `presumed` round is presented at once, and the page then rests as if the servers had just named it. */
+/** Calls `present` with the latest round that has opened, and then with each later one. Between them, it has the member's code checked. */
 export function follow(
   register: RegisterServers,
-  present: (round: Round, first: number, isPresumed?: boolean) => Shown,
+  present: (round: Round, first: number) => Shown,
   checkCode: (round: Round) => Promise<Void | undefined>,
-  presumed?: Presumed,
 ): void {
   const watch = new Watch(register, () => void update());
   const spread = Math.random();
@@ -75,8 +70,7 @@ export function follow(
       voided = undefined;
       const { signal } = (fetching = new AbortController());
       prospects = latest.round ? undefined : new Prospects(register, signal);
-      if (shown && !(latest.round && equalBytes(latest.round, shown.servers.round.id)))
-        [leaving, shown] = [shown.leave(), undefined];
+      if (shown) [leaving, shown] = [shown.leave(), undefined];
       if (!latest.round) return lookAhead();
       const round = await register.round(latest.round, signal, watch.first);
       await leaving;
@@ -84,10 +78,9 @@ export function follow(
       // A page that sits through a meeting's votes must not ask for the agenda after each.
       if (!round!.manifest.series || watch.isDecided) prospects = new Prospects(register, signal);
       tellAhead(round);
-      shown ??= present(round!, watch.first ?? register.order[0]!);
-      shown.servers.prove();
+      shown = present(round!, watch.first ?? register.order[0]!);
     }
-    shown?.servers.hearOfWithdrawals(latest.withdrawnIn);
+    shown?.servers.hearRumours(latest.withdrawnIn, latest.decidedBy.size > 0);
     if (shown?.servers.hear(latest.closeMs, watch.isDecided)) shown.learn();
     isRumoured = latest.decidedBy.size > 0 && isResting();
     pace();
@@ -132,7 +125,7 @@ export function follow(
   }
 
   function isResting(): boolean {
-    if (!shown || shown.servers.round.manifest.series || shown.servers.isInDoubt) return false;
+    if (!shown || shown.servers.round.manifest.series) return false;
     const { chair, members } = shown.servers.round.manifest;
     if (chair && shown.servers.clock.nowMs() > chair.from_ms - chair.notice_ms - SHORTEST_REST_MS)
       return false;
@@ -145,17 +138,13 @@ export function follow(
   /** A page that is opened in the background still gets its first round. */
   function pace(): void {
     // A look-up may hear only a liar, who bears out a slow device. The ballot must hurry at the close all the same.
-    shown?.servers.clock.hear(watch.aheadMs);
+    shown?.servers.hearTime(watch.aheadMs);
     if ((document.hidden && stage >= 0) || isResting()) watch.stop();
     else watch.start();
   }
 
   showWaiting(() => t("loading.vote"));
   const unheard = setTimeout(showUnheard, register.timing.lookUpMs);
-  if (presumed) {
-    clearTimeout(unheard);
-    [shown, lookedAtMs] = [present(...presumed, true), Date.now()];
-  }
   addEventListener("visibilitychange", pace);
   setInterval(() => {
     unheardMs = document.hidden || isResting() || watch.isCurrent ? 0 : unheardMs + TICK_MS;

@@ -29,6 +29,7 @@ const MOST_MESSAGES = 1000;
 
 /** The first pause before a provisional result is asked for again. Later ones double. */
 const LOOK_AGAIN_MS = 2_000;
+const LONGEST_PAUSE_MS = 300_000;
 
 const TONES: Record<News, Tone> = {
   running: "calm",
@@ -76,7 +77,10 @@ export function newsCard(
   const look = async (number: number, pauseMs: number) => {
     await read();
     if (isWhole || !servers.isDecided || told === "aborted") return;
-    const again = () => number === looks && answer.isConnected && look(number, 2 * pauseMs);
+    const again = () =>
+      number === looks &&
+      answer.isConnected &&
+      look(number, Math.min(2 * pauseMs, LONGEST_PAUSE_MS));
     setTimeout(again, pauseMs * (1 + Math.random()));
   };
   /** A screen reader reads out every change. */
@@ -95,11 +99,11 @@ export function newsCard(
     if (hasEnded) hint.remove();
     let isCounted = false;
     if (news === "published" || news === "verified") {
-      const { gist, isComplete, draw, summary } = await agreedCounts(servers, member);
+      const { gist, isComplete, mayLack, draw, summary } = await agreedCounts(servers, member);
       isCounted =
         hasReceipt &&
         news === "verified" &&
-        (summary ? !isOwnAborted(round.manifest, summary, member) : isComplete);
+        (summary ? !isOwnAborted(round.manifest, summary, member) : isComplete && !mayLack);
       // Drawing the same again would close what the reader has opened.
       if (gist ? gist !== drawn : !drawn) fill(counts, draw());
       drawn = gist || drawn;
@@ -149,36 +153,61 @@ function shown({ tally, declarations = [], changes, by_track = [] }: Published) 
   return { tally, declarations, onPaper: changes?.on_paper ?? 0, tallies };
 }
 
+interface Messages {
+  hidden: number;
+  comments: string[];
+}
+
 /**
  * All the messages, if T+1 servers show the same ones and they are not too many. It never asks for only some: a search,
  * or the place at which a sender stops reading, would tell a server which is theirs.
  */
-async function agreedMessages(servers: Servers): Promise<string[] | undefined> {
+async function agreedMessages(servers: Servers): Promise<Messages | "tooMany" | undefined> {
   const all: string[] = [];
   for (;;) {
     const { agreed } = await servers.survey(
       `/v1/comments?limit=${MOST_MESSAGES}&offset=${all.length}`,
-      ({ total, comments }: { total: number; comments: string[] }) =>
-        JSON.stringify([total, comments]),
+      ({ total, hidden, comments }: Messages & { total: number }) =>
+        JSON.stringify([total, hidden, comments]),
       servers.timing.timeoutMs,
     );
-    if (!agreed?.comments.length || agreed.total > MOST_MESSAGES) return;
-    if (all.push(...agreed.comments) >= agreed.total) return all;
+    if (!agreed?.comments) return;
+    const { total, hidden, comments } = agreed;
+    if (total > MOST_MESSAGES) return "tooMany";
+    if (all.push(...comments) >= total) return { hidden, comments: all };
+    if (comments.length === 0) return;
   }
+}
+
+function messageList(messages: Messages | "tooMany" | undefined): Child {
+  if (!messages) return note("calm", t("news.withheld"));
+  if (messages === "tooMany") return h("p", {}, t("news.where"));
+  const { hidden, comments } = messages;
+  const line = (text: string) => h("li", {}, h("p", { class: "comment", dir: "auto" }, text));
+  return [
+    hidden > 0 && note("warn", t("news.hidden", { hidden })),
+    h("ol", { class: "messages" }, comments.map(line)),
+  ];
 }
 
 /** The counts that T+1 servers agree on. They are complete if nothing is left to ask for. */
 async function agreedCounts(
   servers: Servers,
   member?: number,
-): Promise<{ gist: string; isComplete: boolean; draw: () => Child; summary?: Published }> {
+): Promise<{
+  gist: string;
+  isComplete: boolean;
+  mayLack?: boolean;
+  draw: () => Child;
+  summary?: Published;
+}> {
   const { manifest } = servers.round;
   const questions = allQuestions(manifest.form);
   if (questions.length === 0) {
     const messages = await agreedMessages(servers);
-    const line = (text: string) => h("li", { class: "comment", dir: "auto" }, text);
-    const draw = () => (messages ? h("ol", {}, messages.map(line)) : h("p", {}, t("news.where")));
-    return { gist: String(messages?.length), isComplete: true, draw };
+    const mayLack = typeof messages === "object" && messages.hidden > 0;
+    const gist = JSON.stringify(messages ?? null);
+    return { gist, isComplete: !!messages, mayLack, draw: () => messageList(messages) };
   }
   // These come uncompressed, and grow with the constituencies, so a slow phone needs time for them.
   const { timeoutMs } = servers.timing;

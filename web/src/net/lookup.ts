@@ -3,12 +3,10 @@
 // "Yes" comes with a receipt, so one server is enough. One is also enough to let a member go on, if it
 // only bears out the page's own clock. Whatever would turn them away takes T+1.
 
-import { attempt, ensure, fromHex } from "../crypto/bytes.ts";
+import { ensure } from "../crypto/bytes.ts";
 import type { NoBallot } from "../protocol/api.ts";
-import { checkAssured } from "../protocol/assurance.ts";
 import { type Changed, type Credential, changeTo, isChanged } from "../protocol/credential.ts";
-import { constituencyOf } from "../protocol/form.ts";
-import { type Receipt, checkOpening, checkReceipt } from "../protocol/receipt.ts";
+import { type Receipt, checkReceipt } from "../protocol/receipt.ts";
 import type { Round } from "../protocol/round.ts";
 import { CLOSELY_MS, type Clock, ROUGHLY_MS } from "./clock.ts";
 import type { Cutoff } from "./cutoff.ts";
@@ -18,7 +16,7 @@ import type { Withdrawals } from "./withdrawals.ts";
 
 const MINUTE_MS = 60_000;
 
-/** A server that says "not-open" is behind or lying, unless the page has presumed wrongly. Only a watch can show that. */
+/** A server that says "not-open" is behind or lying, since the page holds the proof of the opening. */
 type Voting = "open" | "closed";
 
 /** All that a page can know of a member. */
@@ -45,11 +43,8 @@ export interface RoundState {
   clock: Clock;
   cutoff: Cutoff;
   withdrawals: Withdrawals;
-  /** Whether the page shows the round on its own clock's word. One server must then bring T+1 assurances. */
-  isPresumed: boolean;
-  /** Whether the page holds the proof of the opening. */
-  hasProof: boolean;
-  prove(): void;
+  /** The furthest that any of the T+1 servers that named the round may be ahead of this device. */
+  watchedAheadMs: number;
 }
 
 /** What one server says of a member who has no ballot. */
@@ -59,8 +54,6 @@ interface Word {
   aheadMs: number;
   cutoffMs: number;
   withdrawn: string[];
-  /** Whether the page knows without this server that no withdrawal or abort is being hidden. */
-  isBacked: boolean;
 }
 
 const knownFrom = (standing: Word["standing"], isAgreed: boolean): Known =>
@@ -69,8 +62,6 @@ const knownFrom = (standing: Word["standing"], isAgreed: boolean): Known =>
 export class Inquiry {
   /** What T+1 servers agree on, once they do. */
   agreed: Known | undefined;
-  /** Assurances must name it, so that none from before the look-up can be shown. */
-  readonly nonce = crypto.getRandomValues(new Uint8Array(16));
   /** Each server's latest. */
   readonly #words = new Map<number, Word>();
 
@@ -99,31 +90,13 @@ export class Inquiry {
   }
 
   #read(answer: Answer): Word {
-    const { round, clock, cutoff, withdrawals, isPresumed, hasProof } = this.state;
-    const {
-      voting: said,
-      halves,
-      now_ms,
-      extension,
-      withdrawn,
-      opened,
-      assured,
-    } = json<NoBallot>(answer);
+    const { clock, cutoff, withdrawals } = this.state;
+    const { voting: said, halves, now_ms, extension, withdrawn } = json<NoBallot>(answer);
     const voting = this.manner === "early" ? "open" : said;
     ensure(
       (voting === "open" || voting === "closed") && Number.isSafeInteger(now_ms),
       "not an answer",
     );
-    if (voting === "open" && !hasProof) {
-      checkOpening(round, fromHex(opened!));
-      this.state.prove();
-    }
-    const gone =
-      isPresumed && attempt(() => checkAssured(round, assured!, this.nonce, clock.nowMs()));
-    if (gone) {
-      withdrawals.assure(gone, constituencyOf(round.manifest, this.member));
-      for (const { body } of assured!.by) clock.hear(body.at_ms - Date.now());
-    }
     const aheadMs = now_ms - Date.now();
     clock.hear(aheadMs);
     const change = this.credential && changeTo(this.credential, halves);
@@ -134,19 +107,24 @@ export class Inquiry {
       aheadMs,
       cutoffMs: cutoff.shownBy(extension),
       withdrawn: withdrawals.shownBy(withdrawn),
-      isBacked: !isPresumed || !!gone,
     };
   }
 
   /** Whether a server says only what the page took to be so. */
-  #isPlain({ standing, aheadMs, cutoffMs, isBacked }: Word, tookMs: number): boolean {
+  #isPlain({ standing, aheadMs, cutoffMs }: Word, tookMs: number): boolean {
     // Once any server has told of a withdrawal, a liar must not end the look-up by denying it.
     if ([...this.#words.values()].some(({ withdrawn }) => withdrawn.length > 0)) return false;
-    const { clock, cutoff } = this.state;
+    const { round, clock, cutoff, watchedAheadMs } = this.state;
     const nowMs = clock.nowMs();
+    // Only T+1 servers can tell a member who has just come that the close has passed.
+    if (this.manner === "quick" && nowMs >= cutoff.closeMs) return false;
     if (nowMs >= cutoff.atMs || cutoffMs > cutoff.atMs) return false;
-    if (standing !== "open" || !isBacked) return false;
-    const slackMs = cutoff.atMs - nowMs < MINUTE_MS ? CLOSELY_MS : ROUGHLY_MS;
+    if (standing !== "open") return false;
+    // A chair can bring the last minute at any time, and a liar must not bear out a slow device for it.
+    const hasChair = round.manifest.chair || round.manifest.series;
+    const isSlow = Date.now() + watchedAheadMs > nowMs + 2 * CLOSELY_MS;
+    if (hasChair && isSlow && !clock.isAgreed) return false;
+    const slackMs = hasChair || cutoff.closeMs - nowMs < MINUTE_MS ? CLOSELY_MS : ROUGHLY_MS;
     // The server read its clock at some moment of the request.
     const theirsMs = Date.now() + aheadMs;
     return theirsMs >= nowMs - tookMs - slackMs && theirsMs <= nowMs + slackMs;

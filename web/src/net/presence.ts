@@ -24,6 +24,7 @@ export class Presence {
   #repeatAtMs = Infinity;
   #retryMs = FIRST_RETRY_MS;
   #isUnloading = false;
+  #hasEnded = false;
   #timer: ReturnType<typeof setTimeout> | undefined;
   readonly #listening = new AbortController();
   /** Pages that are open at the close must not all leave at once. */
@@ -46,6 +47,12 @@ export class Presence {
     this.#step();
   }
 
+  /** Says once that the member has left, unless that is known. No later presence of theirs can be overtaken by it. */
+  end(): void {
+    this.#hasEnded = true;
+    if (this.#said === "here") void this.#say("left");
+  }
+
   #unload = (): void => {
     this.#isUnloading = true;
     this.#step();
@@ -53,11 +60,14 @@ export class Presence {
 
   #step = (): void => {
     clearTimeout(this.#timer);
-    if (!this.isUncast()) return this.#listening.abort();
+    if (this.#hasEnded || !this.isUncast()) return this.#listening.abort();
     const { clock, cutoff, round } = this.servers;
     const untilCloseMs = cutoff.closeMs - clock.nowMs();
     const untilLeavingMs = untilCloseMs + (this.#spread * cutoff.closingMs) / 4;
-    const untilEarliestMs = (round.manifest.chair?.from_ms ?? cutoff.closeMs) - clock.nowMs();
+    const { chair, series, times } = round.manifest;
+    // A page that is cut off does not hear a chair's close, so it goes by the earliest that could be set.
+    const earliestMs = series ? times.open_ms + series.least_window_ms : chair?.from_ms;
+    const untilEarliestMs = (earliestMs ?? cutoff.closeMs) - clock.nowMs();
     const isInView = !document.hidden && !this.#isUnloading;
     const isHere = isInView && untilLeavingMs > 0 && untilEarliestMs <= LEAD_MS;
     const attendance = isHere ? "here" : "left";

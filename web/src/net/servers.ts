@@ -13,7 +13,7 @@ import { Cutoff } from "./cutoff.ts";
 import { type Errand, deliver } from "./delivery.ts";
 import { lineTo } from "./line.ts";
 import { Inquiry, type Known, type Manner, UNKNOWN } from "./lookup.ts";
-import { OK, ReceiptLimit, type Request, type Unfinished, json, request } from "./request.ts";
+import { ReceiptLimit, type Request, type Unfinished, json, request } from "./request.ts";
 import { Schedule, orderOf } from "./schedule.ts";
 import { survey } from "./survey.ts";
 import { DEFAULT_CLOSING_MS, TIMING } from "./timing.ts";
@@ -49,14 +49,10 @@ export class Servers {
   /** Which of the two it is, once T+1 servers have said that too. */
   isAborted: boolean | undefined;
   onAborted = () => {};
-  /** Whether the page shows the round on its own clock's word. */
-  isPresumed = false;
-  /** Whether it holds the proof of the opening. It signs nothing before. */
-  hasProof = true;
-  onProof = () => {};
-  /** The servers that have answered a look-up, and brought no such proof. */
-  readonly #doubters = new Set<number>();
-  #onNamed: (() => void) | undefined;
+  /** Whether any server of a watch has said so. */
+  isEndRumoured = false;
+  /** The furthest that any server of a watch may be ahead of this device. */
+  watchedAheadMs = 0;
   /** How long the latest answer to a look-up took. */
   #answerMs = 0;
   #looking: AbortController | undefined;
@@ -77,27 +73,8 @@ export class Servers {
     this.#receiptLimit = new ReceiptLimit(round.threshold);
   }
 
-  presume(): void {
-    [this.isPresumed, this.hasProof] = [true, false];
-  }
-
-  prove(): void {
-    this.hasProof = true;
-    this.onProof();
-  }
-
-  /** Whether only a watch of the register can show what has become of a round that the page has presumed open. */
-  get isInDoubt(): boolean {
-    return !!this.#onNamed || (!this.hasProof && this.#doubters.size >= this.round.threshold);
-  }
-
-  /** Ends once T+1 servers have named this round as the latest. */
-  awaitWatch = () => new Promise<void>((named) => (this.#onNamed = named));
-
   /** Takes what a watch of the register knows of this round, and returns whether any of it is new. */
   hear(closeMs: number | undefined, isDecided: boolean): boolean {
-    this.#onNamed?.();
-    this.#onNamed = undefined;
     const hasMoved = closeMs !== undefined && this.cutoff.bringForward(closeMs);
     if (!isDecided || this.isDecided) return hasMoved;
     this.isDecided = this.isClosed = true;
@@ -105,10 +82,15 @@ export class Servers {
     return true;
   }
 
-  /** Takes where each server of a watch says that candidates have withdrawn. */
-  hearOfWithdrawals(said: (number | null)[][]): void {
+  /** Takes where each server of a watch says that candidates have withdrawn, and whether any says that the round has ended. */
+  hearRumours(said: (number | null)[][], hasEnded: boolean): void {
+    this.isEndRumoured = hasEnded;
     const own = constituencyOf(this.round.manifest, this.member);
     if (said.some((it) => it.includes(null) || it.includes(own))) this.withdrawals.suspect();
+  }
+
+  hearTime(aheadMs: number): void {
+    this.clock.hear((this.watchedAheadMs = aheadMs));
   }
 
   /** Takes the word of T+1 servers on how the round has ended. */
@@ -132,16 +114,6 @@ export class Servers {
     const key = await deliver(this.#schedule(timing.silenceMs), errand, over.signal);
     clearTimeout(timer);
     return key;
-  }
-
-  /** Opens a connection to a server that works, for the next request. It gives up once it is `stopped`. */
-  async connect(stopped: AbortSignal): Promise<void> {
-    const errand: Errand<number> = {
-      send: this.#sender("/v1/key?keep"),
-      judge: ({ server, answer }) => (answer.status === OK ? (this.first = server) : undefined),
-      closeInMs: () => Infinity,
-    };
-    await deliver(this.#schedule(this.timing.silenceMs, true), errand, stopped);
   }
 
   /** Keeps trying until there is a receipt, or T+1 servers refuse for one reason. It gives nothing only if it is `stopped`. */
@@ -194,9 +166,7 @@ export class Servers {
     this.stopLooking();
     const looking = (this.#looking = new AbortController());
     const inquiry = new Inquiry(this, member, manner, credential);
-    // The ballot waits for this one, which is the member's first request.
-    const isFirst = !this.hasProof && manner !== "full";
-    const schedule = this.#schedule(timing.silenceMs, isFirst);
+    const schedule = this.#schedule(timing.silenceMs);
     const stopIn = (ms: number) => setTimeout(() => looking.abort(), ms);
     const limit = withinMs && stopIn(withinMs);
     let settling: ReturnType<typeof stopIn> | undefined;
@@ -205,9 +175,8 @@ export class Servers {
     looking.signal.onabort = () => {
       [this.first, this.#looking] = [endedBy ?? schedule.next, undefined];
     };
-    const challenge = this.isPresumed ? `&nonce=${toHex(inquiry.nonce)}` : "";
     const errand: Errand<Known> = {
-      send: this.#sender(`/v1/members/${member}${manner === "keep" ? "?keep" + challenge : ""}`),
+      send: this.#sender(`/v1/members/${member}${manner === "keep" ? "?keep" : ""}`),
       judge: (reply, refuse) => {
         const known = inquiry.judge(reply, refuse);
         this.#answerMs = reply.tookMs;
@@ -217,8 +186,7 @@ export class Servers {
         if (inquiry.agreed) settling ??= stopIn(timing.lookUpMs);
         return known;
       },
-      failed: ({ server, answer }) => answer && this.#doubters.add(server),
-      closeInMs: () => (this.hasProof ? Infinity : this.#closeInMs()),
+      closeInMs: () => Infinity,
     };
     const known = await deliver(schedule, errand, looking.signal);
     [limit, settling].forEach((timer) => clearTimeout(timer));
@@ -256,13 +224,10 @@ export class Servers {
   /** The servers as they would be asked now. */
   order = () => orderOf(this.member, this.round.manifest.servers.length, this.first);
 
-  #schedule(hedgeMs: number, isSparing = false): Schedule {
+  #schedule(hedgeMs: number): Schedule {
     const { threshold } = this.round;
     const closingMs = this.cutoff.closingMs || DEFAULT_CLOSING_MS;
-    return new Schedule(
-      { order: this.order(), threshold, closingMs, hedgeMs, isSparing },
-      this.timing,
-    );
+    return new Schedule({ order: this.order(), threshold, closingMs, hedgeMs }, this.timing);
   }
 
   #sender(path: string, more?: Partial<Request>): Errand<unknown>["send"] {

@@ -24,9 +24,6 @@ export function signPresence(credential: Credential, atMs: number, attendance: A
   return concat(unsigned, ...halves.map((half) => sign(half.signingSeed, digest)));
 }
 
-export const isLarge = ({ members, issuing }: Manifest) =>
-  members + issuing.late_members > SMALL_ROLL;
-
 /** From which screen on a page says that it is here. Servers that may not wait need no presence. */
 export function presentFrom({ times, members, issuing, electors }: Manifest) {
   if (!times.auto_extend_ms) return undefined;

@@ -13,7 +13,7 @@ import { readCredential } from "../../src/protocol/credential.ts";
 import { signedDigest } from "../../src/protocol/submission.ts";
 import { DESKTOP, PHONE, device, heading, inspect, launch, press } from "../support/browser.ts";
 import { Cluster } from "../support/cluster.ts";
-import { cast, resume, review, standing } from "../support/member.ts";
+import { cast, review, standing } from "../support/member.ts";
 
 const BALLOT = { choices: [[0]], comment: "" };
 
@@ -81,7 +81,8 @@ test("a member types both codes, and each slip is named and left to be mended", 
   await review(page, BALLOT);
   await cast(page);
   await page.reload();
-  await resume(page);
+  await type(page, first.code);
+  await type(page, second.code);
   await heading(page, "Your ballot is cast");
 });
 
@@ -110,35 +111,35 @@ test("a printed letter's QR code and the other issuer's link meet, each in its o
   await cast(tab);
 });
 
-test("a first code is stored no longer once another tab has taken it, or its own has started afresh", async (t) => {
+test("a typed first code goes to the tab with the other half only while its own tab stays open", async (t) => {
   const [first, second] = letters(8);
   for (const course of ["stays", "reloads", "leaves", "starts afresh"]) {
     const page = await visit(t, cluster.ballotUrl);
     await type(page, first.code);
     await heading(page, "Enter your second code");
-    // Playwright keeps every tab in front, so this stands for turning to the mail.
-    if (course !== "leaves") await page.evaluate("dispatchEvent(new Event('blur'))");
-    const tab = await page.context().newPage();
-    if (course !== "starts afresh") {
-      if (course === "reloads") await page.reload();
-      if (course === "leaves") await page.goto(cluster.urls[0]!);
+    if (course === "reloads") await page.reload();
+    if (course === "leaves") await page.goto(cluster.urls[0]!);
+    if (course === "starts afresh") await press(page, "Not you? Start afresh");
+    if (course === "stays") {
+      const tab = await page.context().newPage();
       await tab.goto(second.link);
       await review(tab, BALLOT);
-      if (course === "leaves") await page.goBack();
-    } else await press(page, "Not you? Start afresh");
+    }
+    if (course === "leaves") await page.goBack();
     await heading(page, "Enter the code on your letter");
-    await page.goto("about:blank");
 
     const nextUser = await page.context().newPage();
     await nextUser.goto(second.link);
     await heading(nextUser, "Enter your second code");
+    // It would have had any answer of another tab before it can take a code.
+    await type(nextUser, second.code);
+    await nextUser.getByText("You need the one from Secretariat").waitFor();
   }
 });
 
-test("a browser never stores both of a member's typed codes, in whatever order they come", async (t) => {
+test("a browser stores neither of a member's typed codes, in whatever order they come", async (t) => {
   const { page } = await device(t, browser, cluster.origins, PHONE);
   const [first, second] = letters(7);
-  const stored = new Set<string>();
   for (const [one, other] of [
     [second, first],
     [first, second],
@@ -148,13 +149,10 @@ test("a browser never stores both of a member's typed codes, in whatever order t
     await type(tab, one.code);
     await heading(tab, "Enter your second code");
     await tab.evaluate("dispatchEvent(new Event('blur'))");
-    for (const value of await tab.evaluate<string[]>("Object.values(localStorage)"))
-      stored.add(value);
-    await type(tab, other.code);
+    assert.deepEqual(await tab.evaluate("Object.values(localStorage)"), []);
+    await type(tab, `Go to the page and paste your code: ${other.code} Keep it safe.`);
     await heading(tab, "Annual ballot");
   }
-  const isStored = ({ link }: Letter) => stored.has(link.replace(/.*#/, ""));
-  assert.deepEqual([first, second].map(isStored), [false, true]);
 });
 
 test("a change of language keeps a code that is half typed", async (t) => {
@@ -173,13 +171,14 @@ test("a member learns which half was replaced, even in mid-vote, and goes on wit
   await press(page, "Cast my ballot");
   await heading(page, "Your code has been replaced");
   await page.reload();
-  await resume(page);
+  await type(page, first.code);
+  await type(page, second.code);
   await page.getByText("a new code for you, from Scrutineers.").waitFor();
   assert.equal(await standing(page), "This code no longer works");
   await inspect(page, "replaced");
 
   await press(page, "Enter another code");
-  await resume(page);
+  await type(page, first.code);
   await heading(page, "Enter your second code");
   await type(page, code);
   await review(page, BALLOT);
@@ -228,7 +227,8 @@ test("revoking and adding take both issuers", async (t) => {
   await heading(page, "Annual ballot");
   await issuer("revoke 4", cluster.secondIssuer);
   await page.reload();
-  await resume(page);
+  await type(page, first.code);
+  await type(page, second.code);
   await heading(page, "Your code has been revoked");
   await inspect(page, "revoked");
 

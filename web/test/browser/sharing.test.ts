@@ -15,7 +15,7 @@ let browser: Browser;
 
 before(async () => {
   const servers = ["North", "South", "East", "West"];
-  await cluster.start({ servers, witnesses: [], tolerate: 1, members: 12, comments: "together" });
+  await cluster.start({ servers, witnesses: [], tolerate: 1, members: 16, comments: "together" });
   browser = await launch();
 });
 after(() => Promise.all([cluster.stop(), browser?.close()]));
@@ -112,4 +112,26 @@ test("a tab that has left the page gives away neither the ballot nor its answers
   await page.goto(cluster.ballotUrl);
   await heading(page, "Enter the code on your letter");
   assert.ok(!(await kept(page)).includes(credential));
+});
+
+test("a pasted code is gone once its member has left, for Back, Forward and a reload", async (t) => {
+  const ways: ((page: Page) => Promise<unknown>)[] = [
+    (page) => page.goto(cluster.checkerUrl).then(() => page.goBack()),
+    (page) => page.goBack().then(() => page.goForward()),
+    (page) => page.reload(),
+  ];
+  for (const [n, comeBack] of ways.entries()) {
+    const { page } = await device(t, browser, cluster.origins, PHONE);
+    await page.goto(cluster.checkerUrl);
+    await page.goto(cluster.ballotUrl);
+    await typeCode(page);
+    await fillIn(page, BALLOT);
+    if (n === 0) {
+      await press(page, "Review my ballot");
+      await cast(page);
+    }
+    await comeBack(page);
+    await heading(page, "Enter the code on your letter");
+    assert.doesNotMatch(await page.locator("body").innerText(), /Voter number|Reject|Only I/);
+  }
 });

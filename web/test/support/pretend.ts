@@ -6,7 +6,6 @@ import { G } from "../../src/crypto/group.ts";
 import { hash, tagged } from "../../src/crypto/hash.ts";
 import { publicKey, sign } from "../../src/crypto/signature.ts";
 import type { Form, Manifest } from "../../src/protocol/api.ts";
-import { type Withdrawn, assuranceDigest } from "../../src/protocol/assurance.ts";
 import { consentDigest } from "../../src/protocol/extension.ts";
 import { noticeDigest } from "../../src/protocol/notices.ts";
 import { voteMessage } from "../../src/protocol/receipt.ts";
@@ -131,31 +130,6 @@ export function refusal(server: number, submission: Uint8Array, reason: Reason) 
 export function notice(server: number, reason = "No quorum", signer = server, of = round) {
   const body = { reason, time_ms: manifest.times.cutoff_ms };
   return { server, body, signature: toHex(sign(seed(signer), noticeDigest(of, server, body))) };
-}
-
-/** The `nonce` is the second of two in its tree. */
-export function assured(
-  nonce: Uint8Array,
-  at_ms: number,
-  signers: number[],
-  all: Withdrawn[] = [],
-  of = round,
-) {
-  const other = leaf(new Uint8Array(16));
-  const root = tagged("parmix v3 branch", other, leaf(nonce));
-  const signature = (server: number) =>
-    toHex(sign(seed(server), assuranceDigest(of, server, at_ms, all, root)));
-  return {
-    index: 1,
-    count: 2,
-    path: [toHex(other)],
-    withdrawn: all.map(([place, question, option]) => ({
-      ...(place >= 0 && { constituency: place }),
-      question,
-      option,
-    })),
-    by: signers.map((server) => ({ server, body: { at_ms }, signature: signature(server) })),
-  };
 }
 
 export function extension(cutoff_ms: number, signers: number[]) {

@@ -139,3 +139,22 @@ test("waiting moves the cutoff and not the close, and any other extension moves 
   assert.deepEqual(show(60_000), [60_000, 60_000, false]);
   assert.deepEqual(show(65_001), [65_001, 60_000, true]);
 });
+
+test("in a meeting a page is present from the earliest close that the chair could set", async (t) => {
+  const page = open(t, LARGE, 10_800_000);
+  const { round: shown } = page.servers;
+  const times = { ...shown.manifest.times, open_ms: Date.now() };
+  const series = { ...shown.manifest.series!, least_window_ms: 20_000 };
+  shown.manifest = { ...shown.manifest, times, series };
+  page.presence.reach("review");
+  assert.deepEqual(await page.after(1_000), ["0 0 here"]);
+});
+
+test("a presence that ends with no ballot says so once", async (t) => {
+  const page = open(t, LARGE, 60_000);
+  page.presence.reach("review");
+  await page.after(1_000);
+  page.presence.end();
+  page.presence.end();
+  assert.deepEqual(await page.after(70_000), each(1, "left"));
+});

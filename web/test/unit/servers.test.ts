@@ -295,12 +295,12 @@ test("one server's hint of a withdrawal on this ballot stands until T+1 have ans
   });
   const servers = new Servers(round, 0, TIMING);
   const state = () => [servers.withdrawals.areInDoubt, servers.withdrawals.has(false, 0, 1)];
-  servers.hearOfWithdrawals([[], [5]]);
+  servers.hearRumours([[], [5]], false);
   assert.deepEqual(state(), [false, false]);
-  servers.hearOfWithdrawals([[], [5], [null]]);
+  servers.hearRumours([[], [5], [null]], false);
   await servers.lookUp(credential.member, "quick");
   assert.deepEqual(state(), [true, false]);
   await servers.lookUp(credential.member, "full");
-  servers.hearOfWithdrawals([[null], [0]]);
+  servers.hearRumours([[null], [0]], false);
   assert.deepEqual(state(), [false, true]);
 });

@@ -2,14 +2,13 @@
 
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
-import { fromHex, toHex, utf8 } from "../../src/crypto/bytes.ts";
+import { utf8 } from "../../src/crypto/bytes.ts";
 import type { Manner } from "../../src/net/lookup.ts";
 import { Servers } from "../../src/net/servers.ts";
 import { orderOf } from "../../src/net/schedule.ts";
 import { blankBallot } from "../../src/protocol/form.ts";
 import { SealedBallot } from "../../src/protocol/sealed.ts";
 import * as pretend from "../support/pretend.ts";
-import { openingEntry } from "../support/register.ts";
 import { type Reply, busy, held, no, ok, serve, wordOf } from "../support/serve.ts";
 
 const { FORM, certify, credential, key, manifest, refusal, round } = pretend;
@@ -25,9 +24,6 @@ const unused = (more = {}) => {
   const halves = [{ version: 0, revoked: false }];
   return Response.json({ voting: "open", now_ms: Date.now(), halves, ...more }, { status: 404 });
 };
-
-/** That of the latest request which had one. */
-let nonce: Uint8Array = new Uint8Array(16);
 
 /** A member whose first server is number 0, and whose device shows `leftMs` before the close. */
 class Visit {
@@ -51,7 +47,6 @@ class Visit {
       // A silent server here holds requests, as one does while the board is down. It still answers a probe.
       // line.test.ts has the servers that no packet reaches.
       if (url.includes("/v1/key")) return ok(new Uint8Array());
-      if (url.includes("nonce=")) nonce = fromHex(url.slice(-32));
       this.#requests.push([this.#nowMs, server]);
       return this.reply(server, takesFrame);
     });
@@ -362,130 +357,6 @@ test("a look-up goes past any number of failed servers", async (t) => {
       const visit = new Visit(t);
       visit.reply = (server) => (server < failed ? fault() : ok(receipt));
       assert.equal((await visit.lookUp("quick", failed > 3 ? 15_000 : 1_000)).found, "voted");
-    }
-  }
-});
-
-const opened = toHex(certify(openingEntry(1)));
-const SIGNERS = [2, 4, 5, 8];
-/** What an honest server says in a large round. */
-const assuring = (more = {}) =>
-  unused({ opened, assured: pretend.assured(nonce, Date.now(), SIGNERS), ...more });
-
-/** A page that has shown its ballot without asking. */
-function presuming(t: TestContext, leftMs = HOUR_MS): Visit {
-  const visit = new Visit(t, leftMs);
-  visit.servers.presume();
-  return visit;
-}
-
-test("a page that has presumed its round open needs one server, if that brings T+1 assurances", async (t) => {
-  const visit = presuming(t);
-  const gone: [number, number, number][] = [
-    [-1, 0, 1],
-    [0, 1, 2],
-    [5, 2, 0],
-  ];
-  visit.reply = () => assuring({ assured: pretend.assured(nonce, Date.now(), SIGNERS, gone) });
-  assert.deepEqual(await visit.lookUp("keep"), { found: "open", isCertain: false, asked: [0] });
-  const { withdrawals, hasProof } = visit.servers;
-  const believed = gone.map(([place, ...named]) => withdrawals.has(place >= 0, ...named));
-  assert.deepEqual([hasProof, believed], [true, [true, true, false]]);
-});
-
-test("T servers cannot hide a withdrawal from such a page, whatever they make of the assurances", async (t) => {
-  const whole = () => pretend.assured(nonce, Date.now(), SIGNERS, [[-1, 0, 1]]);
-  const earlier = pretend.assured(new Uint8Array(16).fill(1), CLOSE_MS - HOUR_MS, SIGNERS);
-  const other = { ...round, id: new Uint8Array(32) };
-  const lies: Record<string, () => unknown> = {
-    none: () => undefined,
-    "their own": () => pretend.assured(nonce, Date.now(), [0, 1, 2]),
-    "one of theirs twice": () => pretend.assured(nonce, Date.now(), [0, 1, 2, 2]),
-    "a witness's": () => pretend.assured(nonce, Date.now(), [0, 1, 2, 9]),
-    "those of a moment ago": () => earlier,
-    "the same, with its root for a path": () => ({ ...earlier, index: 0, count: 1, path: [] }),
-    "an endless tree": () => ({ ...earlier, index: 0, count: 1e300 }),
-    "old ones": () => pretend.assured(nonce, Date.now() - 20_001, SIGNERS),
-    "another round's": () => pretend.assured(nonce, Date.now(), SIGNERS, [], other),
-    "an empty list": () => ({ ...whole(), withdrawn: [] }),
-    "a number that hashes alike": () => ({
-      ...whole(),
-      withdrawn: [{ question: 2 ** 32, option: "1.5" }],
-    }),
-  };
-  for (const [name, lie] of Object.entries(lies)) {
-    const visit = presuming(t);
-    visit.reply = (server) => assuring({ assured: server < 3 ? lie() : whole() });
-    assert.equal((await visit.lookUp("keep")).found, "open");
-    assert.ok(visit.servers.withdrawals.has(false, 0, 1), name);
-  }
-});
-
-test("nor can they hide that its round has closed or is aborted, or stop it while it is open", async (t) => {
-  const closed = presuming(t);
-  closed.reply = () => assuring();
-  assert.equal((await closed.lookUp("keep")).found, "open");
-  const old = pretend.assured(nonce, Date.now(), SIGNERS);
-  closed.reply = (server) =>
-    server < 3 ? assuring({ assured: old }) : unused({ voting: "closed" });
-  assert.equal((await closed.lookUp("keep")).found, "closed");
-  for (const lie of [
-    () => unused({ voting: "closed" }),
-    () => unused({ voting: "not-open" }),
-    busy,
-  ]) {
-    const open = presuming(t);
-    open.reply = (server) => (server < 3 ? lie() : assuring());
-    assert.equal((await open.lookUp("keep")).found, "open");
-    assert.ok(open.servers.hasProof && !open.servers.isInDoubt);
-  }
-});
-
-test("such a page has no proof from any server's word, and watches the register once T+1 have none", async (t) => {
-  const forged = toHex(certify(openingEntry(1), round.quorum - 1));
-  for (const more of [{ opened: undefined }, { opened: forged }, { voting: "not-open" }]) {
-    const visit = presuming(t);
-    visit.reply = () => assuring(more);
-    assert.equal((await visit.lookUp("keep", 3_000)).found, undefined);
-    assert.ok(!visit.servers.hasProof && visit.servers.isInDoubt);
-  }
-});
-
-test("a ballot hurries from the close by the assurances' dates, though a liar bears out a slow device", async (t) => {
-  const visit = presuming(t, 15_000);
-  visit.reply = () => assuring({ assured: pretend.assured(nonce, Date.now() + 15_000, SIGNERS) });
-  assert.deepEqual((await visit.lookUp("keep")).asked, [0]);
-  assert.ok(longestGap(await visit.cast(silent, PERIOD_MS), 0, PERIOD_MS) <= PASS_MS);
-});
-
-test("without assurances it believes T+1 servers", async (t) => {
-  const visit = presuming(t);
-  visit.reply = () => unused({ opened });
-  assert.deepEqual(await visit.lookUp("keep"), {
-    found: "open",
-    isCertain: true,
-    asked: [0, 1, 2, 3],
-  });
-});
-
-test("a page that is turned away before it has a connection calls one server at a time, after a pause", async (t) => {
-  for (const [fault, times] of [
-    [silent, [0, 1_000, 2_000, 3_000]],
-    [down, [0, 0, 1_000, 2_000]],
-  ] as const) {
-    const visit = presuming(t);
-    visit.reply = fault;
-    assert.deepEqual((await visit.timedLookUp(5_000)).times.slice(0, 4), times);
-    assert.ok(!visit.servers.isInDoubt);
-  }
-});
-
-test("from the close on, the look-up for which a ballot waits asks every server in each half period", async (t) => {
-  for (const fault of [silent, down, busy]) {
-    for (const leftMs of [0, 250, 5_000]) {
-      const [visit, forMs] = [presuming(t, leftMs), leftMs + 2 * PERIOD_MS];
-      visit.reply = fault;
-      assert.ok(longestGap(await visit.timedLookUp(forMs), leftMs, forMs) <= PASS_MS);
     }
   }
 });

@@ -1,19 +1,12 @@
 //! The page's question whether its member has voted, and whether voting is open.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Result, bail, ensure};
 use hyper::StatusCode;
-use parmix_api::{Assured, NoBallot, Voting};
+use parmix_api::{NoBallot, Voting};
 use parmix_client::schedule::{Heard, LOOK_UP_HEDGE_MS};
-use parmix_protocol::{
-    Submission,
-    assurance::{self, Nonce},
-    chain::root_of_path,
-};
+use parmix_protocol::Submission;
 use tokio::time::Instant;
 
 use super::{network::Reply, page::Page};
@@ -30,8 +23,6 @@ pub enum Occasion {
     Arrival,
     /// The review is shown, and the ballot will need a connection.
     Review,
-    /// The review is shown on a page that has presumed its round to be open. This is its first request.
-    Confirmation,
     /// The ballot waits for the proof of the opening.
     Cast,
     /// It needs the word of T+1 servers.
@@ -44,43 +35,35 @@ struct Word {
     /// The cutoff, with any valid extension that the server showed.
     cutoff_ms: u64,
     is_on_time: bool,
-    /// Whether it came with T + 1 servers' assurances.
-    is_assured: bool,
 }
 
 /// Runs one look-up, and leaves what it learns in the page. Returns the standing, if T+1 servers agreed on one.
 pub async fn look_up(page: &Page<'_>, occasion: Occasion) -> Option<Voting> {
     let query =
         if matches!(occasion, Occasion::Arrival | Occasion::Certainty) { "" } else { "?keep" };
-    let nonce = (occasion == Occasion::Confirmation).then(rand::random::<Nonce>);
-    let challenge = nonce.map(|it| format!("&nonce={}", hex::encode(it))).unwrap_or_default();
-    let path = format!("/v1/members/{}{query}{challenge}", page.member);
+    let path = format!("/v1/members/{}{query}", page.member);
     let ask = async |server| {
         page.note_asked(server);
         (Instant::now(), page.fetch(server, &path, None).await)
     };
     let mut cutoffs_ms = BTreeMap::new();
     let judge = |server, (began, reply): (Instant, Result<Reply>)| {
-        let Ok(word) = reply.and_then(|reply| check(page, &reply, began, nonce)) else {
+        let Ok(word) = reply.and_then(|reply| check(page, &reply, began)) else {
             return Heard::Failure;
         };
         page.answer_took.set(began.elapsed());
         let Some(word) = word else { return Heard::Outcome(()) };
         let is_enough = match occasion {
             Occasion::Arrival | Occasion::Review => is_plain(page, &word),
-            Occasion::Confirmation => is_plain(page, &word) && word.is_assured,
             Occasion::Cast => word.voting == Voting::Open,
             Occasion::Certainty => false,
         };
         cutoffs_ms.insert(server, word.cutoff_ms);
         if is_enough { Heard::Outcome(()) } else { Heard::Refusal(word.voting) }
     };
-    let hurries = matches!(occasion, Occasion::Confirmation | Occasion::Cast);
+    let hurries = occasion == Occasion::Cast;
     let until_close_ms = || hurries.then(|| page.until_close_ms());
     let mut schedule = page.schedule(LOOK_UP_HEDGE_MS);
-    if occasion == Occasion::Confirmation {
-        schedule = schedule.sparing();
-    }
     let (server, ending) = schedule.run(until_close_ms, || 0, ask, judge).await;
     page.first.set(server);
 
@@ -93,12 +76,7 @@ pub async fn look_up(page: &Page<'_>, occasion: Occasion) -> Option<Voting> {
 }
 
 /// Checks the reply to a request that was made at `began`. There is no word if it is the member's receipt.
-fn check(
-    page: &Page<'_>,
-    reply: &Reply,
-    began: Instant,
-    nonce: Option<Nonce>,
-) -> Result<Option<Word>> {
+fn check(page: &Page<'_>, reply: &Reply, began: Instant) -> Result<Option<Word>> {
     let round = &page.site.round;
     if reply.status != StatusCode::NOT_FOUND {
         let receipt = page.site.check_receipt(&reply.body)?;
@@ -107,8 +85,7 @@ fn check(
         page.has_proof.send_replace(true);
         return Ok(None);
     }
-    let NoBallot { voting, now_ms, extension, opened, assured, .. } =
-        serde_json::from_slice(&reply.body)?;
+    let NoBallot { voting, now_ms, extension, opened, .. } = serde_json::from_slice(&reply.body)?;
     let (now, said) = (Instant::now(), page.site.instant(now_ms));
     page.told_ahead.update(|ahead| ahead.max(said - now));
     if voting == Voting::Open {
@@ -123,25 +100,7 @@ fn check(
         voting,
         cutoff_ms: news.map_or(known_ms, |extension| extension.cutoff_ms),
         is_on_time: began <= said + error && said <= now + error,
-        is_assured: assured.zip(nonce).is_some_and(|(it, nonce)| is_assured(page, &it, nonce)),
     }))
-}
-
-fn is_assured(page: &Page<'_>, assured: &Assured, nonce: Nonce) -> bool {
-    let Assured { withdrawn, by, index, count, path } = assured;
-    let Some(root) = root_of_path(&nonce, *index, *count, path) else { return false };
-    let (site, withdrawn, now) = (page.site, assurance::hash_of(withdrawn), Instant::now());
-    let accepted = Duration::from_millis(assurance::ACCEPTED_MS);
-    let mut servers = BTreeSet::new();
-    for signed in by {
-        let at = site.instant(signed.body.at_ms);
-        let is_fresh = signed.body.challenge == root && (at - now).max(now - at) <= accepted;
-        if is_fresh && signed.body.withdrawn == withdrawn && site.is_authentic(signed) {
-            servers.insert(signed.server);
-            page.told_ahead.update(|ahead| ahead.max(at - now));
-        }
-    }
-    servers.len() >= site.round.threshold()
 }
 
 /// Whether an answer says only what the page expected, so that one server's word is enough.

@@ -11,23 +11,19 @@ use anyhow::Result;
 use bytes::Bytes;
 use parmix_client::{
     check_opened,
-    schedule::{Heard, LOOK_UP_HEDGE_MS, Plan, Schedule},
+    schedule::{Plan, Schedule},
 };
 use parmix_crypto::{Digest, MemberId, ServerId};
-use parmix_protocol::{Assurance, Receipt, Round, Signed, chain::Inclusion, presence::SMALL_ROLL};
+use parmix_protocol::{Receipt, Round, chain::Inclusion};
 use tokio::{
     sync::watch,
-    time::{Instant, sleep_until, timeout, timeout_at},
+    time::{Instant, sleep_until, timeout},
 };
 
 use super::network::{Network, Reply};
 use crate::clock::Clock;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
-/// A page that is opened this long before its round waits by its own clock.
-const EARLY_MS: i64 = 60_000;
-/// It connects between once and twice this long before the opening, or at once if it is opened later.
-const LEAD_MS: i64 = 5000;
 
 /// A screen of the page.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -92,13 +88,6 @@ impl Site {
         Ok(())
     }
 
-    /// Checks an assurance's signature, but each only once.
-    pub fn is_authentic(&self, signed: &Signed<Assurance>) -> bool {
-        let name = Digest::of(&borsh::to_vec(signed).unwrap_or_default());
-        let is_known = self.certified.borrow().contains(&name);
-        is_known || (signed.check(&self.round).is_ok() && self.certified.borrow_mut().insert(name))
-    }
-
     /// The instant `ms` after open.
     pub fn after_open(&self, ms: i64) -> Instant {
         self.clock.at(ms).into()
@@ -126,33 +115,6 @@ impl<'a> Page<'a> {
             has_proof: watch::Sender::new(false),
             has_cast: Cell::new(false),
             shown: watch::Sender::new(Screen::Loading),
-        }
-    }
-
-    /// Whether a page that is opened at `at_ms` shows its ballot without asking.
-    pub fn presumes_opening(&self, at_ms: i64) -> bool {
-        let times = self.site.round.manifest().times;
-        let close_ms = (times.cutoff_ms - times.closing_ms()).saturating_sub(times.open_ms) as i64;
-        let manifest = self.site.round.manifest();
-        let is_large = manifest.members + manifest.issuing.late_members > SMALL_ROLL;
-        is_large && manifest.series.is_none() && (-EARLY_MS..close_ms).contains(&at_ms)
-    }
-
-    /// Finds a server that works and opens a connection to it, shortly before the opening. It ends by then.
-    pub async fn connect_early(&self) {
-        let opens = self.site.after_open(0);
-        if Instant::now() >= opens {
-            return;
-        }
-        sleep_until(self.site.after_open(-rand::random_range(LEAD_MS..2 * LEAD_MS))).await;
-        let mut schedule = self.schedule::<()>(LOOK_UP_HEDGE_MS).sparing();
-        let ask = |server| self.fetch(server, "/v1/key?keep", None);
-        let judge = |_, reply: Result<Reply>| match reply {
-            Ok(reply) if reply.status.is_success() => Heard::Outcome(()),
-            _ => Heard::Failure,
-        };
-        if let Ok((server, _)) = timeout_at(opens, schedule.run(|| None, || 0, ask, judge)).await {
-            self.first.set(server);
         }
     }
 

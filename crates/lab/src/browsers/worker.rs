@@ -6,7 +6,6 @@
 use std::{
     io::{self, BufWriter, Write},
     net::{Ipv4Addr, SocketAddr},
-    pin::pin,
     rc::Rc,
     sync::{Arc, mpsc},
     thread,
@@ -16,7 +15,6 @@ use std::{
 use anyhow::{Context, Result};
 use base64::{Engine, engine::general_purpose::STANDARD};
 use bytes::Bytes;
-use futures::{FutureExt, future::FusedFuture};
 use parmix_api::Voting;
 use parmix_client::Credential;
 use parmix_crypto::ServerId;
@@ -243,9 +241,6 @@ impl Worker {
         let site = &self.site;
         let [review_at, cast_at] =
             [at_ms - REVIEW_MS.min(self.job.think_ms / 2), at_ms].map(|ms| site.after_open(ms));
-        if page.presumes_opening(at_ms - self.job.think_ms) {
-            return self.read_unasked(page, [review_at, cast_at], sent_ms).await;
-        }
         ask_for_opening(page).await;
         // The member waits for no look-up, and each gives way to the next.
         for (occasion, screen, until) in [
@@ -270,37 +265,6 @@ impl Worker {
             attend(page, &credential).await
         }
         std::future::pending().await
-    }
-
-    /// The same for a page that asks nothing until the review. Its one look-up goes on past Cast, until it brings the
-    /// proof of the opening.
-    async fn read_unasked(
-        &self,
-        page: &Page<'_>,
-        [review_at, cast_at]: [Instant; 2],
-        sent_ms: &mut f64,
-    ) {
-        let site = &self.site;
-        let confirm = async {
-            page.connect_early().await;
-            sleep_until(review_at.max(site.after_open(0)).min(cast_at)).await;
-            look_up(page, Occasion::Confirmation).await;
-            if Instant::now() < cast_at && *page.has_proof.borrow() {
-                page.shown.send_replace(Screen::Review);
-            }
-        };
-        let mut confirm = pin!(confirm.fuse());
-        _ = timeout_at(cast_at, &mut confirm).await;
-        sleep_until(cast_at).await;
-        *sent_ms = site.clock.now_ms();
-        let mut proof = page.has_proof.subscribe();
-        if !confirm.is_terminated() {
-            tokio::select! {
-                biased;
-                () = confirm => {}
-                _ = proof.wait_for(|&has_proof| has_proof) => {}
-            }
-        }
     }
 
     /// From Cast to the verdict. A page that finds a receipt, or hears that voting has closed, would not get here.
