@@ -113,8 +113,10 @@ class Hall(Cluster):
     def phone(self, url, **options):
         return Phone(self.browser.new_context(**{**PHONE, **options}), url)
 
-    def plan(self, folder="vote", title="Annual vote", open="in 0s", close="in 1h", more="", questions=MOTION):
-        """Writes, proposes and approves a vote, or a correction of it. Returns its id."""
+    def plan(self, folder="vote", title="Annual vote", open="in 0s", close="in 1h", more="", questions=MOTION, is_brief=True):
+        """Writes, proposes and approves a vote, or a correction of it. Returns its id. A brief one is sealed 10 s after its close."""
+        if is_brief and "closing_period" not in more:
+            more = f'closing_period = "10s"\n{more}'
         if not (self.dir / folder).exists():
             self.ok("new", folder, *([] if folder == "vote" else ["--after", "vote"]))
         file = self.dir / folder / "round.toml"

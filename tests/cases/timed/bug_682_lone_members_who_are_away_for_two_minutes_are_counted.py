@@ -14,7 +14,7 @@ LEAD_S, AWAY_S = 75, 120
 HIDE = "Object.defineProperty(document, 'hidden', {value: true}); document.dispatchEvent(new Event('visibilitychange'))"
 
 with Venue(9, 2, 3) as venue:
-    round, links = venue.single(members=10, close="in 61m")
+    round, links = venue.single(members=10, close="in 61m", is_brief=False)
     times = venue.times("vote")
     skipped_s = int(times["close_ms"] / 1000 - time.time()) - LEAD_S
     venue.skip(skipped_s)
