@@ -29,7 +29,10 @@ export function farewell(
   const { follows } = next.manifest;
   if (follows && memberStorage({ round: fromHex(follows), member }).submission.read())
     return calledOff;
-  if (!last) return afterReload(lastRoundSentIn(line, member, next), next, member, register);
+  if (!last) {
+    const usual = afterReload(lastRoundSentIn(line, member, next), next, member, register);
+    return follows ? unlessRerun(usual, follows, register) : usual;
+  }
 
   const { servers } = [...last.values()][0]!;
   const fates = fatesIn(servers.round, member, (slot) => last.get(slot)?.fate);
@@ -61,7 +64,7 @@ const calledOff: Farewell = (isOver) => !isOver && note("warn", t("before.aborte
 function about(servers: Servers, member: number, fates: Fates): Farewell {
   return (isOver) => {
     const title = words(servers.round.manifest.title);
-    if (hasSent(fates) && servers.isAborted)
+    if (servers.isAborted)
       return calledOff(isOver) || note("warn", titleOf(title, true), ". ", t("aborted.text"));
     const lead = !isOver && `${t("before.new")} `;
     const tone = fates.every(([, fate]) => fate === "cast") ? "calm" : "warn";
@@ -91,6 +94,16 @@ function afterReload(
   // A meeting's second call does not name the aborted round. Elsewhere, asking would cost every returning member connections.
   if (sent && next.manifest.series) void learn(sent);
   return (isOver) => !isOver && sent && (known?.() ?? note("calm", t("before.other")));
+}
+
+/** The member may have voted on another device in the round that this one `follows`, if that ever opened. */
+function unlessRerun(usual: Farewell, follows: string, register: RegisterServers): Farewell {
+  let known: Farewell | undefined;
+  void register.agenda(true).then((agenda) => {
+    if (agenda?.opened.some(({ id }) => id === follows)) known = calledOff;
+  });
+  // An empty list keeps the place on the screen for what is learnt later.
+  return (isOver) => (known ?? usual)(isOver) || [];
 }
 
 /** A page that was hidden or at rest has missed the end of its round. The next ballot does not wait for this. */

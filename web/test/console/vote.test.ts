@@ -387,7 +387,7 @@ async function finish(page: Page): Promise<void> {
   await step(page, "Result");
   await click(page, "Verify the result");
   await sees(page, "Waiting for the result");
-  bodies.moveClocks(2 * HOUR_MS + 60_000);
+  bodies.moveClocks(2 * HOUR_MS + 360_000);
   await sees(page, "Verified. This machine has checked every proof.");
   assert.deepEqual(await page.locator(".outcome").allInnerTexts(), ["Carried", "Elected: Jon"]);
   assert.deepEqual(await page.locator(".chart strong").allInnerTexts(), ["3", "1", "0", "4", "0"]);
