@@ -151,7 +151,7 @@ impl Ledger {
         if let Some(decision) = decision(&state, submission) {
             return Admission::Decided(decision);
         }
-        self.attending.lock().attendees.note_ballot(submission.member(), true, arrived_ms);
+        self.attending.note_ballot(submission.member(), true, arrived_ms);
         let (times, mut intake) = (self.round.manifest().times, self.intake.lock());
         if arrived_ms + times.tolerance_ms < times.open_ms {
             let is_pooled = intake.pool.contains(submission);

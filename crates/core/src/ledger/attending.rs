@@ -4,6 +4,7 @@
 use std::{cell::LazyCell, collections::BTreeMap, io, time::Duration};
 
 use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
 use parmix_crypto::{MemberId, ServerId};
 use parmix_protocol::{Invalid, Presence, Progress, Reason, State, chain::NodeId};
 
@@ -33,6 +34,38 @@ pub(super) struct Attending {
     missing: Option<Missing>,
     /// How many members each other server misses, and when it said so, by the steady clock.
     claims: BTreeMap<ServerId, (u32, Duration)>,
+}
+
+/// A review holds the table for as long as it takes to sort every open page. Ballots must not wait for that.
+#[derive(Default)]
+pub(super) struct SharedAttending {
+    table: Mutex<Attending>,
+    /// The ballots that found the table in use: each one's member, whether it came directly, and when.
+    unnoted: Mutex<Vec<(MemberId, bool, u64)>>,
+}
+
+impl SharedAttending {
+    /// The table, with every ballot so far.
+    pub(super) fn lock(&self) -> MutexGuard<'_, Attending> {
+        let mut table = self.table.lock();
+        self.catch_up(&mut table);
+        table
+    }
+
+    /// As [`Attendees::note_ballot`], and it never waits for the table.
+    pub(super) fn note_ballot(&self, member: MemberId, is_direct: bool, now_ms: u64) {
+        self.unnoted.lock().push((member, is_direct, now_ms));
+        if let Some(mut table) = self.table.try_lock() {
+            self.catch_up(&mut table);
+        }
+    }
+
+    fn catch_up(&self, table: &mut Attending) {
+        let unnoted = std::mem::take(&mut *self.unnoted.lock());
+        for (member, is_direct, at_ms) in unnoted {
+            table.attendees.note_ballot(member, is_direct, at_ms);
+        }
+    }
 }
 
 impl Attending {
@@ -207,4 +240,27 @@ impl Ledger {
         let current = self.intake.lock().closing.last_well().filter(|_| gives_word);
         current.map_or(Ok(()), |current| disk.write_note(Note::LastWell, &borsh::to_vec(&current)?))
     }
+}
+
+#[test]
+fn a_ballot_does_not_wait_for_a_review_and_is_noted_after_it() {
+    let saved_after = |cast: fn(&SharedAttending)| {
+        let shared = SharedAttending::default();
+        for member in (0..5).map(MemberId) {
+            shared.lock().attendees.note(
+                member,
+                1000,
+                parmix_protocol::presence::Attendance::Here,
+                1000,
+            );
+        }
+        cast(&shared);
+        shared.lock().attendees.to_save()
+    };
+    let during_review = saved_after(|shared| {
+        let _reviewing = shared.lock();
+        shared.note_ballot(MemberId(2), true, 2000);
+    });
+    assert_eq!(during_review, saved_after(|shared| shared.note_ballot(MemberId(2), true, 2000)));
+    assert_ne!(during_review, saved_after(|_| {}));
 }

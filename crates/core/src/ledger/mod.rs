@@ -23,7 +23,7 @@ mod voting;
 use std::sync::{Arc, OnceLock, Weak};
 
 pub use admission::{Admission, Given, Retry};
-use attending::Attending;
+use attending::{Attending, SharedAttending};
 pub(crate) use changes::ChangePool;
 use intake::Intake;
 use parking_lot::{Mutex, MutexGuard, RwLock};
@@ -80,7 +80,7 @@ pub(crate) struct Ledger {
     /// The extensions as they were last written to the journal.
     saved_extensions: Mutex<Extensions>,
     intake: Mutex<Intake>,
-    attending: Mutex<Attending>,
+    attending: SharedAttending,
     snapshot: RwLock<Snapshot>,
 }
 
@@ -95,7 +95,7 @@ impl Ledger {
             statements: Mutex::default(),
             saved_extensions: Mutex::default(),
             intake: Mutex::new(Intake::new(&round, me)),
-            attending: Mutex::default(),
+            attending: SharedAttending::default(),
             neighbour: OnceLock::new(),
             in_the_way: Mutex::default(),
             round,

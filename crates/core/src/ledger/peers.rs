@@ -92,10 +92,9 @@ impl Ledger {
         // A block may have decided some during the check.
         let is_open = |unchecked: &Unchecked| state.refusal(&unchecked.submission).is_none();
         let checked = Vec::from_iter(unchecked.values().flatten().map(|it| (it, is_open(it))));
-        let (pool, attendees) =
-            (&mut self.intake.lock().pool, &mut self.attending.lock().attendees);
+        let pool = &mut self.intake.lock().pool;
         for (Unchecked { queue_id, submission }, is_open) in checked {
-            attendees.note_ballot(submission.member(), false, now_ms);
+            self.attending.note_ballot(submission.member(), false, now_ms);
             if is_open {
                 pool.insert(*queue_id, submission);
             }
