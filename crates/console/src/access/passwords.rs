@@ -1,12 +1,17 @@
 //! Hashing and checking passwords, at a limited rate.
 
-use std::{num::NonZeroU32, sync::Arc};
+use std::{
+    collections::HashMap,
+    num::NonZeroU32,
+    sync::{Arc, Weak},
+};
 
 use anyhow::anyhow;
 use argon2::{Argon2, PasswordHasher, PasswordVerifier};
 use axum::http::StatusCode;
 use governor::{DefaultKeyedRateLimiter, Quota, RateLimiter};
-use tokio::sync::Semaphore;
+use parmix_port::net::Origin;
+use tokio::sync::{Mutex, OwnedMutexGuard, Semaphore};
 
 use super::{
     people::{Account, folded},
@@ -24,6 +29,8 @@ pub struct Passwords {
     /// By name, whether or not anybody has it, so that a refusal does not show who works here.
     attempts: DefaultKeyedRateLimiter<Fingerprint>,
     hashing: Arc<Semaphore>,
+    /// Each address has one place in the line for a hash, so a stranger who tries many names delays others by one.
+    places: Mutex<HashMap<Origin, Weak<Mutex<()>>>>,
     /// Checked for a name that nobody has, so that the answer takes as long.
     decoy_hash: String,
 }
@@ -34,6 +41,7 @@ impl Passwords {
         Ok(Self {
             attempts: RateLimiter::keyed(quota),
             hashing: Semaphore::new(MAX_HASHING).into(),
+            places: Mutex::default(),
             decoy_hash: hash(&new_token()?)?,
         })
     }
@@ -50,6 +58,7 @@ impl Passwords {
     /// Gives `account` back if this is its password.
     pub async fn check(
         &self,
+        origin: Origin,
         name: &str,
         password: String,
         account: Option<Account>,
@@ -62,11 +71,24 @@ impl Passwords {
             ));
         }
         let hash = account.as_ref().map_or(&self.decoy_hash, |it| &it.password_hash).clone();
-        let verify = move || Argon2::default().verify_password(password.as_bytes(), hash.as_str());
+        let place = self.place_of(origin).await;
+        let verify = move || {
+            let _place = place;
+            Argon2::default().verify_password(password.as_bytes(), hash.as_str())
+        };
         match (self.in_turn(verify).await?, account) {
             (Ok(()), Some(account)) => Ok(account),
             _ => Err(Problem::invalid("The name or the password is wrong.")),
         }
+    }
+
+    async fn place_of(&self, origin: Origin) -> OwnedMutexGuard<()> {
+        let mut places = self.places.lock().await;
+        places.retain(|_, place| place.strong_count() > 0);
+        let place = places.get(&origin).and_then(Weak::upgrade).unwrap_or_default();
+        places.insert(origin, Arc::downgrade(&place));
+        drop(places);
+        place.lock_owned().await
     }
 
     async fn in_turn<T: Send + 'static>(
@@ -86,4 +108,21 @@ impl Passwords {
 fn hash(password: &str) -> anyhow::Result<String> {
     let hash = Argon2::default().hash_password(password.as_bytes());
     Ok(hash.map_err(|error| anyhow!("cannot hash the password: {error}"))?.to_string())
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn a_stranger_who_tries_many_names_does_not_keep_another_address_waiting() {
+    use futures::{StreamExt, stream::FuturesUnordered};
+
+    const FLOOD: u8 = 100;
+    let passwords = &Passwords::new().unwrap();
+    let attempt = |number: u8| async move {
+        let origin = Origin::of([10, 0, 0, u8::from(number == FLOOD)].into());
+        _ = passwords.check(origin, &number.to_string(), String::new(), None).await;
+        number
+    };
+    let attempts = FuturesUnordered::from_iter((0..=FLOOD).map(attempt));
+    let before = attempts.take_while(|&number| std::future::ready(number != FLOOD)).count().await;
+    assert!(before < usize::from(FLOOD / 2), "{before} of the stranger's attempts came first");
 }

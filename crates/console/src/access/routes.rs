@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use axum::{
-    Json,
+    Extension, Json,
     extract::{Path, State},
     http::{HeaderName, header, request::Parts},
 };
+use parmix_port::net::Origin;
 use parmix_system::unix_ms;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -68,10 +69,11 @@ async fn who_am_i(sender: SignedIn) -> Json<Person> {
 #[utoipa::path(post, path = "/api/session", tag = "public", responses((status = OK, body = Welcome)))]
 async fn sign_in(
     State(gate): State<Arc<Gate>>,
+    Extension(origin): Extension<Origin>,
     Json(given): Json<SignIn>,
 ) -> Result<WithCookie<Welcome>, Problem> {
     let account = gate.people.account(&given.name);
-    welcome(&gate, gate.passwords.check(&given.name, given.password, account).await?)
+    welcome(&gate, gate.passwords.check(origin, &given.name, given.password, account).await?)
 }
 
 #[utoipa::path(delete, path = "/api/session", tag = "public", responses((status = OK)))]
