@@ -33,6 +33,7 @@ mod moderation;
 mod one_time_keys;
 mod proposals;
 mod register;
+mod remembered;
 mod round;
 mod settings;
 #[cfg(test)]

@@ -89,8 +89,8 @@ impl RoundFolder {
     }
 
     pub(super) fn try_register(&self) -> Result<Option<RegisterFolder>, FolderError> {
-        let id = match self.manifest_if_sound()? {
-            Some(round) => round.manifest().register,
+        let id = match self.placed()? {
+            Some(placed) => placed.register,
             None => self.proposed_on()?,
         };
         Ok(id.map(|id| self.node.register(id)))

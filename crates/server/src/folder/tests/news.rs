@@ -145,3 +145,27 @@ async fn a_node_is_told_to_upgrade_once_t_plus_one_servers_run_a_newer_program()
         assert_eq!(troubles.contains(&crate::life::Trouble::Outdated), is_enough);
     }
 }
+
+#[test]
+fn a_node_at_rest_does_not_read_a_finished_rounds_manifest_again() {
+    const WORDS_BYTES: u64 = 1 << 20;
+    let bytes_read = || -> u64 {
+        let counters = fs::read_to_string("/proc/thread-self/io").unwrap();
+        counters.lines().find_map(|it| it.strip_prefix("rchar: ")).unwrap().parse().unwrap()
+    };
+    let bodies = Bodies::new();
+    let words = Some("x".repeat(WORDS_BYTES as usize).into());
+    let sent = bodies
+        .propose_with(bodies.offered(), None, |manifest| manifest.description = words.clone());
+    bodies.approve(&sent, 0).follow_ending(Ending::KeyRetired).unwrap();
+    let exchange = bodies.exchange_at(0, bodies.now_ms);
+    let rest = || {
+        exchange.tidy().unwrap();
+        exchange.news(NodeId(1), NONCE).unwrap();
+    };
+    rest();
+    let before = bytes_read();
+    rest();
+    let read = bytes_read() - before;
+    assert!((1..WORDS_BYTES).contains(&read), "{read} bytes");
+}
