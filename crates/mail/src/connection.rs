@@ -16,6 +16,8 @@ use crate::template::header_text;
 
 /// RFC 5321 asks for no more at any step but the last (section 4.5.3.2).
 const TIMEOUT: Duration = Duration::from_secs(5 * 60);
+/// A server that waits for TLS never greets. Those that delay their greeting on purpose take seconds.
+const GREETING_TIMEOUT: Duration = Duration::from_secs(60);
 /// The server may have kept the mail by now, so giving up early sends it twice (section 4.5.3.2.6).
 const TEXT_TIMEOUT: Duration = Duration::from_secs(10 * 60);
 /// Each of a name's addresses gets a short try first, so that a dead one holds up no other.
@@ -89,6 +91,12 @@ impl Connection {
 
     pub fn local_address(&self) -> io::Result<SocketAddr> {
         self.socket.local_addr()
+    }
+
+    pub fn greeting(&mut self) -> io::Result<Reply> {
+        self.socket.set_read_timeout(Some(GREETING_TIMEOUT))?;
+        let reply = self.read();
+        self.socket.set_read_timeout(Some(TIMEOUT)).and(reply)
     }
 
     pub fn command(&mut self, line: &str) -> io::Result<Reply> {

@@ -7,6 +7,7 @@
 mod connection;
 mod mailer;
 mod outbox;
+mod recipient;
 mod run;
 mod session;
 mod settings;
@@ -17,6 +18,7 @@ use std::{io, path::PathBuf};
 
 pub use mailer::Mailer;
 pub use outbox::Outbox;
+pub use recipient::is_one_mailbox;
 use serde::Serialize;
 pub use settings::{Security, Settings};
 pub use template::Template;
@@ -111,8 +113,7 @@ pub enum Error {
     #[error("the mail's template is wrong: {0}")]
     Template(String),
     #[error(
-        "there is no secure connection to the mail server ({0}). Check `server`, `port` and `security`. If your own \
-         authority signed its certificate, name the authority's file in `certificates`"
+        "there is no secure connection to the mail server ({0}). Check `server`, `port` and `security`"
     )]
     Insecure(String),
     #[error("the mail server refused the user or the password ({0}). Mend that, and send again")]

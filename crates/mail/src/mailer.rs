@@ -22,9 +22,6 @@ use crate::{
     witnesses::Witnesses,
 };
 
-/// RFC 5321 allows no longer address.
-const MAX_ADDRESS_BYTES: usize = 254;
-
 /// So many other members' addresses are not all bad by chance.
 const ENOUGH_WITNESSES: usize = 8;
 const ENOUGH_DOMAINS: usize = 3;
@@ -301,22 +298,8 @@ pub(crate) fn wait(time: Duration, should_stop: ShouldStop<'_>) -> Result<(), Er
 
 /// A cell's address, or the answer for one that no server need be asked about.
 pub(crate) fn recipient(cell: &str) -> Result<Address, Answer> {
-    let address = cell.trim();
-    match address.parse().ok().and_then(with_ascii_domain) {
-        Some(to) if address.len() <= MAX_ADDRESS_BYTES && !address.contains(char::is_control) => {
-            Ok(to)
-        }
-        _ if address.is_empty() => Err(Answer::AddressRefused("no email address".into())),
-        _ => Err(Answer::AddressRefused("not an email address".into())),
-    }
-}
-
-/// Every server takes this form of a domain, and only some the other.
-fn with_ascii_domain(address: Address) -> Option<Address> {
-    if address.domain().is_ascii() {
-        return Some(address);
-    }
-    Address::new(address.user(), idna::domain_to_ascii(address.domain()).ok()?).ok()
+    let why = if cell.trim().is_empty() { "no email address" } else { "not an email address" };
+    crate::recipient::parse(cell).ok_or_else(|| Answer::AddressRefused(why.into()))
 }
 
 fn own_mailbox(text: &str) -> Result<Mailbox, Error> {

@@ -14,7 +14,7 @@ use rustix::{
     io::Errno,
 };
 
-use crate::{Error, Letter};
+use crate::{Error, Letter, recipient};
 
 const MARK_BYTES: usize = 16;
 /// Enough for a mail on each of the most connections that a run can have.
@@ -70,14 +70,26 @@ impl Outbox {
         Ok(())
     }
 
+    /// Takes the marks of another such file, as of a copy of this folder.
+    pub fn take(&self, other: &[u8]) -> Result<(), Error> {
+        self.catch_up()?;
+        let (sent, (marks, _)) = (self.sent.lock(), other.as_chunks::<MARK_BYTES>());
+        let new = Vec::from_iter(marks.iter().filter(|mark| !sent.marks.contains(*mark)).copied());
+        self.append(new.as_flattened())
+    }
+
     pub(crate) fn has_sent(&self, letter: &Letter) -> bool {
-        let mark = mark(TAKEN, letter);
-        self.sent.lock().marks.contains(&mark)
+        self.has(TAKEN, letter)
     }
 
     pub(crate) fn is_unclear(&self, letter: &Letter) -> bool {
-        let mark = mark(UNCLEAR, letter);
-        self.sent.lock().marks.contains(&mark)
+        self.has(UNCLEAR, letter)
+    }
+
+    /// Releases up to 0.6.0 marked an address as it was typed.
+    fn has(&self, kind: &str, letter: &Letter) -> bool {
+        let marks = [mark(kind, letter), mark_as_spelt(kind, letter, letter.address.trim())];
+        marks.iter().any(|mark| self.sent.lock().marks.contains(mark))
     }
 
     fn failed(&self, source: io::Error) -> Error {
@@ -95,16 +107,16 @@ impl Outbox {
     }
 
     pub(crate) fn note(&self, letter: &Letter) -> Result<(), Error> {
-        self.append(mark(TAKEN, letter))
+        self.append(&mark(TAKEN, letter))
     }
 
     /// Records a letter whose text the server has answered with neither yes nor no.
     pub(crate) fn note_unclear(&self, letter: &Letter) -> Result<(), Error> {
-        self.append(mark(UNCLEAR, letter))
+        self.append(&mark(UNCLEAR, letter))
     }
 
-    fn append(&self, mark: Mark) -> Result<(), Error> {
-        let written = (&self.file).write_all(&mark).and_then(|()| self.file.sync_data());
+    fn append(&self, marks: &[u8]) -> Result<(), Error> {
+        let written = (&self.file).write_all(marks).and_then(|()| self.file.sync_data());
         written.map_err(|error| self.failed(error))
     }
 }
@@ -128,9 +140,13 @@ fn open(path: &Path) -> io::Result<File> {
 }
 
 fn mark(kind: &str, letter: &Letter) -> Mark {
+    mark_as_spelt(kind, letter, &recipient::canonical(&letter.address))
+}
+
+fn mark_as_spelt(kind: &str, letter: &Letter, address: &str) -> Mark {
     let mut hasher = blake3::Hasher::new_derive_key(kind);
     hasher.update(blake3::hash(letter.key.as_bytes()).as_bytes());
-    hasher.update(letter.address.trim().as_bytes());
+    hasher.update(address.as_bytes());
     let mut mark = Mark::default();
     hasher.finalize_xof().fill(&mut mark);
     mark

@@ -73,7 +73,7 @@ impl Server {
         Ok(Self {
             host: settings.server.clone(),
             port: settings.port(),
-            security: settings.security,
+            security: settings.security(),
             tls: tls.transpose().map_err(|why| Error::Settings(header_text(&why.to_string())))?,
             credentials,
         })
@@ -86,7 +86,13 @@ impl Server {
         if self.security == Security::Tls {
             self.encrypt(&mut session)?;
         }
-        expect(2, session.connection.read(), Error::Refused)?;
+        let greeting = session.connection.greeting().map_err(|error| match error.kind() {
+            io::ErrorKind::WouldBlock | io::ErrorKind::TimedOut if self.security != Security::Tls => {
+                io::Error::other("it sends no greeting. If it speaks TLS from the first byte, set security = \"tls\"")
+            }
+            _ => error,
+        });
+        expect(2, greeting, Error::Refused)?;
         session.greet()?;
         if self.security == Security::StartTls {
             if session.extension("STARTTLS").is_none() {
@@ -286,7 +292,14 @@ fn lost(error: io::Error) -> Error {
         io::ErrorKind::InvalidData if why.contains("CaUsedAsEndEntity") => Error::Insecure(
             format!("{why}; a server's own certificate needs basicConstraints=CA:FALSE"),
         ),
+        io::ErrorKind::InvalidData if why.contains("not valid for name") => {
+            Error::Insecure(format!("{why}; set `server` to a name that its certificate bears"))
+        }
+        io::ErrorKind::InvalidData if why.contains("peer certificate") => Error::Insecure(format!(
+            "{why}; if your own authority signed it, name the authority's file in `certificates`"
+        )),
         io::ErrorKind::InvalidData => Error::Insecure(why),
+        io::ErrorKind::WouldBlock => Error::Unavailable("it does not answer".into()),
         _ => Error::Unavailable(why),
     }
 }

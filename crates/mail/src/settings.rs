@@ -64,6 +64,14 @@ impl Settings {
         })
     }
 
+    /// Port 465 speaks TLS from the first byte (RFC 8314), so a client that waits there for STARTTLS would hang.
+    pub(crate) fn security(&self) -> Security {
+        match (self.security, self.port) {
+            (Security::StartTls, Some(465)) => Security::Tls,
+            (security, _) => security,
+        }
+    }
+
     pub(crate) fn per_minute(&self) -> u32 {
         self.per_minute.map_or(300, NonZeroU32::get)
     }

@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File},
     io::{self, Read},
+    os::unix::fs::MetadataExt,
     path::Path,
 };
 
@@ -25,6 +26,8 @@ pub const ISSUER_SECRET: &str = "issuer.secret";
 pub const TOTALS: &str = "totals.toml";
 /// The folder that `parmix finish` writes, once the record has verified.
 pub const RESULT: &str = "result";
+/// The record of which mails have gone.
+pub const OUTBOX_FILE: &str = "mail.sent";
 /// Whom the last mailing of the codes did not reach, and why.
 pub const NOT_MAILED: &str = "not-mailed.csv";
 /// The same for the last reminder, so none of them had voted.
@@ -90,8 +93,17 @@ pub fn remove(path: &Path) -> Result<()> {
     remove_durably(path).with_context(|| format!("cannot remove {}", path.display()))
 }
 
-/// Overwrites a file and removes it, if it is there.
+/// Whether a file's contents have another name too: it is a symbolic link, or one of several hard links.
+pub fn is_linked(path: &Path) -> bool {
+    fs::symlink_metadata(path).is_ok_and(|it| it.is_symlink() || (it.is_file() && it.nlink() > 1))
+}
+
+/// Overwrites a file and removes it, if it is there. A [linked](is_linked) one is also some other folder's, so only this
+/// name is removed.
 pub fn destroy(path: &Path) -> Result<()> {
+    if is_linked(path) {
+        return remove_durably(path).with_context(|| format!("cannot remove {}", path.display()));
+    }
     if !exists(path)? {
         return Ok(());
     }

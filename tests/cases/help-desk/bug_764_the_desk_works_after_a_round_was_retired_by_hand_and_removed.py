@@ -25,7 +25,8 @@ with Life() as cluster:
     began = time.monotonic()
     found = cluster.attempt(200, "issuer", "look-up", "5", cwd="vote")
     print(f"after {time.monotonic() - began:.0f} s:", found)
-    print(cluster.run("forget", cwd="vote", say="yes\nyes\n"))
+    for _ in "the letters", "the desk":
+        print(cluster.run("forget", cwd="vote", say="yes\n"))
     promises(
         (found.code == 0, "the desk can look nobody up"),
         (not (cluster.dir / "vote/pseudonyms.secret").exists(), "forget keeps the desk, as if a vote were under way"),

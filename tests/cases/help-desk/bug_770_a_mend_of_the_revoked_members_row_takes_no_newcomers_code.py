@@ -16,7 +16,8 @@ with Cluster() as cluster:
     if not CONTROL:
         edit(folder / "members.csv", ",M5@", ",m5@")
     import_list(cluster, "annual")
-    print(cluster.ok("mail", cwd="annual"))
+    print(mailed := cluster.run("mail", cwd="annual"))
+    assert mailed.code == (0 if CONTROL else 3), mailed
     stray = [it for it in smtp.mails if it.to.lower() == "m5@members.test"]
     print([it.data.split(b"To: ")[1][:50] for it in stray], "to Zed:", len(smtp.to("zed@members.test")))
     promise(all(cluster.vote("annual", it.link).code for it in stray), "the revoked member is mailed Zed's code, and votes")

@@ -17,7 +17,12 @@ with Bodies() as cluster:
     refused = [cluster.run(*command, cwd="annual").code for command in (("issuer", "reissue", "21", "--out", "new"), ("mail", "--again", "21"))]
     promise(refused == [1, 1] and not smtp.mails, "a code is sent before the officer has seen the export's row")
     print(imported := import_list(cluster, "annual"))
+    if not CONTROL:
+        held = cluster.run("mail", "--again", "21", cwd="annual")
+        promise("CONFLICTS" in imported.text and held.code == 1 and not smtp.mails, "a code goes though the row may be another person's")
+        (folder / "right.csv").write_text("id,name,email,address\n21,John Smith,john@right.test,9 Right Road\n")
+        cluster.ok("issuer", "import", "--list", "right.csv", cwd="annual", say="yes\n")
     cluster.ok("issuer", "reissue", "21", "--out", "new", cwd="annual")
     cluster.ok("mail", "--again", "21", cwd="annual")
     to = [merge_rows(folder / "new")[0]["address"], *(it.to for it in smtp.mails)]
-    promise(to == ["9 Right Road", "john@right.test"] or "21: it has another name" in imported.text, f"the new code goes to {to}, with no warning")
+    promise(to == ["9 Right Road", "john@right.test"], f"the new code goes to {to}, with no warning")

@@ -15,7 +15,8 @@ with Cluster() as cluster:
     anns = smtp.to("ann@members.test")[0].link
     (folder / "members.csv").write_text(members(20) + f"{22 if CONTROL else 21},Bob,bob@members.test,2 Mill Lane\n")
     import_list(cluster, "annual")
-    print(cluster.ok("mail", cwd="annual"))
+    print(mailed := cluster.run("mail", cwd="annual"))
+    assert mailed.code == (0 if CONTROL else 3), mailed
     bobs = [mail.link for mail in smtp.to("bob@members.test")]
     for link in bobs:
         print("Bob votes:", cluster.vote("annual", link).code)

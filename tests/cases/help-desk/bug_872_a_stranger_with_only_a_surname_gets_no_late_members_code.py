@@ -16,6 +16,7 @@ with Bodies() as cluster:
     change(cluster, "annual", "add", "--list", "late.csv")
     (cluster.dir / "annual/members.csv").write_text(HEAD + rows + "11,,Stone Farms,stone@members.test,9 Elm Road\n")
     import_list(cluster, "annual")
-    print(cluster.ok("mail", cwd="annual"))
+    print(mailed := cluster.run("mail", cwd="annual"))
+    assert mailed.code == 3 and len(smtp.mails) == 10, mailed
     stolen = [mail.link for mail in smtp.to("stone@members.test") if mail.link]
     promise(not stolen, f"a stranger is mailed a late member's code, and votes: {stolen and cluster.vote('annual', stolen[-1])}")

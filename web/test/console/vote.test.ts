@@ -409,6 +409,10 @@ async function finish(page: Page): Promise<void> {
   await click(page, "Verify the result");
   await click(page, "Destroy what is no longer needed");
   await click(page, "Yes");
+  await sees(page, "The letters are destroyed");
+  assert.ok(existsSync(join(office.dir, VOTE, "issuer.secret")));
+  await click(page, "Destroy what is no longer needed");
+  await click(page, "Yes");
   await sees(page, "the help desk's secrets are destroyed");
   assert.ok(!existsSync(join(office.dir, VOTE, "issuer.secret")));
 }

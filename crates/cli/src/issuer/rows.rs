@@ -7,9 +7,11 @@ use parmix_client::printable;
 use parmix_office::{
     Refusal,
     issuer::{
-        copies,
+        amend::Amendment,
+        copies::{self, Merged},
         desk::{Counter, Named, Visit},
-        import::{Amendment, Difference, Import, PassedOver, Settled},
+        import::{Difference, Import, Listing, MOST_LISTED, PassedOver, Settled},
+        post,
     },
     log::Authors,
     output::count,
@@ -22,8 +24,9 @@ use crate::{
     terminal::{here, user},
 };
 
-/// So many lines of each kind are shown. `--json` has them all.
+/// So many lines of each kind are shown. `--json` has more.
 const SHOWN: usize = 40;
+const CONFLICTS: &str = "CONFLICTS. No code goes to these members until `parmix issuer amend` or `import --list` says which is right";
 
 #[derive(clap::Args)]
 pub struct StoreArgs {
@@ -36,7 +39,7 @@ pub struct StoreArgs {
 
 #[derive(clap::Args)]
 pub struct ImportArgs {
-    /// A list with the rows of some members [default: the members' list]
+    /// A list with the rows of some members, which also settles their conflicts [default: the members' list]
     #[arg(long, value_name = "FILE")]
     list: Option<PathBuf>,
     #[command(flatten)]
@@ -78,16 +81,20 @@ impl StoreArgs {
     }
 }
 
-/// Adds a heading and the first few of its lines, unless it has none.
-fn section(words: &mut String, heading: &str, lines: impl ExactSizeIterator<Item = String>) {
-    let len = lines.len();
+/// Adds a heading and the first few of its `len` lines, unless it has none.
+fn section(words: &mut String, heading: &str, len: usize, lines: impl Iterator<Item = String>) {
     if len > 0 {
         let _ = writeln!(words, "{heading} ({len}):");
         lines.take(SHOWN).for_each(|line| _ = writeln!(words, "  {}", printable(&line)));
     }
     if len > SHOWN {
-        let _ = writeln!(words, "  and {} more, which --json lists", len - SHOWN);
+        let most = if len > MOST_LISTED { format!(" up to {MOST_LISTED}") } else { String::new() };
+        let _ = writeln!(words, "  and {} more, which --json lists{most}", len - SHOWN);
     }
+}
+
+fn listing<T>(words: &mut String, heading: &str, found: &Listing<T>, line: impl Fn(&T) -> String) {
+    section(words, heading, found.total, found.first.iter().map(line));
 }
 
 fn passed_over(PassedOver { id, why }: &PassedOver) -> String {
@@ -107,38 +114,34 @@ pub async fn import(ImportArgs { list, store }: ImportArgs) -> Result<ExitCode> 
     let settled = |Settled { id, heading, stands, dropped }: &_| {
         format!("{id} {heading}: {stands:?} stands, and {dropped:?} is dropped")
     };
-    section(&mut words, "New headings", import.headings.iter().cloned());
-    section(&mut words, "Changed", import.changed.iter().map(changed));
-    section(&mut words, "In conflict until now", import.settled.iter().map(settled));
-    section(
-        &mut words,
-        "Filed as the list has them, so that they can be sent their codes",
-        import.filed.iter().cloned(),
-    );
-    section(
-        &mut words,
-        "Kept as the desk has them; `parmix issuer amend` or `move` changes one",
-        import.kept.iter().map(kept),
-    );
-    section(
-        &mut words,
-        "Passed over; `parmix issuer amend` changes a member's row",
-        import.passed_over.iter().map(passed_over),
-    );
-    section(
-        &mut words,
-        "In the list, with no vote; `parmix issuer add` gives one",
-        import.without_vote.iter().cloned(),
-    );
-    section(
-        &mut words,
-        "Not in the list, and keeping their vote; `parmix issuer revoke` takes it",
-        import.missing.iter().cloned(),
-    );
+    let conflict = |Difference { id, heading, on_file, given }: &_| {
+        format!("{id} {heading}: {on_file:?} is on file, and {given:?} is against it")
+    };
+    section(&mut words, "New headings", import.headings.len(), import.headings.iter().cloned());
+    listing(&mut words, "Changed", &import.changed, changed);
+    listing(&mut words, "In conflict until now", &import.settled, settled);
+    listing(&mut words, CONFLICTS, &import.conflicts, conflict);
+    let heading = "Filed, so that they can be sent their codes";
+    listing(&mut words, heading, &import.filed, String::clone);
+    let heading =
+        "Kept as the desk has them; `parmix issuer amend`, `import --list` or `move` changes one";
+    listing(&mut words, heading, &import.kept, kept);
+    listing(&mut words, "Passed over", &import.passed_over, passed_over);
+    let heading = "In the list, with no vote; `parmix issuer add` gives one";
+    listing(&mut words, heading, &import.without_vote, String::clone);
+    let heading = "Not in the list, and keeping their vote; `parmix issuer revoke` takes it";
+    listing(&mut words, heading, &import.missing, String::clone);
     if import.has_changes() {
+        if import.follows_loss {
+            words += "This copy has taken over without the desk's latest changes. Nothing shows whose addresses those \
+                      replaced, so say yes only if your list has them, or you have made them again with `parmix issuer amend`.\n";
+        }
         eprint!("{words}");
         ensure!(confirm("Send their codes to these rows from now on?")?, "nothing was imported");
         words = "The list is imported. `parmix mail` sends their codes to those whose mailbox has changed.".into();
+        if import.conflicts.total > 0 {
+            words += "\nThe members with CONFLICTS get none until you have settled those.";
+        }
     } else {
         words += "No row has changed.";
     }
@@ -165,13 +168,22 @@ pub async fn merge(MergeArgs { folder, store }: MergeArgs) -> Result<ExitCode> {
     let conflict = |Difference { id, heading, on_file, given }: &_| {
         format!("{id} {heading}: {on_file:?} here, and {given:?} there")
     };
-    section(&mut words, "Taken from the other copy", merged.taken.iter().cloned());
+    let Merged { taken, conflicts, lookalikes, .. } = &merged;
+    section(&mut words, "Taken from the other copy", taken.len(), taken.iter().cloned());
+    section(&mut words, CONFLICTS, conflicts.len(), conflicts.iter().map(conflict));
     section(
         &mut words,
-        "CONFLICTS. No code goes to these members until `parmix issuer amend` or `import` says which is right",
-        merged.conflicts.iter().map(conflict),
+        "These may have TWO VOTES",
+        lookalikes.len(),
+        lookalikes.iter().map(passed_over),
     );
-    section(&mut words, "These may have TWO VOTES", merged.lookalikes.iter().map(passed_over));
+    if !merged.letters_left.is_empty() {
+        let _ = writeln!(
+            words,
+            "The other copy has letters in {}. Unless those were posted, send their members' codes again from here.",
+            printable(&merged.letters_left.join(", "))
+        );
+    }
     if merged.requests_left > 0 {
         let requests = count(merged.requests_left, "request");
         let _ = writeln!(
@@ -180,7 +192,9 @@ pub async fn merge(MergeArgs { folder, store }: MergeArgs) -> Result<ExitCode> {
         );
     }
     words += match (merged.is_stale, &finished) {
-        (true, _) => "It is merged. A third copy has later changes, so merge that too.",
+        (true, _) => {
+            "It is merged, but this copy still lacks later changes. Merge the same one again if it has worked meanwhile, or else the copy that has."
+        }
         (_, Err(_)) => "It is merged.",
         (_, Ok(())) => {
             "It is merged, and this copy is in charge. Run `parmix forget --everything` in the other."
@@ -208,6 +222,7 @@ pub async fn take_over(store: StoreArgs) -> Result<ExitCode> {
     }
     ensure!(confirm("Put this copy in charge?")?, "nothing was changed");
     counter.take_over().await?;
-    let words = "This copy is in charge. Before it sends any code, `parmix issuer import` your newest list of members.";
+    post::follow_all(&here()).await?;
+    let words = "This copy is in charge. If it lacked changes, it sends no code until you `parmix issuer import` a list that has them.";
     store.output.done(json!({"state": "in-charge"}), words)
 }

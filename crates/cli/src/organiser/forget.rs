@@ -65,7 +65,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     } else if !is_over {
         words += &format!(
             "\nKeep {}, {} and {}, which replace lost letters and look members up.\n\
-             Next: after the cutoff, `parmix finish`, and after the last vote on these codes, `parmix forget` again.",
+             Next: once the last vote on these codes is finished, run `parmix forget` again, which destroys those too.",
             map::FILE,
             map::KEY_FILE,
             map::PEOPLE_FILE

@@ -271,7 +271,7 @@ fn a_later_export_counts_once_it_is_imported_and_brings_back_no_replaced_address
     for line in [
         r#"2 address: "2 High Street" becomes "9 Low Road""#,
         r#"1 address: "2 New Road" stays"#,
-        "3: it has another name",
+        r#"3 address: "3 High Street" is on file, and "8 Mill Street" is against it"#,
         "gives one (1):\n  40\n",
         "takes it (1):\n  4\n",
     ] {
@@ -279,6 +279,9 @@ fn a_later_export_counts_once_it_is_imported_and_brings_back_no_replaced_address
     }
     organiser.expect(1, "parmix mail --again 2");
     organiser.answer(0, "import", "yes");
+    assert!(organiser.expect(1, "parmix mail --again 3").contains("disagree"));
+    organiser
+        .expect(0, "parmix issuer amend 3 --set 'name=Member 3' --set 'address=3 High Street'");
     for (id, address) in
         [("1", "2 New Road"), ("2", "9 Low Road"), ("3", "3 High Street"), ("4", "4 High Street")]
     {

@@ -208,7 +208,11 @@ fn mail_follows_the_latest_mend_of_an_added_member_s_address() {
     add("mended");
     goes_to("mended");
     organiser.expect(0, "echo 11,Eve,North,listed@members.test >> members.csv");
-    organiser.answer(0, "import", "yes");
+    // The desk and the list have both changed the mailbox that was added.
+    assert!(organiser.answer(0, "import", "yes").contains("CONFLICTS"));
+    organiser.expect(1, "parmix mail --again 11");
+    organiser
+        .expect(0, "cp members.csv right.csv && echo yes | parmix issuer import --list right.csv");
     add("mended");
     goes_to("listed");
     add("latest");

@@ -125,6 +125,14 @@ fn nothing_is_sent_without_a_checked_certificate() {
         let (result, for_post) = send(exim, &mailer(&settings), members(3), drop);
         assert!(matches!(result, Err(Error::Insecure(_))), "{result:?}");
         assert!(for_post.is_empty() && exim.delivered().is_empty());
+        let advice = result.unwrap_err().to_string();
+        let has_other_name = settings.server == "127.0.0.1";
+        assert_eq!(
+            advice.contains("a name that its certificate bears"),
+            has_other_name,
+            "{advice}"
+        );
+        assert!(!(has_other_name && advice.contains("`certificates`")), "{advice}");
     }
     let plain = |server: &str| Settings {
         server: server.into(),

@@ -18,9 +18,9 @@ use crate::{
     files,
     issuer::{
         add::Destination,
+        amend::Amendment,
         change::{self, Order},
         desk::{Counter, Setback},
-        import::Amendment,
         list::{Chunks, List},
         lookalikes,
         map::Map,
@@ -156,7 +156,7 @@ pub fn request(folder: &Folder, directory: &Directory, by: &str, change: Change)
             }
             let rows =
                 Vec::from_iter(list.table().rows().map(|row| record::Record::of(row.cells())));
-            let found = lookalikes::compare(&store, &plan, store.columns(), &rows)?;
+            let found = lookalikes::compare(&store, store.columns(), &rows)?;
             let others = found.into_iter().flat_map(|likeness| likeness.others);
             alike.extend(others.take(MAX_SHOWN_ALIKE).map(|other| by_heading(other.record.cells)));
         }

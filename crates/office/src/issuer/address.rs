@@ -50,15 +50,9 @@ impl Address {
                 columns: named.iter().map(|it| table.column(it)).collect::<Result<_>>()?,
             });
         }
-        let is_among = |parts: &[&str], heading: &str| {
-            parts.contains(&skeleton(heading).trim_end_matches(char::is_numeric))
-        };
-        let has_address = table.headings().iter().any(|heading| is_among(&PARTS, heading));
         let mut columns = Vec::new();
-        for heading in table.headings() {
-            let is_part =
-                is_among(&PARTS, heading) || (has_address && is_among(&WIDER_PARTS, heading));
-            if is_part && (same(heading, "address") || !prints(window, heading)) {
+        for heading in table.headings().iter().filter(|it| is_usual_part(it, table.headings())) {
+            if same(heading, "address") || !prints(window, heading) {
                 columns.push(table.column(heading)?);
             }
         }
@@ -81,6 +75,26 @@ impl Address {
     pub fn lines(&self, row: Row<'_>) -> String {
         let cells = self.columns.iter().map(|&column| row.cell(column).trim());
         Vec::from_iter(cells.filter(|cell| !cell.is_empty())).join("\n")
+    }
+}
+
+/// Whether a heading is that of a line of an address, in a list with these `headings`.
+fn is_usual_part(heading: &str, headings: &[String]) -> bool {
+    let is_among = |parts: &[&str], heading: &str| {
+        parts.contains(&skeleton(heading).trim_end_matches(char::is_numeric))
+    };
+    is_among(&PARTS, heading)
+        || (is_among(&WIDER_PARTS, heading) && headings.iter().any(|it| is_among(&PARTS, it)))
+}
+
+/// The columns of the postal address, wherever a letter prints them.
+pub fn postal_columns(plan: &Plan, headings: &[String]) -> Vec<usize> {
+    let position = |wanted: &String| headings.iter().position(|heading| same(heading, wanted));
+    match &plan.address_columns {
+        Some(named) => named.iter().filter_map(position).collect(),
+        None => {
+            headings.iter().filter(|it| is_usual_part(it, headings)).filter_map(position).collect()
+        }
     }
 }
 

@@ -4,18 +4,21 @@ use std::collections::HashMap;
 
 use anyhow::Result;
 use parmix_api::roll::Facts;
-use parmix_client::printable;
+use parmix_client::{Purpose, printable};
 use parmix_desk::{Ask, Done, Refusal, Request, Turnout};
+use parmix_protocol::register::Standing;
 
 use super::{
     add::Destination,
     codes::Codes,
-    desk::{Counter, Setback},
+    desk::{Counter, Named, Setback, Visit},
+    look_up::look_up,
     lookalikes::{self, Other, Source},
-    record::{Doubt, Given, Record},
-    store::{Filed, Fitted},
+    record::{Doubt, Edit, Given, Mend, Record},
+    store::{Filed, Fitted, Kind, Pending},
+    which::Which,
 };
-use crate::names::normalised;
+use crate::{Folder, names::normalised};
 
 /// One member's part of an order.
 pub(super) struct Item {
@@ -30,11 +33,14 @@ pub(super) struct Item {
     pub given: Given,
     /// A record to write now.
     pub filed: Option<Filed>,
+    /// The member's other request that is unfinished, which this one ends.
+    pub replaces: Option<Pending>,
 }
 
 impl Item {
     pub fn hold_back(&mut self, setback: Setback) {
-        (self.outcome, self.is_held_back, self.filed) = (Some(Err(setback)), true, None);
+        (self.outcome, self.is_held_back) = (Some(Err(setback)), true);
+        (self.filed, self.replaces) = (None, None);
     }
 
     fn refuse(&mut self, refusal: Refusal) {
@@ -52,6 +58,45 @@ impl Item {
     fn is_newcomer(&self, counter: &Counter) -> bool {
         self.facts.as_ref().is_some_and(|facts| counter.desk().is_newcomer(&self.request, facts))
     }
+}
+
+/// A member has at most one unfinished request. A new one takes its place, or is refused.
+///
+/// A server may still hold the earlier change. The board takes none that another to the same member has overtaken, so a
+/// request that changes the board makes it harmless, and one that only reports the board does not.
+pub(super) fn settle_unfinished(counter: &Counter, items: &mut [Item]) -> Result<()> {
+    let desk = counter.desk();
+    counter.store()?.read(|tables| {
+        for item in items.iter_mut().filter(|item| !item.is_held_back) {
+            let Some(earlier) = tables.unfinished(&item.request.id)? else { continue };
+            if desk.request_id(&earlier.request()) == desk.request_id(&item.request) {
+                continue;
+            }
+            let can_replace = match (&item.outcome, item.request.ask) {
+                // A new code says nothing of whether the member is to be revoked, added or moved.
+                (None, Ask::Reissue) => earlier.kind == Kind::Reissue,
+                (None, _) => true,
+                (Some(Ok(Done::Revoked { .. })), _) => earlier.is_unsigned || earlier.kind != Kind::Add,
+                (Some(_), _) => {
+                    let (kind, id) = (earlier.kind.name(), printable(&earlier.id));
+                    counter.plan.folder.say(format!(
+                        "Warning: an earlier {kind} of {id} is unfinished. `parmix issuer resume` carries it out."
+                    ));
+                    continue;
+                }
+            };
+            if can_replace {
+                item.replaces = Some(earlier);
+            } else {
+                item.refuse(Refusal::Withheld(format!(
+                    "an earlier {} of this member is unfinished, and may yet take effect. Run `parmix issuer resume`, and \
+                     then this again",
+                    earlier.kind.name()
+                )));
+            }
+        }
+        Ok(())
+    })
 }
 
 /// Refuses a code or a paper for a member whose row the store cannot vouch for.
@@ -90,8 +135,12 @@ pub(super) fn withhold_conflicts(counter: &Counter, items: &mut [Item]) -> Resul
         |item: &&mut Item| item.gives_a_code() && !matches!(item.request.ask, Ask::Revoke);
     for item in items.iter_mut().filter(is_for_a_code) {
         let filed = store.read(|tables| tables.filed(&item.request.id))?;
-        if let Some(doubt @ Doubt::Conflict(_)) = filed.and_then(|filed| filed.record.doubt) {
-            item.refuse(Refusal::Withheld(doubt.to_string()));
+        let is_listed_twice = |record: &Record| record.doubt == Some(Doubt::ListedTwice);
+        let record = filed.map(|filed| filed.record);
+        let record =
+            record.filter(|record| is_listed_twice(record) || !record.conflicts().is_empty());
+        if let Some(why) = record.and_then(|record| record.objection()) {
+            item.refuse(Refusal::Withheld(why));
         }
     }
     Ok(())
@@ -124,18 +173,85 @@ pub(super) async fn admit(
     counter: &Counter,
     (fitted, destination, is_ticket): (&Fitted, &Destination, bool),
     items: &mut [Item],
+    edit: Edit,
 ) -> Result<()> {
     if items.len() > 1 {
         refuse_returns_by_old_list(counter, items);
     }
     for (row, item) in items.iter_mut().enumerate() {
         if item.outcome.is_some() && !item.is_held_back {
-            compare_with_own_row(counter, (fitted, is_ticket), counter.list.given_id(row), item)
-                .await?;
+            compare_with_own_row(
+                counter,
+                (fitted, is_ticket, edit),
+                counter.list.given_id(row),
+                item,
+            )
+            .await?;
         }
     }
+    for item in items.iter_mut().filter(|item| item.outcome.is_none()) {
+        refuse_marked_id(counter, fitted, item).await?;
+    }
     if !destination.other_person {
-        refuse_lookalikes(counter, fitted, destination, items).await?;
+        refuse_lookalikes(counter, fitted, destination.unusual_id, items.iter_mut().enumerate())
+            .await?;
+    }
+    Ok(())
+}
+
+/// A mark for paper follows an id into a rerun. The board takes a newcomer for the id's last holder, so they could vote
+/// neither with their code nor on paper.
+async fn refuse_marked_id(counter: &Counter, fitted: &Fitted, item: &mut Item) -> Result<()> {
+    let has_passed = |mut filed: Filed| filed.admit(&fitted.columns, &item.given, Edit(0));
+    if !item.filed.clone().is_some_and(has_passed) {
+        return Ok(());
+    }
+    let (folder, id) =
+        (Folder::silent(counter.plan.folder.dir()), String::from_utf8_lossy(&item.request.id));
+    let visit = Visit::of(Named::Ids(vec![id.into()]), counter.patience);
+    for (round, standing) in counter.register.meant(Purpose::LookUp).await? {
+        if standing.is_final() && standing != Standing::Aborted {
+            continue;
+        }
+        let found = look_up(&folder, &Visit { round: Which::Id(round), ..visit.clone() }).await?;
+        match found.outcomes.into_iter().next() {
+            Some(Ok(Done::Found { turnout: Turnout::OnPaper(_), .. })) => item.refuse(Refusal::Withheld(
+                "the last holder of this id was given a paper ballot, and that mark would pass to the newcomer. Give \
+                 them another id"
+                    .into(),
+            )),
+            Some(Err(unknown @ Setback::Unknown(_))) => item.hold_back(unknown),
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+/// Judges each of the `resumed` requests as if it were new, unless the board has it. One that could now give someone a
+/// second vote is refused for good.
+pub(super) async fn judge_again(
+    counter: &Counter,
+    fitted: &Fitted,
+    resumed: &[Pending],
+    items: &mut [Item],
+) -> Result<()> {
+    withhold_conflicts(counter, items)?;
+    let (store, mut additions) = (counter.store()?, Vec::new());
+    for (row, (item, pending)) in items.iter_mut().zip(resumed).enumerate() {
+        match pending.kind {
+            Kind::Reissue | Kind::Move => withhold(counter, std::slice::from_mut(item))?,
+            Kind::Add if item.outcome.is_none() && !pending.other_person => {
+                item.given.clone_from(&pending.given);
+                item.filed = store.read(|tables| tables.filed(&item.request.id))?;
+                additions.push((row, item));
+            }
+            Kind::Add | Kind::Revoke => {}
+        }
+    }
+    let each = additions.iter_mut().map(|(row, item)| (*row, &mut **item));
+    refuse_lookalikes(counter, fitted, true, each).await?;
+    for (_, item) in additions {
+        (item.is_held_back, item.filed) = (false, None);
     }
     Ok(())
 }
@@ -160,7 +276,7 @@ fn refuse_returns_by_old_list(counter: &Counter, items: &mut [Item]) {
 /// The member was added before. A row for them mends their record, unless it may be someone else's.
 async fn compare_with_own_row(
     counter: &Counter,
-    (fitted, is_ticket): (&Fitted, bool),
+    (fitted, is_ticket, edit): (&Fitted, bool, Edit),
     id: &str,
     item: &mut Item,
 ) -> Result<()> {
@@ -171,7 +287,7 @@ async fn compare_with_own_row(
     if is_repeat && !is_known && (is_ticket || is_on_roll) {
         // Only this very ticket can have added them, though an earlier release did not get as far as filing the row.
         let mut filed = filed.unwrap_or(counter.store()?.bare(id));
-        filed.record.admit(&fitted.columns, &item.given);
+        filed.admit(&fitted.columns, &item.given, edit);
         item.filed = is_ticket.then_some(filed);
         return Ok(());
     }
@@ -181,7 +297,7 @@ async fn compare_with_own_row(
         }
         return Ok(());
     };
-    if let Some(doubt) = filed.record.doubt.as_ref().filter(|_| is_repeat) {
+    if let Some(doubt) = filed.record.doubt.filter(|_| is_repeat) {
         item.refuse(Refusal::Withheld(doubt.to_string()));
         return Ok(());
     }
@@ -190,20 +306,22 @@ async fn compare_with_own_row(
     if is_ticket || !(is_repeat || (!is_on_roll && (is_superseded || item.has_slot_already()))) {
         return Ok(());
     }
-    let revision = filed.record.revision(&fitted.columns, &item.given);
-    if revision.renames {
-        item.refuse(Refusal::OtherName(filed.record.name(&fitted.columns)));
-        return Ok(());
+    let before = filed.record.clone();
+    match filed.record.mend(&fitted.columns, &item.given, edit) {
+        Mend::OtherName => item.refuse(Refusal::OtherName(before.name(&fitted.columns))),
+        Mend::Repeated(changed) => {
+            for (column, _) in changed {
+                let [id, heading, kept] =
+                    [id, fitted.heading(column), before.cell(column)].map(printable);
+                counter.plan.folder.say(format!(
+                    "Warning: the {heading} of {id} stays {kept:?}, as a later change has it. If that is wrong, use \
+                     `parmix issuer amend`."
+                ));
+            }
+        }
+        Mend::Merged => {}
     }
-    for (column, _) in &revision.outdated {
-        let [id, heading, kept] =
-            [id, fitted.heading(*column), filed.record.cell(*column)].map(printable);
-        counter.plan.folder.say(format!(
-            "Warning: the {heading} of {id} stays {kept:?}, as a later change has it. If that is wrong, use `parmix \
-             issuer amend`."
-        ));
-    }
-    if revision.changes.is_empty() {
+    if (&before.cells, before.conflicts()) == (&filed.record.cells, filed.record.conflicts()) {
         return Ok(());
     }
     if !is_repeat {
@@ -222,7 +340,12 @@ async fn compare_with_own_row(
             }
         }
     }
-    revision.changes.iter().for_each(|(column, cell)| filed.record.set(*column, cell));
+    if let Some(why) = filed.record.objection() {
+        counter
+            .plan
+            .folder
+            .say(format!("Warning: send {} no code yet, since {why}.", printable(id)));
+    }
     item.filed = Some(filed);
     Ok(())
 }
@@ -231,19 +354,18 @@ async fn compare_with_own_row(
 async fn refuse_lookalikes(
     counter: &Counter,
     fitted: &Fitted,
-    destination: &Destination,
-    items: &mut [Item],
+    is_id_checked: bool,
+    rows: impl Iterator<Item = (usize, &mut Item)>,
 ) -> Result<()> {
     let store = counter.store()?;
-    let mut open =
-        Vec::from_iter(items.iter_mut().enumerate().filter(|(_, item)| item.outcome.is_none()));
+    let mut open = Vec::from_iter(rows.filter(|(_, item)| item.outcome.is_none()));
     let candidates = Vec::from_iter(open.iter().map(|(row, item)| {
-        let mut record =
-            item.filed.clone().unwrap_or_else(|| store.bare(counter.list.given_id(*row))).record;
-        record.admit(&fitted.columns, &item.given);
-        record
+        let bare = || store.bare(counter.list.given_id(*row));
+        let mut filed = item.filed.clone().unwrap_or_else(bare);
+        filed.admit(&fitted.columns, &item.given, Edit(0));
+        filed.record
     }));
-    let found = lookalikes::compare(store, &counter.plan, &fitted.columns, &candidates)?;
+    let found = lookalikes::compare(store, &fitted.columns, &candidates)?;
     let has_others = found.iter().any(|likeness| !likeness.others.is_empty());
     let codes = if has_others { Some(Codes::fetch(counter).await?) } else { None };
     let unknown = if open.is_empty() { 0 } else { lookalikes::unknown_late_members(counter)? };
@@ -267,7 +389,7 @@ async fn refuse_lookalikes(
                 item.refuse(Refusal::OtherSpelling(other.id.clone()))
             }
             Some(other) => item.refuse(Refusal::SameAsRow(in_one_line(&other.record))),
-            None if is_newcomer && likeness.is_unusual && !destination.unusual_id => {
+            None if is_newcomer && likeness.is_unusual && !is_id_checked => {
                 item.refuse(Refusal::UnusualId)
             }
             None if unknown > 0 && is_newcomer => item.refuse(Refusal::Incomparable(unknown)),

@@ -21,6 +21,7 @@ use super::{
     out::{self, Out},
     paper::Pad,
     post,
+    record::Edit,
     store::{self, Fitted, Pending},
 };
 use crate::{
@@ -234,7 +235,18 @@ async fn inquire(counter: &Counter, requests: Vec<Request>) -> (Vec<Item>, u32) 
             Err(setback) => (Some(Err(setback)), None),
         };
         let is_held_back = facts.is_none();
-        (Item { request, facts, outcome, is_held_back, given: Vec::new(), filed: None }, left)
+        (
+            Item {
+                request,
+                facts,
+                outcome,
+                is_held_back,
+                given: Vec::new(),
+                filed: None,
+                replaces: None,
+            },
+            left,
+        )
     });
     let (items, left): (_, Vec<_>) = found.await.into_iter().unzip();
     (items, left.into_iter().min().unwrap_or(u32::MAX))
@@ -259,38 +271,18 @@ async fn make(counter: &mut Counter, order: &Order, requests: Vec<Request>) -> R
     counter.reload_store()?;
     counter.catch_up().await?;
     let (mut items, revocations_left) = inquire(counter, requests).await;
-    let fitted = judge(counter, order, &mut items, revocations_left).await?;
+    let edit = Edit::draw()?;
+    let fitted = judge(counter, order, &mut items, (revocations_left, edit)).await?;
     let begun = log_beginnings(counter, order, &items)?;
-
-    let (store, desk) = (counter.store()?, counter.desk());
-    let has_changes = items.iter().any(|item| item.outcome.is_none());
-    let is_resumed = matches!(order.change, Change::Resume(_));
-    if (has_changes && !is_resumed) || items.iter().any(|item| item.filed.is_some()) {
-        store.write(|tables| {
-            if order.is_ticket {
-                tables.send_ticket(&order.name)?;
-            }
-            tables.begin_write()?;
-            tables.set_headings(&fitted.headings)?;
-            for (row, item) in items.iter_mut().enumerate() {
-                item.filed.iter().try_for_each(|filed| tables.put(filed))?;
-                let given = (std::mem::take(&mut item.given), &fitted.columns);
-                let pending =
-                    Pending::new(counter.list.given_id(row), &item.request, given, &order.authors);
-                if let Some(pending) = pending.filter(|_| item.outcome.is_none()) {
-                    tables.begin_request(desk.request_id(&item.request), &pending)?;
-                }
-            }
-            Ok(())
-        })?;
-        if let Err(error) = counter.require_in_charge().await {
-            let why = unanswered(error)?;
-            for item in
-                items.iter_mut().filter(|item| item.outcome.is_none() || item.filed.is_some())
-            {
-                item.outcome = Some(Err(Setback::Unknown(why.clone())));
-            }
-        }
+    if !matches!(order.change, Change::Resume(_)) {
+        write_requests(counter, order, (&fitted, edit), &mut items).await?;
+    }
+    let signed = items.iter().filter(|item| item.outcome.is_none());
+    let signed = Vec::from_iter(signed.map(|item| counter.desk().request_id(&item.request)));
+    if !signed.is_empty() {
+        counter
+            .store()?
+            .write(|tables| signed.iter().try_for_each(|id| tables.note_signing(*id)))?;
     }
     let ends = send(counter, &mut items, begun).await;
     log::append_outcomes(&counter.plan.folder, &ends);
@@ -312,12 +304,67 @@ async fn make(counter: &mut Counter, order: &Order, requests: Vec<Request>) -> R
     Ok(items)
 }
 
+/// Writes what the items bring to the store, and puts that write on the board.
+async fn write_requests(
+    counter: &Counter,
+    order: &Order,
+    (fitted, edit): (&Fitted, Edit),
+    items: &mut [Item],
+) -> Result<()> {
+    let (store, desk, mut new) = (counter.store()?, counter.desk(), Vec::new());
+    let is_written =
+        |item: &Item| item.outcome.is_none() || item.filed.is_some() || item.replaces.is_some();
+    if !items.iter().any(is_written) {
+        return Ok(());
+    }
+    store.write(|tables| {
+        if order.is_ticket {
+            tables.send_ticket(&order.name)?;
+        }
+        tables.begin_write()?;
+        tables.hold(edit)?;
+        tables.set_headings(&fitted.headings)?;
+        for (row, item) in items.iter_mut().enumerate() {
+            item.filed.iter().try_for_each(|filed| tables.put(filed))?;
+            item.replaces.iter().try_for_each(|_| tables.drop_unfinished(&item.request.id))?;
+            let given = (std::mem::take(&mut item.given), &fitted.columns);
+            let pending =
+                Pending::new(counter.list.given_id(row), &item.request, given, &order.authors);
+            if let Some(mut pending) = pending.filter(|_| item.outcome.is_none()) {
+                let request = desk.request_id(&item.request);
+                let earlier_try = tables.unfinished(&item.request.id)?;
+                let is_unsigned = |earlier: &Pending| earlier.is_unsigned;
+                // What an earlier request has signed stays a danger until this one is on the board.
+                pending.is_unsigned = earlier_try.iter().chain(&item.replaces).all(is_unsigned);
+                new.extend(earlier_try.is_none().then_some(request));
+                tables.begin_request(request, &pending)?;
+            }
+        }
+        Ok(())
+    })?;
+    let replaced = items.iter().filter_map(|item| item.replaces.as_ref());
+    // A reissue in place of another is what anybody would expect.
+    for earlier in replaced.filter(|earlier| earlier.kind != store::Kind::Reissue) {
+        counter.plan.folder.say(earlier.dropped("this request takes its place"));
+    }
+    let Err(error) = counter.require_in_charge().await else { return Ok(()) };
+    if crate::Refusal::of(&error) == Some(&crate::Refusal::StaleCopy) {
+        // They are refused, so nothing may resume them.
+        store.write(|tables| new.iter().try_for_each(|request| tables.end_request(*request)))?;
+    }
+    let why = unanswered(error)?;
+    for item in items.iter_mut().filter(|item| is_written(item)) {
+        item.outcome = Some(Err(Setback::Unknown(why.clone())));
+    }
+    Ok(())
+}
+
 /// Gives each item that must not be sent its outcome. Returns the store's columns, with any that an addition brings.
 async fn judge(
     counter: &Counter,
     order: &Order,
     items: &mut [Item],
-    revocations_left: u32,
+    (revocations_left, edit): (u32, Edit),
 ) -> Result<Fitted> {
     let store = counter.store()?;
     let ids = List::chunk(
@@ -327,13 +374,16 @@ async fn judge(
     )?;
     let fitted = store
         .fit(&counter.plan, if let Change::Add(_) = order.change { &counter.list } else { &ids })?;
+    if !matches!(order.change, Change::Resume(_)) {
+        admission::settle_unfinished(counter, items)?;
+    }
     match &order.change {
         Change::Add(destination) => {
             zip(items.iter_mut(), counter.list.table().rows())
                 .for_each(|(item, row)| item.given = fitted.given(row));
             admission::withhold_conflicts(counter, items)?;
             admission::place(counter, &fitted, items)?;
-            admission::admit(counter, (&fitted, destination, order.is_ticket), items).await?;
+            admission::admit(counter, (&fitted, destination, order.is_ticket), items, edit).await?;
         }
         Change::Reissue => admission::withhold(counter, items)?,
         Change::Revoke { to: None } => require_allowance(counter, items, revocations_left),
@@ -346,7 +396,7 @@ async fn judge(
                 .filter(|item| item.outcome.is_some())
                 .for_each(|item| item.filed = None);
         }
-        Change::Resume(_) => {
+        Change::Resume(unfinished) => {
             let pending = store.read(|tables| tables.pending())?;
             let open = HashSet::<_>::from_iter(
                 pending.iter().map(|pending| counter.desk().request_id(&pending.request())),
@@ -358,7 +408,7 @@ async fn judge(
             {
                 item.hold_back(Setback::Refused(Refusal::Superseded));
             }
-            admission::withhold_conflicts(counter, items)?;
+            admission::judge_again(counter, &fitted, &unfinished.requests, items).await?;
         }
         Change::Paper(_) => {}
     }
@@ -513,7 +563,10 @@ async fn write_letters(
     // This folder comes last, since the command cannot be run again once it exists.
     let Some((out, links)) = out.filter(|_| has_letters) else { return Ok(()) };
     counter.list = counter.store()?.rows_of(&counter.list)?;
+    // The row that an addition has brought may be in conflict with the one on file.
+    let (withheld, members) = (counter.store()?.withheld()?, counter.list.members());
     let credential = |row: usize| match outcomes.get(row)? {
+        _ if withheld.contains_key(&members.get(row)?.id) => None,
         Ok(Done::Code { credential, .. }) => Some(credential.clone()),
         _ => None,
     };

@@ -1,37 +1,47 @@
 //! Merging another copy of a desk's folder into this one. The other copy is only read.
 
-use std::collections::BTreeMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result, ensure};
 use parmix_crypto::Digest;
+use parmix_mail::Outbox;
 use serde::Serialize;
 
 use super::{
     admission::in_one_line,
     codes::Codes,
+    comparison::{self, Compared},
     desk::Counter,
-    import::{self, Difference, PassedOver},
+    import::{Difference, PassedOver},
     list::Chunks,
     lookalikes,
     map::Map,
     post,
-    record::{Doubt, Record},
-    store::{self, Filed, Fitted, Store, upgrade},
+    record::{Doubt, Edit, Knowledge, Record},
+    store::{Encoded, Filed, Fitted, Store},
 };
-use crate::{Folder, Refusal, files, log, names::normalised, plan::Plan};
+use crate::{
+    Folder, Refusal,
+    files::{self, OUTBOX_FILE},
+    log,
+    names::normalised,
+    plan::Plan,
+};
 
 /// What a merge has done.
 #[derive(Default, Serialize)]
 pub struct Merged {
     /// Members whose rows are new here, or have a later cell from the other copy.
     pub taken: Vec<String>,
-    /// Cells of which neither copy shows that it has the later. These members get no code until that is settled.
+    /// Cells that both copies have changed, or that either had in conflict. These members get no code until that is settled.
     pub conflicts: Vec<Difference>,
     /// Late members of the other copy who may have a second vote.
     pub lookalikes: Vec<PassedOver>,
     /// Requests that wait or are unfinished in the other copy. They are not taken over.
     pub requests_left: usize,
-    /// Whether a third copy has made changes that both lack.
+    /// The other copy's folders of letters that may still wait for the post. They are not taken over either.
+    pub letters_left: Vec<String>,
+    /// Whether some copy has made changes that this one still lacks.
     pub is_stale: bool,
     #[serde(skip)]
     newcomers: Vec<Record>,
@@ -55,101 +65,154 @@ pub fn merge(counter: &mut Counter, other: &Folder) -> Result<Merged> {
         "{} is another issuer's desk, or another roll's; nothing was merged",
         other.dir().display()
     );
-    let (opened, draft);
-    let theirs = if other.has(store::FILE)? {
-        opened = Store::at(&other_plan, &other.path(store::FILE))?;
-        &opened
-    } else {
-        draft = upgrade::draft(plan, &other_plan, map)?;
-        &draft.store
-    };
-
-    let compared = import::compare(counter, &|visit| theirs.scan(visit));
-    let (fitted, rows) = match compared {
-        Ok(compared) => (Some(compared.fitted), compared.rows),
-        Err(_) if theirs.row_count() == 0 => (None, Vec::new()),
-        Err(error) => return Err(error),
-    };
-    let (store, mut merged, mut records) = (counter.store()?, Merged::default(), Vec::new());
-    if let Some(fitted) = &fitted {
-        let mut others = BTreeMap::new();
-        for (id, given) in rows {
-            let mut record = Record::default();
-            given.iter().for_each(|(column, cell)| _ = record.put(*column, cell));
-            others.insert(id, record);
-        }
-        for record in theirs.read(|tables| tables.written())? {
-            let id = normalised(record.cell(theirs.columns().id)).into_bytes();
-            others.insert(id, record.in_columns(|column| fitted.place_of(column)));
-        }
-        let mut own = store.find(others.keys().map(Vec::as_slice))?;
-        for (id, other) in others {
-            records.extend(merged.take(counter, fitted, own.remove(&id), other)?);
-        }
-    }
-    let (tokens, requests_left) = theirs.read(|tables| {
-        Ok((
-            tables.tokens()?,
-            tables.pending()?.len() + tables.tickets::<serde_json::Value>()?.len(),
-        ))
-    })?;
-    merged.requests_left = requests_left;
-    let signed = theirs.read(|tables| tables.signed())?;
-    if other.has(log::FILE)? {
-        let name = Digest::of(other.dir().canonicalize()?.as_os_str().as_encoded_bytes());
-        let path = &plan.folder.path(format!("acts-{name:.8}.log"));
-        parmix_system::durable::write_secret(path, &other.read(log::FILE)?)
-            .with_context(|| files::cannot_write(path))?;
-    }
-    store.write(|tables| {
-        tokens.iter().try_for_each(|token| tables.adopt_token(token))?;
-        tables.note_signed(&signed)?;
-        tables.begin_write()?;
-        fitted.iter().try_for_each(|fitted| tables.set_headings(&fitted.headings))?;
-        records.iter().try_for_each(|filed| tables.put(filed))
-    })?;
+    let mut merged =
+        Store::with_other((plan, &other_plan), map, |theirs| take_store(counter, theirs, other))?;
+    merged.letters_left = post::waiting_folders(other)?;
     counter.reload_store()?;
     Ok(merged)
 }
 
+fn take_store(counter: &Counter, theirs: &Store, other: &Folder) -> Result<Merged> {
+    let (store, mut merged, edit) = (counter.store()?, Merged::default(), Edit::draw()?);
+    store.check()?;
+    // These come before the rows, since the other copy may still be at work. A write that is made meanwhile is then
+    // either taken, or leaves this copy stale.
+    let ((tokens, lost_there), signed, edits, origin) = theirs.read(|tables| {
+        merged.requests_left =
+            tables.pending()?.len() + tables.tickets::<serde_json::Value>()?.len();
+        Ok((
+            (tables.tokens()?, tables.lost_write()?),
+            tables.signed()?,
+            tables.edits()?,
+            tables.origin()?,
+        ))
+    })?;
+    let knowledge = store.read(|tables| {
+        let (own, theirs) = (HashSet::from_iter(tables.edits()?), HashSet::from_iter(edits));
+        Ok(Knowledge { own, theirs, has_one_origin: tables.origin()? == origin })
+    })?;
+    let mut taken = None;
+    if theirs.row_count() > 0 {
+        let compared = comparison::compare(counter, &|visit| theirs.scan(visit))?;
+        let headings = compared.fitted.headings.clone();
+        taken =
+            Some((headings, merged.take_rows((counter, theirs), compared, (&knowledge, edit))?));
+    }
+    take_files(&counter.plan.folder, other)?;
+    let warnings = store.write(|tables| {
+        let known = HashSet::<_>::from_iter(tables.tokens()?);
+        let missed = Vec::from_iter(tokens.iter().filter(|token| !known.contains(*token)));
+        // What one copy has lost stays lost, unless the other has it.
+        let lost_here = tables.lost_write()?;
+        let is_found = |lost: &[u8; 16]| tokens.contains(lost) && lost_there.is_none();
+        let is_kept = |lost: &[u8; 16]| known.contains(lost) && lost_here.is_none();
+        tables.set_lost_write(
+            lost_here.filter(|it| !is_found(it)).or(lost_there.filter(|it| !is_kept(it))),
+        )?;
+        missed.iter().try_for_each(|token| tables.adopt_token(token))?;
+        knowledge.theirs.iter().chain([&edit]).try_for_each(|edit| tables.hold(*edit))?;
+        tables.note_signed(&signed)?;
+        tables.begin_write()?;
+        if let Some((headings, records)) = &taken {
+            tables.set_headings(headings)?;
+            tables.put_all(records)?;
+        }
+        if missed.is_empty() { Ok(Vec::new()) } else { tables.drop_all_unfinished() }
+    })?;
+    warnings.into_iter().for_each(|warning| counter.plan.folder.say(warning));
+    Ok(merged)
+}
+
+/// Takes the other copy's log, and its record of what has been mailed.
+fn take_files(folder: &Folder, other: &Folder) -> Result<()> {
+    if other.has(log::FILE)? {
+        let name = Digest::of(other.dir().canonicalize()?.as_os_str().as_encoded_bytes());
+        let path = &folder.path(format!("acts-{name:.8}.log"));
+        parmix_system::durable::write_secret(path, &other.read(log::FILE)?)
+            .with_context(|| files::cannot_write(path))?;
+    }
+    if other.has(OUTBOX_FILE)? {
+        Outbox::beside_any_run(&folder.path(OUTBOX_FILE))?.take(&other.read(OUTBOX_FILE)?)?;
+    }
+    Ok(())
+}
+
 impl Merged {
+    /// The records to write.
+    fn take_rows(
+        &mut self,
+        (counter, theirs): (&Counter, &Store),
+        Compared { fitted, rows, .. }: Compared,
+        how: (&Knowledge, Edit),
+    ) -> Result<Vec<Encoded>> {
+        let (mut others, mut order) = (HashMap::new(), Vec::new());
+        theirs.for_each_filed(
+            |id| rows.contains_key(id),
+            |id, Filed { record, .. }| {
+                let record = record.in_columns(|column| fitted.place_of(column));
+                others.insert(
+                    id.to_vec(),
+                    Filed { position: None, record }.encoded(&fitted.columns)?,
+                );
+                order.push(id.to_vec());
+                Ok(())
+            },
+        )?;
+        drop(rows);
+        let (mut records, wanted) =
+            (Vec::new(), HashSet::<_>::from_iter(order.iter().map(Vec::as_slice)));
+        let mut take = |id: &[u8], own: Option<Filed>| {
+            let Some(other) = others.remove(id) else { return Ok(()) };
+            let merged = self.take(counter, &fitted, (own, other.record()?), how)?;
+            records.extend(merged.map(|filed| filed.encoded(&fitted.columns)).transpose()?);
+            Ok(())
+        };
+        counter.store()?.for_each_filed(|id| wanted.contains(id), |id, own| take(id, Some(own)))?;
+        order.iter().try_for_each(|id| take(id, None))?;
+        Ok(records)
+    }
+
     /// The record to write for one member, unless this copy's says it all.
     fn take(
         &mut self,
         counter: &Counter,
         fitted: &Fitted,
-        own: Option<Filed>,
-        other: Record,
+        (own, other): (Option<Filed>, Record),
+        (knowledge, edit): (&Knowledge, Edit),
     ) -> Result<Option<Filed>> {
         let (columns, id) = (&fitted.columns, other.cell(fitted.columns.id).to_owned());
         let is_on_roll = counter.map.has(normalised(&id).as_bytes());
         // One who is on file already may be from a merge that was cut short before it could name them.
-        if !is_on_roll && other.doubt != Some(Doubt::NotAddedHere) {
+        if (!is_on_roll || other.was_added()) && !other.is_unconfirmed() {
             self.newcomers.push(other.clone());
         }
-        let Some(mut filed) = own else {
-            self.taken.push(id);
-            return Ok(Some(Filed { position: None, record: other }));
+        let filed = match own.clone() {
+            None => Filed { position: None, record: other.adopted() },
+            Some(mut filed) => {
+                // A late member may have been added by id alone. In a list, an empty cell may be the later word.
+                let is_partial = !is_on_roll
+                    || [filed.record.doubt, other.doubt].contains(&Some(Doubt::RowIsMissing));
+                let width = counter.store()?.head().headings().len();
+                let is_unknown = |column| is_partial || column >= width;
+                filed.record.merge(
+                    (columns, knowledge),
+                    &other,
+                    (&fitted.shared(), is_unknown),
+                    edit,
+                );
+                filed
+            }
         };
-        let before = filed.record.clone();
-        // A late member may have been added by id alone. In a list, an empty cell may be the later word.
-        let is_partial = !is_on_roll
-            || [&before, &other].iter().any(|record| record.doubt == Some(Doubt::RowIsMissing));
-        let width = counter.store()?.head().headings().len();
-        let rivals = filed
-            .record
-            .merge(columns, &other, &fitted.shared(), |column| is_partial || column >= width);
-        for (column, cell) in rivals {
-            let (heading, on_file) =
-                (fitted.heading(column).to_owned(), filed.record.cell(column).to_owned());
-            self.conflicts.push(Difference { id: id.clone(), heading, on_file, given: cell });
+        let (before, after) = (own.map(|own| own.record), &filed.record);
+        for (column, cell) in after.conflicts() {
+            self.conflicts.push(Difference::of(fitted, after, column, &cell));
         }
-        if filed.record.cells != before.cells
-            || (before.doubt.is_some() && filed.record.doubt.is_none())
-        {
+        let is_settled =
+            |before: &Record| before.objection().is_some() && after.objection().is_none();
+        if before.as_ref().is_none_or(|before| before.cells != after.cells || is_settled(before)) {
             self.taken.push(id);
         }
-        Ok((filed.record != before).then_some(filed))
+        Ok((before.as_ref() != Some(after)).then_some(filed))
     }
 
     /// Shuts the other copy out, and looks for anybody whom the two have each added.
@@ -165,9 +228,12 @@ impl Merged {
         let codes = Codes::fetch(counter).await?;
         let id_of = |record: &Record| record.cell(store.columns().id).to_owned();
         self.newcomers.retain(|record| codes.has_vote(normalised(&id_of(record)).as_bytes()));
-        let found = lookalikes::compare(store, &counter.plan, store.columns(), &self.newcomers)?;
+        let found = lookalikes::compare(store, store.columns(), &self.newcomers)?;
         for (record, likeness) in self.newcomers.iter().zip(found) {
-            if let Some(other) = likeness.others.iter().find(|other| codes.has_vote(&other.id)) {
+            // The list itself has said that two members of the roll are two people.
+            let is_on_roll = counter.map.has(normalised(&id_of(record)).as_bytes());
+            let is_second = |id: &[u8]| codes.has_vote(id) && !(is_on_roll && counter.map.has(id));
+            if let Some(other) = likeness.others.iter().find(|other| is_second(&other.id)) {
                 let why = format!(
                     "may be the same person as {}. If so, revoke one of them",
                     in_one_line(&other.record)
@@ -178,8 +244,7 @@ impl Merged {
         if self.is_stale {
             return Ok(());
         }
-        let conflicts = self.conflicts.iter().map(|conflict| &conflict.id);
-        post::follow(&counter.plan.folder, self.taken.iter().chain(conflicts).map(String::as_str))
-            .await
+        // The other copy may also have voided a code whose letter waits here.
+        post::follow_all(&counter.plan.folder).await
     }
 }

@@ -48,7 +48,7 @@ const PASSED_ON: &str = "The help desk is kept, since the roll has passed to a s
 pub struct Forgetting {
     /// The letters and their secret, named from the folder. They can go once all are sent.
     pub letters: Vec<PathBuf>,
-    /// The help desk's files. It lists none until the last vote is over.
+    /// The help desk's files. It lists none until the last vote is over, and the letters have been forgotten.
     pub desk: Vec<PathBuf>,
     pub is_over: bool,
     /// Until then the codes could serve further votes, which need the desk.
@@ -111,9 +111,31 @@ pub fn prepare(folder: &Folder, files: &[PathBuf], everything: bool) -> Result<F
         files::TO_POST,
     ]
     .map(PathBuf::from);
-    let desk = Vec::from_iter(desk.into_iter().filter(|path| is_over && is_there(path)));
     let term_ends_ms = folder.register().map_or(0, |register| register.file().ends_ms);
+    // While the codes can serve another vote, a first run is for the letters alone, as the guide says.
+    let has_letters = roll::has_given_letters(folder)? && !roll::letters_are_forgotten(folder)?;
+    let is_first_run = has_letters && !everything && unix_ms() < term_ends_ms;
+    let is_over = is_over && !is_first_run;
+    let desk = Vec::from_iter(desk.into_iter().filter(|path| is_over && is_there(path)));
+    warn_of_links(folder, letters.iter().chain(&desk));
     Ok(Forgetting { letters, desk, is_over, term_ends_ms, folder: folder.clone(), written, _lock })
+}
+
+/// A copy that was made by links shares its files with the folder that it is of, which may be the desk in charge.
+fn warn_of_links<'a>(folder: &Folder, names: impl Iterator<Item = &'a PathBuf>) {
+    let has_link = |name: &&PathBuf| {
+        let (path, within) = (folder.path(name), fs::read_dir(folder.path(name)));
+        let mut within = within.into_iter().flatten().flatten();
+        files::is_linked(&path) || within.any(|entry| files::is_linked(&entry.path()))
+    };
+    let linked = Vec::from_iter(names.filter(has_link).map(|name| name.display().to_string()));
+    if !linked.is_empty() {
+        folder.say(format!(
+            "Warning: these are links, or have other links, so they are only removed here, and not overwritten: {}. Their \
+             contents stay until you run `parmix forget` in each other folder that has them, or destroy them yourself.",
+            linked.join(", ")
+        ));
+    }
 }
 
 impl Forgetting {
@@ -280,7 +302,7 @@ fn letters_and_drafts(folder: &Folder) -> Result<Vec<PathBuf>> {
 }
 
 fn destroy(folder: &Folder, path: &Path) -> Result<()> {
-    if !path.is_dir() {
+    if !path.is_dir() || files::is_linked(path) {
         return files::destroy(path);
     }
     if path == folder.path(files::REQUESTS) {

@@ -1,62 +1,87 @@
-//! Changing the rows on file: from a later export of the members' list, or one member's by hand.
+//! Changing the rows on file by a later export of the members' list, or by a list of some members.
 
-use std::{
-    collections::{HashMap, HashSet},
-    hash::{BuildHasher, RandomState},
-    path::Path,
-};
+use std::{collections::HashSet, path::Path};
 
 use anyhow::{Context, Result, bail, ensure};
 use parmix_crypto::Digest;
-use rayon::prelude::*;
 use serde::Serialize;
 
 use super::{
     admission::in_one_line,
     codes::Codes,
+    comparison::{Compared, compare},
     desk::Counter,
     list::{Chunks, List},
     lookalikes::{self, Source},
+    map::Map,
     members, post,
-    record::{self, Doubt, Given},
-    store::{self, Filed, Fitted, Store},
+    record::{Doubt, Edit, Given, Record},
+    store::{self, Encoded, Filed, Fitted, Store, Tables},
 };
 use crate::{
     Refusal,
-    log::{self, Act, Authors, Entry, Step, Subject},
     names::{self, normalised},
-    table::Row,
+    plan::Plan,
 };
 
-/// The store's fact that names the cells which the members' list has changed, and still had when it was last imported.
-const FROM_LIST: &str = "cells from the list";
+/// An export may differ in every cell of millions of rows.
+pub const MOST_LISTED: usize = 100_000;
 
 /// How a list differs from the store. Nothing is written until it is [applied](Self::apply).
 #[derive(Default, Serialize)]
 pub struct Import {
     /// The cells that it changes.
-    pub changed: Vec<Difference>,
+    pub changed: Listing<Difference>,
     /// Members with a vote whose rows the store lacked or doubted, and now takes.
-    pub filed: Vec<String>,
+    pub filed: Listing<String>,
     /// Cells that were in conflict, and that it settles: each value that is dropped, beside the one that stands.
-    pub settled: Vec<Settled>,
+    pub settled: Listing<Settled>,
+    /// Cells that are in conflict afterwards. These members get no code until a person settles that.
+    pub conflicts: Listing<Difference>,
     /// Headings that are new, or spelt anew.
     pub headings: Vec<String>,
-    /// Cells that stay as they are, since the list has a value that was replaced, or another constituency.
-    pub kept: Vec<Difference>,
-    /// Rows that are not taken, since they may be another person's.
-    pub passed_over: Vec<PassedOver>,
+    /// Cells that stay as they are, since only the desk has changed them, or they are a constituency.
+    pub kept: Listing<Difference>,
+    /// Late members' rows that are not taken, since they may be a second vote.
+    pub passed_over: Listing<PassedOver>,
     /// Ids in the list that have no vote. They get none.
-    pub without_vote: Vec<String>,
+    pub without_vote: Listing<String>,
     /// Members of the roll whom the list lacks. They keep their votes and their rows.
-    pub missing: Vec<String>,
+    pub missing: Listing<String>,
+    /// Whether this copy has taken over without some changes, and sends no code until a person vouches for its rows.
+    pub follows_loss: bool,
     #[serde(skip)]
     work: Work,
 }
 
+/// The first [`MOST_LISTED`] of some findings.
+#[derive(Serialize)]
+#[serde(transparent)]
+pub struct Listing<T> {
+    pub first: Vec<T>,
+    #[serde(skip)]
+    pub total: usize,
+}
+
+impl<T> Default for Listing<T> {
+    fn default() -> Self {
+        Self { first: Vec::new(), total: 0 }
+    }
+}
+
+impl<T> Listing<T> {
+    fn add(&mut self, finding: impl FnOnce() -> T) {
+        self.total += 1;
+        self.first.extend((self.total <= MOST_LISTED).then(finding));
+    }
+}
+
 #[derive(Default)]
 struct Work {
-    records: Vec<Filed>,
+    records: Vec<Encoded>,
+    /// Its own edit, and those of other copies whose rows it stands in for. There is none unless it changes a row: a
+    /// record may only note that the list has caught up with the desk.
+    edits: HashSet<Edit>,
     headings: Vec<String>,
     /// The store's, when it was compared.
     version: u64,
@@ -73,9 +98,13 @@ pub struct Difference {
 }
 
 impl Difference {
-    /// A name for its cell with this value.
-    fn cell(&self, value: &str) -> Digest {
-        Digest::of([&self.id, &self.heading, value].join("\0").as_bytes())
+    pub(super) fn of(fitted: &Fitted, record: &Record, column: usize, given: &str) -> Self {
+        Self {
+            id: record.cell(fitted.columns.id).to_owned(),
+            heading: fitted.heading(column).to_owned(),
+            on_file: record.cell(column).to_owned(),
+            given: given.to_owned(),
+        }
     }
 }
 
@@ -93,80 +122,15 @@ pub struct PassedOver {
     pub why: String,
 }
 
-/// Gives its visitor a list's chunks, for as long as that returns true.
-pub(super) type Scan<'a> = &'a dyn Fn(&mut dyn FnMut(&List) -> Result<bool>) -> Result<()>;
-
-/// A list beside the store.
-pub(super) struct Compared {
-    pub fitted: Fitted,
-    /// The list's own headings.
-    pub headings: Vec<String>,
-    /// Each row that is not on file just so, by its normalised id.
-    pub rows: Vec<(Vec<u8>, Given)>,
-    /// The hashes of the ids on file that the list lacks.
-    unseen: HashSet<Digest>,
-}
-
-/// It holds a hash of each row on file, and only the differing rows themselves.
-pub(super) fn compare(counter: &Counter, scan: Scan<'_>) -> Result<Compared> {
-    let (store, mut first) = (counter.store()?, None);
-    scan(&mut |chunk| {
-        first = Some((store.fit(&counter.plan, chunk)?, chunk.table().headings().to_vec()));
-        Ok(false)
-    })?;
-    let (fitted, headings) = first.context("the list has no members")?;
-    let (shared, hasher, withheld) = (fitted.shared(), RandomState::new(), store.withheld()?);
-    let hash_on_file = |row: Row<'_>| {
-        let cells = Vec::from_iter(row.cells());
-        hasher.hash_one(Vec::from_iter(
-            shared.iter().map(|&column| cells.get(column).map_or("", |cell| cell.trim())),
-        ))
-    };
-    let hash_given = |given: &Given| {
-        hasher.hash_one(Vec::from_iter(given.iter().map(|(_, cell)| cell.as_str())))
-    };
-    let mut on_file = HashMap::with_capacity(store.row_count());
-    store.scan(|chunk| {
-        let rows = chunk.members().par_iter().zip(chunk.table().par_rows());
-        on_file.par_extend(
-            rows.map(|(member, row)| (Digest::of(&member.id), (hash_on_file(row), false))),
-        );
-        Ok(true)
-    })?;
-
-    let mut rows = Vec::new();
-    scan(&mut |chunk| {
-        let given: Vec<_> = chunk.table().par_rows().map(|row| fitted.given(row)).collect();
-        for (at, (member, given)) in chunk.members().iter().zip(given).enumerate() {
-            if member.id.is_empty() {
-                continue;
-            }
-            let (hash, is_seen) = on_file.entry(Digest::of(&member.id)).or_insert((0, false));
-            ensure!(
-                !std::mem::replace(is_seen, true),
-                "on {}, {} has the id {:?} a second time; take one of those rows out",
-                chunk.table().place(at),
-                chunk.table().name(),
-                chunk.given_id(at)
-            );
-            if *hash != hash_given(&given) || withheld.contains_key(&member.id) {
-                rows.push((member.id.clone(), given));
-            }
-        }
-        Ok(true)
-    })?;
-    let unseen =
-        on_file.into_iter().filter(|(_, (_, is_seen))| !is_seen).map(|(id, _)| id).collect();
-    Ok(Compared { fitted, headings, rows, unseen })
-}
-
 impl Import {
     /// Compares the store with the members' list, or with another `list` that may have only some of them.
     pub async fn of(counter: &Counter, list: Option<&Path>) -> Result<Self> {
         let Counter { plan, map, .. } = counter;
         let (store, mut import) = (counter.store()?, Self::default());
         import.work.version = store.version()?;
-        let compared = match list.filter(|path| !members::is_their_list(plan, map.id(), path)) {
+        import.follows_loss = store.has_lost_writes()?;
+        let list = list.filter(|path| !members::is_their_list(plan, map.id(), path));
+        let compared = match list {
             Some(path) => {
                 let source = members::source(&plan.folder, path, Some(map)).with_strangers();
                 let list = List::read(&plan.folder, source, &plan.id_column, Some(map))?;
@@ -179,42 +143,53 @@ impl Import {
             }
         };
         import.note_headings(store, &compared);
-        let codes = Codes::fetch(counter).await?;
-        let (mut on_file, mut late) =
-            (store.find(compared.rows.iter().map(|(id, _)| &id[..]))?, Vec::new());
-        for (id, given) in &compared.rows {
-            let typed = given.iter().find(|(column, _)| *column == compared.fitted.columns.id);
-            let (typed, filed) = (typed.map_or("", |(_, cell)| cell), on_file.remove(id));
-            let is_known =
-                filed.as_ref().is_some_and(|filed| filed.record.doubt != Some(Doubt::NotAddedHere));
-            match filed {
-                Some(filed) if is_known => import.revise(&compared.fitted, filed, given),
-                _ if !codes.has_vote(id) => import.without_vote.push(typed.to_owned()),
-                filed => {
-                    let mut filed = filed.unwrap_or_else(|| store.bare(typed));
-                    filed.record.admit(&compared.fitted.columns, given);
-                    if map.has(id) {
-                        import.file(&compared.fitted, filed)
-                    } else {
-                        late.push(filed)
-                    }
-                }
+        let (Compared { fitted, mut rows, unseen, .. }, edit) = (compared, Edit::draw()?);
+        let merge = if list.is_some() { Record::take_row } else { Record::follow_list };
+        let (codes, adding) = (Codes::fetch(counter).await?, store.unfinished_additions()?);
+        let (mut late, wanted) =
+            (Vec::new(), HashSet::<_>::from_iter(rows.keys().map(|id| Digest::of(id))));
+        let is_wanted =
+            |id: &[u8]| [&wanted, &unseen].iter().any(|ids| ids.contains(&Digest::of(id)));
+        let mut take = |import: &mut Self, id: &[u8], before: Filed, given: Given| {
+            let typed = before.record.cell(fitted.columns.id);
+            let is_new = before.position.is_none() || before.record.is_unconfirmed();
+            let (mut after, has_vote) = (before.clone(), !is_new || codes.has_vote(id));
+            match before.position {
+                _ if !has_vote => import.without_vote.add(|| typed.to_owned()),
+                Some(_) => merge(&mut after.record, &fitted.columns, &given, edit),
+                None => _ = after.admit(&fitted.columns, &given, edit),
             }
-        }
-        import.file_late_members(counter, (&compared.fitted, &codes), late)?;
-        if !compared.unseen.is_empty() {
-            store.scan(|chunk| {
-                for (at, id) in chunk.ids().into_iter().enumerate() {
-                    if compared.unseen.contains(&Digest::of(id))
-                        && map.has(id)
-                        && codes.has_vote(id)
-                    {
-                        import.missing.push(chunk.given_id(at).to_owned());
+            ensure!(
+                !(adding.contains(id) && is_noticeable(&before.record, &after.record)),
+                "nothing was imported, since the addition of {typed:?} is unfinished, and brings a row of its own. Run \
+                 `parmix issuer resume` first"
+            );
+            if has_vote && is_new && !map.has(id) && !after.record.is_unconfirmed() {
+                late.push((before, after, given));
+            } else if has_vote {
+                import.note(&fitted, (&before, &after), &given, edit)?;
+            }
+            Ok(())
+        };
+        if !(wanted.is_empty() && unseen.is_empty()) {
+            store.for_each_filed(is_wanted, |id, filed| match rows.remove(id) {
+                Some(row) => take(&mut import, id, filed, row.given(&fitted)?),
+                None => {
+                    if unseen.contains(&Digest::of(id)) && map.has(id) && codes.has_vote(id) {
+                        import.missing.add(|| filed.record.cell(fitted.columns.id).to_owned());
                     }
+                    Ok(())
                 }
-                Ok(true)
             })?;
         }
+        let mut rest = Vec::from_iter(rows);
+        rest.sort_unstable_by_key(|(_, row)| row.order);
+        for (id, row) in rest {
+            let given = row.given(&fitted)?;
+            let typed = given.iter().find(|(column, _)| *column == fitted.columns.id);
+            take(&mut import, &id, store.bare(typed.map_or("", |(_, cell)| cell)), given)?;
+        }
+        import.file_late_members((store, &fitted, &codes), late, edit)?;
         Ok(import)
     }
 
@@ -235,74 +210,74 @@ impl Import {
         self.work.headings = headings;
     }
 
-    fn revise(&mut self, fitted: &Fitted, mut filed: Filed, given: &Given) {
-        let (columns, record) = (&fitted.columns, &filed.record);
-        let (id, revision) = (record.cell(columns.id).to_owned(), record.revision(columns, given));
-        let mut differing = revision.changes.iter().chain(&revision.outdated);
-        if revision.renames && differing.any(|(column, _)| !columns.names.contains(column)) {
-            let why =
-                format!("it has another name and another address than {:?}", record.name(columns));
-            return self.passed_over.push(PassedOver { id, why });
+    /// Lists what the `given` row makes of a record, and keeps that to be written.
+    fn note(
+        &mut self,
+        fitted: &Fitted,
+        (before, filed): (&Filed, &Filed),
+        given: &Given,
+        edit: Edit,
+    ) -> Result<()> {
+        let (columns, is_new) = (&fitted.columns, before.position.is_none());
+        let (before, after, conflicts) = (&before.record, &filed.record, filed.record.conflicts());
+        let id = after.cell(columns.id);
+        for column in
+            (0..after.cells.len()).filter(|&at| !is_new && before.cell(at) != after.cell(at))
+        {
+            self.changed.add(|| Difference::of(fitted, before, column, after.cell(column)));
         }
-        let difference = |(column, cell): &(usize, String)| Difference {
-            id: id.clone(),
-            heading: fitted.heading(*column).to_owned(),
-            on_file: record.cell(*column).to_owned(),
-            given: cell.clone(),
-        };
-        let is_moved = |(column, cell): &&(usize, String)| {
-            Some(*column) == columns.home && !names::same(cell, record.cell(*column))
-        };
-        self.kept
-            .extend(revision.outdated.iter().chain(given.iter().filter(is_moved)).map(difference));
-        self.changed.extend(revision.changes.iter().map(difference));
-        let settles = match record.doubt {
-            Some(Doubt::Conflict(_)) => revision.outdated.is_empty(),
-            ref doubt => doubt.is_some(),
-        };
-        revision.changes.iter().for_each(|(column, cell)| filed.record.set(*column, cell));
-        if settles {
-            self.file(fitted, filed);
-        } else if !revision.changes.is_empty() {
-            self.work.records.push(filed);
+        for (column, cell) in &conflicts {
+            self.conflicts.add(|| Difference::of(fitted, after, *column, cell));
         }
-    }
-
-    fn file(&mut self, fitted: &Fitted, mut filed: Filed) {
-        let record = &filed.record;
-        if let Some(Doubt::Conflict(rivals)) = &record.doubt {
-            for (column, cell) in
-                rivals.iter().filter(|(column, cell)| cell != record.cell(*column))
-            {
-                self.settled.push(Settled {
-                    id: record.cell(fitted.columns.id).to_owned(),
+        for pair @ (column, cell) in &before.conflicts() {
+            if !conflicts.contains(pair) && cell != after.cell(*column) {
+                self.settled.add(|| Settled {
+                    id: id.to_owned(),
                     heading: fitted.heading(*column).to_owned(),
-                    stands: record.cell(*column).to_owned(),
+                    stands: after.cell(*column).to_owned(),
                     dropped: cell.clone(),
                 });
             }
         }
-        filed.record.settle();
-        self.filed.push(filed.record.cell(fitted.columns.id).to_owned());
-        self.work.records.push(filed);
+        for pair @ (column, cell) in given.iter().filter(|(column, _)| *column != columns.id) {
+            let is_on_file = match columns.is_free(*column) {
+                true => columns.are_equal(*column, cell, after.cell(*column)),
+                false => names::same(cell, after.cell(*column)),
+            };
+            if !is_on_file && !conflicts.contains(pair) {
+                self.kept.add(|| Difference::of(fitted, after, *column, cell));
+            }
+        }
+        if is_new || (before.objection().is_some() && after.objection().is_none()) {
+            self.filed.add(|| id.to_owned());
+        }
+        if is_new || is_noticeable(before, after) {
+            self.work.edits.insert(edit);
+        }
+        if let (Some(Doubt::AddedElsewhere(edit)), None) = (before.doubt, after.doubt) {
+            self.work.edits.insert(edit);
+        }
+        if is_new || before != after {
+            self.work.records.push(filed.encoded(columns)?);
+        }
+        Ok(())
     }
 
     /// Another copy has added them, perhaps as a second id of someone whom this desk knows.
     fn file_late_members(
         &mut self,
-        counter: &Counter,
-        (fitted, codes): (&Fitted, &Codes<'_>),
-        late: Vec<Filed>,
+        (store, fitted, codes): (&Store, &Fitted, &Codes<'_>),
+        late: Vec<(Filed, Filed, Given)>,
+        edit: Edit,
     ) -> Result<()> {
-        let records = Vec::from_iter(late.iter().map(|filed| filed.record.clone()));
-        let found =
-            lookalikes::compare(counter.store()?, &counter.plan, &fitted.columns, &records)?;
-        for (filed, likeness) in late.into_iter().zip(found) {
+        let records = Vec::from_iter(late.iter().map(|(_, after, _)| after.record.clone()));
+        let found = lookalikes::compare(store, &fitted.columns, &records)?;
+        for ((before, after, given), likeness) in late.into_iter().zip(found) {
             let mut others = likeness.others.iter();
             match others.find(|other| other.source != Source::OnFile || codes.has_vote(&other.id)) {
-                None => self.file(fitted, filed),
-                Some(other) => self.passed_over.push(PassedOver {
-                    id: filed.record.cell(fitted.columns.id).to_owned(),
+                None => self.note(fitted, (&before, &after), &given, edit)?,
+                Some(other) => self.passed_over.add(|| PassedOver {
+                    id: after.record.cell(fitted.columns.id).to_owned(),
                     why: format!(
                         "it may be the same person as {}. Revoke this id, and only if they are two people, add it again \
                          with --other-person",
@@ -316,56 +291,89 @@ impl Import {
 
     /// Whether applying it changes what is on file.
     pub fn has_changes(&self) -> bool {
-        !(self.work.records.is_empty() && self.headings.is_empty())
+        self.follows_loss || !(self.work.edits.is_empty() && self.headings.is_empty())
     }
 
     pub async fn apply(&self, counter: &Counter) -> Result<()> {
-        let (store, Work { records, headings, version, digest }) = (counter.store()?, &self.work);
-        let ids = Vec::from_iter(
-            records.iter().map(|filed| normalised(filed.record.cell(store.columns().id))),
-        );
-        let turn = counter.take_turn(false)?;
+        let (store, turn) = (counter.store()?, counter.take_turn(false)?);
         counter.catch_up().await?;
-        let changed = store.changed_since(*version)?;
-        let changed = HashSet::<_>::from_iter(changed.ids());
-        if let Some(id) = ids.iter().find(|id| changed.contains(id.as_bytes())) {
-            bail!(
+        store.write(|tables| match self.overtaken_id(tables)? {
+            None => self.write(tables),
+            Some(id) => bail!(
                 "nothing was imported, since the desk has changed {id:?} meanwhile. Do this again"
-            );
-        }
-        store.write(|tables| {
-            if self.has_changes() {
-                tables.begin_write()?;
-                tables.set_headings(headings)?;
-            }
-            records.iter().try_for_each(|filed| tables.put(filed))?;
-            let Some(digest) = digest else { return Ok(()) };
-            let mut from_list: HashSet<Digest> = tables.fact(FROM_LIST)?.unwrap_or_default();
-            for shown in self.changed.iter().chain(&self.kept) {
-                from_list.remove(&shown.cell(&shown.on_file));
-            }
-            from_list.extend(self.changed.iter().map(|changed| changed.cell(&changed.given)));
-            tables.set_fact(FROM_LIST, &from_list)?;
-            tables.set_fact("list", digest)
+            ),
         })?;
         counter.require_in_charge().await.context(UNCONFIRMED)?;
         drop(turn);
-        post::follow(&counter.plan.folder, ids.iter().map(String::as_str)).await
+        if self.follows_loss {
+            return post::follow_all(&counter.plan.folder).await;
+        }
+        let changed = self.work.records.iter().filter(|_| self.has_changes());
+        post::follow(&counter.plan.folder, changed.map(|record| &*record.id)).await
+    }
+
+    /// One of its members whose record has been written since it was compared.
+    fn overtaken_id(&self, tables: &Tables<'_>) -> Result<Option<&str>> {
+        let changed = tables.ids_changed_since(self.work.version)?;
+        Ok(self.work.records.iter().map(|record| &*record.id).find(|id| changed.contains(*id)))
+    }
+
+    fn write(&self, tables: &Tables<'_>) -> Result<()> {
+        let Work { records, edits, headings, digest, .. } = &self.work;
+        if self.has_changes() {
+            tables.begin_write()?;
+        }
+        if self.follows_loss {
+            tables.set_lost_write(None)?;
+        }
+        if !self.headings.is_empty() {
+            tables.set_headings(headings)?;
+        }
+        edits.iter().try_for_each(|edit| tables.hold(*edit))?;
+        tables.put_all(records)?;
+        digest.iter().try_for_each(|digest| tables.set_fact("list", digest))
     }
 }
 
-const UNCONFIRMED: &str = "this is on file here, but other copies of the desk are not yet shut out. Run `parmix issuer resume`";
+/// Whether the change to a record bears on where a code goes.
+fn is_noticeable(before: &Record, after: &Record) -> bool {
+    let width = before.cells.len().max(after.cells.len());
+    (0..width).any(|column| before.cell(column) != after.cell(column))
+        || (before.doubt, before.conflicts()) != (after.doubt, after.conflicts())
+}
+
+pub(super) const UNCONFIRMED: &str = "this is on file here, but other copies of the desk are not yet shut out. Run `parmix issuer resume`";
+
+/// Whether the desk has seen the members' list as it is now. Whom it gives a vote is then the desk's business.
+pub fn has_seen_list(plan: &Plan) -> Result<bool> {
+    let folder = &plan.folder;
+    if !folder.has(store::FILE)? {
+        return Ok(false);
+    }
+    let map = Map::open(folder, &folder.register()?)?;
+    is_imported(&Store::open(plan, &map)?, store::list_digest(plan, &map)?)
+}
+
+/// Whether the folder has no members' list, or the one that was last imported.
+fn is_imported(store: &Store, digest: Option<Digest>) -> Result<bool> {
+    Ok(digest.is_none() || store.read(|tables| tables.fact("list"))? == Some(digest))
+}
 
 /// Whoever mends an address in the members' list expects the next code to go there.
 pub(super) async fn require_imported(counter: &Counter) -> Result<()> {
-    let (store, digest) = (counter.store()?, store::list_digest(&counter.plan, &counter.map)?);
-    if digest.is_none() || store.read(|tables| tables.fact("list"))? == Some(digest) {
+    let store = counter.store()?;
+    ensure!(
+        !store.has_lost_writes()?,
+        "no code was sent, since this copy has taken over without the desk's latest changes, and may have replaced \
+         addresses. Run `parmix issuer import` with a list that has those changes, or merge the copy that made them"
+    );
+    if is_imported(store, store::list_digest(&counter.plan, &counter.map)?)? {
         return Ok(());
     }
     let import = Import::of(counter, None).await;
     let import = import
         .context("the members' list has changed, and cannot be compared with the rows on file")?;
-    if let Some(id) = import.without_vote.first() {
+    if let Some(id) = import.without_vote.first.first() {
         let (wanted, mut place) = (normalised(id), String::new());
         members::scan(&counter.plan, counter.map.id(), |chunk| {
             let at = chunk.ids().into_iter().position(|id| id == wanted.as_bytes());
@@ -374,72 +382,11 @@ pub(super) async fn require_imported(counter: &Counter) -> Result<()> {
         })?;
         return Err(Refusal::ListChanged).context(format!("{id:?}, on {place}, has no vote"));
     }
-    // A list that has yet to follow the desk is usual. One that takes back its own last word is not.
-    let from_list: HashSet<Digest> =
-        store.read(|tables| tables.fact(FROM_LIST))?.unwrap_or_default();
-    let is_taken_back = |kept: &Difference| from_list.contains(&kept.cell(&kept.on_file));
-    let is_left_out = import.kept.iter().any(is_taken_back) || !import.passed_over.is_empty();
-    ensure!(
-        !import.has_changes() && !is_left_out && import.missing.is_empty(),
-        Refusal::ListChanged
-    );
-    store.write(|tables| tables.set_fact("list", &import.work.digest))
-}
-
-/// New values for some cells of one member's row, by their headings. Their code stays valid.
-pub struct Amendment<'a> {
-    pub id: &'a str,
-    pub cells: Vec<(&'a str, &'a str)>,
-    pub authors: Authors,
-    /// A clerk's ticket, and whether it has been sent before. It then brings back no value that was replaced since.
-    pub ticket: Option<(String, bool)>,
-}
-
-impl Amendment<'_> {
-    /// Fails unless a person may give these cells.
-    pub(crate) fn given(&self, store: &Store) -> Result<Given> {
-        ensure!(!self.cells.is_empty(), "give the new address");
-        let (mut given, columns) = (Given::new(), store.columns());
-        for &(heading, cell) in &self.cells {
-            let column = store.head().column(heading)?;
-            record::check_typed(heading, cell)?;
-            ensure!(
-                column != columns.id || normalised(cell) == normalised(self.id),
-                "a member's {heading} cannot be changed; revoke the old one, and add the new"
-            );
-            ensure!(
-                Some(column) != columns.home,
-                "a change of address leaves a member in their constituency; to move them, run `parmix issuer move`"
-            );
-            given.extend((column != columns.id).then(|| (column, cell.to_owned())));
-        }
-        Ok(given)
-    }
-
-    pub async fn apply(&self, counter: &Counter) -> Result<()> {
-        let (store, folder, id) =
-            (counter.store()?, &counter.plan.folder, normalised(self.id).into_bytes());
-        let (mut given, turn) = (self.given(store)?, counter.take_turn(self.ticket.is_some())?);
-        counter.catch_up().await?;
-        let mut filed = store.find([&id[..]])?.remove(&id).ok_or(Refusal::NotOnFile)?;
-        if let Some((_, true)) = self.ticket {
-            given = filed.record.revision(store.columns(), &given).changes;
-        }
-        given.iter().for_each(|(column, cell)| filed.record.set(*column, cell));
-        filed.record.settle_columns(|column| given.iter().any(|(set, _)| *set == column));
-
-        let subject = Subject::with_cells(self.id, self.cells.iter().copied());
-        let begun =
-            Entry::new(counter.desk().key(), &self.authors, Act::Address, Step::Begun, &subject)?;
-        log::append(folder, std::slice::from_ref(&begun))?;
-        store.write(|tables| {
-            self.ticket.iter().try_for_each(|(name, _)| tables.send_ticket(name))?;
-            tables.begin_write()?;
-            tables.put(&filed)
-        })?;
-        counter.require_in_charge().await.context(UNCONFIRMED)?;
-        log::append_outcomes(folder, &[begun.then(Step::Done)]);
-        drop(turn);
-        post::follow(folder, [self.id]).await
-    }
+    let is_left_out = import.passed_over.total + import.missing.total > 0;
+    ensure!(!import.has_changes() && !is_left_out, Refusal::ListChanged);
+    // The list has only been saved again, or has caught up with the desk. If a clerk is quicker, the next command notes that.
+    store.write(|tables| match import.overtaken_id(tables)? {
+        None => import.write(tables),
+        Some(_) => Ok(()),
+    })
 }

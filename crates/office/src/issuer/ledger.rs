@@ -7,7 +7,7 @@
 use std::{collections::HashSet, time::Duration};
 
 use anyhow::{Result, bail, ensure};
-use parmix_client::{Failures, Outcome, printable};
+use parmix_client::{Failures, Outcome};
 use parmix_desk::{Ask, Request};
 use parmix_protocol::{
     Change, Reason, SignedChange, Stamp,
@@ -88,6 +88,7 @@ impl Counter {
     pub async fn require_in_charge(&self) -> Result<()> {
         let (store, issuer, give_up) =
             (self.store()?, self.map.id(), Instant::now() + self.patience);
+        store.check()?;
         let own_write = store.read(|tables| tables.last_write())?.map(|(position, _)| position);
         loop {
             // In this order, a write that another process makes meanwhile is never taken for another copy's.
@@ -152,14 +153,20 @@ impl Counter {
     /// Puts this copy in charge, with the rows that it has. Every other copy is then stale.
     pub async fn take_over(&self) -> Result<()> {
         let (store, _turn) = (self.store()?, self.take_turn(false)?);
+        store.check()?;
         let on_board = self.register.serial(self.map.id()).await?;
-        store.write(|tables| {
-            if on_board.number > 0 {
+        let warnings = store.write(|tables| {
+            let is_stale =
+                on_board.number > 0 && tables.position_of_write(&on_board.token)?.is_none();
+            if is_stale {
                 tables.adopt_token(&on_board.token)?;
+                tables.set_lost_write(Some(on_board.token))?;
             }
             tables.note_signed(&[self.register.register().id()])?;
-            tables.begin_write()
+            tables.begin_write()?;
+            if is_stale { tables.drop_all_unfinished() } else { Ok(Vec::new()) }
         })?;
+        warnings.into_iter().for_each(|warning| self.plan.folder.say(warning));
         self.catch_up().await
     }
 
@@ -171,14 +178,9 @@ impl Counter {
         })?;
         let changes = self.register.changes_after(known).await?;
         if is_new || !changes.is_empty() {
-            for id in store
-                .write(|tables| tables.take_changes((register, self.map.id()), known, &changes))?
-            {
-                let id = printable(&id);
-                self.plan.folder.say(format!(
-                    "Warning: {id} was on file under another name, so nothing of that row is kept."
-                ));
-            }
+            let warnings = store
+                .write(|tables| tables.take_changes((register, self.desk()), known, &changes))?;
+            warnings.into_iter().for_each(|warning| self.plan.folder.say(warning));
         }
         Ok(())
     }

@@ -7,7 +7,14 @@ use anyhow::{Result, bail, ensure};
 use parmix_desk::ids;
 use rayon::prelude::*;
 
-use super::{map::Map, repeats::Repeats, spelling, strays::Pattern};
+use super::{
+    alike::{are_one_name, is_short_form},
+    map::Map,
+    record::is_name,
+    repeats::Repeats,
+    spelling,
+    strays::Pattern,
+};
 use crate::{
     Folder,
     names::{self, normalised},
@@ -300,7 +307,7 @@ pub(super) fn compare(list: &List, twins: Twins, is_on_roll: impl Fn(&[u8]) -> b
             let kind = if own.contains(char::is_alphabetic) { "id" } else { "number" };
             let what = format!(
                 "{own:?} is the same {kind} as {other:?} on {}; take one out. If they are two people, list them in one \
-                 file, with their names",
+                 file, with their names under the heading \"name\"",
                 table.place(first)
             );
             problems.add(|| table.problem(row, what));
@@ -313,18 +320,20 @@ pub(super) fn compare(list: &List, twins: Twins, is_on_roll: impl Fn(&[u8]) -> b
     problems
 }
 
-/// Whether two rows whose ids are spellings of one may be different members. One export writes all its numbers one way,
-/// so there `01` and `1` can be two. No export turns `1-23` into `12-3`, so those can be two in any files.
+/// Whether two rows whose ids are spellings of one may be different members. Only their names can show that, since one
+/// person's other cells differ between any two sources. One export writes all its numbers one way, so there `01` and `1`
+/// can be two. No export turns `K-70` into `K70`, so those can be two in any files.
 fn may_be_two_people(list: &List, one: usize, other: usize, is_one_number: bool) -> bool {
-    let (Some(own), Some(theirs)) = (list.table().row(one), list.table().row(other)) else {
-        return false;
-    };
-    let mut cells = own.cells().zip(theirs.cells()).enumerate();
-    let differ =
-        cells.any(|(at, (own, theirs))| at != list.id_column() && !names::same(own, theirs));
+    let (table, headings) = (list.table(), list.table().headings());
+    let (Some(own), Some(theirs)) = (table.row(one), table.row(other)) else { return false };
+    let [name, other_name] = [own, theirs].map(|row| {
+        let cells = headings.iter().zip(row.cells()).filter(|(heading, _)| is_name(heading));
+        Vec::from_iter(cells.map(|(_, cell)| cell)).join(" ")
+    });
+    let differ = !are_one_name(&name, &other_name) && !is_short_form(&name, &other_name);
     if is_one_number {
         differ && own.file() == theirs.file()
     } else {
-        differ || list.table().headings().len() == 1
+        differ || headings.len() == 1
     }
 }

@@ -7,16 +7,14 @@ use parmix_protocol::Action;
 use rayon::prelude::*;
 
 use super::{
-    address::Address,
+    alike::{are_one_name, is_respelt},
     desk::Counter,
-    list::Chunks,
-    record::{Columns, Doubt, Record, is_respelt, words_of},
+    record::{Columns, Doubt, Edit, Record, words_of},
     spelling::{self, Layout, Shape},
     store::{Kind, Store},
 };
 use crate::{
-    names::{are_a_slip_apart, normalised, skeleton},
-    plan::Plan,
+    names::{normalised, skeleton},
     table::is_blank,
 };
 
@@ -62,8 +60,6 @@ enum Mark {
 
 struct Comparison<'a> {
     columns: &'a Columns,
-    /// The columns of the postal address.
-    postal: Vec<usize>,
     candidates: &'a [Record],
     ids: Vec<Vec<u8>>,
     by_mark: HashMap<Mark, Vec<usize>>,
@@ -72,7 +68,6 @@ struct Comparison<'a> {
 /// Compares each of the `candidates` with every row on file, each unfinished addition, and each earlier candidate.
 pub(crate) fn compare(
     store: &Store,
-    plan: &Plan,
     columns: &Columns,
     candidates: &[Record],
 ) -> Result<Vec<Likeness>> {
@@ -80,7 +75,7 @@ pub(crate) fn compare(
     if candidates.is_empty() {
         return Ok(found);
     }
-    let comparison = Comparison::new(store, plan, columns, candidates);
+    let comparison = Comparison::new(columns, candidates);
     let mut note = |others: Vec<(usize, Other)>| {
         for (at, other) in others {
             found.get_mut(at).into_iter().for_each(|likeness| {
@@ -117,20 +112,21 @@ pub(crate) fn compare(
         Ok(true)
     })?;
     // An old list has a member at the address that they have left.
-    for record in
-        store.read(|tables| tables.written())?.iter().filter(|record| !record.former.is_empty())
-    {
-        note(comparison.like(
-            normalised(record.cell(columns.id)).as_bytes(),
-            record,
-            Source::OnFile,
-        ));
-    }
+    store.for_each_record(|record, frozen| {
+        let id = normalised(record.cell(columns.id));
+        let is_theirs = |row: &Record| are_one_name(&row.name(columns), &record.name(columns));
+        for row in record.other_rows().iter().chain(&frozen.filter(is_theirs)) {
+            note(comparison.like(id.as_bytes(), row, Source::OnFile));
+        }
+        Ok(())
+    })?;
     for pending in store.read(|tables| tables.pending())? {
         if pending.kind == Kind::Add && !pending.is_on_board {
-            let mut record = store.bare(&pending.id).record;
-            record.admit(columns, &pending.given);
-            note(comparison.like(normalised(&pending.id).as_bytes(), &record, Source::Unfinished));
+            let id = normalised(&pending.id);
+            let filed = store.read(|tables| tables.filed(id.as_bytes()))?;
+            let mut filed = filed.unwrap_or_else(|| store.bare(&pending.id));
+            filed.admit(columns, &pending.given, Edit(0));
+            note(comparison.like(id.as_bytes(), &filed.record, Source::Unfinished));
         }
     }
     for (earlier, (id, record)) in comparison.ids.iter().zip(candidates).enumerate() {
@@ -153,14 +149,9 @@ pub(crate) fn compare(
 }
 
 impl<'a> Comparison<'a> {
-    fn new(store: &Store, plan: &Plan, columns: &'a Columns, candidates: &'a [Record]) -> Self {
-        let address = Address::of(plan, store.head(), "").ok();
-        let is_postal = |&column: &usize| {
-            columns.is_free(column) && address.as_ref().is_some_and(|address| address.has(column))
-        };
+    fn new(columns: &'a Columns, candidates: &'a [Record]) -> Self {
         let mut this = Self {
             columns,
-            postal: (0..store.head().headings().len()).filter(is_postal).collect(),
             candidates,
             ids: candidates
                 .iter()
@@ -206,7 +197,7 @@ impl<'a> Comparison<'a> {
     /// Rows that are [one person's](Self::is_one_person) share one of these.
     fn marks_of_row(&self, record: &Record) -> Vec<Mark> {
         let mut texts = vec![Vec::from_iter(words_of(&record.name(self.columns))).join(" ")];
-        texts.extend(self.postal.first().map(|&column| skeleton(record.cell(column))));
+        texts.extend(self.columns.postal.first().map(|&column| skeleton(record.cell(column))));
         let details = self.details(record).map(|column| record.cell(column));
         texts.extend(details.clone().filter(|cell| cell.contains('@')).map(normalised));
         if self.columns.names.is_empty() {
@@ -228,14 +219,12 @@ impl<'a> Comparison<'a> {
     fn is_one_person(&self, one: &Record, other: &Record) -> bool {
         let both =
             Vec::from_iter(self.details(one).filter(|&column| !is_blank(other.cell(column))));
-        let agrees = |&column: &usize| {
-            is_respelt(one.cell(column), other.cell(column))
-                || other.was_replaced(column, one.cell(column))
-        };
+        let agrees = |&column: &usize| is_respelt(one.cell(column), other.cell(column));
         let has_one_mailbox =
             both.iter().any(|column| one.cell(*column).contains('@') && agrees(column));
-        let has_one_street = self.postal.first().is_some_and(|column| both.contains(column))
-            && self.postal.iter().filter(|column| both.contains(column)).all(agrees);
+        let has_one_street =
+            self.columns.postal.first().is_some_and(|column| both.contains(column))
+                && self.columns.postal.iter().filter(|column| both.contains(column)).all(agrees);
         let (has_one_address, nothing_differs) =
             (has_one_mailbox || has_one_street, both.iter().all(agrees));
 
@@ -246,12 +235,8 @@ impl<'a> Comparison<'a> {
             let phrases = both.iter().filter(|&&column| one.cell(column).contains(' ')).count();
             return nothing_differs && (has_one_address || phrases > 1);
         }
-        let [own_letters, their_letters] = names.each_ref().map(|name| skeleton(name));
-        let is_near = own_letters == their_letters
-            || are_a_slip_apart(&own_letters, &their_letters)
-            || (own.len().min(theirs.len()) > 1
-                && (own.is_subset(&theirs) || theirs.is_subset(&own)));
-        (own == theirs && nothing_differs) || ((own == theirs || is_near) && has_one_address)
+        let [name, other_name] = &names;
+        (own == theirs && nothing_differs) || (has_one_address && are_one_name(name, other_name))
     }
 }
 
@@ -289,7 +274,7 @@ pub(super) fn unknown_late_members(counter: &Counter) -> Result<usize> {
     }
     newcomers.retain(|_, (slot, _)| !revoked.contains(slot));
     if !newcomers.is_empty() {
-        for record in store.read(|tables| tables.written())? {
+        store.for_each_record(|record, _| {
             let id = normalised(record.cell(store.columns().id)).into_bytes();
             for pseudonym in
                 desk.pseudonyms(&id).iter().filter(|_| record.doubt != Some(Doubt::NotAddedHere))
@@ -299,7 +284,8 @@ pub(super) fn unknown_late_members(counter: &Counter) -> Result<usize> {
                     newcomers.remove(pseudonym);
                 }
             }
-        }
+            Ok(())
+        })?;
     }
     Ok(newcomers.len())
 }

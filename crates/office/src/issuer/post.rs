@@ -116,7 +116,8 @@ impl<'a> Post<'a> {
         let (withheld, earlier) =
             (store.withheld()?, LazyCell::new(|| first_codes(&plan.folder, name)));
         // A reissue may be for a folder that has been seen, and brings its own letter. So this one gets no other code.
-        let own = is_of_change(name)
+        // Nor does any while the address may be the very one that a lost change has replaced.
+        let own = (is_of_change(name) || store.has_lost_writes()?)
             .then(|| HashSet::<_>::from_iter(codes_in(&plan.folder, name).map(name_of)));
         for (row, member) in list.members().iter().enumerate() {
             // A change's letter is for the new slot, though the other issuer has yet to fill it.
@@ -128,7 +129,7 @@ impl<'a> Post<'a> {
                 own.as_ref().is_some_and(|own| !own.contains(&name_of(code.clone())))
             });
             // Such a folder knows its codes only from its letters, so this one does not come back.
-            if code.take_if(|_| withheld.contains_key(&member.id)).is_some() && own.is_some() {
+            if code.take_if(|_| withheld.contains_key(&member.id)).is_some() && is_of_change(name) {
                 plan.folder.say(format!(
                     "Warning: {name}/ has no letter for {:?} any more, since their row is in doubt. Settle that, and \
                      send their code again.",
@@ -163,6 +164,15 @@ pub async fn follow(folder: &Folder, ids: impl IntoIterator<Item = &str>) -> Res
 pub async fn follow_all(folder: &Folder) -> Result<()> {
     let waiting = read(folder)?;
     rewrite(None, folder, &waiting.into_values().flatten().collect()).await
+}
+
+/// The folders of letters that have not been posted and removed.
+pub(super) fn waiting_folders(folder: &Folder) -> Result<Vec<String>> {
+    let waiting = read(folder)?.into_iter();
+    Ok(waiting
+        .filter(|(name, ids)| !ids.is_empty() && is_waiting(folder, name))
+        .map(|(name, _)| name)
+        .collect())
 }
 
 /// [`follow`], for a command that has yet to write its `out`, and so holds the letters' lock.

@@ -1,18 +1,28 @@
-//! What is on file about one member, and which later rows may change it.
+//! What is on file about one member.
 //!
-//! Officers run old lists again, and give one number to two people. So a record remembers each value that was replaced,
-//! and a row brings back none of those, nor takes over a record under another name.
+//! A row consists of *fields*: the postal address is one, however many columns it has, and any other column is one. A row
+//! from elsewhere, whether a [list's](lists) or [another copy's](copies), is merged field by field against the last row that
+//! both sides shared. What one side has changed is taken. What both have changed is a conflict, and the member is sent no
+//! code until a person settles it.
 
-use std::collections::BTreeSet;
+mod copies;
+mod lists;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
+use icu_normalizer::ComposingNormalizerBorrowed;
+use parmix_client::printable;
+use parmix_protocol::RequestId;
 use serde::{Deserialize, Serialize};
 
-use super::spelling;
+pub use self::{copies::Knowledge, lists::Mend};
+use super::address;
 use crate::{
     names::{same, skeleton},
     plan::Plan,
-    table::is_blank,
 };
 
 /// Headings of a person's name or a part of it, as [skeletons](skeleton).
@@ -39,19 +49,48 @@ pub struct Columns {
     /// The constituency. The board decides that, so no list changes it.
     pub home: Option<usize>,
     pub names: Vec<usize>,
+    pub postal: Vec<usize>,
+    pub mailbox: Option<usize>,
 }
 
+/// Names one change to some rows. A store knows which edits it holds, so two copies can tell what each has changed since
+/// they parted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Edit(pub i64);
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Record {
     /// It may end before the store's last column.
     pub cells: Vec<String>,
-    /// The values that were replaced, each with its column.
-    pub former: BTreeSet<(usize, String)>,
+    /// The row last shared with the members' list, where that differs from the cells.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    listed: BTreeMap<usize, String>,
+    /// What the members' list has now, in the fields that are in conflict with it.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    disputed: BTreeMap<usize, String>,
+    /// The cells of other copies and other lists that are in conflict with these.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    rivals: Given,
+    /// The fields that an amendment has overruled. A list that brings one back is in conflict.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    overruled: Vec<Given>,
+    /// The rows that `add` has been given, oldest first. Each counts once, however often its list is run.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    added: Vec<Given>,
+    /// Whether the id has passed to another person, and the members' list still names the last.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    has_passed: bool,
+    /// The last edit of each column that has had one.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    edits: Vec<(Edit, Vec<usize>)>,
     /// While there is one, the member is sent no code.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub doubt: Option<Doubt>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+/// Why a whole row may not be its member's.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
 #[serde(rename_all = "kebab-case")]
 pub enum Doubt {
     #[error(
@@ -59,39 +98,80 @@ pub enum Doubt {
          with `parmix issuer import`"
     )]
     NotAddedHere,
+    /// With the edit by which the other copy has filed their row.
+    #[error(
+        "another copy of the desk has added this id again, perhaps for another person. Run `parmix issuer merge` with \
+         that copy, or file their row with `parmix issuer import --list`"
+    )]
+    AddedElsewhere(Edit),
     #[error("the members' list had no row for them. File it with `parmix issuer import`")]
     RowIsMissing,
-    /// With the other row's cells.
-    #[error(
-        "two copies of the desk, or two rows of the list, disagree about them. Settle that with `parmix issuer amend` or `import`"
-    )]
-    Conflict(Given),
+    #[error("two rows of the list disagree about them. Settle that with `parmix issuer import`")]
+    ListedTwice,
 }
 
-/// What a later row means for a record.
-#[derive(Debug, Default, PartialEq)]
-pub struct Revision {
-    pub changes: Given,
-    /// Cells that were replaced before, as in an old list.
-    pub outdated: Given,
-    /// Whether a change is to the name, so that the row may be another person's.
-    pub renames: bool,
+impl Edit {
+    pub fn draw() -> Result<Self> {
+        Ok(Self(getrandom::u64()?.cast_signed()))
+    }
+
+    /// Every copy that has a request files the same row for it, so that is one edit.
+    pub fn of_request([a, b, c, d, e, f, g, h, ..]: RequestId) -> Self {
+        Self(i64::from_le_bytes([a, b, c, d, e, f, g, h]))
+    }
 }
 
 impl Columns {
-    pub fn of(plan: &Plan, headings: &[String]) -> Self {
+    pub fn of(plan: &Plan, headings: &[String], id: usize) -> Self {
         let position = |wanted: &str| headings.iter().position(|heading| same(heading, wanted));
         let named = (0..).zip(headings).filter(|(_, heading)| is_name(heading));
-        Self {
-            id: position(&plan.id_column).unwrap_or_default(),
+        let mut columns = Self {
+            id,
             home: plan.constituency_column.as_deref().and_then(position),
             names: named.map(|(column, _)| column).collect(),
-        }
+            postal: Vec::new(),
+            // An export may spell this heading anew.
+            mailbox: position(&plan.email_column).or_else(|| {
+                headings.iter().position(|it| skeleton(it) == skeleton(&plan.email_column))
+            }),
+        };
+        let postal = address::postal_columns(plan, headings).into_iter();
+        columns.postal = postal
+            .filter(|column| columns.is_free(*column) && !columns.names.contains(column))
+            .collect();
+        columns
     }
 
     /// Whether a list or a clerk may change this column.
     pub fn is_free(&self, column: usize) -> bool {
         column != self.id && Some(column) != self.home
+    }
+
+    /// Whether two cells of a column are one value.
+    pub fn are_equal(&self, column: usize, one: &str, other: &str) -> bool {
+        let (one, other, nfc) = (one.trim(), other.trim(), ComposingNormalizerBorrowed::new_nfc());
+        one == other
+            || nfc.normalize(one) == nfc.normalize(other)
+            || (Some(column) == self.mailbox && parmix_mail::is_one_mailbox(one, other))
+    }
+
+    /// All columns of the field that has this one.
+    fn field(&self, column: usize) -> Vec<usize> {
+        if self.postal.contains(&column) { self.postal.clone() } else { vec![column] }
+    }
+
+    /// The free cells of a row, field by field.
+    fn by_field(&self, given: &Given) -> Vec<Given> {
+        let free = given.iter().filter(|(column, _)| self.is_free(*column)).cloned();
+        let (postal, others): (Given, Given) =
+            free.partition(|(column, _)| self.postal.contains(column));
+        let fields = others.into_iter().map(|cell| vec![cell]).chain([postal]);
+        fields.filter(|cells| !cells.is_empty()).collect()
+    }
+
+    /// All columns of the field that these cells are of.
+    fn field_of(&self, cells: &Given) -> Vec<usize> {
+        cells.first().map(|(column, _)| self.field(*column)).unwrap_or_default()
     }
 }
 
@@ -104,17 +184,6 @@ pub fn words_of(name: &str) -> BTreeSet<String> {
     name.split([' ', ',', '\u{a0}']).map(skeleton).filter(|word| !word.is_empty()).collect()
 }
 
-/// Whether a spreadsheet or another export may have made the one cell of the other. In a mailbox every sign counts.
-pub fn is_respelt(one: &str, other: &str) -> bool {
-    let essence = |cell| spelling::key(skeleton(cell).as_bytes());
-    same(one, other)
-        || (!one.contains('@')
-            && !is_blank(one)
-            && !is_blank(other)
-            && essence(one) == essence(other)
-            && !spelling::are_apart(one.as_bytes(), other.as_bytes()))
-}
-
 /// Refuses a cell that a person has typed, if no list could have it.
 pub fn check_typed(heading: &str, cell: &str) -> Result<()> {
     ensure!(
@@ -125,9 +194,30 @@ pub fn check_typed(heading: &str, cell: &str) -> Result<()> {
     Ok(())
 }
 
+fn cell_in(given: &Given, column: usize) -> Option<&str> {
+    given.iter().find(|(own, _)| *own == column).map(|(_, cell)| cell.as_str())
+}
+
 impl Record {
+    /// A row as the members' list has it.
     pub fn of<'a>(cells: impl Iterator<Item = &'a str>) -> Self {
         Self { cells: cells.map(|cell| cell.trim().to_owned()).collect(), ..Self::default() }
+    }
+
+    /// A record of an earlier release, which has changed the `listed` row in the `changed` columns.
+    pub fn of_earlier_release(
+        cells: Vec<String>,
+        listed: &Self,
+        (changed, edit): (impl Iterator<Item = usize>, Edit),
+        (overruled, rivals): (Given, Given),
+    ) -> Self {
+        let overruled = overruled.into_iter().map(|cell| vec![cell]).collect();
+        let mut record = Self { cells, overruled, rivals, ..Self::default() };
+        for column in 0..record.cells.len().max(listed.cells.len()) {
+            record.note_listed(column, listed.cell(column));
+        }
+        changed.for_each(|column| record.stamp(column, Some(edit)));
+        record
     }
 
     pub fn cell(&self, column: usize) -> &str {
@@ -141,169 +231,149 @@ impl Record {
             .into()
     }
 
-    /// Replaces a cell, and remembers what it was.
-    pub fn set(&mut self, column: usize, cell: &str) {
-        let before = self.put(column, cell);
-        self.former.insert((column, before));
-        self.former.remove(&(column, cell.trim().to_owned()));
-    }
-
-    /// Replaces a cell, and returns what it was.
-    pub fn put(&mut self, column: usize, cell: &str) -> String {
+    /// Fills in a cell of a row that is being made.
+    pub fn put(&mut self, column: usize, cell: &str) {
         if self.cells.len() <= column {
             self.cells.resize(column + 1, String::new());
         }
-        let place = self.cells.get_mut(column);
-        place.map(|place| std::mem::replace(place, cell.trim().to_owned())).unwrap_or_default()
+        self.cells.get_mut(column).into_iter().for_each(|own| cell.trim().clone_into(own));
     }
 
-    /// Whether the record has had this cell, and has another now.
-    pub fn was_replaced(&self, column: usize, cell: &str) -> bool {
-        !same(cell, self.cell(column))
-            && self.former.iter().any(|(own, former)| *own == column && is_respelt(cell, former))
+    /// Changes a cell.
+    pub fn set(&mut self, column: usize, cell: &str, edit: Edit) {
+        self.replace(column, cell);
+        self.stamp(column, Some(edit));
     }
 
-    fn is_other_name(&self, columns: &Columns, column: usize, cell: &str) -> bool {
-        let own = self.cell(column);
-        columns.names.contains(&column) && !is_blank(own) && words_of(own) != words_of(cell)
+    fn replace(&mut self, column: usize, cell: &str) {
+        let listed = self.listed(column).to_owned();
+        self.put(column, cell);
+        self.note_listed(column, &listed);
     }
 
-    /// Compares a later row with the record, and changes nothing.
-    pub fn revision(&self, columns: &Columns, given: &Given) -> Revision {
-        let mut revision = Revision::default();
-        for (column, cell) in given.iter().filter(|(column, _)| columns.is_free(*column)) {
-            let (own, cell) = (self.cell(*column), cell.trim());
-            // A spreadsheet that saves a list drops the zeros that lead a postcode.
-            if cell == own || (!cell.is_empty() && own.trim_start_matches('0') == cell) {
-                continue;
-            }
-            if self.was_replaced(*column, cell) {
-                revision.outdated.push((*column, cell.to_owned()));
-            } else {
-                revision.renames |= self.is_other_name(columns, *column, cell);
-                revision.changes.push((*column, cell.to_owned()));
-            }
+    fn listed(&self, column: usize) -> &str {
+        self.listed.get(&column).map_or(self.cell(column), String::as_str)
+    }
+
+    fn note_listed(&mut self, column: usize, cell: &str) {
+        if cell == self.cell(column) {
+            self.listed.remove(&column);
+        } else {
+            self.listed.insert(column, cell.to_owned());
         }
-        revision
     }
 
-    /// Files the row that has just given the member a vote. One who returns keeps what the row leaves empty, and gets
-    /// back no replaced address. If the id passes to someone of another name, nothing is kept, and this returns true.
-    pub fn admit(&mut self, columns: &Columns, given: &Given) -> bool {
-        let is_new_name = |(column, cell): &(usize, String)| {
-            !is_blank(cell)
-                && self.is_other_name(columns, *column, cell)
-                && !self.was_replaced(*column, cell)
+    fn edit_of(&self, column: usize) -> Option<Edit> {
+        self.edits.iter().find(|(_, columns)| columns.contains(&column)).map(|(edit, _)| *edit)
+    }
+
+    fn stamp(&mut self, column: usize, edit: Option<Edit>) {
+        self.edits.iter_mut().for_each(|(_, columns)| columns.retain(|own| *own != column));
+        match self.edits.iter_mut().find(|(own, _)| Some(*own) == edit) {
+            Some((_, columns)) => {
+                columns.insert(columns.partition_point(|own| *own < column), column)
+            }
+            None => self.edits.extend(edit.map(|edit| (edit, vec![column]))),
+        }
+        self.edits.retain(|(_, columns)| !columns.is_empty());
+    }
+
+    fn has(&self, columns: &Columns, cells: &Given) -> bool {
+        cells.iter().all(|(column, cell)| columns.are_equal(*column, cell, self.cell(*column)))
+    }
+
+    /// Every cell that is in conflict with the one on file.
+    pub fn conflicts(&self) -> Given {
+        let disputed = self.disputed.iter().map(|(column, cell)| (*column, cell.clone()));
+        let mut all = Vec::from_iter(disputed.chain(self.rivals.iter().cloned()));
+        all.retain(|(column, cell)| cell != self.cell(*column));
+        all.sort();
+        all.dedup();
+        all
+    }
+
+    /// Whether this desk cannot tell whose row it is.
+    pub fn is_unconfirmed(&self) -> bool {
+        matches!(self.doubt, Some(Doubt::NotAddedHere | Doubt::AddedElsewhere(_)))
+    }
+
+    /// Whether `add` has given them a vote, for the first time or again.
+    pub fn was_added(&self) -> bool {
+        !self.added.is_empty()
+    }
+
+    /// Whether a list's row that equals the cells would change nothing.
+    pub fn agrees_with_list(&self) -> bool {
+        self.listed.is_empty() && !self.has_passed && self.objection().is_none()
+    }
+
+    /// Why the member may be sent no code, if there is a reason.
+    pub fn objection(&self) -> Option<String> {
+        self.conflict_in_words().or(self.doubt.map(|doubt| doubt.to_string()))
+    }
+
+    pub fn conflict_in_words(&self) -> Option<String> {
+        let pair = |(column, cell): &(usize, String)| {
+            format!("{:?} or {:?}", printable(self.cell(*column)), printable(cell))
         };
-        let has_passed = given.iter().any(is_new_name);
-        if has_passed {
-            let emptied = (0..self.cells.len()).filter(|&column| columns.is_free(column));
-            emptied.for_each(|column| self.set(column, ""));
-            // The last holder's name must count as another person's, and not as an earlier name of this one.
-            self.former.retain(|(column, _)| !columns.names.contains(column));
-        }
-        for (column, cell) in given.iter().filter(|(column, _)| *column != columns.id) {
-            let is_empty = is_blank(self.cell(*column));
-            if is_blank(cell) {
-                // So the same row can be given again, and still empties nothing.
-                self.former.extend((!is_empty).then(|| (*column, String::new())));
-            } else if !has_passed && columns.is_free(*column) && self.was_replaced(*column, cell) {
-                continue;
-            } else if is_empty {
-                self.put(*column, cell);
-                self.former.remove(&(*column, cell.trim().to_owned()));
-            } else {
-                self.set(*column, cell);
-            }
-        }
-        self.doubt.take_if(|doubt| has_passed || *doubt == Doubt::NotAddedHere);
-        has_passed
+        let pairs = Vec::from_iter(self.conflicts().iter().map(pair)).join("; ");
+        (!pairs.is_empty()).then(|| {
+            format!(
+                "the desk and a list, or two copies of the desk, disagree about them: {pairs}. Say which is right with \
+                 `parmix issuer amend` or `import --list`"
+            )
+        })
     }
 
-    /// Someone has said that the record is right as it is now.
-    pub fn settle(&mut self) {
-        self.settle_columns(|_| true);
-        self.doubt = None;
+    /// A person at the desk says that these cells are right. That settles any conflict in them.
+    pub fn amend(&mut self, columns: &Columns, given: &Given, edit: Edit) {
+        for cells in columns.by_field(given) {
+            let field = columns.field_of(&cells).into_iter();
+            let before = Vec::from_iter(field.map(|column| (column, self.cell(column).to_owned())));
+            if !self.has(columns, &cells) && !self.overruled.contains(&before) {
+                self.overruled.push(before);
+            }
+            self.take(columns, &cells, edit);
+        }
     }
 
-    /// Someone has said that these columns are right. A conflict in any other stays.
-    pub fn settle_columns(&mut self, is_right: impl Fn(usize) -> bool) {
-        let Some(Doubt::Conflict(rivals)) = self.doubt.clone() else { return };
-        let (settled, open): (Given, Given) =
-            rivals.into_iter().partition(|(column, _)| is_right(*column));
-        for (column, cell) in settled {
-            self.former.extend((cell != self.cell(column)).then_some((column, cell)));
+    /// Files some cells of one field, and ends any conflict in them.
+    fn take(&mut self, columns: &Columns, cells: &Given, edit: Edit) {
+        for (column, cell) in cells {
+            self.set(*column, cell, edit);
+            self.rivals.retain(|(own, _)| own != column);
+            self.close_dispute(*column);
         }
-        self.doubt = (!open.is_empty()).then_some(Doubt::Conflict(open));
+        let field = columns.field_of(cells);
+        let is_agreed = |column: &usize| {
+            self.disputed.get(column).is_none_or(|cell| cell == self.cell(*column))
+        };
+        if field.iter().all(is_agreed) {
+            field.into_iter().for_each(|column| self.close_dispute(column));
+        }
+        let mut overruled = std::mem::take(&mut self.overruled);
+        overruled.retain(|old| !self.has(columns, old));
+        self.overruled = overruled;
     }
 
-    /// The same record, in a store that has each column at another `place`.
-    pub fn in_columns(self, place: impl Fn(usize) -> Option<usize>) -> Self {
-        let placed = |(column, cell): (usize, String)| Some((place(column)?, cell));
-        let doubt = self.doubt.map(|doubt| match doubt {
-            Doubt::Conflict(rivals) => {
-                Doubt::Conflict(rivals.into_iter().filter_map(placed).collect())
-            }
-            other => other,
-        });
-        let former = self.former.into_iter().filter_map(placed).collect();
-        let mut record = Self { cells: Vec::new(), former, doubt };
-        for (column, cell) in self.cells.into_iter().enumerate().filter_map(placed) {
-            record.put(column, &cell);
+    /// The list's cell has been seen, so it is no news the next time.
+    fn close_dispute(&mut self, column: usize) {
+        if let Some(cell) = self.disputed.remove(&column) {
+            self.note_listed(column, &cell);
         }
-        record
     }
 
-    /// Takes from another copy's record each cell that has replaced this one's. Returns its cells of which neither copy
-    /// shows that it has the later. Where an empty cell `is_unknown`, it yields to any other.
-    pub fn merge(
-        &mut self,
-        columns: &Columns,
-        other: &Self,
-        compared: &[usize],
-        is_unknown: impl Fn(usize) -> bool,
-    ) -> Given {
-        let mut rivals = Given::new();
-        for &column in compared.iter().filter(|&&column| column != columns.id) {
-            let (own, theirs) = (self.cell(column), other.cell(column));
-            if !is_respelt(own, theirs) {
-                match (self.was_replaced(column, theirs), other.was_replaced(column, own)) {
-                    (true, false) => {}
-                    (false, true) => self.set(column, theirs),
-                    (false, false) if is_blank(theirs) && is_unknown(column) => {}
-                    (false, false) if is_blank(own) && is_unknown(column) => {
-                        self.set(column, theirs)
-                    }
-                    _ if Some(column) == columns.home => {}
-                    _ => rivals.push((column, theirs.to_owned())),
-                }
-            }
-            let kept = self.cell(column).to_owned();
-            let is_news = |(own, cell): &&(usize, String)| *own == column && *cell != kept;
-            self.former.extend(other.former.iter().filter(is_news).cloned());
+    /// The other rows under which a list may know this member.
+    pub fn other_rows(&self) -> Vec<Self> {
+        let listed = Vec::from_iter(self.listed.clone());
+        let first = Vec::from_iter(self.overruled.concat().into_iter().rev());
+        let others = [&listed, &first].into_iter().chain(&self.overruled).chain(&self.added);
+        let mut rows = Vec::new();
+        for cells in others.filter(|_| !self.has_passed) {
+            let mut row = Self { cells: self.cells.clone(), ..Self::default() };
+            cells.iter().for_each(|(column, cell)| row.put(*column, cell));
+            rows.extend((row.cells != self.cells).then_some(row));
         }
-        // What the other copy had not settled stays open, unless this one has.
-        if let Some(Doubt::Conflict(theirs)) = &other.doubt {
-            let is_open = |(column, cell): &&(usize, String)| {
-                cell != self.cell(*column) && !self.was_replaced(*column, cell)
-            };
-            rivals.extend(Vec::from_iter(theirs.iter().filter(is_open).cloned()));
-        }
-        rivals.sort();
-        rivals.dedup();
-        let is_unconfirmed = |record: &Self| record.doubt == Some(Doubt::NotAddedHere);
-        match &mut self.doubt {
-            Some(Doubt::NotAddedHere) if is_unconfirmed(other) => return Given::new(),
-            Some(Doubt::Conflict(earlier)) => {
-                earlier.retain(|rival| !rivals.contains(rival));
-                earlier.extend(rivals.clone());
-            }
-            _ if !rivals.is_empty() => self.doubt = Some(Doubt::Conflict(rivals.clone())),
-            doubt => _ = doubt.take_if(|doubt| other.doubt.as_ref() != Some(doubt)),
-        }
-        rivals
+        rows
     }
 }
-
-#[cfg(test)]
-mod tests;

@@ -12,7 +12,7 @@ use crate::{
     issuer::{
         desk::Counter,
         post::{self, Post},
-        store,
+        right_id, store,
     },
     log::{self, Act, Authors, Entry, Step, Subject},
     names::normalised,
@@ -22,8 +22,11 @@ use crate::{
 impl Mailing<'_> {
     pub(super) fn again(&self, by: &str) -> Result<Summary> {
         let Counter { plan, map, list, .. } = self.counter;
-        let present =
-            Mutex::new(self.runtime.block_on(Present::fetch(self.counter, &self.values))?);
+        let present = Mutex::new(self.runtime.block_on(Present::fetch(
+            self.counter,
+            &self.values,
+            self.lists,
+        ))?);
         let (folder, list) = (&plan.folder, self.counter.store()?.rows_of(list)?);
         self.tried_out(&list)?;
         let letter_of = |row| {
@@ -46,6 +49,11 @@ impl Mailing<'_> {
             let why = present.lock().withheld.get(&member.id).cloned();
             if let Some(why) = why.filter(|_| present.lock().codes.has_vote(&member.id)) {
                 bail!(Refusal::Withheld { id: list.given_id(row).into(), why });
+            }
+            if present.lock().codes.slots_of(&member.id).is_empty() {
+                let (id, error) =
+                    (list.given_id(row), Refusal::NoVote { id: list.given_id(row).into() });
+                return Err(self.runtime.block_on(right_id::with_hint(self.counter, id, error)));
             }
             has_address |= !is_blank(&letter_of(row)?.address);
             self.refuse_if_on_paper(list.given_id(row))?;

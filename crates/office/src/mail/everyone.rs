@@ -4,6 +4,7 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use parmix_client::printable;
 use parmix_crypto::MemberId;
+use parmix_desk::Turnout;
 use parmix_mail::{Addressee, Fate, Letter, Mailer, Outbox, Summary};
 use parmix_system::durable::write_secret;
 
@@ -14,6 +15,7 @@ use crate::{
         attendance::Attendance,
         codes::Codes,
         desk::{Counter, place},
+        letters::Occasion,
         list::{Chunks, List},
         post::Post,
     },
@@ -40,6 +42,8 @@ struct Tally {
     /// For each slot, whether it has found the row of someone who has had it.
     has_row: Vec<bool>,
     half_revoked: u64,
+    on_paper: u64,
+    left_out: u64,
     half_moved: Vec<String>,
     unreached: Writer<Vec<u8>>,
     /// Normalised ids.
@@ -88,8 +92,15 @@ impl Mailing<'_> {
         at_start.check(counter)?;
         let list = counter.store()?;
         self.warn_of_hidden_columns(list);
-        let mut present = self.runtime.block_on(Present::fetch(counter, &self.values))?;
-        if let Some(round) = counter.round.as_ref().filter(|_| self.kind.is_call_to_vote()) {
+        let mut present =
+            self.runtime.block_on(Present::fetch(counter, &self.values, self.lists))?;
+        present.is_call_to_vote = self.kind.is_call_to_vote();
+        let Occasion { manifest, is_meeting, .. } = self.values.occasion;
+        let is_for_some =
+            !is_meeting && (manifest.issuing.paper > 0 || manifest.electors.is_some());
+        if let Some(round) =
+            counter.round.as_ref().filter(|_| present.is_call_to_vote || is_for_some)
+        {
             let attendance = Attendance::fetch(&plan.folder, &counter.register, round);
             present.attendance = Some(self.runtime.block_on(attendance)?);
         }
@@ -102,6 +113,8 @@ impl Mailing<'_> {
                 counter.desk().slots_by_constituency().flatten().map(|it| it.len()).sum()
             ],
             half_revoked: 0,
+            on_paper: 0,
+            left_out: 0,
             half_moved: Vec::new(),
             unreached: Writer::new(Vec::new(), list.head().dialect())?,
             for_post: Vec::new(),
@@ -143,6 +156,7 @@ impl Run<'_> {
                 tally.half_moved.push(printable(chunk.given_id(row)));
             }
             if self.present.lock().due(&member.id)?.is_none() {
+                self.note_passed_over(chunk.given_id(row), &member.id, tally)?;
                 continue;
             }
             if let Some(why) = self.present.lock().withheld.get(&member.id) {
@@ -188,6 +202,27 @@ impl Run<'_> {
         Ok(())
     }
 
+    /// Lists a member who is due no mail, if someone must tell them otherwise.
+    fn note_passed_over(&self, typed: &str, id: &[u8], tally: &mut Tally) -> Result<()> {
+        let next = match (self.present.lock().turnout(id), self.mailing.kind) {
+            (Some(Ok(Turnout::OnPaper(_))), Kind::Rerun) => "tell them, and send a new paper",
+            (Some(Ok(Turnout::OnPaper(_))), Kind::Codes) => "mail again for a later vote",
+            (Some(Ok(Turnout::LeftOut)), Kind::Codes) => {
+                tally.left_out += 1;
+                return Ok(());
+            }
+            _ => return Ok(()),
+        };
+        tally.on_paper += 1;
+        tally.unreached.row([
+            typed,
+            "",
+            "",
+            next,
+            "votes on paper, so their code is void for this vote",
+        ])
+    }
+
     fn write_papers(&self, mut tally: Tally) -> Result<Summary> {
         let Mailing { counter, values, kind, runtime, .. } = self.mailing;
         let (folder, holders) = (&counter.plan.folder, self.at_start.holders());
@@ -214,6 +249,16 @@ impl Run<'_> {
                 "Warning: no mail went to {} whom you have revoked and the other issuer has not. {file} names them.",
                 count(tally.half_revoked, "member")
             ));
+        }
+        if tally.on_paper > 0 {
+            let members = count(tally.on_paper, "member");
+            folder.say(format!(
+                "Warning: no mail went to {members} with a paper ballot. {file} names them."
+            ));
+        }
+        if tally.left_out > 0 {
+            let members = count(tally.left_out, "member");
+            folder.say(format!("No mail went to {members} outside this vote's electorate."));
         }
         if tally.summary.withheld > 0 {
             folder.say(format!(

@@ -17,12 +17,12 @@ pub use parmix_mail::{Security, Settings, Summary};
 use parmix_protocol::Stage;
 use tokio::runtime::Runtime;
 
-use self::present::Present;
+use self::present::{Present, Watched};
 pub use crate::issuer::post::{FOLDER as POST_FOLDER, today as todays_post};
 use crate::{
     Folder, Refusal,
     board::Board,
-    files,
+    files::{self, OUTBOX_FILE},
     issuer::{
         address,
         codes::Held,
@@ -46,7 +46,6 @@ pub const TEMPLATE: &str = include_str!("mail.txt");
 pub const RERUN_FILE: &str = "rerun.txt";
 pub const RERUN_TEMPLATE: &str = include_str!("rerun.txt");
 
-const OUTBOX_FILE: &str = "mail.sent";
 /// So many addresses of the list show whether a refusal is about one member.
 const WITNESSES: usize = 32;
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -112,6 +111,7 @@ pub fn send(
     let purpose = if let Kind::Reminder(_) = kind { Purpose::Ballots } else { Purpose::Invitation };
     let counter = runtime.block_on(Counter::open(folder, &visit, purpose))?;
     ensure!(roll::has_given_letters(folder)?, Refusal::NoLetters);
+    let lists = Watched::lists(&counter)?;
     runtime.block_on(counter.require_current())?;
     let occasion = runtime.block_on(occasion(&counter, &visit, kind))?;
     let hosts = counter.plan.hosts_in_use(&occasion.manifest)?;
@@ -123,6 +123,7 @@ pub fn send(
         template: template(folder, kind)?,
         was_open: *kind == Kind::Rerun && runtime.block_on(was_open(&counter))?,
         counter: &counter,
+        lists: &lists,
         values,
         kind,
         should_stop,
@@ -215,6 +216,7 @@ struct Mailing<'a> {
     was_open: bool,
     template: Template,
     counter: &'a Counter,
+    lists: &'a [Watched],
     values: Values<'a>,
     kind: &'a Kind,
     should_stop: ShouldStop<'a>,
@@ -341,6 +343,12 @@ impl Mailing<'_> {
         let who = Digest::of(&counter.desk().key().rank(&member.id));
         let version = held.code.as_ref().map_or(0, |code| code.version());
         let round = self.values.occasion.manifest.nonce;
+        // Only a code that is sent again can go to someone whom its vote leaves out, or after that vote.
+        let Occasion { is_meeting, cutoff_ms, .. } = self.values.occasion;
+        let is_left_out = counter.round.as_ref().is_some_and(|it| it.round().leaves_out(held.slot));
+        let later = matches!(self.kind, Kind::Again { .. })
+            && !is_meeting
+            && (cutoff_ms.is_none() || is_left_out);
         let what = match self.kind {
             Kind::Reminder(number) => format!("reminder {number} of {round}"),
             Kind::Rerun => format!("rerun {round}"),
@@ -350,13 +358,18 @@ impl Mailing<'_> {
             key: format!("{who} {} {version} {what}", held.slot),
             address: visible(address),
             name: name.into(),
-            values: context! { ..context! { reminder, was_open => self.was_open }, ..of_round, ..Value::from(own) },
+            values: context! { ..context! { reminder, later, was_open => self.was_open }, ..of_round, ..Value::from(own) },
         })
     }
 
     /// The mail of a list's first row, with a useless code. It fails if nobody could vote by such a mail.
     fn tried_out(&self, list: &List) -> Result<Letter> {
-        let (line, slot) = (self.counter.register.register().line().as_round(), MemberId(0));
+        let (desk, line) =
+            (self.counter.desk(), self.counter.register.register().line().as_round());
+        // The slot decides which constituency the mail names.
+        let own =
+            list.members().first().map(|it| desk.people().slot(desk.key(), &it.id)).transpose()?;
+        let slot = own.flatten().unwrap_or(MemberId(0));
         let code = Issuer::at(self.counter.map.id(), &[0; 32]).credential(line, slot);
         let secrets = [code.code(), code.link(self.values.hosts.ballot())];
         let letter = self.letter(

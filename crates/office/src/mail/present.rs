@@ -45,26 +45,29 @@ pub struct Present<'a> {
     changed: Option<(List, HashMap<Vec<u8>, usize>)>,
     /// Why each of these gets no mail, by normalised id.
     pub withheld: HashMap<Vec<u8>, String>,
-    lists: Vec<Watched>,
+    lists: &'a [Watched],
     /// The template's values, with the close that is in force.
     pub of_round: Value,
-    /// Only a reminder and the mail about a rerun ask who has voted.
+    /// A mailing to everyone asks who has voted, is on paper or is left out, if that can bear on whom it is for.
     pub attendance: Option<Attendance>,
+    /// Whether it is only for those who have yet to vote.
+    pub is_call_to_vote: bool,
     round_due_at: Instant,
 }
 
 impl<'a> Present<'a> {
     /// Rows must be read after this.
-    pub async fn fetch(counter: &'a Counter, values: &Values<'a>) -> Result<Self> {
+    pub async fn fetch(
+        counter: &'a Counter,
+        values: &Values<'a>,
+        lists: &'a [Watched],
+    ) -> Result<Self> {
         let (asked_at, store) = (Instant::now(), counter.store()?);
         let version = store.version()?;
         Ok(Self {
             counter,
             hosts: values.hosts,
-            lists: members::paths(&counter.plan, counter.map.id())?
-                .into_iter()
-                .map(Watched::new)
-                .collect(),
+            lists,
             codes: Codes::fetch(counter).await?,
             asked_at,
             versions: (version, version),
@@ -72,6 +75,7 @@ impl<'a> Present<'a> {
             withheld: store.withheld()?,
             of_round: values.of_round(),
             attendance: None,
+            is_call_to_vote: false,
             round_due_at: asked_at + ROUND_PAUSE,
         })
     }
@@ -98,7 +102,7 @@ impl<'a> Present<'a> {
             )?;
             self.asked_at = asked_at;
         }
-        for list in &self.lists {
+        for list in self.lists {
             ensure!(
                 !list.has_changed(),
                 "{} has been saved again, so no more mail went to its old addresses. Send again to go on",
@@ -137,11 +141,17 @@ impl<'a> Present<'a> {
 
     /// What the member with this normalised id holds, if they are due a mail.
     pub fn due(&self, id: &[u8]) -> Result<Option<Held>> {
-        let turnout = self.attendance.as_ref().map(|it| it.of(self.counter.desk(), id));
-        match turnout {
-            None | Some(Ok((_, Turnout::NotYet))) => self.codes.of(id),
-            Some(_) => Ok(None),
+        match self.turnout(id) {
+            None | Some(Ok(Turnout::NotYet)) => self.codes.of(id),
+            // Their code is refused in the vote that the mail would invite them to.
+            Some(Ok(Turnout::OnPaper(_) | Turnout::LeftOut)) => Ok(None),
+            Some(_) if self.is_call_to_vote => Ok(None),
+            Some(_) => self.codes.of(id),
         }
+    }
+
+    pub fn turnout(&self, id: &[u8]) -> Option<Result<Turnout, parmix_desk::Refusal>> {
+        Some(self.attendance.as_ref()?.of(self.counter.desk(), id).map(|(_, turnout)| turnout))
     }
 
     /// Learns of the rows that the desk has changed meanwhile.
@@ -165,7 +175,7 @@ impl<'a> Present<'a> {
 }
 
 /// A file that may be made, written or replaced.
-struct Watched {
+pub struct Watched {
     path: PathBuf,
     stamp: Option<(u64, u64, SystemTime)>,
     /// While it is open, no file that replaces it can get its inode.
@@ -173,6 +183,11 @@ struct Watched {
 }
 
 impl Watched {
+    /// The files of the members' list. They must be watched before the list is compared with the store.
+    pub fn lists(counter: &Counter) -> Result<Vec<Self>> {
+        Ok(members::paths(&counter.plan, counter.map.id())?.into_iter().map(Self::new).collect())
+    }
+
     fn new(path: PathBuf) -> Self {
         let open = File::open(&path).ok();
         let stamp = open.as_ref().and_then(|file| stamp(&file.metadata().ok()?));

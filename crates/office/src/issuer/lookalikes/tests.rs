@@ -19,8 +19,8 @@ fn records(rows: &[&str]) -> Vec<Record> {
 /// What each of the `late` ids is like, beside these members.
 fn judged(members: &[&str], late: &[&str]) -> Vec<Likeness> {
     let rows = String::from_iter(members.iter().map(|id| format!("\"{id}\",Ann,North\n")));
-    let (_dir, plan, _, store) = frozen(&format!("{HEADINGS}{rows}"));
-    compare(&store, &plan, store.columns(), &records(late)).unwrap()
+    let (_dir, _, _, store) = frozen(&format!("{HEADINGS}{rows}"));
+    compare(&store, store.columns(), &records(late)).unwrap()
 }
 
 fn ids(likeness: &Likeness) -> Vec<&str> {
@@ -119,7 +119,7 @@ fn ids_of_a_branch_and_a_number_are_compared_number_by_number() {
 #[test]
 fn a_copy_of_a_members_row_is_found_under_any_id_and_a_household_is_not() {
     let list = "id,name,email,address,town,region\n11,Catherine Thompson,cath@m.test,2 High St,Ayr,North\n";
-    let (_dir, plan, _, store) = frozen(list);
+    let (_dir, _, _, store) = frozen(list);
     let mut moved = store.find([&b"11"[..]]).unwrap().into_values().next().unwrap();
     for (row, is_found) in [
         ("Catherine Thompson|cath@m.test|2 High St|Ayr|North", true),
@@ -133,21 +133,20 @@ fn a_copy_of_a_members_row_is_found_under_any_id_and_a_household_is_not() {
         ("Catherine Thompson|other@m.test|9 Low Road|Ayr|North", false),
         ("|||Ayr|North", false),
     ] {
-        let found =
-            compare(&store, &plan, store.columns(), &records(&[&format!("900|{row}")])).unwrap();
+        let found = compare(&store, store.columns(), &records(&[&format!("900|{row}")])).unwrap();
         assert_eq!(!found[0].others.is_empty(), is_found, "{row}");
     }
-    moved.record.set(2, "new@m.test");
-    moved.record.set(3, "7 New Road");
+    moved.record.set(2, "new@m.test", Edit(1));
+    moved.record.set(3, "7 New Road", Edit(1));
     store.write(|tables| tables.put(&moved)).unwrap();
     let old_row = records(&["900|Catherine Thompson|cath@m.test|2 High St|Ayr|North"]);
-    assert_eq!(ids(&compare(&store, &plan, store.columns(), &old_row).unwrap()[0]), ["11"]);
+    assert_eq!(ids(&compare(&store, store.columns(), &old_row).unwrap()[0]), ["11"]);
 }
 
 #[test]
 fn a_copy_is_found_under_headings_in_another_language() {
-    let (_dir, plan, _, store) = frozen("id,nom,adresse,region\n11,Jean Roy,1 rue Haute,Nord\n");
+    let (_dir, _, _, store) = frozen("id,nom,adresse,region\n11,Jean Roy,1 rue Haute,Nord\n");
     let rows = records(&["900|Jean Roy|1 rue Haute|Nord", "901|Anne Roy|1 rue Haute|Nord"]);
-    let found = compare(&store, &plan, store.columns(), &rows).unwrap();
+    let found = compare(&store, store.columns(), &rows).unwrap();
     assert_eq!([ids(&found[0]), ids(&found[1])], [vec!["11"], vec![]]);
 }

@@ -1,167 +1,231 @@
-#![allow(clippy::unwrap_used, reason = "these are tests")]
+#![allow(clippy::unwrap_used, clippy::indexing_slicing, reason = "these are tests")]
+
+use std::collections::HashSet;
 
 use proptest::prelude::*;
 
 use super::*;
 
+const NAME: usize = 1;
 const EMAIL: usize = 2;
+const STREET: usize = 4;
+const TOWN: usize = 5;
+const EDIT: Edit = Edit(0);
 
 fn columns() -> Columns {
-    Columns { id: 0, home: Some(3), names: vec![1] }
+    let postal = vec![STREET, TOWN];
+    Columns { id: 0, home: Some(3), names: vec![NAME], postal, mailbox: Some(EMAIL) }
 }
 
 fn row(name: &str, email: &str) -> Given {
-    vec![(0, "11".into()), (1, name.into()), (EMAIL, email.into())]
+    vec![(0, "11".into()), (NAME, name.into()), (EMAIL, email.into())]
+}
+
+fn at(street: &str, town: &str) -> Given {
+    vec![(STREET, street.into()), (TOWN, town.into())]
+}
+
+fn listed(email: &str) -> Record {
+    Record::of(["11", "Ann", email, "North", "3 High St", "Leeds"].into_iter())
 }
 
 fn added(name: &str, email: &str) -> Record {
     let mut record = Record::of(["11"].into_iter());
-    assert!(!record.admit(&columns(), &row(name, email)));
+    record.admit_newcomer(&columns(), &row(name, email), EDIT);
     record
 }
 
-/// Takes a later row as an import or a repeated addition does.
-fn mend(record: &mut Record, given: &Given) {
-    let revision = record.revision(&columns(), given);
-    assert!(!revision.renames);
-    revision.changes.iter().for_each(|(column, cell)| record.set(*column, cell));
+/// Where a code would go.
+fn mailbox(record: &Record) -> Option<&str> {
+    record.objection().is_none().then(|| record.cell(EMAIL))
+}
+
+fn amend(record: &mut Record, email: &str) {
+    record.amend(&columns(), &vec![(EMAIL, email.into())], EDIT);
+}
+
+fn import<'a>(record: &'a mut Record, email: &str) -> Option<&'a str> {
+    record.follow_list(&columns(), &row("Ann", email), EDIT);
+    mailbox(record)
 }
 
 #[test]
-fn a_mended_row_empties_a_cell_and_its_repeat_undoes_no_later_change() {
-    let mut record = added("", "wrong@");
-    mend(&mut record, &row("", ""));
-    assert_eq!(record.cell(EMAIL), "");
-    record.set(EMAIL, "later@");
-    mend(&mut record, &row("", ""));
-    assert_eq!(record.cell(EMAIL), "later@");
-}
-
-#[test]
-fn a_list_that_is_saved_in_another_spelling_undoes_no_change() {
-    for (listed, saved, on_file) in [
-        ("01067", "1067", "the desk's"),
-        ("M3@Old.test", "m3@old.test", "the desk's"),
-        ("1 High St.", "1 HIGH ST", "the desk's"),
-        ("", "", "the desk's"),
-        ("old@", "new@", "new@"),
-        ("annlee@", "ann.lee@", "ann.lee@"),
-        ("1/23 High St", "12/3 High St", "12/3 High St"),
-    ] {
-        let mut record = Record::of(["11", "Ann", listed].into_iter());
-        record.set(EMAIL, "the desk's");
-        mend(&mut record, &row("Ann", saved));
-        assert_eq!(record.cell(EMAIL), on_file, "{listed} as {saved}");
+fn cells_are_compared_exactly_but_for_spaces_encoding_and_a_domains_case() {
+    let are_equal = |column, one, other| columns().are_equal(column, one, other);
+    for (one, other) in [("01067", "1067"), ("Håbo", "Habo"), ("12 Mill", "1/2 Mill"), ("A", "a")]
+    {
+        assert!(!are_equal(TOWN, one, other), "{one}");
     }
-    assert_eq!(
-        added("Ann", "01067").revision(&columns(), &row("Ann", "1067")),
-        Revision::default()
-    );
-}
-
-#[test]
-fn a_member_who_is_added_again_with_empty_cells_keeps_their_row() {
-    let mut record = added("Ann", "old@");
-    record.set(EMAIL, "ann@");
-    for again in [row("", ""), row("Ann", "old@")] {
-        assert!(!record.admit(&columns(), &again));
-        mend(&mut record, &again);
-        assert_eq!(record.cells, ["11", "Ann", "ann@"]);
-    }
-}
-
-#[test]
-fn another_person_gets_neither_a_members_row_nor_a_revoked_members_address() {
-    let mut record = added("Ann Lee", "ann@");
-    for other in [row("Bob Lee", "ann@"), row("Bob", "bob@"), row("", "bob@")] {
-        assert!(record.revision(&columns(), &other).renames);
-    }
-    assert!(!record.revision(&columns(), &row("LEE, Ann", "new@")).renames);
-    assert!(record.admit(&columns(), &row("Bob", "")));
-    assert_eq!(record.cells, ["11", "Bob", ""]);
-    assert!(record.revision(&columns(), &row("Ann Lee", "ann@new")).renames);
-}
-
-#[test]
-fn a_name_in_two_columns_shows_another_person_too() {
-    let columns = Columns { names: vec![1, 2], ..columns() };
+    assert!(are_equal(TOWN, " Malmö", "Malmo\u{308} "));
+    assert!(are_equal(EMAIL, "Ann@Bücher.Test", "Ann@xn--bcher-kva.test"));
     assert!(
-        Record::of(["11", "Ann", "Lee"].into_iter()).revision(&columns, &row("Bob", "Lee")).renames
+        !are_equal(EMAIL, "Ann@m.test", "ann@m.test") && !are_equal(EMAIL, "04@m.test", "4@m.test")
     );
+}
+
+#[test]
+fn a_mistaken_import_is_undone_by_the_next() {
+    let mut record = listed("ann@");
+    assert_eq!(import(&mut record, "bob@"), Some("bob@"));
+    assert_eq!(import(&mut record, "ann@"), Some("ann@"));
+    amend(&mut record, "new@");
+    assert_eq!(import(&mut record, "bob@"), None);
+    assert_eq!(import(&mut record, "ann@"), Some("new@"));
+}
+
+#[test]
+fn a_list_may_lag_or_follow_or_move_on_but_undoes_no_amendment() {
+    let mut record = listed("old@");
+    amend(&mut record, "new@");
+    assert_eq!(import(&mut record, "old@"), Some("new@"));
+    assert_eq!(import(&mut record, "new@"), Some("new@"));
+    assert_eq!(import(&mut record.clone(), "third@"), Some("third@"));
+    assert_eq!(import(&mut record, "old@"), None);
+    amend(&mut record, "new@");
+    assert_eq!(import(&mut record, "old@"), Some("new@"));
+}
+
+#[test]
+fn an_address_is_one_value() {
+    let mut record = listed("ann@");
+    for (street, town) in [("2 Mill Road", "York"), ("9 Park Lane", "Leeds")] {
+        record.follow_list(&columns(), &at(street, town), EDIT);
+        assert_eq!([record.cell(STREET), record.cell(TOWN)], [street, town]);
+    }
+    record.amend(&columns(), &vec![(STREET, "1 Low Road".into())], EDIT);
+    record.follow_list(&columns(), &at("9 Park Lane", "Hull"), EDIT);
+    assert_eq!((record.cell(TOWN), record.conflicts()), ("Leeds", at("9 Park Lane", "Hull")));
+    amend(&mut record, "new@");
+    record.amend(&columns(), &vec![(TOWN, "Hull".into())], EDIT);
+    assert!(record.objection().is_some(), "the street is still open");
+    record.take_row(&columns(), &at("9 Park Lane", "Hull"), EDIT);
+    assert!(record.objection().is_none() && record.cell(STREET) == "9 Park Lane");
+}
+
+#[test]
+fn a_row_with_another_name_and_address_is_a_conflict() {
+    for merge in [Record::follow_list, Record::take_row] {
+        for (name, is_conflict) in [("Bob Lee", true), ("", true), ("LEE, Ann", false)] {
+            let mut record = added("Ann Lee", "ann@");
+            merge(&mut record, &columns(), &row(name, "new@"), EDIT);
+            assert_eq!(mailbox(&record), (!is_conflict).then_some("new@"), "{name}");
+        }
+    }
 }
 
 #[test]
 fn no_list_changes_an_id_or_a_constituency() {
-    let record = Record::of(["11", "Ann", "ann@", "North"].into_iter());
-    assert_eq!(
-        record.revision(&columns(), &vec![(0, "011".into()), (3, "Isles".into())]),
-        Revision::default()
-    );
+    let mut record = listed("ann@");
+    record.follow_list(&columns(), &vec![(0, "011".into()), (3, "Isles".into())], EDIT);
+    assert_eq!(record, listed("ann@"));
 }
 
 #[test]
-fn a_conflict_lasts_until_it_is_settled_and_does_not_come_back() {
-    let [mut own, mut other] = [(); 2].map(|()| added("Ann", "old@"));
-    own.set(EMAIL, "here@");
-    other.set(EMAIL, "there@");
-    let merge = |own: &mut Record| own.merge(&columns(), &other, &[0, 1, EMAIL], |_| false);
-    assert_eq!(merge(&mut own), [(EMAIL, "there@".to_owned())]);
-    assert!(own.doubt.is_some());
-    own.settle();
-    assert!(merge(&mut own).is_empty() && own.doubt.is_none() && own.cell(EMAIL) == "here@");
+fn each_row_of_an_addition_counts_once() {
+    let mend = |record: &mut Record, name, email| record.mend(&columns(), &row(name, email), EDIT);
+    let mut record = added("Ann", "wrong@");
+    assert_eq!((mend(&mut record, "Ann", ""), mailbox(&record)), (Mend::Merged, Some("")));
+    amend(&mut record, "later@");
+    for old in ["", "wrong@"] {
+        assert!(matches!(mend(&mut record, "Ann", old), Mend::Repeated(_)));
+    }
+    assert_eq!(
+        (mend(&mut record, "Bob", "bob@"), mailbox(&record)),
+        (Mend::OtherName, Some("later@"))
+    );
+    assert_eq!((mend(&mut record, "Ann", "third@"), mailbox(&record)), (Mend::Merged, None));
 }
+
+#[test]
+fn a_member_who_returns_keeps_what_the_row_leaves_empty_and_loses_no_amendment() {
+    let mut record = added("Ann", "old@");
+    amend(&mut record, "ann@");
+    for (email, goes_to) in [("", Some("ann@")), ("third@", Some("third@")), ("old@", None)] {
+        assert!(!record.admit(&columns(), &row("", email), EDIT));
+        assert_eq!(mailbox(&record), goes_to);
+    }
+}
+
+#[test]
+fn a_returning_members_old_row_undoes_no_imported_one() {
+    for mut record in [listed("old@"), added("Ann", "old@")] {
+        record.take_row(&columns(), &row("Ann", "new@"), EDIT);
+        record.admit(&columns(), &row("Ann", "old@"), EDIT);
+        assert_eq!(mailbox(&record), None);
+    }
+}
+
+#[test]
+fn a_newcomer_gets_nothing_of_their_ids_last_holder() {
+    let mut record = listed("");
+    assert!(record.admit(&columns(), &row("Bob", ""), EDIT));
+    assert_eq!(record.cells, ["11", "Bob", "", "North", "", ""]);
+    assert_eq!(import(&mut record, ""), Some(""));
+    assert_eq!(import(&mut record, "ann@"), None);
+}
+
+#[test]
+fn only_news_vouches_for_an_id_that_another_copy_has_added_again() {
+    let mut record = Record { doubt: Some(Doubt::AddedElsewhere(EDIT)), ..listed("ann@") };
+    assert_eq!(import(&mut record, "ann@"), None);
+    record.follow_list(&columns(), &row("Zed", "zed@"), EDIT);
+    assert_eq!((mailbox(&record), record.cell(STREET)), (Some("zed@"), ""));
+}
+
+/// One copy of a desk, and beside it a model: each amendment that it has heard of, with those that its author had.
+#[derive(Clone)]
+struct Copy {
+    record: Record,
+    edits: HashSet<Edit>,
+    heard: BTreeMap<usize, (&'static str, Vec<usize>)>,
+}
+
+impl Copy {
+    /// The values of the amendments that no other has replaced.
+    fn latest(&self) -> BTreeSet<&str> {
+        let is_replaced = |step| self.heard.values().any(|(_, seen)| seen.contains(step));
+        self.heard
+            .iter()
+            .filter(|(step, _)| !is_replaced(step))
+            .map(|(_, (value, _))| *value)
+            .collect()
+    }
+}
+
+const STREETS: [&str; 5] = ["12 Mill Rd", "1/2 Mill Rd", "012 Mill Rd", "12 Míll Rd", ""];
 
 proptest! {
+    #![proptest_config(ProptestConfig::with_cases(2000))]
+
     #[test]
-    fn no_order_of_lists_and_requests_brings_back_an_address_that_was_replaced(
-        steps in prop::collection::vec((0..3, 0..5), 0..20)
+    fn copies_that_amend_and_merge_in_any_order_lose_no_amendment(
+        steps in prop::collection::vec((0..3_usize, 0..3_usize, 0..STREETS.len()), 0..16)
     ) {
-        let (mut record, mut had) = (added("Ann", "0@"), vec!["0@".to_owned()]);
-        for (way, number) in steps {
-            let email = format!("{number}@");
-            match way {
-                0 => record.set(EMAIL, &email),
-                1 => mend(&mut record, &row("Ann", &email)),
-                _ => _ = record.admit(&columns(), &row("Ann", &email)),
+        let heard = BTreeMap::from([(0, ("3 High St", Vec::new()))]);
+        let mut copies = vec![Copy { record: listed("ann@"), edits: HashSet::new(), heard }; 3];
+        let mut has_forked = false;
+        for ((own, other, value), step) in steps.into_iter().zip(1..) {
+            let (edit, theirs) = (Edit(step as i64), copies[other].clone());
+            let copy = &mut copies[own];
+            if own == other {
+                copy.record.amend(&columns(), &vec![(STREET, STREETS[value].into())], edit);
+                copy.heard.insert(step, (STREETS[value], copy.heard.keys().copied().collect()));
+                prop_assert!(copy.record.objection().is_none());
+            } else {
+                let knowledge =
+                    Knowledge { own: copy.edits.clone(), theirs: theirs.edits.clone(), has_one_origin: true };
+                copy.record.merge((&columns(), &knowledge), &theirs.record, (&[STREET, TOWN], |_| false), edit);
+                copy.edits.extend(theirs.edits);
+                copy.heard.extend(theirs.heard);
             }
-            if way == 0 || !had.contains(&email) {
-                had.push(email);
+            copy.edits.insert(edit);
+            let latest = copy.latest();
+            has_forked |= latest.len() > 1;
+            match copy.record.objection() {
+                None => prop_assert!(latest.contains(copy.record.cell(STREET)), "{latest:?}"),
+                Some(_) => prop_assert!(has_forked || copy.heard.len() > 2),
             }
-            prop_assert_eq!(record.cell(EMAIL), had.last().unwrap());
+            prop_assert!(latest.len() == 1 || copy.record.objection().is_some(), "{latest:?}");
         }
     }
-
-    /// Each copy makes some of the changes, which may also go back to an earlier address.
-    #[test]
-    fn a_merge_gives_the_later_copys_address_or_a_conflict(
-        [shared, own, theirs] in [(); 3].map(|()| prop::collection::vec(0..6, 0..3))
-    ) {
-        let after = |steps: &[i32]| {
-            let mut record = added("Ann", "0@");
-            shared.iter().chain(steps).for_each(|number| record.set(EMAIL, &format!("{number}@")));
-            record
-        };
-        let (mut merged, other) = (after(&own), after(&theirs));
-        let rivals = merged.merge(&columns(), &other, &[EMAIL], |_| false);
-        prop_assert_eq!(rivals.is_empty(), merged.doubt.is_none());
-        if rivals.is_empty() && (own.is_empty() || theirs.is_empty()) {
-            let later = after(&[own, theirs].concat());
-            prop_assert_eq!(merged.cell(EMAIL), later.cell(EMAIL));
-        } else if rivals.is_empty() {
-            // Whichever is kept, its copy has seen the other's.
-            let winner = [after(&own), other].map(|record| record.cell(EMAIL).to_owned());
-            prop_assert!(winner.iter().all(|cell| cell == merged.cell(EMAIL) || merged.was_replaced(EMAIL, cell)));
-        }
-    }
-}
-
-#[test]
-fn a_conflict_is_settled_only_in_the_columns_that_were_set() {
-    let mut record = added("Ann", "ann@here.test");
-    let conflict = Some(Doubt::Conflict(vec![(EMAIL, "ann@there.test".into())]));
-    record.doubt = conflict.clone();
-    record.settle_columns(|column| column == 1);
-    assert_eq!(record.doubt, conflict);
-    record.settle_columns(|column| column == EMAIL);
-    assert!(record.doubt.is_none() && record.was_replaced(EMAIL, "ann@there.test"));
 }

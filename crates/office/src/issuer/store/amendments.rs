@@ -9,7 +9,10 @@ use serde::Deserialize;
 
 use crate::{
     Folder,
-    issuer::record::{Record, is_name, is_respelt, words_of},
+    issuer::{
+        alike::is_respelt,
+        record::{Edit, Record, is_name, words_of},
+    },
     names::{normalised, same, skeleton},
     table::is_blank,
 };
@@ -93,9 +96,9 @@ impl Amendment {
     }
 
     /// The member's record, if the list has the `listed` cells for them. It may end before the last heading.
-    pub fn record(&self, headings: &[String], listed: Option<&[&str]>) -> Record {
+    pub fn record(&self, headings: &[String], listed: Option<&[&str]>, edit: Edit) -> Record {
         let is_anothers = listed.is_some_and(|cells| self.is_anothers(headings, cells));
-        let mut record = Record::default();
+        let (mut cells, mut changed, mut overruled) = (Vec::new(), Vec::new(), Vec::new());
         for (column, heading) in headings.iter().enumerate() {
             let in_list = listed.and_then(|cells| cells.get(column)).map(|cell| cell.trim());
             let amended = self.amended(headings, heading, in_list.filter(|_| !is_anothers));
@@ -105,7 +108,8 @@ impl Amendment {
                 (Some((_, own)), None) => &own.cell,
                 (_, cell) => cell.unwrap_or_default(),
             };
-            record.cells.push(cell.to_owned());
+            cells.push(cell.to_owned());
+            changed.extend((amended.is_some() || is_anothers).then_some(column));
             let Some((heading, own)) = amended else { continue };
             // The last holder's name must count as another person's, and not as an earlier name of this one.
             if is_name(heading) && !self.rows.is_empty() && (self.has_passed || is_anothers) {
@@ -118,11 +122,19 @@ impl Amendment {
                 .map(String::as_str)
                 .chain([&*own.cell])
                 .chain(in_list.filter(|_| !is_anothers));
-            record.former.extend(
+            overruled.extend(
                 replaced.filter(|other| *other != cell).map(|other| (column, other.to_owned())),
             );
         }
-        record
+        overruled.sort();
+        overruled.dedup();
+        let listed = match listed {
+            Some(listed) => Record::of(listed.iter().copied()),
+            None if self.is_of_addition() => Record::of(cells.iter().map(String::as_str)),
+            None => Record::default(),
+        };
+        let changed = (changed.into_iter(), edit);
+        Record::of_earlier_release(cells, &listed, changed, (overruled, Vec::new()))
     }
 
     /// A column's amendment, with the heading that the column had then. A heading that the list no longer has may have

@@ -7,20 +7,25 @@
 //! | `requests` | each change to the roll, from before it is signed until its answer is handed over |
 //! | `tickets` | clerks' requests that wait for a second person |
 //! | `writes` | the token of each write, by which the [ledger](super::ledger) tells a stale copy |
+//! | `edits` | each [`Edit`](super::record::Edit) that the records have taken, by which two copies are merged |
 //! | `changes`, `owed` | the register's changes in order, and this issuer's that a new register still lacks |
 //! | `facts` | the list's headings, and other single values |
+//! | `page_checksums`, `seal` | what shows [that the rest is sound](seal) |
 
 mod amendments;
+mod first_format;
 mod requests;
 mod rows;
+mod seal;
 #[cfg(test)]
 pub(super) mod tests;
-pub(super) mod upgrade;
+mod upgrade;
 
 use std::{
     fs::{File, TryLockError},
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
+    sync::OnceLock,
     time::{Duration, Instant},
 };
 
@@ -29,15 +34,23 @@ use parking_lot::Mutex;
 use parmix_crypto::Digest;
 use parmix_protocol::register::RegisterId;
 use parmix_system::durable::{UNFINISHED, move_durably};
-use rusqlite::{Connection, OpenFlags, OptionalExtension, TransactionBehavior};
+use rusqlite::{
+    Connection, ErrorCode, OpenFlags, OptionalExtension, Transaction, TransactionBehavior,
+};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 pub use self::rows::lacks_row;
 pub(crate) use self::{
     requests::{Kind, Pending},
-    rows::{Filed, Fitted},
+    rows::{Encoded, Filed, Fitted},
 };
-use super::{list::Chunks, map::Map, members, record::Columns, roll};
+use super::{
+    list::Chunks,
+    map::Map,
+    members,
+    record::{Columns, Edit},
+    roll,
+};
 use crate::{
     Folder, Refusal, files,
     plan::Plan,
@@ -49,11 +62,15 @@ pub const FILE: &str = "desk.sqlite";
 pub const JOURNAL: &str = "desk.sqlite-journal";
 pub use amendments::FILE as AMENDMENTS;
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const WRITERS_LOCK: &str = ".desk.lock";
 const LOCK_PAUSE: Duration = Duration::from_millis(20);
 /// An import of millions of rows is one transaction.
-const LONGEST_WAIT: Duration = Duration::from_secs(300);
+const LONGEST_WAIT: Duration = Duration::from_secs(60);
+/// A writer that waits keeps new readers out, so it lets go after this long, and tries again.
+const LONGEST_TRY: Duration = Duration::from_secs(1);
+/// A draft that is cut short is begun again, so it needs no journal.
+const NO_JOURNAL: &str = "PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF";
 const SCHEMA: &str = "
     CREATE TABLE facts (name TEXT PRIMARY KEY, value TEXT NOT NULL) STRICT;
     CREATE TABLE pages (first INTEGER PRIMARY KEY, places BLOB NOT NULL, text TEXT NOT NULL) STRICT;
@@ -72,12 +89,22 @@ const SCHEMA: &str = "
     CREATE TABLE changes (position INTEGER PRIMARY KEY, entry BLOB NOT NULL) STRICT;
     CREATE TABLE owed (entry BLOB NOT NULL UNIQUE) STRICT;
 ";
+/// What the second format has added.
+const LATER_TABLES: &str = "
+    ALTER TABLE members ADD COLUMN checksum INTEGER NOT NULL DEFAULT 0;
+    CREATE TABLE page_checksums (first INTEGER PRIMARY KEY, checksum INTEGER NOT NULL) STRICT;
+    CREATE TABLE edits (edit INTEGER PRIMARY KEY) STRICT;
+    CREATE TABLE seal (sum INTEGER NOT NULL) STRICT;
+";
 
 /// An open store. It holds no lock between calls, and its headings are those that it had when it was opened.
 pub struct Store {
     folder: Folder,
     path: PathBuf,
     connection: Mutex<Connection>,
+    /// Only a store that is written to needs one.
+    keeper: OnceLock<seal::Keeper>,
+    is_checked: OnceLock<()>,
     shape: Shape,
     head: Table,
     columns: Columns,
@@ -94,7 +121,7 @@ struct Shape {
 
 impl Shape {
     fn columns(&self, plan: &Plan) -> Columns {
-        Columns { id: self.id_column, ..Columns::of(plan, &self.head.headings) }
+        Columns::of(plan, &self.head.headings, self.id_column)
     }
 }
 
@@ -119,8 +146,56 @@ impl Store {
             "{} is another roll's; put back this desk's backup of it",
             store.path.display()
         );
+        if store.is_of_first_format()? {
+            first_format::convert(&store, &map.0, folder)?;
+        }
         upgrade::clear_away(&store)?;
         Ok(store)
+    }
+
+    /// The store of the `other` copy of the plan's folder, which is only read. That of an earlier release is converted in a
+    /// draft, so the caller must have the writer's turn.
+    pub(super) fn with_other<T>(
+        (plan, other): (&Plan, &Plan),
+        map: &Map,
+        work: impl FnOnce(&Self) -> Result<T>,
+    ) -> Result<T> {
+        if !other.folder.has(FILE)? {
+            return work(&upgrade::draft(plan, other, map)?.store);
+        }
+        let store = Self::at(other, &other.folder.path(FILE))?;
+        if !store.is_of_first_format()? {
+            store.check()?;
+            return work(&store);
+        }
+        let path = Draft::empty_file(plan)?;
+        let draft = Draft {
+            store: Self::of(plan, &path, connect(&plan.folder, &path)?, store.shape.clone()),
+        };
+        let copy = || {
+            let mut sql = draft.store.connection.lock();
+            sql.execute_batch(NO_JOURNAL)?;
+            let source = store.connection.lock();
+            let done = rusqlite::backup::Backup::new(&source, &mut sql)?.step(-1)?;
+            ensure!(done == rusqlite::backup::StepResult::Done, "it is in use; do this again");
+            Ok(())
+        };
+        copy().map_err(|error| explained(error, &store.path, files::cannot_read))?;
+        first_format::convert(&draft.store, &map.0, &other.folder)?;
+        work(&draft.store)
+    }
+
+    fn is_of_first_format(&self) -> Result<bool> {
+        self.read(|tables| Ok(format(tables.sql)? < FORMAT))
+    }
+
+    /// Fails unless the store is whole. Whatever trusts its tokens must ask first.
+    pub(super) fn check(&self) -> Result<()> {
+        if self.is_checked.get().is_none() {
+            self.read(|tables| seal::check(tables.sql))?;
+            self.is_checked.get_or_init(|| ());
+        }
+        Ok(())
     }
 
     /// Makes the store from the `list` of the roll's members, in place of any from before there were letters.
@@ -140,12 +215,15 @@ impl Store {
         Self::at(plan, &plan.folder.path(FILE))
     }
 
-    pub(super) fn at(plan: &Plan, path: &Path) -> Result<Self> {
+    fn at(plan: &Plan, path: &Path) -> Result<Self> {
         let open = || {
-            let sql = connect(path)?;
-            let format: u32 = sql.pragma_query_value(None, "user_version", |row| row.get(0))?;
+            let sql = connect(&plan.folder, path)?;
+            let transaction = begin(&plan.folder, &sql, TransactionBehavior::Deferred)?;
+            let format = format(&sql)?;
             ensure!(format <= FORMAT, "a later parmix wrote it; use that one");
-            let shape = fact(&sql, "shape")?.context("it has no headings")?;
+            ensure!(format > 0, seal::Damaged);
+            let shape = fact(&sql, "shape")?.ok_or(seal::Damaged)?;
+            transaction.commit()?;
             anyhow::Ok(Self::of(plan, path, sql, shape))
         };
         open().map_err(|error| explained(error, path, files::cannot_read))
@@ -156,6 +234,8 @@ impl Store {
             folder: plan.folder.clone(),
             path: path.to_owned(),
             connection: sql.into(),
+            keeper: OnceLock::new(),
+            is_checked: OnceLock::new(),
             head: shape.head.table(),
             columns: shape.columns(plan),
             shape,
@@ -171,6 +251,11 @@ impl Store {
 
     pub fn columns(&self) -> &Columns {
         &self.columns
+    }
+
+    /// See [`Tables::lost_write`].
+    pub(super) fn has_lost_writes(&self) -> Result<bool> {
+        self.read(|tables| Ok(tables.lost_write()?.is_some()))
     }
 
     /// It rises whenever a row or a code changes.
@@ -206,7 +291,18 @@ impl Store {
 
     /// All of the `work` is on the disk when this returns, or none of it.
     pub(crate) fn write<T>(&self, work: impl FnOnce(&Tables<'_>) -> Result<T>) -> Result<T> {
-        let done = self.transaction(TransactionBehavior::Immediate, work);
+        let keeper = match self.keeper.get() {
+            Some(keeper) => keeper,
+            None => self.read(|tables| match self.keeper.get() {
+                Some(keeper) => Ok(keeper),
+                None => seal::Keeper::of(tables.sql).map(|new| self.keeper.get_or_init(|| new)),
+            })?,
+        };
+        self.write_unsealed(|tables| keeper.keep(tables.sql, || work(tables)))
+    }
+
+    fn write_unsealed<T>(&self, work: impl FnOnce(&Tables<'_>) -> Result<T>) -> Result<T> {
+        let done = self.transaction(TransactionBehavior::Exclusive, work);
         done.map_err(|error| explained(error, &self.path, files::cannot_write))
     }
 
@@ -215,9 +311,9 @@ impl Store {
         behavior: TransactionBehavior,
         work: impl FnOnce(&Tables<'_>) -> Result<T>,
     ) -> Result<T> {
-        let mut connection = self.connection.lock();
-        let transaction = connection.transaction_with_behavior(behavior)?;
-        let value = work(&Tables { sql: &transaction, store: self })?;
+        let sql = self.connection.lock();
+        let transaction = begin(&self.folder, &sql, behavior)?;
+        let value = work(&Tables { sql: &sql, store: self })?;
         transaction.commit()?;
         Ok(value)
     }
@@ -249,6 +345,29 @@ impl Tables<'_> {
 
     pub fn adopt_token(&self, token: &[u8; 16]) -> Result<()> {
         self.run("INSERT OR IGNORE INTO writes VALUES (?)", [token]).map(drop)
+    }
+
+    /// The board's token when this store took over without that write, until an import or a merge has made up for it.
+    /// Nothing shows whose addresses were changed in what it lacks.
+    pub fn lost_write(&self) -> Result<Option<[u8; 16]>> {
+        Ok(self.fact("lost write")?.flatten())
+    }
+
+    pub fn set_lost_write(&self, token: Option<[u8; 16]>) -> Result<()> {
+        self.set_fact("lost write", &token)
+    }
+
+    /// Notes that the records have taken an edit.
+    pub fn hold(&self, edit: Edit) -> Result<()> {
+        self.run("INSERT OR IGNORE INTO edits VALUES (?)", [edit.0]).map(drop)
+    }
+
+    pub fn edits(&self) -> Result<Vec<Edit>> {
+        self.all("SELECT edit FROM edits", (), |row| Ok(Edit(row.get(0)?)))
+    }
+
+    fn holds(&self, edit: Edit) -> Result<bool> {
+        Ok(!self.all("SELECT 1 FROM edits WHERE edit = ?", [edit.0], |_| Ok(()))?.is_empty())
     }
 
     /// The successors on which this store may put the first serial.
@@ -295,26 +414,21 @@ impl Tables<'_> {
 }
 
 /// A store that is being made, under a name that `parmix forget` destroys. It is destroyed unless it is published.
-pub(super) struct Draft {
-    pub store: Store,
+struct Draft {
+    store: Store,
 }
 
 impl Draft {
     /// One with these headings and no rows, in the plan's folder. The caller must be the only one to make any there.
     fn new(plan: &Plan, map: &Map, head: &Table) -> Result<Self> {
-        let path = plan.folder.path(format!("{UNFINISHED}{FILE}"));
-        let id_column = head.column(&plan.id_column)?;
-        files::destroy(&path)?;
+        let (id_column, path) = (head.column(&plan.id_column)?, Self::empty_file(plan)?);
         let create = || {
-            File::options().write(true).create_new(true).mode(0o600).open(&path)?;
-            let sql = connect(&path)?;
-            // A draft that is cut short is begun again, so it needs no journal.
-            sql.execute_batch(
-                "PRAGMA page_size = 16384; PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF",
-            )?;
-            sql.execute_batch(SCHEMA)?;
+            let sql = connect(&plan.folder, &path)?;
+            for script in ["PRAGMA page_size = 16384", NO_JOURNAL, SCHEMA, LATER_TABLES] {
+                sql.execute_batch(script)?;
+            }
             sql.pragma_update(None, "user_version", FORMAT)?;
-            anyhow::Ok(sql)
+            seal::begin(&sql).map(|()| sql)
         };
         let sql = create().with_context(|| files::cannot_write(&path))?;
         let frozen_columns = head.headings().len();
@@ -325,6 +439,13 @@ impl Draft {
             tables.set_fact("people", &map.0.people().digest())
         })?;
         Ok(draft)
+    }
+
+    fn empty_file(plan: &Plan) -> Result<PathBuf> {
+        let path = plan.folder.path(format!("{UNFINISHED}{FILE}"));
+        files::destroy(&path)?;
+        let created = File::options().write(true).create_new(true).mode(0o600).open(&path);
+        created.with_context(|| files::cannot_write(&path)).map(|_| path)
     }
 
     fn publish(self) -> Result<()> {
@@ -346,18 +467,60 @@ impl Drop for Draft {
     }
 }
 
-fn connect(path: &Path) -> Result<Connection> {
+fn connect(folder: &Folder, path: &Path) -> Result<Connection> {
     // SQLite would take a name that begins with "file:" for an address.
     let path = std::path::absolute(path)?;
     let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
     let sql = Connection::open_with_flags(path, flags)?;
-    sql.busy_timeout(LONGEST_WAIT)?;
-    // Members' data must stay in the two files that `parmix forget` overwrites.
-    sql.execute_batch(
-        "PRAGMA journal_mode = PERSIST; PRAGMA synchronous = FULL; PRAGMA temp_store = MEMORY;
-         PRAGMA secure_delete = ON; PRAGMA trusted_schema = OFF",
-    )?;
+    sql.busy_timeout(LONGEST_TRY)?;
+    // Members' data must stay in the two files that `parmix forget` overwrites. SQLite plays a crash's journal back before
+    // it takes the journal's mode, and would then delete that file, unless its locking is exclusive.
+    let settings = "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = PERSIST; PRAGMA locking_mode = NORMAL;
+                    PRAGMA synchronous = FULL; PRAGMA temp_store = MEMORY; PRAGMA secure_delete = ON;
+                    PRAGMA trusted_schema = OFF; PRAGMA schema_version";
+    patiently(folder, || {
+        let set = sql.execute_batch(settings);
+        // A try that has failed must keep no lock.
+        sql.execute_batch("PRAGMA locking_mode = NORMAL").and(set)
+    })?;
     Ok(sql)
+}
+
+/// A transaction that has its lock, so nothing in it waits.
+fn begin<'a>(
+    folder: &Folder,
+    sql: &'a Connection,
+    behavior: TransactionBehavior,
+) -> Result<Transaction<'a>> {
+    patiently(folder, || {
+        let transaction = Transaction::new_unchecked(sql, behavior)?;
+        sql.pragma_query_value(None, "schema_version", |_| Ok(())).map(|()| transaction)
+    })
+}
+
+/// Tries again while another program has the file, and says so.
+fn patiently<T>(folder: &Folder, attempt: impl Fn() -> rusqlite::Result<T>) -> Result<T> {
+    let (began, mut has_said) = (Instant::now(), false);
+    loop {
+        match attempt() {
+            Err(error) if error.sqlite_error_code() == Some(ErrorCode::DatabaseBusy) => {}
+            done => return Ok(done?),
+        }
+        ensure!(
+            began.elapsed() < LONGEST_WAIT,
+            "another program keeps it locked, such as a long import, a suspended command or a viewer. Do this again once \
+             that has ended"
+        );
+        if began.elapsed() > LONGEST_TRY * 2 && !std::mem::replace(&mut has_said, true) {
+            folder.say(format!("Waiting for another program, which is using {FILE}."));
+        }
+        // A reader that waits looks again every tenth of a second.
+        std::thread::sleep(LONGEST_TRY / 4);
+    }
+}
+
+fn format(sql: &Connection) -> Result<u32> {
+    Ok(sql.pragma_query_value(None, "user_version", |row| row.get(0))?)
 }
 
 fn fact<T: DeserializeOwned>(sql: &Connection, name: &str) -> Result<Option<T>> {
@@ -368,10 +531,14 @@ fn fact<T: DeserializeOwned>(sql: &Connection, name: &str) -> Result<Option<T>> 
 
 /// Names the file in an error that is the store's own.
 fn explained(error: anyhow::Error, path: &Path, failure: fn(&Path) -> String) -> anyhow::Error {
-    use rusqlite::ErrorCode::{DatabaseCorrupt, NotADatabase};
+    use ErrorCode::{DatabaseCorrupt, NotADatabase};
     let code = error.downcast_ref().and_then(rusqlite::Error::sqlite_error_code);
-    if matches!(code, Some(DatabaseCorrupt | NotADatabase)) || error.is::<serde_json::Error>() {
-        error.context(format!("{} is damaged; put back its newest backup", path.display()))
+    let is_garbled = error.is::<seal::Damaged>() || error.is::<serde_json::Error>();
+    if is_garbled || matches!(code, Some(DatabaseCorrupt | NotADatabase)) {
+        error.context(format!(
+            "{} is damaged; put back its newest backup, together with {JOURNAL}",
+            path.display()
+        ))
     } else if Refusal::of(&error).is_some() {
         error
     } else {

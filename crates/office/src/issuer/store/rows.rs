@@ -5,11 +5,14 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 
-use super::{Kind, Shape, Store, Tables};
+use super::{
+    Kind, Shape, Store, Tables,
+    seal::{Damaged, checksum},
+};
 use crate::{
     issuer::{
         list::{Chunks, List, NUMBER_COLUMN},
-        record::{Columns, Given, Record},
+        record::{Columns, Edit, Given, Record},
     },
     names::{normalised, same, skeleton},
     plan::Plan,
@@ -20,11 +23,51 @@ use crate::{
 const LATE_ROWS_AT_ONCE: usize = if cfg!(test) { 3 } else { 16_000 };
 const ADDITION_UNFINISHED: &str = "their addition is unfinished. Run `parmix issuer resume`";
 
+/// By position.
+type Records = BTreeMap<usize, Record>;
+
 /// A member's record, and where it is among the rows. A newcomer's has no place yet.
 #[derive(Clone)]
 pub struct Filed {
     pub position: Option<usize>,
     pub record: Record,
+}
+
+/// A record as it is written, which takes far less memory.
+pub struct Encoded {
+    position: Option<usize>,
+    /// Normalised.
+    pub id: Box<str>,
+    has_doubt: bool,
+    is_ascii: bool,
+    text: Box<str>,
+}
+
+impl Filed {
+    /// See [`Record::admit`].
+    pub fn admit(&mut self, columns: &Columns, given: &Given, edit: Edit) -> bool {
+        if self.position.is_none() {
+            self.record.admit_newcomer(columns, given, edit);
+            return false;
+        }
+        self.record.admit(columns, given, edit)
+    }
+
+    pub fn encoded(&self, columns: &Columns) -> Result<Encoded> {
+        Ok(Encoded {
+            position: self.position,
+            id: normalised(self.record.cell(columns.id)).into(),
+            has_doubt: self.record.objection().is_some(),
+            is_ascii: self.record.cells.iter().all(|cell| cell.is_ascii()),
+            text: serde_json::to_string(&self.record)?.as_str().into(),
+        })
+    }
+}
+
+impl Encoded {
+    pub fn record(&self) -> Result<Record> {
+        Ok(serde_json::from_str(&self.text)?)
+    }
 }
 
 /// How the columns of another list go into the store.
@@ -94,24 +137,65 @@ impl Store {
         Ok(())
     }
 
-    /// The chunk that begins at the position `first`, and ends by `end`.
+    /// Gives `visit` each member in order, with their normalised id. A frozen row is made a record only if it `is_wanted`.
+    pub(crate) fn for_each_filed(
+        &self,
+        is_wanted: impl Fn(&[u8]) -> bool,
+        mut visit: impl FnMut(&[u8], Filed) -> Result<()>,
+    ) -> Result<()> {
+        let (total, mut done) = (self.read(|tables| tables.next_position())?, 0);
+        while done < total {
+            let (chunk, mut records) = self.chunk_with_records(done, total)?;
+            let rows = chunk.members().iter().zip(chunk.table().rows()).zip(done..);
+            for ((member, row), position) in rows {
+                let frozen = || is_wanted(&member.id).then(|| Record::of(row.cells()));
+                if let Some(record) = records.remove(&position).or_else(frozen) {
+                    visit(&member.id, Filed { position: Some(position), record })?;
+                }
+            }
+            done += chunk.row_count();
+            self.folder.advance("Comparing the rows", done as u64, total as u64);
+        }
+        Ok(())
+    }
+
+    /// Gives `visit` each record that has been written, with the frozen row that it replaces.
+    pub(crate) fn for_each_record(
+        &self,
+        mut visit: impl FnMut(Record, Option<Record>) -> Result<()>,
+    ) -> Result<()> {
+        let mut first = 0;
+        loop {
+            let (page, records) = self.read(|tables| tables.next_records(first))?;
+            let Some(last) = records.keys().next_back() else { return Ok(()) };
+            first = last + 1;
+            for (position, record) in records {
+                let frozen = page.as_ref().and_then(|(first, page)| page.row(position - first));
+                visit(record, frozen.map(|row| Record::of(row.cells())))?;
+            }
+        }
+    }
+
     fn chunk(&self, first: usize, end: usize) -> Result<List> {
-        let table = self.read(|tables| {
+        Ok(self.chunk_with_records(first, end)?.0)
+    }
+
+    /// The chunk that begins at the position `first`, and ends by `end`.
+    fn chunk_with_records(&self, first: usize, end: usize) -> Result<(List, Records)> {
+        let (table, records) = self.read(|tables| {
             if first >= self.shape.frozen_rows {
-                return self.table_of(&tables.records(first, end.min(first + LATE_ROWS_AT_ONCE))?);
+                let end = end.min(first + LATE_ROWS_AT_ONCE);
+                let records = tables.records(first, end)?;
+                ensure!(records.len() == end - first, Damaged);
+                return Ok((self.table_of(&records)?, records));
             }
-            let query = "SELECT text, places FROM pages WHERE first = ?";
-            let page = |row: &rusqlite::Row<'_>| {
-                self.head.with_page(row.get(0)?, row.get_ref(1)?.as_blob()?)
-            };
-            let frozen =
-                tables.all(query, [first as i64], page)?.pop().context("a page is missing")?;
+            let frozen = tables.page(first)?;
             let records = tables.records(first, first + frozen.rows().len())?;
-            if records.is_empty() && self.head.headings().len() == self.shape.frozen_columns {
-                return Ok(frozen);
+            let is_as_wide = self.head.headings().len() == self.shape.frozen_columns;
+            if records.is_empty() && is_as_wide {
+                return Ok((frozen, records));
             }
-            let (mut table, is_as_wide) =
-                (self.head.without_rows(), self.head.headings().len() == self.shape.frozen_columns);
+            let mut table = self.head.without_rows();
             for (row, position) in frozen.rows().zip(first..) {
                 let place = (row.file(), row.line());
                 match records.get(&position) {
@@ -122,18 +206,13 @@ impl Store {
                     None => table.push_cells(place, row.cells())?,
                 }
             }
-            Ok(table)
+            Ok((table, records))
         })?;
-        ensure!(
-            table.rows().len() > 0,
-            "{} lacks rows; put back its newest backup",
-            self.path.display()
-        );
-        self.list_of(table, first)
+        Ok((self.list_of(table, first)?, records))
     }
 
     /// These rows come from no file, and are numbered as if they stood in one under its headings.
-    fn table_of(&self, records: &BTreeMap<usize, Record>) -> Result<Table> {
+    fn table_of(&self, records: &Records) -> Result<Table> {
         let mut table = self.head.without_rows();
         for (position, record) in records {
             table.push_cells((0, *position as u32 + 2), record.cells.iter().map(String::as_str))?;
@@ -164,31 +243,41 @@ impl Store {
 
     /// The rows that have been written since the store had this [version](Self::version).
     pub fn changed_since(&self, version: u64) -> Result<List> {
-        let query = "SELECT position, record FROM members WHERE version > ?";
-        let records = self.read(|tables| tables.all(query, [version as i64], placed_record))?;
-        self.list_of(self.table_of(&BTreeMap::from_iter(records))?, 0)
+        let mut table = self.head.without_rows();
+        let query = "SELECT position, record, checksum FROM members WHERE version > ?";
+        self.read(|tables| {
+            tables.all(query, [version as i64], |row| {
+                let (position, record) = placed_record(row)?;
+                table.push_cells((0, position as u32 + 2), record.cells.iter().map(String::as_str))
+            })
+        })?;
+        self.list_of(table, 0)
     }
 
     /// Why each of these members may be sent no code now, by normalised id.
     pub fn withheld(&self) -> Result<HashMap<Vec<u8>, String>> {
-        self.read(|tables| {
-            let mut withheld = HashMap::new();
-            for (_, record) in tables.all(
-                "SELECT position, record FROM members WHERE has_doubt",
-                (),
-                placed_record,
-            )? {
-                let id = normalised(record.cell(self.columns.id)).into_bytes();
-                withheld.extend(record.doubt.map(|doubt| (id, doubt.to_string())));
-            }
-            // The board may have given the id to someone new, while the row is still the last holder's.
-            for pending in tables.pending()? {
-                if pending.kind == Kind::Add && !pending.is_on_board {
-                    withheld.insert(normalised(&pending.id).into(), ADDITION_UNFINISHED.into());
-                }
-            }
-            Ok(withheld)
-        })
+        let query = "SELECT position, record, checksum FROM members WHERE has_doubt";
+        let in_doubt = |row: &rusqlite::Row<'_>| {
+            let (_, record) = placed_record(row)?;
+            let id = normalised(record.cell(self.columns.id)).into_bytes();
+            Ok((id, record.objection().unwrap_or_default()))
+        };
+        // The board may have given the id to someone new, while the row is still the last holder's. These are read first,
+        // since finishing an addition may put its row in conflict.
+        let unfinished = self.unfinished_additions()?.into_iter();
+        let unfinished = unfinished.map(|id| (id, ADDITION_UNFINISHED.into()));
+        Ok(self
+            .read(|tables| tables.all(query, (), in_doubt))?
+            .into_iter()
+            .chain(unfinished)
+            .collect())
+    }
+
+    /// The normalised ids whose addition is not known to be on the board.
+    pub(crate) fn unfinished_additions(&self) -> Result<HashSet<Vec<u8>>> {
+        let mut all = self.read(|tables| tables.pending())?;
+        all.retain(|pending| pending.kind == Kind::Add && !pending.is_on_board);
+        Ok(all.iter().map(|pending| normalised(&pending.id).into()).collect())
     }
 
     /// What is on file for those of these normalised ids that have a row.
@@ -273,13 +362,21 @@ impl Store {
              that no address is lost. Nothing was changed",
             table.name()
         );
-        let columns = Columns { id: self.columns.id, ..Columns::of(plan, &headings) };
+        let columns = Columns::of(plan, &headings, self.columns.id);
         Ok(Fitted { places, headings, columns })
     }
 }
 
 fn placed_record(row: &rusqlite::Row<'_>) -> Result<(usize, Record)> {
-    Ok((row.get::<_, i64>(0)? as usize, serde_json::from_str(row.get_ref(1)?.as_str()?)?))
+    let (position, text) = (row.get::<_, i64>(0)?, row.get_ref(1)?.as_bytes()?);
+    ensure!(row.get::<_, i64>(2)? == checksum(&[&position.to_le_bytes(), text]), Damaged);
+    Ok((position as usize, serde_json::from_slice(text)?))
+}
+
+/// Of a row of `first`, `places` and `text`.
+fn page_checksum(row: &rusqlite::Row<'_>) -> Result<i64> {
+    let first = row.get::<_, i64>(0)?.to_le_bytes();
+    Ok(checksum(&[&first, row.get_ref(1)?.as_bytes()?, row.get_ref(2)?.as_bytes()?]))
 }
 
 impl Tables<'_> {
@@ -301,7 +398,51 @@ impl Tables<'_> {
             }
             Ok(())
         })?;
+        self.note_page_checksums()?;
         self.set_fact("shape", &shape)
+    }
+
+    pub(super) fn note_page_checksums(&self) -> Result<()> {
+        let noted = self.all("SELECT first, places, text FROM pages", (), |row| {
+            let values = [row.get(0)?, page_checksum(row)?];
+            self.run("INSERT INTO page_checksums VALUES (?, ?)", values)
+        });
+        noted.map(drop)
+    }
+
+    /// What all stores have in common that were frozen from one list.
+    pub fn origin(&self) -> Result<Vec<i64>> {
+        self.all("SELECT checksum FROM page_checksums ORDER BY first", (), |row| Ok(row.get(0)?))
+    }
+
+    /// The frozen rows from the position `first` on.
+    pub(super) fn page(&self, first: usize) -> Result<Table> {
+        let query = "SELECT first, places, text, checksum FROM pages JOIN page_checksums USING (first) WHERE first = ?";
+        let mut found = self.all(query, [first as i64], |row| {
+            ensure!(row.get::<_, i64>(3)? == page_checksum(row)?, Damaged);
+            self.store.head.with_page(row.get(2)?, row.get_ref(1)?.as_blob()?)
+        })?;
+        Ok(found.pop().ok_or(Damaged)?)
+    }
+
+    /// The first records from the position `first` on, and the page that they are on, with its own first position.
+    fn next_records(&self, first: usize) -> Result<(Option<(usize, Table)>, Records)> {
+        let number = |query, bound: usize| {
+            let found = self.all(query, [bound as i64], |row| Ok(row.get::<_, Option<i64>>(0)?))?;
+            anyhow::Ok(found.into_iter().flatten().next().map(|number| number as usize))
+        };
+        let Some(next) = number("SELECT min(position) FROM members WHERE position >= ?", first)?
+        else {
+            return Ok((None, Records::new()));
+        };
+        if next >= self.store.shape.frozen_rows {
+            return Ok((None, self.records(next, next + LATE_ROWS_AT_ONCE)?));
+        }
+        let first = number("SELECT max(first) FROM page_checksums WHERE first <= ?", next)?;
+        let first = first.ok_or(Damaged)?;
+        let page = self.page(first)?;
+        let records = self.records(next, first + page.rows().len())?;
+        Ok((Some((first, page)), records))
     }
 
     pub(super) fn shape(&self) -> Result<Shape> {
@@ -316,44 +457,81 @@ impl Tables<'_> {
         self.set_fact("shape", &shape)
     }
 
-    fn next_position(&self) -> Result<usize> {
+    pub(super) fn next_position(&self) -> Result<usize> {
         let query = "SELECT coalesce(max(position) + 1, 0) FROM members";
         let after_records = self.all(query, (), |row| Ok(row.get::<_, i64>(0)? as usize))?.pop();
         Ok(self.shape()?.frozen_rows.max(after_records.unwrap_or_default()))
     }
 
-    fn records(&self, first: usize, end: usize) -> Result<BTreeMap<usize, Record>> {
-        let query = "SELECT position, record FROM members WHERE position >= ? AND position < ?";
-        Ok(BTreeMap::from_iter(self.all(query, [first as i64, end as i64], placed_record)?))
+    fn records(&self, first: usize, end: usize) -> Result<Records> {
+        let query =
+            "SELECT position, record, checksum FROM members WHERE position >= ? AND position < ?";
+        Ok(Records::from_iter(self.all(query, [first as i64, end as i64], placed_record)?))
     }
 
-    /// Every record that has been written since the list was frozen.
-    pub fn written(&self) -> Result<Vec<Record>> {
-        Ok(self.records(0, i64::MAX as usize)?.into_values().collect())
+    /// Each member for whose normalised id `test` finds something.
+    pub(super) fn search<T: Send>(
+        &self,
+        test: impl Fn(&[u8]) -> Option<T> + Sync,
+    ) -> Result<Vec<(T, Filed)>> {
+        let (id_column, frozen_rows) = (self.store.columns.id, self.store.shape.frozen_rows);
+        let (mut found, mut first) = (Vec::new(), 0);
+        while first < frozen_rows {
+            let page = self.page(first)?;
+            let hits = page.par_rows().enumerate().filter_map(|(at, row)| {
+                let hit = test(normalised(row.cell(id_column)).as_bytes())?;
+                Some((hit, first + at, Record::of(row.cells())))
+            });
+            for (hit, position, frozen) in hits.collect::<Vec<_>>() {
+                let record = self.records(position, position + 1)?.remove(&position);
+                found.push((
+                    hit,
+                    Filed { position: Some(position), record: record.unwrap_or(frozen) },
+                ));
+            }
+            first += page.rows().len();
+        }
+        for (position, record) in self.records(frozen_rows, i64::MAX as usize)? {
+            let hit = test(normalised(record.cell(id_column)).as_bytes());
+            found.extend(hit.map(|hit| (hit, Filed { position: Some(position), record })));
+        }
+        Ok(found)
+    }
+
+    /// The normalised ids of the rows that have been written since the store had this [version](Store::version).
+    pub fn ids_changed_since(&self, version: u64) -> Result<HashSet<String>> {
+        let query = "SELECT id FROM members WHERE version > ?";
+        Ok(HashSet::from_iter(self.all(query, [version as i64], |row| Ok(row.get(0)?))?))
     }
 
     /// A member's record, unless they have only a frozen row.
     pub fn filed(&self, id: &[u8]) -> Result<Option<Filed>> {
-        let query = "SELECT position, record FROM members WHERE id = ?";
-        let found = self.all(query, [str::from_utf8(id)?], placed_record)?.pop();
-        Ok(found.map(|(position, record)| Filed { position: Some(position), record }))
+        let query = "SELECT position, record, checksum FROM members WHERE id = ?";
+        let Some((position, record)) = self.all(query, [str::from_utf8(id)?], placed_record)?.pop()
+        else {
+            return Ok(None);
+        };
+        ensure!(normalised(record.cell(self.store.columns.id)).as_bytes() == id, Damaged);
+        Ok(Some(Filed { position: Some(position), record }))
+    }
+
+    pub fn put(&self, filed: &Filed) -> Result<()> {
+        self.put_all(&[filed.encoded(&self.store.columns)?])
     }
 
     /// The unique index refuses a second row for one id.
-    pub fn put(&self, Filed { position, record }: &Filed) -> Result<()> {
-        let position = position.map_or_else(|| self.next_position(), Ok)?;
-        self.run(
-            "INSERT INTO members VALUES (?1, ?2, ?3, ?4, ?5)
-             ON CONFLICT (position) DO UPDATE SET version = ?3, has_doubt = ?4, record = ?5",
-            (
-                position as i64,
-                normalised(record.cell(self.store.columns.id)),
-                self.version()? as i64,
-                record.doubt.is_some(),
-                serde_json::to_string(record)?,
-            ),
-        )?;
-        if !self.store.shape.head.is_marked && !record.cells.iter().all(|cell| cell.is_ascii()) {
+    pub fn put_all(&self, records: &[Encoded]) -> Result<()> {
+        let version = self.version()? as i64;
+        for Encoded { position, id, has_doubt, text, .. } in records {
+            let position = position.map_or_else(|| self.next_position(), Ok)? as i64;
+            let checksum = checksum(&[&position.to_le_bytes(), text.as_bytes()]);
+            self.run(
+                "INSERT INTO members VALUES (?1, ?2, ?3, ?4, ?5, ?6)
+                 ON CONFLICT (position) DO UPDATE SET version = ?3, has_doubt = ?4, record = ?5, checksum = ?6",
+                (position, id, version, has_doubt, text, checksum),
+            )?;
+        }
+        if !self.store.shape.head.is_marked && !records.iter().all(|record| record.is_ascii) {
             let mut shape = self.shape()?;
             shape.head.is_marked = true;
             self.set_fact("shape", &shape)?;

@@ -1,9 +1,9 @@
 #![allow(clippy::unwrap_used, clippy::indexing_slicing, reason = "these are tests")]
 
-use std::fs;
+use std::{fs, os::unix::fs::FileExt};
 
 use parmix_desk::{Ask, Placing, Request};
-use parmix_protocol::{IssuerId, Stamp, constituency::ConstituencyId, register::RegisterId};
+use parmix_protocol::{Stamp, constituency::ConstituencyId, register::RegisterId};
 use tempfile::TempDir;
 
 use super::*;
@@ -11,9 +11,9 @@ use crate::{
     issuer::{
         list::{self, List},
         members::tests::with_roll,
-        record::Doubt,
+        record::{Doubt, Record},
     },
-    log::Authors,
+    log::{self, Act, Authors, Entry, Step, Subject},
     plan::MEMBERS_FILE,
 };
 
@@ -55,6 +55,14 @@ fn line_of(store: &Store, id: &str) -> String {
     lines(store).into_iter().find(|line| line.starts_with(&format!("{id},"))).unwrap()
 }
 
+/// A member's mailbox once the members' list with this one is imported, and whether that is a conflict.
+fn after_import(store: &Store, id: &str, mailbox: &str) -> (String, bool) {
+    let mut record: Record =
+        store.find([id.as_bytes()]).unwrap().into_values().next().unwrap().record;
+    record.follow_list(store.columns(), &vec![(2, mailbox.into())], Edit(1));
+    (record.cell(2).into(), record.objection().is_some())
+}
+
 #[test]
 fn every_reader_has_each_row_once_as_it_is_now() {
     let (_dir, plan, map) = invited(&members(200));
@@ -70,7 +78,7 @@ fn every_reader_has_each_row_once_as_it_is_now() {
         tables.begin_write()?;
         tables.set_headings(&[store.head().headings(), &["town".into()]].concat())?;
         for filed in &mut filed {
-            filed.record.set(4, "Malmö");
+            filed.record.set(4, "Malmö", Edit(1));
             expected[filed.record.cell(0).parse::<usize>()? - 1] += "Malmö";
             tables.put(filed)?;
         }
@@ -90,8 +98,8 @@ fn every_reader_has_each_row_once_as_it_is_now() {
 #[test]
 fn a_row_is_filed_with_its_change_and_a_new_register_is_owed_what_it_lacks() {
     let (_dir, _, map, store) = frozen(&members(3));
-    let (desk, [first, second]) =
-        (&map.0, [1, 2].map(|byte| (RegisterId(Digest([byte; 32])), IssuerId(0))));
+    let desk = &map.0;
+    let [first, second] = [1, 2].map(|byte| (RegisterId(Digest([byte; 32])), desk));
     let ask = Ask::Add(Placing { home: ConstituencyId(0), number: None, other_person: false });
     let request = Request { id: b"3".into(), name: String::new(), ask };
     let (id, given) = (desk.request_id(&request), vec![(1, "Bob".into())]);
@@ -109,7 +117,8 @@ fn a_row_is_filed_with_its_change_and_a_new_register_is_owed_what_it_lacks() {
         desk.issuer().issue(line, Stamp { stage: 0, request }, parmix_crypto::MemberId(0), 0).1
     };
     let changes = [signed([9; 16]), signed(id)];
-    assert_eq!(store.write(|tables| tables.take_changes(first, 0, &changes)).unwrap(), ["3"]);
+    let warnings = store.write(|tables| tables.take_changes(first, 0, &changes)).unwrap();
+    assert!(warnings.len() == 1 && warnings[0].contains("3 was on file under another name"));
     assert!(store.withheld().unwrap().is_empty() && line_of(&store, "3") == "3,Bob,,North");
 
     store.write(|tables| tables.take_changes(second, 0, &changes[..1])).unwrap();
@@ -131,10 +140,7 @@ fn a_file_of_0_4_0_is_kept_whole_and_then_destroyed() {
         store.withheld().unwrap().is_empty()
             && store.read(|tables| tables.last_write()).unwrap().is_some()
     );
-    let record = store.find([&b"3"[..]]).unwrap().into_values().next().unwrap().record;
-    assert!(
-        record.revision(store.columns(), &vec![(2, "m3@members.test".into())]).changes.is_empty()
-    );
+    assert_eq!(after_import(&store, "3", "m3@members.test"), ("desk@members.test".into(), false));
     assert_eq!(plan.folder.read(AMENDMENTS).unwrap(), amendments::TOMBSTONE.as_bytes());
 
     fs::write(plan.folder.path(AMENDMENTS), "{}").unwrap();
@@ -187,6 +193,144 @@ fn a_store_that_is_damaged_or_from_a_later_release_says_so() {
     assert!(why().contains("a later parmix wrote it"));
     fs::write(plan.folder.path(FILE), [7; 4096]).unwrap();
     assert!(why().contains("desk.sqlite is damaged"), "{}", why());
+}
+
+#[test]
+fn a_store_of_0_6_0_keeps_its_rows_conflicts_and_requests() {
+    let (_dir, plan, map, store) = frozen(&members(6));
+    let desk = &map.0;
+    let pending = |id: &str, ask| {
+        let request = Request { id: id.into(), name: String::new(), ask };
+        let pending =
+            Pending::new(id, &request, (Vec::new(), store.columns()), &Authors::alone("Ann"));
+        let mut old = serde_json::to_value(pending.unwrap()).unwrap();
+        old.as_object_mut().unwrap().retain(|name, _| name != "postal" && name != "is_unsigned");
+        (desk.request_id(&request), id.to_owned(), old.to_string())
+    };
+    let requests =
+        [("4", Ask::Revoke), ("4", Ask::Reissue), ("5", Ask::Revoke), ("6", Ask::Revoke)];
+    let requests = requests.map(|(id, ask)| pending(id, ask));
+    let logged = |id, request, act, step| {
+        let mut entry =
+            Entry::new(desk.key(), &Authors::alone("Ann"), act, step, &Subject::member(id))
+                .unwrap();
+        entry.change = Some(log::name_of_request(request));
+        entry
+    };
+    let entries = [
+        logged("6", [6; 16], Act::Reissue, Step::Done),
+        logged("6", requests[3].0, Act::Revoke, Step::Uncertain),
+        logged("5", requests[2].0, Act::Revoke, Step::Uncertain),
+        logged("5", [5; 16], Act::Reissue, Step::Done),
+    ];
+    log::append(&plan.folder, &entries).unwrap();
+    drop(store);
+
+    let sql = Connection::open(plan.folder.path(FILE)).unwrap();
+    sql.execute_batch(
+        r#"DROP TABLE page_checksums; DROP TABLE edits; DROP TABLE seal; ALTER TABLE members DROP COLUMN checksum;
+        PRAGMA user_version = 1;
+        INSERT INTO members VALUES
+        (0, '1', 1, 0, '{"cells":["1","Member 1","desk@","North"],"former":[[2,"m1@members.test"]],"doubt":null}'),
+        (1, '2', 1, 0, '{"cells":["2","Member 2","list@","North"],"former":[[2,"m2@members.test"]],"doubt":null}'),
+        (2, '3', 1, 1, '{"cells":["3","Member 3","here@","North"],"former":[],"doubt":{"conflict":[[2,"there@"]]}}'),
+        (6, '7', 1, 1, '{"cells":["7","Eve"],"former":[],"doubt":"not-added-here"}')"#,
+    )
+    .unwrap();
+    let imported = serde_json::to_string(&[Digest::of(b"2\0email\0list@")]).unwrap();
+    sql.execute("INSERT INTO facts VALUES ('cells from the list', ?)", [imported]).unwrap();
+    for request in requests {
+        sql.execute("INSERT INTO requests VALUES (?, ?, FALSE, ?)", request).unwrap();
+    }
+
+    let store = Store::open(&plan, &map).unwrap();
+    store.check().unwrap();
+    assert_eq!(
+        lines(&store)[..3],
+        ["1,Member 1,desk@,North", "2,Member 2,list@,North", "3,Member 3,here@,North"]
+    );
+    let withheld = store.withheld().unwrap();
+    assert!(
+        withheld.len() == 2
+            && withheld[&b"3"[..]].contains("there@")
+            && withheld.contains_key(&b"7"[..])
+    );
+    assert_eq!(after_import(&store, "1", "m1@members.test"), ("desk@".into(), false));
+    assert_eq!(after_import(&store, "1", "third@"), ("desk@".into(), true));
+    assert_eq!(after_import(&store, "2", "m2@members.test"), ("m2@members.test".into(), false));
+    let left = store.read(|tables| tables.pending()).unwrap();
+    let left = Vec::from_iter(left.iter().map(|it| (&*it.id, it.kind.name(), it.is_unsigned)));
+    assert_eq!(left, [("4", "reissue", false), ("6", "revocation", false)]);
+}
+
+/// All that the desk would act on.
+fn contents(plan: &Plan, map: &Map) -> Result<impl PartialEq + use<>> {
+    let store = Store::open(plan, map)?;
+    store.check()?;
+    let mut rows = Vec::new();
+    store.for_each_filed(
+        |_| true,
+        |_, filed| {
+            rows.push(filed.record);
+            Ok(())
+        },
+    )?;
+    let known = |tables: &Tables<'_>| {
+        let tokens = tables.tokens()?.into_iter();
+        tokens.map(|token| Ok((token, tables.position_of_write(&token)?.is_some()))).collect()
+    };
+    let tokens: Vec<_> = store.read(known)?;
+    Ok((rows, store.withheld()?, tokens, store.head().headings().to_vec()))
+}
+
+fn amend(store: &Store, id: &str, mailbox: &str, doubt: Option<Doubt>) {
+    let mut filed = store.find([id.as_bytes()]).unwrap().into_values().next().unwrap();
+    filed.record.amend(store.columns(), &vec![(2, mailbox.into())], Edit(1));
+    filed.record.doubt = doubt;
+    store.write(|tables| tables.begin_write().and(tables.put(&filed))).unwrap();
+}
+
+#[test]
+fn no_changed_bit_changes_a_row_or_a_token_unnoticed() {
+    let (_dir, plan, map, store) = frozen(&members(4));
+    amend(&store, "2", "new@members.test", None);
+    amend(&store, "3", "other@members.test", Some(Doubt::ListedTwice));
+    let (path, sound) = (plan.folder.path(FILE), contents(&plan, &map).unwrap());
+    let (bytes, file) =
+        (fs::read(&path).unwrap(), File::options().write(true).open(&path).unwrap());
+    let mut refused = 0;
+    // A page is filled from its end, and the first holds only the schema.
+    for (at, byte) in bytes.iter().enumerate().skip(1 << 14).filter(|(_, byte)| **byte != 0) {
+        file.write_all_at(&[byte ^ (1 << (at % 8))], at as u64).unwrap();
+        match contents(&plan, &map) {
+            Ok(found) => assert!(found == sound, "byte {at}"),
+            Err(_) => refused += 1,
+        }
+        file.write_all_at(&[*byte], at as u64).unwrap();
+    }
+    assert!(refused > 500, "{refused}");
+}
+
+#[test]
+fn no_page_of_a_later_file_passes_in_a_backup() {
+    let (_dir, plan, map, store) = frozen(&members(4));
+    let path = plan.folder.path(FILE);
+    amend(&store, "1", "first@members.test", None);
+    let (backup, sound) = (fs::read(&path).unwrap(), contents(&plan, &map).unwrap());
+    amend(&store, "2", "new@members.test", None);
+    let (later, current) = (fs::read(&path).unwrap(), contents(&plan, &map).unwrap());
+    let pages = Vec::from_iter(backup.chunks(1 << 14).zip(later.chunks(1 << 14)));
+    let changed = Vec::from_iter((0..pages.len()).filter(|&at| pages[at].0 != pages[at].1));
+    for choice in 0..1_u32 << changed.len() {
+        let is_later = |at| {
+            changed.iter().position(|&own| own == at).is_some_and(|bit| choice >> bit & 1 == 1)
+        };
+        let mixed =
+            pages.iter().enumerate().map(|(at, (old, new))| if is_later(at) { *new } else { *old });
+        fs::write(&path, Vec::from_iter(mixed).concat()).unwrap();
+        let found = contents(&plan, &map);
+        assert!(found.ok().is_none_or(|found| found == sound || found == current), "{choice:b}");
+    }
 }
 
 #[test]

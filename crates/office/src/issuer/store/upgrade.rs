@@ -13,7 +13,7 @@ use crate::{
         list::{ADDED_COLUMNS, List, NUMBER_COLUMN},
         map::Map,
         members,
-        record::{Doubt, Record},
+        record::{Doubt, Edit, Record},
     },
     plan::Plan,
     table::Table,
@@ -28,7 +28,7 @@ pub(super) fn in_place(plan: &Plan, map: &Map) -> Result<()> {
 }
 
 /// The store of the `old` folder, made in that of `plan`. The caller has the writer's turn there.
-pub(in crate::issuer) fn draft(plan: &Plan, old: &Plan, map: &Map) -> Result<Draft> {
+pub(super) fn draft(plan: &Plan, old: &Plan, map: &Map) -> Result<Draft> {
     let (digest, mut amended) = (list_digest(old, map)?, amendments::read(&old.folder)?);
     // A desk could do without the list. One that is named by its size has no file.
     let has_list = digest.is_some() || members::paths(old, map.id())?.is_empty();
@@ -50,7 +50,7 @@ pub(in crate::issuer) fn draft(plan: &Plan, old: &Plan, map: &Map) -> Result<Dra
     }
 
     let mut draft = Draft::new(plan, map, &head)?;
-    let id_column = draft.store.columns.id;
+    let (id_column, edit) = (draft.store.columns.id, Edit::draw()?);
     // Only the rows of the roll's members are frozen, and each only once.
     let (mut records, mut has_row) = (Vec::new(), vec![false; map.0.people().count() as usize]);
     let (mut late, mut twice) = (HashSet::new(), Vec::new());
@@ -79,7 +79,7 @@ pub(in crate::issuer) fn draft(plan: &Plan, old: &Plan, map: &Map) -> Result<Dra
                     }
                     let amendment = amended.remove(&*id);
                     let record = amendment.as_ref().map(|amendment| {
-                        amendment.record(&headings, Some(&Vec::from_iter(row.cells())))
+                        amendment.record(&headings, Some(&Vec::from_iter(row.cells())), edit)
                     });
                     let record =
                         record.map(|record| with_id(record, id_column, row.cell(id_column)));
@@ -93,10 +93,10 @@ pub(in crate::issuer) fn draft(plan: &Plan, old: &Plan, map: &Map) -> Result<Dra
                     } else {
                         let is_added =
                             amendment.is_some_and(|amendment| amendment.is_of_addition());
-                        let record = record.unwrap_or_else(|| Record::of(row.cells()));
-                        let doubt = (!is_added).then_some(Doubt::NotAddedHere);
+                        let mut record = record.unwrap_or_else(|| Record::of(row.cells()));
+                        record.doubt = (!is_added).then_some(Doubt::NotAddedHere);
                         late.insert(id.into_owned());
-                        records.push(Filed { position: None, record: Record { doubt, ..record } });
+                        records.push(Filed { position: None, record });
                     }
                 }
                 freeze(&page).map(|()| true)
@@ -108,10 +108,12 @@ pub(in crate::issuer) fn draft(plan: &Plan, old: &Plan, map: &Map) -> Result<Dra
                 (false, true) => Some(Doubt::RowIsMissing),
                 (false, false) => Some(Doubt::NotAddedHere),
             };
-            let record = with_id(amendment.record(&headings, None), id_column, id);
-            records.push(Filed { position: None, record: Record { doubt, ..record } });
+            let mut record = with_id(amendment.record(&headings, None, edit), id_column, id);
+            record.doubt = doubt;
+            records.push(Filed { position: None, record });
         }
         tables.set_headings(&headings)?;
+        tables.hold(edit)?;
         records.iter().try_for_each(|filed| tables.put(filed))?;
         // Another copy may have other amendments or another list, so only one of them may go on unmerged.
         tables.begin_write()?;
@@ -122,7 +124,7 @@ pub(in crate::issuer) fn draft(plan: &Plan, old: &Plan, map: &Map) -> Result<Dra
     let doubled = draft.store.find(twice.iter().map(Vec::as_slice))?;
     draft.store.write(|tables| {
         doubled.into_values().try_for_each(|mut filed| {
-            filed.record.doubt.get_or_insert(Doubt::Conflict(Vec::new()));
+            filed.record.doubt.get_or_insert(Doubt::ListedTwice);
             tables.put(&filed)
         })
     })?;
@@ -161,7 +163,8 @@ fn take_tickets(tables: &Tables<'_>, old: &Folder) -> Result<()> {
     tickets.sort_by_key(|(at_ms, ..)| *at_ms);
     for (_, name, ticket, is_sent) in tickets {
         tables.add_ticket(&name, &ticket)?;
-        if is_sent {
+        // In this store, a change of address that is sent has been filed. Those releases may not have got so far.
+        if is_sent && ticket.pointer("/change/kind").is_none_or(|kind| kind != "address") {
             tables.send_ticket(&name)?;
         }
     }
