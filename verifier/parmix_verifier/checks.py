@@ -30,6 +30,7 @@ from .state import State
 from .tally import count
 
 INPUTS_A_JOB = 256
+MAX_DOCUMENT_BYTES = 2**24
 
 
 def verify(path, round_id, progress):
@@ -41,7 +42,7 @@ def verify(path, round_id, progress):
 
     folder = Folder(path)
     with checking("manifest", "manifest.json"):
-        data = folder.read("manifest.json")
+        data = folder.read("manifest.json", MAX_DOCUMENT_BYTES)
         if version := other_version(data):
             claimed = tagged(f"parmix v{version} manifest", data)
             require(round_id in (None, claimed), f"it is of another round, {claimed.hex()}")
@@ -53,12 +54,12 @@ def verify(path, round_id, progress):
         if field in manifest.fields:
             papers.add(name := f"{field}.json")
             with checking("manifest", name):
-                check(manifest, folder.read(name))
+                check(manifest, folder.read(name, MAX_DOCUMENT_BYTES))
     with checking("roll", "roll.bin"):
-        roll = Roll(manifest, folder.read("roll.bin"))
+        roll = Roll(manifest, folder.read("roll.bin", 32 * len(manifest.issuers) * manifest.members))
     with checking("board", "board.log"):
         progress("Reading the board")
-        log = read_log(manifest, folder.read("board.log"))
+        log = read_log(manifest, folder.map("board.log"))
 
     state = State(manifest, roll, log)
     outcome = _check_entries(state, stage("Checking entries"))
@@ -80,7 +81,10 @@ def verify(path, round_id, progress):
 
     result = result_of(state, outcome, _count_tracks(offers, outcome, stage("Counting")))
     with checking("result", "result.json"):
-        check_agrees(parse_json(folder.read("result.json")), result)
+        stated = folder.map("result.json")
+        # A file that is padded with zeros takes no disk, and could be too long to hold.
+        require(stated.find(b"\0") < 0, "it is not JSON")
+        check_agrees(parse_json(stated[:]), result)
     return state, result
 
 

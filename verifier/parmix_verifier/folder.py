@@ -1,9 +1,10 @@
 """The files of a record (4.1)."""
 
+import mmap
 import os
 import re
 
-from .errors import Flaw
+from .errors import Flaw, require
 from .hashing import digest
 
 FILES = {"manifest.json", "roll.bin", "board.log", "result.json"}
@@ -31,15 +32,26 @@ class Folder:
             raise Flaw("files", f"{name} is missing")
         return self.path / name
 
-    def read(self, name):
-        return self._file(name).read_bytes()
+    def read(self, name: str, most: int) -> bytes:
+        """Refuses a file of more than `most` bytes, without reading it."""
+        path = self._file(name)
+        require(path.stat().st_size <= most, "it is too long")
+        return path.read_bytes()
+
+    def map(self, name: str) -> mmap.mmap | bytes:
+        """A file whose length has no limit. Only the parts that are used are read."""
+        path = self._file(name)
+        if path.stat().st_size == 0:
+            return b""
+        with path.open("rb") as file:
+            return mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
 
     def blob(self, blob):
         """Checks the bytes on every read, so that what is used is what was named."""
         name = f"blobs/{blob.digest.hex()}"
         if self._file(name).stat().st_size != blob.length:
             raise Flaw("files", f"{name} does not have the length that its offer gives")
-        data = self.read(name)
+        data = self.read(name, blob.length)
         if digest(data) != blob.digest:
             raise Flaw("files", f"{name} does not have the digest that is its name")
         return data

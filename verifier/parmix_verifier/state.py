@@ -65,7 +65,7 @@ class State:
         self.seal, self.tracks, self.coin_shares = None, None, {}
         self.early_seal, self.early_plan, self.early_shares = None, None, {}
         self.early_mixes, self.late_batches = [], None
-        self.speeds_stated = set()
+        self.speeds_stated = {}  # the deadline of each server's latest
         self.withdrawn = defaultdict(set)  # options, by constituency and question
         self.mixes, self.remixes = [], []  # `mixes` has the latest attempt at each track, once there is a coin
         self.confirmed, self.mixed, self.answered = defaultdict(set), False, False
@@ -79,7 +79,8 @@ class State:
             return
         self.time = max(self.time, header.time_ms)
         self._advance()
-        if self.cutoff <= self.time and self.seal is None:
+        # A chair can bring the cutoff to below an earlier block's time, so only this block's own time counts.
+        if self.cutoff <= header.time_ms and self.seal is None:
             self.seal, self.tracks = header.parent, tracks_of(self.manifest, self.turnout)
             if self.early_mixes and self.tracks:
                 self.late_batches = early.late_batches(self.manifest, self.early_plan, *self._inputs_and_known())
@@ -263,10 +264,11 @@ class State:
         m = self.manifest
         require(m.version >= 4, "version 3 has no such statement")
         require(self.announced and m.open <= self.time and self.seal is None, "the round is not open")
+        require(not m.register or self.opened is not None, "the round has had no opening")
         is_early = m.early_seal is not None and self.time < m.early_seal
         require(deadline == (m.early_seal if is_early else self.cutoff), "it is not for the next seal")
-        require((s, deadline) not in self.speeds_stated, "the server has said so already")
-        self.speeds_stated.add((s, deadline))
+        require(self.speeds_stated.get(s) != deadline, "the server has said so already")
+        self.speeds_stated[s] = deadline
 
     def _early_coin(self, s, share):
         m, plan = self.manifest, self.early_plan
