@@ -1,12 +1,16 @@
-# Bug 920: a refusal's example reversed the motion
+# Bug 920: roles by position reversed a motion
 
 2027-01-10. In force. Fixed.
 
-For "Accept the offer" and "Reject the offer", the refusal of [bug 602](bug-602-a-role-from-a-first-word.md) showed `roles = ["against", "for"]`. Pasted in, it was valid, and counted each acceptance against.
+**Found** first by a reader of a refusal. For "Accept the offer" and "Reject the offer", the refusal of [bug 602](bug-602-a-role-from-a-first-word.md) showed `roles = ["against", "for"]`. Pasted in, it was valid, and counted each acceptance against.
+A tester of known gaps then showed that the first fix had left the list itself: beside "Merge" and "Stay apart", all chose to merge, and the motion was lost.
 
-The other order as the example would reverse the other half of all motions. The cause is that a list by position fits every motion. So `roles` now takes titles, which fit only their own. The refusal names the options and the two keys, and has no line to paste.
-The template's example is by title too. The list stays, since 0.5.0 documents it, but may no longer contradict a title such as "Accept".
+**Cause.** A list by position fits every motion, so it can be copied from one whose order is another.
 
-**Still possible:** a list that was pasted from 0.5.0's refusal, beside titles that `parmix` does not know. The review says what each option counts as, and the changelog says to look.
+**Fix.** `roles` takes titles, which fit only their own motion. The refusal names the options and the two keys, and has no line to paste. A new proposal or call takes a list only if each whole title states the role that the list gives it, so that the list adds nothing but the order. The console writes titles.
 
-Tests: `a_refusal_asks_for_each_option_by_its_title_and_has_nothing_to_paste`, `only_roles_by_title_can_overrule_what_a_title_states`. The older test of refusals looks for the new words.
+**What failed.** The first fix kept any list that no known title contradicted, since 0.5.0 documents lists, and relied on the review to be read. Deleting lists altogether would stop a folder that has proposed with one from being read. So the check is among those that only a new proposal must pass.
+
+**Cost.** A `round.toml` or a chair's file with such a list must be changed before its next proposal or call. In the console, the officer ticks "I have checked" again.
+
+**Tests.** `bug_920_roles_by_position_reverse_no_motion`, `a_list_by_position_is_sure_only_if_each_title_states_its_role` and `a_refusal_asks_for_each_option_by_its_title_and_has_nothing_to_paste`.

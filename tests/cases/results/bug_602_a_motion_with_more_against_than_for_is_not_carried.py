@@ -14,7 +14,7 @@ with Cluster() as cluster:
     plan.write_text(plan.read_text().replace('["Yes", "No"]', json.dumps(OPTIONS)))
     if not shown(cluster, "vote")[1]:
         # A refusal is right. The organiser then says what each option is.
-        plan.write_text(plan.read_text() + 'roles = ["for", "abstain", "against"]\n')
+        plan.write_text(plan.read_text() + f'roles = {{ for = "Accept", abstain = "{OPTIONS[1]}", against = "Decline" }}\n')
     cluster.approve(cluster.propose("vote"))
     answers = [OPTIONS[0]] * 2 + [OPTIONS[1]] + [OPTIONS[2]] * 7
     for link, answer in zip(cluster.invite("vote").values(), answers, strict=False):

@@ -30,7 +30,7 @@ export interface Asked {
   seats?: number;
   method?: "meek" | "scottish";
   carried_by?: string;
-  /** In the order of the options, or each role's option by its title. */
+  /** Each role's option by its title. An earlier release gave the roles in the order of the options. */
   roles?: string[] | Record<string, string>;
   quorum?: string;
 }
@@ -126,10 +126,17 @@ function fitsTheForm(asked: Asked): boolean {
   return (
     Object.keys(asked).every((key) => SHOWN.includes(key as keyof Asked)) &&
     parts.every((it) => isOneLine(it.title) && typeof it.description !== "object") &&
-    (!asked.roles ||
-      (Array.isArray(asked.roles) && asked.roles.every((role, at) => role === ROLES[at]))) &&
+    hasRolesInOrder(asked) &&
     (!asked.rank_up_to || !!asked.seats)
   );
+}
+
+/** Whether its options are for, against and abstaining, in that order, as far as `roles` says. */
+function hasRolesInOrder({ roles = [], options = [] }: Asked): boolean {
+  if (Array.isArray(roles)) return roles.every((role, at) => role === ROLES[at]);
+  const titles = options.map((option) => partsOf(option).title);
+  const isInPlace = ([role, title]: [string, string]) => title === titles[ROLES.indexOf(role)];
+  return Object.keys(roles).length === titles.length && Object.entries(roles).every(isInPlace);
 }
 
 const kept = (asked: Asked): Editor => ({
@@ -208,7 +215,10 @@ export function editor(asked: Asked, regions?: Regions, series?: Allowed): Edito
     "The first option counts as for, the second as against, and a third as abstaining.",
   );
   // Without roles, the titles must confirm their order, as Yes and No do. Other titles take a person's word.
-  const [isOrderSure, meaning] = [checkbox(!!asked.roles), h("span")];
+  const [isOrderSure, meaning] = [
+    checkbox(!!asked.roles && !Array.isArray(asked.roles)),
+    h("span"),
+  ];
   const ofOrder = ticked(isOrderSure, meaning);
   let candidates = asked.options_from;
   const takeCandidates = async (file: File) => {
@@ -267,7 +277,9 @@ export function editor(asked: Asked, regions?: Regions, series?: Allowed): Edito
     const rules: Record<keyof typeof KINDS, Partial<Asked>> = {
       motion: {
         carried_by: majority.value || written.value.trim(),
-        roles: isOrderSure.checked ? ROLES.slice(0, titles.length) : undefined,
+        roles: isOrderSure.checked
+          ? Object.fromEntries(ROLES.slice(0, titles.length).map((role, at) => [role, titles[at]!]))
+          : undefined,
       },
       poll: { choose_up_to: most.valueAsNumber || undefined },
       election: { seats: elected, choose_up_to: most.valueAsNumber || elected },

@@ -116,12 +116,12 @@ test("an officer's slips and second thoughts", async (t) => {
     await meaning.check();
     await inspect(page, "console-own-words");
     await saveQuestions();
-    assert.deepEqual((await questions())[0]!.roles, ["for", "against"]);
+    assert.deepEqual((await questions())[0]!.roles, { for: "Merge", against: "Stay" });
   });
 
   await t.test("a motion's roles do not pass to other options", async () => {
     const carried_by = "more than half of the votes";
-    const roles = ["for", "against"];
+    const roles = { for: "Merge", against: "Stay" };
     await set({ question: [{ title: "Merge?", options: ["Merge", "Stay"], carried_by, roles }] });
     await open("Questions");
     await fillIn(page, { "Options, one on each line": "No\nYes" });
@@ -216,7 +216,7 @@ test("an officer's slips and second thoughts", async (t) => {
     letters.match(LINK)!.slice(1).forEach(cast);
     await open("Result");
     await click(page, "Verify the result");
-    bodies.moveClocks(2 * 3_600_000 + 60_000);
+    bodies.moveClocks(2 * 3_600_000 + 360_000);
     const picker = page.getByLabel("Totals from paper or from the room");
     await sees(page, "Verified. This machine");
     await picker.setInputFiles(file("ours.toml", "Jon 3"));

@@ -7,14 +7,13 @@ use parmix_protocol::{
     ballot::{Choice, Kind, Question},
     outcome::{Decides, Method, Reserved, Rule},
     text::Text,
-    weighting::College,
 };
 use serde::Deserialize;
 
 use super::{
     Plan, RollSummary,
     candidates::Columns,
-    colleges,
+    colleges::{self, Colleges},
     naming::{is_called, namesake, option_called},
     roles::{self, Roles},
 };
@@ -98,7 +97,7 @@ impl Plan {
         roll: &RollSummary,
     ) -> Result<(Vec<Question>, Vec<Vec<Question>>)> {
         let (mut common, mut local) = (Vec::new(), vec![Vec::new(); roll.parts.len()]);
-        let colleges = &self.colleges(roll)?.list;
+        let colleges = &self.colleges(roll)?;
         for asked in all {
             let context = || format!("in the question {:?}", &*asked.title);
             let Some(options) = self.local_options(asked, roll).with_context(context)? else {
@@ -132,6 +131,10 @@ impl Plan {
                  show a row that was lost, or a total that passes for a candidate",
                 &*asked.title
             );
+        }
+        for asked in &self.question {
+            let context = || format!("in the question {:?}", &*asked.title);
+            asked.refuse_unsure_roles().with_context(context).with_context(super::cannot_use)?;
         }
         let (common, local) =
             self.questions(&self.question, roll).with_context(super::cannot_use)?;
@@ -241,12 +244,17 @@ impl Asked {
     }
 
     /// The question, which must be one that every member is asked.
-    pub(super) fn for_all(&self, languages: &[String], colleges: &[College]) -> Result<Question> {
+    pub(super) fn for_all(&self, languages: &[String], colleges: &Colleges) -> Result<Question> {
         ensure!(
             !self.is_local(),
             "a chair asks every member the same; leave out options_from and only_in"
         );
+        self.refuse_unsure_roles()?;
         self.question(&self.slate(), languages, colleges)
+    }
+
+    fn refuse_unsure_roles(&self) -> Result<()> {
+        self.roles.as_ref().map_or(Ok(()), |roles| roles.refuse_if_unsure(&self.slate().choices))
     }
 
     fn slate(&self) -> Slate {
@@ -257,7 +265,7 @@ impl Asked {
         &self,
         slate @ Slate { choices, .. }: &Slate,
         languages: &[String],
-        colleges: &[College],
+        colleges: &Colleges,
     ) -> Result<Question> {
         ensure!(
             self.options_from.is_some()
@@ -301,7 +309,7 @@ impl Asked {
         &self,
         slate: &Slate,
         languages: &[String],
-        colleges: &[College],
+        colleges: &Colleges,
     ) -> Result<Option<Rule>> {
         ensure!(self.reserved.is_empty() || self.seats.is_some(), "reserved goes with seats");
         ensure!(

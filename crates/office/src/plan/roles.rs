@@ -16,9 +16,22 @@ use crate::names::{skeleton, tidy};
     expecting = "expected the titles of options under for, against and perhaps abstain"
 )]
 pub enum Roles {
-    /// Each option's, in their order. Such a list can be copied from a motion whose order is another.
+    /// Each option's, in their order. A new vote takes this only [if the titles bear it out](Self::refuse_if_unsure).
     InOrder(Vec<Role>),
     ByTitle(BTreeMap<Role, String>),
+}
+
+impl Roles {
+    /// A list by position fits every motion, and so reverses one whose options are in another order. It is sure only
+    /// if each title states its role. A vote that was proposed with any other list must still be read.
+    pub fn refuse_if_unsure(&self, options: &[Choice]) -> Result<()> {
+        let Self::InOrder(roles) = self else { return Ok(()) };
+        ensure!(
+            !options.is_empty(),
+            "name each option by its title, as roles.for and roles.against"
+        );
+        check_titles(options, roles, true)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
@@ -249,6 +262,19 @@ mod tests {
             assert!(titles.split('/').all(|title| refusal.contains(title)), "{refusal}");
             assert!(!refusal.contains(['=', '[', '{']), "{refusal}");
         }
+    }
+
+    #[test]
+    fn a_list_by_position_is_sure_only_if_each_title_states_its_role() {
+        let is_sure = |titles: &[&str], roles: &[Role]| {
+            let options = titles.iter().map(|&it| Choice { title: it.into(), description: None });
+            Roles::InOrder(roles.into()).refuse_if_unsure(&Vec::from_iter(options)).is_ok()
+        };
+        assert!(is_sure(&["No", "Yes"], &[Against, For]));
+        assert!(!is_sure(&["Merge", "Stay apart"], &[Against, For]));
+        assert!(!is_sure(&["Merge", "Stay apart"], &[For, Against]));
+        assert!(!is_sure(&["Yes", "No", "Later"], &[For, Against, Abstain]));
+        assert!(!is_sure(&[], &[For, Against]));
     }
 
     #[test]

@@ -14,7 +14,7 @@ use serde::Deserialize;
 use serde_json::json;
 
 use super::{
-    colleges,
+    colleges::{self, Colleges},
     questions::{Asked, refuse_one_title_twice, sorted},
     roles,
     turnout::Limits,
@@ -109,7 +109,7 @@ impl Rules {
         let quorum = self.quorum.as_deref().map(str::parse).transpose()?;
         let mut sorts = vec![Sort { kind: Kind::One, rule: None }];
         for majority in self.majorities.as_deref().unwrap_or(&[USUAL_MAJORITY.into()]) {
-            let rule = colleges::motion(majority, form.colleges(), quorum)?;
+            let rule = colleges::motion(majority, &Colleges::of(form), quorum)?;
             ensure!(
                 form.weighting.is_some() || rule.majorities().all(|motion| !motion.by_head),
                 "this meeting has no weights, so every vote is by head; leave those words out of majorities"
@@ -164,7 +164,7 @@ impl Vote {
         let quorum = series.sorts.iter().find_map(|sort| sort.rule.as_ref()?.least_turnout);
         for (number, asked) in (1..).zip(&self.question) {
             let mut question = asked
-                .for_all(languages, series.template.form.colleges())
+                .for_all(languages, &Colleges::of(&series.template.form))
                 .with_context(|| format!("in question {number}"))?;
             if let Some(rule) = &mut question.rule {
                 rule.least_turnout = rule.least_turnout.or(quorum);
