@@ -21,6 +21,7 @@ use parmix_protocol::{
     chain::NodeId,
     outcome::Candidate,
     result::{Blame, RemixReport, TalliesDiffer},
+    shortfall::Shortfall,
 };
 
 /// An answer that is not final: try again, or try another node.
@@ -215,6 +216,9 @@ pub struct Status {
     /// Those of them, such as from late slots or by proxy, that do not count towards the manifest's `min_inputs`.
     #[serde(default)]
     pub late_inputs: u32,
+    /// The groups whose lack of inputs would abort the round if it were sealed now, or has.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub shortfalls: Vec<Shortfall>,
     /// The members who are entitled to take part: the roll, with those added and without those revoked.
     pub electorate: u32,
     /// For each issuer, how many additions, revocations and marks for paper it has on the board.

@@ -29,6 +29,7 @@ fn next_step(refusal: &Refusal) -> &'static str {
         | Refusal::KeysTaken { .. }
         | Refusal::SamePerson
         | Refusal::Settled
+        | Refusal::WouldAbort { .. }
         | Refusal::Sent
         | Refusal::NotOnFile
         | Refusal::HalfMoved { .. }

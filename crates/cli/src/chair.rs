@@ -2,9 +2,10 @@
 
 use std::{path::PathBuf, process::ExitCode};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use parmix_client::printable;
 use parmix_office::{
+    Refusal,
     chair::{Called, Chair, Closed, Which},
     files,
     plan::Vote,
@@ -15,7 +16,7 @@ use serde_json::json;
 
 use crate::{
     organiser::finish,
-    output::{Output, utc},
+    output::{Output, confirm, utc},
     terminal::here,
 };
 
@@ -27,6 +28,11 @@ pub enum Command {
     Close {
         /// The vote's number, so that no later vote is closed in its place [default: the latest]
         number: Option<u32>,
+        // Lets a script close a vote that it means to void. Off, since that cannot be undone. See
+        // journal/bugs/bug-1345-a-close-that-voids-the-vote.md.
+        /// Do not ask first if so few have voted that the vote would be aborted
+        #[arg(long)]
+        yes: bool,
         #[command(flatten)]
         output: Output,
     },
@@ -66,7 +72,7 @@ impl Command {
         let which = |number: Option<u32>| number.map_or(Which::Latest, Which::Number);
         match self {
             Self::Call(args) => call(&chair, &args),
-            Self::Close { number, output } => close(&chair, which(number), output),
+            Self::Close { number, yes, output } => close(&chair, which(number), yes, output),
             Self::Result { number, output } => {
                 let (number, folder) = chair.vote_folder(which(number))?;
                 eprintln!("Vote {number} is kept in {}.", folder.dir().display());
@@ -87,11 +93,12 @@ fn call(chair: &Chair, args: &CallArgs) -> Result<ExitCode> {
             args.carried_by.as_deref(),
         )?,
     };
-    let Called { number, round, title, ahead_ms, open_ms, close_ms } =
+    let Called { number, round, title, rules, ahead_ms, open_ms, close_ms } =
         chair.call(&vote, duration(&args.length)?, None)?;
     let opens = if ahead_ms > 0 { format!("in {} s", ahead_ms / 1000) } else { "now".into() };
+    let rules = String::from_iter(rules.iter().map(|rule| format!("Rule: {}\n", printable(rule))));
     let words = format!(
-        "Vote {number}: {}\nRound {round}\nIt opens {opens}, and closes at {}.\n\
+        "Vote {number}: {}\n{rules}Round {round}\nIt opens {opens}, and closes at {}.\n\
              Next: `parmix chair close` to close it sooner, and `parmix chair result`.",
         printable(&title),
         utc(close_ms)
@@ -102,8 +109,18 @@ fn call(chair: &Chair, args: &CallArgs) -> Result<ExitCode> {
     )
 }
 
-fn close(chair: &Chair, which: Which, output: Output) -> Result<ExitCode> {
-    let Closed { number, round, close_ms, is_sooner } = chair.close(which)?;
+fn close(chair: &Chair, which: Which, yes: bool, output: Output) -> Result<ExitCode> {
+    let mut closed = chair.close(which, yes);
+    if let Some(Refusal::WouldAbort { round, warning }) =
+        closed.as_ref().err().and_then(Refusal::of)
+    {
+        ensure!(
+            confirm(&format!("{warning} Close it all the same?"))?,
+            "nothing was closed. Wait for more ballots, or answer yes, or add --yes"
+        );
+        closed = chair.close(Which::Round(*round), true);
+    }
+    let Closed { number, round, close_ms, is_sooner } = closed?;
     let words = match close_ms {
         Some(ms) if ms <= unix_ms() => format!(
             "had its close at {}. The servers have not sealed it yet, and extend it if they were out of reach",

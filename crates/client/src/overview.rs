@@ -1,7 +1,9 @@
 //! One status of the round, from those of servers of which T may lie.
 
+use std::collections::BTreeSet;
+
 use parmix_api::Status;
-use parmix_protocol::{Round, Stage};
+use parmix_protocol::{Round, Stage, shortfall::Shortfall};
 
 /// Comparing lists takes the square of their length, which a liar chooses.
 const MAX_LISTED: usize = 1024;
@@ -38,6 +40,7 @@ impl Views<'_> {
                 |view: &Status| (view.stage >= Stage::Sealed).then(|| view.roll_changes.clone());
             status.roll_changes = self.agreed(changes)?;
         }
+        status.shortfalls = self.shortfalls(stage);
         status.stage = stage;
         status.height = self.reached(|view| Some(view.height))?;
         status.end_height = self.agreed(|view| view.end_height);
@@ -80,6 +83,24 @@ impl Views<'_> {
             }
         }
         Some(status)
+    }
+
+    /// A group is short if enough servers say so. Until the seal its numbers grow, so they need not be alike.
+    fn shortfalls(&self, stage: Stage) -> Vec<Shortfall> {
+        let lists = self.of_servers.iter().flat_map(|view| view.shortfalls.iter().take(MAX_LISTED));
+        let mut shortfalls = Vec::new();
+        for group in BTreeSet::from_iter(lists.map(|it| it.group)) {
+            let numbers = |view: &Status| {
+                let own = view.shortfalls.iter().take(MAX_LISTED).find(|it| it.group == group)?;
+                let is_current = stage < Stage::Sealed || view.stage >= Stage::Sealed;
+                is_current.then_some((own.counted, own.inputs, own.needed))
+            };
+            let Some(needed) = self.agreed(|view| Some(numbers(view)?.2)) else { continue };
+            let counted = self.reached(|view| Some(numbers(view)?.0)).unwrap_or(0);
+            let inputs = self.reached(|view| Some(numbers(view)?.1)).unwrap_or(0);
+            shortfalls.push(Shortfall { group, inputs, counted, needed });
+        }
+        shortfalls
     }
 
     /// An abort is no step on the way to a result, so the word "aborted" supports no other stage.

@@ -23,6 +23,9 @@ pub struct Announcement {
     is_aborted: bool,
     /// Nothing may be announced until the paper ballots' totals are added.
     awaits_paper: bool,
+    /// What must stand beside the outcomes, such as whether they have the room's totals.
+    caveat: Option<&'static str>,
+    why_aborted: Option<String>,
     /// A hash of the report that was written with it, and of the totals that were added.
     report: String,
 }
@@ -30,15 +33,24 @@ pub struct Announcement {
 /// Waits for the folder's round to end.
 pub fn verify(folder: &Folder) -> Result<Announcement> {
     match finish::finish(folder)? {
-        Ending::Written { questions, words, is_aborted, awaits_paper, totals_seen, .. } => {
-            Ok(Announcement {
-                questions,
-                words,
-                is_aborted,
-                awaits_paper,
-                report: report_hash(folder, totals_seen)?,
-            })
-        }
+        Ending::Written {
+            questions,
+            words,
+            is_aborted,
+            awaits_paper,
+            caveat,
+            why_aborted,
+            totals_seen,
+            ..
+        } => Ok(Announcement {
+            questions,
+            words,
+            is_aborted,
+            awaits_paper,
+            caveat,
+            why_aborted,
+            report: report_hash(folder, totals_seen)?,
+        }),
         Ending::Wrong { flaw } => {
             bail!("The record is wrong. Announce nothing, and call the scrutineer.\n{flaw}")
         }

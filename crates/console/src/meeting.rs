@@ -10,6 +10,7 @@ use parmix_office::{
     plan,
 };
 use parmix_protocol::{
+    Stage,
     ballot::Kind,
     outcome::{Decides, Method, Turnout},
     register::SeriesFile,
@@ -99,6 +100,9 @@ pub struct Call {
 pub struct Close {
     /// The one on the chair's screen. Without it, the latest is closed.
     round: Option<RoundId>,
+    /// Whether the chair has been told that too few have voted, and means to void the vote.
+    #[serde(default)]
+    may_abort: bool,
 }
 
 impl Meeting {
@@ -111,7 +115,10 @@ impl Meeting {
     pub fn sitting(&self) -> Result<Sitting, Problem> {
         let latest = self.chair.state()?;
         // The vote is on the board whatever this disk does, so the chair must see it all the same.
-        let to_count = latest.as_ref().filter(|state| !state.is_withdrawn);
+        // Until a single vote opens, a correction can take its place and its number.
+        let is_fixed =
+            |state: &State| self.chair.series().is_some() || state.stage >= Stage::Intake;
+        let to_count = latest.as_ref().filter(|state| !state.is_withdrawn && is_fixed(state));
         let (count, trouble) = match to_count.map(|state| self.counted(state.number)).transpose() {
             Ok(count) => (count, None),
             Err(problem) => (None, Some(problem.message)),
@@ -129,8 +136,8 @@ impl Meeting {
         Ok(())
     }
 
-    pub fn close(&self, Close { round }: &Close) -> Result<()> {
-        self.chair.close(round.map_or(Which::Latest, Which::Round)).map(drop)
+    pub fn close(&self, Close { round, may_abort }: &Close) -> Result<()> {
+        self.chair.close(round.map_or(Which::Latest, Which::Round), *may_abort).map(drop)
     }
 
     /// A vote's verification, which is begun unless there is one that still holds.

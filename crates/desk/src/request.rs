@@ -109,7 +109,7 @@ impl Turnout {
     /// The same, for a slot that a round's electorate may leave out.
     #[must_use]
     pub fn among_electors(self, is_elector: bool) -> Self {
-        if !is_elector && matches!(self, Self::NotYet | Self::Abstained) {
+        if !is_elector && matches!(self, Self::NotYet | Self::Abstained | Self::OnPaper(_)) {
             Self::LeftOut
         } else {
             self

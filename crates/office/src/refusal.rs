@@ -1,6 +1,6 @@
 //! The failures whose remedy depends on the front.
 
-use parmix_crypto::Digest;
+use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::register::RegisterId;
 use serde::Serialize;
 
@@ -111,6 +111,8 @@ pub enum Refusal {
     NoRoom { title: String, open_ms: u64 },
     #[error("vote {number}, {title:?}, has not ended")]
     VoteUnderWay { number: u32, title: String },
+    #[error("nothing was closed. {warning}")]
+    WouldAbort { round: RoundId, warning: String },
     #[error("this series has had no such vote")]
     NoSuchVote,
     #[error("there are no letters to forget yet")]

@@ -31,6 +31,7 @@ pub mod presence;
 pub mod proxies;
 pub mod register;
 pub mod result;
+pub mod shortfall;
 pub mod store;
 pub mod tally;
 pub mod text;

@@ -141,25 +141,15 @@ impl Declaration {
 
     /// Decides a common question anew, from the returns of each bloc. The quorum is of members, and so stays as it is.
     pub fn weigh(&mut self, question: &Question, weighting: &Weighting, returns: &[Returns]) {
-        let mut parts = Vec::new();
-        for (bloc, Returns { tally, electorate }) in weighting.blocs.iter().zip(returns) {
-            parts.push(Counted {
-                counts: tally.questions.get(self.question).map_or(&[], |it| &it.counts),
-                ballots: tally.ballots,
-                electorate: *electorate,
-                weight: bloc.weight.into(),
-                college: bloc.college,
-            });
-        }
+        let parts = Counted::of_blocs(self.question, weighting, returns);
         match self.finding {
             Finding::Carried(_) | Finding::Lost(_) => {
                 self.majorities = majorities(question, &parts, Some(weighting));
                 self.finding = decide(&self.majorities);
             }
             Finding::Elected { .. } if weighting.has_weights() => {
-                let votes =
-                    |option| parts.iter().map(|part| part.weight * part.count(option)).sum();
-                self.weighted = (0..question.options.len()).map(votes).collect();
+                let weighed = Returns::by_weight(self.question, question, weighting, returns);
+                self.weighted = weighed.counts;
                 self.finding = elect(question, &self.weighted, &self.withdrawn);
             }
             Finding::Elected { .. } | Finding::Inquorate { .. } | Finding::Transferable => {}
@@ -208,6 +198,40 @@ impl Finding {
     }
 }
 
+impl Returns {
+    /// The counts of the common `question` with this `number`, in which each ballot counts as often as its bloc's weight.
+    pub fn by_weight(
+        number: usize,
+        question: &Question,
+        weighting: &Weighting,
+        of_blocs: &[Self],
+    ) -> QuestionTally {
+        let mut sum =
+            QuestionTally { blank: 0, counts: vec![0; question.options.len()], rankings: None };
+        for (bloc, returns) in weighting.blocs.iter().zip(of_blocs) {
+            let (weight, Some(own)) = (u64::from(bloc.weight), returns.tally.questions.get(number))
+            else {
+                continue;
+            };
+            sum.blank += weight * own.blank;
+            for (sum, count) in sum.counts.iter_mut().zip(&own.counts) {
+                *sum += weight * count;
+            }
+        }
+        sum
+    }
+
+    /// Each college's votes in favour and its base, for one `motion` of the common question with this `number`.
+    pub fn by_college(
+        number: usize,
+        motion: Motion,
+        weighting: &Weighting,
+        of_blocs: &[Self],
+    ) -> Vec<(u64, u64)> {
+        by_college(motion, &Counted::of_blocs(number, weighting, of_blocs), weighting)
+    }
+}
+
 impl Majority {
     /// Whether the votes in favour are enough.
     pub fn holds(self) -> bool {
@@ -218,6 +242,20 @@ impl Majority {
 impl<'a> Counted<'a> {
     fn alike(counted: &'a QuestionTally, ballots: u64, electorate: u64) -> Self {
         Self { counts: &counted.counts, ballots, electorate, weight: 1, college: None }
+    }
+
+    fn of_blocs(question: usize, weighting: &Weighting, returns: &'a [Returns]) -> Vec<Self> {
+        let mut parts = Vec::new();
+        for (bloc, Returns { tally, electorate }) in weighting.blocs.iter().zip(returns) {
+            parts.push(Self {
+                counts: tally.questions.get(question).map_or(&[], |it| &it.counts),
+                ballots: tally.ballots,
+                electorate: *electorate,
+                weight: bloc.weight.into(),
+                college: bloc.college,
+            });
+        }
+        parts
     }
 
     fn count(self, option: usize) -> u64 {
@@ -263,11 +301,19 @@ fn votes_and_base(motion: Motion, parts: &[Counted<'_>]) -> (u64, u64) {
     (votes, base)
 }
 
+fn by_college(motion: Motion, parts: &[Counted<'_>], weighting: &Weighting) -> Vec<(u64, u64)> {
+    let colleges = (0..).take(weighting.colleges.len());
+    colleges
+        .map(|college| votes_and_base(Motion { college: Some(college), ..motion }, parts))
+        .collect()
+}
+
 /// Each college divides its share as its own votes are divided. The share of one whose base is 0 falls away.
 fn by_shares(motion: Motion, parts: &[Counted<'_>], weighting: &Weighting) -> (u64, u64) {
     let (mut in_favour, mut cast) = (Ratio::zero(), Ratio::zero());
-    for (position, college) in (0..).zip(&weighting.colleges) {
-        let (votes, base) = votes_and_base(Motion { college: Some(position), ..motion }, parts);
+    for (college, (votes, base)) in
+        weighting.colleges.iter().zip(by_college(motion, parts, weighting))
+    {
         if let Some(share) = college.share.filter(|_| base > 0) {
             in_favour.add(share, votes, base);
             cast.add(share, 1, 1);

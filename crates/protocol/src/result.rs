@@ -10,6 +10,7 @@ use crate::{
     Attempt, Blamed, Blob, Changes, Ending, Evidence, Extension, Mix, MixTrack, Progress, Remixed,
     Task, Track,
     anonymity::Scenario,
+    ballot::Form,
     constituency::ConstituencyId,
     is_zero,
     manifest::Manifest,
@@ -455,8 +456,7 @@ impl RoundResult {
             }
         }
         if let Some(weighting) = &manifest.form.weighting {
-            let returns = weighting.blocs.iter().map(|bloc| self.returns_of(manifest, bloc));
-            let returns = Vec::from_iter(returns);
+            let returns = self.returns(&manifest.form);
             for declaration in declarations.iter_mut().filter(|it| it.constituency.is_none()) {
                 if let Some(question) = manifest.form.questions.get(declaration.question) {
                     declaration.weigh(question, weighting, &returns);
@@ -466,8 +466,13 @@ impl RoundResult {
         Self { declarations, ..self }
     }
 
-    /// What a bloc answered to the common questions.
-    pub fn returns_of(&self, manifest: &Manifest, bloc: &Bloc) -> Returns {
+    /// What each bloc answered to the common questions. There are none without a weighting.
+    pub fn returns(&self, form: &Form) -> Vec<Returns> {
+        let blocs = form.weighting.iter().flat_map(|weighting| &weighting.blocs);
+        blocs.map(|bloc| self.returns_of(form, bloc)).collect()
+    }
+
+    fn returns_of(&self, form: &Form, bloc: &Bloc) -> Returns {
         let tracks = match &self.outcome {
             Outcome::Published { by_track, .. } => by_track.as_slice(),
             Outcome::Aborted { .. } => &[],
@@ -477,7 +482,7 @@ impl RoundResult {
             track.track.is_common() && first.is_some_and(|id| bloc.constituencies.contains(id))
         };
         let tallies = tracks.iter().filter(is_own).filter_map(TrackReport::tally);
-        let none = Tally::new(&manifest.form).without_rankings();
+        let none = Tally::new(form).without_rankings();
         let reports =
             bloc.constituencies.iter().filter_map(|id| self.constituencies.get(id.index()));
         Returns {

@@ -3,68 +3,18 @@
 use std::{borrow::Cow, fmt::Write, iter::once};
 
 use parmix_protocol::{
-    Track,
     ballot::{Form, Question},
     constituency::ConstituencyId,
-    result::{RoundResult, TrackReport},
+    result::RoundResult,
     tally::{Rankings, Tally},
 };
+
+pub use crate::counts::{ByHand, counts_csv};
 
 /// Without this at a file's start, Excel misreads every character beyond ASCII.
 pub const BYTE_ORDER_MARK: &str = "\u{feff}";
 /// The first line of a file of [`comment_csv`] lines. It begins with the [`BYTE_ORDER_MARK`].
 pub const COMMENTS_HEADING: &str = "\u{feff}comment\r\n";
-
-/// A line for each option, and one without an option for each question's blank answers.
-/// For a ranked question the counts are first preferences.
-///
-/// With constituencies there are two more columns. `scope` is `all`, `region` for a region's part of a common
-/// question, or `local`; and `constituencies` names the region. A local question that was aborted has one line,
-/// which says so and has no count.
-///
-/// It begins with the [`BYTE_ORDER_MARK`], unless it is all ASCII.
-pub fn counts_csv(form: &Form, tally: &Tally, by_track: &[TrackReport]) -> String {
-    let (heading, scope) =
-        if by_track.is_empty() { ("", "") } else { (",scope,constituencies", ",all,") };
-    let mut csv = format!("question,title,option,text,count{heading}\r\n");
-    write_counts(&mut csv, &form.questions, tally, scope);
-    for track in by_track {
-        let (scope, local) = match track.track {
-            Track::Local => ("local", track.constituencies.first().copied()),
-            _ if form.is_divided() => ("region", None),
-            _ => continue,
-        };
-        let listed =
-            track.constituencies.iter().filter_map(|id| form.constituencies.get(id.index()));
-        let names = title_cell(&Vec::from_iter(listed.map(|it| &*it.name)).join(" + "));
-        let (questions, more_cells) = (form.questions_of(local), format!(",{scope},{names}"));
-        match track.tally() {
-            Some(tally) => write_counts(&mut csv, questions, tally, &more_cells),
-            None => write_aborted(&mut csv, questions, &more_cells),
-        }
-    }
-    if csv.is_ascii() { csv } else { BYTE_ORDER_MARK.to_owned() + &csv }
-}
-
-fn write_aborted(csv: &mut String, questions: &[Question], more_cells: &str) {
-    for (number, question) in (1..).zip(questions) {
-        let title = title_cell(&question.title);
-        *csv += &format!("{number},{title},,\"(aborted: too few ballots)\",{more_cells}\r\n");
-    }
-}
-
-fn write_counts(csv: &mut String, questions: &[Question], tally: &Tally, more_cells: &str) {
-    for (number, (question, tally)) in (1..).zip(questions.iter().zip(&tally.questions)) {
-        let title = title_cell(&question.title);
-        for (option, (text, count)) in (1..).zip(question.options.iter().zip(&tally.counts)) {
-            *csv += &format!(
-                "{number},{title},{option},{},{count}{more_cells}\r\n",
-                title_cell(&text.title)
-            );
-        }
-        *csv += &format!("{number},{title},,\"(blank)\",{}{more_cells}\r\n", tally.blank);
-    }
-}
 
 /// [`blt`] for a common question of a result, or for a local one, a few kilobytes at a time.
 pub fn blt_of(
@@ -156,7 +106,7 @@ fn cell(text: &str) -> String {
 }
 
 /// A cell among others. A spreadsheet that parts the line at semicolons does not see its quotes.
-fn title_cell(text: &str) -> String {
+pub(crate) fn title_cell(text: &str) -> String {
     cell(&defused(text, false, |_| false))
 }
 
@@ -203,10 +153,23 @@ mod tests {
         (form, tally)
     }
 
+    fn counts_of(form: &Form, tally: &Tally) -> String {
+        let digest = "0".repeat(64);
+        let result = serde_json::json!({
+            "round": digest, "inputs": 3, "outcome": "published", "tracks": [], "coin": digest, "tally": tally,
+            "anonymity": [], "blamed": [],
+        });
+        counts_csv(
+            form,
+            &RoundResult::from_bytes(result.to_string().as_bytes()).unwrap(),
+            &ByHand::new(),
+        )
+    }
+
     #[test]
     fn counts_are_listed_by_question_and_option() {
         let (form, tally) = example();
-        let csv = counts_csv(&form, &tally, &[]);
+        let csv = counts_of(&form, &tally);
         let expected = [
             "question,title,option,text,count",
             r#"1,"Chair, 2030",1,"Ann ""A""",0"#,
@@ -221,7 +184,7 @@ mod tests {
     fn counts_with_an_accent_begin_with_the_byte_order_mark() {
         let (mut form, tally) = example();
         form.questions[0].title = "Trésorier".into();
-        assert!(counts_csv(&form, &tally, &[]).starts_with("\u{feff}question,"));
+        assert!(counts_of(&form, &tally).starts_with("\u{feff}question,"));
     }
 
     #[test]
@@ -229,7 +192,7 @@ mod tests {
         let (mut form, tally) = example();
         form.questions[0].title = "Who;+2+2;".into();
         form.questions[0].options[0].title = "Bo;=2+2;Berg".into();
-        assert!(counts_csv(&form, &tally, &[]).contains(r#"1,"Who;'+2+2;",1,"Bo;'=2+2;Berg",0"#));
+        assert!(counts_of(&form, &tally).contains(r#"1,"Who;'+2+2;",1,"Bo;'=2+2;Berg",0"#));
     }
 
     #[test]

@@ -23,7 +23,7 @@ with Venue(9, 2, 3) as venue:
 
     venue.cut_hall()
     cast_all(hall)
-    closed = venue.chair("close", "--json")
+    closed = venue.chair("close", "--yes", "--json")
     assert closed.code == 0, closed
     close = json.loads(closed.out)["close_ms"] / 1000
     times = venue.of_round(round, "/v1/manifest")["times"]

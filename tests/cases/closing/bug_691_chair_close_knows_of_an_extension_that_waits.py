@@ -16,7 +16,7 @@ with Life() as cluster:
     until = utc(int(time.time() + 120) * 1000)
     for name in cluster.server_names[: 1 if CONTROL else 3]:
         cluster.run("extend", name, "--round", round, "--until", until)
-    closed = cluster.run("chair", "close", "--json", cwd="congress/chair")
+    closed = cluster.run("chair", "close", "--yes", "--json", cwd="congress/chair")
     print("close:", closed)
     close_ms = closed.code == 0 and json.loads(closed.out)["close_ms"]
     if close_ms and close_ms / 1000 < time.time() + 30:

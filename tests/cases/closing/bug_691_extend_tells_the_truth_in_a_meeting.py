@@ -13,7 +13,7 @@ with Life() as cluster:
     register, round = cluster.register("congress"), cluster.call("congress", "Motion 1")
     cluster.await_standing(register, round, "open")
     if CONTROL:
-        cluster.ok("chair", "close", cwd="congress/chair")
+        cluster.ok("chair", "close", "--yes", cwd="congress/chair")
     until_ms = int(time.time() + 20) * 1000
     answers = [cluster.run("extend", name, "--round", round, "--until", utc(until_ms)) for name in ("n0", "n1", "n2")]
     print(*answers, sep="\n")

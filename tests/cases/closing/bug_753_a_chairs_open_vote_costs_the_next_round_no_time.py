@@ -19,7 +19,7 @@ with Life() as cluster:
     times = cluster.times("election")
     if not CONTROL:
         wait_until(times["cutoff_ms"] / 1000 + 5)
-        cluster.ok("chair", "close", cwd="congress/chair")
+        cluster.ok("chair", "close", "--yes", cwd="congress/chair")
     cluster.await_standing(register, round, "open", "aborted")
     promise(cluster.standing(register, round) == "open", "a vote that every body approved has ended without ever opening")
     left_s = cluster.status("n1", "election")["cutoff_ms"] / 1000 - time.time()

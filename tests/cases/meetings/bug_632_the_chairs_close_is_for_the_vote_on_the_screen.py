@@ -11,6 +11,7 @@ with Hall() as hall:
     chair, _ = hall.console()
     hall.call("Motion one")
     chair.sees("Close the vote")
+    chair.page.get_by_label("I mean to close it all the same").check()
     held = []
     chair.page.route("**/api/**", lambda route: held.append(route))
     if not CONTROL:

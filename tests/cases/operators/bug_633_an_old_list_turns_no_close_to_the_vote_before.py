@@ -29,5 +29,5 @@ with Lagging() as cluster:
     if not CONTROL:
         nodes = {name: cluster.board(register, name)["node"] for name in ("n0", "n3")}
         cluster.old = {name: json.dumps(status | {"node": node}).encode() for name, node in nodes.items()}
-    print(closed := cluster.run("chair", "close", cwd="congress/chair"))
+    print(closed := cluster.run("chair", "close", "--yes", cwd="congress/chair"))
     promise("Vote 2 closes in" in closed.text, "the chair's close has left the open vote alone")

@@ -12,7 +12,7 @@ with Hall() as hall:
     hall.call("Called by mistake", "5m")
     time.sleep(67 if CONTROL else 3)
     began = time.monotonic()
-    print(said := hall.chair("close"))
+    print(said := hall.chair("close", "--yes"))
     print(f"It took {(took := time.monotonic() - began):.0f} s.")
     promise(said.code != NO_ANSWER, "every node is up, and the close ends with 'no node gave an answer'")
     promise(took < 20, "the close hangs until the opening")

@@ -13,7 +13,7 @@ with Hall() as hall:
     if not CONTROL:
         phone.page.get_by_text("Candidate J").evaluate("it => it.scrollIntoView({block: 'end'})")
     before = set(in_view(phone).split(" | "))
-    assert hall.chair("close").code == 0
+    assert hall.chair("close", "--yes").code == 0
     phone.wait(2)
     print(now := in_view(phone))
     new = set(now.split(" | ")) - before - {*names, "No answer", "Review my ballot"}

@@ -160,7 +160,7 @@ class Hall(Cluster):
         return json.loads(said.out)["round"]
 
     def end_vote(self):
-        assert (said := self.chair("close")).code == 0, said
+        assert (said := self.chair("close", "--yes")).code == 0, said
         return self.chair("result")
 
     def abort(self, round):

@@ -9,12 +9,14 @@ import {
   action,
   actions,
   card,
+  checkbox,
   field,
   figures,
   form,
   hint,
   linkButton,
   select,
+  ticked,
   trouble,
 } from "./forms.ts";
 import { type Allowed, NEW_MOTION, editor } from "./question.ts";
@@ -38,7 +40,7 @@ const LENGTHS: [string, string][] = [
 
 export function chair(name: string, menu: Child): Screen {
   const path = `${votePath(name)}/meeting`;
-  const [controls, calling, past] = [h("div"), h("div"), h("div")];
+  const [shortfall, controls, calling, past] = [h("div"), h("div"), h("div"), h("div")];
   let [shown, offered, next] = ["", "", 1];
   const follow = (sitting: Sitting) => {
     const { latest, count, reports, rules } = sitting;
@@ -48,20 +50,28 @@ export function chair(name: string, menu: Child): Screen {
       fill(calling, rules && callCard(path, rules, () => next));
     offered = JSON.stringify(rules);
     const [canClose, hasFailed] = [latest?.stage === "intake", count?.state === "failed"];
+    const wouldAbort = latest?.would_abort;
+    update(shortfall, wouldAbort ? note("warn", wouldAbort) : undefined);
     // Drawing the buttons again with every ballot would take the focus from them.
     const state = JSON.stringify([
       latest?.round,
       isUnderWay(sitting),
       canClose,
+      !!wouldAbort,
       hasFailed,
       reports,
     ]);
     if (state === shown) return;
     [shown, calling.hidden] = [state, isUnderWay(sitting)];
-    const close = () => post<void>(`${path}/close`, { round: latest?.round });
+    const isMeant = checkbox();
+    const close = () =>
+      post<void>(`${path}/close`, { round: latest?.round, may_abort: isMeant.checked });
     const verify = (n?: number) => () => post<unknown>(`${path}/reports/${n}`).then(redraw);
     fill(
       controls,
+      canClose &&
+        !!wouldAbort &&
+        ticked(isMeant, "I mean to close it all the same, and to void every ballot"),
       canClose && actions(action("primary", "Close the vote", close)),
       hasFailed && actions(action("plain", "Verify it again", verify(latest?.number))),
     );
@@ -85,7 +95,11 @@ export function chair(name: string, menu: Child): Screen {
     title: "The chair",
     lead: [link, " in another window."],
     menu,
-    body: [h("div", { class: "card" }, latestVote(path, follow), controls), calling, past],
+    body: [
+      h("div", { class: "card" }, latestVote(path, follow), shortfall, controls),
+      calling,
+      past,
+    ],
   };
 }
 

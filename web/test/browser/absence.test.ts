@@ -30,7 +30,7 @@ async function choose(page: Page, motion: string): Promise<void> {
 }
 
 async function endVote(): Promise<void> {
-  cluster.chair("close");
+  cluster.chair("close", "--yes");
   for (const url of cluster.urls) {
     const news = async () => (await (await fetch(`${url}/v1/opening`)).json()).news;
     await until("the vote has ended", async () => (await news()) === 2);

@@ -72,7 +72,7 @@ impl ProgressDisplay {
             }
             Fetched::Answers(result) => self.say(format!(
                 "{}\nThe answers are verified. Following the comments.",
-                Words(&self.round, result, &declare::items(&self.round, result))
+                Words(&self.round, result, &declare::items(&self.round, result), &[])
             )),
             Fetched::Refuted(flaw) => self.say(format!("The record is WRONG: {flaw}.")),
         }

@@ -12,6 +12,7 @@ use parmix_office::organiser::finish::write_comments;
 use parmix_protocol::{
     Round, Stage, Track,
     result::{Outcome, RoundResult},
+    shortfall::Shortfall,
 };
 use parmix_record::{Record, export};
 use serde::Serialize;
@@ -79,7 +80,11 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         );
         let client = args.source.connect_with(args.answers, &args.mirrors).await?;
         let result = RoundResult::from_bytes(&client.result().await?)?;
-        return show(&args, client.round(), &result, || {
+        let mut shortfalls = Vec::new();
+        if matches!(result.outcome, Outcome::Aborted { .. }) {
+            shortfalls = client.overview().await.map(|it| it.shortfalls).unwrap_or_default();
+        }
+        return show(&args, client.round(), &result, &shortfalls, || {
             Ok(declare::items(client.round(), &result))
         });
     };
@@ -88,7 +93,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         let (result, added) =
             (record.result()?, added::read(args.add.as_deref(), record.round().id())?);
         let items = || declare::items_with(record.progress(), &result, &added);
-        return show(&args, record.round(), &result, items);
+        return show(&args, record.round(), &result, &record.progress().shortfalls(), items);
     }
     let has_comments = record.progress().mix().is_some_and(|it| {
         it.tracks().any(|track| matches!(track.name(), Track::Ballots | Track::Comments))
@@ -103,12 +108,13 @@ fn show<'a>(
     args: &Args,
     round: &Round,
     result: &RoundResult,
+    shortfalls: &[Shortfall],
     items: impl Fn() -> Result<Vec<Item<'a>>>,
 ) -> Result<ExitCode> {
     let is_export = args.csv || (args.blt.is_some() && args.add.is_none());
     let items = if is_export { Vec::new() } else { items()? };
-    let (form, words) = (&round.manifest().form, Words(round, result, &items));
-    let Outcome::Published { tally, by_track, .. } = &result.outcome else {
+    let (form, words) = (&round.manifest().form, Words(round, result, &items, shortfalls));
+    let Outcome::Published { .. } = &result.outcome else {
         args.output.print(result, words)?;
         return Ok(Exit::Aborted.into());
     };
@@ -131,7 +137,7 @@ fn show<'a>(
         };
         blt.with_context(|| format!("question {question} is not ranked, or was aborted"))?
     } else if args.csv {
-        export::counts_csv(form, tally, by_track)
+        export::counts_csv(form, result, &export::ByHand::new())
     } else if args.count_sheet {
         let mut sheets = String::new();
         lacks_paper = false;

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt, process::ExitCode, time::Duration};
 use anyhow::Result;
 use parmix_api::{LOST_SECRET, Mirror, NOT_RUNNING, SECRET_OVERDUE, Status, TaskStatus};
 use parmix_client::{Client, Error, NodeError, excerpt, printable};
-use parmix_office::{approvals::Approvals, fate::Fate};
+use parmix_office::{approvals::Approvals, fate::Fate, result::shortfall};
 use parmix_protocol::{
     Round, Stage,
     chain::{Fork, NodeId},
@@ -435,23 +435,10 @@ impl fmt::Display for Words<'_> {
 
 /// How far the turnout is from the least with which the round does not abort.
 fn write_shortfall(f: &mut fmt::Formatter<'_>, round: &Round, status: &Status) -> fmt::Result {
-    let counted = status.inputs.saturating_sub(status.late_inputs);
-    let lacking = round.manifest().min_inputs.saturating_sub(counted);
-    if lacking == 0 {
-        return Ok(());
-    }
-    write!(f, "  Without {lacking} more, the round aborts.")?;
-    if status.late_inputs > 0 {
-        let manifest = round.manifest();
-        let new_codes = if manifest.electors.is_some() { " or with new codes" } else { "" };
-        let proxies = if manifest.proxies.is_some() { " or by proxy" } else { "" };
-        write!(
-            f,
-            " The {} of late members{new_codes}{proxies} do not count towards that.",
-            status.late_inputs
-        )?;
-    }
-    writeln!(f)
+    let lacks = shortfall::in_words(round, &status.shortfalls);
+    lacks
+        .iter()
+        .try_for_each(|lacks| writeln!(f, "  Without more ballots, the round aborts. {lacks}."))
 }
 
 fn cell(task: &TaskStatus) -> String {

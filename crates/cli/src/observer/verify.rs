@@ -319,7 +319,11 @@ struct ReportJson<'a> {
 impl fmt::Display for Report<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (record, result) = (self.verified.record(), self.verified.result());
-        writeln!(f, "{}", Words(record.round(), result, self.items))?;
+        writeln!(
+            f,
+            "{}",
+            Words(record.round(), result, self.items, &record.progress().shortfalls())
+        )?;
         if let Some(tracks) = &self.known {
             write_known(f, record.round(), tracks)?;
         }

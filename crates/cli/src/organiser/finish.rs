@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use parmix_office::{
     Folder,
-    files::{RECORD, RESULT, TOTALS},
+    files::{RECORD, RESULT},
     organiser::{
         finish::{self, Declaration, REPORT},
         in_force::InForce,
@@ -39,8 +39,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
 pub fn run_in(folder: &Folder, mirrors: &[String], output: Output) -> Result<ExitCode> {
     let vote = InForce::settled(folder)?;
     let round = vote.round().clone();
-    let [record, result, totals_file] =
-        [RECORD, RESULT, TOTALS].map(|name| folder.path(name).display().to_string());
+    let [record, result] = [RECORD, RESULT].map(|name| folder.path(name).display().to_string());
     verify::limit_memory();
     let progress = ProgressDisplay::new(round.clone())?;
     let followed = finish::verify(folder, &vote, mirrors, |news| progress.show(news))?;
@@ -54,17 +53,18 @@ pub fn run_in(folder: &Folder, mirrors: &[String], output: Output) -> Result<Exi
         Verdict::GivenUp(code) => return Ok(code),
     };
     let (Declaration { verified, totals, .. }, items) = (&declaration, declaration.items()?);
+    let totals_file = declaration.totals_file.display();
     let is_aborted = declaration.is_aborted();
     let is_chaired =
         round.manifest().early_close().is_some() && !folder.has(parmix_office::plan::FILE)?;
     verify::print_result(verified, &items, output)?;
     let names = declaration.write(folder)?.join(", ");
     // By now the outcomes have scrolled off the screen.
-    eprint!("{}", Words(&round, verified.result(), &items).outcomes());
+    eprint!("{}", Words(&round, verified.result(), &items, &[]).outcomes());
     eprintln!("\nWrote {names} to the folder {result}.");
     if !totals.is_empty() {
         eprintln!(
-            "Of those, only {REPORT} adds the votes in {totals_file}. The web pages do not add them either."
+            "Of those, {REPORT} adds the votes in {totals_file}, and so does counts.csv. The web pages do not."
         );
     }
     let awaits_paper = items.iter().any(Item::awaits_paper);

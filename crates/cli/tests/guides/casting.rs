@@ -86,7 +86,7 @@ fn the_organiser_is_told_that_a_late_members_ballot_does_not_avert_an_abort() {
     members[1].expect(0, &vote("Yes"));
     organiser.wait_for("parmix status | grep '2 cast'");
     organiser
-        .wait_for("parmix status | grep 'Without 1 more, the round aborts. The 1 of late members'");
+        .wait_for("parmix status | grep 'the round aborts. The vote needs 2 ballots, and has 1 among its 2. Ballots of late members'");
 }
 
 #[test]

@@ -154,7 +154,8 @@ fn a_meeting_after_a_vote_needs_no_new_letters_and_keeps_its_changes() {
         3,
         &format!(r#"parmix submit '{revoked}' --url "$URL" --round "$ROUND" --answer For"#),
     );
-    chair.follow("close");
+    assert!(chair.expect(1, block("step=close")).contains("every ballot is void"));
+    chair.expect(0, "parmix chair close --yes");
     assert!(chair.expect(5, block("step=chair-result")).contains("too few"));
 
     // The chair may ask for the result in the middle of an outage.

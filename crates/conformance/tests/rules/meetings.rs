@@ -207,6 +207,31 @@ proptest! {
     }
 }
 
+proptest! {
+    #[test]
+    fn a_round_has_a_shortfall_exactly_if_it_would_abort(
+        cast in prop::collection::vec((0..8u32, 0..2u32, 0..2u32), 4),
+        needs in prop::collection::vec((0..3u32, 1..9u32), 4),
+        is_weighted: bool,
+        by_constituency: bool,
+    ) {
+        let mut manifest = Parties::new(Plan { by_constituency, ..Plan::REGIONS }).round.manifest().clone();
+        let mut blocs = Vec::new();
+        for ((id, own), (known, crowd)) in (0..).zip(&mut manifest.form.constituencies).zip(needs) {
+            (own.assumed_known, own.min_inputs) = (known, known + crowd);
+            let (constituencies, open) = (vec![ConstituencyId(id)], crowd == 1);
+            let (assumed_known, min_inputs) = if open { (0, 1) } else { (known, known + crowd) };
+            blocs.push(Bloc { constituencies, weight: 2, college: None, open, assumed_known, min_inputs });
+        }
+        manifest.form.weighting = is_weighted.then_some(Weighting { blocs, colleges: vec![] });
+        let round = Round::new(manifest).unwrap();
+        let turnout = Vec::from_iter(cast.iter().map(|&(own, late_inputs, by_proxy)| Turnout { inputs: own + late_inputs + by_proxy, late_inputs, by_proxy }));
+
+        let shortfalls = parmix_protocol::shortfall::Shortfall::all(&round, &turnout);
+        prop_assert_eq!(shortfalls.is_empty(), partition::tracks(&round, &turnout).is_some());
+    }
+}
+
 /// The issuer may replace 40 codes of 103. It replaces those of all 30 electors but one, and votes with them.
 #[test]
 fn an_issuer_cannot_fill_an_electorates_crowd_with_the_whole_rolls_allowance() {

@@ -13,11 +13,13 @@ use parmix_protocol::{
 use parmix_system::unix_ms;
 
 use super::{CLOSING_SLACK_MS, Chair, Listed, OPENING_SLACK_MS, UNCERTAIN, Which};
-use crate::output::utc;
+use crate::{Refusal, output::utc, result::shortfall};
 
 /// A chair who closes a vote at most this much too soon gets its earliest close.
 const EARLY_CLOSE_MS: u64 = 60_000;
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+/// A ballot can have its receipt a moment before the servers count it.
+const CATCHING_UP: Duration = Duration::from_secs(1);
 /// How long to wait for an opening that is due, or for servers that are a few blocks behind.
 const PATIENCE: Duration = Duration::from_millis(3 * OPENING_SLACK_MS);
 
@@ -31,7 +33,7 @@ pub struct Closed {
 }
 
 impl Chair {
-    pub(super) async fn post_close(&self, which: Which) -> Result<Closed> {
+    pub(super) async fn post_close(&self, which: Which, may_abort: bool) -> Result<Closed> {
         let Listed { number, round, standing } = self.once_opened(which).await?;
         let over = Closed { number, round: round.id(), close_ms: None, is_sooner: false };
         if standing != Standing::Open {
@@ -40,14 +42,17 @@ impl Chair {
         let (terms, times) =
             (round.manifest().early_close().context("it has no chair")?, round.manifest().times);
         let earliest_ms = terms.earliest_ms(self.board.0.opened_ms(round.id()).await?);
-        let soonest_ms = unix_ms() + terms.chair.notice_ms + CLOSING_SLACK_MS;
+        let soonest_ms = || unix_ms() + terms.chair.notice_ms + CLOSING_SLACK_MS;
         // A close cannot be taken back, so a slip of the hand weeks ahead must not end the vote before the hall has met.
         ensure!(
-            self.series().is_some() || earliest_ms <= soonest_ms + EARLY_CLOSE_MS,
+            self.series().is_some() || earliest_ms <= soonest_ms() + EARLY_CLOSE_MS,
             "nothing was closed: members can vote until {} at least. Close it then",
             utc(earliest_ms)
         );
-        let wanted_ms = earliest_ms.max(soonest_ms);
+        if !may_abort && earliest_ms.max(soonest_ms()) < times.close_ms {
+            self.refuse_if_short(&round).await?;
+        }
+        let wanted_ms = earliest_ms.max(soonest_ms());
         let (mut is_sooner, is_posted) = (false, wanted_ms < times.close_ms);
         if is_posted {
             let act = Act::Close { round: round.id(), close_ms: wanted_ms };
@@ -75,6 +80,25 @@ impl Chair {
             utc(close_ms)
         );
         Ok(Closed { close_ms: Some(close_ms), is_sooner, ..over })
+    }
+
+    /// Fails if a close would void the vote as it stands, unless the chair can no longer move the close anyway.
+    async fn refuse_if_short(&self, round: &Round) -> Result<()> {
+        let (client, end) = (self.board.0.round(round.id()).await?, Instant::now() + CATCHING_UP);
+        loop {
+            let status = client.overview().await.context(
+                "nothing was closed, since too few servers say whether enough have voted. Try again",
+            )?;
+            let is_settled = status.stage >= Stage::Sealed
+                || status.cutoff_ms != round.manifest().times.cutoff_ms;
+            match shortfall::warning(round, &status.shortfalls).filter(|_| !is_settled) {
+                None => return Ok(()),
+                Some(warning) if Instant::now() > end => {
+                    bail!(Refusal::WouldAbort { round: round.id(), warning })
+                }
+                Some(_) => tokio::time::sleep(LOOK_AGAIN_AFTER).await,
+            }
+        }
     }
 
     /// Fails unless the vote is past its opening. One that has just been called needs a moment for its key.

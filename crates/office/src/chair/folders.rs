@@ -16,9 +16,8 @@ use serde::Deserialize;
 use crate::{
     Folder,
     files::{self, MANIFEST, RECORD},
+    organiser::chair_folder::VOTES,
 };
-
-const VOTES: &str = "votes";
 
 /// The folders of one series' votes.
 pub(super) struct VoteFolders<'a> {
@@ -39,8 +38,8 @@ impl VoteFolders<'_> {
         let lock = File::open(votes).with_context(|| files::cannot_read(votes))?;
         let _ = lock.lock();
         for entry in fs::read_dir(votes).with_context(|| files::cannot_read(votes))? {
-            if let Ok(number) = entry?.file_name().to_string_lossy().parse() {
-                self.clear(number)?;
+            if let Ok(other) = entry?.file_name().to_string_lossy().parse() {
+                self.clear(other, (other == number).then_some(manifest))?;
             }
         }
         create_dir_durably(folder.dir()).with_context(|| files::cannot_write(folder.dir()))?;
@@ -48,10 +47,13 @@ impl VoteFolders<'_> {
         Ok(folder)
     }
 
-    /// Moves away the folder with this number, if it is another series'.
-    fn clear(&self, number: u32) -> Result<()> {
+    /// Moves away the folder with this number, if it is another series', or has another manifest than the one that is
+    /// `wanted` there. A correction has the number of the round that it replaces.
+    fn clear(&self, number: u32, wanted: Option<&[u8]>) -> Result<()> {
         let folder = self.place_of(number);
-        let other = owner_of(&folder).filter(|(series, _)| *series != self.series);
+        let other = owner_of(&folder).filter(|(series, manifest)| {
+            *series != self.series || wanted.is_some_and(|wanted| wanted != manifest)
+        });
         let Some((series, manifest)) = other else { return Ok(()) };
         files::replace(&folder.path(MANIFEST), &manifest)?;
         let shelf = &self.chair.path(format!("{VOTES}-{series:.12}"));
@@ -62,7 +64,12 @@ impl VoteFolders<'_> {
         }
         move_durably(folder.dir(), &to).with_context(|| files::cannot_write(&to))?;
         let (from, to) = (folder.dir().display(), to.display());
-        self.chair.say(format!("Moved {from}, a vote of another series, to {to}."));
+        let what = if series == self.series {
+            "a round that was corrected"
+        } else {
+            "a vote of another series"
+        };
+        self.chair.say(format!("Moved {from}, {what}, to {to}."));
         Ok(())
     }
 

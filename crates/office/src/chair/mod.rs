@@ -31,9 +31,10 @@ use crate::{
     blocking::block_on,
     board::{Board, Said},
     files::{self, MANIFEST, RESULT, SERIES},
-    organiser::chair_folder::KEY,
+    organiser::chair_folder::{self, KEY},
     output::utc,
     plan::Vote,
+    result::shortfall,
 };
 
 /// The least window runs from the real opening, which waits for the round's key.
@@ -52,6 +53,8 @@ pub struct Called {
     pub number: u32,
     pub round: RoundId,
     pub title: String,
+    /// The rule of each question that has one.
+    pub rules: Vec<String>,
     /// How long it is announced before it opens.
     pub ahead_ms: u64,
     pub open_ms: u64,
@@ -79,6 +82,8 @@ pub struct State {
     pub voted: u32,
     /// 0 if the servers do not hold the vote.
     pub electorate: u32,
+    /// Set while a close would void the vote. It says which group is short.
+    pub would_abort: Option<String>,
 }
 
 /// One of the series' votes.
@@ -131,8 +136,8 @@ fn callable_in(status: &RegisterStatus, series: &Series) -> Vec<(RoundId, Standi
 /// What the bodies have put in a chair's charge.
 enum Charge {
     Series(Box<Series>),
-    /// One vote of the organiser's, by one of its rounds.
-    Vote(RoundId),
+    /// One vote of the organiser's, by those of its rounds that the folder knows, oldest first.
+    Vote(Vec<RoundId>),
 }
 
 impl Charge {
@@ -140,7 +145,7 @@ impl Charge {
     fn rounds_in(&self, status: &RegisterStatus) -> Vec<(RoundId, Standing)> {
         let own = match self {
             Self::Series(series) => return callable_in(status, series),
-            Self::Vote(round) => status.item(round.0).and_then(|item| item.vote),
+            Self::Vote(rounds) => rounds.iter().rev().find_map(|round| status.item(round.0)?.vote),
         };
         let of_vote = status.rounds.iter().filter(|item| own.is_some() && item.vote == own);
         let is_held = |standing| {
@@ -178,7 +183,10 @@ impl Chair {
             (Some(series.file().chair), Charge::Series(series.into()))
         } else {
             let round = folder.proposed()?;
-            (round.manifest().chair.map(|chair| chair.key), Charge::Vote(round.id()))
+            (
+                round.manifest().chair.map(|chair| chair.key),
+                Charge::Vote(chair_folder::rounds(folder)?),
+            )
         };
         ensure!(chair == Some(key.public()), "{KEY} is not the key of this meeting's chair");
         Ok(Self { folder: folder.clone(), board: Board::of(&register)?, register, charge, key })
@@ -206,9 +214,10 @@ impl Chair {
         block_on(self.post_call(series, vote, length_ms, number))
     }
 
-    /// Closes a vote as soon as the series allows.
-    pub fn close(&self, which: Which) -> Result<Closed> {
-        block_on(self.post_close(which))
+    /// Closes a vote as soon as the series allows. Unless it `may_abort`, one with too few ballots is
+    /// [refused](Refusal::WouldAbort).
+    pub fn close(&self, which: Which, may_abort: bool) -> Result<Closed> {
+        block_on(self.post_close(which, may_abort))
     }
 
     /// `None` before the first call.
@@ -239,6 +248,7 @@ impl Chair {
                 is_closing: false,
                 voted: 0,
                 electorate: 0,
+                would_abort: None,
             };
             if as_called.is_withdrawn {
                 return Ok(Some(as_called));
@@ -262,6 +272,8 @@ impl Chair {
                 is_closing: status.cutoff_ms != times.cutoff_ms,
                 voted: status.inputs,
                 electorate: status.electorate,
+                would_abort: shortfall::warning(&round, &status.shortfalls)
+                    .filter(|_| status.stage == Stage::Intake),
                 ..as_called
             }))
         })
@@ -352,7 +364,21 @@ impl Chair {
             Ok(client) => client.round().id(),
             Err(reason) => bail!("the board refuses the call: {reason}"),
         };
-        Ok(Called { number, round, title: wording.title.to_string(), ahead_ms, open_ms, close_ms })
+        let form = Some(&rules.template.form);
+        let rules = wording
+            .questions
+            .iter()
+            .filter_map(|it| Some(it.rule.as_ref()?.in_words(it, form)))
+            .collect();
+        Ok(Called {
+            number,
+            round,
+            title: wording.title.to_string(),
+            rules,
+            ahead_ms,
+            open_ms,
+            close_ms,
+        })
     }
 
     /// Fails if a round of the organiser's is due before this cutoff. The board would not open the chair's.

@@ -3,7 +3,7 @@
 //! The servers are asked for every slot and every change, so they learn nothing of whom the issuer has in mind. Each
 //! member's answer then comes from the same [`Job`] as a single look-up's.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use anyhow::Result;
 use parmix_api::{
@@ -13,7 +13,7 @@ use parmix_api::{
 use parmix_client::{Client, RegisterClient};
 use parmix_crypto::MemberId;
 use parmix_desk::{Ask, Desk, Done, Heard, InRound, Job, Refusal, Request, Step, Turnout};
-use parmix_protocol::{Action, Credentials, Place, SignedChange, register::Register};
+use parmix_protocol::{Action, Change, Credentials, Half, Place, SignedChange, register::Register};
 use serde::Serialize;
 
 use crate::Folder;
@@ -68,6 +68,19 @@ impl Attendance {
         Self { stretches: Vec::new(), changes: applied(register, None, changes, usize::MAX) }
     }
 
+    /// The slots that still vote, though one issuer has moved their members by one of `all` the changes.
+    pub(super) fn half_moved(&self, all: &[SignedChange]) -> BTreeSet<MemberId> {
+        let is_revoked = |slot| self.changes.halves(slot).all(Half::is_revoked);
+        let is_open = |slot| !self.changes.halves(slot).any(Half::is_revoked);
+        let mut slots = BTreeSet::new();
+        for Change { member, action, .. } in all.iter().map(|change| change.body) {
+            if matches!(action, Action::Move { to, .. } if is_open(to) && !is_revoked(member)) {
+                slots.insert(member);
+            }
+        }
+        slots
+    }
+
     /// The slot of the member with this normalised id, and what has become of it.
     pub fn of(&self, desk: &Desk, id: &[u8]) -> Result<(MemberId, Turnout), Refusal> {
         let request = Request {
@@ -98,7 +111,9 @@ impl Attendance {
         let count = |((name, _), slots): (&(String, u32), [Range<u32>; 2])| {
             let members = self.changes.electorate_in(&slots).entitled;
             let (mut voted, mut on_paper) = (0, 0);
-            for (stretch, slot) in slots.into_iter().flatten().filter_map(|slot| self.find(slot)) {
+            let electors = slots.into_iter().flatten();
+            let electors = electors.filter(|&slot| self.changes.is_elector(MemberId(slot)));
+            for (stretch, slot) in electors.filter_map(|slot| self.find(slot)) {
                 voted += u32::from(stretch.has_ballot(slot));
                 on_paper += u32::from(stretch.marks.contains_key(&slot));
             }

@@ -301,6 +301,7 @@ impl Counter {
         request: Request,
         has_receipt: &mut bool,
     ) -> Result<Done, Setback> {
+        let is_for_paper = matches!(request.ask, Ask::Paper { .. });
         let (give_up, (mut job, mut step)) =
             (Instant::now() + self.patience, Job::begin(self.desk(), request));
         let round =
@@ -312,6 +313,10 @@ impl Counter {
                 Step::Inquire { inquiry, least_height } => Heard::Findings(
                     self.register.inquire(&inquiry, least_height).await.map_err(unknown)?,
                 ),
+                // A correction may have inherited a mark for them, which stands for no paper in this round.
+                Step::LookUp(slot) if is_for_paper && round()?.round().leaves_out(slot) => {
+                    Heard::Refused(parmix_protocol::Reason::NotAnElector)
+                }
                 Step::LookUp(slot) => {
                     Heard::Slot(in_round(round()?.look_up(slot).await.map_err(unknown)?))
                 }

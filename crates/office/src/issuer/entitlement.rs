@@ -1,11 +1,15 @@
-//! From a vote's lists of electors and of proxies to slots. It goes by the desk's own files, and asks no node.
+//! From a vote's lists of electors and of proxies to slots. A member who is moved gets another slot, so a proposal
+//! goes by the board's changes to the roll, and only a preview by the desk's own copy of them.
 
-use std::{collections::BTreeMap, path::Path};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashSet},
+    path::Path,
+};
 
 use anyhow::{Context, Result, ensure};
 use parmix_crypto::MemberId;
 use parmix_desk::{Desk, Refusal, Turnout};
-use parmix_protocol::electors::Slots;
+use parmix_protocol::{SignedChange, electors::Slots};
 use rayon::prelude::*;
 
 use super::{attendance::Attendance, ledger, list::List, map::Map, members, roll};
@@ -27,15 +31,23 @@ struct Roll<'a> {
     id_column: String,
     map: Map,
     changes: Attendance,
+    /// The slots that one issuer has moved a member from, and the other has yet to.
+    half_moved: BTreeSet<MemberId>,
     warnings: Vec<String>,
 }
 
-pub fn lists(plan: &Plan) -> Result<Lists> {
+/// The lists as far as the desk's own files know the roll. It asks no node.
+pub fn preview(plan: &Plan) -> Result<Lists> {
+    lists(plan, || Ok(Vec::new()))
+}
+
+/// `on_board` gives the changes to the roll that the vote's register has. It is asked only if the plan has a list.
+pub fn lists(plan: &Plan, on_board: impl FnOnce() -> Result<Vec<SignedChange>>) -> Result<Lists> {
     let (of_electors, of_proxies) = (plan.list_of_electors()?, plan.list_of_proxies()?);
     if of_electors.is_none() && of_proxies.is_none() {
         return Ok(Lists::default());
     }
-    let mut roll = Roll::of(plan)?;
+    let mut roll = Roll::of(plan, on_board)?;
     let electors = of_electors.map(|(path, count)| roll.electors(path, count)).transpose()?;
     let proxies =
         of_proxies.map(|(path, count, most)| roll.proxies(path, count, most, electors.as_ref()));
@@ -53,7 +65,7 @@ pub fn lists(plan: &Plan) -> Result<Lists> {
 }
 
 impl<'a> Roll<'a> {
-    fn of(plan: &'a Plan) -> Result<Self> {
+    fn of(plan: &'a Plan, on_board: impl FnOnce() -> Result<Vec<SignedChange>>) -> Result<Self> {
         let home = Folder::silent(plan.home());
         // Until then a mended list gives the members other slots.
         ensure!(
@@ -64,11 +76,19 @@ impl<'a> Roll<'a> {
         let register = home.register()?;
         let map = Map::open(&home, &register)
             .context("only the help desk's secrets can find members on the roll")?;
-        let changes = Attendance::after(&register, &ledger::changes(&home)?);
+        // The desk is read first, so that all of its changes that the board has are known for such. It makes the others
+        // again, since only an earlier register took them.
+        let (of_desk, mut all) = (ledger::changes(&home)?, on_board()?);
+        let name =
+            |change: &SignedChange| (change.body.issuer, change.body.stamp.map(|it| it.request));
+        let listed = HashSet::<_>::from_iter(all.iter().map(name));
+        all.extend(of_desk.into_iter().filter(|change| !listed.contains(&name(change))));
+        let changes = Attendance::after(&register, &all);
         Ok(Self {
             folder: &plan.folder,
             id_column: Plan::read(&home)?.id_column,
             map,
+            half_moved: changes.half_moved(&all),
             changes,
             warnings: Vec::new(),
         })
@@ -90,6 +110,10 @@ impl<'a> Roll<'a> {
     fn slot(&self, id: &[u8]) -> Result<(MemberId, bool), String> {
         let given = String::from_utf8_lossy(id);
         match self.changes.of(self.desk(), id) {
+            Ok((slot, _)) if self.half_moved.contains(&slot) => Err(format!(
+                "only one issuer has moved {given:?} so far, and they would lose their place in this list once the other \
+                 does. Have the other move them first"
+            )),
             Ok((slot, turnout)) => Ok((slot, turnout == Turnout::Revoked)),
             Err(Refusal::OtherSpelling(other)) => Err(format!(
                 "no member has the id {given:?}, but one has {:?}",

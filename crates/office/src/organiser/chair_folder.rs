@@ -1,7 +1,7 @@
 //! The folder that `parmix propose` makes for the chair of a series, or of a vote that stays open into a meeting.
 
 use anyhow::{Context, Result};
-use parmix_crypto::sign::VerifyingKey;
+use parmix_crypto::{RoundId, sign::VerifyingKey};
 use parmix_protocol::{federation::Document, register::Register};
 use parmix_system::durable::create_dir_durably;
 
@@ -12,6 +12,10 @@ use crate::{
 
 pub const FOLDER: &str = "chair";
 pub const KEY: &str = "chair.key";
+/// The folder within it that has a folder for each vote.
+pub const VOTES: &str = "votes";
+/// The ids of the rounds whose manifests a correction has replaced in the folder, oldest first.
+const EARLIER: &str = "earlier-rounds.json";
 
 /// The key of the chair of the folder's series or vote. It is drawn only if the folder has none.
 pub fn own_key(folder: &Folder) -> Result<VerifyingKey> {
@@ -46,6 +50,24 @@ pub fn equip(folder: &Folder, register: &Register, document: &Document) -> Resul
     } else {
         (MANIFEST, SERIES)
     };
+    // Until the bodies approve a correction, the board knows the vote only by its earlier rounds.
+    let chair = folder.within(FOLDER);
+    if own == MANIFEST && chair.proposed().is_ok_and(|old| old.id().0 != document.id()) {
+        files::replace(&dir.join(EARLIER), &serde_json::to_vec(&rounds(&chair)?)?)?;
+    }
     files::remove(&dir.join(other))?;
     files::replace(&dir.join(own), &document.to_bytes())
+}
+
+/// The rounds of the one vote that a `chair`'s folder is for, oldest first.
+pub fn rounds(chair: &Folder) -> Result<Vec<RoundId>> {
+    let mut rounds = Vec::new();
+    if chair.has(EARLIER)? {
+        rounds = serde_json::from_slice(&chair.read(EARLIER)?)
+            .with_context(|| format!("{} is damaged; delete it", chair.path(EARLIER).display()))?;
+    }
+    let own = chair.proposed()?;
+    rounds.extend(own.manifest().follows.into_iter().chain([own.id()]));
+    rounds.dedup();
+    Ok(rounds)
 }

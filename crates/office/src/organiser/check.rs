@@ -52,7 +52,7 @@ pub fn check(folder: &Folder) -> Checked {
 pub fn preview(folder: &Folder) -> Result<Manifest> {
     let plan = Plan::read(folder)?;
     let (federation, parts) = (office::read_federation(&plan)?, read_list(&plan)?.1);
-    let trial = Trial::new(&plan, federation, parts, entitlement::lists(&plan)?);
+    let trial = Trial::new(&plan, federation, parts, entitlement::preview(&plan)?);
     Ok(Draft::trial(&plan, &trial.ingredients())?.manifest().clone())
 }
 
@@ -68,7 +68,7 @@ impl Checked {
             self.unless_fault(About::Letters, letters::preview(&plan, list));
         }
         let federation = self.unless_fault(About::Federation, office::read_federation(&plan))?;
-        let lists = self.unless_fault(About::List, entitlement::lists(&plan)).unwrap_or_default();
+        let lists = self.unless_fault(About::List, entitlement::preview(&plan)).unwrap_or_default();
         self.members = lists.electors.as_ref().map(|it| it.count_in(0..u32::MAX)).or(self.members);
         let of_lists = lists.warnings.clone();
         let trial = Trial::new(&plan, federation, parts, lists);

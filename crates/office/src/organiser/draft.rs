@@ -26,12 +26,9 @@ use crate::{
     blocking::block_on,
     board::{Board, Said},
     files::{self, REGISTER},
-    issuer::{
-        entitlement,
-        roll::{ROLL_FILE, SUMMARY_FILE},
-    },
+    issuer::roll::{ROLL_FILE, SUMMARY_FILE},
     output::utc,
-    plan::{self, Ingredients, Plan, RollSummary},
+    plan::{self, Ingredients, Lists, Plan, RollSummary},
 };
 
 const VOTE_ID: &str = "vote.id";
@@ -102,7 +99,7 @@ impl Draft {
     }
 
     /// Whether the plan and the roll still give this draft, from the same keys and the same moment.
-    pub fn is_unchanged(&self, plan: &Plan, office: &Office) -> Result<bool> {
+    pub fn is_unchanged(&self, plan: &Plan, lists: &Lists, office: &Office) -> Result<bool> {
         // After a change of federation, the office is another one.
         let Ok(Proposed { terms, .. }) = office.proposed(self.document.id()) else {
             return Ok(false);
@@ -118,7 +115,7 @@ impl Draft {
         {
             return Ok(false);
         }
-        let manifest = unplaced(plan, office, &terms.keys, at_ms)?;
+        let manifest = unplaced(plan, lists, office, &terms.keys, at_ms)?;
         Ok(placed(plan, manifest, &self.register, self.manifest().follows, chair_folder::own_key)?
             .id()
             == self.document.id())
@@ -130,6 +127,7 @@ impl Unsent {
     /// the folder's register if it can, and must once that `has_letters`.
     pub(super) fn new(
         plan: &Plan,
+        lists: &Lists,
         office: &Office,
         vote: &[OfVote],
         has_letters: bool,
@@ -145,7 +143,7 @@ impl Unsent {
         if plan.series.is_none() {
             keys = office.choose_keys(times.latest_cutoff_ms, &keys, &issuers)?;
         }
-        let (manifest, mut notes) = (unplaced(plan, office, &keys, at_ms)?, Vec::new());
+        let (manifest, mut notes) = (unplaced(plan, lists, office, &keys, at_ms)?, Vec::new());
         let mut found = |succeeds: Option<(&Register, Previous)>| {
             let (federation, begin_by_ms) = (&office.federation, times.deal_by_ms);
             let founding_keys = office.choose_keys(begin_by_ms.max(at_ms), &keys, &issuers)?;
@@ -309,13 +307,19 @@ fn register_to_keep(
 }
 
 /// The plan's manifest, which names no register yet.
-fn unplaced(plan: &Plan, office: &Office, keys: &RoundKeys, now_ms: u64) -> Result<Manifest> {
+fn unplaced(
+    plan: &Plan,
+    lists: &Lists,
+    office: &Office,
+    keys: &RoundKeys,
+    now_ms: u64,
+) -> Result<Manifest> {
     let manifest = plan.manifest(&Ingredients {
         federation: &office.federation,
         keys,
         roll: &summary(plan)?,
         roll_digest: files::open_roll(&plan.home().join(ROLL_FILE))?.name().0,
-        lists: &entitlement::lists(plan)?,
+        lists,
         now_ms,
     });
     manifest.with_context(plan::cannot_use)

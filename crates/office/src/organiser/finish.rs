@@ -28,7 +28,8 @@ use crate::{
         added::Added,
         declare::{self, Item, Sentence},
         follow::{self, Followed, Keep, Request},
-        report,
+        majorities::Reckoning,
+        report, shortfall,
         words::Words,
     },
 };
@@ -49,6 +50,10 @@ pub enum Ending {
         is_aborted: bool,
         /// Nothing may be announced until the paper ballots' totals are added.
         awaits_paper: bool,
+        /// What must stand beside the outcomes, such as whether they have the room's totals.
+        caveat: Option<&'static str>,
+        /// Why the round was aborted.
+        why_aborted: Option<String>,
         /// The [fingerprint](totals::fingerprint) of the totals that were added.
         #[serde(skip)]
         totals_seen: Digest,
@@ -66,27 +71,39 @@ pub struct Declared {
     /// Set for a local question.
     constituency: Option<String>,
     outcome: Option<Sentence>,
+    /// What the record alone gives, if `outcome` includes votes that were counted by hand.
+    online_outcome: Option<Sentence>,
     /// Whether the votes are only first preferences.
     is_ranked: bool,
-    /// Whether they are ballots, to which weights or shares are then applied.
+    /// Whether ballots do not all count alike.
     is_weighted: bool,
+    /// In a vote with weights or colleges, each majority of a motion. The bare counts need not show how those fell.
+    majorities: Vec<Reckoning>,
     options: Vec<String>,
-    /// For each option. There are none if the question was never opened.
+    /// For each option, by weight if some ballots have several votes. There are none if the question was never opened.
     votes: Vec<u64>,
-    /// The ballots that chose something.
+    /// The ballots that chose something, counted in the same way.
     chose: u64,
+    /// Each option's ballots, if the votes are by weight.
+    ballots: Option<Vec<u64>>,
 }
 
 impl Declared {
     fn of(round: &Round, item: &Item<'_>) -> Self {
-        let counts = item.last().map(|decided| &decided.counts);
+        let by_head = item.last().map(|decided| &decided.counts);
+        let counts = item.by_weight.as_ref().or(by_head);
+        let in_parts =
+            item.last().filter(|_| item.form.is_some_and(|form| form.weighting.is_some()));
         Self {
             title: item.question.title.to_string(),
             constituency: item.constituency.map(|id| declare::names(round, &[id])),
             outcome: item.outcome(),
+            online_outcome: item.online_outcome(),
             is_ranked: matches!(item.question.kind, Kind::Ranked { .. }),
             is_weighted: item.is_weighted(),
-            options: item.question.options.iter().map(|it| it.title.to_string()).collect(),
+            majorities: in_parts.map(|decided| item.reckonings(decided)).unwrap_or_default(),
+            options: item.option_titles(),
+            ballots: item.by_weight.as_ref().and(by_head).map(|counts| counts.tally.counts.clone()),
             votes: counts.map(|counts| counts.tally.counts.clone()).unwrap_or_default(),
             chose: counts.map_or(0, |counts| counts.chose()),
         }
@@ -117,14 +134,18 @@ pub fn finish(folder: &Folder) -> Result<Ending> {
         }
     };
     let (verified, items) = (&declaration.verified, declaration.items()?);
-    let words = Words(verified.record().round(), verified.result(), &items);
+    let (round, shortfalls) =
+        (verified.record().round(), verified.record().progress().shortfalls());
+    let words = Words(round, verified.result(), &items, &shortfalls);
     Ok(Ending::Written {
         files: declaration.write(folder)?,
-        questions: items.iter().map(|item| Declared::of(verified.record().round(), item)).collect(),
+        questions: items.iter().map(|item| Declared::of(round, item)).collect(),
         outcomes: words.outcomes().to_string(),
         words: words.to_string(),
         is_aborted: declaration.is_aborted(),
         awaits_paper: items.iter().any(Item::awaits_paper),
+        caveat: declare::caveat(round, &items),
+        why_aborted: shortfall::why_aborted(round, verified.result(), &shortfalls),
         totals_seen: declaration.totals_seen,
     })
 }
@@ -184,7 +205,7 @@ impl Declaration {
         let totals_seen = totals::fingerprint(folder)?;
         let totals = totals::read(folder, verified.record().round().id())?;
         let mut declaration =
-            Self { verified, totals, totals_file: folder.path(TOTALS), totals_seen };
+            Self { verified, totals, totals_file: totals::file(folder)?, totals_seen };
         if declaration.is_aborted() && !declaration.totals.is_empty() {
             folder.say(format!("The round was aborted, so the votes in {TOTALS} are left out."));
             declaration.totals.clear();
@@ -210,6 +231,14 @@ impl Declaration {
         })
     }
 
+    fn by_hand(&self) -> Result<export::ByHand> {
+        // A ranked question can take minutes to count.
+        let items = if self.totals.is_empty() { Vec::new() } else { self.items()? };
+        let of_item =
+            |item: &Item<'_>| Some(((item.constituency, item.number), item.by_hand()?.tally));
+        Ok(items.iter().filter_map(of_item).collect())
+    }
+
     /// Writes the result's files, and returns their names.
     pub fn write(&self, folder: &Folder) -> Result<Vec<String>> {
         let (Self { verified, totals, .. }, dir) = (self, &folder.path(RESULT));
@@ -224,9 +253,9 @@ impl Declaration {
         let log = Log::of_folder(&desk_folder(folder, record.round()))?;
         write(REPORT, report::html(verified, totals, &log)?.as_bytes())?;
         write("result.json", &result.to_bytes())?;
-        if let Outcome::Published { tally, by_track, .. } = &result.outcome {
+        if let Outcome::Published { .. } = &result.outcome {
             if form.has_questions() {
-                write("counts.csv", export::counts_csv(form, tally, by_track).as_bytes())?;
+                write("counts.csv", export::counts_csv(form, result, &self.by_hand()?).as_bytes())?;
             }
             if form.comment_bytes > 0 {
                 let mut comments = Vec::new();

@@ -50,6 +50,11 @@ impl InForce {
         self.fate.and_then(uncorrected).is_some()
     }
 
+    /// Whether it has opened while the folder's correction waited, so that only an abort could still replace it.
+    pub(super) fn has_opened_uncorrected(&self) -> bool {
+        self.fate.and_then(uncorrected).is_some_and(|(_, standing)| standing != Standing::Approved)
+    }
+
     /// Whether the board says that the bodies have approved no round of the vote.
     pub(super) fn is_unapproved(&self) -> bool {
         let is_waiting = |fate: Fate| matches!(fate.standing, None | Some(Standing::Proposed));

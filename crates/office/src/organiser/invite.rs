@@ -17,7 +17,9 @@ use serde::Serialize;
 
 use super::{
     draft::{self, Draft},
-    explain, line,
+    explain,
+    in_force::InForce,
+    line,
     office::Office,
     pages, propose,
 };
@@ -26,7 +28,7 @@ use crate::{
     blocking::block_on,
     board::Board,
     issuer::{
-        credentials,
+        credentials, entitlement,
         letters::Occasion,
         map::Map,
         printing::{self, Printed},
@@ -100,12 +102,23 @@ pub fn invite(folder: &Folder, unapproved: bool) -> Result<Invited> {
     if let Some(home) = plan.register.clone().filter(|_| !is_on_successor) {
         return Ok(Invited::NotNeeded { home });
     }
-    let Some(draft) = Draft::own(folder)? else {
+    let Some(mut draft) = Draft::own(folder)? else {
         folder.proposed()?;
         bail!(Refusal::OtherRegister);
     };
-    let (register, id) = (&draft.register, draft.document.id());
     let has_given_letters = roll::has_given_letters(folder)?;
+    if has_given_letters && draft.manifest().follows.is_some() {
+        let vote = InForce::ask(folder)?;
+        if vote.has_opened_uncorrected() {
+            let round = vote.round();
+            folder.say(format!(
+                "Round {:.12} opened before its correction was approved, and stands. This is for that round.",
+                round.id()
+            ));
+            draft.document = Document::Round(round.clone());
+        }
+    }
+    let (register, id) = (&draft.register, draft.document.id());
     let map = plan.register.is_none().then(|| Map::open(folder, register)).transpose()?;
     let hosts = plan.hosts(draft.manifest())?;
     let is_organiser = map.as_ref().is_none_or(|map| map.id() == IssuerId(0));
@@ -114,7 +127,8 @@ pub fn invite(folder: &Folder, unapproved: bool) -> Result<Invited> {
         if let Some(last) = office.vote(draft::vote_key(&plan)?, None)?.last() {
             ensure!(last.id == id, Refusal::Replaced { by: last.id });
         }
-        ensure!(draft.is_unchanged(&plan, &office)?, Refusal::ChangedSinceProposal);
+        let lists = entitlement::lists(&plan, || propose::changes_on(register, &[]))?;
+        ensure!(draft.is_unchanged(&plan, &lists, &office)?, Refusal::ChangedSinceProposal);
     }
     let board = Board::of(register)?;
     let standing = board.refuse_if_withdrawn(id)?;

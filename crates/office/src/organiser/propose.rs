@@ -3,7 +3,7 @@
 //! A second run builds the manifest again, from the same keys and the same moment. If that gives the same bytes,
 //! nothing has changed, and the same proposal is sent again. If not, the new round is a correction, which follows the old.
 
-use std::{fs::File, pin::pin};
+use std::{fs::File, pin::pin, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
@@ -12,10 +12,10 @@ use parmix_client::{FederationClient, NodeError};
 use parmix_crypto::Digest;
 use parmix_pages::Basis;
 use parmix_protocol::{
-    IssuerId, Round,
+    IssuerId, Round, SignedChange,
     chain::NodeId,
     federation::{Document, Kind, SignedTerms},
-    register::{Act, Register, Standing},
+    register::{Act, Register, Standing, parse_changes},
 };
 use parmix_system::unix_ms;
 use serde::Serialize;
@@ -35,13 +35,13 @@ use crate::{
     board::{Board, Said, not_withdrawn, refuse_if_held},
     files::{RECORD, RESULT, TOTALS},
     issuer::{
-        letters, map,
+        entitlement, letters, map,
         members::Members,
         old_secret,
         roll::{self},
     },
     output::{node_name, node_names},
-    plan::{self, Plan},
+    plan::{self, Lists, Plan},
 };
 
 #[derive(Clone, Copy, Default)]
@@ -170,10 +170,11 @@ pub fn prepare(folder: &Folder, request: &Request) -> Result<Prepared> {
     let line =
         plan.register.as_ref().map(|_| Line::find(&home, &office, new_register)).transpose()?;
     let vote = office.vote(draft::vote_key(&plan)?, replaces)?;
+    let lists = entitlement::lists(&plan, || changes_on_board(&home, line.as_ref()))?;
     let own = match Draft::own(folder)? {
         Some(draft)
             if line.as_ref().map_or(!new_register, |line| line.keeps(&draft.register))
-                && stands(&draft, &plan, &office, &vote)? =>
+                && stands(&draft, &plan, &lists, &office, &vote)? =>
         {
             let ready = Ready { plan, office, draft, line, _turn }.checked()?;
             return Ok(Prepared::Unchanged(Box::new(ready)));
@@ -181,7 +182,8 @@ pub fn prepare(folder: &Folder, request: &Request) -> Result<Prepared> {
         own => own,
     };
     plan.check_new_questions(&draft::summary(&plan)?)?;
-    let unsent = Unsent::new(&plan, &office, &vote, has_letters, line.as_ref(), new_register)?;
+    let unsent =
+        Unsent::new(&plan, &lists, &office, &vote, has_letters, line.as_ref(), new_register)?;
     let mut to_withdraw = check_earlier(&office, &vote, &unsent.draft)?;
     for name in [RECORD, RESULT, TOTALS] {
         ensure!(!folder.has(name)?, Refusal::LeftOver { name });
@@ -195,7 +197,7 @@ pub fn prepare(folder: &Folder, request: &Request) -> Result<Prepared> {
         has_papers |= register.line() != draft.register.line()
             && other_votes::may_have_papers(folder, &Board::of(&register)?, earlier.id)?;
     }
-    let mut review = review(&plan, list.as_ref(), &unsent, vote.last(), has_papers)?;
+    let mut review = review(&plan, &lists, list.as_ref(), &unsent, vote.last(), has_papers)?;
     if let Some(Line { register, founding: Some(founding), .. }) = &line {
         review.words += &line::differences(register, &draft.register, &founding.changes)?;
     }
@@ -234,11 +236,39 @@ impl Proposal {
     }
 }
 
+/// The changes to the roll that the vote's register has, or will begin with. Only a later vote has a `line`.
+fn changes_on_board(home: &Folder, line: Option<&Line>) -> Result<Vec<SignedChange>> {
+    if let Some(founding) = line.and_then(|line| line.founding.as_ref()) {
+        return Ok(parse_changes(&founding.changes)?);
+    }
+    match line {
+        Some(line) => changes_on(&line.register, &line.changes()?),
+        None => changes_on(&home.register()?.into(), &[]),
+    }
+}
+
+/// The changes to the roll on a register's board. One that has not started has only the list that it `inherited`.
+pub(super) fn changes_on(register: &Arc<Register>, inherited: &[u8]) -> Result<Vec<SignedChange>> {
+    let board = Board::of(register)?;
+    if block_on(async { Ok(board.ask(|_| ()).await) })? == Said::NotStarted {
+        return Ok(parse_changes(inherited)?);
+    }
+    block_on(async { Ok(board.0.changes().await?) }).context(
+        "nothing was done. An electorate and proxies need the roll as it stands, so run this again when more nodes are up",
+    )
+}
+
 /// Whether the folder's own proposal is still the one to send.
-fn stands(own: &Draft, plan: &Plan, office: &Office, vote: &[OfVote]) -> Result<bool> {
+fn stands(
+    own: &Draft,
+    plan: &Plan,
+    lists: &Lists,
+    office: &Office,
+    vote: &[OfVote],
+) -> Result<bool> {
     use Standing::{Aborted, Ended, Void, Withdrawn};
     let id = own.document.id();
-    if vote.last().is_none_or(|last| last.id != id) || !own.is_unchanged(plan, office)? {
+    if vote.last().is_none_or(|last| last.id != id) || !own.is_unchanged(plan, lists, office)? {
         return Ok(false);
     }
     let board = Board::of(&own.register)?;
@@ -287,6 +317,7 @@ fn check_earlier(office: &Office, vote: &[OfVote], new: &Draft) -> Result<Vec<(B
 
 fn review(
     plan: &Plan,
+    lists: &Lists,
     list: Option<&Members>,
     Unsent { draft, notes: terms }: &Unsent,
     last: Option<&OfVote>,
@@ -297,7 +328,7 @@ fn review(
     if let Some(list) = list {
         notes += &letters::preview(plan, list)?;
     }
-    for warning in crate::issuer::entitlement::lists(plan)?.warnings {
+    for warning in &lists.warnings {
         notes += &format!("\nWarning: {warning}\n");
     }
     notes += &explain::about_register(&draft.register);
@@ -323,6 +354,9 @@ fn review(
         };
         if draft.manifest().follows.is_some() && draft.manifest().issuing.paper > 0 {
             notes += "Members who are marked for paper stay marked. If their papers no longer fit the questions, send them new ones.\n";
+            if draft.manifest().electors.is_some() {
+                notes += "The paper of a member whom this electorate leaves out is void, and must not be counted.\n";
+            }
         }
     }
     let explanation = Explanation::of(&draft.document)?.in_zone(plan.zone());

@@ -22,6 +22,7 @@ use crate::{
         map::{self, Map},
     },
     plan::Plan,
+    result::shortfall,
 };
 
 #[derive(Serialize, utoipa::ToSchema)]
@@ -47,6 +48,10 @@ pub struct Turnout {
     pub close_ms: u64,
     pub voted: u32,
     pub electorate: u32,
+    /// Set while a close would void the vote. It says which group is short.
+    pub would_abort: Option<String>,
+    /// The earliest close, while the chair has yet to close the vote.
+    pub chair_closes_from_ms: Option<u64>,
     /// Empty if the roll has no constituencies, or the desk's files are destroyed.
     pub constituencies: Vec<Attended>,
     /// The titles of the elections in force, each once. The folder's plan may be a correction that waits.
@@ -79,7 +84,7 @@ pub fn approvals(folder: &Folder) -> Result<Approvals> {
 /// The turnout of the folder's vote so far.
 pub fn turnout(folder: &Folder) -> Result<Turnout> {
     let (round, register) = (InForce::ask(folder)?.round().clone(), Arc::new(folder.register()?));
-    let times = round.manifest().times;
+    let (times, chair) = (round.manifest().times, round.manifest().chair);
     let is_divided =
         !round.manifest().form.constituencies.is_empty() && folder.has(map::KEY_FILE)?;
     let map = is_divided.then(|| Map::open(folder, &register)).transpose()?;
@@ -114,6 +119,11 @@ pub fn turnout(folder: &Folder) -> Result<Turnout> {
             close_ms: status.cutoff_ms.saturating_sub(times.closing_ms()),
             voted: status.inputs,
             electorate: status.electorate,
+            would_abort: shortfall::warning(round.round(), &status.shortfalls)
+                .filter(|_| status.stage == Stage::Intake),
+            chair_closes_from_ms: chair
+                .filter(|_| status.cutoff_ms == times.cutoff_ms)
+                .map(|it| it.from_ms),
             constituencies,
             elections,
         })

@@ -6,9 +6,9 @@ use anyhow::{Context, Result, ensure};
 use parmix_protocol::{
     Progress, Round, Track,
     anonymity::Figures,
-    ballot::{Form, Question},
+    ballot::{Choice, Form, Question},
     constituency::ConstituencyId,
-    outcome::{Declaration, Finding, Majority, Motion, Rule},
+    outcome::{Declaration, Finding, Majority, Reserved, Returns, Rule},
     result::{Outcome, RoundResult},
     tally::Tally,
     weighting::Weighting,
@@ -16,7 +16,10 @@ use parmix_protocol::{
 use parmix_stv::Count;
 use serde::Serialize;
 
-use super::added::{Added, Counted, Counts};
+use super::{
+    added::{Added, Counted, Counts},
+    majorities::{self, Reckoning, percent_to},
+};
 use crate::output::count;
 
 /// One question, common or local.
@@ -34,10 +37,17 @@ pub struct Item<'a> {
     /// The options that withdrew. Totals that were counted by hand give them no seat either.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub withdrawn: Vec<u16>,
-    /// The members who were marked as voting on paper. Without a record, it is known only for the whole round.
+    /// Those of its electorate who were marked as voting on paper. Without a record, that is known only if the question
+    /// is for the whole roll.
     pub on_paper: Option<u64>,
     /// What the record proves. A local question that was aborted has nothing.
     pub online: Option<Decided>,
+    /// The same ballots, each as often as its weight, if some have several votes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub by_weight: Option<Counts>,
+    /// For each of a motion's majorities that goes by shares, each college's votes in favour and its base.
+    #[serde(skip)]
+    colleges: Vec<Vec<(u64, u64)>>,
     pub added: BTreeMap<Counted, Counts>,
     /// The online ballots together with the added ones, if there are any.
     pub total: Option<Decided>,
@@ -78,9 +88,11 @@ pub fn items<'a>(round: &'a Round, result: &RoundResult) -> Vec<Item<'a>> {
     let form = &round.manifest().form;
     let on_paper = result.changes.as_ref().map_or(0, |changes| changes.on_paper);
 
-    let mut items = Vec::new();
+    let (mut items, returns) = (Vec::new(), result.returns(form));
     for (constituency, electorate) in result.electorates(round.manifest()) {
         let tally = result.outcome.tally_of(constituency);
+        // A correction inherits every mark, even of a member whom its electorate leaves out.
+        let is_for_all = constituency.is_none() && round.electors().is_none();
         for (number, question) in form.questions_of(constituency).iter().enumerate() {
             let mut item = Item {
                 constituency,
@@ -89,8 +101,10 @@ pub fn items<'a>(round: &'a Round, result: &RoundResult) -> Vec<Item<'a>> {
                 form: constituency.is_none().then_some(form),
                 electorate: electorate.into(),
                 withdrawn: result.withdrawn(constituency, number).into(),
-                on_paper: (constituency.is_none() || on_paper == 0).then_some(on_paper.into()),
+                on_paper: (is_for_all || on_paper == 0).then_some(on_paper.into()),
                 online: None,
+                by_weight: None,
+                colleges: Vec::new(),
                 added: BTreeMap::new(),
                 total: None,
                 lot: parmix_stv::lot_of(result, constituency, number).unwrap_or_default(),
@@ -105,6 +119,7 @@ pub fn items<'a>(round: &'a Round, result: &RoundResult) -> Vec<Item<'a>> {
                 (online.finding, online.majorities, online.weighted) =
                     (Some(declared.finding), declared.majorities, declared.weighted);
             }
+            item.weigh(&returns);
             items.push(item);
         }
     }
@@ -119,11 +134,8 @@ pub fn items_with<'a>(
 ) -> Result<Vec<Item<'a>>> {
     let round = progress.round();
     let mut items = items(round, result);
-    for item in &mut items {
-        if let (Some(id), None) = (item.constituency, item.on_paper) {
-            let slots = [round.constituencies().slots(id), round.constituencies().late_slots(id)];
-            item.on_paper = Some(progress.credentials().electorate_in(&slots).on_paper.into());
-        }
+    for item in items.iter_mut().filter(|item| item.on_paper.is_none()) {
+        item.on_paper = Some(on_paper_among(progress, item.constituency).into());
     }
     for (place, totals) in (1..).zip(added) {
         attach(round, &mut items, totals)
@@ -135,6 +147,16 @@ pub fn items_with<'a>(
         })?;
     }
     Ok(items)
+}
+
+/// The electors who are marked as voting on paper, in one constituency or in all.
+pub(super) fn on_paper_among(progress: &Progress, constituency: Option<ConstituencyId>) -> u32 {
+    let all = progress.round().constituencies();
+    let slots = match constituency {
+        Some(id) => [all.slots(id), all.late_slots(id)],
+        None => [0..u32::MAX, 0..0],
+    };
+    progress.credentials().electorate_in(&slots).on_paper
 }
 
 fn attach(round: &Round, items: &mut [Item<'_>], totals: &Added) -> Result<()> {
@@ -189,14 +211,24 @@ pub fn names(round: &Round, ids: &[ConstituencyId]) -> String {
 
 /// The same for a common track, with how its ballots count.
 pub fn weighted_names(round: &Round, ids: &[ConstituencyId]) -> String {
-    let weighting = round.manifest().form.weighting.as_ref();
+    let notes = how_they_count(round, ids);
+    names(round, ids) + &if notes.is_empty() { notes } else { format!(" ({notes})") }
+}
+
+/// What sets the ballots of these constituencies apart, which are of one bloc.
+pub fn how_they_count(round: &Round, ids: &[ConstituencyId]) -> String {
+    let form = &round.manifest().form;
     let mut notes = Vec::new();
-    if let Some(bloc) = ids.first().and_then(|&id| weighting?.bloc_of(id)) {
+    if let Some(bloc) = ids.first().and_then(|&id| form.weighting.as_ref()?.bloc_of(id)) {
         notes.extend((bloc.weight != 1).then(|| format!("{} votes a ballot", bloc.weight)));
         notes.extend(bloc.open.then(|| "voting openly".to_owned()));
+        if let Some(college) = bloc.college.and_then(|at| form.colleges().get(usize::from(at))) {
+            notes.extend(
+                (*college.name != names(round, ids)).then(|| format!("in {}", &*college.name)),
+            );
+        }
     }
-    let notes = if notes.is_empty() { String::new() } else { format!(" ({})", notes.join(", ")) };
-    names(round, ids) + &notes
+    notes.join(", ")
 }
 
 pub fn counts_of(tally: &Tally, question: usize) -> Option<Counts> {
@@ -206,9 +238,7 @@ pub fn counts_of(tally: &Tally, question: usize) -> Option<Counts> {
 
 /// A half is rounded up, as on the pages.
 pub fn percent(part: u64, whole: u64) -> String {
-    let (part, whole) = (u128::from(part), u128::from(whole.max(1)));
-    let tenths = (2000 * part + whole) / (2 * whole);
-    format!("{}.{}%", tenths / 10, tenths % 10)
+    percent_to(part, whole, 1)
 }
 
 /// Among how many the least hidden sender is.
@@ -220,6 +250,18 @@ pub fn least_crowd(figures: &Figures) -> u64 {
 /// A crowd is never overstated. It is rounded down, as on the pages, but for the error of taking a logarithm and undoing it.
 pub fn whole_people(crowd: f64) -> u64 {
     (crowd + 1e-3) as u64
+}
+
+/// What must stand beside a round's outcomes: that they include totals which no proof covers, or that a meeting's lack any.
+pub fn caveat(round: &Round, items: &[Item<'_>]) -> Option<&'static str> {
+    let could_have_totals = |item: &Item<'_>| item.online.is_some() && item.weighting().is_none();
+    if items.iter().any(|item| item.total.is_some()) {
+        Some("This includes totals that were counted by hand. The record does NOT prove those.")
+    } else if round.manifest().early_close().is_some() && items.iter().any(could_have_totals) {
+        Some("This is the result of the online ballots alone. No totals from the room are in it.")
+    } else {
+        None
+    }
 }
 
 /// What whoever adds totals must be told if one [`exposes_paper`](Item::exposes_paper).
@@ -242,22 +284,57 @@ impl Item<'_> {
         self.weighting().is_some_and(|it| it.has_weights() || it.has_shares())
     }
 
-    /// The numbers behind each of a motion's majorities.
-    fn majorities_in_words(&self, decided: &Decided, decisive: Majority) -> String {
-        let all = if decided.majorities.is_empty() { &[decisive][..] } else { &decided.majorities };
-        let motions = self.question.rule.iter().flat_map(Rule::majorities);
-        let said = motions.zip(all).map(|(motion @ Motion { needs, share, .. }, majority)| {
-            let Majority { votes, base, needed } = *majority;
-            let (how, part) =
-                (self.weighting().map(|it| motion.counted_how(it)), percent(votes, base));
-            let how = how.unwrap_or_default();
-            if self.weighting().is_some_and(|it| motion.is_by_shares(it)) {
-                format!("{part} were in favour{how}, and it needed {needs} {share}.")
-            } else {
-                format!("{votes} of {base} were in favour ({part}){how}, and it needed {needed}.")
+    /// Works out the figures that its weighting puts between its ballots and its outcome, from each bloc's `returns`.
+    fn weigh(&mut self, returns: &[Returns]) {
+        let Some(weighting) = self.form.and_then(|form| form.weighting.as_ref()) else { return };
+        if weighting.has_weights() {
+            let tally = Returns::by_weight(self.number, self.question, weighting, returns);
+            let mut sum = Counts { ballots: 0, spoiled: 0, tally };
+            for (bloc, Returns { tally, .. }) in weighting.blocs.iter().zip(returns) {
+                sum.ballots += u64::from(bloc.weight) * tally.ballots;
+                sum.spoiled += u64::from(bloc.weight) * tally.spoiled;
             }
-        });
-        Vec::from_iter(said).join(" ")
+            self.by_weight = Some(sum);
+        }
+        for motion in self.question.rule.iter().flat_map(Rule::majorities) {
+            let by_college = || Returns::by_college(self.number, motion, weighting, returns);
+            self.colleges.push(motion.is_by_shares(weighting).then(by_college).unwrap_or_default());
+        }
+    }
+
+    /// The numbers behind each of its majorities, if it is a motion that was `decided`.
+    pub fn reckonings(&self, decided: &Decided) -> Vec<Reckoning> {
+        let Some(Finding::Carried(decisive) | Finding::Lost(decisive)) = decided.finding else {
+            return Vec::new();
+        };
+        let all = if decided.majorities.is_empty() { &[decisive][..] } else { &decided.majorities };
+        let (motions, mut reckonings) =
+            (self.question.rule.iter().flat_map(Rule::majorities), Vec::new());
+        for (at, (motion, &majority)) in motions.zip(all).enumerate() {
+            let colleges = self.colleges.get(at).map_or(&[][..], Vec::as_slice);
+            reckonings.push(Reckoning::of(motion, majority, self.weighting(), colleges));
+        }
+        reckonings
+    }
+
+    /// Its options' titles, with a word on each that has withdrawn.
+    pub fn option_titles(&self) -> Vec<String> {
+        let title = |(at, option): (u16, &Choice)| {
+            format!(
+                "{}{}",
+                &*option.title,
+                if self.withdrawn.contains(&at) { " (withdrew)" } else { "" }
+            )
+        };
+        (0..).zip(&self.question.options).map(title).collect()
+    }
+
+    /// The sum of the totals that were counted by hand, if it has any.
+    pub fn by_hand(&self) -> Option<Counts> {
+        self.added.values().cloned().reduce(|mut sum, counts| {
+            sum.add(&counts);
+            sum
+        })
     }
 
     /// Whether so few ballots are on paper that their totals show how the marked members voted.
@@ -344,7 +421,12 @@ impl Item<'_> {
         Some(sentence)
     }
 
-    pub fn sentence(&self, decided: &Decided) -> Option<Sentence> {
+    /// What the record alone gives, if [the outcome](Self::outcome) includes totals that were counted by hand.
+    pub fn online_outcome(&self) -> Option<Sentence> {
+        self.sentence(self.total.as_ref().and(self.online.as_ref())?)
+    }
+
+    fn sentence(&self, decided: &Decided) -> Option<Sentence> {
         let list = |options: &[u16]| {
             let options =
                 options.iter().filter_map(|&it| self.question.options.get(usize::from(it)));
@@ -354,7 +436,7 @@ impl Item<'_> {
             [] => "Nobody is elected".to_owned(),
             _ => format!("Elected: {}", list(options)),
         };
-        let numbers = |majority: &Majority| self.majorities_in_words(decided, *majority);
+        let numbers = || majorities::in_words(&self.reckonings(decided));
         let (headline, mut reason) = match decided.finding.as_ref()? {
             Finding::Inquorate { needed } => {
                 let turnout = decided.counts.turnout();
@@ -363,8 +445,8 @@ impl Item<'_> {
                     format!("It needed {needed} to take part, and {turnout} did."),
                 )
             }
-            Finding::Carried(majority) => ("Carried".into(), numbers(majority)),
-            Finding::Lost(majority) => ("Lost".into(), numbers(majority)),
+            Finding::Carried(_) => ("Carried".into(), numbers()),
+            Finding::Lost(_) => ("Lost".into(), numbers()),
             Finding::Elected { elected: winners, tied } => {
                 let open = self.question.seats().unwrap_or(0).saturating_sub(winners.len());
                 let seats = count(open, "seat");
@@ -415,6 +497,17 @@ impl Item<'_> {
             let each =
                 Vec::from_iter(each.map(|(option, votes)| format!("{} {votes}", &*option.title)));
             reason = format!("Votes by weight: {}. {reason}", each.join("; ")).trim_end().into();
+        }
+        for Reserved { category, seats, options } in
+            self.question.rule.iter().flat_map(|it| &it.reserved)
+        {
+            let reserved = format!(
+                "Reserved for {} ({}): {}.",
+                &**category,
+                list(options),
+                count(*seats, "seat")
+            );
+            reason = format!("{reason} {reserved}").trim_start().into();
         }
         if !self.withdrawn.is_empty() {
             reason = format!("{reason} Withdrew: {}.", list(&self.withdrawn)).trim_start().into();

@@ -4,6 +4,8 @@ pub mod accounts;
 pub mod added;
 pub mod declare;
 pub mod follow;
+pub mod majorities;
 pub mod report;
+pub mod shortfall;
 mod ties;
 pub mod words;

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use jiff::{Timestamp, tz::TimeZone};
-use minijinja::{Environment, UndefinedBehavior};
+use minijinja::{Environment, UndefinedBehavior, value::merge_maps};
 use parmix_client::printable;
 use parmix_crypto::ServerId;
 use parmix_protocol::{
@@ -11,6 +11,7 @@ use parmix_protocol::{
     ballot::Kind,
     constituency::ConstituencyId,
     result::{Outcome, RoundResult, TrackOutcome, TrackReport},
+    shortfall::Shortfall,
 };
 use parmix_record::Verified;
 use serde_json::{Value, json};
@@ -19,6 +20,7 @@ use super::{
     accounts::Accounts,
     added::{Added, Counted, Counts},
     declare::{self, Item, least_crowd, names, percent, track_name},
+    shortfall::why_aborted,
 };
 use crate::log::Log;
 
@@ -33,22 +35,14 @@ pub fn html(verified: &Verified, added: &[Added], log: &Log) -> Result<String> {
     let (round, manifest) = (progress.round(), progress.round().manifest());
     let items = declare::items_with(progress, result, added)?;
     let entitled = result.entitled(manifest);
-    let times = progress.times();
     let context = json!({
         "title": &*manifest.title,
         "round": result.round,
         "version": env!("CARGO_PKG_VERSION"),
         "made": time(parmix_system::unix_ms()),
-        "opened": progress.opening().map(|opened| time(opened.time_ms)),
-        "planned_opening": time(times.open_ms),
-        "closed_early": progress.close_place().is_some(),
-        "extended_close": result.extensions.last().filter(|_| times.closing_ms() > 0).map(|last| {
-            time(last.cutoff_ms.saturating_sub(times.closing_ms()))
-        }),
-        "close": (times.closing_ms() > 0).then(|| time(times.close_ms)),
-        "cutoff": time(times.cutoff_ms),
-        "reveal": (times.reveal_ms > 0).then(|| time(times.reveal_ms)),
-        "sealed": progress.seal().is_some(),
+        "follows": manifest.follows,
+        "has_weights": manifest.form.weighting.as_ref().is_some_and(|it| it.has_weights()),
+        "moves": super::words::MOVES,
         "on_roll": manifest.members,
         "entitled": entitled,
         "electorate": manifest.electors.as_ref().map(|electors| &*electors.who),
@@ -56,7 +50,6 @@ pub fn html(verified: &Verified, added: &[Added], log: &Log) -> Result<String> {
             json!({"lodged": it.held.len(), "holders": it.counts().len(), "most": it.most_each, "cast": result.by_proxy})
         }),
         "shares": Vec::from_iter(manifest.form.colleges().iter().filter_map(|it| Some((&*it.name, it.share?.to_string())))),
-        "earliest_close": manifest.chair.map(|chair| time(chair.from_ms)),
         "inputs": result.inputs,
         "turnout": percent(result.inputs.into(), entitled.into()),
         "proofs": progress.recorded().len(),
@@ -67,7 +60,9 @@ pub fn html(verified: &Verified, added: &[Added], log: &Log) -> Result<String> {
         "changes": result.changes,
         "changed_by_bloc": changed_by_bloc(verified)?,
         "accounts": log.is_given.then(|| Accounts::of(verified, log)).transpose()?,
-        "ending": ending(round, result),
+        "ending": ending(round, result, &progress.shortfalls()),
+        "caveat": declare::caveat(round, &items),
+        "left_out_on_paper": result.changes.as_ref().map_or(0, |it| it.on_paper) - declare::on_paper_among(progress, None),
         "has_added": !added.is_empty(),
         "awaits_paper": items.iter().any(Item::awaits_paper),
         "exposes_paper": items.iter().any(Item::exposes_paper),
@@ -82,10 +77,41 @@ pub fn html(verified: &Verified, added: &[Added], log: &Log) -> Result<String> {
     templates.add_filter("n", grouped);
     templates.add_filter("time", time);
     templates.add_template("report.html", TEMPLATE)?;
-    Ok(templates.get_template("report.html")?.render(context)?)
+    let parts = [context, dates(verified)?].map(minijinja::Value::from_serialize);
+    Ok(templates.get_template("report.html")?.render(merge_maps(parts))?)
 }
 
-fn ending(round: &Round, result: &RoundResult) -> Value {
+fn dates(verified: &Verified) -> Result<Value> {
+    let (progress, result) = (verified.record().progress(), verified.result());
+    let (manifest, times) = (progress.round().manifest(), progress.times());
+    Ok(json!({
+        "opened": progress.opening().map(|opened| time(opened.time_ms)),
+        "planned_opening": time(times.open_ms),
+        "closed_early": progress.close_place().is_some(),
+        "extended_close": result.extensions.last().filter(|_| times.closing_ms() > 0).map(|last| {
+            time(last.cutoff_ms.saturating_sub(times.closing_ms()))
+        }),
+        "close": (times.closing_ms() > 0).then(|| time(times.close_ms)),
+        "cutoff": time(times.cutoff_ms),
+        "reveal": (times.reveal_ms > 0).then(|| time(times.reveal_ms)),
+        "sealed": progress.seal().is_some(),
+        "aborted_at": aborted_at(verified)?.map(time),
+        "earliest_close": manifest.chair.map(|chair| time(chair.from_ms)),
+    }))
+}
+
+/// The time of an aborted record's last block.
+fn aborted_at(verified: &Verified) -> Result<Option<u64>> {
+    let mut time_ms = None;
+    if matches!(verified.result().outcome, Outcome::Aborted { .. }) {
+        for block in verified.record().blocks()? {
+            time_ms = Some(block?.header().time_ms);
+        }
+    }
+    Ok(time_ms)
+}
+
+fn ending(round: &Round, result: &RoundResult, shortfalls: &[Shortfall]) -> Value {
     match &result.outcome {
         Outcome::Published { tracks, tally, comments, .. } => json!({
             "published": true,
@@ -94,10 +120,10 @@ fn ending(round: &Round, result: &RoundResult) -> Value {
             "comments": comments.as_ref().map_or(tally, |apart| &apart.tally).comments,
             "answers_only": tracks.contains(&Track::Answers) && comments.is_none(),
         }),
-        Outcome::Aborted { reason, requests } => {
+        Outcome::Aborted { requests, .. } => {
             let said =
                 requests.iter().map(|it| (servers(round, &[it.server]), printable(&it.reason)));
-            json!({"published": false, "reason": reason.to_string(), "requests": Vec::from_iter(said)})
+            json!({"published": false, "reason": why_aborted(round, result, shortfalls), "requests": Vec::from_iter(said)})
         }
     }
 }
@@ -113,8 +139,9 @@ fn question(round: &Round, result: &RoundResult, item: &Item<'_>) -> Value {
             format!("Up to {max} ranked in order. The table gives first preferences.")
         }
     };
-    let mut columns =
-        Vec::from_iter(item.online.iter().map(|it| column("Online, verified", &it.counts)));
+    let mut columns = Vec::from_iter(item.by_weight.iter().map(|it| column("Votes by weight", it)));
+    let online = if item.is_weighted() { "Ballots, verified" } else { "Online, verified" };
+    columns.extend(item.online.iter().map(|it| column(online, &it.counts)));
     for (from, counts) in &item.added {
         let name =
             if *from == Counted::Paper { "Paper, not proved" } else { "Meeting, not proved" };
@@ -122,23 +149,22 @@ fn question(round: &Round, result: &RoundResult, item: &Item<'_>) -> Value {
     }
     columns.extend(item.total.iter().map(|it| column("Total", &it.counts)));
     let last = item.last();
-    let shares = last.map(|it| {
-        Vec::from_iter(
-            it.counts.tally.counts.iter().map(|&votes| percent(votes, it.counts.chose())),
-        )
+    let shares = item.by_weight.as_ref().or(last.map(|it| &it.counts)).map(|counts| {
+        Vec::from_iter(counts.tally.counts.iter().map(|&votes| percent(votes, counts.chose())))
     });
     json!({
         "constituency": item.constituency,
         "place": item.constituency.map(|id| names(round, &[id])),
         "number": item.number + 1,
         "title": &*question.title,
-        "options": Vec::from_iter(question.options.iter().map(|option| &*option.title)),
+        "options": item.option_titles(),
+        "is_by_weight": item.by_weight.is_some(),
         "has_columns": fits_in_columns(question.options.iter().map(|option| &*option.title), result.inputs),
-        "how": if item.is_weighted() { how + " The first table gives ballots, before weights or shares." } else { how },
+        "how": if item.is_weighted() { how + " Ballots are counted before weights or shares." } else { how },
         "rule": question.rule.as_ref().map(|rule| rule.in_words(question, item.form)),
         "method": question.method(),
         "outcome": item.outcome(),
-        "online_outcome": item.total.as_ref().and(item.online.as_ref()).and_then(|it| item.sentence(it)),
+        "online_outcome": item.online_outcome(),
         "columns": columns,
         "shares": shares,
         "stages": last.and_then(|it| it.transfers.as_ref()).map(|count| count.in_words(question)),
@@ -196,7 +222,8 @@ fn constituencies(round: &Round, result: &RoundResult) -> Vec<Value> {
             "inputs": report.inputs,
             "turnout": percent(report.inputs.into(), report.electorate.into()),
             "short": report.short && !round.manifest().form.is_open(id),
-        "college": college_of(round, id),
+            "weight": round.manifest().form.weighting.as_ref().and_then(|it| Some(it.bloc_of(id)?.weight)),
+            "college": college_of(round, id),
             "pooled": round.manifest().form.by_constituency && tracks(result).iter().any(is_pool),
         }));
     }

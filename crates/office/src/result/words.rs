@@ -9,26 +9,37 @@ use parmix_protocol::{
     ballot::{Kind, Question},
     constituency::ConstituencyId,
     result::{Extended, Outcome, RoundResult, TrackOutcome, TrackReport, TrackResult},
+    shortfall::Shortfall,
     tally::Tally,
 };
 
 use super::{
     added::{Counted, Counts},
     declare::{
-        ABORTED, Item, PAPER_EXPOSED, Sentence, least_crowd, names, percent, track_name,
-        weighted_names, whole_people,
+        ABORTED, Item, PAPER_EXPOSED, Sentence, caveat, how_they_count, least_crowd, names,
+        percent, track_name, weighted_names, whole_people,
     },
+    shortfall::why_aborted,
 };
 use crate::output::{count, node_name, node_names, utc};
 
-pub struct Words<'a>(pub &'a Round, pub &'a RoundResult, pub &'a [Item<'a>]);
+/// The record shows a move as these two.
+pub(super) const MOVES: &str =
+    "A member who moved to another constituency counts as revoked, and as added.";
+
+/// The shortfalls say why a round with too few ballots was aborted. They may be left out if they are not known.
+pub struct Words<'a>(pub &'a Round, pub &'a RoundResult, pub &'a [Item<'a>], pub &'a [Shortfall]);
 
 impl fmt::Display for Words<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self(round, result, items) = *self;
+        let Self(round, result, items, shortfalls) = *self;
         writeln!(f, "{}\nRound {}", printable(&round.manifest().title), result.round)?;
+        if let Some(earlier) = round.manifest().follows {
+            writeln!(f, "It takes the place of round {earlier}, which was corrected or aborted.")?;
+        }
         match &result.outcome {
-            Outcome::Aborted { reason, requests } => {
+            Outcome::Aborted { requests, .. } => {
+                let reason = why_aborted(round, result, shortfalls).unwrap_or_default();
                 writeln!(f, "Aborted undecrypted: {reason}.")?;
                 for request in requests {
                     let who = node_name(round, request.server);
@@ -95,7 +106,7 @@ impl Words<'_> {
         tracks: &[Track],
         tally: &Tally,
     ) -> fmt::Result {
-        let Self(round, result, items) = *self;
+        let Self(round, result, items, _) = *self;
         let (ballots, spoiled, comments) = (tally.ballots, tally.spoiled, tally.comments);
         let what = if items.is_empty() { "Messages" } else { "Ballots" };
         write!(f, "{what} {ballots}, spoiled {spoiled}")?;
@@ -125,7 +136,7 @@ impl Words<'_> {
     }
 
     fn write_outcomes(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self(round, result, items) = *self;
+        let Self(round, result, items, _) = *self;
         let mut heading = Some("\nOutcomes");
         for item in items {
             let Some(Sentence { headline, .. }) = item.outcome() else { continue };
@@ -147,13 +158,7 @@ impl Words<'_> {
         if items.iter().any(Item::exposes_paper) {
             writeln!(f, "{PAPER_EXPOSED}")?;
         }
-        if items.iter().any(|item| item.total.is_some()) {
-            writeln!(
-                f,
-                "This includes totals that were counted by hand. The record does NOT prove those."
-            )?;
-        }
-        Ok(())
+        caveat(round, items).iter().try_for_each(|caveat| writeln!(f, "{caveat}"))
     }
 
     fn write_constituencies(
@@ -161,7 +166,7 @@ impl Words<'_> {
         f: &mut fmt::Formatter<'_>,
         by_track: &[TrackReport],
     ) -> fmt::Result {
-        let Self(round, result, items) = *self;
+        let Self(round, result, items, _) = *self;
         let form = &round.manifest().form;
         if form.is_divided() {
             for (number, question) in form.questions.iter().enumerate() {
@@ -183,7 +188,9 @@ impl Words<'_> {
             let (name, inputs, entitled) =
                 (printable(&names(round, &[id])), report.inputs, report.electorate);
             let turnout = percent(inputs.into(), entitled.into());
-            writeln!(f, "\n{name}: turnout {inputs} of {entitled} ({turnout})")?;
+            let how = printable(&how_they_count(round, &[id]));
+            let how = if how.is_empty() { how } else { format!(", {how}") };
+            writeln!(f, "\n{name}: turnout {inputs} of {entitled} ({turnout}){how}")?;
             for item in items.iter().filter(|item| item.constituency == Some(id)) {
                 write_question(f, item)?;
             }
@@ -194,14 +201,15 @@ impl Words<'_> {
 
 fn write_question(f: &mut fmt::Formatter<'_>, item: &Item<'_>) -> fmt::Result {
     let question = item.question;
-    let note = match question.kind {
-        Kind::One | Kind::UpTo { .. } if item.is_weighted() => {
-            " (ballots, before weights or shares)"
-        }
-        Kind::One | Kind::UpTo { .. } => "",
-        Kind::Ranked { .. } => " (first preferences)",
-    };
-    writeln!(f, "\n{}{note}", printable(&question.title))?;
+    let (title, is_ranked) =
+        (printable(&question.title), matches!(question.kind, Kind::Ranked { .. }));
+    let ranked = if is_ranked { " (first preferences)" } else { "" };
+    if let Some(by_weight) = &item.by_weight {
+        writeln!(f, "\n{title}{ranked} (votes by weight)")?;
+        write_votes(f, question, by_weight)?;
+    }
+    let unweighted = if item.is_weighted() { " (ballots, before weights or shares)" } else { "" };
+    writeln!(f, "\n{title}{ranked}{unweighted}")?;
     let Some(online) = &item.online else { return writeln!(f, "{ABORTED}") };
     match &item.total {
         None => write_counts(f, question, &online.counts)?,
@@ -214,7 +222,7 @@ fn write_question(f: &mut fmt::Formatter<'_>, item: &Item<'_>) -> fmt::Result {
         writeln!(f, "{}", printable(&format!("{label}{headline}. {reason}")).trim_end())
     };
     say("", item.outcome())?;
-    say("By the online ballots alone: ", item.total.as_ref().and(item.sentence(online)))?;
+    say("By the online ballots alone: ", item.online_outcome())?;
     let transfers = item.last().and_then(|last| last.transfers.as_ref());
     for stage in transfers.into_iter().flat_map(|count| count.in_words(question)) {
         writeln!(f, "  {}", printable(&stage))?;
@@ -223,11 +231,17 @@ fn write_question(f: &mut fmt::Formatter<'_>, item: &Item<'_>) -> fmt::Result {
 }
 
 /// A blank is no vote against, so the shares leave blanks out, as most rules for a majority do.
-fn write_counts(f: &mut fmt::Formatter<'_>, question: &Question, counts: &Counts) -> fmt::Result {
+fn write_votes(f: &mut fmt::Formatter<'_>, question: &Question, counts: &Counts) -> fmt::Result {
     let chose = counts.chose();
     for (option, &count) in question.options.iter().zip(&counts.tally.counts) {
         writeln!(f, "{count:>10}  {:>6}  {}", percent(count, chose), printable(&option.title))?;
     }
+    Ok(())
+}
+
+fn write_counts(f: &mut fmt::Formatter<'_>, question: &Question, counts: &Counts) -> fmt::Result {
+    write_votes(f, question, counts)?;
+    let chose = counts.chose();
     let (blank, of_all) = (counts.tally.blank, percent(counts.tally.blank, counts.ballots));
     writeln!(f, "Shares are of the {chose} who chose. Blank: {blank}, or {of_all} of all ballots.")
 }
@@ -275,6 +289,9 @@ fn write_changes(f: &mut fmt::Formatter<'_>, round: &Round, changes: &Changes) -
         f,
         "\nChanges to the roll\n{added:>10}  members added\n{revoked:>10}  members revoked"
     )?;
+    if *added > 0 && *revoked > 0 && !round.manifest().form.constituencies.is_empty() {
+        writeln!(f, "{:>10}  {MOVES}", "")?;
+    }
     if *on_paper > 0 {
         writeln!(f, "{on_paper:>10}  members marked as voting on paper")?;
     }

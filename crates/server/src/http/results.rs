@@ -26,7 +26,7 @@ use parmix_protocol::{
     Changes, Progress,
     constituency::ConstituencyId,
     outcome::Declaration,
-    result::{ConstituencyReport, Outcome, RoundResult, TrackOutcome, TrackReport},
+    result::{ConstituencyReport, Outcome, RoundResult, TrackOutcome},
     tally::Tally,
 };
 use parmix_record::export;
@@ -215,10 +215,11 @@ pub(super) async fn winners(State(api): Shared, reader: Reader) -> Result<Respon
     Unavailable,
 ))]
 pub(super) async fn counts_csv(State(api): Shared, reader: Reader) -> Result<Response, NoAnswer> {
-    let (digest, (tally, by_track)) = (latest(&api.node)?.digest, tally(&api.node)?);
-    let form = &api.node.round().manifest().form;
-    let make = || File::new(CSV, Lifetime::Revocable, export::counts_csv(form, tally, by_track));
-    Ok(api.results.counts.get(digest, make).send(&reader))
+    tally(&api.node)?;
+    let (latest, form) = (latest(&api.node)?, &api.node.round().manifest().form);
+    let csv = || export::counts_csv(form, &latest.result, &export::ByHand::new());
+    let make = || File::new(CSV, Lifetime::Revocable, csv());
+    Ok(api.results.counts.get(latest.digest, make).send(&reader))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -332,9 +333,9 @@ fn latest(node: &Node) -> Result<&Published, Unavailable> {
     unrefuted(node, node.results.latest())
 }
 
-fn tally(node: &Node) -> Result<(&Tally, &[TrackReport]), NoAnswer> {
+fn tally(node: &Node) -> Result<&Tally, NoAnswer> {
     match &latest(node)?.result.outcome {
-        Outcome::Published { tally, by_track, .. } => Ok((tally, by_track)),
+        Outcome::Published { tally, .. } => Ok(tally),
         Outcome::Aborted { .. } => Err(ABORTED),
     }
 }

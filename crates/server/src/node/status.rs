@@ -121,6 +121,7 @@ impl Node {
             extension: self.ledger.extension(),
             inputs: progress.inputs(),
             late_inputs: progress.turnout().iter().map(|it| it.inputs - it.counted()).sum(),
+            shortfalls: progress.shortfalls(),
             electorate: progress.credentials().entitled(),
             roll_changes: progress.credentials().alterations(),
             waiting,

@@ -30,15 +30,16 @@ export async function turnout(vote: Vote, next: () => void): Promise<StepScreen>
   };
 }
 
-function draw(
-  { stage, open_ms, close_ms, voted, electorate, constituencies }: Turnout,
-  next: () => void,
-): Child {
+function draw(answer: Turnout, next: () => void): Child {
+  const { stage, open_ms, close_ms, voted, electorate, constituencies } = answer;
+  const { would_abort, chair_closes_from_ms } = answer;
   const isAhead = stage === "key-generation" || stage === "ready";
   const hasClosed = !isAhead && stage !== "intake";
   const time = isAhead
     ? `It opens on ${moment(open_ms)}.`
-    : `It is open until ${moment(close_ms)}.`;
+    : chair_closes_from_ms
+      ? `The chair may close it from ${moment(chair_closes_from_ms)}. At the latest it closes on ${moment(close_ms)}.`
+      : `It is open until ${moment(close_ms)}.`;
   const rows = constituencies.map(({ name, members, voted }) => [
     foreign(name),
     `${number(voted)} of ${number(members)}`,
@@ -55,6 +56,7 @@ function draw(
     stage === "aborted"
       ? note("warn", "This vote was aborted, so no ballot in it counts.")
       : h("p", {}, hasClosed ? "The vote has closed." : time),
+    would_abort ? note("warn", would_abort) : undefined,
     rows.length > 0 && table("By region", ["Region", "Ballots", "Turnout", "Share"], rows),
     hasClosed && actions(button("primary", "Go to the result", next)),
   ];
