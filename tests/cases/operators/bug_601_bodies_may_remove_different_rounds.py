@@ -23,6 +23,6 @@ with Life() as cluster:
         cluster.start(name)
         cluster.await_board(register)
     until("every node to be ready", lambda: all(cluster.get(name, "/readyz") for name in cluster.names), 60)
-    closed = cluster.attempt(40, "chair", "close", cwd="congress/chair")
+    closed = cluster.attempt(40, "chair", "close", "--yes", cwd="congress/chair")
     print("close:", closed, "\nresult 1:", str(cluster.attempt(15, "chair", "result", 1, cwd="congress/chair"))[:100])
     promise(closed.code == 0, "with every node ready, the chair cannot close the open vote")
