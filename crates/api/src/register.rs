@@ -42,6 +42,18 @@ pub struct RegisterStatus {
     /// those that no server has approved yet, and those of a successor.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unlisted: Vec<Digest>,
+    /// Each issuer's latest write to its store, as this node last saw it. Release 0.6.0 gives none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub serials: Vec<DeskSerial>,
+}
+
+/// The latest write to an issuer's store. A copy of the store that does not know its token is out of date.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct DeskSerial {
+    /// How many writes the issuer has noted on this register.
+    pub number: u32,
+    /// Drawn at random for the write.
+    pub token: [u8; 16],
 }
 
 /// A round or a series.

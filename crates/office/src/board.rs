@@ -7,11 +7,14 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use parmix_api::{NOT_RUNNING_REGISTER, register::RegisterStatus};
+use parmix_api::{
+    NOT_RUNNING_REGISTER,
+    register::{DeskSerial, RegisterStatus},
+};
 use parmix_client::{Hosts, NodeError, Options, Outcome, RegisterClient};
 use parmix_crypto::{Digest, sign::SigningKey};
 use parmix_protocol::{
-    Reason,
+    IssuerId, Reason,
     ballot::Form,
     register::{Act, Register, RegisterId, SignedAct, Standing},
 };
@@ -70,11 +73,7 @@ impl Board {
                     facts.extend(is_current.then_some(fact));
                 }
                 Ok(_) => without_block += 1,
-                Err(NodeError::Declined { message, .. })
-                    if message.starts_with(NOT_RUNNING_REGISTER) =>
-                {
-                    without_block += 1
-                }
+                Err(error) if is_not_running(&error) => without_block += 1,
                 Err(_) => {}
             }
         }
@@ -87,13 +86,46 @@ impl Board {
         join_all(statuses).await.into_iter().find_map(|status| status.ok()?.trouble)
     }
 
-    /// Whether T+1 servers say that too many journals are lost for the board ever to make another block.
+    /// The last serial of the `issuer` that each server has seen, whether or not the board still runs.
+    pub async fn last_serials(&self, issuer: IssuerId) -> Vec<DeskSerial> {
+        let statuses = self.0.register().servers().map(|it| self.0.status(it.into()));
+        let serial = |answer: Result<RegisterStatus, _>| match answer {
+            Ok(status) => status.serials.get(issuer.index()).copied(),
+            Err(error) => is_not_running(&error).then(DeskSerial::default),
+        };
+        join_all(statuses).await.into_iter().filter_map(serial).collect()
+    }
+
+    /// Whether T+1 servers say that the board has forked, or has lost too many journals ever to make another block. If
+    /// fewer say so, it waits a while for the others' word, and fails without it.
     pub fn is_lost(&self) -> Result<bool> {
-        let register = self.0.register();
+        let (register, end) = (self.0.register(), Instant::now() + 4 * TIMEOUT);
         let servers = register.file().nodes().take(register.server_count());
         let hosts = Hosts::new(servers.map(|node| &node.url))?;
-        let statuses = block_on(async { Ok(hosts.statuses().await) })?.into_iter().flatten();
-        Ok(statuses.filter(|it| it.lost.contains(&register.id().0)).count() >= register.threshold())
+        loop {
+            let statuses = block_on(async { Ok(hosts.statuses().await) })?.into_iter().flatten();
+            let (lost, others): (Vec<_>, Vec<_>) =
+                statuses.partition(|status| status.lost.contains(&register.id().0));
+            if lost.is_empty() || lost.len() >= register.threshold() {
+                return Ok(!lost.is_empty());
+            }
+            let is_well = self.ask(|status| status.trouble.is_none());
+            if block_on(async { Ok(is_well.await) })? == Said::Agreed(true) {
+                return Ok(false);
+            }
+            // By now every server that runs would know, so those who say it may be lying.
+            if Instant::now() > end {
+                ensure!(
+                    others.len() >= register.approvals_needed(),
+                    "some servers say that the board of register {:.12} is lost, and too few others answer to be sure. \
+                     Run this again when they are up. To leave that board anyway, the organiser proposes with \
+                     --new-register",
+                    register.id().0
+                );
+                return Ok(false);
+            }
+            std::thread::sleep(TIMEOUT / 25);
+        }
     }
 
     /// Which of its nodes have approved `id`, by their own word.
@@ -189,6 +221,10 @@ impl Board {
             Ok(outcome) => withdrawn(id, outcome).map(|()| true),
         }
     }
+}
+
+fn is_not_running(error: &NodeError) -> bool {
+    matches!(error, NodeError::Declined { message, .. } if message.starts_with(NOT_RUNNING_REGISTER))
 }
 
 fn withdrawn(id: Digest, outcome: Outcome) -> Result<()> {

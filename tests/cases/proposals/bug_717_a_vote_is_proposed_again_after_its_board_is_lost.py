@@ -25,10 +25,7 @@ with Bodies() as cluster:
         assert cluster.restore(name, first).code == 0
     for name in LOST:
         cluster.start(name)
-    # `propose` takes a board for lost only on the word of T + 1 servers, and the restored ones are the last to know.
-    fate = b"ready\n" if CONTROL else b"Waiting will not help"
-    for name in ["n3"] if CONTROL else cluster.names:
-        until("the board's fate", lambda name=name: fate in cluster.ask(name, "/readyz")[1])
+    until("the board's fate", lambda: (b"ready\n" if CONTROL else b"Waiting will not help") in cluster.ask("n3", "/readyz")[1])
 
     plan = cluster.dir / "vote/round.toml"
     plan.write_text(plan.read_text().replace("in 3h", "in 4h"))

@@ -120,6 +120,7 @@ impl World {
         };
         say(Json(RegisterStatus {
             unlisted: vec![],
+            serials: vec![],
             successor: None,
             register: self.register.id(),
             node: NodeId(node),

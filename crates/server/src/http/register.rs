@@ -12,7 +12,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use parmix_api::{
     Problem,
-    register::{Item, Opening, RegisterStatus},
+    register::{DeskSerial, Item, Opening, RegisterStatus},
 };
 use parmix_budget::memory::Budget;
 use parmix_core::ledger::{Admission, Decision, Retry};
@@ -226,6 +226,11 @@ pub(super) async fn register_status(State(api): Shared) -> Json<RegisterStatus> 
         series,
         prekeys: node.register.servers().filter(has_prekey).collect(),
         successor: node.successor(),
+        serials: state
+            .serials()
+            .iter()
+            .map(|it| DeskSerial { number: it.number, token: it.token })
+            .collect(),
         unlisted: proposed.iter().copied().filter(|&id| state.standing(id).is_none()).collect(),
     })
 }

@@ -13,16 +13,12 @@ use parmix_protocol::{
     register::{Knowledge, Lineage, Register, parse_changes},
 };
 
-use super::addresses;
+use super::{addresses, desk::DeskCopy};
 use crate::{
-    Folder, Refusal,
+    Folder,
     blocking::block_on,
-    board::{Board, Said, options},
-    issuer::{
-        desk::{Counter, Named, Visit},
-        ledger,
-        roll::has_given_letters,
-    },
+    board::{Board, options},
+    issuer::ledger,
 };
 
 /// The second issuer's own list, which it gives the first if the nodes have forgotten some of it.
@@ -34,6 +30,7 @@ pub(super) struct Survey {
     pub parent: Arc<Register>,
     /// Every change to the roll, as a list.
     pub changes: Vec<u8>,
+    pub desk: DeskCopy,
     /// A round that keeps the old nodes from signing, by the word of T+1.
     pub unfinished: Option<RoundId>,
 }
@@ -57,8 +54,8 @@ impl Survey {
         }
         unfinished.retain(|_, &mut nodes| nodes >= parent.threshold());
 
-        let own = held_by_desk(home, &parent)?;
-        let mut confirmed = vec![own.clone(), parse_changes(inherited)?];
+        let desk = DeskCopy::check(home, &parent)?;
+        let mut confirmed = vec![desk.changes.clone(), parse_changes(inherited)?];
         if home.has(SECOND_ISSUERS_LIST)? {
             let list = parse_changes(&home.read(SECOND_ISSUERS_LIST)?);
             confirmed.push(list.with_context(|| format!("cannot use {SECOND_ISSUERS_LIST}"))?);
@@ -69,14 +66,14 @@ impl Survey {
             known.extend(std::iter::repeat_n(knowledge, parent.threshold()));
         }
         let changes = Knowledge::gather(&parent, &known);
-        let lost = count_omitted(&own, &changes)?;
+        let lost = count_omitted(&desk.changes, &changes)?;
         ensure!(
             lost == 0,
             "nothing was sent. {lost} of the changes that this desk has made do not fit those that the nodes know. Work in \
              the copy of this folder that the help desk used last"
         );
         ledger::require_logged_changes(home, &parse_changes(&changes)?)?;
-        Ok(Self { parent, changes, unfinished: unfinished.into_keys().next() })
+        Ok(Self { parent, changes, desk, unfinished: unfinished.into_keys().next() })
     }
 
     /// Whether the old nodes can still sign an `attempt` that was proposed with this `list` before the survey.
@@ -87,25 +84,6 @@ impl Survey {
             return Ok(false);
         }
         Ok(count_omitted(&parse_changes(&self.changes)?, list)? == 0)
-    }
-}
-
-/// The changes that the desk in this folder has seen on the board. It fails in a stale copy, which could otherwise take
-/// charge on the new register. Only a `parent` that still takes changes can show that, or mend it.
-pub(super) fn held_by_desk(folder: &Folder, parent: &Arc<Register>) -> Result<Vec<SignedChange>> {
-    if !has_given_letters(folder)? {
-        return Ok(Vec::new());
-    }
-    let board = Board::of(parent)?;
-    let mut counter = Counter::for_no_round(folder, &Visit::of(Named::Nobody, options().timeout))?;
-    counter.register = board.0.clone();
-    let caught_up = block_on(async {
-        let is_live = board.ask(|status| status.trouble.is_none() && status.successor.is_none());
-        if is_live.await == Said::Agreed(true) { counter.catch_up().await } else { Ok(()) }
-    });
-    match caught_up {
-        Err(error) if Refusal::of(&error) == Some(&Refusal::StaleCopy) => Err(error),
-        _ => ledger::changes(folder),
     }
 }
 

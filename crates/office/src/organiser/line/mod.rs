@@ -7,6 +7,7 @@
 //! | `successors/lineage.json` | the signatures that this folder has made or seen. They outlast the nodes' disks |
 
 mod changes;
+mod desk;
 mod kept;
 mod signing;
 
@@ -29,7 +30,7 @@ use parmix_protocol::{
 };
 
 pub use self::signing::{Offer, differences, sign_as_issuer};
-use self::{changes::Survey, kept::Kept};
+use self::{changes::Survey, desk::DeskCopy, kept::Kept};
 use super::office::Office;
 use crate::{
     Folder, Refusal,
@@ -47,6 +48,8 @@ pub(super) struct Line {
     pub founding: Option<Founding>,
     lineage: Lineage,
     kept: Kept,
+    /// Why the desk cannot begin on a successor by itself.
+    desk_warning: Option<&'static str>,
 }
 
 /// What a new register continues.
@@ -54,6 +57,7 @@ pub(super) struct Founding {
     pub previous: Previous,
     /// The list of changes to the roll that it starts with.
     pub changes: Vec<u8>,
+    desk: DeskCopy,
 }
 
 impl Line {
@@ -80,16 +84,31 @@ impl Line {
         // Once an old node has signed an attempt it backs the current register no more, so there is no way back to that.
         let is_left = waiting.is_some() || attempts.iter().any(|one| lineage.is_released(one.id()));
         if is_ours(&current) && !is_left && !office.has_lost(&current)? {
-            return Ok(Self { register: current, founding: None, lineage, kept });
+            return Ok(Self {
+                register: current,
+                founding: None,
+                lineage,
+                kept,
+                desk_warning: None,
+            });
         }
 
         signing::issuer_key(home, &current)?;
         let survey = Survey::take(home, &lineage, &kept.changes(&current).unwrap_or_default())?;
+        let desk_warning = survey.desk.warning();
         if let Some(attempt) = waiting
             && survey.still_fits(&lineage, attempt, &kept.changes(attempt)?)?
             && !office.is_refused_for_good(attempt)?
         {
-            return Ok(Self { register: attempt.clone(), founding: None, lineage, kept });
+            // The old nodes may have been away when it was signed.
+            survey.desk.pass_on(home, attempt.id())?;
+            return Ok(Self {
+                register: attempt.clone(),
+                founding: None,
+                lineage,
+                kept,
+                desk_warning,
+            });
         }
         if let Some(round) = survey.unfinished {
             bail!(
@@ -99,8 +118,8 @@ impl Line {
             );
         }
         let previous = lineage.next(survey.parent.id(), &survey.changes);
-        let founding = Some(Founding { previous, changes: survey.changes });
-        Ok(Self { register: survey.parent, founding, lineage, kept })
+        let founding = Some(Founding { previous, changes: survey.changes, desk: survey.desk });
+        Ok(Self { register: survey.parent, founding, lineage, kept, desk_warning })
     }
 
     /// The registers that have had the roll before the one on which the vote goes.
@@ -122,7 +141,7 @@ impl Line {
             return if is_founded { self.kept.move_desk(register) } else { Ok(()) };
         };
         self.kept.keep_changes(register, &founding.changes)?;
-        signing::endorse(self.kept.home(), &mut self.lineage, register)?;
+        signing::endorse(self.kept.home(), &founding.desk, &mut self.lineage, register)?;
         self.register = register.clone();
         self.kept.keep(&self.lineage)
     }
@@ -152,8 +171,9 @@ impl Line {
             return Ok(None);
         }
         let refusals = self.refusals()?;
+        let warning = self.desk_warning.map_or(String::new(), |warning| format!("\n{warning}"));
         Ok(Some(format!(
-            "The roll has NOT passed yet, and the desk waits: {missing}.{for_issuer}{refusals}"
+            "The roll has NOT passed yet, and the desk waits: {missing}.{for_issuer}{refusals}{warning}"
         )))
     }
 

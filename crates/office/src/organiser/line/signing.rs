@@ -18,7 +18,8 @@ use parmix_protocol::{
 
 use super::{
     addresses,
-    changes::{SECOND_ISSUERS_LIST, count_omitted, held_by_desk, list_of},
+    changes::{SECOND_ISSUERS_LIST, count_omitted, list_of},
+    desk::DeskCopy,
 };
 use crate::{
     Folder,
@@ -113,13 +114,13 @@ pub fn sign_as_issuer(
     );
     let offer = Offer::new(folder.latest_register()?, Lineage::new(&folder.register()?), None);
     let mut offer = offer.with_context(|| format!("cannot use {SUCCESSOR}"))?;
-    let changes = held_by_desk(folder, &offer.parent)?;
-    let lost = count_omitted(&changes, &offer.changes)?;
+    let desk = DeskCopy::check(folder, &offer.parent)?;
+    let lost = count_omitted(&desk.changes, &offer.changes)?;
     // Once the register runs, the desk holds its later changes too.
     if lost > 0 && !offer.lineage.is_founded(offer.successor.id()) {
         files::replace(
             &folder.path(SECOND_ISSUERS_LIST),
-            &Knowledge { changes, ..Knowledge::default() }.list(),
+            &Knowledge { changes: desk.changes, ..Knowledge::default() }.list(),
         )?;
         bail!(
             "nothing was signed, since the new register's list lacks {lost} of the changes that this desk has seen. Give \
@@ -127,19 +128,29 @@ pub fn sign_as_issuer(
         );
     }
     ledger::require_logged_changes(folder, &parse_changes(&offer.changes)?)?;
+    if let Some(warning) =
+        desk.warning().filter(|_| !offer.lineage.is_founded(offer.successor.id()))
+    {
+        folder.say(warning);
+    }
     if !agrees(&offer)? {
         return Ok(None);
     }
-    endorse(folder, &mut offer.lineage, &offer.successor)?;
+    endorse(folder, &desk, &mut offer.lineage, &offer.successor)?;
     offer.publish().map(Some)
 }
 
 /// Adds `successor` to the `lineage`, with the signature of the issuer whose folder this is.
-pub(super) fn endorse(folder: &Folder, lineage: &mut Lineage, successor: &Register) -> Result<()> {
+pub(super) fn endorse(
+    folder: &Folder,
+    desk: &DeskCopy,
+    lineage: &mut Lineage,
+    successor: &Register,
+) -> Result<()> {
     let (id, key) = (successor.id(), issuer_key(folder, successor)?);
     lineage.insert(successor)?;
     if !lineage.is_founded(id) {
-        ledger::note_signed(folder, id)?;
+        desk.pass_on(folder, id)?;
     }
     Ok(lineage.endorse(id, Endorsement::sign(Role::Issuer, id, &key))?)
 }

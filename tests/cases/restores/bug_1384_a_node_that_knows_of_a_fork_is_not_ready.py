@@ -1,31 +1,33 @@
-"""A board of five forks, as in the case of the vote log that is cut short. The server that holds the other side comes back, and all
-nodes learn of the fork. In the control no file is damaged.
+"""Three nodes of five get back old copies of their disks, so the board forks. The server that holds the other side comes back, and
+all nodes learn of the fork. In the control no disk goes back.
 """
 
+import re
+import shutil
 import time
 
 from rig import CONTROL, promises, within
 from rig.operator import AT_ONCE
-from rig.stories import Suspect, used, zero_from
+from rig.stories import Suspect
 
-DAMAGED = ["n0", "n1", "n2"]
-FILES = {"journal/board/votes/log": 4096, "data/board/blocks": 1}
+ROLLED_BACK = ["n0", "n1", "n2"]
 
 with Suspect() as cluster:
     round, links = cluster.open_round("vote", more=AT_ONCE)
     cluster.cast("vote", [links["1"], links["2"]])
     time.sleep(2)
     cluster.stop_all()
-    cluster.start_all()
-    time.sleep(2)
-    cluster.stop("n4")
-    kept = {file: used(file, unit) for name in DAMAGED for path, unit in FILES.items() for file in [cluster.board_file(name, path)]}
+    for name in ROLLED_BACK:
+        shutil.copytree(cluster.dir / name, cluster.dir / f"{name}.old")
+    for name in cluster.names[:4]:
+        cluster.start(name)
     cluster.cast("vote", [links["3"]])
     time.sleep(2)
     cluster.stop_all()
-    for file, size in {} if CONTROL else kept.items():
-        zero_from(file, size)
-    for name in [*DAMAGED, "n4"]:
+    for name in [] if CONTROL else ROLLED_BACK:
+        shutil.rmtree(cluster.dir / name)
+        (cluster.dir / f"{name}.old").rename(cluster.dir / name)
+    for name in [*ROLLED_BACK, "n4"]:
         cluster.start(name)
     cluster.cast("vote", [links["4"]])
     cluster.start("n3")
@@ -34,10 +36,11 @@ with Suspect() as cluster:
         time.sleep(15)
         cluster.show("status", cwd="vote")
         ready = [name for name in cluster.names if cluster.get(name, "/readyz")]
-        print([line for line in cluster.get("n0", "/metrics").decode().splitlines() if "fork" in line or "ready" in line])
+        alerts = [name for name in cluster.names if re.search(rb"^parmix_board_forked\S* 1", cluster.get(name, "/metrics"), re.M)]
         cast = cluster.vote("vote", links["5"])
         promises(
             (not ready, f"{ready} know of the fork, and say that they are ready"),
+            (alerts == cluster.names, f"only {alerts} raise an alert"),
             (cast.code != 0, f"nodes that know of the fork still give receipts, and the member is not told: {cast}"),
         )
     else:
