@@ -242,6 +242,8 @@ impl Launch {
         // A missing mark becomes an empty one, which means the same.
         OsFile::open(&mark_path(&config.journal_dir))?;
         let probe = OsFile::open(&config.journal_dir.join("board/probe"))?;
+        // The library panics if it cannot open its lock file.
+        OsFile::open(&config.journal_dir.join("board/.hold"))?;
         let data_probe = OsFile::open(&config.data_dir.join("board/probe")).ok();
         Ok(Self { config, app, keys, addresses, blocks, synced, probe, data_probe })
     }

@@ -316,6 +316,18 @@ fn the_gathered_list_satisfies_every_honest_node_whatever_a_liar_adds() {
     }
 }
 
+/// The issuer signed the revocation, and the board refused it. A liar has kept it.
+#[test]
+#[should_panic(expected = "bug 1407")]
+fn known_issue_1407_one_liar_puts_no_refused_change_on_a_successors_list() {
+    let line = Line::new(FIVE);
+    let refused = line.parties.revoke(1, 0, 0);
+    let mut known = vec![knowing(&[], &[]); 4];
+    known.push(knowing(&[], &[&refused]));
+    let list = Knowledge::gather(&line.first, &known);
+    assert!(list.is_empty(), "bug 1407: a change that only one node names is listed");
+}
+
 /// An honest node that is cut off, and so knows only what it is shown for signing.
 struct Honest {
     lineage: Lineage,

@@ -177,12 +177,28 @@ impl Board {
 
     /// The rounds of the vote to which round `id` belongs. The folder that names it may be from before a correction.
     pub fn vote_of(&self, id: Digest) -> Result<Said<Vec<(Digest, Standing)>>> {
-        let rounds = |status: &RegisterStatus| {
-            let vote = status.item(id).and_then(|item| item.vote);
-            let rounds = status.rounds.iter().filter(|item| vote.is_some() && item.vote == vote);
-            Vec::from_iter(rounds.map(|item| (item.id, item.standing)))
+        block_on(async { Ok(self.ask(|status| rounds_of_vote(status, id)).await) })
+    }
+
+    /// Whether the vote of round `id` has been sealed here, if that can be known. No later block undoes a seal, so the word
+    /// of servers that have not caught up counts too.
+    pub fn has_held(&self, id: Digest) -> Result<Option<bool>> {
+        let register = self.0.register();
+        let statuses = register.servers().map(|it| self.0.status(it.into()));
+        let is_held = |answer: Result<RegisterStatus, _>| match answer {
+            Ok(status) => {
+                let mut standings = rounds_of_vote(&status, id).into_iter().map(|(_, it)| it);
+                Some(standings.any(|it| matches!(it, Standing::Sealed | Standing::Retired)))
+            }
+            Err(error) => is_not_running(&error).then_some(false),
         };
-        block_on(async { Ok(self.ask(rounds).await) })
+        let answers = block_on(async { Ok(join_all(statuses).await) })?;
+        let (yes, no): (Vec<_>, Vec<_>) =
+            answers.into_iter().filter_map(is_held).partition(|&it| it);
+        if yes.len() >= register.threshold() {
+            return Ok(Some(true));
+        }
+        Ok((no.len() >= register.approvals_needed()).then_some(false))
     }
 
     /// Fails if the board shows that a correction with this `form` could bring back a candidate who has withdrawn from
@@ -221,6 +237,12 @@ impl Board {
             Ok(outcome) => withdrawn(id, outcome).map(|()| true),
         }
     }
+}
+
+fn rounds_of_vote(status: &RegisterStatus, id: Digest) -> Vec<(Digest, Standing)> {
+    let vote = status.item(id).and_then(|item| item.vote);
+    let rounds = status.rounds.iter().filter(|item| vote.is_some() && item.vote == vote);
+    Vec::from_iter(rounds.map(|item| (item.id, item.standing)))
 }
 
 fn is_not_running(error: &NodeError) -> bool {

@@ -387,7 +387,7 @@ fn read_notes(journal_dir: &Path) -> io::Result<BTreeMap<Note, Bytes>> {
 }
 
 /// The journal and the data may be on different disks, so an error must say which.
-fn within(folder: &Path) -> impl FnOnce(io::Error) -> io::Error {
+pub(crate) fn within(folder: &Path) -> impl FnOnce(io::Error) -> io::Error {
     move |error| io::Error::new(error.kind(), format!("{}: {error}", folder.display()))
 }
 

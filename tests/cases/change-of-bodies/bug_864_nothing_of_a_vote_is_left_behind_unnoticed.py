@@ -68,4 +68,5 @@ with Bodies() as cluster:
     cluster.stop("n2")
     promise("A SECOND VOTE" in shown("twice").text, "a silent board hides a result")
     promise("count none of its paper ballots" in shown("again").text, "a silent board hides paper ballots")
-    promise(ASKS_ABOUT_PAPER in shown("backup").text, "a silent board hides the paper ballots of the folder's own round")
+    said = shown("backup")
+    promise(said.code == 1 and "A SECOND VOTE" in said.err, f"a silent board hides what became of the folder's own round: {said}")

@@ -37,6 +37,10 @@ with Bodies() as cluster:
     cluster.await_opening("autumn")
     promise(not cluster.has_started("stale", "n5"), "two registers of one line run")
     promise(cluster.counts("autumn", links["1"]) and not cluster.counts("autumn", links["5"]), "the roll has changed")
+    # No old node has answered, so only a person can say which copy of the desk was used last.
+    said = cluster.run("issuer", "reissue", "7", cwd="annual")
+    promise(said.code == 1 and "take-over" in said.err, f"a copy for which nobody has vouched is in charge: {said}")
+    cluster.ok("issuer", "take-over", cwd="annual", say="yes\n")
     cluster.ok("issuer", "reissue", "7", cwd="annual")
     cluster.close("autumn", 5.1 * 3600)
     cluster.ok("finish", cwd="autumn")

@@ -41,7 +41,7 @@ with Suspect() as cluster:
         promises(
             (not ready, f"{ready} know of the fork, and say that they are ready"),
             (alerts == cluster.names, f"only {alerts} raise an alert"),
-            (cast.code != 0, f"nodes that know of the fork still give receipts, and the member is not told: {cast}"),
+            (cast.code == 4 and "has forked" in cast.text, f"nodes that know of the fork still give receipts, or the member is not told: {cast}"),
         )
     else:
         assert CONTROL, "the nodes have noticed no fork"

@@ -6,12 +6,14 @@ use anyhow::Result;
 use parmix_client::{Client, printable};
 use parmix_protocol::{Round, register::Standing};
 use serde_json::json;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::{exit::Exit, output::Output, terms::Terms};
 
 /// How long a member who has their outcome waits to learn whether it still holds.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// How often a member who waits for an outcome asks whether the board has forked.
+const ASK_EVERY: Duration = Duration::from_secs(10);
 
 /// Whether the round was aborted or withdrawn. If the servers do not say, the member is told so.
 pub async fn is_called_off(client: &Client) -> bool {
@@ -22,6 +24,27 @@ pub async fn is_called_off(client: &Client) -> bool {
         return false;
     };
     matches!(standing, Standing::Aborted | Standing::Withdrawn | Standing::Void)
+}
+
+/// Returns once T+1 servers say that the board has forked. They would then never give an outcome.
+pub async fn until_forked(client: &Client) {
+    loop {
+        sleep(ASK_EVERY).await;
+        if client.overview().await.is_ok_and(|status| status.forked_at.is_some()) {
+            return;
+        }
+    }
+}
+
+pub fn show_forked(output: Output, round: &Round) -> Result<ExitCode> {
+    let Terms { ballot, .. } = Terms::of(round.manifest());
+    let words = format!(
+        "This {ballot} gets no receipt: the servers' board has forked, so they count nothing more in round {:.12}. Ask the \
+         organiser whether the vote is held again.",
+        round.id()
+    );
+    output.print(json!({"outcome": "unknown", "round": round.id(), "forked": true}), words)?;
+    Ok(Exit::Unavailable.into())
 }
 
 pub fn show_called_off(output: Output, round: &Round) -> Result<ExitCode> {

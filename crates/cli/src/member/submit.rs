@@ -193,7 +193,10 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
         show_choices(round, member, given);
     }
     let outcome = client.cast_until(submission.bytes().clone(), first, give_up(&client, patience));
-    let outcome = outcome.await;
+    let outcome = tokio::select! {
+        outcome = outcome => outcome,
+        () = fate::until_forked(&client) => return fate::show_forked(args.output, round),
+    };
     let is_news = !is_resent && matches!(outcome, Outcome::Receipt(_));
     if !is_news && fate::is_called_off(&client).await {
         waiting.clear_any()?;

@@ -17,6 +17,11 @@ use crate::{
     source::{Mirrors, NamedRoundLocation},
 };
 
+const REMIX: &str = "If no node has this blob, the servers mix the ballots again after about ten minutes, and a new \
+                     record follows. `parmix status` shows that, and `parmix verify --follow` waits for it.";
+const NO_REMIX: &str = "The round's key is retired, so the ballots can never be mixed again. If no node has this blob, \
+                        the record is lost for good, unless an auditor or the organiser has a copy.";
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The folder to make. If the command is stopped, run it again, and it goes on
@@ -63,10 +68,10 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let fetched = client.fetch_record(args.from.map(NodeId), &folder, |it| progress.show(it)).await;
     drop(progress);
     if matches!(fetched, Err(Error::Unavailable { what: "a blob", .. })) {
-        eprintln!(
-            "If no node has this blob, the servers mix the ballots again after about ten minutes, and a new \
-             record follows. `parmix status` shows that, and `parmix verify --follow` waits for it."
-        );
+        let is_retired = client
+            .attested(statuses.iter().map(|it| it.as_ref().ok().map(|it| it.key_retired)))
+            == Some(true);
+        eprintln!("{}", if is_retired { NO_REMIX } else { REMIX });
     }
     if fetched.is_err() && folder.exists() {
         eprintln!("The same command goes on from what {} holds.", folder.display());

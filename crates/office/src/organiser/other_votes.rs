@@ -105,6 +105,29 @@ fn second_vote(id: Digest) -> String {
     )
 }
 
+/// Fails unless it is certain that the folder's `own` last proposal has no result on the `earlier` register where it was
+/// made. An organiser who `insists` on a new register goes ahead without that certainty, and is warned.
+pub(super) fn refuse_second_result(
+    own: &Draft,
+    earlier: &[Arc<Register>],
+    insists: bool,
+) -> Result<()> {
+    let (round, register) = (own.document.id(), &own.register);
+    if earlier.iter().all(|other| other.id() != register.id()) {
+        return Ok(());
+    }
+    match Board::of(register)?.has_held(round)? {
+        Some(true) => bail!(Refusal::WasHeld { round }),
+        None if !insists => bail!(
+            "nothing was sent. Too few servers of register {:.12} answer to show that round {round:.12} has no result \
+             there, so this could be A SECOND VOTE. Run this again while they are up. If they are gone, and you are sure \
+             that it has none, give --new-register, or write the vote in a new folder",
+            register.id()
+        ),
+        _ => Ok(()),
+    }
+}
+
 /// What the line's earlier registers hold of a vote. None of it binds a later register, so the organiser must be told.
 #[derive(Default)]
 pub(super) struct Precedents {

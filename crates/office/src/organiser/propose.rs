@@ -162,7 +162,11 @@ pub fn prepare(folder: &Folder, request: &Request) -> Result<Prepared> {
     {
         return Ok(Prepared::AwaitsSecondIssuer);
     }
-    if has_letters && plan.register.is_none() && roll::list_has_changed(&plan)? {
+    if has_letters
+        && plan.register.is_none()
+        && roll::list_has_changed(&plan)?
+        && !crate::issuer::import::has_seen_list(&plan)?
+    {
         return Ok(Prepared::ListChanged);
     }
 
@@ -192,6 +196,9 @@ pub fn prepare(folder: &Folder, request: &Request) -> Result<Prepared> {
     let earlier_registers = line.as_ref().map(Line::earlier_registers).unwrap_or_default();
     let Precedents { warnings, mut has_papers } =
         Precedents::of(folder, draft, own.as_ref(), &earlier_registers)?;
+    if let Some(own) = &own {
+        other_votes::refuse_second_result(own, &earlier_registers, new_register)?;
+    }
     for earlier in vote.iter().filter(|earlier| earlier.on.register != draft.register.id()) {
         let register = office.register(earlier.on.register)?;
         has_papers |= register.line() != draft.register.line()

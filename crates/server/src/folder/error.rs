@@ -54,7 +54,7 @@ pub enum FolderError {
          the present one, restore it first, into a new folder. If not, it is out of date: use a newer one"
     )]
     OtherFederation(Digest, Digest),
-    #[error("{0} is damaged; restore the backup into a new folder")]
+    #[error("{0} is damaged; run `parmix restore` with a backup and this same folder")]
     Damaged(PathBuf),
     #[error("this is not a node's backup, or it is damaged; try another copy")]
     BadBackup,

@@ -259,8 +259,17 @@ impl Folder {
     pub fn membership(&self) -> Result<Membership, FolderError> {
         let key = SigningKey::from_seed(&*self.key_seed()?);
         let bytes = read_if_there(&self.federation_file())?;
-        let federation = Federation::parse(&bytes.ok_or(FolderError::NotJoined(self.0.clone()))?)?;
-        let me = federation.number_of(key.public()).ok_or(FolderError::NotListed)?;
+        // `join` stores only a sound file that lists this key.
+        let federation = Federation::parse(&bytes.ok_or(FolderError::NotJoined(self.0.clone()))?)
+            .map_err(|_| FolderError::Damaged(self.federation_file()))?;
+        let me = federation.number_of(key.public()).ok_or_else(|| {
+            let is_key_sound = self.read_identity().is_ok_and(|own| own.key == key.public());
+            FolderError::Damaged(if is_key_sound {
+                self.federation_file()
+            } else {
+                self.key_file()
+            })
+        })?;
         Ok(Membership { federation, me, key })
     }
 

@@ -18,10 +18,11 @@ use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{
     Roll,
     federation::{
-        BadProposal, Document, KEY_LIFE_MS, Kind, OneTimeKey, SignedTerms, Terms, round_name,
+        BadProposal, Document, KEY_LIFE_MS, Kind, OnRegister, OneTimeKey, SignedTerms, Terms,
+        round_name,
     },
     manifest::MAX_MANIFEST_BYTES,
-    register::{Act, RegisterId, TEXT_PART_BYTES},
+    register::{Act, RegisterId, SignedAct, TEXT_PART_BYTES},
 };
 use parmix_store::{Alarm, DiskRoll};
 use parmix_system::durable::{Draft, create_dir_durably, move_durably};
@@ -29,7 +30,7 @@ use parmix_system::durable::{Draft, create_dir_durably, move_durably};
 use super::{
     Folder, ItemFolder, Membership, RegisterFolder,
     error::{At, FolderError},
-    files::{destroy_seed, write, write_json},
+    files::{destroy_seed, read_if_there, write, write_json},
     item::{APPROVED, BEGUN, CHANGES, PROPOSAL, REMOVED, ROLL, STALE},
 };
 use crate::life::Keep;
@@ -88,12 +89,15 @@ impl Folder {
         Ok(item)
     }
 
-    /// Has the node fetch again each proposal that has changed on its disk.
-    pub(crate) fn set_damaged_proposals_aside(&self) -> Result<(), FolderError> {
-        let (membership, _lock) = (self.membership()?, self.lock_rounds()?);
-        let outcomes =
-            self.items()?.into_iter().map(|it| self.set_aside_if_damaged(&membership, &it));
-        outcomes.fold(Ok(()), Result::and)
+    /// Has the node fetch again each proposal that has changed on its disk, and writes each such approval again.
+    pub(crate) fn mend_proposals(&self) -> Result<(), FolderError> {
+        let (node, _lock) = (self.membership()?, self.lock_rounds()?);
+        let mut outcome = Ok(());
+        for item in self.items()? {
+            let checked = self.set_aside_if_damaged(&node, &item);
+            outcome = outcome.and(checked.and_then(|()| self.mend_approval(&node, &item)));
+        }
+        outcome
     }
 
     /// Only the present federation's organiser is known, so a proposal to an earlier one stays.
@@ -488,12 +492,37 @@ impl Folder {
         if !needs_acts {
             return Ok(());
         }
-        let mut acts = on.acts();
+        register.keep_acts(&id.to_string(), &self.approving_acts(node, on, &document)?)
+    }
+
+    fn approving_acts(
+        &self,
+        node: &Membership,
+        on: &OnRegister,
+        document: &Document,
+    ) -> Result<Vec<SignedAct>, FolderError> {
+        let (id, mut acts) = (document.id(), on.acts());
         for (part, bytes) in (0..).zip(document.to_bytes().chunks(TEXT_PART_BYTES)) {
             acts.push(Act::Text { id, part, bytes: bytes.to_vec() }.sign(on.register, &node.key));
         }
-        acts.extend(register.sign(|server| Act::Approve { id, server })?);
-        register.keep_acts(&id.to_string(), &acts)
+        acts.extend(self.register(on.register).sign(|server| Act::Approve { id, server })?);
+        Ok(acts)
+    }
+
+    /// Writes an approval's acts again if they have changed. The board would refuse them, and nobody would be told.
+    fn mend_approval(&self, node: &Membership, item: &ItemFolder) -> Result<(), FolderError> {
+        let on = item.read_proposal()?.and_then(|proposal| proposal.terms.on);
+        let Some(on) = on.filter(|_| item.is_approved() && !item.is_retired()) else {
+            return Ok(());
+        };
+        let (register, name) = (self.register(on.register), item.digest().to_string());
+        let held = read_if_there(&register.acts_dir().join(&name))?;
+        let Some((held, document)) = held.zip(item.document_if_sound()?) else { return Ok(()) };
+        let acts = self.approving_acts(node, &on, &document)?;
+        if borsh::from_slice(&held).is_ok_and(|held: Vec<SignedAct>| held == acts) {
+            return Ok(());
+        }
+        register.keep_acts(&name, &acts)
     }
 
     /// The file of this node's key in a proposal, if nothing has taken it yet.

@@ -108,7 +108,7 @@ pub fn serve_with(
     if let Err(error) = folder.note_format() {
         tracing::warn!(%error, "cannot note this program's version in its folder");
     }
-    if let Err(error) = folder.forget_notices().and(folder.set_damaged_proposals_aside()) {
+    if let Err(error) = folder.forget_notices().and(folder.mend_proposals()) {
         tracing::warn!(%error, "cannot check its folder");
     }
     let budget = Budget::new(settings.memory_mib);

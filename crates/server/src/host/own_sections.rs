@@ -13,12 +13,20 @@ use borsh::BorshDeserialize;
 use parmix_crypto::Digest;
 use parmix_protocol::chain::Block;
 
+use crate::disk::within;
+
 pub(super) struct OwnSections(File);
 
 impl OwnSections {
     pub(super) fn open(data_dir: &Path) -> io::Result<Self> {
         let path = data_dir.join("chains/sections");
-        File::options().read(true).append(true).create(true).open(path).map(Self)
+        File::options()
+            .read(true)
+            .append(true)
+            .create(true)
+            .open(&path)
+            .map(Self)
+            .map_err(within(&path))
     }
 
     /// Applies up to `most` sections to `state`, and returns how many. The next to be pushed is the one after those.

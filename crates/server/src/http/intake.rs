@@ -40,6 +40,8 @@ pub(super) const LONGEST_WAIT: Duration = Duration::from_secs(10);
 /// answered in one such part of it, so that the page finds its connection free and needs no other.
 const REPEATS_SHARE: u64 = 10;
 
+const FORKED: Unavailable =
+    Unavailable("the board has forked, so this round can count no ballot; ask the organiser");
 const NO_KEY: Unavailable = Unavailable("the key is not ready; retry later");
 pub(super) const WITNESS: Unavailable = Unavailable("this node is a witness; submit to a server");
 pub(super) const UNDECIDED: Unavailable =
@@ -82,6 +84,7 @@ pub(super) async fn submit(
 ) -> Result<Response, Unavailable> {
     let (began, node) = (Instant::now(), api.ready()?);
     node.server().ok_or(WITNESS)?;
+    refuse_on_a_fork(&api)?;
     // A copy, so that a pooled submission does not keep its connection's buffer alive.
     let decision = match Submission::parse(node.round(), Bytes::copy_from_slice(&body)) {
         Ok(submission) => {
@@ -154,6 +157,7 @@ pub(super) async fn answer(
     sent: &[u8],
     decision: Decision,
 ) -> Result<(StatusCode, Vec<u8>), Unavailable> {
+    refuse_on_a_fork(api)?;
     match decision {
         Decision::Input(place) => Ok((StatusCode::OK, receipt(api, place, origin).await?)),
         Decision::Refused(reason) => {
@@ -162,6 +166,11 @@ pub(super) async fn answer(
             Ok((StatusCode::UNPROCESSABLE_ENTITY, refusal))
         }
     }
+}
+
+/// No ballot on a board that has forked is ever decrypted, so a receipt would mislead its member.
+fn refuse_on_a_fork(api: &Api) -> Result<(), Unavailable> {
+    if api.node.core.knows_of_fork() { Err(FORKED) } else { Ok(()) }
 }
 
 async fn receipt(api: &Api, place: Place, origin: Origin) -> Result<Vec<u8>, Unavailable> {

@@ -57,7 +57,10 @@ pub(crate) fn plan(stored: &Stored, observed: &Observed) -> Plan {
     for (&id, vote) in &stored.votes {
         node.plan_vote(id, vote, &mut plan);
     }
-    if let Some((&first, more)) = node.lacking().split_first() {
+    // What cannot be read is missing from the facts too, and fetching would not help.
+    if let Some((&first, more)) = node.lacking().split_first()
+        && stored.unreadable.is_empty()
+    {
         plan.troubles.push(Trouble::Lacking { first, more: more.len() });
     }
     plan

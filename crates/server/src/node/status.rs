@@ -18,7 +18,7 @@ use parmix_protocol::{
     result::{Blame, RemixReport},
 };
 
-use super::Node;
+use super::{Node, register::FORKED};
 use crate::Error;
 
 pub(super) const STRANDED: &str = "they have lost their journals, and too few nodes remember the board for them to \
@@ -183,8 +183,10 @@ impl Node {
         });
         // A board that has stopped explains a late seal.
         let stalled = stalled.or(seal);
-        let troubles =
-            Vec::from_iter([clock, stalled, woken, behind, secret, blobs].into_iter().flatten());
+        let fork = health.forked_at.map(|_| FORKED.to_owned());
+        let troubles = Vec::from_iter(
+            [fork, clock, stalled, woken, behind, secret, blobs].into_iter().flatten(),
+        );
         (!troubles.is_empty()).then(|| troubles.join("; "))
     }
 

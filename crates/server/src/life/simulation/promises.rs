@@ -1,10 +1,12 @@
 //! What must hold of every honest node, judged by what has really happened in the [`World`].
 
+use std::collections::BTreeMap;
+
 use parmix_crypto::Digest;
 use parmix_protocol::register::{RegisterId, Standing};
 
-use super::world::World;
-use crate::life::{Asked, Ending, Plan, Trouble};
+use super::{Rules, world::World};
+use crate::life::{Asked, Ending, Plan, Register, Stored, Trouble, Vote};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Broken {
@@ -21,6 +23,9 @@ pub(super) enum Broken {
     AskedForAnApprovalThatItNeverGave,
     MissesASecretThatNobodyNeeds,
     ToldByLiarsToUpgrade,
+    /// Its operator would go on to restore the next node.
+    ReadyWithoutWhatOthersHold,
+    MissesWhatItHolds,
 }
 
 impl World {
@@ -53,6 +58,40 @@ impl World {
             plan.troubles.iter().for_each(|trouble| self.check_trouble(me, trouble));
             for id in Vec::from_iter(self.registers.keys().copied()) {
                 self.check_register(me, id, plan.troubles.is_empty());
+            }
+            if plan.troubles.is_empty() && self.rules == Rules::Present && me + 1 == self.servers {
+                self.check_failed_fetches(me);
+            }
+        }
+    }
+
+    /// Tries a ready node without each thing that T + 1 other honest servers take part in, as if it had failed to fetch
+    /// that after a restore.
+    fn check_failed_fetches(&mut self, me: usize) {
+        let (whole, mut backers) = (self.nodes[me].disk.stored.clone(), BTreeMap::new());
+        let all = Vec::from_iter(
+            whole.votes.keys().chain(whole.registers.keys().map(|id| &id.0)).copied(),
+        );
+        for peer in (0..self.servers).filter(|&peer| peer != me && !self.nodes[peer].lies) {
+            for id in self.nodes[peer].disk.stored.report(&all).backed {
+                *backers.entry(id).or_insert(0) += 1;
+            }
+        }
+        backers.retain(|_, count| *count > self.tolerate);
+        for id in backers.into_keys() {
+            for has_proposal in [false, true] {
+                let Stored { registers, votes, .. } = &mut self.nodes[me].disk.stored;
+                if registers.remove(&RegisterId(id)).is_some() && has_proposal {
+                    registers.insert(RegisterId(id), Register::default());
+                }
+                if let Some(vote) = votes.remove(&id).filter(|_| has_proposal) {
+                    votes.insert(id, Vote { has_files: false, asked: Asked::Nothing, ..vote });
+                }
+                self.require(
+                    !self.plan(me).troubles.is_empty(),
+                    Broken::ReadyWithoutWhatOthersHold,
+                );
+                self.nodes[me].disk.stored = whole.clone();
             }
         }
     }
@@ -88,6 +127,7 @@ impl World {
                 self.require(is_wanted, Broken::MissesASecretThatNobodyNeeds);
             }
             Trouble::Outdated => self.require(false, Broken::ToldByLiarsToUpgrade),
+            Trouble::Lacking { .. } => self.require(false, Broken::MissesWhatItHolds),
             _ => {}
         }
     }

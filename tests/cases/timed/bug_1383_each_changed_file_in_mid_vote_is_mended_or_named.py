@@ -1,0 +1,7 @@
+"""Each file of a server has a bit flipped, its end zeroed, or its end cut off, in mid-vote."""
+
+from rig.sweep import Swept
+
+with Swept() as cluster:
+    cluster.begin(has_ended=False)
+    cluster.sweep("flip", "zero", "cut")
