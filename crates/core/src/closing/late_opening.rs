@@ -42,9 +42,21 @@ impl Closing {
         }
     }
 
+    /// Until when the `open` round is sure to keep this one shut. A chair can end a round hours before its cutoff, and a
+    /// consent cannot be taken back. So behind such a round the time follows the clock, in tenths of this one's window.
+    fn shut_until_ms(&self, open: &Progress, clock: WallTime) -> u64 {
+        let (times, now_ms) = (self.times(), clock.unix_ms());
+        let is_near = open.cutoff_ms() <= now_ms + 2 * LATE_OPENING_MS;
+        if is_near || open.round().manifest().early_close().is_none() {
+            return open.cutoff_ms();
+        }
+        let step_ms = (times.cutoff_ms - times.open_ms).div_ceil(10).next_multiple_of(1000);
+        now_ms - (now_ms - times.open_ms) % step_ms
+    }
+
     /// Consents to a later close for the round of `board`, if it has opened late or `in_the_way` keeps it shut.
     ///
-    /// The time follows from final blocks alone, so all servers sign the same one.
+    /// The time follows from final blocks and the manifest, so all servers sign the same one.
     pub(crate) fn consent_if_late(
         &mut self,
         key: &SigningKey,
@@ -61,7 +73,7 @@ impl Closing {
             (Some(opening), _) if self.lateness.bears_out(opening.time_ms) => {
                 (opening.time_ms, LATE_OPENING_MS)
             }
-            (None, Some(open)) if !open.closed() => (open.cutoff_ms(), 0),
+            (None, Some(open)) if !open.closed() => (self.shut_until_ms(open, clock), 0),
             _ => return,
         };
         // A meeting does not move, and an extension would take the close out of its chair's hands, or undo it.

@@ -11,7 +11,7 @@ use super::{Ledger, intake::Intake, pool::QueueId, statements::has_lapsed};
 use crate::WallTime;
 use crate::closing::{
     SealWait,
-    timers::{DOUBT_MS, LOOK_AGAIN_MS},
+    timers::{DOUBT_MS, LATE_OPENING_MS, LOOK_AGAIN_MS},
 };
 
 /// A valid block, applied to a draft of the state.
@@ -132,6 +132,11 @@ impl Intake {
         let opened = board.opening().filter(|opened| opened.place.height == block.header().height);
         if is_called && opened.is_some_and(|opened| now_ms.abs_diff(opened.time_ms) > tolerance_ms)
         {
+            return Verdict::Reject;
+        }
+        // Any chair must wait for a least window from that time, so a fast clock must not put it off.
+        let has_chair = board.round().manifest().chair.is_some();
+        if has_chair && opened.is_some_and(|it| it.time_ms > now_ms + LATE_OPENING_MS / 2) {
             return Verdict::Reject;
         }
         // Waiting for a seal that is plainly early would hold up members' receipts.

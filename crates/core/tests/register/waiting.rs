@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use parmix_conformance::Parties;
 use parmix_protocol::{
-    Round,
+    Entry, Round,
     manifest::{Chair, Times},
-    register::Standing,
+    register::{Fact, Standing},
 };
 
 use crate::net::{FOUR, Net};
@@ -48,6 +48,40 @@ fn a_wait_is_made_up_with_any_allowance_and_uses_none_of_it() {
         assert!(progress.cutoff_ms() - net.now_ms > 21_000);
         assert!(progress.last_moment_ms() + 1000 > progress.cutoff_ms() + auto_extend_ms);
     }
+}
+
+#[test]
+fn a_round_behind_a_vote_that_its_chair_closes_early_closes_only_as_much_later() {
+    let mut net = Net::new(FOUR);
+    let series = net.sit(net.series_file());
+    let open_ms = net.now_ms;
+    net.post(&net.call(series, open_ms, open_ms + 600_000));
+    let called = net.state().live_rounds().next().unwrap().clone();
+    net.await_standing(&called, Standing::Open);
+    let mut manifest = net.round("An election", 0, None).manifest().clone();
+    manifest.times.latest_cutoff_ms = manifest.times.cutoff_ms + 3_600_000;
+    let round = Arc::new(Round::new(manifest).unwrap());
+    net.propose(&round);
+    net.approve(round.id().0);
+    net.run_for(40_000);
+    net.post(&net.close(&called, net.now_ms + 20_000));
+    net.await_standing(&round, Standing::Open);
+    let left_ms = net.progress(&round).cutoff_ms() - net.now_ms;
+    assert!((19_000..22_500).contains(&left_ms), "{left_ms} ms of 22 s");
+}
+
+#[test]
+fn an_opening_that_a_fast_clock_has_dated_gets_no_vote_if_a_chair_can_close_the_round() {
+    let mut net = Net::new(FOUR);
+    let round = chaired(&mut net);
+    let sections = vec![
+        (net.register.id().0, vec![Fact::Opened.about(round.id()).to_entry()]),
+        (round.id().0, vec![Entry::opening(1)]),
+    ];
+    net.now_ms = round.manifest().times.open_ms + 1000;
+    assert!(net.takes(sections.clone()));
+    let ahead_ms = net.now_ms + 120_000;
+    assert_eq!(net.votes_for(&net.forge(ahead_ms, sections)), 0);
 }
 
 #[test]
@@ -113,9 +147,8 @@ fn a_round_that_is_approved_long_after_it_was_due_keeps_its_close() {
     assert_eq!(net.progress(&round).extensions(), []);
 }
 
-/// A round that the chair can close after 20 s, and that else stays open for 200 s. The nodes stand still for
-/// `outage_ms`, across its opening.
-fn chaired_and_opened(net: &mut Net, outage_ms: u64) -> Arc<Round> {
+/// A round that the chair can close after 20 s, and that else stays open for 200 s. It opens in 5 s.
+fn chaired(net: &mut Net) -> Arc<Round> {
     let mut manifest = net.round("A merger", 10_000, None).manifest().clone();
     let times = &mut manifest.times;
     let chair =
@@ -127,6 +160,12 @@ fn chaired_and_opened(net: &mut Net, outage_ms: u64) -> Arc<Round> {
     net.propose(&round);
     net.approve(round.id().0);
     net.run_for(5000);
+    round
+}
+
+/// The nodes stand still for `outage_ms`, across its opening.
+fn chaired_and_opened(net: &mut Net, outage_ms: u64) -> Arc<Round> {
+    let round = chaired(net);
     net.now_ms += outage_ms;
     net.await_standing(&round, Standing::Open);
     net.run_for(1000);
