@@ -6,7 +6,7 @@ import type { Browser, Page } from "playwright-core";
 import { readCredential } from "../../src/protocol/credential.ts";
 import { PHONE, device, heading, inspect, launch, press } from "../support/browser.ts";
 import { Cluster } from "../support/cluster.ts";
-import { OF_VOTES, resume } from "../support/member.ts";
+import { OF_VOTES } from "../support/member.ts";
 
 const MESSAGE = "The night shift needs a second nurse.";
 
@@ -85,8 +85,8 @@ test("the pages and the terminal speak of messages, and never of ballots or vote
   assert.match(said.at(-1)!, /Messages 2/);
 
   await press(page, "Check now");
-  await page.getByText("Your message is published.").waitFor();
-  await page.getByText("To read the messages").waitFor();
+  await page.getByText("The messages cannot be read here yet").waitFor();
+  assert.equal(await page.getByText("Your message is published.").count(), 0);
 
   cluster.parmix("comments 0 --show");
   const onlooker = await visit(t, `${cluster.urls[0]}/`);
@@ -97,9 +97,10 @@ test("the pages and the terminal speak of messages, and never of ballots or vote
   cluster.parmix("comments 1 --show");
   const asked: string[] = [];
   page.on("request", (request) => asked.push(request.url()));
-  await page.reload();
-  await resume(page);
+  // The page's own asking may have got the list already, and taken the button away.
+  await page.evaluate(`document.querySelector(".news .actions button")?.click()`);
   await page.getByRole("listitem").getByText(MESSAGE).waitFor();
+  await page.getByText("Your message is published.").waitFor();
   await page.getByRole("listitem").getByText("Hello", { exact: true }).waitFor();
   assert.doesNotMatch(asked.join(), /[?&]q=/);
   await inspect(page, "message-published");

@@ -40,11 +40,22 @@ pub(crate) struct Seen {
     is_finished: bool,
     /// The member's latest silence, which may have ended.
     lapse: Option<Lapse>,
+    /// How often the desks had changed the member's credential by then. It is not saved.
+    #[borsh(skip)]
+    edition: Option<u32>,
 }
 
 impl Seen {
     fn first(member: MemberId, heard_ms: u64, is_finished: bool) -> Self {
-        Self { member, signed_ms: 0, heard_ms, direct_ms: 0, is_finished, lapse: None }
+        Self {
+            member,
+            signed_ms: 0,
+            heard_ms,
+            direct_ms: 0,
+            is_finished,
+            lapse: None,
+            edition: None,
+        }
     }
 
     fn hear(&mut self, now_ms: u64) {
@@ -151,6 +162,20 @@ impl Attendees {
             seen.hear(now_ms);
         }
         true
+    }
+
+    /// Notes the edition of the credential that has signed the member's latest presence.
+    pub(crate) fn note_edition(&mut self, member: MemberId, edition: u32) {
+        if let Some(seen) = self.seen.get_mut(&member) {
+            seen.edition = Some(edition);
+        }
+    }
+
+    /// Finishes those whose credential has changed since they spoke. Their pages can no longer even say that they leave.
+    pub(crate) fn finish_changed(&mut self, edition_of: impl Fn(MemberId) -> u32) {
+        for seen in self.seen.values_mut().filter(|seen| !seen.is_finished) {
+            seen.is_finished = seen.edition.is_some_and(|it| it != edition_of(seen.member));
+        }
     }
 
     /// Notes that the member's latest presence has come straight to this server, if that is the one of `signed_ms`.

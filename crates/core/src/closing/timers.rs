@@ -28,6 +28,8 @@ pub const REVIEW_MS: u64 = 1000;
 pub const CLAIM_LIFE: Duration = Duration::from_secs(3);
 /// How often a server relays the presence that members have given it.
 pub const RELAY_PRESENCE_MS: u64 = 100;
+/// The least time between two repeats of who has left. A liar can ask for them all the time.
+pub const REPEAT_LEAVINGS_MS: u64 = 10_000;
 /// How often it saves who is present. Most pages that are at the review stay there for longer.
 pub const SAVE_PRESENCE_MS: u64 = 2000;
 /// An opening that is less late than this moves no close. It is also twice what servers let a leader date one ahead by.

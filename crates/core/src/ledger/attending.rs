@@ -1,19 +1,24 @@
 //! What a server does with members' presence: it checks, relays and saves it (spec: Presence). With it, the server saves
 //! when it was last well itself.
 
-use std::{cell::LazyCell, collections::BTreeMap, io, time::Duration};
+use std::{
+    cell::LazyCell,
+    collections::{BTreeMap, VecDeque},
+    io,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use parmix_crypto::{MemberId, ServerId};
-use parmix_protocol::{Invalid, Presence, Progress, Reason, State, chain::NodeId};
+use parmix_protocol::{Attendance, Invalid, Presence, Progress, Reason, State, chain::NodeId};
 
 use super::Ledger;
 use crate::{
     Now,
     closing::{
         Attendees, Missing, Period, Seen, Vote,
-        timers::{CLAIM_LIFE, RELAY_PRESENCE_MS, REVIEW_MS, Timer},
+        timers::{CLAIM_LIFE, RELAY_PRESENCE_MS, REPEAT_LEAVINGS_MS, REVIEW_MS, Timer},
     },
     disk::{Disk, Note},
     gossip::Gossip,
@@ -28,6 +33,9 @@ pub(super) struct Attending {
     pub(super) attendees: Attendees,
     to_relay: BTreeMap<MemberId, Bytes>,
     relay: Timer,
+    /// The latest presences that say `left`, newest first.
+    leavings: VecDeque<Bytes>,
+    repeat_leavings: Timer,
     review: Timer,
     /// The node's clock at the last review, and what that found.
     reviewed_ms: u64,
@@ -69,13 +77,40 @@ impl SharedAttending {
 }
 
 impl Attending {
-    fn note(&mut self, presence: &Presence, now_ms: u64) -> bool {
-        self.attendees.note(presence.member(), presence.at_ms(), presence.attendance(), now_ms)
+    fn note(&mut self, presence: &Presence, board: &Progress, now_ms: u64) -> bool {
+        let (member, attendance) = (presence.member(), presence.attendance());
+        if !self.attendees.note(member, presence.at_ms(), attendance, now_ms) {
+            return false;
+        }
+        self.attendees.note_edition(member, edition(board, member));
+        if attendance == Attendance::Left {
+            self.leavings.push_front(Bytes::copy_from_slice(presence.bytes()));
+            self.leavings.truncate(MAX_RELAYED);
+        }
+        true
+    }
+
+    /// A server that was down when members left has saved them as present. So whoever misses more than this one does
+    /// is told again who has left.
+    fn leavings_if_due(&mut self, now: Now) -> Option<Gossip> {
+        let own = self.missing.map_or(0, |missing| missing.members);
+        let is_more =
+            |&(members, at): &(u32, Duration)| members > own && now.steady <= at + CLAIM_LIFE;
+        let is_due = !self.leavings.is_empty()
+            && self.claims.values().any(is_more)
+            && self.repeat_leavings.is_due(now.steady, REPEAT_LEAVINGS_MS);
+        is_due.then(|| Gossip::Presences(self.leavings.iter().flatten().copied().collect()))
     }
 
     fn lacks(&self, presence: &Presence, now_ms: u64) -> bool {
         self.attendees.lacks(presence.member(), presence.at_ms(), presence.attendance(), now_ms)
     }
+}
+
+/// A number that grows with each reissue, revocation and mark of a member's credential.
+fn edition(board: &Progress, member: MemberId) -> u32 {
+    let halves = board.credentials().halves(member);
+    halves.map(|it| u32::from(it.version()) + u32::from(it.is_revoked() || it.is_marked())).sum()
 }
 
 impl Ledger {
@@ -94,7 +129,7 @@ impl Ledger {
             _ => return Ok(false),
         }
         let mut attending = self.attending.lock();
-        let is_news = attending.note(presence, now.clock.unix_ms());
+        let is_news = attending.note(presence, &board, now.clock.unix_ms());
         attending.attendees.note_direct(presence.member(), presence.at_ms());
         if is_news {
             // It is copied, or it would keep its whole request in memory.
@@ -126,7 +161,7 @@ impl Ledger {
         }
         let mut attending = self.attending.lock();
         for presence in &presences {
-            attending.note(presence, now_ms);
+            attending.note(presence, &board, now_ms);
         }
         true
     }
@@ -186,6 +221,7 @@ impl Ledger {
                 servers: self.round.server_count(),
                 inputs: state.progress().inputs() as usize,
             };
+            attending.attendees.finish_changed(|member| edition(state.progress(), member));
             let missing = attending.attendees.review(vote, now_ms, has_voted);
             match (attending.missing, missing) {
                 (None, Some(Missing { members, .. })) => {
@@ -196,6 +232,7 @@ impl Ledger {
             }
             (attending.reviewed_ms, attending.missing) = (now_ms, missing);
             gossip.extend(missing.map(|missing| Gossip::Missing(missing.members)));
+            gossip.extend(attending.leavings_if_due(now));
         }
         let relay_ms = self.round.spread_ms(RELAY_PRESENCE_MS);
         if !attending.to_relay.is_empty() && attending.relay.is_due(now.steady, relay_ms) {

@@ -24,7 +24,7 @@ impl Net {
         Submission::parse(self.play.round(), self.play.submission_at(member, 1, &[1])).unwrap()
     }
 
-    fn post(&mut self, entry: Bytes) {
+    pub fn post(&mut self, entry: Bytes) {
         self.finalize(self.block(self.now_ms.min(C - 1), vec![entry]));
     }
 }

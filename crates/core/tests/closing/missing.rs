@@ -321,6 +321,31 @@ fn a_restart_of_every_server_does_not_hide_an_outage_and_the_seal_leaves_nobody_
 }
 
 #[test]
+fn servers_that_were_down_when_members_left_are_told_so() {
+    let mut net = net_before(45_000, 200);
+    for (members, down) in [(0..6, [5, 6]), (6..12, [7, 8])] {
+        tell(&mut net, members.clone(), Here, &ALL[..4]);
+        for node in down {
+            let saved = net.node(node).core.save_presence();
+            saved.save(net.disks[usize::from(node)].as_ref()).unwrap();
+        }
+        tell(&mut net, members, Left, &ALL[..4]);
+        down.into_iter().for_each(|node| net.restart(node));
+    }
+    assert!(seals_at_once(net));
+}
+
+#[test]
+fn members_whose_codes_the_desk_has_replaced_are_not_missed() {
+    let mut net = net_before(45_000, 200);
+    tell(&mut net, 0..6, Here, &ALL[..9]);
+    for member in 0..6 {
+        net.post(net.play.parties.issue(member, 0, 0));
+    }
+    assert!(seals_at_once(net));
+}
+
+#[test]
 fn a_server_that_has_forgotten_who_was_present_believes_four_others_and_not_three() {
     for (claimants, members) in [(1..5, Some(30)), (6..9, None)] {
         let net = net();
