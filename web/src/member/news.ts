@@ -47,7 +47,9 @@ export async function askNews(servers: Servers) {
     hasNotice ||= status.gave_up?.length > 0;
     return newsFrom(status).join();
   });
-  const news = newsIn(servers.round, said);
+  // The servers say nothing of a round that was withdrawn, and their agenda may have shown that.
+  const found = newsIn(servers.round, said);
+  const news = found === "unclear" && servers.isAborted ? "aborted" : found;
   const hasEnded = news !== "running" && news !== "unclear";
   if (hasEnded) servers.end(news === "aborted");
   return { news, hasEnded, hasNotice };
@@ -65,7 +67,7 @@ export function newsCard(
   const { reveal_ms } = round.manifest.times;
   const usual = t(round.manifest.series && servers.isFollowed ? "news.live" : "news.hint");
   const when = reveal_ms ? t("news.due", { reveal: moment(reveal_ms) }) : usual;
-  const isAhead = servers.clock.nowMs() < (reveal_ms || servers.cutoff.atMs);
+  const isAhead = !servers.isAborted && servers.clock.nowMs() < (reveal_ms || servers.cutoff.atMs);
   const hint = h("p", { class: "hint" }, isAhead && when);
   let [told, drawn, isWhole, looks] = ["", "", false, 0];
   const ask = () => {
