@@ -337,7 +337,7 @@ fn servers_that_were_down_when_members_left_are_told_so() {
 
 #[test]
 fn members_whose_codes_the_desk_has_replaced_are_not_missed() {
-    let mut net = net_before(45_000, 200);
+    let mut net = Net::of(Plan { auto_extend_ms: ALLOWANCE, reissues: 6, ..Plan::nine(200) });
     tell(&mut net, 0..6, Here, &ALL[..9]);
     for member in 0..6 {
         net.post(net.play.parties.issue(member, 0, 0));
