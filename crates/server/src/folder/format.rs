@@ -19,9 +19,13 @@ impl Folder {
         }
     }
 
+    pub(crate) fn has_run_this_version(&self) -> Result<bool, FolderError> {
+        Ok(self.format()? >= Some(VERSION))
+    }
+
     /// Notes that a node of this version runs here.
     pub(crate) fn note_format(&self) -> Result<(), FolderError> {
-        if self.format()? >= Some(VERSION) {
+        if self.has_run_this_version()? {
             return Ok(());
         }
         write(&self.0.join(FORMAT), format!("{VERSION}\n").as_bytes())

@@ -17,6 +17,10 @@ use crate::{
 
 /// Fails if this node has seen such a round open, and has not seen it finish. It only reads.
 pub(super) fn refuse_unfinished_round(folder: &Folder) -> Result<(), Error> {
+    // There is no way back after the first start. Later on, such blocks only show that the node is catching up.
+    if folder.has_run_this_version()? {
+        return Ok(());
+    }
     let mut suspects = folder.rounds()?;
     suspects.retain(|round| round.has_begun() && !round.is_retired());
     for suspect in suspects {

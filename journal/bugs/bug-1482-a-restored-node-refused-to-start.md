@@ -1,0 +1,13 @@
+# Bug 1482: after the upgrade, a restored node refused to start again
+
+2027-01-10. In force. Fixed.
+
+**Found** by a tester of the operator's tools. A restored node that was stopped while it fetched a vote of 0.5.0 then called that vote unfinished, and told its operator to go back to 0.5.0. So did one whose old round had been retired by hand.
+
+**Cause.** The check for an open round of the earlier version ran at every start, on whatever blocks were stored.
+
+**Fix.** It runs only until the folder has been used by this version, after which there is no way back. The package's `preinst` goes by the same file.
+
+**Cost.** None.
+
+**Tests.** `tests/cases/*/bug_1482_*`.
