@@ -39,9 +39,9 @@ renew: need-rust need-python
 	tests/run --renew
 
 # Each check is a target, so that `make --keep-going` shows every failure.
-.PHONY: lint-python lint-format lint-rust check-circles check-journal check-runner check-mutations
+.PHONY: lint-python lint-format lint-rust check-circles check-journal check-known-issues check-runner check-mutations
 lint: lint-python lint-format lint-rust
-structure: check-circles check-journal check-runner check-mutations
+structure: check-circles check-journal check-known-issues check-runner check-mutations
 
 lint-python: need-python
 	scripts/lint-python.sh
@@ -60,6 +60,10 @@ check-circles: need-python
 
 check-journal: need-python
 	scripts/check-journal.py
+
+check-known-issues: need-python
+	python3 -m doctest scripts/check-known-issues.py
+	scripts/check-known-issues.py
 
 check-runner: need-rust need-python
 	cd scripts && python3 -m unittest discover --start-directory runner/tests --top-level-directory .

@@ -14,7 +14,7 @@ for registry in "${CARGO_HOME:-$HOME/.cargo}"/registry/src/*; do paths+=("$regis
 
 # RUSTFLAGS would replace the flags in .cargo/config.toml, and --config adds to them.
 unset RUSTFLAGS CARGO_ENCODED_RUSTFLAGS
-CFLAGS=$(printf -- '-ffile-prefix-map=%s ' "${paths[@]}") CARGO_PROFILE_RELEASE_LTO=thin \
+CFLAGS=$(printf -- '-ffile-prefix-map=%s ' "${paths[@]}") \
     cargo build --release --locked --package parmix-cli --target-dir "$target" \
     --config "target.'cfg(unix)'.rustflags = [$(printf "'--remap-path-prefix=%s'," "${paths[@]}")]"
 
