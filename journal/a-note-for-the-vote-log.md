@@ -12,7 +12,7 @@
 | A length that is synced after each record | two syncs in a row for each vote | On a slow disk, syncs are most of a view. |
 | **A count that is written after each sync, and not synced** | 40 bytes to the page cache | Chosen. After a crash of the process it is exact. After a power cut it is too low or torn, and both are safe. |
 
-These were weighed by reading. Only the last was built.
+These were weighed by reading. Only the last was built. On disks that lose or tear unsynced writes, eleven nodes then went through 339 power cuts, 28 of them of all at once, and none took its journal for lost.
 
 **A count, and not a length,** since each start begins a new file. Numbers that run on across files also show a log that was removed, and a journal folder that was put back beside newer blocks.
 

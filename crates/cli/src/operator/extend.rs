@@ -78,6 +78,8 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     // Nodes answer alike for this time and for any later one, and also once the round is aborted.
     let status = match outlook {
         Outlook::Certain | Outlook::Overtaken => client.overview().await.ok(),
+        // A time before the planned cutoff only binds a chair, so nodes do not say that theirs is later.
+        Outlook::Incomplete if consent.cutoff_ms <= times.cutoff_ms => client.overview().await.ok(),
         _ => None,
     };
     let later_ms =

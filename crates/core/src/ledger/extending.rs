@@ -55,13 +55,20 @@ impl Ledger {
     pub(crate) fn extension_state(&self, cutoff_ms: u64) -> ExtensionState {
         let (state, intake) = (self.state.read(), self.intake.lock());
         let board = state.progress();
-        if board.cutoff_ms() >= cutoff_ms {
+        let extensions = intake.closing.extensions();
+        // While a chair can bring the cutoff forward, this node may only have missed that.
+        let can_come_forward = self.round.manifest().early_close().is_some()
+            && board.close_place().is_none()
+            && board.extensions().is_empty()
+            && !board.closed();
+        let earliest_ms = if can_come_forward { 0 } else { board.cutoff_ms() };
+        if earliest_ms >= cutoff_ms {
             ExtensionState::OnBoard
         } else if board.closed() {
             ExtensionState::TooLate
-        } else if intake.closing.cutoff_ms() < cutoff_ms {
+        } else if extensions.complete().is_none_or(|held| held.cutoff_ms < cutoff_ms) {
             ExtensionState::Incomplete
-        } else if intake.closing.extensions().has_voted_to_seal(board.cutoff_ms()) {
+        } else if extensions.has_voted_to_seal(earliest_ms) {
             ExtensionState::HeldAfterSealVote
         } else {
             ExtensionState::Held
