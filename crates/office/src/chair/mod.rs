@@ -39,6 +39,10 @@ use crate::{
 
 /// The least window runs from the real opening, which waits for the round's key.
 const OPENING_SLACK_MS: u64 = 5000;
+/// It also waits until the round has repeated every change to the roll, so many in a block.
+const CHANGES_IN_A_BLOCK: u64 = 1024;
+/// Four times what such a block took on crowded cores.
+const BLOCK_OF_CHANGES_MS: u64 = 500;
 /// The notice runs from the block that holds the close.
 const CLOSING_SLACK_MS: u64 = 2000;
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
@@ -156,6 +160,11 @@ impl Charge {
             .map(|it| (RoundId(it.id), it.standing))
             .collect()
     }
+}
+
+/// How long a called vote may take to open, on a register with so many changes.
+fn opening_ms(changes: u64) -> u64 {
+    OPENING_SLACK_MS + changes / CHANGES_IN_A_BLOCK * BLOCK_OF_CHANGES_MS
 }
 
 fn no_list() -> Error {
@@ -335,7 +344,7 @@ impl Chair {
             "in this series a vote is open for {} s at least",
             rules.least_window_ms / 1000
         );
-        let number = self.next_number(series).await?;
+        let (number, opening_ms) = self.next_call(series).await?;
         ensure!(
             meant.is_none_or(|meant| meant == number),
             "nothing was called, since the meeting has gone on meanwhile. Look at its latest vote first"
@@ -349,7 +358,9 @@ impl Chair {
                 rules.hours.iter().map(|&[from, to]| format!("\n  {} to {}", utc(from), utc(to)));
             bail!("the series allows no vote now. Its hours are:{}", String::from_iter(hours));
         };
-        let least_ms = rules.least_window_ms + OPENING_SLACK_MS;
+        // A vote that is announced repeats the changes meanwhile.
+        let slack_ms = opening_ms.saturating_sub(ahead_ms).max(OPENING_SLACK_MS);
+        let least_ms = rules.least_window_ms + slack_ms;
         ensure!(
             open_ms + least_ms <= end_ms,
             "the series' hours end at {}, too soon for a vote",
@@ -401,16 +412,17 @@ impl Chair {
         Ok(())
     }
 
-    /// Fails unless the board would take a call now. So a call that is repeated after a lost answer makes no second vote.
-    async fn next_number(&self, own: &Series) -> Result<u32> {
+    /// The next vote's number, and how long it may take to open. Fails unless the board would take a call now, so a call
+    /// that is repeated after a lost answer makes no second vote.
+    async fn next_call(&self, own: &Series) -> Result<(u32, u64)> {
         let id = own.id();
         // One answer has both the number and the standing of the vote before it. The board refuses an old number.
         let fact = |status: &RegisterStatus| {
             let series = status.item(id).map(|series| (series.standing, series.next_call));
-            (series, callable_in(status, own), status.stage % 2 == 1)
+            (series, callable_in(status, own), status.stage % 2 == 1, opening_ms(status.changes))
         };
         let end = Instant::now() + RESTART_PATIENCE;
-        let (series, rounds, is_one_open) = loop {
+        let (series, rounds, is_one_open, opening_ms) = loop {
             if let Said::Agreed(agreed) = self.board.ask(fact).await {
                 break agreed;
             }
@@ -439,7 +451,7 @@ impl Chair {
             "another vote of this register is taking ballots; wait for its cutoff"
         );
         self.await_workers().await?;
-        Ok(number)
+        Ok((number, opening_ms))
     }
 
     /// Fails unless enough servers would work in a vote that is called now. One that has just started needs a moment.
