@@ -2,5 +2,7 @@
 //! warnings print them.
 
 pub mod allocator;
+mod form;
+pub mod limits;
 pub mod memory;
 pub mod needs;

@@ -2,19 +2,19 @@
 //!
 //! Two jobs of the mix, the board, the pools and the connections need what they need: the manifest bounds the first,
 //! and quotas the others. So do the indexes, the assignment and the rankings, which grow with the turnout. Caches and
-//! buffers share what is left. Unless the operator says otherwise, they leave 12 million ballots within 2 GiB on any machine.
+//! buffers share what is left. Rounds that mix at once share one room for their jobs. Unless the operator says otherwise, they leave 12 million ballots within 2 GiB on any machine.
 
-use std::{fs, path::Path};
+use std::{cmp::max_by_key, fs, ops::Range, path::Path};
 
 use parmix_protocol::{
-    Credentials, Round,
+    Credentials, MixTrack, Round,
     ballot::Comments,
     manifest::{Manifest, batch_bytes},
     tally::Tally,
 };
 use parmix_store::DiskInputs;
 
-use crate::{allocator, needs::blocks};
+use crate::{allocator, form, needs::blocks};
 
 const MIB: u64 = 1 << 20;
 /// What is assumed where the system does not say.
@@ -29,6 +29,8 @@ const LARGE_ROUND_BYTES: u64 = 256 * MIB;
 const FIXED_BYTES: u64 = 160 * MIB;
 /// What a server's two jobs were measured to take, in units of [`batch_bytes`], with some slack.
 const BATCHES_IN_JOBS: u64 = 8;
+/// A round may be mixing for this long after its last cutoff, or its embargo.
+const MIX_MS: u64 = 2 * 3_600_000;
 /// With fewer inputs, the mix waits for the board and not for the cores, and a second job in each lane gains nothing.
 const MIN_INPUTS_FOR_PAIRS: u32 = 100_000;
 /// By default, pairs of jobs take a node no further than this.
@@ -46,6 +48,19 @@ pub struct Budget {
     bytes: u64,
     /// The part from which caches and buffers get their shares.
     shared: u64,
+}
+
+/// What one round adds to a node's memory at its peak.
+#[derive(Clone, Copy, Debug)]
+struct Need {
+    jobs: u64,
+    rest: u64,
+}
+
+impl Need {
+    fn alone(self) -> u64 {
+        FIXED_BYTES + self.jobs + self.rest
+    }
 }
 
 impl Budget {
@@ -104,7 +119,7 @@ impl Budget {
         let batch = batch_bytes_at(round.manifest(), inputs);
         let bytes = BATCHES_IN_JOBS * batch;
         let limit = if self.shared < self.bytes { DEFAULT_PEAK_BYTES } else { self.bytes };
-        if self.peak_with(round, inputs, batch, bytes) <= limit { bytes } else { 0 }
+        if self.need_with(round, inputs, batch, bytes).alone() <= limit { bytes } else { 0 }
     }
 
     /// The most that a server with this budget is expected to hold in a round, at any turnout. Members' connections
@@ -115,13 +130,43 @@ impl Budget {
 
     /// The same, at any turnout up to so many inputs, and with no change to the roll.
     pub fn peak_up_to(self, round: &Round, inputs: u32) -> u64 {
-        let (manifest, pairs) = (round.manifest(), self.for_pairs(round, inputs));
-        let largest = batch_bytes(&manifest.form, largest_batch(manifest).min(inputs).into());
-        let in_pairs = self.peak_with(round, inputs, pairs / BATCHES_IN_JOBS, pairs);
-        self.peak_with(round, inputs, largest, 0).max(in_pairs)
+        self.need(round, inputs).alone()
     }
 
-    fn peak_with(self, round: &Round, inputs: u32, batch: u64, pairs: u64) -> u64 {
+    /// The same, on a node that has `others` too, each with its inputs.
+    pub fn peak_beside(self, round: &Round, inputs: u32, others: &[(&Round, u32)]) -> u64 {
+        let Need { jobs, mut rest } = self.need(round, inputs);
+        let (mut all_jobs, mut largest_jobs) = (jobs, jobs);
+        let own = mixing_time(round.manifest());
+        for &(other, inputs) in others {
+            let theirs = mixing_time(other.manifest());
+            if theirs.start < own.end && own.start < theirs.end {
+                let need = self.need(other, inputs);
+                // Its shuffles wait in memory between their jobs.
+                rest += need.rest + need.jobs / 4;
+                (all_jobs, largest_jobs) = (all_jobs + need.jobs, largest_jobs.max(need.jobs));
+            } else {
+                let is_open = other.manifest().times.open_ms < own.end && own.start < theirs.end;
+                rest += form::held_bytes(other.manifest());
+                rest += if is_open { growing_bytes(other, inputs) } else { 0 };
+            }
+        }
+        Need { jobs: all_jobs.min(self.jobs()).max(largest_jobs), rest }.alone()
+    }
+
+    /// For the jobs of several rounds together. Those of one round may take more, since its manifest bounds them.
+    pub fn jobs(self) -> u64 {
+        self.shared / 8 * 3
+    }
+
+    fn need(self, round: &Round, inputs: u32) -> Need {
+        let (manifest, pairs) = (round.manifest(), self.for_pairs(round, inputs));
+        let largest = batch_bytes(&manifest.form, largest_batch(manifest).min(inputs).into());
+        let in_pairs = self.need_with(round, inputs, pairs / BATCHES_IN_JOBS, pairs);
+        max_by_key(self.need_with(round, inputs, largest, 0), in_pairs, |need| need.alone())
+    }
+
+    fn need_with(self, round: &Round, inputs: u32, batch: u64, pairs: u64) -> Need {
         let manifest = round.manifest();
         let (growing, rankings) = (growing_bytes(round, inputs), ranking_bytes(round, inputs));
         let grown = growing + rankings + pairs;
@@ -131,8 +176,11 @@ impl Budget {
         // A sum of rankings is held beside its parts, and beside the result when that is verified. Only with comments
         // apart is one added up while jobs run.
         let beside_jobs = if manifest.form.comments == Comments::Apart { 2 } else { 1 };
-        let at_work = (3 * rankings).max(beside_jobs * rankings + BATCHES_IN_JOBS * batch);
-        FIXED_BYTES + at_work + pairs + (caches as u64).min(4 * all_batches) + growing
+        let jobs = BATCHES_IN_JOBS * batch;
+        let sums = (3 * rankings).saturating_sub(jobs).max(beside_jobs * rankings);
+        let of_form = form::held_bytes(manifest) + form::sealed_bytes(manifest);
+        let rest = sums + (caches as u64).min(4 * all_batches) + growing + of_form;
+        Need { jobs: jobs + pairs, rest }
     }
 
     /// For the square roots that make decoding a batch cheaper the second time.
@@ -163,6 +211,20 @@ impl Budget {
         let spare = self.shared.saturating_sub(NEEDED_BYTES + grown).max(self.shared / 4);
         (spare / divisor).min(most) as usize
     }
+}
+
+/// What one job on a batch of `rows` in this track takes.
+pub fn job_bytes(track: &MixTrack, rows: usize) -> u64 {
+    BATCHES_IN_JOBS / 2 * batch_bytes(track.form(), rows as u64)
+}
+
+/// When a round may be mixing, unless its operators extend it.
+fn mixing_time(manifest: &Manifest) -> Range<u64> {
+    let times = manifest.times;
+    let planned_ms = if times.early_seal_ms == 0 { times.close_ms } else { times.early_seal_ms };
+    // A chair may close a vote long before its manifest does.
+    let from_ms = if manifest.early_close().is_some() { times.open_ms } else { planned_ms };
+    from_ms..(times.cutoff_ms + times.auto_extend_ms).max(times.reveal_ms) + MIX_MS
 }
 
 /// What a node holds if the issuers use all their allowances. Its own verifier has the changes too.
@@ -373,6 +435,30 @@ mod tests {
         // A low turnout would have had one vast batch, which no longer matters.
         assert!(large.has_room_for_pairs(&federation(2_400_000, 140, 600_001), 2_400_000));
         assert!(!small.has_room_for_pairs(&round, 2_400_000));
+    }
+
+    #[test]
+    fn rounds_that_can_mix_at_once_are_added_up_but_for_their_jobs() {
+        let (budget, round) = (Budget::new(Some(1024)), federation(2_400_000, 140, 1_000_000));
+        let beside = |others: &[&Round]| {
+            let others = Vec::from_iter(others.iter().map(|&other| (other, 2_400_000)));
+            budget.peak_beside(&round, 2_400_000, &others) / MIB
+        };
+        let mut next_year = round.manifest().clone();
+        let times = &mut next_year.times;
+        for time in [
+            &mut times.open_ms,
+            &mut times.close_ms,
+            &mut times.cutoff_ms,
+            &mut times.latest_cutoff_ms,
+        ] {
+            *time += 365 * 24 * 3_600_000;
+        }
+        let alone = budget.peak_up_to(&round, 2_400_000) / MIB;
+        assert_eq!(beside(&[]), alone);
+        assert!(beside(&[&Round::new(next_year).unwrap()]) <= alone + 1);
+        assert!((1025..2 * alone).contains(&beside(&[&round])), "{}", beside(&[&round]));
+        assert!(beside(&[&round, &round]) > beside(&[&round]));
     }
 
     fn available_with(files: &[(&str, &str)]) -> u64 {

@@ -23,6 +23,7 @@ mod error;
 mod exchange;
 mod host;
 mod http;
+mod job_room;
 mod life;
 mod log_writer;
 mod node;

@@ -13,6 +13,8 @@ use tokio::{
     sync::{Mutex, OwnedMutexGuard},
 };
 
+use crate::job_room::JobRoom;
+
 /// An overload then shows at the port's door, where it is cheap to shed, and not as a slow board.
 const INTAKE_NICENESS: i32 = 2;
 const CHECKING_NICENESS: i32 = 4;
@@ -40,11 +42,14 @@ pub(crate) struct Threads {
     /// For what only the public waits for, such as a search of the comments, and for mixing before the seal. It gets
     /// what intake and the mix leave.
     pub(crate) spare: ThreadPool,
+    /// Every heavy job enters it before it takes any of those threads.
+    pub(crate) room: JobRoom,
 }
 
 impl Threads {
     pub(crate) fn new(cores: usize) -> io::Result<Self> {
         Ok(Self {
+            room: JobRoom::default(),
             bulk: pool("mixing", cores, BULK_NICENESS)?,
             checking: pool("checking", cores, CHECKING_NICENESS)?,
             single: SingleThreads::new((SINGLE_PER_CORE * cores).min(MAX_SINGLE))?,

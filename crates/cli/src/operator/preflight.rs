@@ -99,6 +99,9 @@ enum Grade {
     Fail,
 }
 
+/// A longer manifest limits the members a second more than all else that they are sent.
+const LONG_MANIFEST_BYTES: u64 = 16 << 10;
+
 /// The turnout that the operator plans for.
 #[derive(Clone, Copy)]
 struct Turnout(Option<NonZeroU32>);
@@ -212,8 +215,8 @@ async fn of_round(
         ("secrets", Ok(secrets(folder, &node))),
         ("journal", journal(folder, &node, &client).await),
         ("space", space(host, folder, &node, turnout).await),
-        ("memory", Ok(memory(&node.round, Budget::new(node.settings.memory_mib), turnout))),
-        ("link", Ok(link(&node.round, turnout))),
+        ("memory", memory_on(host, &node.round, turnout)),
+        ("link", Ok(link(&node.round, &node.settings, turnout))),
         ("speed", speed(&node.round, node.me, &node.settings, turnout)),
     ])
 }
@@ -252,8 +255,8 @@ async fn of_series(
         ("series", Ok((Grade::Ok, in_one_line(item)))),
         ("journal", Ok(journal)),
         ("space", Ok(grade(free >= all, otherwise, fact, "make room"))),
-        ("memory", Ok(memory(&round, Budget::new(settings.memory_mib), turnout))),
-        ("link", Ok(link(&round, turnout))),
+        ("memory", memory_on(host, &round, turnout)),
+        ("link", Ok(link(&round, &settings, turnout))),
         ("speed", speed(&round, host.membership()?.me, &settings, turnout)),
     ])
 }
@@ -560,13 +563,35 @@ fn bytes_in(dir: &Path) -> u64 {
     bytes
 }
 
-fn memory(round: &Round, budget: Budget, turnout: Turnout) -> Finding {
-    let (has, needs) = (budget.bytes(), budget.peak_up_to(round, turnout.of(round)));
+/// All rounds share one process, so it must also have room for each other round that is approved and not retired.
+fn memory_on(host: &Folder, round: &Round, turnout: Turnout) -> Result<Finding> {
+    let mut others = Vec::new();
+    for other in host.rounds()? {
+        if other.state() != RoundState::Approved || host.is_corrected(other.digest())? {
+            continue;
+        }
+        // A round that cannot be read fails its own check.
+        let Ok(other) = other.manifest() else { continue };
+        let follows = round.manifest().follows;
+        if other.id() != round.id() && Some(other.id()) != follows {
+            others.push(other);
+        }
+    }
+    Ok(memory(round, &others, Budget::new(host.settings()?.memory_mib), turnout))
+}
+
+fn memory(round: &Round, others: &[Round], budget: Budget, turnout: Turnout) -> Finding {
+    let others = Vec::from_iter(others.iter().map(|other| (other, turnout.of(other))));
+    let (has, alone) = (budget.bytes(), budget.peak_up_to(round, turnout.of(round)));
+    let needs = budget.peak_beside(round, turnout.of(round), &others);
     let (what, for_changes) = (turnout.in_words(round), most_bytes_of_changes(round));
     let mut fact =
         format!("the node may use {}; {what} needs up to {}", HumanBytes(has), HumanBytes(needs));
+    if needs >= alone + (1 << 20) {
+        fact += &format!(", of which {} for the node's other rounds", HumanBytes(needs - alone));
+    }
     if has < needs {
-        let advice = "add memory, ask the organiser for smaller batches, or give the `--turnout` that you expect";
+        let advice = "add memory, ask the organiser for smaller batches or another date, or give the `--turnout` that you expect";
         return (Grade::Fail, format!("{fact}; {advice}"));
     }
     let (bytes, ballots) = MEASURED_MEMORY;
@@ -591,17 +616,28 @@ fn memory(round: &Round, budget: Budget, turnout: Turnout) -> Finding {
     )
 }
 
-fn link(round: &Round, turnout: Turnout) -> Finding {
+fn link(round: &Round, settings: &Settings, turnout: Turnout) -> Finding {
     let Needs { board_received, mix_received: [first, rest], .. } =
         Needs::of(round, turnout.of(round));
     let late = rest + (first as f64 * late_share(round)) as u64;
     let [ballots, mix] = [board_received, first + rest].map(HumanBytes);
-    let fact = format!(
+    let mut fact = format!(
         "at {} a server receives {ballots} of ballots, and {mix} for an equal part of the mix; \
          at 100 Mbit/s that takes {} s after the cutoff",
         turnout.in_words(round),
         late.div_ceil(100_000_000 / 8)
     );
+    let manifest_bytes = round.manifest().to_bytes().len() as u64;
+    if manifest_bytes > LONG_MANIFEST_BYTES {
+        let servers = round.server_count() - usize::from(round.manifest().tolerate);
+        let rate = servers as u64 * u64::from(settings.port.readers_mbit_s.get()) * 1_000_000 / 8;
+        fact += &format!(
+            ". Unless this is its first vote, each ballot page fetches the manifest of {}: with this node's \
+             `readers_mbit_s`, {servers} servers can give that to {} members a minute",
+            HumanBytes(manifest_bytes),
+            60 * rate / manifest_bytes
+        );
+    }
     (Grade::Ok, fact)
 }
 
@@ -716,7 +752,7 @@ mod tests {
         let (min_inputs, assumed_known) = (members / 5 * 2, members / 4);
         let manifest = Manifest { members, min_inputs, assumed_known, min_cell: 100, ..manifest };
         let budget = Budget::new(Some(mib));
-        memory(&Round::new(manifest).unwrap(), budget, Turnout(NonZeroU32::new(ballots)))
+        memory(&Round::new(manifest).unwrap(), &[], budget, Turnout(NonZeroU32::new(ballots)))
     }
 
     #[test]

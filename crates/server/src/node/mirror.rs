@@ -347,7 +347,9 @@ impl Mirror {
     }
 
     async fn run_checks(&self, checks: Vec<Check>) -> Result<Vec<Checked>, Stop> {
-        let files = self.files.clone();
+        let (files, bytes) = (self.files.clone(), checks.first().map_or(0, Check::memory_bytes));
+        let _admitted =
+            self.threads.room.admit(self.budget, self.ledger.round().id(), bytes as u64).await;
         self.in_background(move || run_all(&checks, |blob| files.read(blob).ok_or_else(damaged)))
             .await
     }

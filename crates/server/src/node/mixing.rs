@@ -6,7 +6,7 @@ use std::{
 };
 
 use parmix_api::Happened;
-use parmix_budget::memory::Budget;
+use parmix_budget::memory::{Budget, job_bytes};
 use parmix_core::{
     job::{Job, JobError, Outcome, Worker},
     mixer::Lane,
@@ -86,11 +86,14 @@ impl Mixing {
             for (job, lane) in plan.start {
                 let (mixing, progress) = (self.clone(), progress.clone());
                 jobs.spawn(async move {
+                    let (round, bytes) = (progress.round().id(), bytes_of(&job, lane, &progress));
+                    let admitted = mixing.threads.room.admit(mixing.budget, round, bytes).await;
                     let core = match lane {
                         Lane::Small(_) => Some(mixing.threads.single.take().await),
                         _ => None,
                     };
                     let work = move || {
+                        let _admitted = admitted;
                         let own = mixing.threads.for_second_job(lane);
                         let pool =
                             core.as_deref().or(own.as_ref()).or(mixing.pool(lane, &progress));
@@ -244,4 +247,13 @@ impl Mixing {
             tokio::time::sleep(Duration::from_secs(1)).await;
         }
     }
+}
+
+/// The memory that a job takes while it runs.
+fn bytes_of(job: &Job, lane: Lane, progress: &Progress) -> u64 {
+    let Some((task, mix)) = job.task().zip(progress.mix()).filter(|_| lane != Lane::Short) else {
+        return 0;
+    };
+    let track = mix.track_of(task.batch());
+    job_bytes(track, track.layout().size(task.batch()))
 }

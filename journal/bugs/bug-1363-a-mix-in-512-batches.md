@@ -1,0 +1,23 @@
+# Bug 1363: a mix in 512 batches all but stopped
+
+2027-01-10. In force. Fixed in part.
+
+**How it showed.** A tester of the limits set `batches = 512` for 270,000 ballots. Nine minutes after the seal, 2 batches had passed their second step, and each server held 2.1 GiB.
+
+**Cause.** Between the phases there is a blob for each pair of batches. Each poll goes through all that are wanted, and opens a few requests. So the work is the square of the blobs, and the fourth power of the batches. Checks then time out, and stand-ins make yet more blobs.
+
+**What we played.** The same vote, on four servers and a witness that shared four cores of a busy host, in a build that is not optimised. Each is one run.
+
+| batches | close to result, s | the servers' CPU, s | largest server, MiB | shuffles made twice |
+|---|---|---|---|---|
+| 4 | 10 | 18 | 290 | 0 |
+| 64 | 15 | 38 | 267 | 0 |
+| 128 | 225 | 666 | 360 | 350 |
+
+**Fix.** `propose` refuses more than 64, and its own default stays within that. The default was at most 36 with nine servers, and no guide mentions the setting. The protocol still allows 512, since records must verify. [The other limits](../played-limits.md) were set in the same way.
+
+**Cost.** An organiser cannot ask for 65 to 512 batches.
+
+**Tests.** The case of this number in `tests/cases/proposals`, and `each_limit_is_taken_and_one_more_is_refused_by_name`. A timed case plays 64.
+
+**Left.** The cause is not mended, and the tester's case is still an expected failure. Batches also follow the turnout, and pass 64 at about 12 million ballots with comments. Refusing such a roll would refuse the national vote, whose turnout is far below that. The mend is to keep the wanted set between polls, and to fetch an offer's small parts in one request.
