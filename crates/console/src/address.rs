@@ -57,7 +57,10 @@ impl Address {
             // Two consoles on one machine share a browser's cookies.
             Self::Loopback(socket) => format!("parmix-{}", socket.port()),
             // With this prefix, no other host of the domain can set it.
-            Self::Https(_) => "__Host-parmix".to_owned(),
+            Self::Https(host) => match host.rsplit_once(':').filter(|_| !host.ends_with(']')) {
+                Some((_, port)) => format!("__Host-parmix-{port}"),
+                None => "__Host-parmix".to_owned(),
+            },
         }
     }
 

@@ -241,7 +241,10 @@ test("it serves TLS itself, for its stated address only", async () => {
   const tls = { ca: readFileSync(join(own.dir, "tls.pem")), servername: "localhost" };
   const headers = { Host, Origin: `https://${Host}` };
   const answer = await raw(own.port, { ...tls, method: "DELETE", path: "/api/session", headers });
-  assert.match(answer.headers["set-cookie"]![0]!, /^__Host-parmix=.*Secure/);
+  assert.match(
+    answer.headers["set-cookie"]![0]!,
+    new RegExp(`^__Host-parmix-${own.port}=.*Secure`),
+  );
   assert.equal((await raw(own.port, tls)).statusCode, 421);
 });
 

@@ -106,6 +106,15 @@ pub async fn download(
     send(&folder.path(name)).await
 }
 
+/// The same for a file in a folder, if the slash is not escaped. A proxy may undo that.
+#[utoipa::path(get, path = "/api/votes/{vote}/files/{folder}/{name}", tag = "officer", responses((status = OK)))]
+pub async fn download_from_folder(
+    officer: Officer,
+    Path((vote, folder, name)): Path<(String, String, String)>,
+) -> Result<Response, Problem> {
+    download(officer, Path((vote, format!("{folder}/{name}")))).await
+}
+
 /// The file takes the place of the old one only once all of it is on the disk.
 #[utoipa::path(put, path = "/api/votes/{vote}/files/{name}", tag = "officer", params(Replacing),
     request_body(content = String, content_type = "application/octet-stream"), responses((status = OK)))]

@@ -26,6 +26,7 @@ pub fn routes() -> OpenApiRouter<Arc<Gate>> {
         .routes(routes!(votes::approvals))
         .routes(routes!(votes::turnout))
         .routes(routes!(files::download, files::upload))
+        .routes(routes!(files::download_from_folder))
         .routes(routes!(files::remove_totals))
         .routes(routes!(mail::mail_setup, mail::save_mail_setup, mail::remove_mail_setup))
         .routes(routes!(tasks::start, tasks::status))
