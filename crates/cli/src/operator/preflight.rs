@@ -135,7 +135,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     };
     let mut findings = vec![
         ("ports", if running { public_url(&membership).await } else { Ok(ports(&settings)) }),
-        ("tls", tls(&folder, &settings)),
+        ("tls", tls(&folder, &settings).await),
         ("peers", Ok(peers(&membership, &settings).await)),
         ("sync", sync(&folder)),
         ("files", Ok(open_files())),
@@ -371,12 +371,27 @@ async fn public_url(node: &Membership) -> Result<Finding> {
     })
 }
 
-fn tls(folder: &Folder, settings: &Settings) -> Result<Finding> {
-    let is_https = folder.identity()?.url.starts_with("https:");
+async fn tls(folder: &Folder, settings: &Settings) -> Result<Finding> {
+    let url = folder.identity()?.url;
+    let is_https = url.starts_with("https:");
     let behind_proxy = settings.listen.http.ip().is_loopback();
     Ok(match &settings.tls {
         Some(_) if !is_https => (Grade::Fail, "there is a certificate, but the URL is http".into()),
-        Some(tls) => certificate(Certificate::load(folder.path(), tls)?.validity(), unix_ms()),
+        Some(tls) => {
+            let stored = Certificate::load(folder.path(), tls)?.validity();
+            match served_certificate(&url).await.filter(|&served| Some(served) != stored) {
+                Some(served) => {
+                    let (grade, words) = certificate(Some(served), unix_ms());
+                    (
+                        grade,
+                        format!(
+                            "{words}. That is the one in use, and the node has another on its disk; reload it"
+                        ),
+                    )
+                }
+                None => certificate(stored, unix_ms()),
+            }
+        }
         None if is_https && behind_proxy && settings.port.proxies.is_empty() => {
             let advice =
                 "left to a proxy; name it in `port.proxies`, or all members count as one address";
@@ -388,6 +403,13 @@ fn tls(folder: &Folder, settings: &Settings) -> Result<Finding> {
         ),
         None => (Grade::Warn, "there is no certificate; see `parmix init --help`".into()),
     })
+}
+
+/// The certificate that members get at `url`. If no handshake succeeds, the check of the ports says so.
+async fn served_certificate(url: &str) -> Option<Validity> {
+    let http = reqwest::Client::builder().no_proxy().tls_info(true).timeout(WAIT).build().ok()?;
+    let response = http.get(format!("{url}/healthz")).send().await.ok()?;
+    Validity::of(response.extensions().get::<reqwest::tls::TlsInfo>()?.peer_certificate()?).ok()
 }
 
 fn certificate(validity: Option<Validity>, now_ms: u64) -> Finding {

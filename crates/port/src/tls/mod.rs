@@ -143,6 +143,11 @@ impl Certificate {
         self.current.read().as_ref().map(|issued| issued.validity)
     }
 
+    /// Whether there is a certificate, and a client whose clock says `now_ms` would accept its dates.
+    pub fn is_valid_at(&self, now_ms: u64) -> bool {
+        self.validity().is_some_and(|it| (it.from_ms..it.until_ms).contains(&now_ms))
+    }
+
     /// What answers handshakes, always with the latest certificate.
     pub fn acceptor(self: Arc<Self>) -> TlsAcceptor {
         // A client chooses the group, so an attacker would choose the dearest. What travels here is published
@@ -230,14 +235,19 @@ impl Issued {
         let chain = CertificateDer::pem_slice_iter(chain).collect::<Result<_, _>>()?;
         let key = PrivateKeyDer::from_pem_slice(key).map_err(|_| "found no private key")?;
         let pair = CertifiedKey::from_der(chain, key, &aws_lc_rs::default_provider())?;
-        let (_, parsed) = x509_parser::parse_x509_certificate(pair.end_entity_cert()?)?;
-        let dates = [parsed.validity().not_before, parsed.validity().not_after];
-        let [from_ms, until_ms] = dates.map(|date| date.timestamp().max(0).unsigned_abs() * 1000);
-        Ok(Self { validity: Validity { from_ms, until_ms }, pair: Arc::new(pair) })
+        Ok(Self { validity: Validity::of(pair.end_entity_cert()?)?, pair: Arc::new(pair) })
     }
 }
 
 impl Validity {
+    /// The dates of a certificate in DER.
+    pub fn of(certificate: &[u8]) -> Result<Self, Box<dyn std::error::Error + Send + Sync>> {
+        let (_, parsed) = x509_parser::parse_x509_certificate(certificate)?;
+        let dates = [parsed.validity().not_before, parsed.validity().not_after];
+        let [from_ms, until_ms] = dates.map(|date| date.timestamp().max(0).unsigned_abs() * 1000);
+        Ok(Self { from_ms, until_ms })
+    }
+
     fn lifetime_ms(self) -> u64 {
         self.until_ms.saturating_sub(self.from_ms)
     }

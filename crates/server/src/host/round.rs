@@ -79,6 +79,9 @@ impl RunningRound {
                 if may_extend && common.resources.site.has_proxy() {
                     tasks.spawn(node.clone().watch_proxy());
                 }
+                if may_extend && let Some(certificate) = &common.resources.site.certificate {
+                    tasks.spawn(node.clone().watch_certificate(certificate.clone()));
+                }
             }
             tasks.spawn(retiring::say_archived(node.clone()));
             node.driver.start(unread, &mut tasks);

@@ -28,6 +28,9 @@ pub(super) struct Awaited {
 impl Awaited {
     pub(super) fn all(site: &Site, plan: &Plan) -> Vec<Self> {
         let mut all = Vec::from_iter(site.exchange.boards().iter().flat_map(|node| Self::on(node)));
+        for node in site.exchange.boards().iter().filter(|node| node.core.height() == 0) {
+            all.extend(Self::before_first_block(node));
+        }
         for &(successor, id) in &plan.awaiting_roll {
             let document = site.folder.find_item(id).and_then(|item| item.document().ok());
             all.extend(document.and_then(|it| Self::on_successor(site, successor, &it)));
@@ -54,14 +57,29 @@ impl Awaited {
         awaited
     }
 
+    /// A board makes no block until enough bodies have approved its first vote, so only the folder shows that vote.
+    fn before_first_block(node: &RegisterNode) -> Vec<Self> {
+        let (now_ms, mut awaited) = (node.clock.now_ms(), Vec::new());
+        if now_ms >= node.register.file().begin_by_ms {
+            return awaited;
+        }
+        for item in node.host_folder.items().unwrap_or_default() {
+            let on = item.proposal().and_then(|proposal| proposal.terms.on);
+            if on.is_some_and(|on| on.register == node.register.id())
+                && item.state() == RoundState::Approved
+                && let Some(span) = item.document().ok().as_ref().and_then(Span::of)
+                && let Some(is_urgent) = span.is_urgent(now_ms)
+            {
+                let nodes = vec!["the other bodies".to_owned()];
+                awaited.push(Self { id: item.digest(), nodes, lacks_roll: None, is_urgent });
+            }
+        }
+        awaited
+    }
+
     /// A `document` that is approved here on a `successor` to which the roll has not passed.
     fn on_successor(site: &Site, successor: RegisterId, document: &Document) -> Option<Self> {
-        let span = match document {
-            Document::Round(round) => Span::of_round(round),
-            Document::Series(series) => Span::of_series(series)?,
-            Document::Register(_) => return None,
-        };
-        let is_urgent = span.is_urgent(site.exchange.clock.now_ms())?;
+        let is_urgent = Span::of(document)?.is_urgent(site.exchange.clock.now_ms())?;
         let awaited = site
             .exchange
             .what_successor_awaits(successor)
@@ -89,6 +107,14 @@ struct Span {
 }
 
 impl Span {
+    fn of(document: &Document) -> Option<Self> {
+        match document {
+            Document::Round(round) => Some(Self::of_round(round)),
+            Document::Series(series) => Self::of_series(series),
+            Document::Register(_) => None,
+        }
+    }
+
     fn of_round(round: &Round) -> Self {
         let times = round.manifest().times;
         Self { due_ms: times.deal_by_ms, end_ms: times.cutoff_ms }

@@ -79,6 +79,8 @@ impl Site {
     /// The node's plan, with all that its rounds say.
     pub(super) fn plan(&self) -> Plan {
         let (stored, mut observed) = (self.stored(), self.exchange.observed());
+        observed.lacks_certificate =
+            self.certificate.as_ref().is_some_and(|it| !it.is_valid_at(unix_ms()));
         for served in self.live_rounds() {
             let catching_up = || (!served.node.may_serve()).then(|| CATCHING_UP.0.to_owned());
             observed.live_rounds.push(LiveRound {

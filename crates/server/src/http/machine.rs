@@ -51,7 +51,7 @@ pub(super) async fn all_metrics(State(site): State<Arc<Site>>) -> Metrics {
     let overdue = site.exchange.overdue_secrets().await.unwrap_or_default();
     add_machine(&mut metrics, &site);
     add_life(&mut metrics, &site, &plan);
-    add_rounds(&mut metrics, &site, overdue);
+    add_rounds(&mut metrics, &site, &plan, overdue);
     add_findings(&mut metrics, &site);
     metrics
 }
@@ -108,9 +108,10 @@ fn add_life(metrics: &mut Metrics, site: &Site, plan: &Plan) {
     }
 }
 
-fn add_rounds(metrics: &mut Metrics, site: &Site, mut overdue: Vec<RoundId>) {
+fn add_rounds(metrics: &mut Metrics, site: &Site, plan: &Plan, mut overdue: Vec<RoundId>) {
     let running = "1 unless the round is starting or has stopped";
-    for served in site.live_rounds() {
+    // A round whose board is lost, and has a successor, would otherwise raise its alerts for good.
+    for served in site.live_rounds().iter().filter(|it| plan.going_on.contains(&it.round.id())) {
         metrics.gauge("running", running, &[of_round(served.round.id())], 1);
         add_round(metrics, &served.node, &served.traffic);
         // A live round has said so itself.

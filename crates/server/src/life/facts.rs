@@ -114,6 +114,8 @@ pub(crate) struct Observed {
     pub owed_records: Vec<RoundId>,
     /// Its clock differs from those of most peers, and of more than can lie.
     pub is_clock_wrong: bool,
+    /// It ends TLS itself, and has no certificate that members would accept.
+    pub lacks_certificate: bool,
     /// Why each register last stopped, and why each finished round cannot be served.
     pub failures: BTreeMap<Digest, String>,
 }

@@ -24,6 +24,8 @@ pub(crate) struct Plan {
     pub resting: BTreeSet<RegisterId>,
     /// What the operator has approved on successors whose boards cannot start yet.
     pub awaiting_roll: Vec<(RegisterId, Digest)>,
+    /// The live rounds that can still get anywhere.
+    pub going_on: BTreeSet<RoundId>,
     /// The proposals that wait for the operator.
     pub undecided: Vec<Digest>,
     /// The node is ready if there are none.
@@ -42,6 +44,7 @@ pub(crate) fn plan(stored: &Stored, observed: &Observed) -> Plan {
     let newer = observed.reports.iter().filter(|report| report.version > VERSION);
     plan.troubles.extend((newer.count() > stored.tolerate).then_some(Trouble::Outdated));
     plan.troubles.extend(observed.is_clock_wrong.then_some(Trouble::WrongClock));
+    plan.troubles.extend(observed.lacks_certificate.then_some(Trouble::NoCertificate));
     plan.troubles.extend(stored.is_newly_restored.then_some(Trouble::NewlyRestored));
     plan.troubles.extend(stored.unreadable.iter().cloned().map(Trouble::Unreadable));
     plan.troubles.extend(stored.lost_registers.iter().copied().map(Trouble::Fetching));
@@ -49,6 +52,7 @@ pub(crate) fn plan(stored: &Stored, observed: &Observed) -> Plan {
         node.plan_register(id, register, &mut plan);
     }
     for round in observed.live_rounds.iter().filter(|round| node.goes_on(round)) {
+        plan.going_on.insert(round.id);
         plan.troubles.extend(round.trouble.clone().map(|why| Trouble::Round(round.id, why)));
     }
     if let Some((&first, more)) = observed.owed_records.split_first() {

@@ -13,6 +13,10 @@ pub(crate) enum Trouble {
     #[error("this node's clock differs from most other nodes'; check that NTP runs")]
     WrongClock,
     #[error(
+        "this node has no valid TLS certificate, so members cannot reach it; renew it, and reload the node"
+    )]
+    NoCertificate,
+    #[error(
         "other servers take part in {first:.12}{and}, and this node has yet to fetch its files. If that lasts, the log \
          says why, such as a full disk",
         and = and_more(*.more)

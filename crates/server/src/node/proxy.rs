@@ -2,10 +2,14 @@
 //! own public URL from the close until the seal, as a member would. It is busy whenever a call fails.
 //!
 //! A node that cannot reach that URL knows nothing of its members, so it is busy too.
+//!
+//! A node that ends TLS itself sees its callers, but not that they refuse its certificate. So it watches that.
 
 use std::{sync::Arc, time::Duration};
 
 use parmix_api::NoBallot;
+use parmix_port::tls::Certificate;
+use parmix_system::unix_ms;
 use reqwest::StatusCode;
 use tokio::time::{Instant, sleep};
 
@@ -19,6 +23,25 @@ const LONG_PAUSE: Duration = Duration::from_secs(60);
 const PATIENCE: Duration = Duration::from_millis(750);
 
 impl Node {
+    /// Is busy from the close until the seal whenever it has no valid certificate.
+    pub(crate) async fn watch_certificate(
+        self: Arc<Self>,
+        certificate: Arc<Certificate>,
+    ) -> Result<(), Error> {
+        while !self.ledger.snapshot().progress.closed() {
+            let now_ms = self.clock.now_ms();
+            if self.is_closing(now_ms) && !certificate.is_valid_at(unix_ms()) {
+                self.turned_away.note_busy(now_ms);
+            }
+            sleep(PAUSE).await;
+        }
+        Ok(())
+    }
+
+    fn is_closing(&self, now_ms: u64) -> bool {
+        (self.ledger.close_ms()..=self.ledger.watch_until_ms()).contains(&now_ms)
+    }
+
     /// Calls this server's public URL until the seal.
     pub(crate) async fn watch_proxy(self: Arc<Self>) -> Result<(), Error> {
         let Some(url) = self.round().node(self.me).map(|me| &me.url) else { return Ok(()) };
@@ -27,8 +50,7 @@ impl Node {
         while !self.ledger.snapshot().progress.closed() {
             sleep(PAUSE).await;
             let began_ms = self.clock.now_ms();
-            let is_closing =
-                (self.ledger.close_ms()..=self.ledger.watch_until_ms()).contains(&began_ms);
+            let is_closing = self.is_closing(began_ms);
             let may_warn = Instant::now() >= next_warning;
             // The port answers "not now" until the node has caught up, whatever the proxy does.
             if !self.may_answer() || !(is_closing || may_warn) {

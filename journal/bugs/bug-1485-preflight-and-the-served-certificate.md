@@ -1,0 +1,15 @@
+# Bug 1485: `preflight` vouched for a certificate that the node did not serve
+
+2027-01-10. In force. Fixed.
+
+**How it showed.** A tester of the operator's tools renewed the files and did not reload the node. Its certificate had ten minutes left, and `preflight` gave a date 89 days ahead.
+
+**Cause.** It read the files.
+
+**Fix.** It makes a handshake at the node's URL. If that certificate differs from the stored one, it judges the served one, and says to reload.
+
+**Cost.** One more request.
+
+**Test.** The tester's case, in `tests/cases/operators`.
+
+**Left.** Behind a proxy, `preflight` still says nothing of the certificate's dates until it has lapsed.
