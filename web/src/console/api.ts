@@ -19,7 +19,12 @@ export class Refusal extends Error {
 }
 
 /** A file is sent as it is, and any other body as JSON. */
-export async function ask<T>(method: string, path: string, body?: unknown): Promise<T> {
+export async function ask<T>(
+  method: string,
+  path: string,
+  body?: unknown,
+  withinMs?: number,
+): Promise<T> {
   const isFile = body instanceof Blob;
   const response = await fetch(`/api/${path}`, {
     method,
@@ -28,6 +33,7 @@ export async function ask<T>(method: string, path: string, body?: unknown): Prom
       "Content-Type": isFile ? "application/octet-stream" : "application/json",
     },
     body: isFile ? body : JSON.stringify(body),
+    signal: withinMs ? AbortSignal.timeout(withinMs) : null,
     // With no referrer, some browsers also send no origin.
     referrerPolicy: "same-origin",
   }).catch(() => Promise.reject(new Refusal(NO_ANSWER)));
@@ -38,7 +44,8 @@ export async function ask<T>(method: string, path: string, body?: unknown): Prom
   throw new Refusal(message, response.status);
 }
 
-export const get = <T>(path: string) => ask<T>("GET", path);
+/** Without `withinMs` it waits as long as the browser does, since some answers take minutes. */
+export const get = <T>(path: string, withinMs?: number) => ask<T>("GET", path, undefined, withinMs);
 export const post = <T>(path: string, body: unknown = {}) => ask<T>("POST", path, body);
 
 /** The address of a download. */

@@ -25,6 +25,8 @@ import { type Screen, href, redraw, update, whileShown } from "./screen.ts";
 
 const POLL_MS = 500;
 const TICK_MS = 200;
+/** The console answers sooner than this even when the servers are silent. A countdown must not run on past it. */
+const SILENCE_MS = 20_000;
 /** A longer one would push the result off a wall. */
 const LONG_TITLE = 80;
 const STALLED =
@@ -131,14 +133,20 @@ function callCard(path: string, series: Allowed, next: () => number): HTMLElemen
 /** The latest vote, kept fresh. `follow` is told each answer. */
 function latestVote(path: string, follow?: (sitting: Sitting) => void): HTMLElement {
   const place = h("div", {}, h("p", { class: "working" }, "Asking the servers"));
-  let [sitting, aheadMs] = [undefined as Sitting | undefined, 0];
+  let [sitting, aheadMs, isCurrent] = [undefined as Sitting | undefined, 0, true];
   function tick() {
     if (!sitting) return;
-    update(place, draw(sitting, timeOf(sitting, Date.now() + aheadMs)));
+    update(place, draw(sitting, isCurrent, Date.now() + aheadMs));
   }
   whileShown(place, TICK_MS, tick);
   whileShown(place, POLL_MS, async () => {
-    sitting = await get<Sitting>(path);
+    try {
+      sitting = await get<Sitting>(path, SILENCE_MS);
+    } catch (error) {
+      isCurrent = false;
+      throw error;
+    }
+    isCurrent = true;
     aheadMs = sitting.now_ms - Date.now();
     follow?.(sitting);
     tick();
@@ -171,7 +179,9 @@ function awaited(sitting: Sitting, hasCountdown: boolean): Child {
   return !hasCountdown && working(`Waiting for the servers to ${step}`);
 }
 
-function draw(sitting: Sitting, time?: Record<string, string>): Child {
+/** Unless the `sitting` is current, the chair may have closed the vote since, so no time is shown. */
+function draw(sitting: Sitting, isCurrent: boolean, nowMs: number): Child {
+  const time = isCurrent ? timeOf(sitting, nowMs) : undefined;
   const { latest, count } = sitting;
   if (!latest)
     return h(
@@ -198,7 +208,7 @@ function draw(sitting: Sitting, time?: Record<string, string>): Child {
     heading,
     isTurnoutKnown && [figures({ ...time, Ballots: number(voted) }), bar(share(voted, electorate))],
     turnout,
-    (!failure || isUnderWay(sitting)) && awaited(sitting, !!time),
+    isCurrent && (!failure || isUnderWay(sitting)) && awaited(sitting, !!time),
     failure ? trouble(`This machine cannot verify the vote: ${failure}`) : undefined,
   ];
 }
