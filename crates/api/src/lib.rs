@@ -19,6 +19,7 @@ use crate::traffic::Received;
 use parmix_protocol::{
     Consent, Extension, ExtensionState, GiveUp, OfferId, Progress, Signed, Stage, Task, Track,
     chain::NodeId,
+    manifest::Times,
     outcome::Candidate,
     result::{Blame, RemixReport, TalliesDiffer},
     shortfall::Shortfall,
@@ -209,6 +210,9 @@ pub struct Status {
     pub standing: Option<parmix_protocol::register::Standing>,
     /// The cutoff in force at this node.
     pub cutoff_ms: u64,
+    /// The cutoff that belongs to the close: the last on its board that the servers did not reach by waiting.
+    #[serde(default)]
+    pub base_cutoff_ms: Option<u64>,
     /// The extension that set it, which anyone can check. It may not be on the board yet.
     pub extension: Option<Extension>,
     /// The turnout so far.
@@ -287,6 +291,19 @@ pub struct Status {
     pub usage: Usage,
     /// What it used from seeing the seal until it could serve the result.
     pub seal_to_result: Option<Usage>,
+}
+
+impl Status {
+    /// The cutoff in force, without the servers' waiting, which moves no close. `times` are the manifest's.
+    pub fn unwaited_cutoff_ms(&self, times: &Times) -> u64 {
+        let base_ms = self.base_cutoff_ms.filter(|_| times.is_waiting(self.cutoff_ms));
+        base_ms.map_or(self.cutoff_ms, |ms| ms.min(self.cutoff_ms))
+    }
+
+    /// The close in force, as members are told it.
+    pub fn close_ms(&self, times: &Times) -> u64 {
+        self.unwaited_cutoff_ms(times).saturating_sub(times.closing_ms())
+    }
 }
 
 /// Where the round's latest records end. A remix leads to a later one.

@@ -206,7 +206,7 @@ async fn work() {
             (Browser { helpers }, Audit::saved(&Browser { helpers }, round(), files).await)
         }
     };
-    let verdict = outcome.as_ref().map_or_else(Verdict::from, |it| it.result().into());
+    let verdict = outcome.as_ref().map_or_else(Verdict::from, Verdict::from);
     ask(&Request::Verdict(verdict), &[]).await;
     if let Ok(passed) = outcome {
         let name_winners = async {

@@ -231,6 +231,11 @@ impl Passed {
         &self.result
     }
 
+    /// The groups that had too few inputs.
+    pub(crate) fn shortfalls(&self) -> Vec<parmix_protocol::shortfall::Shortfall> {
+        self.state.progress().shortfalls()
+    }
+
     /// What became of the ballot in a receipt.
     pub fn find(&self, receipt: &[u8]) -> Found {
         let Ok(receipt) = Receipt::from_bytes(receipt) else { return Found::BadReceipt };

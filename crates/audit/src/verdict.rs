@@ -1,8 +1,10 @@
 //! How an audit ends, in the terms that the page puts into words.
 
-use parmix_protocol::{Task, result::RoundResult};
+use parmix_protocol::{Task, result::RoundResult, shortfall::Shortfall};
 use parmix_record::{Error, Flaw, Signer};
 use serde::Serialize;
+
+use crate::Passed;
 
 /// Why an audit did not pass.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -36,8 +38,12 @@ impl From<Error> for Failure {
 #[serde(tag = "verdict", rename_all = "kebab-case")]
 #[allow(missing_docs, reason = "the fields are those of `Flaw` and `Failure`")]
 pub enum Verdict {
-    /// The record passed every check. Its result is without the rankings.
-    Right { result: Box<RoundResult> },
+    /// The record passed every check. Its result is without the rankings. The shortfalls say why too few inputs aborted it.
+    Right {
+        result: Box<RoundResult>,
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        shortfalls: Vec<Shortfall>,
+    },
     /// It failed this one.
     Wrong { check: &'static str, signers: Vec<Signer>, task: Option<Task>, error: String },
     /// The nodes did not give all of it.
@@ -48,10 +54,14 @@ pub enum Verdict {
     Unchecked { error: String },
 }
 
-impl From<&RoundResult> for Verdict {
-    fn from(result: &RoundResult) -> Self {
+impl From<&Passed> for Verdict {
+    fn from(passed: &Passed) -> Self {
+        let result = passed.result();
         let outcome = result.outcome.without_rankings();
-        Self::Right { result: Box::new(RoundResult { outcome, ..result.clone() }) }
+        Self::Right {
+            result: Box::new(RoundResult { outcome, ..result.clone() }),
+            shortfalls: passed.shortfalls(),
+        }
     }
 }
 

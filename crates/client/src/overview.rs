@@ -68,6 +68,7 @@ impl Views<'_> {
         } else {
             self.reached(cutoff_of)?
         };
+        status.base_cutoff_ms = self.reached(|view| view.base_cutoff_ms);
         let cutoff_ms = status.cutoff_ms;
         let holders = self.of_servers.iter().filter(|view| cutoff_of(view) == Some(cutoff_ms));
         let mut held = holders.filter_map(|view| view.extension.as_ref());

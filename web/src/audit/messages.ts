@@ -1,6 +1,7 @@
 // What the page, its workers and the verifier say to each other. The other end is `crates/audit/src/browser.rs`.
 
 import type { Blame, Count, Result, Task } from "../protocol/api.ts";
+import type { Shortfall } from "../protocol/schema.ts";
 
 export interface FromNodes {
   answers_only: boolean;
@@ -65,7 +66,7 @@ export interface Estimate {
 export type Signer = { server: number } | { member: number };
 
 export type Verdict =
-  | { verdict: "right"; result: Result & { blamed: Blame[] } }
+  | { verdict: "right"; result: Result & { blamed: Blame[] }; shortfalls?: Shortfall[] }
   | { verdict: "wrong"; check: string; signers: Signer[]; task: Task | null; error: string }
   | { verdict: "unavailable" | "unchecked" | "other-version"; error: string };
 

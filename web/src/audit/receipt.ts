@@ -6,8 +6,10 @@ import { working } from "../member/screen.ts";
 import { codeCard, numberCard } from "../member/summary.ts";
 import { t } from "../member/text.ts";
 import { MOST_RECEIPT_BYTES, Servers } from "../net/servers.ts";
-import { checkReceipt } from "../protocol/receipt.ts";
+import { type Receipt, checkReceipt } from "../protocol/receipt.ts";
+import type { Round } from "../protocol/round.ts";
 import { ballotCode } from "../protocol/submission.ts";
+import { holderOf } from "../protocol/voters.ts";
 import { type Child, type Tone, fill, h, note } from "../ui/dom.ts";
 import type { Found } from "./messages.ts";
 import type { Workers } from "./workers.ts";
@@ -70,9 +72,13 @@ async function ofReceipt(workers: Workers, bytes: Uint8Array): Promise<Child> {
   const isAllLocal = found === "countedInPart" && round.manifest.form.questions.length === 0;
   return [
     note(TONES[found], t(`audit.receipt.${isAllLocal ? "countedInNone" : found}`)),
-    receipt && [
-      codeCard(ballotCode(round, receipt), t("found.codeHint")),
-      numberCard(receipt.member),
-    ],
+    receipt && whose(round, receipt),
   ];
+}
+
+function whose(round: Round, receipt: Receipt): Child {
+  const [code, { member }] = [ballotCode(round, receipt), receipt];
+  if (!receipt.isProxy) return [codeCard(code, t("found.codeHint")), numberCard(member)];
+  const holder = String(holderOf(round.manifest, member));
+  return codeCard(code, t("audit.resultByProxy", { member: String(member), holder }));
 }

@@ -6,7 +6,9 @@ import { type Screen, actions, show } from "../member/screen.ts";
 import { t } from "../member/text.ts";
 import { type Count, type Published, allQuestions, isTransferable } from "../protocol/api.ts";
 import type { Round } from "../protocol/round.ts";
-import { type Child, button, fill, h, note } from "../ui/dom.ts";
+import { voters } from "../ui/counts.ts";
+import { type Child, button, fill, foreign, h, note } from "../ui/dom.ts";
+import { shortBlocs } from "../ui/weights.ts";
 import { words } from "../ui/wording.ts";
 import type { Signer, Verdict } from "./messages.ts";
 import { receiptCard } from "./receipt.ts";
@@ -84,14 +86,27 @@ function nameOf({ manifest }: Round, signer: Signer): string {
 const namesOf = (round: Round, signers: Signer[]) =>
   signers.map((it) => nameOf(round, it)).join(", ");
 
-function right({ workers, winners }: Ending, { result }: Right): Screen {
+function right({ workers, winners }: Ending, { result, shortfalls }: Right): Screen {
   const { round } = workers;
   const facts = { title: words(round.manifest.title), inputs: result.inputs };
   const caught =
     result.blamed.length > 0 &&
     note("calm", t("audit.caught", { names: namesOf(round, result.blamed) }));
   if (result.outcome === "aborted") {
-    const body = [note("warn", t(`audit.${result.reason}`, facts)), caught, receiptCard(workers)];
+    const isShort = result.reason === "too-few-inputs";
+    const reasons = isShort
+      ? shortBlocs(t, round.manifest.form, shortfalls)
+      : result.requests.map(({ server, reason }) => [
+          h("strong", {}, foreign(nameOf(round, { server }))),
+          " – ",
+          foreign(reason),
+        ]);
+    const body = [
+      note("warn", t(`audit.${result.reason}`, facts)),
+      reasons.length > 0 && list("ul", ...reasons),
+      caught,
+      receiptCard(workers),
+    ];
     return { title: t("audit.aborted"), body };
   }
   return {
@@ -109,6 +124,8 @@ function right({ workers, winners }: Ending, { result }: Right): Screen {
         h("h2", {}, t("audit.proved")),
         list("ul", t("audit.provedSigned"), t("audit.provedShuffled"), t("audit.provedOpened")),
         h("p", { class: "hint" }, t("audit.notProved")),
+        round.manifest.proxies && h("p", { class: "hint" }, t("audit.resultProxies")),
+        voters(t, round.manifest, result.by_proxy ?? 0),
       ),
       outcome(round, result, winners),
       receiptCard(workers),

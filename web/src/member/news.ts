@@ -20,6 +20,7 @@ import { type News, newsFrom, newsIn } from "../protocol/reports.ts";
 import { type Decided, charts } from "../ui/counts.ts";
 import { type Child, type Tone, button, fill, h, note } from "../ui/dom.ts";
 import { moment } from "../ui/language.ts";
+import { weighedOf } from "../ui/weights.ts";
 import { words } from "../ui/wording.ts";
 import { actions, working } from "./screen.ts";
 import { t } from "./text.ts";
@@ -237,7 +238,7 @@ export function resultCards(
   member?: number,
 ): Child {
   const { tally, declarations, onPaper, tallies } = shown(summary);
-  const decided = { declarations, elected, weighting: manifest.form.weighting };
+  const decided = { declarations, elected, weighed: weighedOf(manifest.form, summary) };
   const own = member === undefined ? undefined : constituencyOf(manifest, member);
   return [
     isOwnAborted(manifest, summary, member) && note("warn", t("result.ownAborted")),

@@ -12,15 +12,24 @@ import { type Child, h, note } from "../ui/dom.ts";
 import { number, percent, share } from "../ui/language.ts";
 import { words } from "../ui/wording.ts";
 import { fold, scroller } from "./parts.ts";
+import { openConstituencies, openVoters } from "./secrecy.ts";
 import { t } from "./text.ts";
 
 /** Below this, a member would not feel hidden. */
 const SMALL_CROWD = 20;
 
 export function anonymity(manifest: Manifest, result: Published): Child {
-  const { tracks, comments, by_track = [] } = result;
+  const { tracks, comments } = result;
+  // Those who vote openly were promised no crowd, and would hide how large the others' is.
+  const open = openConstituencies(manifest.form);
+  const isSecret = (it: TrackReport) =>
+    it.track === "local" || !open.includes(it.constituencies[0]!);
+  const by_track = result.by_track?.filter(isSecret) ?? [];
   const common = by_track.filter(({ track }) => track !== "local");
   const inputs = Math.min(result.inputs, ...common.map((track) => track.inputs));
+  const smallest = common.find((track) => track.inputs === inputs);
+  const ofSecret = smallest && "anonymity" in smallest ? smallest.anonymity : [];
+  const scenarios = open.length > 0 ? ofSecret : result.anonymity;
   const local = leastLocal(manifest, by_track);
   const folded = fold(
     "anonymity",
@@ -28,13 +37,13 @@ export function anonymity(manifest: Manifest, result: Published): Child {
     h("p", { class: "hint" }, t("anonymity.lead")),
     common.length > 1 && h("p", { class: "hint" }, t("result.regions.smallest")),
     local,
-    report(tracks[0]!, inputs, result.anonymity, local !== undefined),
+    scenarios.length > 0 && report(tracks[0]!, inputs, scenarios, local !== undefined),
     comments && report("comments", result.inputs, comments.anonymity),
     h("p", { class: "hint" }, t("anonymity.limits", { tolerate: manifest.tolerate })),
   );
   // A small crowd is news, so it is said outside the fold too.
   const reports: [number, Scenario[]][] = [
-    [inputs, result.anonymity],
+    [inputs, scenarios],
     [result.inputs, comments?.anonymity ?? []],
     ...by_track.map((it): [number, Scenario[]] => [
       it.inputs,
@@ -45,7 +54,11 @@ export function anonymity(manifest: Manifest, result: Published): Child {
     all.filter(isAssumed).map((it) => [size, it] as const),
   );
   const [worst] = assumed.sort((a, b) => crowd(...a) - crowd(...b));
-  return [worst && crowd(...worst) < SMALL_CROWD && headline(...worst), folded];
+  return [
+    openVoters(manifest.form),
+    worst && crowd(...worst) < SMALL_CROWD && headline(...worst),
+    folded,
+  ];
 }
 
 /** The least crowd in any local question, which can be far below that of the common ones. */

@@ -6,7 +6,7 @@ import { number } from "../ui/language.ts";
 import { figure, fold } from "./parts.ts";
 import { t } from "./text.ts";
 
-export function changes({ issuing }: Manifest, changed: Changes) {
+export function changes({ issuing, form }: Manifest, changed: Changes) {
   const { reissued, added, revoked, inputs, on_paper } = changed;
   const byIssuer = issuing.issuers.map(({ name }, issuer) =>
     figure(t("changes.reissued", { name }), number(reissued[issuer] ?? 0)),
@@ -14,7 +14,12 @@ export function changes({ issuing }: Manifest, changed: Changes) {
   return fold(
     "changes",
     t("changes.title"),
-    h("p", { class: "hint" }, t("changes.lead", { inputs })),
+    h(
+      "p",
+      { class: "hint" },
+      t("changes.lead", { inputs }),
+      added > 0 && revoked > 0 && form.constituencies && [" ", t("changes.moves")],
+    ),
     h(
       "dl",
       { class: "figures card" },

@@ -68,6 +68,8 @@ export function comments(count: number): HTMLElement {
     if (utf8(typed).length > MAX_QUERY_BYTES) fill(status, t("comments.tooLong"));
     else void load(typed, 0);
   };
+  // Escape, or the box's own button, empties it and submits nothing.
+  input.addEventListener("input", () => !input.value && query && void load("", 0));
   const search = h(
     "form",
     { role: "search", submit },

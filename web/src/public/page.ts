@@ -4,11 +4,13 @@ import {
   type Aborted,
   type Count,
   type Manifest,
+  type RegisterStatus,
   type Result,
   type Status,
   isWithdrawn,
 } from "../protocol/api.ts";
 import { type Child, h } from "../ui/dom.ts";
+import { weighedOf } from "../ui/weights.ts";
 import { prose, spoken, words } from "../ui/wording.ts";
 import { anonymity } from "./anonymity.ts";
 import { changes } from "./changes.ts";
@@ -20,7 +22,7 @@ import { type Currency, alarms, closeAndCutoff, stages, troubles, turnout } from
 import { Live, fold, nameOf, scroller, section } from "./parts.ts";
 import { type Regional, regions } from "./regions.ts";
 import { type Counted, abortNotice, counts, verdict } from "./result.ts";
-import { registerLink } from "./rounds.ts";
+import { askRegister, otherRounds, registerLink } from "./rounds.ts";
 import { secrecy } from "./secrecy.ts";
 import { t } from "./text.ts";
 
@@ -41,7 +43,12 @@ export function page(manifest: Manifest, { round, node }: Status): Page {
   const mix = new Live((data: Mix) => grid(manifest, data), scroller(t("grid.title")));
   const nodes = new Live((data: Presence) => nodeList(manifest, data));
   const checked = new Live(verdict, announced());
-  const aborted = new Live((data?: Aborted) => data && abortNotice(manifest, data));
+  const aborted = new Live((data: [Aborted, Status["shortfalls"]]) =>
+    abortNotice(manifest, ...data),
+  );
+  const reruns = new Live((data: RegisterStatus) => otherRounds(data, round));
+  /** Why the page last asked for the other rounds of its vote: it follows one, or was aborted. */
+  let askedAs: string | undefined;
   const counted = new Live((data: Counted) => counts(manifest, data));
   // It is drawn once. A second draft would take these two elements away with it.
   const outcome = new Live<true>(() =>
@@ -63,7 +70,9 @@ export function page(manifest: Manifest, { round, node }: Status): Page {
   return {
     content: [
       h("h1", spoken(), words(manifest.title)),
-      [phase, alarm, aborted, outcome, regional, trouble, inputs].map((live) => live.element),
+      [phase, reruns, alarm, aborted, outcome, regional, trouble, inputs].map(
+        (live) => live.element,
+      ),
       prose(manifest.description),
       vote,
       background.element,
@@ -85,7 +94,12 @@ export function page(manifest: Manifest, { round, node }: Status): Page {
     update(status, result, elected) {
       const { batches, tasks, blamed, absent, mirror } = status;
       times.update(status.cutoff_ms);
-      times.element.hidden = isWithdrawn(status);
+      times.element.hidden = isWithdrawn(status) || status.phase === "aborted";
+      const reason = status.phase === "aborted" ? "aborted" : (manifest.follows ?? undefined);
+      if (manifest.register && reason !== askedAs) {
+        askedAs = reason;
+        void askRegister(manifest.register).then((it) => it && reruns.update(it));
+      }
       alarm.update(status);
       trouble.update(status);
       inputs.update(status);
@@ -97,17 +111,22 @@ export function page(manifest: Manifest, { round, node }: Status): Page {
       mix.update({ batches, tasks, blamed });
       nodes.update({ node, absent, blamed });
       checked.update(mirror.state);
-      if (result?.outcome === "aborted") aborted.update(result);
+      if (result?.outcome === "aborted") aborted.update([result, status.shortfalls]);
       if (result?.outcome === "published") {
         // Only what these draw, so that the comments' result does not close what the reader has opened.
         const { tally, declarations = [], constituencies = [], by_track = [] } = result;
         const decided = {
           declarations,
           elected: elected ?? [],
-          weighting: manifest.form.weighting,
+          weighed: weighedOf(manifest.form, result),
         };
         outcome.update(true);
-        counted.update({ ...decided, tally, onPaper: result.changes?.on_paper ?? 0 });
+        counted.update({
+          ...decided,
+          tally,
+          onPaper: result.changes?.on_paper ?? 0,
+          byProxy: result.by_proxy ?? 0,
+        });
         regional.update({ ...decided, constituencies, by_track });
       }
       background.update(result);

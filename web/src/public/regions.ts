@@ -14,6 +14,7 @@ import { spoken, words } from "../ui/wording.ts";
 import { headlineOf } from "./anonymity.ts";
 import { section } from "./parts.ts";
 import { plain } from "./search.ts";
+import { openConstituencies } from "./secrecy.ts";
 import { t } from "./text.ts";
 
 /** So many are all listed. Of more, a few are, and the reader searches for the others. */
@@ -28,12 +29,14 @@ interface Region extends ConstituencyReport {
   /** Its track of common questions, if those are counted by region. */
   common: TrackReport | undefined;
   local: TrackReport | undefined;
+  /** Whether it shares that track because some constituency had too few ballots, and not merely the same weight. */
+  hidesShort: boolean;
 }
 
 export function regions(manifest: Manifest, result: Regional): Child {
   const all = regionsOf(manifest, result);
   if (all.length === 0) return;
-  const pooled = all.filter(isPooled).length;
+  const pooled = all.filter((region) => region.hidesShort).length;
   const aborted = all.filter(isAborted).length;
   const list = h("div", { class: "regions" });
   const status = h("p", { class: "hint", role: "status" });
@@ -74,7 +77,12 @@ function regionsOf({ form }: Manifest, { constituencies = [], by_track = [] }: R
       ({ track }) => (form.by_constituency || form.weighting) && track !== "local",
     );
     const local = own.find(({ track }) => track === "local");
-    return { ...report, number, name: words(name), questions, common, local };
+    const together = common?.constituencies ?? [];
+    const hidesShort =
+      !!form.by_constituency &&
+      together.length > 1 &&
+      together.some((n) => constituencies[n]!.short);
+    return { ...report, number, name: words(name), questions, common, local, hidesShort };
   });
 }
 
@@ -135,9 +143,15 @@ function counts(manifest: Manifest, decided: Decided, all: Region[], region: Reg
     common?.outcome === "published" &&
       form.questions.length > 0 && [
         h("p", {}, h("strong", {}, t("result.regions.common"))),
-        isPooled(region) && note("calm", t("result.regions.pooled", { names })),
+        isPooled(region) &&
+          note(
+            "calm",
+            t(region.hidesShort ? "result.regions.pooled" : "result.regions.alike", { names }),
+          ),
         charts(t, form.questions, common.tally),
-        local?.outcome !== "published" && headlineOf(common.inputs, common.anonymity),
+        openConstituencies(form).includes(number)
+          ? note("calm", t("result.openly", { names: region.name }))
+          : local?.outcome !== "published" && headlineOf(common.inputs, common.anonymity),
       ],
   ];
 }

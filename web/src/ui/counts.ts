@@ -3,9 +3,9 @@
 import {
   type Count,
   type Declaration,
+  type Manifest,
   type Question,
   type Tally,
-  type Weighting,
   byKind,
   mostChoices,
   seatsOf,
@@ -13,19 +13,22 @@ import {
 import { type Child, h } from "./dom.ts";
 import { number, percent, share } from "./language.ts";
 import { type Outcome, type OutcomeKey, isWeighted, outcomeOf } from "./outcome.ts";
+import { type Weighed, type WeightsKey, byWeight, groups } from "./weights.ts";
 import { optionTitle, spoken, words } from "./wording.ts";
 
 type Kind = "one" | "upTo" | "ranked" | "first";
 type Key =
-  OutcomeKey | `result.${Kind | "totals" | "of" | "blank" | "counts" | "online" | "unweighted"}`;
+  | OutcomeKey
+  | WeightsKey
+  | `result.${Kind | "totals" | "of" | "blank" | "counts" | "online" | "unweighted" | "weighted"}`;
 type Translate = (key: Key, values?: Record<string, string | number>) => string;
 
 /** What the round's questions have decided. */
 export interface Decided {
   declarations?: Declaration[];
   elected?: Count[];
-  /** The form's, which applies to the common questions. */
-  weighting?: Weighting | null;
+  /** Set if the form has a weighting, which applies to the common questions. */
+  weighed?: Weighed | undefined;
 }
 
 /** The outcome of each of these questions that has one. Local questions name their `constituency`. */
@@ -33,7 +36,7 @@ export function outcomes(
   t: Translate,
   questions: Question[],
   tally: Tally | undefined,
-  { declarations = [], elected = [], weighting }: Decided,
+  { declarations = [], elected = [], weighed }: Decided,
   constituency?: number,
 ): (Outcome | undefined)[] {
   return questions.map((question, n) => {
@@ -49,10 +52,23 @@ export function outcomes(
         declared,
         counts,
         elected.find(isOfIt),
-        constituency === undefined ? weighting : null,
+        constituency === undefined ? weighed?.form.weighting : null,
       )
     );
   });
+}
+
+/** Whom a vote was for, if not for all, and how many of its ballots came by proxy. */
+export function voters(
+  t: (key: "result.only" | "result.proxies", values: Record<string, string | number>) => string,
+  { electors, proxies }: Manifest,
+  cast: number,
+): Child {
+  const facts = [
+    electors && t("result.only", { who: words(electors.who) }),
+    proxies && t("result.proxies", { cast, lodged: proxies.held.length }),
+  ].filter(Boolean);
+  return facts.length > 0 && h("p", { class: "hint" }, facts.join(" "));
 }
 
 /** A card for each question. One that has an outcome opens with that, and folds its counts away. */
@@ -65,8 +81,19 @@ export function charts(
 ): Child {
   const { ballots, spoiled } = tally;
   const found = outcomes(t, questions, tally, decided, constituency);
+  const weighed = constituency === undefined ? decided.weighed : undefined;
   const card = (question: Question, n: number) => {
-    const [outcome, counts] = [found[n], chart(t, question, tally.questions[n]!, ballots)];
+    const votes = weighed && byWeight(weighed, n);
+    const counts = [
+      votes && [
+        h("p", { class: "hint" }, t("result.weighted")),
+        bars(question, votes.counts, votes.ballots - votes.blank),
+      ],
+      isWeighted(weighed?.form.weighting) && h("p", { class: "hint" }, t("result.unweighted")),
+      chart(t, question, tally.questions[n]!, ballots),
+      weighed && groups(t, weighed, n),
+    ];
+    const outcome = found[n];
     return h(
       "div",
       { class: "card" },
@@ -75,6 +102,7 @@ export function charts(
         ? [
             h("p", { class: "outcome" }, outcome.headline),
             outcome.reason && h("p", { class: "hint" }, outcome.reason),
+            outcome.majorities?.map((line) => h("p", { class: "hint" }, line)),
             h(
               "details",
               { class: "counts" },
@@ -89,12 +117,7 @@ export function charts(
   return [
     found.some(Boolean) && h("p", { class: "hint" }, t("result.online")),
     questions.map(card),
-    h(
-      "p",
-      { class: "hint" },
-      t("result.totals", { ballots, spoiled }),
-      constituency === undefined && isWeighted(decided.weighting) && [" ", t("result.unweighted")],
-    ),
+    h("p", { class: "hint" }, t("result.totals", { ballots, spoiled })),
   ];
 }
 
@@ -111,6 +134,23 @@ const stages = ({ stages }: Outcome, chose: number) =>
 export const bar = (fraction: number) =>
   h("div", { class: "track" }, h("div", { class: "fill", "--share": fraction }));
 
+function bars({ options }: Question, counts: number[], chose: number): HTMLElement {
+  const row = (label: Child, count: number) =>
+    h(
+      "li",
+      {},
+      h("span", { class: "label" }, label),
+      h("strong", {}, number(count)),
+      h("span", { class: "percent" }, percent(share(count, chose))),
+      bar(share(count, chose)),
+    );
+  return h(
+    "ul",
+    { class: "chart" },
+    options.map((label, option) => row(optionTitle(label), counts[option] ?? 0)),
+  );
+}
+
 /**
  * Options keep the manifest's order: no winner is implied. A blank is no vote against, so the shares
  * leave blanks out, as most rules for a majority do.
@@ -124,23 +164,10 @@ function chart(
   const ranked = seatsOf(question) ? "first" : "ranked";
   const kind = byKind(question, { one: "one", up_to: "upTo", ranked } as const);
   const chose = ballots - blank;
-  const row = (label: Child, count: number) =>
-    h(
-      "li",
-      {},
-      h("span", { class: "label" }, label),
-      h("strong", {}, number(count)),
-      h("span", { class: "percent" }, percent(share(count, chose))),
-      bar(share(count, chose)),
-    );
   const hint = [t(`result.${kind}`, { max: mostChoices(question) }), t("result.of", { chose })];
   return [
     h("p", { class: "hint" }, hint.join(" ")),
-    h(
-      "ul",
-      { class: "chart" },
-      question.options.map((label, option) => row(optionTitle(label), counts[option] ?? 0)),
-    ),
+    bars(question, counts, chose),
     h("p", { class: "hint" }, t("result.blank", { blank, share: percent(share(blank, ballots)) })),
   ];
 }

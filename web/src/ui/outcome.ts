@@ -20,6 +20,9 @@ export type OutcomeKey = `result.${
   | "carried"
   | "lost"
   | "majority"
+  | "ofShares"
+  | "met"
+  | "unmet"
   | Motion["needs"]
   | `base.${Motion["of"]}`
   | `by${"Head" | "Weight" | "Shares"}`
@@ -43,10 +46,15 @@ export type OutcomeKey = `result.${
 
 type Translate = (key: OutcomeKey, values?: Record<string, string | number>) => string;
 
+/** A majority by shares is worked out to one part in 10¹² at the finest. */
+const MOST_DECIMALS = 11;
+
 /** A few words, and then the numbers behind them. */
 export interface Outcome {
   headline: Child;
   reason?: string;
+  /** For a motion that needs several majorities, a line for each, in place of a reason. */
+  majorities?: string[];
   /** How a ranked count went, a sentence and the votes for each stage. */
   stages?: [string, number][];
 }
@@ -104,17 +112,18 @@ function findingOf(
     case "lost": {
       const reasons = majoritiesOf(question).map((motion, n) => {
         const { votes, base, needed } = declared.majorities?.[n] ?? declared;
-        const said = (part: number) =>
-          isByShares(motion, weighting) ? percent(part / base) : part;
         const rule = inWords(t, motion, weighting);
-        return t("result.majority", {
-          votes: said(votes),
-          base: said(base),
-          needed: said(needed),
-          rule,
-        });
+        const figures = isByShares(motion, weighting)
+          ? t("result.ofShares", { votes: percentBeside(votes / base, motion.share), rule })
+          : t("result.majority", { votes, base, needed, rule });
+        return { figures, isMet: votes >= needed };
       });
-      return { headline: t(`result.${declared.finding}`), reason: reasons.join(" ") };
+      const headline = t(`result.${declared.finding}`);
+      if (reasons.length === 1) return { headline, reason: reasons[0]!.figures };
+      const lines = reasons.map(
+        (it) => `${t(it.isMet ? "result.met" : "result.unmet")} ${it.figures}`,
+      );
+      return { headline, majorities: lines };
     }
     case "elected": {
       const { elected, tied } = declared;
@@ -185,8 +194,21 @@ function inWords(t: Translate, motion: Motion, weighting?: Weighting | null): st
   return `${t(`result.${needs}`, { share: fraction(share) })} ${t(`result.base.${of}`)}${more}`;
 }
 
+/** A part as a percentage, with enough decimals to tell it from the `threshold`, unless it is that. */
+function percentBeside(part: number, { numerator, denominator }: Fraction): string {
+  const threshold = numerator / denominator;
+  let decimals = 1;
+  while (
+    part !== threshold &&
+    decimals < MOST_DECIMALS &&
+    percent(part, decimals) === percent(threshold, decimals)
+  )
+    decimals++;
+  return percent(part, decimals);
+}
+
 /** Never rounded: two thirds is not 66.7%. */
-function fraction({ numerator, denominator }: Fraction): string {
+export function fraction({ numerator, denominator }: Fraction): string {
   const decimals = [100, 1000, 10_000].indexOf(denominator);
   if (decimals >= 0) return percent(numerator / denominator, decimals);
   const isRound = (100 * numerator) % denominator === 0;

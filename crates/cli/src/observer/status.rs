@@ -299,7 +299,7 @@ impl fmt::Display for Words<'_> {
             Stage::Intake => {
                 let Status { inputs, electorate, .. } = *status;
                 let (turnout, cutoff) = (percent(inputs.into(), electorate.into()), utc(cutoff_ms));
-                let close = utc(cutoff_ms.saturating_sub(times.closing_ms()));
+                let close = utc(status.close_ms(&times));
                 writeln!(
                     f,
                     "; {inputs} {cast}, or {turnout} of {electorate}; close {close}; cutoff {cutoff}"

@@ -2,6 +2,7 @@
 
 use std::{
     process::ExitCode,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -79,7 +80,13 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         round.check_witnesses().context("do not approve it, and tell the organiser")?;
         replaced = Replaced::by(&folder, &proposed, on, &round.manifest().form)?;
         register = on.register;
-        let about = about_register(&folder, &folder.register(register).read()?)?;
+        let held = folder.register(register);
+        let file = Arc::new(held.read()?);
+        let mut about = about_register(&folder, &file)?;
+        // The roll of a register that this node has yet to join is as it was founded, or is shown with the succession.
+        if held.state() == RoundState::Approved {
+            about += &parmix_office::organiser::roll_in_force::in_words(&file)?;
+        }
         explain::show(&document, args.output, &(about + &notes(&folder, &round, &terms)?))?;
         for old in &replaced.in_doubt {
             eprintln!(

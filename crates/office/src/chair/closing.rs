@@ -73,7 +73,7 @@ impl Chair {
         if status.stage >= Stage::Sealed {
             return Ok(over);
         }
-        let close_ms = status.cutoff_ms.saturating_sub(times.closing_ms());
+        let close_ms = status.close_ms(&times);
         ensure!(
             status.extension.is_none() || close_ms <= wanted_ms,
             "vote {number} stays open until {}: the servers have extended it, and a chair cannot undo that",

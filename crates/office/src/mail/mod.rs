@@ -190,7 +190,10 @@ async fn occasion(counter: &Counter, visit: &Visit, kind: &Kind) -> Result<Occas
     })?;
     let status = round.overview().await?;
     if status.stage < Stage::Sealed {
-        return Ok(Occasion::of_round(round.round(), status.cutoff_ms));
+        return Ok(Occasion::of_round(
+            round.round(),
+            status.unwaited_cutoff_ms(&round.round().manifest().times),
+        ));
     }
     // A reminder that comes a minute late must not reach every member, about another vote.
     let next =

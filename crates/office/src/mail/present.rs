@@ -128,7 +128,10 @@ impl<'a> Present<'a> {
         );
         let Ok(status) = round.overview().await else { return Ok(()) };
         ensure!(status.stage < Stage::Sealed, "voting is over, so no more mail went");
-        let occasion = Occasion::of_round(round.round(), status.cutoff_ms);
+        let occasion = Occasion::of_round(
+            round.round(),
+            status.unwaited_cutoff_ms(&round.round().manifest().times),
+        );
         self.of_round = Values::new(plan, &occasion, self.hosts)?.of_round();
         if let Some(attendance) = &mut self.attendance
             && let Ok(latest) =

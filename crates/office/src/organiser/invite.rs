@@ -237,7 +237,8 @@ fn find_round(
         return Ok(Err(Invited::Aborted));
     }
     let is_closed = stage >= Some(Stage::Sealed);
-    let cutoff_ms = status.map_or(round.manifest().times.cutoff_ms, |status| status.cutoff_ms);
+    let times = &round.manifest().times;
+    let cutoff_ms = status.map_or(times.cutoff_ms, |status| status.unwaited_cutoff_ms(times));
     let occasion =
         if is_closed { Err(Letters::TooLate) } else { Ok(Occasion::of_round(round, cutoff_ms)) };
     Ok(Ok(Found { key_receipt, occasion }))

@@ -29,6 +29,7 @@ mod other_votes;
 pub mod pages;
 pub mod propose;
 mod rerun;
+pub mod roll_in_force;
 mod rule_book;
 pub mod totals;
 pub mod votes;

@@ -116,7 +116,7 @@ pub fn turnout(folder: &Folder) -> Result<Turnout> {
         Ok(Turnout {
             stage: status.stage,
             open_ms: times.open_ms,
-            close_ms: status.cutoff_ms.saturating_sub(times.closing_ms()),
+            close_ms: status.close_ms(&times),
             voted: status.inputs,
             electorate: status.electorate,
             would_abort: shortfall::warning(round.round(), &status.shortfalls)

@@ -82,14 +82,14 @@ pub fn html(verified: &Verified, added: &[Added], log: &Log) -> Result<String> {
 }
 
 fn dates(verified: &Verified) -> Result<Value> {
-    let (progress, result) = (verified.record().progress(), verified.result());
+    let progress = verified.record().progress();
     let (manifest, times) = (progress.round().manifest(), progress.times());
     Ok(json!({
         "opened": progress.opening().map(|opened| time(opened.time_ms)),
         "planned_opening": time(times.open_ms),
         "closed_early": progress.close_place().is_some(),
-        "extended_close": result.extensions.last().filter(|_| times.closing_ms() > 0).map(|last| {
-            time(last.cutoff_ms.saturating_sub(times.closing_ms()))
+        "extended_close": (times.closing_ms() > 0 && progress.base_cutoff_ms() != times.cutoff_ms).then(|| {
+            time(progress.base_cutoff_ms().saturating_sub(times.closing_ms()))
         }),
         "close": (times.closing_ms() > 0).then(|| time(times.close_ms)),
         "cutoff": time(times.cutoff_ms),

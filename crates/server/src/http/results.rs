@@ -127,6 +127,9 @@ const TOO_LONG: NoAnswer = NoAnswer::Never(StatusCode::BAD_REQUEST, "search for 
 pub(super) struct Summary {
     /// The submissions that the board admitted.
     inputs: u32,
+    /// Those of them that the holders of proxies cast, if any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    by_proxy: Option<u32>,
     #[serde(flatten)]
     outcome: Outcome,
     /// The turnout of each constituency, if the manifest lists any.
@@ -154,6 +157,7 @@ impl Summary {
         }
         Self {
             inputs: result.inputs,
+            by_proxy: Some(result.by_proxy).filter(|&cast| cast > 0),
             outcome,
             constituencies: result.constituencies.clone(),
             declarations: result.declarations.clone(),

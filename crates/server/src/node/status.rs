@@ -118,6 +118,7 @@ impl Node {
                 standing => standing,
             }),
             cutoff_ms: self.ledger.cutoff_ms(),
+            base_cutoff_ms: Some(progress.base_cutoff_ms()),
             extension: self.ledger.extension(),
             inputs: progress.inputs(),
             late_inputs: progress.turnout().iter().map(|it| it.inputs - it.counted()).sum(),

@@ -6,6 +6,7 @@ import { actions, badge, card, filePicker, hint, table } from "../forms.ts";
 import { isRunning, jobWithButton } from "../job.ts";
 import type { Approvals, RoundState } from "../schema.ts";
 import { live } from "../screen.ts";
+import { changesNote, isEdited } from "./changes.ts";
 import type { StepScreen, Vote } from "./vote.ts";
 
 const POLL_MS = 2000;
@@ -33,10 +34,11 @@ export function approval(vote: Vote, next: () => void): StepScreen {
         jobWithButton(job, "primary"),
       );
   const isShown = is_proposed && !isRunning(job.status);
-  const draw = (approvals: Approvals) => whoHasApproved(approvals, next);
+  const draw = (approvals: Approvals) => whoHasApproved(approvals, isEdited(vote), next);
   return {
     lead: "The bodies that count must agree to hold this vote.",
     body: [
+      isShown && isEdited(vote) && changesNote(vote),
       isShown && card("Who has approved", live(`${vote.path}/approvals`, POLL_MS, draw)),
       proposing,
       vote.has("for-second-issuer.secret") && !has_letters && secondIssuer(vote),
@@ -46,6 +48,7 @@ export function approval(vote: Vote, next: () => void): StepScreen {
 
 function whoHasApproved(
   { id, nodes, standing, servers_needed, approve_by_ms }: Approvals,
+  isOutdated: boolean,
   next: () => void,
 ): Child {
   const rows = nodes.map(({ name, state, said }) => [
@@ -54,7 +57,12 @@ function whoHasApproved(
   ]);
   const waiting = `Ask each body to approve it. From ${moment(approve_by_ms)}, ${servers_needed} servers can go ahead without the rest.`;
   let verdict: Child = [
-    note("good", "Enough bodies have approved."),
+    isOutdated
+      ? note(
+          "warn",
+          "Enough bodies have approved what was proposed. They have not seen your edits.",
+        )
+      : note("good", "Enough bodies have approved."),
     actions(button("primary", "Continue", next)),
   ];
   if (!standing || standing === "proposed") verdict = note("calm", waiting);

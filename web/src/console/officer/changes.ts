@@ -8,11 +8,14 @@ import type { Vote } from "./vote.ts";
 const HOW =
   "A change to the ballot or its times counts only if you propose it again and the bodies approve, before the vote opens.";
 
+/** Whether the settings are no longer those that the console proposed. */
+export const isEdited = ({ folder }: Vote) =>
+  !!folder.as_proposed && folder.as_proposed !== folder.settings.text;
+
 export function changesNote(vote: Vote): Child {
-  const { listed, settings, as_proposed } = vote.folder;
+  const { listed, as_proposed } = vote.folder;
   if (!listed.is_proposed) return;
-  if (!as_proposed || as_proposed === settings.text)
-    return note("calm", `This vote has been proposed. ${HOW}`);
+  if (!as_proposed || !isEdited(vote)) return note("calm", `This vote has been proposed. ${HOW}`);
   const undo = () => vote.save({ text: as_proposed }).then(redraw);
   return note(
     "warn",
