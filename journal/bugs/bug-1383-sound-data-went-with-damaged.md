@@ -18,6 +18,6 @@
 
 **Tests.** `a_changed_bit_costs_no_byte`, `a_damaged_log_signs_nothing_and_loses_no_later_change`, and `tests/cases/*/bug_1383_*`.
 
-**The sweep** (`tests/cases/rig/sweep.py`) damages each kind of a server's files in five ways, in mid-vote and after it. Its first run found no further loss, and four other faults, now mended: a damaged signing key was called "not listed", two errors named no file, and an approval with a changed bit was never written again.
+**The sweep** (`tests/cases/rig/sweep.py`) damages each kind of a server's files in five ways, in mid-vote and after it. It found no further loss, and five other faults, now mended: a damaged signing key was called "not listed", three errors named no file, and an approval with a changed bit was never written again.
 
 **What is left.** A server that loses the mark `approved` of an open round stays ready, and does no work there. Nothing notices a note that is removed from a round's `journal`. The node does not read the copy back: it fetches those blocks again. So with no peer it serves nothing after the damage, though the bytes are there. A `known` that is cut short still looks like a torn one, until the board replays.

@@ -6,7 +6,7 @@
 
 **Cause.** The evidence stopped only the mixer. Readiness, the metrics and intake never looked at it.
 
-**Fix.** A fork is a trouble of the round and of its register. Ballots get 503, and the gauge `board_forked` has an alert. `submit` then tried until the cutoff, so it now asks about a fork every ten seconds, and says so. The register counts as lost, so the next `propose` founds a successor, and that ends the trouble.
+**Fix.** A fork is a trouble of the round and of its register. Ballots and changes to the roll get 503, and the gauge `board_forked` has an alert. `submit` then tried until the cutoff, so it now asks about a fork every ten seconds, and says so. The register counts as lost, so the next `propose` founds a successor, and that ends the trouble.
 
 **Cost.** A member who sends a ballot again after a fork cannot get its receipt again.
 

@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use parmix_api::register::{Item, RegisterStatus};
 use parmix_client::{Client, Options, RegisterClient};
 use parmix_crypto::{Digest, RoundId};
 use parmix_protocol::{Round, register::Standing};
 
-use crate::{approvals::Approvals, board::Board};
+use crate::{
+    approvals::Approvals,
+    board::{Board, Said},
+};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -19,8 +22,6 @@ pub struct Fate {
     pub standing: Option<Standing>,
     /// The other round of its vote that the board has approved, unless that is withdrawn or aborted.
     pub in_force: Option<(RoundId, Standing)>,
-    /// Whether it has yet to be sealed, and its register has a successor.
-    is_superseded: bool,
 }
 
 impl Fate {
@@ -38,8 +39,6 @@ impl Fate {
         Self {
             round: round.id(),
             standing: status.item(round.id().0).map(|item| item.standing),
-            is_superseded: status.successor.is_some()
-                && status.item(round.id().0).is_some_and(|item| item.standing.is_pending()),
             in_force: status
                 .rounds
                 .iter()
@@ -50,20 +49,12 @@ impl Fate {
 
     /// As T+1 servers tell it, if so many do.
     pub async fn ask(round: &Round) -> Option<Self> {
-        let id = round.manifest().register?;
-        let urls = Vec::from_iter(round.manifest().nodes().map(|node| node.url.clone()));
-        let options = Options { timeout: TIMEOUT, ..Options::default() };
-        let board = Board(RegisterClient::connect(Some(id), &urls, options).await.ok()?);
+        let board = board_of(round).await?;
         board.ask(|status| Self::of(round, &[], status)).await.agreed()
     }
 
-    /// Fails if the round can never open, or take another ballot.
+    /// Fails if the round can never open.
     pub fn refuse_if_dead(self) -> Result<()> {
-        ensure!(
-            !self.is_superseded,
-            "round {:.12} cannot go on, since the roll has passed to a later register",
-            self.round
-        );
         let why = match (self.standing, self.in_force) {
             (Some(Standing::Withdrawn), _) => "was withdrawn",
             (Some(Standing::Void), _) => "is void",
@@ -76,6 +67,19 @@ impl Fate {
         };
         bail!("round {:.12} {why}, and will never open. {next}", self.round)
     }
+}
+
+async fn board_of(round: &Round) -> Option<Board> {
+    let id = round.manifest().register?;
+    let urls = Vec::from_iter(round.manifest().nodes().map(|node| node.url.clone()));
+    let options = Options { timeout: TIMEOUT, ..Options::default() };
+    Some(Board(RegisterClient::connect(Some(id), &urls, options).await.ok()?))
+}
+
+/// Whether T+1 servers say that the round's register has a successor, and so takes no more ballots.
+pub async fn is_superseded(round: &Round) -> bool {
+    let Some(board) = board_of(round).await else { return false };
+    board.ask(|status| status.successor.is_some()).await == Said::Agreed(true)
 }
 
 /// Fails if the servers say that the round can never open.

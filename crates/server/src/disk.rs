@@ -381,7 +381,9 @@ pub(crate) fn note_path(journal_dir: &Path, note: Note) -> PathBuf {
 fn read_notes(journal_dir: &Path) -> io::Result<BTreeMap<Note, Bytes>> {
     let read = |note| match fs::read(note_path(journal_dir, note)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-        read => Some(read.map(|bytes| (note, bytes.into()))),
+        read => Some(
+            read.map(|bytes| (note, bytes.into())).map_err(within(&note_path(journal_dir, note))),
+        ),
     };
     Note::ALL.into_iter().filter_map(read).collect()
 }

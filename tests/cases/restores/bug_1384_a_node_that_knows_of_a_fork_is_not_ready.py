@@ -38,7 +38,9 @@ with Suspect() as cluster:
         ready = [name for name in cluster.names if cluster.get(name, "/readyz")]
         alerts = [name for name in cluster.names if re.search(rb"^parmix_board_forked\S* 1", cluster.get(name, "/metrics"), re.M)]
         cast = cluster.vote("vote", links["5"])
+        revoked = cluster.run("issuer", "revoke", "6", "--patience", "3", cwd="vote")
         promises(
+            (revoked.code != 0, f"a change to the roll is confirmed on one side of the fork: {revoked}"),
             (not ready, f"{ready} know of the fork, and say that they are ready"),
             (alerts == cluster.names, f"only {alerts} raise an alert"),
             (cast.code == 4 and "has forked" in cast.text, f"nodes that know of the fork still give receipts, or the member is not told: {cast}"),

@@ -70,11 +70,20 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let client =
         Client::new(round.clone(), vec![], Options { timeout: TIMEOUT, ..Options::default() })?;
     // A withdrawn round is never sealed, so its nodes would hold any extension.
-    let ((consents, states), is_alive) =
-        tokio::join!(client.extend(signed), fate::refuse_if_dead(&round));
+    let ((consents, states), is_alive, is_superseded) = tokio::join!(
+        client.extend(signed),
+        fate::refuse_if_dead(&round),
+        fate::is_superseded(&round)
+    );
     is_alive.context("no cutoff has moved")?;
     let signers: BTreeSet<ServerId> = consents.iter().map(|consent| consent.server).collect();
     let mut outlook = outlook(&round, signers.len(), &states);
+    if is_superseded && outlook != Outlook::TooLate {
+        bail!(
+            "no cutoff has moved: round {:.12} cannot go on, since the roll has passed to a later register",
+            round.id()
+        );
+    }
     // Nodes answer alike for this time and for any later one, and also once the round is aborted.
     let status = match outlook {
         Outlook::Certain | Outlook::Overtaken => client.overview().await.ok(),

@@ -44,6 +44,9 @@ pub(super) async fn change(
     body: Bytes,
 ) -> Result<Response, Unavailable> {
     let node = api.ready()?;
+    if node.core.knows_of_fork() {
+        return Err(super::intake::FORKED);
+    }
     let _permit = api.changing.take(origin).ok_or(BUSY)?;
     let decision = match SignedChange::parse(&body) {
         Ok(change) => decide(&api, origin, &change).await?,
@@ -86,6 +89,9 @@ pub(super) async fn register_change(
     body: Bytes,
 ) -> Result<Response, Unavailable> {
     let node = api.ready()?;
+    if node.knows_of_fork() {
+        return Err(super::intake::FORKED);
+    }
     let _permit = api.changing.take(origin).ok_or(BUSY)?;
     let decision = match SignedChange::parse(&body) {
         Ok(change) => {

@@ -40,8 +40,8 @@ pub(super) const LONGEST_WAIT: Duration = Duration::from_secs(10);
 /// answered in one such part of it, so that the page finds its connection free and needs no other.
 const REPEATS_SHARE: u64 = 10;
 
-const FORKED: Unavailable =
-    Unavailable("the board has forked, so this round can count no ballot; ask the organiser");
+pub(super) const FORKED: Unavailable =
+    Unavailable("the board has forked, so nothing more on it can count; ask the organiser");
 const NO_KEY: Unavailable = Unavailable("the key is not ready; retry later");
 pub(super) const WITNESS: Unavailable = Unavailable("this node is a witness; submit to a server");
 pub(super) const UNDECIDED: Unavailable =
