@@ -1,6 +1,7 @@
 """A chair's vote is open for five minutes when the bodies approve a short vote of the organiser's. Then they extend the chair's."""
 
 import json
+import time
 
 from rig import promise, within
 from rig.life import Life, utc
@@ -12,7 +13,9 @@ with Life() as cluster:
     cutoff_ms = json.loads(cluster.get("n1", f"/v1/manifest?round={motion}"))["times"]["cutoff_ms"]
     cluster.later("election", "congress", cutoff="in 45s", more='auto_extend = "30m"')
     cluster.approve(round := cluster.propose("election"))
-    has_moved = within(20, lambda: cluster.status("n1", "election").get("cutoff_ms", 0) >= cutoff_ms + 45_000)
+    # The chair may close at any time, so the election's cutoff keeps its window ahead of the clock, less a step of 5 s.
+    time.sleep(max(0, cluster.times("election")["cutoff_ms"] / 1000 + 5 - time.time()))
+    has_moved = within(20, lambda: cluster.status("n1", "election").get("cutoff_ms", 0) >= 1000 * time.time() + 40_000)
     promise(has_moved, "a vote that every body approved will end without ever opening")
 
     for name in cluster.server_names:

@@ -47,7 +47,10 @@ impl Closing {
     fn shut_until_ms(&self, open: &Progress, clock: WallTime) -> u64 {
         let (times, now_ms) = (self.times(), clock.unix_ms());
         let is_near = open.cutoff_ms() <= now_ms + 2 * LATE_OPENING_MS;
-        if is_near || open.round().manifest().early_close().is_none() {
+        // A chair cannot undo an extension.
+        let can_end_early =
+            open.round().manifest().early_close().is_some() && open.extensions().is_empty();
+        if is_near || !can_end_early {
             return open.cutoff_ms();
         }
         let step_ms = (times.cutoff_ms - times.open_ms).div_ceil(10).next_multiple_of(1000);
