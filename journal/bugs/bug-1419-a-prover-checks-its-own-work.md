@@ -37,4 +37,6 @@ So the mix takes 8 to 17% more CPU, and each step's latency grows by one check. 
 
 **Tests.** `crates/crypto/src/faults.rs` flips a bit in each nonce and challenge in turn, and changes the secrets in memory. Whatever leaves must be the right proof, or share no nonce with it.
 
+The first version failed the test of constant time, which I had not run. The verifier now ran beside secrets, and freed an enum whose padding valgrind takes for one. That padding could really hold bytes of the stack, so the enum went, and the test is as it was.
+
 **Left.** The consensus library signs the board's votes with its own Ed25519, once. A signing key that is damaged in memory signs wrongly twice alike. An output leaves before its proof, so a miscalculated one, beside the right one after a lost journal, can show where the damaged rows went. None of this was played on real processes, since it takes a faulty processor.
