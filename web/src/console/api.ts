@@ -40,6 +40,8 @@ export async function ask<T>(
   if (response.ok) return response.json();
   if (response.status === 401) dispatchEvent(new Event("signed-out"));
   const isProblem = response.headers.get("Content-Type") === "application/json";
+  // A proxy answers with a page of its own while the console is down.
+  if (!isProblem && response.status >= 502) throw new Refusal(NO_ANSWER);
   const message = isProblem ? ((await response.json()) as Problem).message : await response.text();
   throw new Refusal(message, response.status);
 }
