@@ -15,6 +15,6 @@
 
 **Cost.** One more small file in the chair's folder.
 
-**Tests.** The three cases `bug_1348_…`.
+**Tests.** The four cases `bug_1348_…`.
 
-**Left.** The console knows the proposed settings only if it made the proposal itself. Its warning on Approval has no test of its own.
+**Left.** The console knows the proposed settings only if it made the proposal itself.

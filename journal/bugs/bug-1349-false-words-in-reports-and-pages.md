@@ -23,6 +23,6 @@
 
 **Left.**
 
-- Meek's rounding can part two candidates who are exactly tied by hand, and only `--count-sheet` shows that.
+- Meek's rounding can part two candidates who are exactly tied by hand, and only `--count-sheet` shows that. `bug_1349_a_dead_heat_is_not_told_as_a_plain_loss` is expected to fail.
 - The console has no form for reserved seats, loses unsaved fields at "Save the file", and does not list who has withdrawn.
 - Most of the small faults of wording in the console's projector and Votes, and in the search of the comments.

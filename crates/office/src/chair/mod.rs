@@ -277,7 +277,7 @@ impl Chair {
             Ok(Some(State {
                 stage: status.stage,
                 is_stalled: status.stalled.is_some(),
-                close_ms: status.cutoff_ms.saturating_sub(times.closing_ms()),
+                close_ms: status.close_ms(&times),
                 is_closing: status.cutoff_ms != times.cutoff_ms,
                 voted: status.inputs,
                 electorate: status.electorate,
