@@ -61,9 +61,14 @@ impl Desk {
     }
 
     pub fn search(&self, words: &str) -> Result<Vec<Found>> {
-        let found = self.directory.search(&self.folder, words, MAX_FOUND + 1)?;
-        if found.is_empty() {
-            return self.directory.search_similar(&self.folder, words, MAX_FOUND + 1);
+        let mut found = self.directory.search(&self.folder, words, MAX_FOUND + 1)?;
+        // A row that has the words by chance, as in its street, must not hide the member whose name was misspelt.
+        let is_by_id =
+            found.first().is_some_and(|first| parmix_office::names::same(&first.id, words));
+        if found.len() < MAX_FOUND && !is_by_id {
+            let mut similar = self.directory.search_similar(&self.folder, words, MAX_FOUND + 1)?;
+            similar.retain(|row| found.iter().all(|exact| exact.id != row.id));
+            found.extend(similar.into_iter().take(MAX_FOUND + 1 - found.len()));
         }
         Ok(found)
     }

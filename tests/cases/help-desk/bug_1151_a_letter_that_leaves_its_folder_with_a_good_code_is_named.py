@@ -14,4 +14,8 @@ with Bodies() as cluster:
     merged = cluster.run("issuer", "merge", "../b", cwd="a", say="yes\n")
     assert merged.code == 3, merged
     promise([row["id"] for row in rows(cluster.dir / "a/new/credentials.csv")] == ["6"], "a code waits for a doubtful address")
-    promise('new/ has no letter for "7"' in merged.text, f"nobody is told that a member's letter is gone for good: {merged}")
+    promise('new/ has no letter for "7"' in merged.text, f"nobody is told that a member's letter is gone: {merged}")
+    change(cluster, "a", "amend", "7", "--set", "address=7 Birch Road")
+    letters = {row["id"]: row for row in rows(cluster.dir / "a/new/credentials.csv")}
+    promise("7" in letters and letters["7"]["address"] == "7 Birch Road", "the letter does not return once the conflict is settled")
+    promise(cluster.vote("a", letters["7"]["link"]).code == 0, "the letter has returned with a void code")

@@ -20,7 +20,7 @@ with Bodies() as cluster:
         return {row["id"]: row for row in rows(cluster.dir / "backup/letters-by-post/credentials.csv")}
 
     cluster.ok("issuer", "take-over", cwd="backup", say="yes\n")
-    promise(list(waiting()) == ["2"], f"a void code waits for the post, or a new one for a replaced address: {waiting()}")
+    promise(not waiting(), f"a letter waits for the post, though its address may have been replaced: {waiting()}")
     smtp.mails.clear()
     assert cluster.run("issuer", "import", cwd="backup", say="no\n").code == 1
     for command in ["mail"], ["mail", "--again", "7"], ["invite"]:
@@ -31,6 +31,7 @@ with Bodies() as cluster:
         (cluster.dir / "annual/members.csv").read_text().replace(",1 High Street", ",1 New Road").replace("m7@", "new7@")
     )
     cluster.ok("issuer", "import", cwd="backup", say="yes\n")
+    promise(list(waiting()) == ["1", "2"], "the letters do not return")
     letter = waiting()["1"]
     promise(letter["address"] == "1 New Road" and cluster.vote("backup", letter["link"]).code == 0, f"the letter is wrong: {letter}")
     cluster.ok("mail", cwd="backup")

@@ -3,6 +3,8 @@
 //! Each letter is judged as it is written, against the board and the addresses that were confirmed. At the end nobody
 //! may have two votes. `PARMIX_SEED` picks one seed, and `PARMIX_SEEDS` says how many to play.
 
+mod rows;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
@@ -176,6 +178,12 @@ impl Game {
         } else {
             self.random.random_range(0..copies.len())
         };
+        self.run_in(issuer, at, script)
+    }
+
+    /// The same in the copy at this position.
+    fn run_in(&mut self, issuer: usize, at: usize, script: &str) -> i32 {
+        let copies = &self.issuers[issuer].copies;
         let (mut desk, sync) = (copies[at].clone(), self.random.random_range(1..60));
         desk.set("KILL", format!("env KILLING_SYNC={sync} LD_PRELOAD=./syncs.so"));
         let before = letters(&desk);

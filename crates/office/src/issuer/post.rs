@@ -41,6 +41,9 @@ const PATIENCE: Duration = Duration::from_secs(30);
 /// The normalised ids in each folder, in the order of its letters.
 type Waiting = BTreeMap<String, Vec<String>>;
 
+/// What tells a code from every other of this issuer's: its slot and its version.
+type CodeName = (MemberId, u8);
+
 /// The folder that takes today's letters. It only grows until the day ends, so no letter is lost between two printings.
 pub fn today() -> String {
     format!("{FOLDER}-{}", jiff::Zoned::now().date())
@@ -116,9 +119,14 @@ impl<'a> Post<'a> {
         let (withheld, earlier) =
             (store.withheld()?, LazyCell::new(|| first_codes(&plan.folder, name)));
         // A reissue may be for a folder that has been seen, and brings its own letter. So this one gets no other code.
-        // Nor does any while the address may be the very one that a lost change has replaced.
-        let own = (is_of_change(name) || store.has_lost_writes()?)
-            .then(|| HashSet::<_>::from_iter(codes_in(&plan.folder, name).map(name_of)));
+        let fact = &format!("codes held back from {name}");
+        let held_back: Vec<CodeName> = store.read(|tables| tables.fact(fact))?.unwrap_or_default();
+        let own = is_of_change(name).then(|| {
+            HashSet::<_>::from_iter(
+                codes_in(&plan.folder, name).map(name_of).chain(held_back.clone()),
+            )
+        });
+        let (has_lost_writes, mut in_doubt) = (store.has_lost_writes()?, Vec::new());
         for (row, member) in list.members().iter().enumerate() {
             // A change's letter is for the new slot, though the other issuer has yet to fill it.
             let now =
@@ -128,13 +136,17 @@ impl<'a> Post<'a> {
             code.take_if(|code| {
                 own.as_ref().is_some_and(|own| !own.contains(&name_of(code.clone())))
             });
-            // Such a folder knows its codes only from its letters, so this one does not come back.
-            if code.take_if(|_| withheld.contains_key(&member.id)).is_some() && is_of_change(name) {
-                plan.folder.say(format!(
-                    "Warning: {name}/ has no letter for {:?} any more, since their row is in doubt. Settle that, and \
-                     send their code again.",
-                    list.given_id(row)
-                ));
+            if let Some(code) =
+                code.take_if(|_| has_lost_writes || withheld.contains_key(&member.id))
+            {
+                in_doubt.push(name_of(code));
+                if !has_lost_writes {
+                    plan.folder.say(format!(
+                        "Warning: {name}/ has no letter for {:?} while their row is in doubt. Settle that before you \
+                         post the folder, or else send their code again.",
+                        list.given_id(row)
+                    ));
+                }
             }
             if code.take_if(|_| store::lacks_row(&list, row)).is_some() {
                 plan.folder.say(format!(
@@ -144,6 +156,13 @@ impl<'a> Post<'a> {
                 ));
             }
             held.push(code);
+        }
+        if has_lost_writes && !in_doubt.is_empty() {
+            plan.folder.say(format!("Warning: {name}/ has no letters until a list is imported."));
+        }
+        // A folder from `--out` knows its codes only from its letters, so those that leave it for a while are noted.
+        if own.is_some() && in_doubt.iter().any(|code| !held_back.contains(code)) {
+            store.write(|tables| tables.set_fact(fact, &[held_back, in_doubt].concat()))?;
         }
         let draft = plan.folder.path(letters::DRAFT);
         let credential = |row: usize, _: &[u8]| Ok(held.get(row).cloned().flatten());
@@ -249,8 +268,7 @@ async fn rewrite(out: Option<&out::Out>, folder: &Folder, changed: &HashSet<Stri
     )
 }
 
-/// What tells a code from every other of this issuer's.
-fn name_of(code: Credential) -> (MemberId, u8) {
+fn name_of(code: Credential) -> CodeName {
     (code.member(), code.version())
 }
 

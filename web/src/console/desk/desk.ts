@@ -3,7 +3,7 @@
 import { type Child, fill, foreign, h, note } from "../../ui/dom.ts";
 import { get, post, votePath } from "../api.ts";
 import { card, field, form, hint, input, table } from "../forms.ts";
-import type { DeskTop, Found, Logged, Person } from "../schema.ts";
+import type { DeskTop, Found, Logged, Person, Ticket } from "../schema.ts";
 import { type Screen, whileShown } from "../screen.ts";
 import { lateMember, memberCard } from "./member.ts";
 import { requestCard } from "./requests.ts";
@@ -24,9 +24,14 @@ export async function desk(name: string, person: Person, menu: Child): Promise<S
   };
   const own: Desk = { path, top, person, refresh };
 
+  const finder = search(own);
+  let tickets: Ticket[] = [];
   let [shownTickets, shownLog] = ["", ""];
   function draw({ pending, log: lines }: DeskTop) {
     const settled = (words: Child) => fill(said, words);
+    const isGone = (old: Ticket) => pending.every(({ ticket }) => ticket !== old.ticket);
+    for (const { change } of tickets.filter(isGone)) void finder.renew(change.id);
+    tickets = pending;
     if (shownTickets !== JSON.stringify(pending))
       fill(
         waiting,
@@ -44,7 +49,7 @@ export async function desk(name: string, person: Person, menu: Child): Promise<S
     lead: "Make sure who is calling. A code goes only to the address on file.",
     menu,
     body: [
-      search(own),
+      finder.body,
       said,
       waiting,
       lateMember(own),
@@ -53,13 +58,23 @@ export async function desk(name: string, person: Person, menu: Child): Promise<S
   };
 }
 
-function search(desk: Desk): Child {
+/** `renew` shows a member's card afresh, if it is open, once a request about them is settled. */
+function search(desk: Desk): { body: Child; renew: (id: string) => Promise<void> } {
   const [words, found, chosen] = [
     input("", { type: "search", required: true }),
     h("div"),
     h("div"),
   ];
+  let chosenId: string | undefined;
+  const renew = async (id: string) => {
+    if (id !== chosenId) return;
+    // Without an answer the card stays as it is.
+    const matches = await post<Found[]>(`${desk.path}/search`, { words: id }).catch(() => []);
+    const member = matches.find((match) => match.id === chosenId);
+    if (member) fill(chosen, memberCard(desk, member));
+  };
   const choose = (member: Found) => {
+    chosenId = member.id;
     const shown = memberCard(desk, member);
     fill(found);
     fill(chosen, shown);
@@ -76,21 +91,32 @@ function search(desk: Desk): Child {
   const find = async () => {
     const matches = await post<Found[]>(`${desk.path}/search`, { words: words.value });
     const members = matches.slice(0, desk.top.most_found);
+    const exact = members.filter((member) => !member.is_similar);
+    const similar = members.filter((member) => member.is_similar);
+    const listed = (caption: string, some: Found[]) =>
+      some.length > 0 && table(caption, ["Member", ...desk.top.headings], some.map(line));
+    chosenId = undefined;
     fill(chosen);
     fill(
       found,
-      members[0]?.is_similar &&
-        note("warn", "Nobody matches exactly. These are spelt much alike, so check who it is."),
       matches.length > members.length &&
         note("warn", `Only the first ${members.length} matches are shown. Search with more words.`),
-      members.length > 0 && table("Members", ["Member", ...desk.top.headings], members.map(line)),
+      listed("Members", exact),
+      similar.length > 0 &&
+        note(
+          "warn",
+          exact.length === 0 && "Nobody matches exactly. ",
+          "These are spelt much alike, so check who it is.",
+        ),
+      listed("Members who are spelt alike", similar),
     );
     return members.length === 0 && hint("Nobody matches. Try fewer words.");
   };
-  return [
+  const body = [
     card("Find a member", form(field("Name, address or number", words), "Search", find), found),
     chosen,
   ];
+  return { body, renew };
 }
 
 const logLine = ({ at_ms, by, second, act, step, subject }: Logged): Child[] => [

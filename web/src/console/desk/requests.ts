@@ -1,6 +1,6 @@
 // A request that waits for a second person.
 
-import { type Child, foreign, note } from "../../ui/dom.ts";
+import { type Child, foreign, h, note } from "../../ui/dom.ts";
 import { ask, post } from "../api.ts";
 import { action, actions, card, hint, table } from "../forms.ts";
 import type { DeskOutcome, Ticket } from "../schema.ts";
@@ -23,8 +23,13 @@ export function requestCard(
   const headings = Object.keys({ ...before, ...after });
   const line = (label: string, cells: Record<string, string>) =>
     Object.keys(cells).length > 0
-      ? [[label, ...headings.map((heading) => foreign(cells[heading] ?? ""))]]
+      ? [[label, ...headings.map((heading) => shown(cells, heading))]]
       : [];
+  // A blank under "New" means that the cell stays as it is.
+  const shown = (cells: Record<string, string>, heading: string): Child =>
+    cells === after && change.kind === "address" && cells[heading]?.trim() === ""
+      ? h("strong", {}, "(emptied)")
+      : foreign(cells[heading] ?? "");
 
   const send = async () =>
     tell(await post(`${desk.path}/resend`, { id: change.id }), "Sent to the address on file.");
