@@ -41,11 +41,22 @@ impl<W: Write> Writer<W> {
 }
 
 /// Members write their own names and addresses, which end up beside everyone's codes. A comma is not quoted among
-/// semicolons, so a cell may end there too. A plain phone number can name no other cell, and stays as it is.
+/// semicolons, so a cell may end there too.
 fn defused(cell: &str, delimiter: u8) -> Cow<'_, str> {
-    let is_phone =
-        |part: &str| part.chars().all(|it| it.is_ascii_digit() || " +-()./".contains(it));
-    export::defused(cell, delimiter != b',', is_phone)
+    export::defused(cell, delimiter != b',', is_phone_and_no_sum)
+}
+
+/// A phone number can name no other cell, so it stays as it is, unless a spreadsheet would calculate it. None does if two
+/// numbers have only a space between them.
+fn is_phone_and_no_sum(part: &str) -> bool {
+    let groups = Vec::from_iter(part.split_whitespace());
+    let has_gap = |(left, right): (&&str, &&str)| {
+        left.ends_with(|it: char| it.is_ascii_digit() || it == ')')
+            && right.starts_with(|it: char| it.is_ascii_digit() || it == '(')
+    };
+    let has_operator = part.trim().chars().skip(1).any(|it| "+-/(".contains(it));
+    part.chars().all(|it| it.is_ascii_digit() || " +-()./".contains(it))
+        && (!has_operator || groups.iter().zip(groups.iter().skip(1)).any(has_gap))
 }
 
 #[test]
@@ -62,6 +73,9 @@ fn no_part_of_a_cell_can_run_and_a_phone_number_stays_as_it_is() {
         ("Berg,=C3", "Berg,'=C3"),
         ("+47 22 33 ext. 12", "'+47 22 33 ext. 12"),
         ("+47 (0) 22-33", "+47 (0) 22-33"),
+        ("+4722334455", "+4722334455"),
+        ("+1-617-555-0100", "'+1-617-555-0100"),
+        ("-12 + 3", "'-12 + 3"),
     ] {
         assert_eq!(defused(cell, b';'), written);
     }

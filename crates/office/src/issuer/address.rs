@@ -98,6 +98,13 @@ pub fn postal_columns(plan: &Plan, headings: &[String]) -> Vec<usize> {
     }
 }
 
+/// Refuses a workbook in which a name or an address would not reach a letter or a printer as the sheet shows it.
+pub fn require_as_shown(plan: &Plan, table: &Table) -> Result<()> {
+    let (headings, postal) = (table.headings(), postal_columns(plan, table.headings()));
+    let used = (0..).zip(headings).filter(|(at, it)| postal.contains(at) || same(it, "name"));
+    used.into_iter().try_for_each(|(_, heading)| table.require_as_shown(heading))
+}
+
 /// What a template may call the column with this heading: a name that Jinja can spell, and the heading in lower case.
 pub fn variables(heading: &str) -> [String; 2] {
     let exact = crate::names::normalised(heading);

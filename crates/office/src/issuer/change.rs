@@ -379,6 +379,7 @@ async fn judge(
     }
     match &order.change {
         Change::Add(destination) => {
+            super::address::require_as_shown(&counter.plan, counter.list.table())?;
             zip(items.iter_mut(), counter.list.table().rows())
                 .for_each(|(item, row)| item.given = fitted.given(row));
             admission::withhold_conflicts(counter, items)?;

@@ -39,9 +39,8 @@ fn judged(
     effect: Effect,
 ) -> Result<List> {
     let (folder, issuer) = (&plan.folder, map.map_or(IssuerId(0), Map::id));
-    let source = members::source(folder, path, map);
     let is_their_list = members::is_their_list(plan, issuer, path);
-    let source = if is_their_list { source } else { source.with_strangers() };
+    let source = members::source(folder, path, map.filter(|_| is_their_list));
     let list = List::read(folder, source, &plan.id_column, map)?;
     let (file, rows) = (list.table().name(), list.members().len());
     match (expected, effect) {

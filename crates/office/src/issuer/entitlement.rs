@@ -99,7 +99,7 @@ impl<'a> Roll<'a> {
     }
 
     fn read(&self, path: &Path, stated: &Stated<'_>) -> Result<List> {
-        let source = members::source(self.folder, path, Some(&self.map)).with_strangers();
+        let source = members::source(self.folder, path, None);
         let list = List::read(self.folder, source, &self.id_column, Some(&self.map))?;
         let hints = list.doubts(|id| self.map.has(id));
         stated.confirm(list.members().len(), &list.table().name(), hints)?;

@@ -7,6 +7,7 @@ use parmix_crypto::Digest;
 use serde::Serialize;
 
 use super::{
+    address,
     admission::in_one_line,
     codes::Codes,
     comparison::{Compared, compare},
@@ -132,14 +133,20 @@ impl Import {
         let list = list.filter(|path| !members::is_their_list(plan, map.id(), path));
         let compared = match list {
             Some(path) => {
-                let source = members::source(&plan.folder, path, Some(map)).with_strangers();
+                let source = members::source(&plan.folder, path, None);
                 let list = List::read(&plan.folder, source, &plan.id_column, Some(map))?;
+                address::require_as_shown(plan, list.table())?;
                 let compared = compare(counter, &|visit| visit(&list).map(drop))?;
                 Compared { headings: Vec::new(), unseen: HashSet::new(), ..compared }
             }
             None => {
                 import.work.digest = store::list_digest(plan, map)?;
-                compare(counter, &|visit| members::scan(plan, map.id(), visit))?
+                compare(counter, &|visit| {
+                    members::scan(plan, map.id(), |chunk| {
+                        address::require_as_shown(plan, chunk.table())?;
+                        visit(chunk)
+                    })
+                })?
             }
         };
         import.note_headings(store, &compared);

@@ -181,6 +181,7 @@ pub fn check_addresses(plan: &Plan, list: &impl Chunks) -> Result<()> {
 /// How the first letter will be addressed, and which columns it leaves out. Only the organiser can tell whether one
 /// of those belongs to the address.
 pub fn preview(plan: &Plan, list: &impl Chunks) -> Result<String> {
+    address::require_as_shown(plan, list.head())?;
     if !plan.printed_letters {
         return Ok(String::new());
     }

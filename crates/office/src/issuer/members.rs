@@ -291,7 +291,7 @@ pub(super) fn is_their_list(plan: &Plan, issuer: IssuerId, path: &Path) -> bool 
     sources.iter().any(|source| source.name().canonicalize().is_ok_and(|it| it == path))
 }
 
-/// A file of members, whose ids are read as the `roll` has them.
+/// A file of members. Only for one of the list's own files is the `roll` given, and its ids are then read as that has them.
 pub(super) fn source(folder: &Folder, name: &Path, roll: Option<&Map>) -> Source {
     let source = Source::file(&folder.path(name));
     let Some(Map(desk)) = roll else { return source };

@@ -36,7 +36,7 @@ impl Mailing<'_> {
                 bail!(Refusal::HalfMoved { id: id.into() });
             }
             match self.letter_now(&present, &list, row)? {
-                Some(letter) => Ok(letter),
+                Some(letter) => self.require_code(&letter, id).map(|()| letter),
                 None if present.lock().codes.is_half_revoked(normalised(id).as_bytes()) => {
                     bail!(Refusal::RevokedHere { id: id.into() })
                 }

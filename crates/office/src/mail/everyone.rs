@@ -1,6 +1,6 @@
 //! A mailing to the whole list, a chunk at a time, and the papers for those whom it does not reach.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use parmix_client::printable;
 use parmix_crypto::MemberId;
@@ -8,7 +8,7 @@ use parmix_desk::Turnout;
 use parmix_mail::{Addressee, Fate, Letter, Mailer, Outbox, Summary};
 use parmix_system::durable::write_secret;
 
-use super::{Kind, Mailing, OUTBOX_FILE, POST_FOLDER, present::Present};
+use super::{Kind, Mailing, OUTBOX_FILE, POST_FOLDER, TEMPLATE_FILE, present::Present};
 use crate::{
     csv_file::Writer,
     issuer::{
@@ -78,11 +78,30 @@ impl Addressee for Member<'_, '_> {
 
     fn letter(&mut self) -> Result<Option<Letter>> {
         let letter = self.run.mailing.letter_now(&self.run.present, self.chunk, self.row)?;
+        let id = self.chunk.given_id(self.row);
+        letter.iter().try_for_each(|letter| self.run.mailing.require_code(letter, id))?;
         Ok(letter.inspect(|it| self.written_to = (it.name.clone(), it.address.clone())))
     }
 }
 
 impl Mailing<'_> {
+    /// A template may print the code for some rows only, and a mail without it would count as sent for good.
+    pub(super) fn require_code(&self, letter: &Letter, id: &str) -> Result<()> {
+        if self.kind.is_call_to_vote() {
+            return Ok(());
+        }
+        let (_, body) = self.template.render(&letter.values)?;
+        let is_printed = |name| {
+            let value = letter.values.get_attr(name).unwrap_or_default();
+            value.as_str().is_some_and(|secret| body.contains(secret))
+        };
+        ensure!(
+            is_printed("code") || (self.has_one_click_links && is_printed("link")),
+            "{TEMPLATE_FILE} prints no code for {id:?}, so no more mail went. Mend it or their row, and send again to go on"
+        );
+        Ok(())
+    }
+
     pub(super) fn to_everyone(&self) -> Result<Summary> {
         let counter @ Counter { plan, .. } = self.counter;
         self.require_first_codes()?;

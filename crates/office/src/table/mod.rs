@@ -47,6 +47,11 @@ pub struct Table {
 /// refusal for whoever wants to use it.
 type Unclear = BTreeMap<String, String>;
 
+/// Under this key [`Unclear`] has a column with dates or amounts. Those will do, except in a name or an address.
+fn inexact_key(heading: &str) -> String {
+    names::key(heading) + "\ninexact"
+}
+
 /// The column by which a table's headings are recognised.
 #[derive(Clone, Copy)]
 pub struct Key<'a> {
@@ -328,6 +333,12 @@ impl Table {
 
     pub fn dialect(&self) -> Dialect {
         self.dialect
+    }
+
+    /// Fails unless each cell under this heading was read just as its workbook shows it.
+    pub fn require_as_shown(&self, heading: &str) -> Result<()> {
+        let keys = [names::key(heading), inexact_key(heading)];
+        keys.iter().find_map(|key| self.unclear.get(key)).map_or(Ok(()), |why| bail!("{why}"))
     }
 
     /// The column with this heading, if there is one. Two leave in doubt which is meant.

@@ -46,20 +46,9 @@ impl Source {
         Self { name: name.to_owned(), kind, roll: None }
     }
 
-    /// For a list whose keys are ids, once the roll is made.
+    /// For the members' list, once the roll is made.
     pub fn of_roll(self, is_on_roll: impl Fn(&str) -> bool + Send + Sync + 'static) -> Self {
-        Self {
-            roll: Some(workbook::Roll { has_id: Arc::new(is_on_roll), may_list_strangers: false }),
-            ..self
-        }
-    }
-
-    /// For such a list, if it is not the one from which the roll was made.
-    pub fn with_strangers(self) -> Self {
-        Self {
-            roll: self.roll.map(|roll| workbook::Roll { may_list_strangers: true, ..roll }),
-            ..self
-        }
+        Self { roll: Some(workbook::Roll { has_id: Arc::new(is_on_roll) }), ..self }
     }
 
     /// A table of one column, which counts from 1.

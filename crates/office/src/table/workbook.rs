@@ -12,7 +12,8 @@ use anyhow::{Context, Result, bail, ensure};
 use calamine::{Data, DataRef, DataType, Reader, SheetType, SheetVisible, Xlsx, open_workbook};
 
 use super::{
-    CELL_BREAK, Key, MOST_ROWS_ABOVE, Row, Rows, Unclear, is_blank, number_format::Format,
+    CELL_BREAK, Key, MOST_ROWS_ABOVE, Row, Rows, Unclear, inexact_key, is_blank,
+    number_format::Format,
 };
 use crate::names;
 
@@ -28,12 +29,10 @@ const TOO_LARGE: &str = "it unpacks to more than 1 GiB; save the list as \"CSV U
 
 type Workbook = Xlsx<BufReader<File>>;
 
-/// A roll that was made already. One that an earlier version made may have its ids without their
-/// format, and the list must go on naming those members.
+/// The roll that was made from this very list. An earlier version may have read its ids without their format, and the
+/// list must go on naming those members. Any other list is read as it is shown, since its `2027-002` need not be member 2.
 pub struct Roll {
     pub has_id: Arc<dyn Fn(&str) -> bool + Send + Sync>,
-    /// In such a list `A0111` may be a stranger, who must not be taken for member 111.
-    pub may_list_strangers: bool,
 }
 
 #[derive(Default)]
@@ -104,6 +103,7 @@ fn read_sheet(
         roll,
         is_plain_on_roll: HashMap::new(),
         unclear: BTreeMap::new(),
+        inexact: BTreeMap::new(),
     });
     let ragged = rows_of(&mut workbook, &name, usize::MAX, body.as_mut())?;
     let width = ragged.iter().map(|row| row.cells().count()).max().unwrap_or(0);
@@ -112,15 +112,18 @@ fn read_sheet(
         rows.push(row.line, row.cells().chain(std::iter::repeat("")).take(width))?;
     }
     let mut unclear = Unclear::new();
-    if let Some(Body { headings, unclear: columns, .. }) = &body {
-        for (&column, (line, format)) in columns {
+    if let Some(Body { headings, unclear: columns, inexact, .. }) = &body {
+        let (columns, inexact) =
+            (columns.iter().map(|it| (it, false)), inexact.iter().map(|it| (it, true)));
+        for ((&column, (line, format)), is_inexact) in columns.chain(inexact) {
             let (path, heading) = (path.display(), headings.cell(column));
             let why = format!(
                 "line {line} of {path}: it is not certain what the number format {format:?} shows in the column \
                  {heading:?}; give it a format of zeros and fixed text, or save the list as \"CSV UTF-8\". If it has \
                  become a date, format the column as text, and type it again"
             );
-            unclear.insert(names::key(heading), why);
+            unclear
+                .insert(if is_inexact { inexact_key(heading) } else { names::key(heading) }, why);
         }
     }
     Ok(Unpacked { rows, unclear })
@@ -246,6 +249,8 @@ struct Body<'a> {
     is_plain_on_roll: HashMap<String, bool>,
     /// For each column, the line and the format of its first cell that is not understood.
     unclear: BTreeMap<usize, (u32, String)>,
+    /// The same for a date or an amount, which is read by its value and not as it is shown.
+    inexact: BTreeMap<usize, (u32, String)>,
 }
 
 impl Body<'_> {
@@ -262,12 +267,9 @@ impl Body<'_> {
         // A spreadsheet makes a date of an id such as 1-23, and nothing shows what was typed.
         let shown =
             shown.filter(|_| !(is_key && matches!(cell, Data::DateTime(_) | Data::DateTimeIso(_))));
-        let letters = |text: &str| text.matches(char::is_alphabetic).count();
-        let adds_letters = shown.as_deref().is_some_and(|shown| letters(shown) > letters(&plain));
-        if let Some(Roll { has_id: is_on_roll, may_list_strangers }) = self.roll
+        if let Some(Roll { has_id: is_on_roll }) = self.roll
             && is_key
             && shown.as_ref() != Some(&plain)
-            && !(adds_letters && *may_list_strangers)
         {
             if !self.is_plain_on_roll.contains_key(code) {
                 let is_shown = shown.as_deref().is_some_and(|id| is_on_roll(id));
@@ -278,6 +280,11 @@ impl Body<'_> {
             if self.is_plain_on_roll.get(code) == Some(&true) {
                 return plain;
             }
+        }
+        // A spreadsheet makes a date or an amount of a house number such as 12/3, 12 1/2 or 4.10.
+        let is_amount = cell.get_float().is_some_and(|it| it.fract() != 0.0) && code != "General";
+        if is_amount || matches!(cell, Data::DateTime(_) | Data::DateTimeIso(_)) {
+            self.inexact.entry(column).or_insert_with(|| (line, code.to_owned()));
         }
         shown.unwrap_or_else(|| {
             self.unclear.entry(column).or_insert_with(|| (line, code.to_owned()));

@@ -200,6 +200,7 @@ impl Store {
 
     /// Makes the store from the `list` of the roll's members, in place of any from before there were letters.
     pub fn freeze(plan: &Plan, map: &Map, list: &impl Chunks) -> Result<Self> {
+        super::address::require_as_shown(plan, list.head())?;
         let draft = Draft::new(plan, map, list.head())?;
         draft.store.write(|tables| {
             tables.set_fact("list", &list_digest(plan, map)?)?;
