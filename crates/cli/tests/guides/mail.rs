@@ -216,6 +216,8 @@ fn mail_follows_the_latest_mend_of_an_added_member_s_address() {
     add("mended");
     goes_to("listed");
     add("latest");
+    assert!(organiser.expect(1, "parmix mail --again 11").contains("disagree"));
+    organiser.expect(0, "parmix issuer amend 11 --set email=latest@members.test");
     goes_to("latest");
 }
 

@@ -202,6 +202,12 @@ pub fn confirm(folder: &Folder, by: &str, ticket: Digest) -> Result<Outcome> {
     let (plan, _, store) = open(folder)?;
     let ((_turn, ticket), name) = (take(folder, &store, ticket)?, ticket.to_string());
     ensure!(!names::same(by, &ticket.by), Refusal::SamePerson);
+    if !ticket.is_sent && ticket.is_of_last_holder(&store)? {
+        log::append(folder, &[ticket.entry(folder, Some(by), Step::Refused)?])?;
+        store.write(|tables| tables.end_ticket(&name))?;
+        let why = "this id has been given to someone else since this was asked for".into();
+        return Ok(Outcome::Refused { why });
+    }
     let (visit, authors) = (visit(ticket.change.id()), ticket.authors(Some(by)));
     let change = match ticket.change {
         Change::Revoke { .. } => Some(change::Change::Revoke { to: None }),
@@ -270,6 +276,20 @@ pub fn decline(folder: &Folder, by: &str, ticket: Digest) -> Result<()> {
 }
 
 impl Ticket {
+    /// Whether the member whom it is about has left, and their id has passed on.
+    fn is_of_last_holder(&self, store: &Store) -> Result<bool> {
+        let id = names::normalised(self.change.id());
+        let Some(filed) = store.read(|tables| tables.filed(id.as_bytes()))? else {
+            return Ok(false);
+        };
+        let is_other = |&column: &usize| {
+            let before = store.head().headings().get(column).and_then(|it| self.before.get(it));
+            before.is_some_and(|name| name != filed.record.cell(column))
+        };
+        let is_addition = matches!(self.change, Change::Add { .. });
+        Ok(!is_addition && filed.record.has_passed && store.columns().names.iter().any(is_other))
+    }
+
     fn authors(&self, second: Option<&str>) -> Authors {
         Authors { by: self.by.clone(), second: second.map(str::to_owned) }
     }

@@ -79,7 +79,7 @@ impl Address {
 }
 
 /// Whether a heading is that of a line of an address, in a list with these `headings`.
-fn is_usual_part(heading: &str, headings: &[String]) -> bool {
+pub(super) fn is_usual_part(heading: &str, headings: &[String]) -> bool {
     let is_among = |parts: &[&str], heading: &str| {
         parts.contains(&skeleton(heading).trim_end_matches(char::is_numeric))
     };

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use anyhow::Result;
+use anyhow::{Context, Result, bail};
 use parmix_api::roll::Facts;
 use parmix_client::{Purpose, printable};
 use parmix_desk::{Ask, Done, Refusal, Request, Turnout};
@@ -13,7 +13,7 @@ use super::{
     codes::Codes,
     desk::{Counter, Named, Setback, Visit},
     look_up::look_up,
-    lookalikes::{self, Other, Source},
+    lookalikes::{self, Source},
     record::{Doubt, Edit, Given, Mend, Record},
     store::{Filed, Fitted, Kind, Pending},
     which::Which,
@@ -77,7 +77,9 @@ pub(super) fn settle_unfinished(counter: &Counter, items: &mut [Item]) -> Result
                 (None, Ask::Reissue) => earlier.kind == Kind::Reissue,
                 (None, _) => true,
                 (Some(Ok(Done::Revoked { .. })), _) => earlier.is_unsigned || earlier.kind != Kind::Add,
-                (Some(_), _) => {
+                (Some(Ok(_)), Ask::Reissue) => false,
+                (Some(Ok(_)), _) => earlier.is_unsigned,
+                (Some(Err(_)), _) => {
                     let (kind, id) = (earlier.kind.name(), printable(&earlier.id));
                     counter.plan.folder.say(format!(
                         "Warning: an earlier {kind} of {id} is unfinished. `parmix issuer resume` carries it out."
@@ -202,29 +204,44 @@ pub(super) async fn admit(
 /// A mark for paper follows an id into a rerun. The board takes a newcomer for the id's last holder, so they could vote
 /// neither with their code nor on paper.
 async fn refuse_marked_id(counter: &Counter, fitted: &Fitted, item: &mut Item) -> Result<()> {
-    let has_passed = |mut filed: Filed| filed.admit(&fitted.columns, &item.given, Edit(0));
-    if !item.filed.clone().is_some_and(has_passed) {
-        return Ok(());
+    let Some(before) = &item.filed else { return Ok(()) };
+    let mut after = before.clone();
+    if after.admit(&fitted.columns, &item.given, Edit(0))
+        && !lookalikes::are_one_person(&fitted.columns, &before.record, &after.record)
+        && has_paper(counter, &item.request.id).await?
+    {
+        item.refuse(Refusal::Withheld(format!(
+            "the last holder of this id, {:?}, was given a paper ballot. If this is that person, give their name as it \
+             is on file. Someone else needs another id, since the mark would pass to them",
+            printable(&before.record.name(&fitted.columns))
+        )));
     }
-    let (folder, id) =
-        (Folder::silent(counter.plan.folder.dir()), String::from_utf8_lossy(&item.request.id));
+    Ok(())
+}
+
+/// Whether the member with this normalised id has a paper ballot in a vote that is still to be held, or held again.
+async fn has_paper(counter: &Counter, id: &[u8]) -> Result<bool> {
+    let (folder, id) = (Folder::silent(counter.plan.folder.dir()), String::from_utf8_lossy(id));
     let visit = Visit::of(Named::Ids(vec![id.into()]), counter.patience);
     for (round, standing) in counter.register.meant(Purpose::LookUp).await? {
-        if standing.is_final() && standing != Standing::Aborted {
+        let is_over = standing.is_final() && standing != Standing::Aborted;
+        // The bodies may have removed an aborted round, which then shows no mark.
+        let client = if is_over { None } else { counter.register.round(round).await.ok() };
+        if client.is_none_or(|client| client.round().manifest().issuing.paper == 0) {
             continue;
         }
         let found = look_up(&folder, &Visit { round: Which::Id(round), ..visit.clone() }).await?;
         match found.outcomes.into_iter().next() {
-            Some(Ok(Done::Found { turnout: Turnout::OnPaper(_), .. })) => item.refuse(Refusal::Withheld(
-                "the last holder of this id was given a paper ballot, and that mark would pass to the newcomer. Give \
-                 them another id"
-                    .into(),
-            )),
-            Some(Err(unknown @ Setback::Unknown(_))) => item.hold_back(unknown),
+            Some(Ok(Done::Found { turnout: Turnout::OnPaper(_), .. })) => return Ok(true),
+            Some(Err(Setback::Unknown(why))) => {
+                bail!(
+                    "nothing was changed, since the servers do not say who has a paper ballot{why}. Try again"
+                )
+            }
             _ => {}
         }
     }
-    Ok(())
+    Ok(false)
 }
 
 /// Judges each of the `resumed` requests as if it were new, unless the board has it. One that could now give someone a
@@ -235,10 +252,13 @@ pub(super) async fn judge_again(
     resumed: &[Pending],
     items: &mut [Item],
 ) -> Result<()> {
-    withhold_conflicts(counter, items)?;
     let (store, mut additions) = (counter.store()?, Vec::new());
     for (row, (item, pending)) in items.iter_mut().zip(resumed).enumerate() {
+        let is_open = item.outcome.is_none();
+        withhold_conflicts(counter, std::slice::from_mut(item))?;
         match pending.kind {
+            // No conflict can be settled while an addition waits, so the addition ends.
+            Kind::Add if is_open && item.outcome.is_some() => item.is_held_back = false,
             Kind::Reissue | Kind::Move => withhold(counter, std::slice::from_mut(item))?,
             Kind::Add if item.outcome.is_none() && !pending.other_person => {
                 item.given.clone_from(&pending.given);
@@ -372,19 +392,35 @@ async fn refuse_lookalikes(
 
     let mut is_admitted = HashMap::new();
     for (at, ((_, item), likeness)) in open.iter_mut().zip(found).enumerate() {
-        let (id, is_newcomer) = (&item.request.id, item.is_newcomer(counter));
-        let is_in_the_way = |other: &&Other| match (other.source, &codes) {
-            // The list itself has said that two members of the roll are two people.
-            _ if counter.map.has(id) && counter.map.has(&other.id) => false,
-            (Source::Candidate(earlier), _) => is_admitted.get(&earlier) == Some(&true),
-            // A revoked member may come back, so another spelling of their id stays taken.
-            (Source::OnFile, Some(codes)) if is_newcomer && other.has_alike_id => {
-                !codes.slots_of(&other.id).is_empty()
-            }
-            (Source::OnFile, Some(codes)) => codes.has_vote(&other.id),
-            _ => true,
-        };
-        match likeness.others.iter().filter(is_in_the_way).max_by_key(|other| other.has_alike_id) {
+        let is_newcomer = item.is_newcomer(counter);
+        // An addition that changes a row is not the list's word.
+        let (candidate, mut in_the_way) =
+            (candidates.get(at).context("a row is missing")?, Vec::new());
+        let is_free = |column: &usize| fitted.columns.is_free(*column);
+        let is_as_listed = item.filed.as_ref().is_some_and(|filed| {
+            (0..candidate.cells.len())
+                .filter(is_free)
+                .all(|at| filed.record.cell(at) == candidate.cell(at))
+        });
+        for other in &likeness.others {
+            let is_in_the_way = match (other.source, &codes) {
+                _ if (is_as_listed || other.has_alike_id)
+                    && lookalikes::are_listed_apart(counter, candidate, other)? =>
+                {
+                    false
+                }
+                (Source::Candidate(earlier), _) => is_admitted.get(&earlier) == Some(&true),
+                (Source::OnFile, Some(codes)) if codes.slots_of(&other.id).is_empty() => false,
+                // A revoked member may come back, so another spelling of their id stays taken.
+                (Source::OnFile, _) if is_newcomer && other.has_alike_id => true,
+                (Source::OnFile, Some(codes)) => {
+                    codes.has_vote(&other.id) || has_paper(counter, &other.id).await?
+                }
+                _ => true,
+            };
+            in_the_way.extend(is_in_the_way.then_some(other));
+        }
+        match in_the_way.into_iter().max_by_key(|other| other.has_alike_id) {
             Some(other) if other.has_alike_id => {
                 item.refuse(Refusal::OtherSpelling(other.id.clone()))
             }

@@ -230,10 +230,12 @@ impl Merged {
         self.newcomers.retain(|record| codes.has_vote(normalised(&id_of(record)).as_bytes()));
         let found = lookalikes::compare(store, store.columns(), &self.newcomers)?;
         for (record, likeness) in self.newcomers.iter().zip(found) {
-            // The list itself has said that two members of the roll are two people.
-            let is_on_roll = counter.map.has(normalised(&id_of(record)).as_bytes());
-            let is_second = |id: &[u8]| codes.has_vote(id) && !(is_on_roll && counter.map.has(id));
-            if let Some(other) = likeness.others.iter().find(|other| is_second(&other.id)) {
+            let mut twin = None;
+            for other in likeness.others.iter().filter(|other| codes.has_vote(&other.id)) {
+                twin = twin
+                    .or((!lookalikes::are_listed_apart(counter, record, other)?).then_some(other));
+            }
+            if let Some(other) = twin {
                 let why = format!(
                     "may be the same person as {}. If so, revoke one of them",
                     in_one_line(&other.record)

@@ -171,7 +171,8 @@ impl Import {
                 "nothing was imported, since the addition of {typed:?} is unfinished, and brings a row of its own. Run \
                  `parmix issuer resume` first"
             );
-            if has_vote && is_new && !map.has(id) && !after.record.is_unconfirmed() {
+            let is_late = !map.has(id) || before.record.is_unconfirmed();
+            if has_vote && is_new && is_late && !after.record.is_unconfirmed() {
                 late.push((before, after, given));
             } else if has_vote {
                 import.note(&fitted, (&before, &after), &given, edit)?;
@@ -196,7 +197,7 @@ impl Import {
             let typed = given.iter().find(|(column, _)| *column == fitted.columns.id);
             take(&mut import, &id, store.bare(typed.map_or("", |(_, cell)| cell)), given)?;
         }
-        import.file_late_members((store, &fitted, &codes), late, edit)?;
+        import.file_late_members((counter, &fitted, &codes), late, edit)?;
         Ok(import)
     }
 
@@ -273,15 +274,23 @@ impl Import {
     /// Another copy has added them, perhaps as a second id of someone whom this desk knows.
     fn file_late_members(
         &mut self,
-        (store, fitted, codes): (&Store, &Fitted, &Codes<'_>),
+        (counter, fitted, codes): (&Counter, &Fitted, &Codes<'_>),
         late: Vec<(Filed, Filed, Given)>,
         edit: Edit,
     ) -> Result<()> {
         let records = Vec::from_iter(late.iter().map(|(_, after, _)| after.record.clone()));
-        let found = lookalikes::compare(store, &fitted.columns, &records)?;
+        let found = lookalikes::compare(counter.store()?, &fitted.columns, &records)?;
         for ((before, after, given), likeness) in late.into_iter().zip(found) {
-            let mut others = likeness.others.iter();
-            match others.find(|other| other.source != Source::OnFile || codes.has_vote(&other.id)) {
+            let mut twin = None;
+            for other in likeness
+                .others
+                .iter()
+                .filter(|it| it.source != Source::OnFile || codes.has_vote(&it.id))
+            {
+                twin = twin.or((!lookalikes::are_listed_apart(counter, &after.record, other)?)
+                    .then_some(other));
+            }
+            match twin {
                 None => self.note(fitted, (&before, &after), &given, edit)?,
                 Some(other) => self.passed_over.add(|| PassedOver {
                     id: after.record.cell(fitted.columns.id).to_owned(),
@@ -334,6 +343,10 @@ impl Import {
             tables.set_lost_write(None)?;
         }
         if !self.headings.is_empty() {
+            ensure!(
+                tables.has_same_headings()?,
+                "nothing was imported, since the desk has taken other columns meanwhile. Do this again"
+            );
             tables.set_headings(headings)?;
         }
         edits.iter().try_for_each(|edit| tables.hold(*edit))?;

@@ -155,11 +155,13 @@ impl Counter {
         let (store, _turn) = (self.store()?, self.take_turn(false)?);
         store.check()?;
         let on_board = self.register.serial(self.map.id()).await?;
+        let is_stale = store.read(|tables| tables.position_of_write(&on_board.token))?.is_none()
+            && !(on_board.number == 0 && self.may_begin()?);
         let warnings = store.write(|tables| {
-            let is_stale =
-                on_board.number > 0 && tables.position_of_write(&on_board.token)?.is_none();
-            if is_stale {
+            if on_board.number > 0 {
                 tables.adopt_token(&on_board.token)?;
+            }
+            if is_stale {
                 tables.set_lost_write(Some(on_board.token))?;
             }
             tables.note_signed(&[self.register.register().id()])?;

@@ -8,7 +8,8 @@ use parmix_desk::ids;
 use rayon::prelude::*;
 
 use super::{
-    alike::{are_one_name, is_short_form},
+    address::is_usual_part,
+    alike::{are_one_name, is_respelt, is_short_form},
     map::Map,
     record::is_name,
     repeats::Repeats,
@@ -18,7 +19,7 @@ use super::{
 use crate::{
     Folder,
     names::{self, normalised},
-    table::{Key, Problems, Row, Source, Table},
+    table::{Key, Problems, Row, Source, Table, is_blank, litter::is_error},
 };
 
 /// The column in which the second issuer's list may have the voter numbers that the first gave.
@@ -307,7 +308,7 @@ pub(super) fn compare(list: &List, twins: Twins, is_on_roll: impl Fn(&[u8]) -> b
             let kind = if own.contains(char::is_alphabetic) { "id" } else { "number" };
             let what = format!(
                 "{own:?} is the same {kind} as {other:?} on {}; take one out. If they are two people, list them in one \
-                 file, with their names under the heading \"name\"",
+                 file, with their names under the heading \"name\" and their own addresses, or give one another id",
                 table.place(first)
             );
             problems.add(|| table.problem(row, what));
@@ -320,7 +321,7 @@ pub(super) fn compare(list: &List, twins: Twins, is_on_roll: impl Fn(&[u8]) -> b
     problems
 }
 
-/// Whether two rows whose ids are spellings of one may be different members. Only their names can show that, since one
+/// Whether two rows whose ids are spellings of one may be different members. That takes two names and no shared address, since one
 /// person's other cells differ between any two sources. One export writes all its numbers one way, so there `01` and `1`
 /// can be two. No export turns `K-70` into `K70`, so those can be two in any files.
 fn may_be_two_people(list: &List, one: usize, other: usize, is_one_number: bool) -> bool {
@@ -330,7 +331,18 @@ fn may_be_two_people(list: &List, one: usize, other: usize, is_one_number: bool)
         let cells = headings.iter().zip(row.cells()).filter(|(heading, _)| is_name(heading));
         Vec::from_iter(cells.map(|(_, cell)| cell)).join(" ")
     });
-    let differ = !are_one_name(&name, &other_name) && !is_short_form(&name, &other_name);
+    let cells = headings.iter().zip(own.cells().zip(theirs.cells()));
+    let filled = cells.filter(|(_, (own, theirs))| !is_blank(own) && !is_blank(theirs));
+    let agrees = |(_, (own, theirs)): (&String, (&str, &str))| is_respelt(own, theirs);
+    let mut postal =
+        filled.clone().filter(|(heading, _)| is_usual_part(heading, headings)).peekable();
+    let has_one_address = filled.filter(|(_, (own, _))| own.contains('@')).any(agrees)
+        || (postal.peek().is_some() && postal.all(agrees));
+    let is_unknown = is_error(&name) || is_error(&other_name);
+    let differ = !(has_one_address
+        || is_unknown
+        || are_one_name(&name, &other_name)
+        || is_short_form(&name, &other_name));
     if is_one_number {
         differ && own.file() == theirs.file()
     } else {

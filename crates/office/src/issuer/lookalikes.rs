@@ -8,6 +8,7 @@ use rayon::prelude::*;
 
 use super::{
     alike::{are_one_name, is_respelt},
+    codes::Codes,
     desk::Counter,
     record::{Columns, Doubt, Edit, Record, words_of},
     spelling::{self, Layout, Shape},
@@ -240,6 +241,24 @@ impl<'a> Comparison<'a> {
     }
 }
 
+/// Whether two rows for one id have so much in common that they are one person's.
+pub(super) fn are_one_person(columns: &Columns, one: &Record, other: &Record) -> bool {
+    Comparison::new(columns, &[]).is_one_person(one, other)
+}
+
+/// Whether the members' list itself has said that these two are two people: both ids are on the roll, and neither has passed
+/// to someone else.
+pub(super) fn are_listed_apart(counter: &Counter, record: &Record, other: &Other) -> Result<bool> {
+    let store = counter.store()?;
+    let id = normalised(record.cell(store.columns().id));
+    if !(counter.map.has(id.as_bytes()) && counter.map.has(&other.id)) {
+        return Ok(false);
+    }
+    let theirs = store.read(|tables| tables.filed(&other.id))?;
+    let has_passed = record.has_passed || theirs.is_some_and(|filed| filed.record.has_passed);
+    Ok(!has_passed || !are_one_person(store.columns(), record, &other.record))
+}
+
 /// An id's own marks, or those that it would have in `another_spelling`.
 fn marks_of_id(id: &[u8], another_spelling: bool) -> Vec<Mark> {
     let mut keys = spelling::keys(id);
@@ -287,7 +306,13 @@ pub(super) fn unknown_late_members(counter: &Counter) -> Result<usize> {
             Ok(())
         })?;
     }
-    Ok(newcomers.len())
+    // So may the new holder of an id that another copy has added again.
+    let (mut unknown, codes) = (newcomers.len(), Codes::on_file(counter)?);
+    for id in store.withheld()?.into_keys().filter(|id| codes.has_vote(id)) {
+        let doubt = store.read(|tables| tables.filed(&id))?.and_then(|filed| filed.record.doubt);
+        unknown += usize::from(matches!(doubt, Some(Doubt::AddedElsewhere(_))));
+    }
+    Ok(unknown)
 }
 
 #[cfg(test)]

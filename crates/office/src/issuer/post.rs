@@ -119,14 +119,16 @@ impl<'a> Post<'a> {
         let (withheld, earlier) =
             (store.withheld()?, LazyCell::new(|| first_codes(&plan.folder, name)));
         // A reissue may be for a folder that has been seen, and brings its own letter. So this one gets no other code.
-        let fact = &format!("codes held back from {name}");
-        let held_back: Vec<CodeName> = store.read(|tables| tables.fact(fact))?.unwrap_or_default();
+        let fact = &format!("codes of {name}");
+        let noted: HashSet<CodeName> = store.read(|tables| tables.fact(fact))?.unwrap_or_default();
         let own = is_of_change(name).then(|| {
-            HashSet::<_>::from_iter(
-                codes_in(&plan.folder, name).map(name_of).chain(held_back.clone()),
-            )
+            HashSet::<_>::from_iter(codes_in(&plan.folder, name).map(name_of).chain(noted.clone()))
         });
-        let (has_lost_writes, mut in_doubt) = (store.has_lost_writes()?, Vec::new());
+        // Its letters are about to be destroyed, and some may stay out for a while.
+        if let Some(own) = own.as_ref().filter(|own| **own != noted) {
+            store.write(|tables| tables.set_fact(fact, own))?;
+        }
+        let has_lost_writes = store.has_lost_writes()?;
         for (row, member) in list.members().iter().enumerate() {
             // A change's letter is for the new slot, though the other issuer has yet to fill it.
             let now =
@@ -136,17 +138,13 @@ impl<'a> Post<'a> {
             code.take_if(|code| {
                 own.as_ref().is_some_and(|own| !own.contains(&name_of(code.clone())))
             });
-            if let Some(code) =
-                code.take_if(|_| has_lost_writes || withheld.contains_key(&member.id))
-            {
-                in_doubt.push(name_of(code));
-                if !has_lost_writes {
-                    plan.folder.say(format!(
-                        "Warning: {name}/ has no letter for {:?} while their row is in doubt. Settle that before you \
-                         post the folder, or else send their code again.",
-                        list.given_id(row)
-                    ));
-                }
+            code.take_if(|_| has_lost_writes);
+            if code.take_if(|_| withheld.contains_key(&member.id)).is_some() {
+                plan.folder.say(format!(
+                    "Warning: {name}/ has no letter for {:?} while their row is in doubt. Settle that before you post \
+                     the folder, or else send their code again.",
+                    list.given_id(row)
+                ));
             }
             if code.take_if(|_| store::lacks_row(&list, row)).is_some() {
                 plan.folder.say(format!(
@@ -157,12 +155,8 @@ impl<'a> Post<'a> {
             }
             held.push(code);
         }
-        if has_lost_writes && !in_doubt.is_empty() {
+        if has_lost_writes {
             plan.folder.say(format!("Warning: {name}/ has no letters until a list is imported."));
-        }
-        // A folder from `--out` knows its codes only from its letters, so those that leave it for a while are noted.
-        if own.is_some() && in_doubt.iter().any(|code| !held_back.contains(code)) {
-            store.write(|tables| tables.set_fact(fact, &[held_back, in_doubt].concat()))?;
         }
         let draft = plan.folder.path(letters::DRAFT);
         let credential = |row: usize, _: &[u8]| Ok(held.get(row).cloned().flatten());

@@ -78,9 +78,9 @@ pub struct Record {
     /// The rows that `add` has been given, oldest first. Each counts once, however often its list is run.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     added: Vec<Given>,
-    /// Whether the id has passed to another person, and the members' list still names the last.
+    /// Whether the id has passed to another person than the one whom it was first given to.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
-    has_passed: bool,
+    pub has_passed: bool,
     /// The last edit of each column that has had one.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     edits: Vec<(Edit, Vec<usize>)>,
@@ -304,7 +304,7 @@ impl Record {
 
     /// Whether a list's row that equals the cells would change nothing.
     pub fn agrees_with_list(&self) -> bool {
-        self.listed.is_empty() && !self.has_passed && self.objection().is_none()
+        self.listed.is_empty() && self.objection().is_none()
     }
 
     /// Why the member may be sent no code, if there is a reason.
@@ -365,11 +365,11 @@ impl Record {
 
     /// The other rows under which a list may know this member.
     pub fn other_rows(&self) -> Vec<Self> {
-        let listed = Vec::from_iter(self.listed.clone());
+        let listed = Vec::from_iter(self.listed.clone().into_iter().filter(|_| !self.has_passed));
         let first = Vec::from_iter(self.overruled.concat().into_iter().rev());
         let others = [&listed, &first].into_iter().chain(&self.overruled).chain(&self.added);
         let mut rows = Vec::new();
-        for cells in others.filter(|_| !self.has_passed) {
+        for cells in others {
             let mut row = Self { cells: self.cells.clone(), ..Self::default() };
             cells.iter().for_each(|(column, cell)| row.put(*column, cell));
             rows.extend((row.cells != self.cells).then_some(row));

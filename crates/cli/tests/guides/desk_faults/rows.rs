@@ -176,12 +176,13 @@ impl Rows {
         }
     }
 
-    /// If an import shows a conflict, checks that no code is sent, and settles it as a person would.
+    /// Imports the list as it is, which may take back what a merged copy has imported. If that shows a conflict, checks that
+    /// no code is sent, and settles it as a person would.
     fn settle(&mut self, issuer: usize, id: &str) -> bool {
         let desk = self.game.issuers[issuer].copies[0].clone();
         let is_open =
             |line: &str| line.starts_with(&format!("  {id} ")) && line.ends_with("is against it");
-        if !desk.expect(0, "parmix issuer import").lines().any(is_open) {
+        if !desk.expect(0, "echo yes | parmix issuer import").lines().any(is_open) {
             return false;
         }
         desk.expect(1, &format!("parmix mail --again {id}"));

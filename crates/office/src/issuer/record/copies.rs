@@ -82,6 +82,7 @@ impl Record {
                         self.replace(column, other.cell(column));
                         self.stamp(column, other.edit_of(column));
                     }
+                    self.follow_import(columns, other, &field);
                     self.rivals.retain(|(column, _)| !field.contains(column));
                     self.add_rivals(columns, open);
                 }
@@ -106,9 +107,22 @@ impl Record {
             }
         }
         let added = Vec::from_iter(other.added.iter().filter(|row| !self.added.contains(row)));
-        self.has_passed |= other.has_passed && !added.is_empty();
+        self.has_passed |= other.has_passed;
         self.added.extend(added.into_iter().cloned());
         self.merge_doubt(other, knowledge);
+    }
+
+    /// If the other copy has this field from its list, later exports are merged against that. This folder's last export may
+    /// be the older or the right one, so bringing its value back is a conflict.
+    fn follow_import(&mut self, columns: &Columns, other: &Self, field: &[usize]) {
+        let is_imported =
+            |&column: &usize| columns.is_free(column) && other.listed(column) == other.cell(column);
+        let own =
+            Vec::from_iter(field.iter().map(|&column| (column, self.listed(column).to_owned())));
+        if field.iter().all(is_imported) && !self.has(columns, &own) {
+            self.listed.retain(|column, _| !field.contains(column));
+            self.overruled.extend((!self.overruled.contains(&own)).then_some(own));
+        }
     }
 
     fn merge_doubt(&mut self, other: &Self, knowledge: &Knowledge) {

@@ -20,9 +20,11 @@ impl Record {
             columns.is_free(*column) && !columns.are_equal(*column, cell, self.listed(*column))
         };
         let news = Vec::from_iter(given.iter().filter(|cell| is_news(cell)).cloned());
-        let is_stranger = self.may_be_another_person(columns, &news)
-            || (self.has_passed && self.is_other_name(columns, given));
-        self.has_passed &= is_stranger;
+        // The list may have had another name for long, unless that is the one which the desk has mended.
+        let mut names =
+            Vec::from_iter(given.iter().filter(|(at, _)| columns.names.contains(at)).cloned());
+        names.retain(|name| !self.undoes_amendment(columns, &vec![name.clone()]));
+        let is_stranger = self.may_be_another_person(columns, &[names, news.clone()].concat());
         if self.is_unconfirmed() {
             // A row that the list had before another copy added the id may be the last holder's.
             if !(matches!(self.doubt, Some(Doubt::AddedElsewhere(_))) && news.is_empty()) {
@@ -90,7 +92,6 @@ impl Record {
             self.is_other_name(columns, cells) && !self.undoes_amendment(columns, cells)
         });
         if has_passed {
-            (self.overruled, self.added, self.has_passed) = (Vec::new(), Vec::new(), true);
             let all = Vec::from_iter((0..self.cells.len()).map(|column| (column, String::new())));
             self.file(columns, &all, edit);
         }
@@ -140,9 +141,14 @@ impl Record {
             return Mend::OtherName;
         }
         for cells in changed {
-            let field = columns.field_of(&cells);
-            let earlier = Vec::from_iter(last.iter().filter(|(at, _)| field.contains(at)).cloned());
-            self.offer(columns, &cells, self.undoes_amendment(columns, &earlier), edit);
+            let is_changed_here = columns.field_of(&cells).into_iter().any(|column| {
+                !columns.are_equal(
+                    column,
+                    self.cell(column),
+                    cell_in(&last, column).unwrap_or_default(),
+                )
+            });
+            self.offer(columns, &cells, is_changed_here, edit);
         }
         self.note_added(columns, given);
         Mend::Merged
@@ -187,7 +193,7 @@ impl Record {
             let lacking = (0..self.cells.len()).filter(|&at| cell_in(given, at).is_none());
             let emptied = Vec::from_iter(lacking.map(|column| (column, String::new())));
             columns.by_field(&emptied).iter().for_each(|cells| self.take(columns, cells, edit));
-            (self.overruled, self.added) = (Vec::new(), Vec::new());
+            (self.overruled, self.added, self.has_passed) = (Vec::new(), Vec::new(), true);
         }
         columns.by_field(given).iter().for_each(|cells| self.take(columns, cells, edit));
         self.doubt = None;

@@ -114,6 +114,20 @@ fn a_row_with_another_name_and_address_is_a_conflict() {
 }
 
 #[test]
+fn a_strangers_row_that_was_turned_down_takes_no_code_later() {
+    let mut record = listed("");
+    record.follow_list(&columns(), &[row("Zed", ""), at("9 Oak Lane", "Hull")].concat(), EDIT);
+    record.amend(&columns(), &[row("Ann", ""), at("3 High St", "Leeds")].concat(), EDIT);
+    assert_eq!(mailbox(&record), Some(""));
+    record.follow_list(&columns(), &row("Zed", "zed@"), EDIT);
+    assert_eq!(mailbox(&record), None);
+
+    let mut married = listed("ann@");
+    married.amend(&columns(), &vec![(NAME, "Ann Berg".into())], EDIT);
+    assert_eq!(import(&mut married, "new@"), Some("new@"));
+}
+
+#[test]
 fn no_list_changes_an_id_or_a_constituency() {
     let mut record = listed("ann@");
     record.follow_list(&columns(), &vec![(0, "011".into()), (3, "Isles".into())], EDIT);

@@ -7,16 +7,23 @@ use parmix_crypto::Digest;
 use parmix_desk::Desk;
 use serde::Deserialize;
 
-use super::{FORMAT, Filed, Kind, LATER_TABLES, Store, Tables, seal};
+use super::{FORMAT, Filed, Kind, LATER_TABLES, Store, Tables, list_digest, seal};
 use crate::{
     Folder,
-    issuer::record::{Doubt, Edit, Given, Record},
+    issuer::{
+        map::Map,
+        members,
+        record::{Doubt, Edit, Given, Record},
+    },
     log::{self, Act, Log, Step},
     names::normalised,
+    plan::Plan,
 };
 
 /// The digests of the cells that an import had changed.
 const FROM_LIST: &str = "cells from the list";
+/// A cell that no list has.
+const UNKNOWN: &str = "\u{fffd}";
 
 #[derive(Deserialize)]
 struct OldRecord {
@@ -33,8 +40,10 @@ enum OldDoubt {
     Conflict(Given),
 }
 
-/// Converts the store in one transaction, unless that is done. The `log` is that of the folder which it is from.
-pub(super) fn convert(store: &Store, desk: &Desk, log: &Folder) -> Result<()> {
+/// Converts the store in one transaction, unless that is done. The `plan` is that of the folder which it is from.
+pub(super) fn convert(store: &Store, plan: &Plan, map: &Map) -> Result<()> {
+    // A list that cannot be read shows nothing, like one that has been replaced.
+    let last_import = last_import(store, plan, map).unwrap_or_default();
     store.write_unsealed(|tables| {
         if super::format(tables.sql)? == FORMAT {
             return Ok(());
@@ -42,7 +51,7 @@ pub(super) fn convert(store: &Store, desk: &Desk, log: &Folder) -> Result<()> {
         tables.sql.execute_batch(LATER_TABLES)?;
         tables.sql.pragma_update(None, "user_version", FORMAT)?;
         tables.note_page_checksums()?;
-        convert_records(tables)?;
+        convert_records(tables, &last_import)?;
         tables.run("DELETE FROM facts WHERE name = ?", [FROM_LIST])?;
         for change in [tables.changes()?, tables.owed()?].concat() {
             change
@@ -51,14 +60,35 @@ pub(super) fn convert(store: &Store, desk: &Desk, log: &Folder) -> Result<()> {
                 .iter()
                 .try_for_each(|it| tables.hold(Edit::of_request(it.request)))?;
         }
-        drop_overtaken_requests(tables, desk, log)?;
+        drop_overtaken_requests(tables, &map.0, &plan.folder)?;
         seal::begin(tables.sql)
     })
 }
 
-fn convert_records(tables: &Tables<'_>) -> Result<()> {
+/// The list's rows for those who have a record, by normalised id, if the folder still has the list that was last imported.
+fn last_import(store: &Store, plan: &Plan, map: &Map) -> Result<HashMap<Vec<u8>, Given>> {
+    let (digest, mut rows) = (list_digest(plan, map)?, HashMap::new());
+    let (imported, ids) = store.read(|tables| {
+        let ids = tables
+            .all("SELECT id FROM members", (), |row| Ok(row.get::<_, String>(0)?.into_bytes()))?;
+        Ok((tables.fact("list")?, HashSet::<_>::from_iter(ids)))
+    })?;
+    if digest.is_some() && imported == Some(digest) && !ids.is_empty() {
+        members::scan(plan, map.id(), |chunk| {
+            let (fitted, all) =
+                (store.fit(plan, chunk)?, chunk.members().iter().zip(chunk.table().rows()));
+            let wanted = all.filter(|(member, _)| ids.contains(&member.id));
+            rows.extend(wanted.map(|(member, row)| (member.id.clone(), fitted.given(row))));
+            Ok(true)
+        })?;
+    }
+    Ok(rows)
+}
+
+fn convert_records(tables: &Tables<'_>, last_import: &HashMap<Vec<u8>, Given>) -> Result<()> {
     let shape = tables.shape()?;
-    let from_list: HashSet<Digest> = tables.fact(FROM_LIST)?.unwrap_or_default();
+    let from_list: Option<HashSet<Digest>> = tables.fact(FROM_LIST)?;
+    let (has_imported, from_list) = (from_list.is_some(), from_list.unwrap_or_default());
     let convert = |old: OldRecord, frozen: Option<Record>, edit| {
         let now = Record::of(old.cells.iter().map(String::as_str));
         let is_imported = |(column, cell): &(usize, String)| {
@@ -76,9 +106,25 @@ fn convert_records(tables: &Tables<'_>) -> Result<()> {
         for (column, cell) in old.former.iter().chain(&cells).filter(|cell| is_imported(cell)) {
             listed.put(*column, cell);
         }
+        let id = normalised(now.cell(shape.id_column)).into_bytes();
+        last_import
+            .get(&id)
+            .into_iter()
+            .flatten()
+            .for_each(|(column, cell)| listed.put(*column, cell));
+        // That release forgot the last holder's name when an id passed, and remembered any other that was replaced.
+        let has_passed = frozen.as_ref().is_some_and(|frozen| {
+            let is_remembered = |column: &usize| old.former.iter().any(|(own, _)| own == column);
+            let mut names = tables.store.columns.names.iter();
+            names.any(|column| frozen.cell(*column) != now.cell(*column) && !is_remembered(column))
+        });
         // Where the list has not had the last word, the desk may have.
         let mut overruled = old.former.clone();
         overruled.retain(|(column, _)| !is_imported(&(*column, now.cell(*column).to_owned())));
+        // Nothing shows whether the last import had caught up with the desk, so any other value in the next is a conflict.
+        if has_imported && !last_import.contains_key(&id) {
+            overruled.iter().for_each(|(column, _)| listed.put(*column, UNKNOWN));
+        }
         let (doubt, rivals) = match old.doubt {
             Some(OldDoubt::NotAddedHere) => (Some(Doubt::NotAddedHere), Vec::new()),
             Some(OldDoubt::RowIsMissing) => (Some(Doubt::RowIsMissing), Vec::new()),
@@ -91,7 +137,7 @@ fn convert_records(tables: &Tables<'_>) -> Result<()> {
         let changed = changed.chain(Vec::from_iter(rivals.iter().map(|(column, _)| *column)));
         let mut record =
             Record::of_earlier_release(old.cells, &listed, (changed, edit), (overruled, rivals));
-        record.doubt = doubt;
+        (record.doubt, record.has_passed) = (doubt, has_passed);
         record
     };
 

@@ -147,7 +147,7 @@ impl Store {
             store.path.display()
         );
         if store.is_of_first_format()? {
-            first_format::convert(&store, &map.0, folder)?;
+            first_format::convert(&store, plan, map)?;
         }
         upgrade::clear_away(&store)?;
         Ok(store)
@@ -181,7 +181,7 @@ impl Store {
             Ok(())
         };
         copy().map_err(|error| explained(error, &store.path, files::cannot_read))?;
-        first_format::convert(&draft.store, &map.0, &other.folder)?;
+        first_format::convert(&draft.store, other, map)?;
         work(&draft.store)
     }
 

@@ -21,6 +21,9 @@ use crate::{
 
 /// So many late members are one chunk.
 const LATE_ROWS_AT_ONCE: usize = if cfg!(test) { 3 } else { 16_000 };
+/// A mistaken import can put millions of rows in conflict.
+const MOST_EXPLAINED: usize = 10_000;
+const IN_DOUBT: &str = "their row is in doubt; `parmix issuer import` shows why";
 const ADDITION_UNFINISHED: &str = "their addition is unfinished. Run `parmix issuer resume`";
 
 /// By position.
@@ -256,21 +259,22 @@ impl Store {
 
     /// Why each of these members may be sent no code now, by normalised id.
     pub fn withheld(&self) -> Result<HashMap<Vec<u8>, String>> {
-        let query = "SELECT position, record, checksum FROM members WHERE has_doubt";
-        let in_doubt = |row: &rusqlite::Row<'_>| {
-            let (_, record) = placed_record(row)?;
-            let id = normalised(record.cell(self.columns.id)).into_bytes();
-            Ok((id, record.objection().unwrap_or_default()))
-        };
         // The board may have given the id to someone new, while the row is still the last holder's. These are read first,
         // since finishing an addition may put its row in conflict.
         let unfinished = self.unfinished_additions()?.into_iter();
-        let unfinished = unfinished.map(|id| (id, ADDITION_UNFINISHED.into()));
-        Ok(self
-            .read(|tables| tables.all(query, (), in_doubt))?
-            .into_iter()
-            .chain(unfinished)
-            .collect())
+        let mut withheld =
+            HashMap::from_iter(unfinished.map(|id| (id, ADDITION_UNFINISHED.into())));
+        let query = "SELECT position, record, checksum FROM members WHERE has_doubt";
+        self.read(|tables| {
+            tables.all(query, (), |row| {
+                let (_, record) = placed_record(row)?;
+                let why = (withheld.len() < MOST_EXPLAINED).then(|| record.objection()).flatten();
+                let id = normalised(record.cell(self.columns.id)).into_bytes();
+                withheld.entry(id).or_insert(why.unwrap_or_else(|| IN_DOUBT.into()));
+                Ok(())
+            })
+        })?;
+        Ok(withheld)
     }
 
     /// The normalised ids whose addition is not known to be on the board.
@@ -447,6 +451,11 @@ impl Tables<'_> {
 
     pub(super) fn shape(&self) -> Result<Shape> {
         self.fact("shape")?.context("there are no headings")
+    }
+
+    /// Whether the headings are still those that the store had when it was opened.
+    pub fn has_same_headings(&self) -> Result<bool> {
+        Ok(self.shape()?.head.headings == self.store.shape.head.headings)
     }
 
     /// The store must be opened again to show them.

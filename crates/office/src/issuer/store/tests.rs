@@ -197,6 +197,15 @@ fn a_store_that_is_damaged_or_from_a_later_release_says_so() {
 
 #[test]
 fn a_store_of_0_6_0_keeps_its_rows_conflicts_and_requests() {
+    convert_a_store_of_0_6_0(true);
+}
+
+#[test]
+fn a_store_of_0_6_0_whose_list_has_been_replaced_asks_where_it_cannot_know() {
+    convert_a_store_of_0_6_0(false);
+}
+
+fn convert_a_store_of_0_6_0(has_last_list: bool) {
     let (_dir, plan, map, store) = frozen(&members(6));
     let desk = &map.0;
     let pending = |id: &str, ask| {
@@ -224,6 +233,13 @@ fn a_store_of_0_6_0_keeps_its_rows_conflicts_and_requests() {
         logged("5", [5; 16], Act::Reissue, Step::Done),
     ];
     log::append(&plan.folder, &entries).unwrap();
+    // The last import had caught up with the desk's mailbox for 4.
+    let list = members(6).replace("m2@members.test", "list@").replace("m4@members.test", "both@");
+    fs::write(plan.folder.path(MEMBERS_FILE), list).unwrap();
+    store.write(|tables| tables.set_fact("list", &list_digest(&plan, &map)?)).unwrap();
+    if !has_last_list {
+        fs::write(plan.folder.path(MEMBERS_FILE), members(6)).unwrap();
+    }
     drop(store);
 
     let sql = Connection::open(plan.folder.path(FILE)).unwrap();
@@ -234,6 +250,8 @@ fn a_store_of_0_6_0_keeps_its_rows_conflicts_and_requests() {
         (0, '1', 1, 0, '{"cells":["1","Member 1","desk@","North"],"former":[[2,"m1@members.test"]],"doubt":null}'),
         (1, '2', 1, 0, '{"cells":["2","Member 2","list@","North"],"former":[[2,"m2@members.test"]],"doubt":null}'),
         (2, '3', 1, 1, '{"cells":["3","Member 3","here@","North"],"former":[],"doubt":{"conflict":[[2,"there@"]]}}'),
+        (3, '4', 1, 0, '{"cells":["4","Member 4","both@","North"],"former":[[2,"m4@members.test"]],"doubt":null}'),
+        (4, '5', 1, 0, '{"cells":["5","Zed","m5@members.test","North"],"former":[],"doubt":null}'),
         (6, '7', 1, 1, '{"cells":["7","Eve"],"former":[],"doubt":"not-added-here"}')"#,
     )
     .unwrap();
@@ -255,9 +273,20 @@ fn a_store_of_0_6_0_keeps_its_rows_conflicts_and_requests() {
             && withheld[&b"3"[..]].contains("there@")
             && withheld.contains_key(&b"7"[..])
     );
-    assert_eq!(after_import(&store, "1", "m1@members.test"), ("desk@".into(), false));
+    assert_eq!(after_import(&store, "1", "m1@members.test"), ("desk@".into(), !has_last_list));
     assert_eq!(after_import(&store, "1", "third@"), ("desk@".into(), true));
     assert_eq!(after_import(&store, "2", "m2@members.test"), ("m2@members.test".into(), false));
+    assert_eq!(after_import(&store, "4", "m4@members.test"), ("both@".into(), true));
+    let record =
+        |id: &str| store.find([id.as_bytes()]).unwrap().into_values().next().unwrap().record;
+    let (mut passed, mut late) = (record("5"), record("2"));
+    passed.follow_list(
+        store.columns(),
+        &vec![(1, "Member 5".into()), (2, "leaver@".into())],
+        Edit(1),
+    );
+    late.mend(store.columns(), &vec![(2, "m2@members.test".into())], Edit(1));
+    assert!(passed.has_passed && passed.objection().is_some() && late.objection().is_some());
     let left = store.read(|tables| tables.pending()).unwrap();
     let left = Vec::from_iter(left.iter().map(|it| (&*it.id, it.kind.name(), it.is_unsigned)));
     assert_eq!(left, [("4", "reissue", false), ("6", "revocation", false)]);
