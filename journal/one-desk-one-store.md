@@ -1,6 +1,6 @@
 # One desk, one store
 
-2027-01-10. In force. It replaces the copies of [a desk with no memory](a-desk-with-no-memory.md), and ends bugs 739, 757, 892 and 895.
+2027-01-10. In force. It replaces the copies of [a desk with no memory](a-desk-with-no-memory.md), and ends bugs 739, 757, 892 and 895. Its former values are replaced by [one rule for rows](one-rule-for-rows.md).
 
 **The problem.** Any copy of an issuer's folder could act, and the board holds only hashes. So the desk's memory came back, unreplicated: `amendments.json`, notes of unfinished reissues, `requests/` and `*.sent`. The members' list stayed live beside them.
 Of the 205 bugs from 687 to 892, 25 lay here, by a model-labelled count. Three were open, and a tester of the console found a fourth:

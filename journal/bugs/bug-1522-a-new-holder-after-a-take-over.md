@@ -1,0 +1,11 @@
+# Bug 1522: after a take-over, an id's new holder got a second vote
+
+2027-01-10. In force. Fixed.
+
+**Found** by a tester of the desk's new rules, whose lost desk had given Zed the id 7. The backup added him as 31. 0.6.0 did the same.
+
+**Cause.** An id that another copy had added again was not counted among the rows that cannot be compared, and an import compared only late ids.
+
+**Fix.** It is counted, and compared when it is filed.
+
+**Tests.** The case `bug_1522_*`.

@@ -1,0 +1,11 @@
+# Bug 1533: a waiting request was filed for the id's next holder
+
+2027-01-10. In force. Fixed.
+
+**Found** by a tester of the desk's new rules, who confirmed a leaver's change of mailbox after the id had passed on. 0.6.0 did the same.
+
+**Cause.** `confirm` never compared the request's row with the one on file.
+
+**Fix.** A request is refused if its id has passed on, and the name on file is not the one that it was asked for.
+
+**Tests.** The case `bug_1533_*`.
