@@ -18,11 +18,15 @@ The hard part is that a page cannot tell an overloaded server from a liar who dr
 | Take different ranges from different servers | Only the whole file has a hash, so one liar spoils every try and is never named. A tree of hashes would be a new format |
 | Have the node finish a few downloads before it begins others | It halves the average wait and leaves the last member's. Slow readers would hold the places, and a waiting page still cannot tell who lies |
 | Send each page only its own region's questions | The round's id is the hash of the whole manifest |
-| **Sample another server at doubling intervals, and keep it only if it is twice as fast** | Chosen. Liars cost seconds, and a crowd wastes a few samples each |
+| **Sample another server at doubling intervals, and keep it only if it is far faster** | Chosen. Liars cost seconds, and a crowd wastes a few samples each |
 
 My first version paused for 1 to 4 s after each break. Meanwhile nothing flowed, so samples were promoted, and a line that broke every 256 KiB fetched four copies. It now goes on at once if the last request brought anything much.
 
-**Cost.** A manifest of over 16 KiB takes one more round trip. The fifty pages now all have their ballots, for 249 MB.
+The second version was played with 2,000 members, who ran the page's own code against four real servers, for a manifest of 4.1 MB. The servers sent at their full rate throughout, stayed ready, and held 122 MiB. But 8.2 GB were needed, and when we had to stop the run after 693 s they had sent 11.2 GB and were still sending. The run did not show how many had the file by then.
+
+The likely cause is that a page judged its server by the few seconds of one sample. Addresses that share a place in a node's line get every second or third turn, so such pages took on a second server for good. With uneven turns in the simulation, 90 members fetched 116 copies. A page now judges by all the time since the sample before, allows for one piece on its way, and asks for four times the speed. That gives 106 copies, and 100 with even turns. **The 2,000 were not played again.**
+
+**Cost.** A manifest of over 16 KiB takes one more round trip. The fifty pages now all have their ballots, for 249 MB, which was measured with the second version.
 
 **Tests.** `web/test/unit/download.test.ts` plays a crowd, breaks and four kinds of liar in simulated time, and counts the copies sent. The tester's case is in `tests/cases/timed`.
 

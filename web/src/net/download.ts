@@ -10,6 +10,8 @@ import type { Timing } from "./timing.ts";
 /** A node sends a crowd this much each in turn. A page asks for no more until it has found a server. */
 export const PIECE_BYTES = 16 << 10;
 const SAMPLE_BYTES = 2 * PIECE_BYTES;
+/** Turns at a crowded node differ by two or three times. A page that left for less would waste what it has. */
+const FASTER = 4;
 const LONGEST_PAUSE_MS = 60_000;
 
 export interface LongFile<T> {
@@ -49,6 +51,8 @@ export class Download<T> {
   #flowing = 0;
   /** All that the servers which the page stays with have sent. */
   #followedBytes = 0;
+  /** When the latest sample began, or else the download, and that sum then. */
+  #mark = { atMs: performance.now(), bytes: 0 };
 
   constructor(
     private readonly file: LongFile<T>,
@@ -71,26 +75,28 @@ export class Download<T> {
 
   /** While any bytes flow, each pause between samples is twice the last. */
   async #sampleInTurn(queue: Source[]): Promise<void> {
-    let [pauseMs, sampledMs] = [this.timing.silenceMs, performance.now()];
+    let pauseMs = this.timing.silenceMs;
     while (await this.#pause(this.timing.silenceMs)) {
       if (this.#flowing > 0) {
-        if (performance.now() < sampledMs + pauseMs) continue;
+        if (performance.now() < this.#mark.atMs + pauseMs) continue;
         pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS);
       }
       const next = queue.find((source) => !source.isBusy);
       if (!next) continue;
       queue.push(...queue.splice(queue.indexOf(next), 1));
-      sampledMs = performance.now();
       void this.#use(next, () => this.#sample(next));
     }
   }
 
-  /** Stays with this server too, if it is over twice as fast as the others together. */
+  /** Stays with this server too, if it is far faster than the others together have been since the sample before. */
   async #sample(source: Source): Promise<void> {
-    const before = this.#followedBytes;
-    const ending = await this.#pull(source, source.length + SAMPLE_BYTES);
-    if (ending === "more" && this.#followedBytes - before < SAMPLE_BYTES / 2)
-      await this.#follow(source);
+    const [before, beganMs] = [this.#mark, performance.now()];
+    this.#mark = { atMs: beganMs, bytes: this.#followedBytes };
+    if ((await this.#pull(source, source.length + SAMPLE_BYTES)) !== "more") return;
+    const nowMs = performance.now();
+    // Their next piece may be just about to come.
+    const othersRate = (this.#followedBytes - before.bytes + PIECE_BYTES) / (nowMs - before.atMs);
+    if (FASTER * othersRate * (nowMs - beganMs) < SAMPLE_BYTES) await this.#follow(source);
   }
 
   /** Asks for all the rest, and goes on from wherever that breaks off. */

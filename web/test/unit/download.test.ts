@@ -29,11 +29,16 @@ interface Habit {
   /** Each answer breaks off after so many pieces. */
   breaksAfter?: number;
   ignoresRange?: boolean;
+  /** The part of its readers who share their place in the line with two others, as addresses do at a node. */
+  crowded?: number;
 }
 
 interface Reader {
   rest: Uint8Array;
   sent: number;
+  /** It is sent a piece in one of so many turns. */
+  turnsPerPiece: number;
+  turns: number;
   body: ReadableStreamDefaultController;
 }
 
@@ -54,11 +59,17 @@ async function play(
   lines.clear();
   t.mock.method(globalThis, "fetch", async (url: string, { signal, headers }: RequestInit) => {
     const server = Number(/node(\d+)/.exec(url)![1]);
-    const { file = round.bytes, ignoresRange } = habit(server);
+    const { file = round.bytes, ignoresRange, crowded = 0 } = habit(server);
     const [, from, last] = /(\d+)-(\d*)/.exec((headers as Record<string, string>).range!)!;
     const rest = ignoresRange ? file : file.subarray(+from!, last ? +last + 1 : undefined);
     const start = (body: ReadableStreamDefaultController) => {
-      const reader = { rest, sent: 0, body };
+      const reader = {
+        rest,
+        sent: 0,
+        body,
+        turns: 0,
+        turnsPerPiece: Math.random() < crowded ? 3 : 1,
+      };
       queues[server]!.push(reader);
       signal!.addEventListener("abort", () => {
         queues[server] = queues[server]!.filter((other) => other !== reader);
@@ -75,6 +86,10 @@ async function play(
     const { pieceBytes = PIECE_BYTES, breaksAfter } = habit(server);
     const reader = queues[server]!.shift();
     if (!reader) return;
+    if (++reader.turns % reader.turnsPerPiece > 0) {
+      queues[server]!.push(reader);
+      return sendPiece(server);
+    }
     if (reader.sent++ === breaksAfter) return reader.body.error();
     const piece = reader.rest.subarray(0, pieceBytes);
     [reader.rest, sentBytes] = [reader.rest.subarray(pieceBytes), sentBytes + piece.length];
@@ -109,6 +124,12 @@ test("a crowd gets a manifest that takes it minutes, at nearly the servers' rate
   assert.ok(leastSeconds > 120);
   assert.ok(copies < 1.3 * members, `${copies} copies for ${members} members`);
   assert.ok(seconds < 1.4 * leastSeconds, `${seconds} s, of at least ${leastSeconds}`);
+});
+
+test("a member whose turn comes less often than others' stays with one server", async (t) => {
+  const members = 90;
+  const { copies } = await play(t, 2 << 20, members, () => ({ pieces: 1, crowded: 0.3 }));
+  assert.ok(copies < 1.2 * members, `${copies} copies for ${members} members`);
 });
 
 test("a download that keeps breaking off goes on from where it was", async (t) => {
