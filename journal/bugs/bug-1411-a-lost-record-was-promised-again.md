@@ -6,10 +6,10 @@
 
 **Cause.** It said so for any missing blob.
 
-**Fix.** If T + 1 servers say that the key is retired, it says that the record is lost unless somebody has a copy.
+**Fix.** If T + 1 servers say that the key is retired, it says that the record is lost unless somebody has a copy. So do `parmix status` and a server's own status.
 
 **Cost.** None.
 
 **Test.** `tests/cases/records/bug_1411_*`.
 
-**What is left.** `parmix status` and the public page still say only that the servers are fetching the blobs.
+**What is left.** The public page has no words of its own for it.

@@ -45,6 +45,7 @@ impl Views<'_> {
         status.height = self.reached(|view| Some(view.height))?;
         status.end_height = self.agreed(|view| view.end_height);
         status.forked_at = self.reached(|view| view.forked_at);
+        status.key_retired = self.agreed(|view| view.key_retired.then_some(())).is_some();
         status.remixing = self.agreed(|view| view.remixing.then_some(())).is_some();
         status.blamed = self.listed(|view| &view.blamed, round.server_count());
         status.abort_requests = self.listed(|view| &view.abort_requests, round.server_count());

@@ -89,11 +89,8 @@ impl Board {
     /// The last serial of the `issuer` that each server has seen, whether or not the board still runs.
     pub async fn last_serials(&self, issuer: IssuerId) -> Vec<DeskSerial> {
         let statuses = self.0.register().servers().map(|it| self.0.status(it.into()));
-        let serial = |answer: Result<RegisterStatus, _>| match answer {
-            Ok(status) => status.serials.get(issuer.index()).copied(),
-            Err(error) => is_not_running(&error).then(DeskSerial::default),
-        };
-        join_all(statuses).await.into_iter().filter_map(serial).collect()
+        let statuses = join_all(statuses).await.into_iter().flatten();
+        statuses.filter_map(|status| status.serials.get(issuer.index()).copied()).collect()
     }
 
     /// Whether T+1 servers say that the board has forked, or has lost too many journals ever to make another block. If
@@ -185,16 +182,13 @@ impl Board {
     pub fn has_held(&self, id: Digest) -> Result<Option<bool>> {
         let register = self.0.register();
         let statuses = register.servers().map(|it| self.0.status(it.into()));
-        let is_held = |answer: Result<RegisterStatus, _>| match answer {
-            Ok(status) => {
-                let mut standings = rounds_of_vote(&status, id).into_iter().map(|(_, it)| it);
-                Some(standings.any(|it| matches!(it, Standing::Sealed | Standing::Retired)))
-            }
-            Err(error) => is_not_running(&error).then_some(false),
+        let is_held = |status: RegisterStatus| {
+            let mut standings = rounds_of_vote(&status, id).into_iter().map(|(_, it)| it);
+            standings.any(|it| matches!(it, Standing::Sealed | Standing::Retired))
         };
         let answers = block_on(async { Ok(join_all(statuses).await) })?;
         let (yes, no): (Vec<_>, Vec<_>) =
-            answers.into_iter().filter_map(is_held).partition(|&it| it);
+            answers.into_iter().flatten().map(is_held).partition(|&it| it);
         if yes.len() >= register.threshold() {
             return Ok(Some(true));
         }

@@ -23,3 +23,5 @@ with Suspect() as cluster:
     status = cluster.show("status", *where)
     print(cluster.ask("n1", "/readyz"), cluster.status("n1", "vote").get("lost_blobs"))
     promise("again after" not in fetched.text + status.text, "the servers are said to mix again, though all have destroyed their secrets")
+    said = cluster.status("n1", "vote").get("lost_blobs") or {}
+    promise(CONTROL or ("for good" in fetched.text and "for good" in said["message"]), f"nothing says that the loss is final: {said}")

@@ -374,10 +374,12 @@ impl fmt::Display for Words<'_> {
             )?;
         }
         for blob in &status.missing {
-            writeln!(
-                f,
-                "  MISSING: blobs/{blob}. If no node serves it within ten minutes, its track is mixed again."
-            )?;
+            let outlook = if status.key_retired {
+                "The key is retired, so if nobody has a copy, the record is lost for good."
+            } else {
+                "If no node serves it within ten minutes, its track is mixed again."
+            };
+            writeln!(f, "  MISSING: blobs/{blob}. {outlook}")?;
         }
         for candidate in &status.withdrawn {
             if let Some(election) = candidate.election(&round.manifest().form)

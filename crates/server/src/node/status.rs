@@ -242,13 +242,16 @@ impl Node {
         let lost = &health.owed_blobs;
         let first = lost.first()?;
         let others = first.holders.iter().filter(|&&it| it != me).map(|&it| NodeId::from(it));
-        let message = format!(
+        let mut message = format!(
             "this server lacks blobs that it signed for, such as blobs/{} of the {}, and is \
              fetching them; {} signed for that one too",
             first.blob.digest,
             first.task,
             names(self.round(), &Vec::from_iter(others)),
         );
+        if self.ledger.snapshot().progress.is_key_retired() {
+            message += ". The key is retired, so if nobody has a copy, the record is lost for good";
+        }
         Some(LostBlobs { count: lost.len(), blob: first.blob.digest, message })
     }
 
