@@ -109,11 +109,14 @@ fn second_vote(id: Digest) -> String {
 /// made. An organiser who `insists` on a new register goes ahead without that certainty, and is warned.
 pub(super) fn refuse_second_result(
     own: &Draft,
+    new: &Draft,
     earlier: &[Arc<Register>],
     insists: bool,
 ) -> Result<()> {
     let (round, register) = (own.document.id(), &own.register);
-    if earlier.iter().all(|other| other.id() != register.id()) {
+    // No node signs a successor that passes over a register on which it has seen a block.
+    let is_passed_over = new.register.predecessors().skip(1).any(|id| id == register.id());
+    if is_passed_over || earlier.iter().all(|other| other.id() != register.id()) {
         return Ok(());
     }
     match Board::of(register)?.has_held(round)? {

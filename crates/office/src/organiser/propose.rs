@@ -197,7 +197,7 @@ pub fn prepare(folder: &Folder, request: &Request) -> Result<Prepared> {
     let Precedents { warnings, mut has_papers } =
         Precedents::of(folder, draft, own.as_ref(), &earlier_registers)?;
     if let Some(own) = &own {
-        other_votes::refuse_second_result(own, &earlier_registers, new_register)?;
+        other_votes::refuse_second_result(own, draft, &earlier_registers, new_register)?;
     }
     for earlier in vote.iter().filter(|earlier| earlier.on.register != draft.register.id()) {
         let register = office.register(earlier.on.register)?;
