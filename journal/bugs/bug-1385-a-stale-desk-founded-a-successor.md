@@ -1,6 +1,6 @@
 # Bug 1385: a stale copy of the desk founded a successor
 
-2027-01-10. In force. Fixed.
+2027-01-10. In force. Fixed in part.
 
 This is bug 1409 too, in which the old nodes are stopped.
 
@@ -16,4 +16,4 @@ We thought of refusing the proposal unless `--new-register` is given. That only 
 
 **Tests.** `organiser/line/desk.rs`, `tests/cases/*/bug_1385_*` and `bug_1409_*`.
 
-**What is left.** Whoever runs `take-over` in the wrong copy is not told. If all but T servers have lost the board, they vouch for any copy.
+**What is left.** A copy that goes stale after it has signed is [bug 1560](bug-1560-a-copy-goes-stale-after-it-signs.md). Whoever runs `take-over` in the wrong copy is not told. If all but T servers have lost the board, they vouch for any copy.

@@ -131,7 +131,9 @@ impl Folder {
         let has_lost_key = || {
             let own = public_key(&contents.key_seed);
             let held = fs::read(self.federation_file()).unwrap_or_default();
-            Federation::parse(&held).is_ok_and(|held| held.number_of(own).is_some())
+            // A folder with no secrets at all may be an old copy that left them out, and its journal is then old too.
+            self.secrets_dir().exists()
+                && Federation::parse(&held).is_ok_and(|held| held.number_of(own).is_some())
                 && self.read_identity().is_ok_and(|held| held.key == own)
         };
         if self.key_file().try_exists().at(&self.key_file())? || has_lost_key() {

@@ -3,7 +3,7 @@
 //! The file `known` is a log of checksummed records. A vote waits for its record to be synced. The others are written as
 //! blocks become final, and are written again after a crash, when the board replays those blocks.
 //!
-//! Only a record that the file's end cuts short, or zeros, can be a torn write. After other damage the node judges no
+//! Only a record that the file's end cuts short, or a sector of zeros, can be a torn write. After other damage the node judges no
 //! successor until its board has run again.
 
 use std::{
@@ -123,12 +123,17 @@ impl Record {
     }
 }
 
-/// Whether the bytes after the last sound record are more than a torn write.
-fn is_damage(rest: &[u8]) -> bool {
-    let is_whole = Record::frame(rest).is_some_and(|(_, content, after)| {
-        content.last().is_some() && !(after.is_empty() && content.ends_with(&[0; SECTOR_LEN]))
-    });
-    is_whole || !Record::salvage(rest).is_empty()
+/// Whether the `rest` of a `log`, after its last sound record, is more than a torn write.
+fn is_damage(log: &[u8], rest: &[u8]) -> bool {
+    let later = Record::salvage(rest);
+    let in_first_sector = rest.len().min(SECTOR_LEN - (log.len() - rest.len()) % SECTOR_LEN);
+    let (first, others) = rest.split_at(in_first_sector);
+    let mut sectors = [first].into_iter().chain(others.chunks(SECTOR_LEN));
+    if sectors.any(|sector| sector.iter().all(|&byte| byte == 0)) {
+        // A vote's record is synced with all before it, so a hole there is not from a power cut.
+        return later.iter().any(|record| matches!(record, Record::Backed { .. }));
+    }
+    Record::frame(rest).is_some() || !later.is_empty()
 }
 
 /// The log of a running board. After an error it must be opened again.
@@ -185,7 +190,7 @@ impl RegisterFolder {
     pub(crate) fn open_known(&self) -> Result<KnownLog, FolderError> {
         let path = self.path().join(KNOWN);
         let mut log = read_if_there(&path)?.unwrap_or_default();
-        if is_damage(Summary::read(&log, drop).1) {
+        if is_damage(&log, Summary::read(&log, drop).1) {
             log = self.begin_known_again(&log)?;
         }
         let (summary, torn) = Summary::read(&log, drop);
@@ -223,7 +228,7 @@ impl RegisterFolder {
         let log = read_if_there(&self.path().join(KNOWN))?.unwrap_or_default();
         let mut changes = Vec::new();
         let (summary, rest) = Summary::read(&log, |more| changes.extend(more));
-        if is_damage(rest) {
+        if is_damage(&log, rest) {
             return Err(FolderError::Unread(self.digest()));
         }
         if summary.height.is_none() {

@@ -83,7 +83,12 @@ impl Node<'_> {
             match (self.stored.registers.get(&RegisterId(*id)), self.stored.votes.get(id)) {
                 // One that it has joined has a trouble of its own.
                 (Some(it), _) => !(it.has_files || it.is_removed || it.is_left || it.is_joined()),
-                (_, Some(vote)) => !vote.has_files && vote.asked == Asked::Nothing,
+                (_, Some(vote)) => {
+                    let register =
+                        vote.place.and_then(|it| self.stored.registers.get(&it.register));
+                    let stays_out = register.is_some_and(|it| it.is_removed || it.is_left);
+                    !vote.has_files && vote.asked == Asked::Nothing && !stays_out
+                }
                 (None, None) => true,
             }
         };

@@ -236,6 +236,26 @@ fn a_damaged_log_signs_nothing_and_loses_no_later_change() {
 }
 
 #[test]
+fn a_log_that_has_lost_any_unsynced_sector_is_only_torn() {
+    let line = Line::new();
+    let (register, state) =
+        (line.bodies.folders[0].register(line.first.id()), line.state_with(&[]));
+    for height in 1..40 {
+        let unfinished = vec![line.sent.id(); height as usize % 2];
+        line.log().settle(height, &state, unfinished).unwrap();
+    }
+    let path = register.path().join("known");
+    let whole = fs::read(&path).unwrap();
+    assert!(whole.len() > 4 * 512);
+    for sector in 1..whole.len().div_ceil(512) {
+        let mut torn = whole.clone();
+        torn.chunks_mut(512).nth(sector).unwrap().fill(0);
+        fs::write(&path, torn).unwrap();
+        assert!(register.knowledge().is_ok(), "sector {sector}");
+    }
+}
+
+#[test]
 fn an_unfinished_round_holds_a_node_back_until_it_is_given_up() {
     let mut line = Line::new();
     let (successor, round) = (line.ripe(&[]), line.bodies.folders[0].round(line.sent.id()));

@@ -78,6 +78,10 @@ impl World {
             }
         }
         backers.retain(|_, count| *count > self.tolerate);
+        // A body owes nothing on a register that it has removed.
+        let is_removed =
+            |it: &super::world::Proposal| whole.registers[&it.place.register].is_removed;
+        backers.retain(|id, _| !self.proposals.get(id).is_some_and(is_removed));
         for id in backers.into_keys() {
             for has_proposal in [false, true] {
                 let Stored { registers, votes, .. } = &mut self.nodes[me].disk.stored;
