@@ -21,5 +21,5 @@ We then noted, by reading, that a rerun might follow another round of the vote t
 **With the old board gone.** A tester of suspected losses stopped three old nodes of five, and proposed a vote from a backup of its folder. It got a second result, with only a warning: silence counted as "not held".
 `propose` now needs all but T old servers to say that the folder's round was not sealed, and refuses without them. Servers that have not caught up count, since a lost board's never do (`bug_864_a_vote_gets_no_second_result_…`).
 
-**What is left.** `--new-register` goes ahead with a warning, since it must work when the old nodes are gone for good. So does a folder from before the vote was proposed. `approve` asks only the board before.
+**What is left.** `--new-register` goes ahead with a warning, since it must work when the old nodes are gone for good (`tests/known-issues/bug_864_*`). So does a folder from before the vote was proposed. `approve` asks only the board before.
 A successor cannot refuse by itself, since a handover does not say which votes have a result.

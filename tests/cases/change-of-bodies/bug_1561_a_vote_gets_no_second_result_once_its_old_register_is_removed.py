@@ -7,7 +7,6 @@ In the control the bodies remove nothing.
 import json
 
 from rig import CONTROL, promise, until
-from rig.operator import AT_ONCE
 from rig.stories import Suspect, warnings
 
 with Suspect() as cluster:

@@ -17,16 +17,16 @@ use tokio::{
     time::sleep,
 };
 
-use super::{Chain, status::STRANDED};
+use super::{
+    Chain,
+    status::{FORKED, STRANDED},
+};
 use crate::{
     Error,
     clock::RoundClock,
     folder::{Folder, RegisterFolder},
     life,
 };
-
-pub(super) const FORKED: &str = "the board has forked, so this node gives no receipts and decrypts nothing. Keep its \
-                        folder as evidence, and tell the organiser. A further vote needs a new register";
 
 /// The parts of a running register, for the request handlers and for its rounds.
 pub(crate) struct RegisterNode {

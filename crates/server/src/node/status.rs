@@ -18,12 +18,15 @@ use parmix_protocol::{
     result::{Blame, RemixReport},
 };
 
-use super::{Node, register::FORKED};
+use super::Node;
 use crate::Error;
 
 pub(super) const STRANDED: &str = "they have lost their journals, and too few nodes remember the board for them to \
                         vote safely. Waiting will not help: start them from the disks that they last ran \
                         on, or hold a new round";
+
+pub(super) const FORKED: &str = "the board has forked, so this node gives no receipts and decrypts nothing. Keep its \
+                        folder as evidence, and tell the organiser. A further vote needs a new register";
 
 const OLD_BOARD: &str = "the board has stopped for good: this round is of parmix 0.3.0, whose boards no longer run. \
                          Unless another node has its end, hold a new round";
