@@ -178,6 +178,8 @@ case $1 in
     strace) need strace "strace" packages strace ;;
     nftables) need nftables "nftables" packages nftables ;;
     playwright) need playwright "Playwright for Python, in a venv at $TOOLS/playwright" playwright ;;
+    # It makes its own environment at its first run, which needs the network that a case lacks.
+    verifier) need_python && verifier/verify --help >/dev/null ;;
     lintian) need lintian "lintian" packages lintian ;;
     z3) need z3 "the z3 prover" packages z3 ;;
     valgrind) need valgrind "valgrind" packages valgrind ;;

@@ -21,7 +21,7 @@ VISIBLE_CORES = 4
 # A case that plays a rehearsal or a crowd, or races a deadline, reserves this much and sees more cores.
 DEMANDING_CORES = 1.5
 DEMANDING = re.compile(r"parmix-lab|rig\.(strangers|stress|eviction)\b")
-DEMANDING_BUGS = {27, 54, 147, 270, 290, 680, 681, 682, 683, 684, 710, 778, 790, 812, 858, 1091, 1301, 1302, 1305, 1306}
+DEMANDING_BUGS = {27, 54, 147, 270, 290, 680, 681, 682, 683, 684, 710, 778, 790, 812, 858, 1091, 1301, 1302, 1305, 1306, 1481}
 # Memory grows with the threads, so a case that measures it sees every core.
 MEASURES_MEMORY = re.compile("ru_maxrss|VmHWM|VmRSS")
 

@@ -202,7 +202,7 @@ def all_stages(tools: list[str], builds_tests: bool) -> list[Stage]:
         Stage("seeds", lambda: [replace(job, limit_s=LIMIT_S) for job in rust_tests("soak", part(0.5))], built, ["nextest"], 1, SIMULATED),
         Stage("new-cases", lambda: make("test-new-cases", share=0.125), built, ["nextest"]),
         Stage("cases", lambda: [cases.job(case) for case in cases.find()], upgrades,
-              "curl nginx namespaces bindfs strace nftables exim chromium playwright".split()),
+              "curl nginx namespaces bindfs strace nftables exim chromium playwright verifier".split()),
     ]
 
 
