@@ -16,7 +16,8 @@ It replaces the count of 32,768 in [bug 1120](bugs/bug-1120-a-senders-own-backlo
 
 The date is given twice, by the sender's clock and as an age, and the server takes the earlier. A clock may be fast, and a notice may stand in a queue. Times that servers have told are not used, since a liar could then make late ballots timely.
 
-A backlog begins when a ballot cannot leave at once, or has waited a second. That happens in healthy votes too, so a backlog no longer spoils the first half of a server's span. Its end means that every timely ballot has an outcome, and half a period more is slack for a sender that is slow to tell.
+A backlog begins when a ballot cannot leave at once, or has waited a second. That happens in healthy votes too, so a backlog only puts the end of a server's span off, until a second after it. Its end means that every timely ballot has an outcome.
+We first asked for half a period more. On a crowded host, receipts that took 7 s then made the seal 3 s late, with nothing left to wait for.
 
 ## What leaves when
 

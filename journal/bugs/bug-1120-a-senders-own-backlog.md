@@ -1,6 +1,6 @@
 # Bug 1120: ballots that waited at their sender missed the cutoff
 
-2027-01-10. In force. Fixed, at the third try. [Bug 1251](bug-1251-a-restart-forgets-a-backlog.md) follows it. [A backlog now goes by age](../a-senders-window.md), and spoils only the second half of a span.
+2027-01-10. In force. Fixed, at the third try. [Bug 1251](bug-1251-a-restart-forgets-a-backlog.md) follows it. [A backlog now goes by age](../a-senders-window.md), and holds a word only until a second after its end.
 
 **How it showed.** Eight machines offered 80,000 ballots a second for 40 s to servers that count 50,000. The servers extended the cutoff, as they should, and sealed once they had been well for a period.
 In two runs of two, ballots were left out: 34,108 and 20,287 of 3.2 million. We had stopped the first run's judge too soon, and took it for a late player, whose ballots are not owed a place. The second had a verdict: promise 7 was broken.

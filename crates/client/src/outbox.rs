@@ -278,7 +278,7 @@ impl Outbox {
             || now - journey.began >= self.sending.longest_hold.min(usual * 3 / 2)
     }
 
-    /// Takes up to `most` copies that are still wanted and may leave, oldest first. `None` ends the task: none is left.
+    /// Takes up to `most` copies that are still wanted and may leave, first copies ahead. `None` ends the task: none is left.
     fn take(&self, most: usize) -> Option<Vec<Leaving>> {
         let (mut slot, mut taken, now) = (self.queues.lock(), Vec::new(), Instant::now());
         let Queues { firsts, repeats } = slot.as_mut()?;
@@ -309,7 +309,8 @@ impl Outbox {
     /// Sends one request, and hands each submission its answer.
     async fn request(self: Arc<Self>, connection: OwnedSemaphorePermit, taken: Vec<Leaving>) {
         let number = self.requests.fetch_add(1, Relaxed);
-        if taken.iter().any(|copy| copy.room.rank == Rank::First) {
+        let firsts = taken.iter().take_while(|copy| copy.room.rank == Rank::First).count();
+        if firsts > 0 {
             let (mut delays, now) = (self.delays.lock(), Instant::now());
             delays.acknowledged.begin(number, now);
             delays.answered.begin(number, now);
@@ -332,7 +333,9 @@ impl Outbox {
             );
         }
         let has_failed = status.is_none_or(|status| status.is_server_error());
-        let failed = if has_failed { replies.unanswered.iter().flatten().count() } else { 0 };
+        // A repeat is given up whenever another server is quicker, which says nothing against this one.
+        let unanswered = replies.unanswered.iter().take(firsts).flatten().count();
+        let failed = if has_failed { unanswered } else { 0 };
         self.note_end(number, failed);
         for (journey, reply) in journeys.into_iter().zip(replies.unanswered) {
             match reply {

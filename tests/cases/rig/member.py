@@ -199,7 +199,8 @@ def two_issuers(hall, members=10, more="", questions=MOTION):
     if isinstance(members, str):
         (hall.dir / "vote/members.csv").write_text(members)
     (hall.dir / "vote/round.toml").write_text(
-        f'title = "Annual vote"\nopen = "in 0s"\nclose = "in 1h"\nclosing_period = "10s"\nauto_extend = "off"\nsecond_issuer = "The scrutineers"\n{PAGES}{more}\n{questions}'
+        f'title = "Annual vote"\nopen = "in 0s"\nclose = "in 1h"\nclosing_period = "10s"\nauto_extend = "off"\n'
+        f'second_issuer = "The scrutineers"\n{PAGES}{more}\n{questions}'
     )
     return open_with_second(hall, "vote")
 

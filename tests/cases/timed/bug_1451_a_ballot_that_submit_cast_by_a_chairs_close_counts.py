@@ -59,7 +59,8 @@ with Overloaded(9, 2, 3) as cluster, ThreadPoolExecutor(100) as members:
 
     outcomes = [json.loads(run.result().out) for run in runs]
     lost = [it for it in outcomes if it["outcome"] != "receipt"]
-    print(f"all were cast {close_s - all_cast_s:.0f} s before the close; the cutoff moved by {cluster.status('n0', 'agm')['cutoff_ms'] / 1000 - cutoff_s:.0f} s")
+    moved_s = cluster.status("n0", "agm")["cutoff_ms"] / 1000 - cutoff_s
+    print(f"all were cast {close_s - all_cast_s:.0f} s before the close; the cutoff moved by {moved_s:.0f} s")
     print("without a receipt:", lost[:1])
     well = {member for at, name, member in cluster.asked if name in FIRST_WELL and close_s - 0.2 <= at < close_s + PERIOD_S / 2}
     promises(

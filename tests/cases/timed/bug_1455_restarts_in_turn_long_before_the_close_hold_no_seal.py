@@ -18,22 +18,22 @@ with Bodies(servers=9, witnesses=2, tolerate=3) as cluster:
     all_links, path, times = list(links.values()), cluster.path("vote"), cluster.times("vote")
     cluster.cast("vote", all_links[:5])
 
-    def say(is_here):
+    def say(lookers, is_here):
         for link in lookers:
             body = presence(round, link, is_here)
             assert {tell(cluster, name, path, body, "127.0.0.1") for name in cluster.names[:4]} == {204}
 
     for pair, lookers in (("n5", "n6"), all_links[10:16]), (("n7", "n8"), all_links[20:26]):
-        say(True)
+        say(lookers, True)
         time.sleep(3)
         if CONTROL:
-            say(False)
+            say(lookers, False)
             time.sleep(3)
         for name in pair:
             cluster.running[name].terminate()
             cluster.running.pop(name).wait()
         if not CONTROL:
-            say(False)
+            say(lookers, False)
             time.sleep(1)
         for name in pair:
             cluster.start(name)

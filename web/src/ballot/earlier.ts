@@ -7,7 +7,7 @@ import { receiptFacts } from "../member/summary.ts";
 import type { RegisterServers } from "../net/register.ts";
 import { Servers } from "../net/servers.ts";
 import type { Round } from "../protocol/round.ts";
-import { type Child, h } from "../ui/dom.ts";
+import { h } from "../ui/dom.ts";
 import { words } from "../ui/wording.ts";
 import { receiptCard } from "./receipt.ts";
 import { storedReceipt } from "./storage.ts";
@@ -28,10 +28,4 @@ export function earlierVotes(register: RegisterServers, shown: Round, member: nu
       newsCard(new Servers(round, member), true, member),
     ];
   });
-}
-
-/** The receipt that this browser holds for the round of the page. It says nothing of what has become of that round since. */
-export function keptReceipt(round: Round | undefined, member: number): Child {
-  const receipt = round && storedReceipt(round, member);
-  return receipt && [h("p", {}, receiptFacts(round, receipt)), receiptCard(round, receipt)];
 }

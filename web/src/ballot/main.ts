@@ -8,7 +8,7 @@ import { RegisterServers } from "../net/register.ts";
 import type { Round } from "../protocol/round.ts";
 import { slotsOf } from "../protocol/voters.ts";
 import { checkCode } from "./changed.ts";
-import { earlierVotes, keptReceipt } from "./earlier.ts";
+import { earlierVotes } from "./earlier.ts";
 import { obtainCredential } from "./entering.ts";
 import { farewell } from "./farewell.ts";
 import { forgetDraft, forgetLastVisit, storedReceipt } from "./storage.ts";
@@ -70,10 +70,5 @@ void obtainCredential({ line: register.line, manifest }).then(async (credential)
       leave,
     };
   };
-  follow(
-    servers,
-    present,
-    (round) => checkCode(round, credential),
-    () => keptReceipt(ready, credential.member),
-  );
+  follow(servers, present, (round) => checkCode(round, credential));
 });

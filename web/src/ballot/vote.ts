@@ -39,6 +39,9 @@ import { ballotForm } from "./questions.ts";
 import { type Draft, forgetDraft, keepDraft, keptDraft } from "./storage.ts";
 import { electorsNote, givenNote } from "./voters.ts";
 
+/** A page that has come after the close asks again after once to twice this long. */
+const ASK_AGAIN_MS = 10_000;
+
 /** One round's part of a member's visit. It signs only once that round's opening is certified, and for no other. */
 export class Visit implements Shown {
   readonly servers: Servers;
@@ -174,15 +177,21 @@ export class Visit implements Shown {
     });
   }
 
-  /** The closing period is for ballots that were begun in time. So a new one waits until the servers wait, or extend the vote. */
+  /** The closing period is for members who came in time. Anyone else gets a ballot only if the servers wait, or extend the vote. */
   async #heedClose(): Promise<void> {
     const { clock, cutoff } = this.servers;
-    const isPast = () => clock.isAgreed && clock.nowMs() >= cutoff.closeMs && !cutoff.isWaiting;
+    const cameAtMs = () => clock.nowMs() - performance.now();
+    const isPast = () => clock.isAgreed && cameAtMs() >= cutoff.closeMs && !cutoff.isWaiting;
     if (this.#casting.isOutOfHand || !isPast()) return;
+    // The box is still open, so an extension or a ballot from another device may yet come.
+    const askAgain = () => {
+      if (this.#casting.isOutOfHand || document.hidden || this.servers.isLooking) return;
+      void this.#knowledge.ask("full");
+    };
+    const asking = setInterval(askAgain, ASK_AGAIN_MS * (1 + Math.random()));
     await new Promise<void>((goOn) => {
       this.#learnt = () => isPast() || goOn();
       showOutcome(this.servers, () => ({
-        standing: "unused",
         title: t("refused.closed.title"),
         body: [
           h("p", { class: "lead" }, t("choose.passed", { cutoff: moment(cutoff.closeMs) })),
@@ -191,6 +200,7 @@ export class Visit implements Shown {
         ],
       }));
     });
+    clearInterval(asking);
   }
 
   /** A member's own ballot tells the servers that they are done. Anything else must be said, or they would be missed. */

@@ -39,13 +39,11 @@ export interface Void {
   note: () => Child;
 }
 
-/** Calls `present` with the latest round that has opened, and then with each later one. Between them, it has the member's code checked.
- * While no server answers, it shows what the browser has `kept`. */
+/** Calls `present` with the latest round that has opened, and then with each later one. Between them, it has the member's code checked. */
 export function follow(
   register: RegisterServers,
   present: (round: Round, first: number) => Shown,
   checkCode: (round: Round) => Promise<Void | undefined>,
-  kept: () => Child,
 ): void {
   const watch = new Watch(register, () => void update());
   const spread = Math.random();
@@ -146,7 +144,7 @@ export function follow(
   }
 
   showWaiting(() => t("loading.vote"));
-  const unheard = setTimeout(() => showUnheard(kept), register.timing.lookUpMs);
+  const unheard = setTimeout(showUnheard, register.timing.lookUpMs);
   addEventListener("visibilitychange", pace);
   setInterval(() => {
     unheardMs = document.hidden || isResting() || watch.isCurrent ? 0 : unheardMs + TICK_MS;
@@ -158,10 +156,10 @@ export function follow(
   pace();
 }
 
-function showUnheard(kept: () => Child): void {
+function showUnheard(): void {
   show(() => ({
     title: t("loading.title"),
-    body: [working(t("loading.vote")), unreachable(), h("p", {}, t("news.unclear")), kept()],
+    body: [working(t("loading.vote")), unreachable(), h("p", {}, t("news.unclear"))],
   }));
 }
 

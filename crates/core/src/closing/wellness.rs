@@ -129,11 +129,12 @@ impl Wellness {
         self.start_ms + self.period_ms
     }
 
-    /// A sender's backlog must end in the first half, as a member's ballot must arrive in it. It earns no calm, since its
-    /// end shows that the sender gets through.
+    /// The span ends a moment after a sender's backlog at the earliest. That earns no calm, and needs no further period,
+    /// since its end shows that every timely ballot has an outcome.
     pub(super) fn note_backlog(&mut self, now_ms: u64) {
-        if now_ms >= self.start_ms + self.period_ms / 2 {
-            self.start_ms = self.ready_ms.max(now_ms + 1 - self.period_ms / 2);
+        let end_ms = now_ms + 1 + PAUSE.as_millis() as u64;
+        if end_ms > self.end_ms() {
+            self.start_ms = self.ready_ms.max(end_ms - self.period_ms);
         }
     }
 }

@@ -127,12 +127,12 @@ fn a_port_that_is_busy_for_a_moment_spoils_the_word_only_in_the_first_half() {
 }
 
 #[test]
-fn the_word_follows_half_a_period_after_a_senders_backlog_and_no_calm() {
+fn the_word_follows_a_second_after_a_senders_backlog_and_no_calm() {
     let cases = [
         (CLOSE - 2000, CLOSE - 50, C),
-        (CLOSE - 2000, CLOSE + G / 2 - 50, C),
-        (CLOSE - 2000, C + 20_000, C + 20_000 + G / 2 + 50),
-        (C - 100, C - 50, C + G / 2),
+        (CLOSE - 2000, C - 1050, C),
+        (CLOSE - 2000, C + 20_000, C + 21_050),
+        (C - 100, C - 50, C + 1000),
     ];
     for (from_ms, until_ms, word_ms) in cases {
         let mut net = Net::well_until(from_ms);
