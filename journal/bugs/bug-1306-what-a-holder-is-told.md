@@ -16,3 +16,4 @@
 **Tests.** The three cases of this number, and `web/test/unit/presence.test.ts`.
 
 **Left.** The page names a proxy only by its voter number, and the desk cannot look that up.
+A holder whose network fails between two ballots has no presence, and may be unable to open the next.
