@@ -17,6 +17,6 @@
 
 **Cost.** None for one round. Two that do not fit together take turns, and may then use fewer cores. The tester's two rounds now peak at 381 MiB, and end 46 s after the close with every promise kept. `preflight` asks 563 MiB for them, since it allows for full caches in both.
 
-**Tests.** `rounds_that_do_not_fit_together_take_turns_and_one_alone_never_waits`, and `rounds_that_can_mix_at_once_are_added_up_but_for_their_jobs`. The tester's case is in `tests/cases/timed`. It had required that `preflight` pass, and now holds each node to the figure that `preflight` gives.
+**Tests.** `rounds_that_do_not_fit_together_take_turns_and_one_alone_never_waits`, and `rounds_that_can_mix_at_once_are_added_up_but_for_their_jobs`. The tester's case is in `tests/cases/timed`. It no longer requires that `preflight` pass. It holds each node to its 424 MiB as before, and also to the figure that `preflight` gives. My first version waived the 424 once `preflight` had failed, and an independent reader saw that the bug itself would then have passed.
 
 **Left.** Each round still has its own caches of blobs and receipts. Three rounds at once were not played. A round that waits for room looks slow to its peers, who may repeat its work.
