@@ -49,6 +49,14 @@ with Bodies() as cluster:
     promise(said.code == 1 and "withdr" in said.err, f"a candidate who has withdrawn stands again: {said}")
     cluster.edit("autumn", '"Ann", ', "")
     promise(ASKS_ABOUT_PAPER in shown("autumn").text, "the vote's own folder forgets its paper ballots")
+    for name in "n1", "n2", "n3":
+        cluster.stop(name)
+    promise(ASKS_ABOUT_PAPER in shown("autumn", "--new-register").text, "a silent board hides the paper ballots of the folder's own round")
+    for name in "n1", "n2", "n3":
+        cluster.start(name)
+    cluster.await_readiness()
+    old = f"/registers/{cluster.rounds('n0')[aborted]['register'][:16]}/v1/status"
+    until("the old board", lambda: all(b'"caught_up":true' in (cluster.get(name, old) or b"") for name in cluster.names))
     said = shown(anew("again", "The autumn vote", more=PAPER, tail=ELECTION))
     promise(ASKS_ABOUT_PAPER in said.text and "withdr" in said.text, f"a new folder is told nothing: {said}")
     said = shown("again", "--replaces", aborted)

@@ -1,5 +1,7 @@
 //! Follows docs/changing-bodies.md: two bodies are replaced, and the members keep their codes.
 
+use parmix_protocol::register::Register;
+
 use crate::{
     federation::Federation,
     guide::{Desk, block},
@@ -74,6 +76,11 @@ fn two_bodies_are_replaced_and_every_code_and_change_stays_in_force() {
         format!("parmix submit {} --and {} --answer Yes --url {url}", letters["4"], seconds["4"]);
     let said = second.expect(1, &submit);
     assert!(said.contains(home.get("ROUND")) && said.contains(organiser.get("ROUND")), "{said}");
+    let old = Register::parse(home.read("register.json").as_bytes()).unwrap().id();
+    for body in [&federation.bodies[0], &federation.bodies[1], leaver] {
+        let serials = format!(r#"curl "$URL/registers/{old:.16}/v1/serials""#);
+        body.wait_for(&format!("{serials} | grep 'passed to a successor'"));
+    }
     drop(leavers);
 
     // A new node's list is damaged, and its peers supply it again.
