@@ -128,6 +128,20 @@ fn a_strangers_row_that_was_turned_down_takes_no_code_later() {
 }
 
 #[test]
+fn a_name_in_two_columns_shows_another_person_too() {
+    let columns = Columns { names: vec![NAME, STREET], postal: Vec::new(), ..columns() };
+    let given = vec![(NAME, "Bob".into()), (EMAIL, "bob@".into()), (STREET, "Lee".into())];
+    let ann = Record::of(["11", "Ann", "ann@", "North", "Lee"].into_iter());
+    for merge in [Record::follow_list, Record::take_row] {
+        let mut record = ann.clone();
+        merge(&mut record, &columns, &given, EDIT);
+        assert_eq!(mailbox(&record), None);
+    }
+    assert_eq!(ann.clone().mend(&columns, &given, EDIT), Mend::OtherName);
+    assert!(ann.clone().admit(&columns, &given, EDIT));
+}
+
+#[test]
 fn no_list_changes_an_id_or_a_constituency() {
     let mut record = listed("ann@");
     record.follow_list(&columns(), &vec![(0, "011".into()), (3, "Isles".into())], EDIT);
@@ -210,6 +224,44 @@ const STREETS: [&str; 5] = ["12 Mill Rd", "1/2 Mill Rd", "012 Mill Rd", "12 Míl
 
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(2000))]
+
+    /// Only an amendment, or a list that settles an open conflict, brings back a mailbox that an amendment has replaced.
+    #[test]
+    fn no_order_of_lists_and_requests_undoes_an_amendment(
+        steps in prop::collection::vec((0..5, 0..5), 0..20)
+    ) {
+        let (mut record, mut replaced) = (added("Ann", "0@"), BTreeSet::new());
+        let (mut listed, mut rows) = ("0@".to_owned(), vec!["0@".to_owned()]);
+        for (way, number) in steps {
+            let (email, before, conflicts) = (format!("{number}@"), record.cell(EMAIL).to_owned(), record.conflicts());
+            let given = row("Ann", &email);
+            match way {
+                0 => amend(&mut record, &email),
+                1 => record.follow_list(&columns(), &given, EDIT),
+                2 => record.take_row(&columns(), &given, EDIT),
+                3 => _ = record.mend(&columns(), &given, EDIT),
+                _ => _ = record.admit(&columns(), &given, EDIT),
+            }
+            let now = record.cell(EMAIL).to_owned();
+            prop_assert!(now == before || now == email);
+            let is_settled = (way == 2 && !conflicts.is_empty()) || (way == 1 && conflicts.contains(&(EMAIL, email.clone())));
+            let is_repeat = (way == 1 && listed == email) || (way >= 3 && rows.contains(&email));
+            if way == 0 {
+                prop_assert_eq!(mailbox(&record), Some(&*email));
+                replaced.insert(before);
+            } else if now != before {
+                prop_assert!(is_settled || !(replaced.contains(&now) || is_repeat), "{} is back", now);
+            } else if email != now && !is_repeat && way != 1 {
+                prop_assert_eq!(mailbox(&record), None, "{} is dropped in silence", email);
+            }
+            replaced.remove(&now);
+            match way {
+                1 => listed = email,
+                3.. => rows.push(email),
+                _ => {}
+            }
+        }
+    }
 
     #[test]
     fn copies_that_amend_and_merge_in_any_order_lose_no_amendment(
