@@ -7,7 +7,7 @@ A tester of known gaps then showed that the first fix had left the list itself: 
 
 **Cause.** A list by position fits every motion, so it can be copied from one whose order is another.
 
-**Fix.** `roles` takes titles, which fit only their own motion. The refusal names the options and the two keys, and has no line to paste. A new proposal or call takes a list only if each whole title states the role that the list gives it, so that the list adds nothing but the order. The console writes titles.
+**Fix.** `roles` takes titles, which fit only their own motion. The refusal names the options and the two keys, and has no line to paste. A new proposal or call takes a list only if each whole title states the role that the list gives it, so that the list adds nothing but the order. The console writes titles, which took [a further guard](bug-1540-the-console-overruled-a-title.md).
 
 **What failed.** The first fix kept any list that no known title contradicted, since 0.5.0 documents lists, and relied on the review to be read. Deleting lists altogether would stop a folder that has proposed with one from being read. So the check is among those that only a new proposal must pass.
 

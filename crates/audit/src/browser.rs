@@ -206,7 +206,9 @@ async fn work() {
             (Browser { helpers }, Audit::saved(&Browser { helpers }, round(), files).await)
         }
     };
-    let verdict = outcome.as_ref().map_or_else(Verdict::from, Verdict::from);
+    let verdict = outcome
+        .as_ref()
+        .map_or_else(Verdict::from, |it| Verdict::right(it.result(), it.shortfalls()));
     ask(&Request::Verdict(verdict), &[]).await;
     if let Ok(passed) = outcome {
         let name_winners = async {

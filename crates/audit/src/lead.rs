@@ -232,7 +232,7 @@ impl Passed {
     }
 
     /// The groups that had too few inputs.
-    pub(crate) fn shortfalls(&self) -> Vec<parmix_protocol::shortfall::Shortfall> {
+    pub fn shortfalls(&self) -> Vec<parmix_protocol::shortfall::Shortfall> {
         self.state.progress().shortfalls()
     }
 

@@ -4,8 +4,6 @@ use parmix_protocol::{Task, result::RoundResult, shortfall::Shortfall};
 use parmix_record::{Error, Flaw, Signer};
 use serde::Serialize;
 
-use crate::Passed;
-
 /// Why an audit did not pass.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Failure {
@@ -54,14 +52,11 @@ pub enum Verdict {
     Unchecked { error: String },
 }
 
-impl From<&Passed> for Verdict {
-    fn from(passed: &Passed) -> Self {
-        let result = passed.result();
+impl Verdict {
+    /// That on a record which has passed.
+    pub fn right(result: &RoundResult, shortfalls: Vec<Shortfall>) -> Self {
         let outcome = result.outcome.without_rankings();
-        Self::Right {
-            result: Box::new(RoundResult { outcome, ..result.clone() }),
-            shortfalls: passed.shortfalls(),
-        }
+        Self::Right { result: Box::new(RoundResult { outcome, ..result.clone() }), shortfalls }
     }
 }
 

@@ -3,10 +3,10 @@
 use std::{path::PathBuf, sync::Arc};
 
 use anyhow::Result;
-use parmix_crypto::RoundId;
+use parmix_crypto::{Digest, RoundId};
 use parmix_office::{
     chair::{Chair, State, Which},
-    organiser::chair_folder,
+    organiser::{chair_folder, totals},
     plan,
 };
 use parmix_protocol::{
@@ -123,7 +123,9 @@ impl Meeting {
             Ok(count) => (count, None),
             Err(problem) => (None, Some(problem.message)),
         };
-        let numbers = 1..=latest.as_ref().map_or(0, |state| state.number);
+        // Until the latest vote is verified with the present totals, a report on it may have another outcome.
+        let is_pending = count.as_ref().is_some_and(|count| count.state != JobState::Done);
+        let numbers = 1..=latest.as_ref().map_or(0, |state| state.number - u32::from(is_pending));
         let reports = numbers.filter(|&number| self.report(number).is_some()).collect();
         let rules = self.chair.series().map(|series| Allowed::by(series.file()));
         Ok(Sitting { now_ms: unix_ms(), latest, count, reports, trouble, rules })
@@ -147,7 +149,10 @@ impl Meeting {
                 Some(folder) => announcement::is_outdated(it, &folder),
                 None => it.outcome.is_some(),
             };
-            it.state != JobState::Interrupted && !is_outdated
+            let tried = || self.vote.totals_tried.lock().get(&self.task(number)).copied();
+            let may_be_mended =
+                it.state == JobState::Failed && tried() != Some(self.totals(number));
+            it.state != JobState::Interrupted && !is_outdated && !may_be_mended
         };
         let known = self.vote.jobs.status(&self.task(number))?.filter(still_holds);
         known.map_or_else(|| self.count(number), Ok)
@@ -155,10 +160,14 @@ impl Meeting {
 
     pub fn count(&self, number: u32) -> Result<JobStatus, Problem> {
         let task = self.task(number);
+        let totals = self.totals(number);
         let started = self.vote.start(&task, move |folder, _| {
             let chair = Chair::open(&folder.within(chair_folder::FOLDER))?;
             announcement::verify(&chair.vote_folder(Which::Number(number))?.1)
         });
+        if started.is_ok() {
+            self.vote.totals_tried.lock().insert(task.clone(), totals);
+        }
         // The chair's screen and the projector may both ask at once.
         let running = self.vote.jobs.status(&task)?.filter(|it| it.state == JobState::Running);
         running.map_or(started, Ok)
@@ -166,6 +175,10 @@ impl Meeting {
 
     pub fn report(&self, number: u32) -> Option<PathBuf> {
         Some(self.chair.kept_folder(number)?.path(REPORT)).filter(|path| path.exists())
+    }
+
+    fn totals(&self, number: u32) -> Option<Digest> {
+        totals::fingerprint(&self.chair.kept_folder(number)?).ok()
     }
 
     /// A corrected series numbers its votes from 1 again.

@@ -37,6 +37,8 @@ pub struct Workspace {
 pub struct Vote {
     dir: PathBuf,
     pub jobs: Jobs,
+    /// The totals with which each of the chair's verifications began, by its task. One that failed holds only for those.
+    pub totals_tried: Mutex<HashMap<String, Option<parmix_crypto::Digest>>>,
     /// It is in no file, so an officer gives it again after each start.
     pub mail_password: Arc<Mutex<Option<String>>>,
     /// With the version of the list that it was read from.
@@ -106,6 +108,7 @@ impl Workspace {
                 mail_password: Arc::default(),
                 directory: Mutex::default(),
                 editing: Mutex::default(),
+                totals_tried: Mutex::default(),
             })
         };
         Ok(self.votes.lock().entry(name.to_owned()).or_insert_with(open).clone())

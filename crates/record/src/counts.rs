@@ -12,7 +12,7 @@ use parmix_protocol::{
     weighting::{Bloc, Weighting},
 };
 
-use crate::export::{BYTE_ORDER_MARK, title_cell};
+use crate::cells::{BYTE_ORDER_MARK, title_cell};
 
 /// The votes that were counted by hand, by the constituency of a local question and by the question's position.
 pub type ByHand = BTreeMap<(Option<ConstituencyId>, usize), QuestionTally>;

@@ -13,6 +13,7 @@
 //! [`Writer`] makes the folder. [`Record::open`] reads it and takes the board's word, and
 //! [`verify`] takes nobody's. It is built on [`Verifier`], which can also follow a round while it runs.
 
+mod cells;
 mod counts;
 mod error;
 pub mod export;

@@ -23,9 +23,13 @@ pub enum Roles {
 
 impl Roles {
     /// A list by position fits every motion, and so reverses one whose options are in another order. It is sure only
-    /// if each title states its role. A vote that was proposed with any other list must still be read.
+    /// if each title states its role. No role may contradict a title, since the console makes roles by title from the
+    /// options' order. A vote that was proposed with other roles must still be read.
     pub fn refuse_if_unsure(&self, options: &[Choice]) -> Result<()> {
-        let Self::InOrder(roles) = self else { return Ok(()) };
+        let roles = match self {
+            Self::InOrder(roles) => roles,
+            Self::ByTitle(titles) => return refuse_contradictions(options, titles),
+        };
         ensure!(
             !options.is_empty(),
             "name each option by its title, as roles.for and roles.against"
@@ -106,6 +110,21 @@ pub fn in_order(options: Vec<Choice>, roles: Option<&Roles>) -> Result<Vec<Choic
         "roles must have \"for\" and \"against\" once each, and may have \"abstain\""
     );
     Ok(Vec::from_iter(paired.into_iter().map(|(_, option)| option)))
+}
+
+fn refuse_contradictions(options: &[Choice], titles: &BTreeMap<Role, String>) -> Result<()> {
+    for (&role, title) in titles {
+        let option = option_called(options, title).ok().and_then(|at| options.get(usize::from(at)));
+        for (_, title) in option.iter().flat_map(|option| option.title.wordings()) {
+            ensure!(
+                Role::stated_by(title).is_none_or(|stated| stated == role),
+                "{title:?} would count as {}, which is not what it says. Mend roles, or give the option a title that \
+                 says what it does",
+                role.in_words()
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Each option's role.
@@ -275,6 +294,17 @@ mod tests {
         assert!(!is_sure(&["Merge", "Stay apart"], &[For, Against]));
         assert!(!is_sure(&["Yes", "No", "Later"], &[For, Against, Abstain]));
         assert!(!is_sure(&[], &[For, Against]));
+    }
+
+    #[test]
+    fn no_new_vote_gives_an_option_a_role_that_its_title_contradicts() {
+        let is_sure = |titles: [&str; 2]| {
+            let options = titles.map(|it| Choice { title: it.into(), description: None });
+            let roles = [For, Against].into_iter().zip(titles.map(String::from));
+            Roles::ByTitle(roles.collect()).refuse_if_unsure(&options).is_ok()
+        };
+        assert!(is_sure(["Merge", "No"]) && is_sure(["Reject the offer", "Accept the offer"]));
+        assert!(!is_sure(["Against", "For"]) && !is_sure(["Merge", "Yes"]));
     }
 
     #[test]

@@ -254,14 +254,28 @@ pub fn whole_people(crowd: f64) -> u64 {
 
 /// What must stand beside a round's outcomes: that they include totals which no proof covers, or that a meeting's lack any.
 pub fn caveat(round: &Round, items: &[Item<'_>]) -> Option<&'static str> {
-    let could_have_totals = |item: &Item<'_>| item.online.is_some() && item.weighting().is_none();
-    if items.iter().any(|item| item.total.is_some()) {
-        Some("This includes totals that were counted by hand. The record does NOT prove those.")
-    } else if round.manifest().early_close().is_some() && items.iter().any(could_have_totals) {
-        Some("This is the result of the online ballots alone. No totals from the room are in it.")
-    } else {
-        None
-    }
+    let lacks_room = |item: &Item<'_>| {
+        item.online.is_some()
+            && item.weighting().is_none()
+            && !item.added.contains_key(&Counted::Meeting)
+    };
+    let lacks_room = round.manifest().early_close().is_some() && items.iter().any(lacks_room);
+    let has = |from| items.iter().any(|item| item.added.contains_key(&from));
+    Some(match (has(Counted::Paper), has(Counted::Meeting), lacks_room) {
+        (false, false, false) => return None,
+        (false, false, true) => {
+            "This is the result of the online ballots alone. No totals from the room are in it."
+        }
+        (true, false, true) => {
+            "This includes paper totals that were counted by hand, which the record does NOT prove. No totals from the room are in it."
+        }
+        (_, true, true) => {
+            "This includes totals that were counted by hand, which the record does NOT prove. No totals from the room are in some of its questions."
+        }
+        (_, _, false) => {
+            "This includes totals that were counted by hand. The record does NOT prove those."
+        }
+    })
 }
 
 /// What whoever adds totals must be told if one [`exposes_paper`](Item::exposes_paper).
