@@ -1,6 +1,6 @@
 """general-meeting.md: "The chair can close the vote at any time from `chair_closes_from`". Q102 makes an exception only for a vote that opens late.
 
-Three of eleven nodes have clocks that are an hour fast when some votes open, on time. The clocks are then put right. Up to ten votes are opened, until
+Three of eleven nodes have clocks that are an hour fast when some votes open, on time. The clocks are then put right. Votes are opened until
 one of the three has led an opening's block. That vote's chair tries to close after `chair_closes_from`. The control leaves every clock right.
 """
 
@@ -29,7 +29,7 @@ class OwnClocks(Life):
 with OwnClocks(9, 2, 3) as cluster:
     for name in [] if CONTROL else FAST:
         cluster.set_clock(name, 3600)
-    for number in range(3 if CONTROL else 10):
+    for number in range(3 if CONTROL else 50):
         folder = f"agm{number}"
         cluster.new(folder, cutoff="in 4h", more='approve_by = "in 0s"\nauto_extend = "5m"\nchair_closes_from = "in 20s"\nchair_notice = "5s"')
         cluster.approve(round := cluster.propose(folder))

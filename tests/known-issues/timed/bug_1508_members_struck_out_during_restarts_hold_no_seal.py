@@ -18,27 +18,27 @@ with Bodies(servers=9, witnesses=2, tolerate=3) as cluster:
     ids, path, times = list(links), cluster.path("vote"), cluster.times("vote")
     cluster.cast("vote", [links[it] for it in ids[:5]])
 
-    def say(is_here):
+    def say(group, is_here):
         return {tell(cluster, name, path, presence(round, links[it], is_here), "127.0.0.1") for it in group for name in cluster.names[:4]}
 
-    def mark():
+    def mark(group):
         cluster.ok("issuer", "paper", *group, cwd="vote", say="yes\n")
 
     for pair, group in (("n5", "n6"), ids[10:16]), (("n7", "n8"), ids[20:26]):
-        assert say(True) == {204}
+        assert say(group, True) == {204}
         time.sleep(3)
         if CONTROL:
-            mark()
+            mark(group)
             time.sleep(4)
         for name in pair:
             cluster.running[name].terminate()
             cluster.running.pop(name).wait()
         if not CONTROL:
-            mark()
+            mark(group)
         for name in pair:
             cluster.start(name)
         cluster.await_readiness(pair)
-        say(False)
+        say(group, False)
         time.sleep(5 if pair[0] == "n5" else 0)
     spare_s = times["close_ms"] / 1000 - time.time()
     assert spare_s > 35, "the set-up was too slow"

@@ -711,7 +711,7 @@ async fn members(folder: &Folder, node: &Membership, settings: &Settings) -> Res
     let fact = format!(
         "with {down} of the servers down, the vote can have about {by_cores} members a second by this machine's cores, \
          {by_disk} by its disk, and {by_link} by each 100 Mbit/s of its link. That is for one connection a member. \
-         On a roll of up to 2,000, and in a later vote on the same letters, each takes {connections}: expect down to \
+         A ballot page takes {connections}: expect down to \
          1/{connections} of the figures for the cores and the link. {floods}"
     );
     let advice = if disk < cores {
