@@ -48,6 +48,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [founding-a-successor](founding-a-successor.md): signatures beside the file, attempts, and a stop that is the signature itself
 - [rejoining-and-successors](rejoining-and-successors.md): rejoining between rounds, and founding a successor
 - [rounds-on-one-board](rounds-on-one-board.md): sections, copies and facts, and what the draft and the first code had wrong
+- [a-note-for-the-vote-log](a-note-for-the-vote-log.md): how a node notices that its vote log has lost its last records
 
 ## The server
 
@@ -143,6 +144,9 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [what-the-first-fixes-cost](what-the-first-fixes-cost.md): what the first fixes after 0.4.0 cost
 - [which-formats-changed](which-formats-changed.md): which formats changed after 0.4.0, and why the others did not
 - [whose-fault-a-refusal-is](whose-fault-a-refusal-is.md): whose fault a mail server's refusal is
+- [a-longer-closing-period](a-longer-closing-period.md): a twelfth of the window saves a member who is cut off alone, and what it costs
+- [ready-rests-on-the-peers](ready-rests-on-the-peers.md): a node is ready only if it holds what its peers name
+- [played-limits](played-limits.md): each documented limit is one that has been played
 
 ## Trade-offs, measured
 
@@ -211,6 +215,9 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [the-help-desks-log](the-help-desks-log.md): evidence that decides nothing and names nobody after `forget`; a search of 2.4 million members with no index
 - [the-rulebook](the-rulebook.md): withdrawals until the seal, reserved seats, and the Scottish count beside Meek's
 - [who-has-not-voted](who-has-not-voted.md): signed bitmaps, with each slot settled by T + 1 servers (bug 219)
+- [a-senders-window](a-senders-window.md): a backlog by age, and a sender that is paced by its link
+- [one-rule-for-rows](one-rule-for-rows.md): a three-way merge in place of the desk's guesses
+- [a-sealed-store](a-sealed-store.md): checksums that keep a damaged desk from sending codes
 
 ## Testing
 
@@ -257,6 +264,10 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [testing-a-general-meeting](testing-a-general-meeting.md): weights, electorates, the chair's close, proxies and messages, from the guide alone
 - [testing-the-mends-of-a-general-meeting](testing-the-mends-of-a-general-meeting.md): those mends, the page on a large roll under liars, and bugs 1150 to 1152
 - [testing-the-desks-store](testing-the-desks-store.md): independent tests of the desk, its copies, lists, letters and mail
+- [drawn-votes](drawn-votes.md): votes from every combination of rules, held against a separate count
+- [a-quick-release-build](a-quick-release-build.md): link-time optimisation took a third of the build, and gained nothing
+- [an-honest-list-of-bugs](an-honest-list-of-bugs.md): one list of open bugs, which CI holds against the tests and the journal
+- [promises-owed-again](promises-owed-again.md): 21 promises that were weakened, and what became of each
 
 ## Independent checks
 
@@ -338,8 +349,8 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [23](bugs/bug-23-twice-corrected.md), fixed: a replaced round opens beside the right one
 - [24](bugs/bug-24-second-issuers-list.md), fixed: the second issuer never reads its own list
 - [25](bugs/bug-25-liars-take-turns.md), fixed: three liars held up the mix for ever
-- [26](bugs/bug-26-compressed-answer.md), partly fixed: one liar kept a member in Chromium from voting
-- [27](bugs/bug-27-overload-at-the-cutoff.md), fixed while the allowance lasts: overload at the cutoff loses timely ballots
+- [26](bugs/bug-26-compressed-answer.md), fixed in part: one liar kept a member in Chromium from voting
+- [27](bugs/bug-27-overload-at-the-cutoff.md), fixed in part: overload at the cutoff loses timely ballots
 - [28](bugs/bug-28-a-held-seal.md), fixed: with `auto_extend`, the seal waits over a minute for dead servers
 - [29](bugs/bug-29-a-clock-put-back.md), fixed: a clock that is put back takes its node off the board for as long as the step
 - [30](bugs/bug-30-blocks-that-are-not-final.md), fixed: liars who let no block become final keep an absent node from ever catching up
@@ -349,7 +360,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [34](bugs/bug-34-rankings-in-memory.md), fixed: a ranked question outgrew a node's memory
 - [35](bugs/bug-35-the-auditors-memory.md), fixed: the auditor needed more than 1 GiB
 - [36](bugs/bug-36-revocations-fill-memory.md), fixed: one issuer's revocations fill every node's memory
-- [37](bugs/bug-37-a-long-absence.md), fixed: a node that was cut off for days runs out of memory when its link returns
+- [37](bugs/bug-37-a-long-absence.md), fixed in part: a node that was cut off for days runs out of memory when its link returns
 - [38](bugs/bug-38-a-timeout-for-each-small-batch.md), fixed: one liar held up a round with many constituencies
 - [39](bugs/bug-39-junk-fills-disks.md), fixed: liars filled honest disks with junk
 - [40](bugs/bug-40-remixes-in-turn.md), fixed in part: remixes come a few at a time
@@ -367,7 +378,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [52](bugs/bug-52-a-secret-that-stays.md), fixed: a round's secret outlived its time
 - [53](bugs/bug-53-the-organiser-arranges-the-lot.md), fixed: the organiser can arrange who wins a tie
 - [54](bugs/bug-54-a-stranger-fills-the-node.md), fixed: a stranger filled the uplink and the kernel's memory
-- [55](bugs/bug-55-floods-from-shared-addresses.md), fixed while the allowance lasts: a flood from addresses that members share costs ballots
+- [55](bugs/bug-55-floods-from-shared-addresses.md), fixed in part: a flood from addresses that members share costs ballots
 - [56](bugs/bug-56-forged-time.md), fixed: forged time seals the board early, and no node warns
 - [57](bugs/bug-57-the-tolerance-is-not-shown.md), fixed: bodies approved a tolerance that they were not shown
 - [58](bugs/bug-58-link-in-history.md), replaced: an unused link survives "Start afresh" in the browser's history
@@ -527,13 +538,13 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [215](bugs/bug-215-a-restored-node-takes-no-proposal.md), fixed: a restored node took no new proposal after a busy week
 - [216](bugs/bug-216-ready-while-behind.md), fixed: a node that hardly ran said "ready"
 - [217](bugs/bug-217-ports.md), fixed: a taken board port panicked, and a host name meant IPv4 only
-- [218](bugs/bug-218-commonware.md), guarded against: three faults that a later commonware mends
+- [218](bugs/bug-218-commonware.md), open: three faults that a later commonware mends
 - [270](bugs/bug-270-a-port-that-stands-still.md), fixed: a port that could not run could not report either, and 50 timely ballots were lost
 - [271](bugs/bug-271-words-for-what-was-not-watched.md), fixed: bugs 271 to 273, three ways to an honest word that was not true
-- [275](bugs/bug-275-a-tap-dropped-in-silence.md), fixed: a tap on Cast was dropped, and nothing said so
+- [275](bugs/bug-275-a-tap-dropped-in-silence.md), fixed in part: a tap on Cast was dropped, and nothing said so
 - [276](bugs/bug-276-an-old-answer-outlives-the-vote.md), fixed: a page that was left open said "Not cast yet" after the round was removed
 - [280](bugs/bug-280-against-counted-for.md), fixed: "Against the motion" counted as a vote for
-- [281](bugs/bug-281-a-count-taken-for-a-member.md), fixed: a count got a code, and a member could not
+- [281](bugs/bug-281-a-count-taken-for-a-member.md), fixed in part: a count got a code, and a member could not
 - [282](bugs/bug-282-a-workbook-misread.md), fixed: a workbook gave other letters than its CSV file
 - [285](bugs/bug-285-two-desks-add-one-member.md), fixed: two desks gave one late member two votes
 - [286](bugs/bug-286-an-export-drops-a-moved-member.md), fixed: an export dropped a member who was being moved
@@ -575,7 +586,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [588](bugs/bug-588-forget-on-silence.md), fixed: `forget` destroyed the desk of an open vote
 - [589](bugs/bug-589-a-say-without-an-approval.md), fixed: a body that had not approved a round could not abort or extend it
 - [590](bugs/bug-590-a-full-disk-dropped-the-register.md), fixed: a node that missed the whole first vote dropped the register
-- [591](bugs/bug-591-too-few-to-confirm.md), fixed: under `strict_secrecy` a vote could neither decrypt nor abort
+- [591](bugs/bug-591-too-few-to-confirm.md), fixed in part: under `strict_secrecy` a vote could neither decrypt nor abort
 - [592](bugs/bug-592-terms-removed-a-called-round.md), fixed: a proposal that nobody approved removed a meeting's next vote
 - [593](bugs/bug-593-a-replaced-series.md), fixed: a replaced series stayed in force
 - [594](bugs/bug-594-a-later-vote-has-a-name.md), fixed in part: a later vote was counted twice if its folder came from a backup
@@ -637,7 +648,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [698](bugs/bug-698-on-a-full-disk-the-chair-is.md), fixed: on a full disk the chair is told that a call failed, while the vote is open and cannot be shown or closed
 - [699](bugs/bug-699-a-meetings-letter-for-one-motion.md), fixed: a letter that was reissued during a meeting was for one motion
 - [700](bugs/bug-700-an-officers-draft-stops-every-motion-and.md), fixed: an officer's draft stops every motion and election of an approved meeting
-- [701](bugs/bug-701-mail-on-a-full-disk.md), fixed: on a full disk, each run of `mail` sent the same members their code again
+- [701](bugs/bug-701-mail-on-a-full-disk.md), fixed in part: on a full disk, each run of `mail` sent the same members their code again
 - [702](bugs/bug-702-an-embargo-missing-from-the-mail.md), fixed: the mail did not say when an embargoed result is due
 - [703](bugs/bug-703-after-an-abort-submit-says-that-the.md), fixed: after an abort, `submit` says that the void ballot "stands"
 - [704](bugs/bug-704-submit-url-gives-up-at-once-if.md), fixed: `submit --url` gives up at once if its node is restarting
@@ -707,7 +718,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [676](bugs/bug-676-calling-a-change-off.md), fixed: a change of bodies could not be called off
 - [677](bugs/bug-677-an-old-board-needs-no-quorum.md), fixed: nodes that stayed through a change of bodies were never ready again
 - [679](bugs/bug-679-nobody-named-the-missing-approvals.md), fixed: nothing named the bodies that had not approved
-- [682](bugs/bug-682-an-outage-between-members-and-servers.md), fixed for groups of members: an outage between members and servers lost timely ballots
+- [682](bugs/bug-682-an-outage-between-members-and-servers.md), fixed in part: an outage between members and servers lost timely ballots
 - [683](bugs/bug-683-a-named-blob-filled-a-disk.md), fixed: one liar stopped a server that had no room for the record
 - [684](bugs/bug-684-a-backlog-that-was-not-granted.md), fixed: servers gave their word while the kernel dropped callers
 - [685](bugs/bug-685-a-command-with-no-thread.md), fixed: a command that got no thread exited with 101
@@ -730,13 +741,13 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [731](bugs/bug-731-a-newcomer-that-stays-away.md), fixed: a newcomer that says it is ready, and stays away
 - [732](bugs/bug-732-a-restore-without-authenticated-time.md), fixed: a restored node voted without authenticated time
 - [733](bugs/bug-733-a-withdrawal-from-the-wrong-round.md), fixed: a candidate could not withdraw while a correction waited
-- [734](bugs/bug-734-an-unsigned-word-that-a-vote-is-dead.md), fixed: a vote moved to a new register on unsigned word
+- [734](bugs/bug-734-an-unsigned-word-that-a-vote-is-dead.md), fixed in part: a vote moved to a new register on unsigned word
 - [735](bugs/bug-735-a-withdrawal-gave-up.md), fixed: `withdraw` gave up in an outage
 - [736](bugs/bug-736-a-notice-missed-its-own-node.md), fixed: `give-up` missed its own node
 - [737](bugs/bug-737-a-zeroed-public-file.md), fixed: a kill could leave a public file full of zeros
 - [738](bugs/bug-738-a-registers-acts-among-the-readers.md), fixed: nginx sent a register's acts on the readers' connections
 - [739](bugs/bug-739-a-code-to-an-old-address.md), fixed: a live code could go to an address that had been replaced
-- [740](bugs/bug-740-a-withdrawn-candidate-on-the-ballot.md), fixed: the ballot page offered a candidate who had withdrawn
+- [740](bugs/bug-740-a-withdrawn-candidate-on-the-ballot.md), fixed in part: the ballot page offered a candidate who had withdrawn
 - [741](bugs/bug-741-reserved-seats-in-a-blt-file.md), fixed: a BLT file was silent on reserved seats
 - [742](bugs/bug-742-a-note-dropped-between-two-votes.md), fixed: a page that came back between two votes dropped its note
 - [743](bugs/bug-743-a-page-that-is-cut-off.md), fixed: a meeting's page took 34 s to say that it was cut off
@@ -749,10 +760,10 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [750](bugs/bug-750-a-fetch-pinned-a-round.md), fixed: a reader's fetch kept a finished round in memory
 - [751](bugs/bug-751-a-checkpoint-outlived-its-run.md), fixed: a checkpoint could be written into a register's next run
 - [752](bugs/bug-752-a-renewal-fetched-the-old-certificate.md), fixed: a renewal fetched the old certificate
-- [753](bugs/bug-753-a-vote-that-keeps-the-next-shut.md), fixed: an open vote keeps the next round shut
+- [753](bugs/bug-753-a-vote-that-keeps-the-next-shut.md), fixed in part: an open vote keeps the next round shut
 - [754](bugs/bug-754-a-replaced-round-was-listed.md), fixed: nodes listed a round that a correction had replaced
 - [755](bugs/bug-755-abandoned-proposals-piled-up.md), fixed: abandoned proposals kept out new ones
-- [756](bugs/bug-756-secrets-on-stacks.md), fixed: copies of a retired secret may stay on threads' stacks
+- [756](bugs/bug-756-secrets-on-stacks.md), open: copies of a retired secret may stay on threads' stacks
 - [757](bugs/bug-757-a-restored-note.md), fixed: after a restore, a reissue gave the lost code again
 - [758](bugs/bug-758-restores-after-a-change-of-bodies.md), fixed: restores after a change of bodies lost the earlier records
 - [759](bugs/bug-759-ready-with-nothing-fetched.md), fixed: a restored node that had fetched nothing was ready
@@ -776,7 +787,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [779](bugs/bug-779-an-old-rung-renews-the-allowance.md), fixed: liars could renew the allowance with a rung of an earlier ladder
 - [780](bugs/bug-780-a-blob-set-aside-too-late.md), fixed: a finished round's damaged blob was set aside, and not fetched
 - [781](bugs/bug-781-ready-without-its-board.md), fixed: a node that was restored between rounds was ready without its board
-- [782](bugs/bug-782-a-damaged-note-blames-the-disk.md), fixed: a damaged note of an extension is called a full disk
+- [782](bugs/bug-782-a-damaged-note-blames-the-disk.md), fixed in part: a damaged note of an extension is called a full disk
 - [783](bugs/bug-783-a-lost-record-held-up-the-rest.md), fixed: a record that nobody had held up the other copies
 - [784](bugs/bug-784-a-late-abort.md), fixed: a late `abort` signed for the next vote
 - [785](bugs/bug-785-an-approval-without-its-key.md), fixed: a failed `approve` hid the key of a round that it had approved
@@ -795,7 +806,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [796](bugs/bug-796-extend-without-the-manifest.md), fixed: `extend` failed with 1 on a node without the manifest
 - [797](bugs/bug-797-a-late-auditor-timed-out.md), fixed: a late auditor timed out on dropped early work
 - [798](bugs/bug-798-a-successors-pages-lost-their-words.md), fixed: a successor's pages lost the organiser's translations
-- [799](bugs/bug-799-a-lost-board-cannot-abort.md), a limit: a round whose board is lost cannot be aborted
+- [799](bugs/bug-799-a-lost-board-cannot-abort.md), open: a round whose board is lost cannot be aborted
 - [800](bugs/bug-800-copies-when-a-key-is-retired.md), fixed: how many copies there are when a key is retired
 - [witnesses-keep-the-record](witnesses-keep-the-record.md): a key is retired on the word of all nodes but T
 - [bug-893-nothing-is-deleted-unread](bugs/bug-893-nothing-is-deleted-unread.md): stray files, and unknown errors
@@ -809,7 +820,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [806](bugs/bug-806-a-hidden-box.md), fixed: a motion needed a box that was hidden
 - [807](bugs/bug-807-the-turnout-of-a-correction.md), fixed: the console asked for the turnout of a correction that nobody had approved
 - [808](bugs/bug-808-a-vote-on-a-removed-register.md), fixed: a vote was proposed on a register that every node had removed
-- [809](bugs/bug-809-a-long-silent-member.md), fixed: a full server evicted a member who was silent for 10 s, and gave its word
+- [809](bugs/bug-809-a-long-silent-member.md), fixed in part: a full server evicted a member who was silent for 10 s, and gave its word
 - [810](bugs/bug-810-starved-browsers.md), fixed: the lab could not tell starved browsers from servers that lose ballots
 - [811](bugs/bug-811-a-listed-caller-was-reset.md), fixed: a member at a listed address was reset in a flood of bundles
 - [812](bugs/bug-812-a-hall-that-wakes-at-once.md), fixed: a hall that wakes its phones at the chair's word was treated as a flood
@@ -848,7 +859,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [832](bugs/bug-832-three-nodes-cut-off.md), fixed: receipts took over a second with three nodes cut off
 - [846](bugs/bug-846-a-missed-correction.md), fixed: a node that missed a corrected list keeps the replaced round
 - [847](bugs/bug-847-a-look-up-with-two-pseudonyms.md), fixed: a look-up by the specification of 0.4.0 was refused
-- [848](bugs/bug-848-all-restored-after-approve-by.md), fixed: a round never opens if every node is restored after `approve_by`
+- [848](bugs/bug-848-all-restored-after-approve-by.md), fixed in part: a round never opens if every node is restored after `approve_by`
 - [849](bugs/bug-849-forget-after-a-failed-invite.md), fixed: `forget` destroyed the codes after an `invite` that had written none
 - [850](bugs/bug-850-an-aborted-vote-looked-closed.md), fixed: the console's turnout called an aborted vote closed
 - [851](bugs/bug-851-a-panic-at-a-stop.md), fixed: a node could panic as it stopped
@@ -868,11 +879,11 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [869](bugs/bug-869-a-removed-register-that-never-ran.md), fixed: a restored node is sent to a register that all have removed
 - [870](bugs/bug-870-an-issuers-key-as-a-one-time-key.md), fixed: one liar could stop every later proposal
 - [871](bugs/bug-871-pages-after-the-first-vote.md), fixed: the upgrade could not make new pages once the first vote was over
-- [874](bugs/bug-874-a-liars-succession.md), fixed: one peer's succession took a node to several GiB
+- [874](bugs/bug-874-a-liars-succession.md), fixed in part: one peer's succession took a node to several GiB
 - [875](bugs/bug-875-a-pause-in-an-outage.md), fixed: servers that were paused in an outage forgot it
 - [877](bugs/bug-877-pages-from-before-a-change-of-bodies.md), fixed: the upgrade put up pages on which nobody could vote
 - [878](bugs/bug-878-a-marker-after-what-it-guards.md), fixed: `forget` could still destroy the codes before any letter was made
-- [879](bugs/bug-879-a-server-that-asks-for-a-login.md), fixed: a mail server that asked for a login sent good addresses to the post
+- [879](bugs/bug-879-a-server-that-asks-for-a-login.md), fixed in part: a mail server that asked for a login sent good addresses to the post
 - [880](bugs/bug-880-a-greeting-took-the-town.md), fixed: a greeting took the town out of every address
 - [863](bugs/bug-863-a-restore-from-the-tarball.md), fixed: a machine that was set up from the tarball could not restore a round
 - [876](bugs/bug-876-a-halls-new-address.md), fixed: after a hall's address changes, a vote stays open
@@ -880,35 +891,35 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [884](bugs/bug-884-a-false-alarm-for-a-later-meeting.md), fixed: a server that was once restored raises an alarm for each later meeting
 - [885](bugs/bug-885-told-to-pass-the-roll-on.md), fixed: a restored node's operator was told to approve a successor that had never run
 - [886](bugs/bug-886-one-wording-of-a-translation.md), fixed: an organiser's translation had one wording for votes and for messages
-- [900](bugs/bug-900-a-key-with-one-point-twice.md), fixed: the library took a key with one point twice
+- [900](bugs/bug-900-a-key-with-one-point-twice.md), fixed in part: the library took a key with one point twice
 - [901 to 903](between-two-votes.md), fixed: between two votes, a page missed a rerun, promised a vote that was called off, or trusted a void code
 - [904](bugs/bug-904-an-empty-message.md), fixed: an empty message used up a member's only one
 - [905](bugs/bug-905-a-tie-by-an-earlier-stage.md), fixed: a Scottish tie for a seat was told falsely
 - [906](bugs/bug-906-the-printed-report.md), fixed: the printed report lost columns, and the terminal overstated the crowd
 - [907](bugs/bug-907-a-search-that-denied.md), fixed: the search denied comments that were there
 - [915](bugs/bug-915-a-dead-second-address.md), fixed: a name's dead second address delayed a node's return
-- [913](bugs/bug-913-a-queue-is-no-lateness.md), fixed: with hundreds of constituencies, honest servers repeated each other's shuffles
+- [913](bugs/bug-913-a-queue-is-no-lateness.md), fixed in part: with hundreds of constituencies, honest servers repeated each other's shuffles
 - [914](bugs/bug-914-a-log-that-nobody-reads.md), fixed: a log that nobody read stopped a node
 - [918](bugs/bug-918-small-falsehoods-of-the-pages.md), fixed in part: small falsehoods and dead ends of the pages
 - [919](bugs/bug-919-a-call-while-the-nodes-start.md), fixed: a chair's call was refused while the nodes were starting
 - [887](bugs/bug-887-a-false-help-text.md), fixed: the help of `submit` offered a way that is refused
-- [864](bugs/bug-864-a-backup-held-a-vote-again.md), fixed: after a change of bodies, a backup gave a vote a second result
+- [864](bugs/bug-864-a-backup-held-a-vote-again.md), fixed in part: after a change of bodies, a backup gave a vote a second result
 - [865](bugs/bug-865-any-id-to-replace.md), fixed: with the old board gone, `--replaces` took any id
 - [872](bugs/bug-872-a-filled-in-name.md), fixed: filling in a first name wiped the member's row
 - [873](bugs/bug-873-a-board-that-has-handed-over.md), fixed: once the leavers had stopped, the old board counted as silent
 - [882](bugs/bug-882-an-amendment-is-no-row.md), fixed: a changed member who left the list got a letter with no address
 - [a-second-fact-for-every-list](a-second-fact-for-every-list.md): required counts and `--expect`, in place of guesses about totals
 - [letters-are-printouts](letters-are-printouts.md): letters and downloads follow the store, a No erases nothing, and mail tells of a rerun
-- [58, again](bugs/bug-58-a-link-without-a-secret.md), fixed: a mail's link holds no secret
+- [58, again](bugs/bug-58-a-link-without-a-secret.md), fixed in part: a mail's link holds no secret
 - [894](bugs/bug-894-settings-that-cannot-hold.md), fixed: a later vote ignored its list of members
 - [898](bugs/bug-898-a-question-is-named-by-its-title.md), fixed: paper votes could go to the wrong question
-- [899](bugs/bug-899-old-rules-for-a-zone.md), fixed: old rules for a zone moved the close
+- [899](bugs/bug-899-old-rules-for-a-zone.md), fixed in part: old rules for a zone moved the close
 - [908](bugs/bug-908-a-reply-in-latin-1.md), fixed: a reply in Latin-1 sent every mail twice
 - [922](bugs/bug-922-a-short-restart.md), fixed: a short restart after the close earned the longest calm
 - [920](bugs/bug-920-roles-by-title.md), fixed: a refusal's example reversed the motion
 - [933](bugs/bug-933-void-codes-in-a-folder.md): a folder from `--out` kept a void code
-- [1120](bugs/bug-1120-a-senders-own-backlog.md), fixed: ballots that waited at their sender missed the cutoff
-- [1251](bugs/bug-1251-a-restart-forgets-a-backlog.md), fixed: a server that restarted forgot a sender's backlog
+- [1120](bugs/bug-1120-a-senders-own-backlog.md), fixed in part: ballots that waited at their sender missed the cutoff
+- [1251](bugs/bug-1251-a-restart-forgets-a-backlog.md), fixed in part: a server that restarted forgot a sender's backlog
 - [1150, 1220, 1221, 1250](bugs/bug-1220-small-mends-before-0-6-0.md), fixed: the form for a withdrawal, an unreadable manifest, a void proxy's words, and a race in `approve`
 - [883](bugs/bug-883-a-footer-among-cells-that-differ.md), fixed: a page's footer revokes member 1, if the list's other cells all differ
 - [888](bugs/bug-888-a-mailing-to-a-later-namesake.md), fixed: a mailing sends the code of a later namesake's slot
@@ -916,3 +927,148 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [890](bugs/bug-890-unready-in-a-third-federation.md), fixed: a restored node turned unready when it joined a third federation
 - [891](bugs/bug-891-a-vote-far-ahead.md), fixed: a vote that lay far ahead turns off the guard of bug 881
 - [892](bugs/bug-892-a-revoked-slip-hides-a-namesake.md), fixed: a revoked slip hides a live namesake
+- [911](bugs/bug-911-browsers-past-capacity.md), open: browsers past capacity
+- [1252](bugs/bug-1252-a-replaced-round-comes-back.md), open: a replaced round is served again
+- [1300](bugs/bug-1300-a-small-backlog.md), fixed: a listed sender with a small backlog lost timely ballots
+- [1301](bugs/bug-1301-no-presence-in-a-long-vote.md), fixed: pages sent no presence in a chair's long vote
+- [1302](bugs/bug-1302-a-hall-that-is-barely-back.md), fixed: a hall's outage earned no calm if others got through
+- [1303](bugs/bug-1303-back-to-a-pasted-code.md), fixed: Back gave the next user a pasted code
+- [1304](bugs/bug-1304-the-page-presumed.md), fixed: on a large roll the page showed a ballot before it had asked
+- [1305](bugs/bug-1305-a-countdown-past-the-close.md), fixed: the countdown ran on past a chair's close
+- [1306](bugs/bug-1306-what-a-holder-is-told.md), fixed in part: holders of proxies were told what was false, and counted as missing
+- [1307](bugs/bug-1307-messages-at-the-close.md), fixed: messages could not be read, ran together, or were hidden in silence
+- [1308](bugs/bug-1308-smaller-falsehoods-of-the-pages.md), fixed in part: smaller falsehoods of the members' pages
+- [1320](bugs/bug-1320-resume-undoes-later-changes.md), fixed: `resume` undid later changes, and gave second votes
+- [1321](bugs/bug-1321-imports-and-merges-guess.md), fixed: imports and merges guessed, and codes went to wrong addresses
+- [1322](bugs/bug-1322-a-merge-loses-changes.md), fixed: a merge lost a change that was made meanwhile, and the record of mails
+- [1323](bugs/bug-1323-a-damaged-store-passes.md), fixed: a backup or a damaged store passed for sound
+- [1324](bugs/bug-1324-forget-destroys-too-much.md), fixed: `forget` destroyed a desk that was still needed, and left rows after a crash
+- [1325](bugs/bug-1325-a-newcomer-inherits-a-mark.md), fixed: a newcomer inherited the mark for paper of their id's last holder
+- [1326](bugs/bug-1326-mail-to-the-wrong-members.md), fixed: mail invited those who could not vote, and missed others
+- [1327](bugs/bug-1327-no-rerun-after-an-import.md), fixed: after an import with a late member, no rerun could be proposed
+- [1328](bugs/bug-1328-large-imports-and-locks.md), fixed: a large import failed after its yes, and one reader hung every clerk
+- [1329](bugs/bug-1329-port-465.md), fixed: mail hung on port 465
+- [1330](bugs/bug-1330-the-desk-hides-a-member.md), fixed in part: the desk denied or hid a member, and hid what a request empties
+- [1340](bugs/bug-1340-two-outcomes-of-one-vote.md), fixed: the chair and the officer declared opposite outcomes
+- [1341](bugs/bug-1341-a-moved-delegate-is-left-out.md), fixed: a delegate whom two issuers had moved was left out of the electorate
+- [1342](bugs/bug-1342-paper-from-outside-the-electorate.md), fixed: paper from outside the electorate was counted
+- [1343](bugs/bug-1343-each-constituency-left-some-out.md), fixed: a chair's "in each constituency" left some out
+- [1344](bugs/bug-1344-the-verifiers-differed.md), fixed: the second verifier called a right record wrong
+- [1345](bugs/bug-1345-a-close-that-voids-the-vote.md), fixed: one click of the chair voided a vote, with no warning
+- [1346](bugs/bug-1346-weighted-results-by-head.md), fixed: weighted results were shown by head, or rounded into contradictions
+- [1347](bugs/bug-1347-marks-that-nobody-signed.md), open: marks for paper that nobody signed
+- [1348](bugs/bug-1348-a-correction-stopped-the-chair.md), fixed: a correction stopped the chair, and `invite`
+- [1349](bugs/bug-1349-false-words-in-reports-and-pages.md), fixed in part: reports and pages said false things beside a right result
+- [1350](bugs/bug-1350-a-holder-on-paper.md), open: a holder who takes a paper ballot
+- [1360](bugs/bug-1360-a-copy-of-the-form-for-each-region.md), fixed: every region's track held its own copy of the candidates' statements
+- [1361](bugs/bug-1361-a-crowd-and-a-long-manifest.md), fixed in part: fifty members kept each other from a long manifest
+- [1362](bugs/bug-1362-sizing-the-record-for-each-blob.md), fixed: copying a record cost the square of the regions
+- [1363](bugs/bug-1363-a-mix-in-512-batches.md), fixed in part: a mix in 512 batches all but stopped
+- [1364](bugs/bug-1364-a-node-at-rest-parsed-every-manifest.md), fixed: a node at rest parsed every manifest every few seconds
+- [1365](bugs/bug-1365-what-preflight-did-not-count.md), fixed in part: rounds took up to seven times the memory that `preflight` gave
+- [1366](bugs/bug-1366-a-short-vote-after-many-changes.md), fixed in part: after many changes to the roll, a chair's short vote never opened
+- [1367](bugs/bug-1367-a-restarted-server-does-not-mix.md), open: a restarted server that does not mix
+- [1368](bugs/bug-1368-early-work-on-slow-disks.md), open: early work on slow disks
+- [1380](bugs/bug-1380-a-short-vote-log-passed-for-sound.md), fixed in part: a vote log that had lost its last records passed for sound
+- [1381](bugs/bug-1381-lapsed-notices-ended-an-open-vote.md), fixed: lapsed notices of giving up let a successor end an open vote
+- [1382](bugs/bug-1382-a-newcomer-could-not-be-restored.md), fixed: a body that joined in a change of bodies never rejoined after a restore
+- [1383](bugs/bug-1383-sound-data-went-with-damaged.md), fixed in part: sound data was deleted because something beside it was damaged
+- [1384](bugs/bug-1384-ready-on-a-fork.md), fixed: nodes that knew of a fork were ready, and gave receipts
+- [1385](bugs/bug-1385-a-stale-desk-founded-a-successor.md), fixed: a stale copy of the desk founded a successor
+- [1386](bugs/bug-1386-a-step-back-of-the-clock.md), fixed: a step back of the clock made the board panic
+- [1387](bugs/bug-1387-ready-with-nothing.md), fixed: a node said that it was ready when it was not
+- [1388](bugs/bug-1388-a-stopped-board-named-nobody.md), fixed: on a stopped board, nodes blamed their own disks or logged nothing
+- [1389](bugs/bug-1389-damage-that-was-never-mended.md), fixed: a missing key, a damaged proposal and damaged signatures were never mended
+- [1390](bugs/bug-1390-four-small-faults-of-a-node.md), fixed: four small faults of a node
+- [1401](bugs/bug-1401-missing-members-return-late.md), open: missing members who return after the wait
+- [1403](bugs/bug-1403-a-code-just-issued.md), open: a ballot under a code that was just issued
+- [1405](bugs/bug-1405-a-take-over-loses-addresses.md), fixed in part: a take-over loses confirmed addresses
+- [1406](bugs/bug-1406-a-second-successor-after-restores.md), open: old nodes that were all restored signed a second successor
+- [1407](bugs/bug-1407-one-liar-lists-a-refused-change.md), open: one lying node can put a refused change on a successor's list
+- [1408](bugs/bug-1408-submit-took-the-leavers-round.md), fixed in part: `submit` took the old round from bodies that had left
+- [1409](bugs/bug-1409-a-stale-desk-and-a-gone-board.md), open: a stale desk and a board that is gone
+- [1410](bugs/bug-1410-two-spellings-both-vote.md), fixed in part: two spellings of one id both voted
+- [1411](bugs/bug-1411-a-lost-record-was-promised-again.md), fixed in part: `fetch` promised a remix that could never come
+- [1412](bugs/bug-1412-letters-after-a-take-over.md), fixed: waiting letters kept void codes after a take-over, or never came back
+- [1413](bugs/bug-1413-two-desks-of-one-name.md), open: two desks of one name
+- [1414](bugs/bug-1414-slips-in-a-list.md), open: slips in a list that pass
+- [1415](bugs/bug-1415-false-answers-while-not-whole.md), open: two false answers of a node that is not whole
+- [1416](bugs/bug-1416-what-a-page-says-of-the-past.md), open: what a page says of earlier events
+- [1417](bugs/bug-1417-a-look-up-shows-the-past.md), open: a look-up can show the desk the past
+- [1418](bugs/bug-1418-three-servers-and-both-witnesses.md), open: three servers with both witnesses
+- [1419](bugs/bug-1419-a-prover-checks-its-own-work.md), fixed in part: a miscalculated proof and the right one gave away a secret
+- [1421](bugs/bug-1421-pretending-to-be-cut-off.md), open: pretending to be cut off
+- [1422](bugs/bug-1422-one-officer-two-accounts.md), open: one officer with two accounts
+- [1423](bugs/bug-1423-an-invented-parent.md), open: an invented parent register
+- [1424](bugs/bug-1424-proxies-that-nobody-gave.md), open: proxies that nobody gave
+- [1425](bugs/bug-1425-secrets-that-stay.md), open: secrets that outlive their round
+- [1426](bugs/bug-1426-more-than-the-usual-leak.md), open: more than the usual leak
+- [1427](bugs/bug-1427-no-outside-audit.md), open: no outside audit
+- [1428](bugs/bug-1428-a-quorums-wrong-clocks.md), open: a quorum's wrong clocks
+- [1429](bugs/bug-1429-rounds-that-mix-at-once.md), fixed: rounds that mixed at once exceeded a node's memory
+- [1431](bugs/bug-1431-one-short-group.md), open: one short group voids a weighted vote
+- [1432](bugs/bug-1432-liars-just-in-time.md), open: liars who are just in time
+- [1433](bugs/bug-1433-servers-that-cannot-call-themselves.md), open: servers that cannot reach their own address
+- [1434](bugs/bug-1434-a-lock-file-panicked-the-library.md), fixed in part: the consensus library's lock file caused a panic
+- [1435](bugs/bug-1435-a-cutoff-that-moves-with-few-faults.md), open: a cutoff that moves with few faults
+- [1436](bugs/bug-1436-a-later-votes-capacity.md), open: a later vote's capacity
+- [1437](bugs/bug-1437-the-organiser-cancels-a-round.md), open: the organiser cancels an approved round
+- [1438](bugs/bug-1438-silence-names-nobody.md), open: silence names nobody
+- [1439](bugs/bug-1439-early-work-is-dropped.md), open: early work that is dropped
+- [1440](bugs/bug-1440-a-dead-sender-delays-the-seal.md), open: a dead sender delays the seal
+- [1441](bugs/bug-1441-missed-targets.md), open: missed targets for speed
+- [1451](bugs/bug-1451-no-hurry-at-a-chairs-close.md), fixed: the library did not hurry at the close of a single vote's chair
+- [1452](bugs/bug-1452-a-speed-for-a-deadline-that-came-back.md), fixed: the second verifier refused a speed for a deadline that came back
+- [1453](bugs/bug-1453-hours-late-behind-a-chair.md), fixed: a vote that opened seconds late closed hours late
+- [1454](bugs/bug-1454-struck-out-and-missed.md), fixed: members whom the desk had struck out counted as missing
+- [1455](bugs/bug-1455-ghosts-after-restarts.md), fixed: restarted servers waited for members who had left
+- [1456](bugs/bug-1456-a-fast-clock-at-the-opening.md), fixed: one fast clock at the opening kept a chair from closing
+- [1457](bugs/bug-1457-waiting-moved-the-close.md), fixed: waiting moved the close in the status and the report
+- [1458](bugs/bug-1458-extend-was-certain-of-a-sealed-vote.md), fixed: `extend` was certain of a vote that a chair's close had sealed
+- [1459](bugs/bug-1459-many-restores-use-up-the-skips.md), open: after about 17 restores, a node no longer rejoins a quiet board
+- [1461](bugs/bug-1461-a-workbooks-id.md), fixed: a workbook's id was taken for another member's
+- [1462](bugs/bug-1462-a-mail-without-a-code.md), fixed: a mail with no code counted as sent
+- [1463](bugs/bug-1463-a-workbooks-address.md), fixed: a workbook's address was changed in silence
+- [1464](bugs/bug-1464-a-silent-projector-counted-on.md), fixed: a projector whose network fell silent counted on
+- [1466](bugs/bug-1466-downloads-behind-a-proxy.md), fixed: behind a common proxy, the console's pages and letters could not be downloaded
+- [1467](bugs/bug-1467-small-faults-of-the-console.md), fixed: a proxy's error page on the projector, and two consoles with one cookie
+- [1481](bugs/bug-1481-a-lapsed-certificate-at-the-close.md), fixed in part: servers whose certificates had lapsed gave their word, and a timely ballot was lost
+- [1482](bugs/bug-1482-a-restored-node-refused-to-start.md), fixed: after the upgrade, a restored node refused to start again
+- [1483](bugs/bug-1483-an-upgrade-beside-an-open-round.md), fixed in part: an upgrade went ahead beside an open round that the body had not approved
+- [1484](bugs/bug-1484-alerts-for-a-lost-round.md), fixed: after a lost board, three alerts paged for good
+- [1485](bugs/bug-1485-preflight-and-the-served-certificate.md), fixed: `preflight` vouched for a certificate that the node did not serve
+- [1486](bugs/bug-1486-three-faults-of-watching-a-node.md), fixed in part: a silent alert, a wrong step in the guide, and a damaged blob in a cache
+- [1500](bugs/bug-1500-the-next-vote-waits-for-the-period.md), open: a vote that follows another closely opens late
+- [1501](bugs/bug-1501-the-screen-after-the-close.md), fixed: the new screen after the close said too much
+- [1502](bugs/bug-1502-a-void-receipt-while-no-server-answers.md), fixed: a void receipt was shown while no server answered
+- [1503](bugs/bug-1503-behind-an-aborted-vote.md), open: a vote that waited behind an aborted one closes hours late
+- [1506](bugs/bug-1506-a-holders-ballot-on-a-shared-device.md), open: a shared browser mixes up a holder and a giver
+- [1507](bugs/bug-1507-a-holders-receipts-stay.md), open: a holder's other receipts stay
+- [1508](bugs/bug-1508-struck-out-during-restarts.md), open: members who are struck out while servers restart hold the seal
+- [1521](bugs/bug-1521-a-leavers-id.md), fixed: a leaver's id gave a member a second vote
+- [1522](bugs/bug-1522-a-new-holder-after-a-take-over.md), fixed: after a take-over, an id's new holder got a second vote
+- [1523](bugs/bug-1523-a-paper-voter-returns.md), fixed: a paper voter who returned was told to take another id
+- [1524](bugs/bug-1524-a-take-over-on-a-new-register.md), fixed: a take-over on a new register sent codes with no import
+- [1525](bugs/bug-1525-resume-after-a-repeat.md), fixed: `resume` undid an `add` or a `move` that had exited with 0
+- [1526](bugs/bug-1526-a-mended-late-row.md), fixed: a mended late list undid an import
+- [1527](bugs/bug-1527-an-old-late-list-after-the-upgrade.md), fixed: after the upgrade, an old late list undid an import
+- [1528](bugs/bug-1528-a-last-holder-after-the-upgrade.md), fixed: after the upgrade, an id's last holder got the newcomer's code
+- [1529](bugs/bug-1529-a-strangers-row-later.md), fixed: a stranger's row took a member's code, one import later
+- [1530](bugs/bug-1530-a-conflict-and-an-addition.md), fixed: a member with a conflict and an unfinished addition could never have a code
+- [1531](bugs/bug-1531-an-amendment-of-0-6-0.md), fixed: after the upgrade, a list could take back an amendment unnoticed
+- [1532](bugs/bug-1532-a-mistaken-import-after-a-merge.md), fixed: after a merge, the right export did not undo a mistaken one
+- [1533](bugs/bug-1533-a-request-for-the-last-holder.md), fixed: a waiting request was filed for the id's next holder
+- [1534](bugs/bug-1534-a-kill-empties-a-folder.md), fixed: a kill emptied a folder of waiting letters
+- [1535](bugs/bug-1535-two-names-one-mailbox.md), fixed: two spellings of an id with one mailbox both voted
+- [1540](bugs/bug-1540-the-console-overruled-a-title.md), fixed: the console let "Against" count as for
+- [1541](bugs/bug-1541-a-close-voids-a-local-question.md), open: a chair's close voids a constituency's own questions, with no warning
+- [1542](bugs/bug-1542-paper-hid-the-missing-room.md), fixed: any paper total hid that the room's totals were missing
+- [1543](bugs/bug-1543-the-projector-kept-an-error.md), fixed: the projector kept an error after the totals were mended
+- [1544](bugs/bug-1544-result-awaits-paper-that-cannot-come.md), open: `parmix result` awaits paper from outside the electorate
+- [1560](bugs/bug-1560-a-copy-goes-stale-after-it-signs.md), open: a copy of the desk that goes stale after it has proposed is in charge on the successor
+- [1561](bugs/bug-1561-not-running-passed-for-an-answer.md), fixed: "not running that register" passed for an answer
+- [1562](bugs/bug-1562-a-torn-log-passed-for-damage.md), fixed: a power cut made `known` look damaged
+- [1563](bugs/bug-1563-unready-for-a-register-it-had-left.md), fixed: a node was unready for a vote on a register that it had left
+- [1580](bugs/bug-1580-ballots-waited-for-the-review-of-presence.md), fixed in part: every ballot waited for the review of presence
+- [1581](bugs/bug-1581-a-stranger-slowed-every-sign-in.md), fixed in part: a stranger could slow everybody's sign-in to the console
+- [1582](bugs/bug-1582-propose-holds-every-nodes-changes.md), open: `propose` may hold every node's list of changes at once

@@ -1,4 +1,4 @@
-# Votes drawn from a seed, against a count by hand
+# Votes drawn from a seed, against a separate count
 
 2027-01-10. In force.
 

@@ -1,6 +1,6 @@
 # Bug 1120: ballots that waited at their sender missed the cutoff
 
-2027-01-10. In force. Fixed, at the third try. [Bug 1251](bug-1251-a-restart-forgets-a-backlog.md) follows it. [A backlog now goes by age](../a-senders-window.md), and holds a word only until a second after its end.
+2027-01-10. In force. The fault below was mended, at the third try. [Bug 1251](bug-1251-a-restart-forgets-a-backlog.md) follows it. [A backlog now goes by age](../a-senders-window.md), and holds a word only until a second after its end. Fixed in part.
 
 **How it showed.** Eight machines offered 80,000 ballots a second for 40 s to servers that count 50,000. The servers extended the cutoff, as they should, and sealed once they had been well for a period.
 In two runs of two, ballots were left out: 34,108 and 20,287 of 3.2 million. We had stopped the first run's judge too soon, and took it for a late player, whose ballots are not owed a place. The second had a verdict: promise 7 was broken.
@@ -57,3 +57,5 @@ The independent check starved the library for 70 s beside three liars, made it s
 - A sender that dies with a backlog delays the seal by that twentieth: 4.5 minutes by default.
 - Every honest server must list the sender, since one word beside T liars' makes the seal. A queue in the caller's own code is unseen.
 - In a vote that has had no ballot for that twentieth, a new backlog counts only from its first ballot on the board.
+
+**Still open on 2027-01-10.** A program that submits for many can lose its queue if it is over half a closing period behind and a server does not list it, or if it stands still for minutes. **No test shows it.** None has been written yet.

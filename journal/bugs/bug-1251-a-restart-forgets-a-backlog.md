@@ -1,6 +1,6 @@
 # Bug 1251: a server that restarted forgot a sender's backlog
 
-2027-01-10. In force. Fixed. It follows [bug 1120](bug-1120-a-senders-own-backlog.md).
+2027-01-10. In force. Fixed in part. It follows [bug 1120](bug-1120-a-senders-own-backlog.md).
 
 **How it showed.** The independent check handed the library 120 ballots 3 s before the close, and froze it for 35 s. All nodes restarted meanwhile. They sealed 20 s after the cutoff, and 112 ballots were refused.
 
@@ -17,3 +17,5 @@
 **Tests.** The case of this number, and `a_backlog_and_its_end_outlast_a_restart_and_a_damaged_file_stops_nothing`.
 
 **Left.** A server knows nothing of a backlog that began while it was down, or in the moment before, or whose file it has lost, until the sender runs again. One that dies just after the end was told waits for the rest of the twentieth.
+
+**Still open on 2027-01-10.** A sender that is frozen for over half the closing period can lose its queue if a server missed the start of its backlog. **No test shows it.** None has been written yet.

@@ -1,6 +1,6 @@
 # Bug 132: a node whose connections fall silent needs 6 s to rejoin
 
-2027-01-06. In force. Fixed in part, and open in part.
+2027-01-06. In force. Fixed in part.
 
 The checker of the promises had a firewall forget three nodes' connections, and killed three other nodes 5.05 s later. Receipts took 1.4 s at p99 in two runs of two, where 1 s is promised. No ballot was lost.
 
@@ -23,3 +23,5 @@ Meanwhile the slow line has the benefit: dropping it can keep a node from ever c
 
 **Looked at again on 2027-01-10, and left open.** One way needs no second connection in the library: our own sockets, which lie under it, could count the bytes of each direction and resume the stream on a new connection.
 Dropping a link would then cost nothing, and 3 s would do for all. It needs a resumption that a stranger cannot forge, and a copy of the bytes in flight. It was not built.
+
+**Still open on 2027-01-10.** Receipts are late for a moment if links fall silent soon after being slow. Expected to fail: `known_issue_132`.

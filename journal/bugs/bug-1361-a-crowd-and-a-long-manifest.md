@@ -1,6 +1,6 @@
 # Bug 1361: fifty members kept each other from a long manifest
 
-2027-01-10. In force. Fixed.
+2027-01-10. In force. Fixed in part.
 
 **How it showed.** A tester of the limits had fifty pages open a later vote whose manifest had 4.4 MB. After 157 s, 49 had no ballot. The servers had sent 2.4 GB, where 218 MB were needed.
 
@@ -31,3 +31,5 @@ The likely cause is that a page judged its server by the few seconds of one samp
 **Tests.** `web/test/unit/download.test.ts` plays a crowd, breaks and four kinds of liar in simulated time, and counts the copies sent. The tester's case is in `tests/cases/timed`.
 
 **Left.** A manifest goes at the readers' rate, `readers_mbit_s`, and uncompressed. By default nine servers give one of 4 MB to nine members a second. A liar who sends a false file just fast enough not to be outrun can hold a page for up to 16 MiB.
+
+**Still open on 2027-01-10.** A later vote with a long manifest reaches members slowly. **No test shows it.** Only a benchmark shows it.

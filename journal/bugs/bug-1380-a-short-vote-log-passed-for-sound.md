@@ -1,6 +1,6 @@
 # Bug 1380: a vote log that had lost its last records passed for sound
 
-2027-01-10. In force. Fixed.
+2027-01-10. In force. Fixed in part.
 
 This is bug 1404 too, in which only the last record is damaged.
 
@@ -16,3 +16,5 @@ This is bug 1404 too, in which only the last record is damaged.
 **Tests.** `engine/vote_count.rs` in `parmix-board`, and `tests/cases/*/bug_1380_*`.
 
 **What is left.** The note is not synced, so after a power cut it may be as old as the kernel's write-back, about 30 s. Damage to just those records is then noticed only if a peer remembers the vote. A disk that goes back as a whole takes the note with it.
+
+**Still open on 2027-01-10.** A disk that drops synced writes at a power cut can shorten a node's vote log unnoticed. **No test shows it.** None has been written yet.

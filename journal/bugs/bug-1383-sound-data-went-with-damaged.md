@@ -1,6 +1,6 @@
 # Bug 1383: sound data was deleted because something beside it was damaged
 
-2027-01-10. In force. Fixed.
+2027-01-10. In force. Fixed in part.
 
 **Found** by testers of the core and of suspected losses.
 
@@ -21,3 +21,5 @@
 **The sweep** (`tests/cases/rig/sweep.py`) damages each kind of a server's files in five ways, in mid-vote and after it. It found no further loss, and five other faults, now mended: a damaged signing key was called "not listed", three errors named no file, and an approval with a changed bit was never written again.
 
 **What is left.** A server that loses the mark `approved` of an open round stays ready, and does no work there. Nothing notices a note that is removed from a round's `journal`. The node does not read the copy back: it fetches those blocks again. So with no peer it serves nothing after the damage, though the bytes are there. A `known` that is cut short still looks like a torn one, until the board replays.
+
+**Still open on 2027-01-10.** A node keeps the blocks that follow a damaged one, but does not serve them until a peer supplies them again. **No test shows it.** None has been written yet.

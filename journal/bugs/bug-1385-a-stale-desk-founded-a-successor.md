@@ -1,6 +1,6 @@
 # Bug 1385: a stale copy of the desk founded a successor
 
-2027-01-10. In force. Fixed in part.
+2027-01-10. In force. Fixed. What is left is bugs 1409 and 1560.
 
 This is bug 1409 too, in which the old nodes are stopped.
 

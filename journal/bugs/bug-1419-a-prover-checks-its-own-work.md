@@ -1,6 +1,6 @@
 # Bug 1419: a miscalculated proof and the right one gave away a secret
 
-2027-01-10. In force. Fixed, but for the board's votes.
+2027-01-10. In force. Fixed in part.
 
 **How it showed.** A review of the shuffle argument found it by reading. Nonces follow from the secret and the statement. If a fault changes a proof, and the server later makes the right one, the same masks meet two challenges. For a shuffle that gives the whole permutation. Only the journal stood in the way, and it can be lost.
 
@@ -40,3 +40,5 @@ So the mix takes 8 to 17% more CPU, and each step's latency grows by one check. 
 The first version failed the test of constant time, which I had not run. The verifier now ran beside secrets, and freed an enum whose padding valgrind takes for one. That padding could really hold bytes of the stack, so the enum went, and the test is as it was.
 
 **Left.** The consensus library signs the board's votes with its own Ed25519, once. A signing key that is damaged in memory signs wrongly twice alike. An output leaves before its proof, so a miscalculated one, beside the right one after a lost journal, can show where the damaged rows went. None of this was played on real processes, since it takes a faulty processor.
+
+**Still open on 2027-01-10.** A faulty processor can leak a node's signing key through the board's votes. **No test shows it.** It takes a faulty processor.

@@ -1,6 +1,6 @@
 # Bug 1453: a vote that opened seconds late closed hours late
 
-2027-01-10. In force. Fixed in part.
+2027-01-10. In force. Fixed. What is left is bug 1503.
 
 **Found** by a tester of the core. An election of two minutes was due 9 s before a chair closed the vote before it. Its cutoff moved by four hours.
 

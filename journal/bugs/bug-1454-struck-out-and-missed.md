@@ -1,6 +1,6 @@
 # Bug 1454: members whom the desk had struck out counted as missing
 
-2027-01-10. In force. Fixed in part.
+2027-01-10. In force. Fixed. What is left is bug 1508.
 
 **Found** by a tester of the core. Six members with open pages were marked for paper, and all servers waited for them.
 

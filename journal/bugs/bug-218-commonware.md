@@ -1,6 +1,6 @@
 # Bug 218: three faults that a later commonware mends
 
-2027-01-08. In force. Guarded against, with no upgrade.
+2027-01-08. In force. Guarded against, with no upgrade. Open.
 
 The registry's newest release is 2026.10.0, which we have. We could not read the three changes (#5660, #5722, #5846), only a line about each. So we read the code that we run for faults of each kind, and guarded against the kind.
 Upgrade when a release comes. The tests here should then still pass.
@@ -37,3 +37,5 @@ With a node to spare, the next final block ends the matter. With none, the board
 So this one can touch us. `a_node_that_the_board_needs_returns_though_its_engine_loses_every_fetch` loses every fetch of a node that has missed 40 views, on a bare quorum, and without the guard the board stops.
 Nodes now keep up to 4,096 certificates above the last final block. Once as many views as there are nodes have passed without a final block, they send those round again to each peer that has work, eight views for each heartbeat.
 That is slow, at 16 views a second, but it does not depend on how the fetch was lost, and a healthy board sends none of it.
+
+**Still open on 2027-01-10.** Three faults of the consensus library are guarded against, and not mended. **No test shows it.** The guards have passing tests.

@@ -1,6 +1,6 @@
 # Bug 26: one liar kept a member in Chromium from voting
 
-2027-01-06. In force. Fixed. A part stays open, in Firefox.
+2027-01-06. In force. Fixed in part. A part stays open, in Firefox.
 
 A reviewer of the casting had a member's first server answer the look-up with 169 KB of gzip, three deep, around empty blocks. No byte ever came out, so the page's
 limit on length never applied. Chromium's networking stopped, to every host, and cancelling the request did not free it. The ballot was unconfirmed 45 s after Cast.
@@ -39,3 +39,5 @@ pages each take five answers from a liar, and a browser that stores nothing stil
 
 **What stays open.** With three liars, a member who meets the limit on both sites in one session of Firefox has had 30 such answers. No page can see another site's count. A limit of four
 would give 24, with no margin and more risk to honest servers. `known_issue_26` in `web/test/unit/request.test.ts` counts them. Chromium and `parmix verify` are not affected.
+
+**Still open on 2027-01-10.** Three liars' endless answers can stop Firefox from reaching any server. Expected to fail: `known_issue_26`.

@@ -1,6 +1,6 @@
 # Bug 27: overload at the cutoff loses timely ballots
 
-2027-01-06. Replaced by [closing-period](../closing-period.md), which fixes it as far as the allowance reaches.
+2027-01-06. Replaced by [closing-period](../closing-period.md), which fixes it as far as the allowance reaches. Fixed in part.
 
 **Since then.** Every gap below was a race in the last second, between a member who had no time to try again and nodes that had to notice. A timely ballot now has a whole closing period.
 `a_blackout_that_no_node_notices_loses_nothing_wherever_it_falls` drops every packet for 200 or 900 ms at each quarter second of it, and `a_stutter_with_no_node_to_spare_moves_nothing` guards the other side.
@@ -132,3 +132,5 @@ An open page tries again in time, but a member who closes it first has no receip
   In three runs as released, 2,666 to 6,240 members had no answer a minute after the cutoff. In three with that change all had one, the last after 37 to 40 s, and a member made 26 connections in place of 53.
   So it would halve the wait, and a crowd twice as large would again wait over a minute: with any fixed cost, a large enough crowd does. To be safe, one server would have to gather T + 1 refusals from its peers.
   That changes the gossip, the answer and every client, and was not built. The wait loses no ballot, and with `auto_extend` it comes only once the allowance is used up.
+
+**Still open on 2027-01-10.** A ballot without a receipt is lost to an outage or overload that outlasts the automatic extension. No fix is possible. Expected to fail: `timed/bug_27_*`.

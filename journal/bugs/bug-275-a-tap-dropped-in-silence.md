@@ -1,6 +1,6 @@
 # Bug 275: a tap on Cast was dropped, and nothing said so
 
-2027-01-08. In force. Fixed, before any release.
+2027-01-08. In force. The fault below was mended, before any release. Fixed in part.
 
 **How it showed.** In Chromium as a phone, against real nodes, in two ways.
 
@@ -21,3 +21,5 @@ The banner no longer shrinks while one screen is shown.
 **What stays.** Review must be pressed a second before Cast. The banner can still grow, as it may when the last minute begins, and that holds taps for a second.
 
 **Tests.** Two in `web/test/browser/taps.test.ts`.
+
+**Still open on 2027-01-10.** A page that is closed or frozen before it confirms sends nothing more, and an iPhone gives no warning. No fix is possible. Expected to fail: `bug_275_*`.

@@ -1,6 +1,6 @@
 # Bug 281: a count got a code, and a member could not
 
-2027-01-08. Replaced by [a second fact for every list](../a-second-fact-for-every-list.md). Fixed.
+2027-01-08. Replaced by [a second fact for every list](../a-second-fact-for-every-list.md). Fixed in part.
 
 **How it showed.** Under six members, the rows `6,members` (a `COUNT` formula), `6,Total members` and `Printed,8 January by Sam` each became a member. So did a subtotal `2,,N Count` in the middle.
 `01041,Ann Berg,2020-01-01` and `1041,Ann Berg,1/1/2020` were two members, since one cell differed. And true members were refused, with no way out but another id: `Flat 5` among numbers,
@@ -15,3 +15,5 @@ A list of exceptions in `round.toml` was the other way, but a block with 200 fla
 **Left.** An organiser who copies `member_count` from the last row's number vouches for the footer too. A footer that looks just like a member still passes.
 
 **Tests.** `a_total_a_footer_or_a_rule_is_refused_at_its_line` and `a_member_who_looks_like_none_passes_only_with_the_registers_count` in `cli/tests/organiser/lists.rs`.
+
+**Still open on 2027-01-10.** A footer or a hidden row is taken for a member if the stated `member_count` happens to fit. **No test shows it.** The list and its count agree, as a right one's would.

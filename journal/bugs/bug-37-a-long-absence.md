@@ -1,6 +1,6 @@
 # Bug 37: a node that was cut off for days runs out of memory when its link returns
 
-2027-01-06. In force. Fixed, the index on 2027-01-10.
+2027-01-06. In force. The fault below was mended, the index on 2027-01-10. Fixed in part.
 
 **How it showed.** A tester of scale found it in the simulation: about 30 MiB for each hour away from a live board.
 
@@ -27,3 +27,5 @@ The heights of a chain's sections are kept as runs.
 
 `a_store_holds_no_more_in_memory_for_six_hours_of_blocks_than_for_two` replaces `known_issue_37`, whose 10,000 blocks came to one checkpoint. It stores 216,000 blocks, and counts the index's bytes.
 **Not measured:** a whole node over six hours. So `expected_peak` still counts 64 bytes a block. Each block still takes 1 kB of disk.
+
+**Still open on 2027-01-10.** Each block takes 1 kB of disk, so 12 million ballots may exceed the estimate. No node has been run for six hours. **No test shows it.** None has been written yet.

@@ -1,6 +1,6 @@
 # Bug 55: a flood from addresses that members share costs ballots
 
-2027-01-06. Replaced by [rationing-by-credential](../rationing-by-credential.md).
+2027-01-06. Replaced by [rationing-by-credential](../rationing-by-credential.md). Fixed in part.
 
 A tester of the port sent 13,000 hellos a second to each of three servers. From the twenty addresses that members share, that cost 349 of 4,052 timely ballots. From one, it used up `auto_extend`, and 12 were still lost.
 The tester also read that forged bundles from an address in `bundles_from` count as ballots turned away, which is cause for an extension.
@@ -25,3 +25,5 @@ ignores its victims, so the flood must stay cause for an extension, and can use 
 
 **Receipts.** The same draws delay receipts past their bounds of 1 s and 2 s. In `bench/results/version-3-intake.csv`, such a flood gave 1.04 s at p99 and 6.3 s at most, where the other floods on that commit gave at most 0.53 and 0.95 s.
 The checker exempts no flood from those bounds, and `tests/cases/timed/bug_55_a_flood_from_shared_addresses_delays_no_receipt.py` is expected to fail.
+
+**Still open on 2027-01-10.** A flood from members' own addresses delays receipts by many seconds, and loses ballots once the extension ends. Expected to fail: `timed/bug_55_*`.

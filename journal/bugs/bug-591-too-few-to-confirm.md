@@ -1,6 +1,6 @@
 # Bug 591: under `strict_secrecy` a vote could neither decrypt nor abort
 
-2027-01-09. In force, but for its rule at the opening, which [bug 778](bug-778-a-strict-vote-that-never-opened.md) took out. [Bug 690](bug-690-a-restored-server-confirms.md)'s fix mends this bug too.
+2027-01-09. In force, but for its rule at the opening, which [bug 778](bug-778-a-strict-vote-that-never-opened.md) took out. [Bug 690](bug-690-a-restored-server-confirms.md)'s fix mends this bug too. Fixed in part.
 
 **How it showed.** A tester of a round's life called a vote while a server was down. With every node back, it stayed at "decrypting", and it was too late to abort.
 
@@ -20,3 +20,5 @@ The rule sits at the opening because the sixth approval starts a round on replay
 **A body that relents.** A tester of 778's fix had T bodies remove a strict first vote and its register. `approve` then refused them, so the vote never ended. Given the register's id, it now takes the removal back, waits up to 30 s for the files, and asks as usual. Given the round's id, it names that command, and so does `status`. No rule at the opening came back.
 Taking the removal back was not enough. A body that had approved the round before it removed it had "called off" all that it had approved there, so the node stopped the register again at the next tidying. An approval by the register's own id now leaves the mark `named`, which outweighs earlier removals and goes with the next.
 `tests/cases/operators/bug_591_a_body_that_declined_…` and `a_body_that_has_removed_a_round_and_its_register_can_run_the_board_again` show these.
+
+**Still open on 2027-01-10.** With `strict_secrecy`, three servers that stay away withhold the result for good. No fix is possible. Expected to fail: `bug_591_*`.

@@ -1,6 +1,6 @@
 # Bug 60: whoever casts all but one of a track's ballots reads that one
 
-2027-01-06. In force. Open, with warnings.
+2027-01-06. In force. Open.
 
 A reviewer of the result showed that an attacker who casts all but one of a track's ballots subtracts them from its count. In a small constituency that takes few. Likewise the totals of a lone paper ballot
 give its answers, and its voter number is public.

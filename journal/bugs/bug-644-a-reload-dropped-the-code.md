@@ -1,6 +1,6 @@
 # Bug 644: a reload without a network drops the code
 
-2027-01-09. In force. The bug is open.
+2027-01-09. In force. Open.
 
 A tester of the members' pages reloaded while offline, and again once the network was back. The page asked for the code, in the middle of a short vote.
 

@@ -1,6 +1,6 @@
 # Bug 701: on a full disk, each run of `mail` sent the same members their code again
 
-2027-01-09. In force.
+2027-01-09. In force. Fixed in part.
 
 **How it showed.** A tester of the clients ran `parmix mail` four times on a full disk. The first member got a mail each time.
 
@@ -11,3 +11,5 @@
 **What is left.** A file system that cannot reserve room behaves as before.
 
 **Test.** The case `bug_701_*` in `tests/cases`.
+
+**Still open on 2027-01-10.** On a full disk that cannot reserve room, each run of `parmix mail` sends some members their code again. **No test shows it.** None has been written yet.

@@ -1,6 +1,6 @@
 # Bug 728: a removed round that can never end keeps its files
 
-2027-01-09. In force. The bug is open.
+2027-01-09. In force. Open.
 
 **How it showed.** A tester of the first fixes had every body remove a round under its embargo. Its secrets were gone, and it was too late to abort.
 

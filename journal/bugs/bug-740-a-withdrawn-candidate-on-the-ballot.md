@@ -1,6 +1,6 @@
 # Bug 740: the ballot page offered a candidate who had withdrawn
 
-2027-01-09. In force.
+2027-01-09. In force. Fixed in part.
 
 This was known since withdrawals were built. The page is a fixed file, so a member could spend their vote on someone who no longer stood.
 
@@ -24,3 +24,5 @@ If any server names the member's, the page makes a look-up that needs T + 1. The
 The browser test first failed with the fix in place. Cargo had kept the old pages in a build folder that was copied from another checkout.
 
 **The cost.** A member with such a candidate on their ballot asks T more servers, once. A liar among the T + 1 can make any member do so, where before it had to be the first.
+
+**Still open on 2027-01-10.** A lying server can hide a withdrawal from a page whose ballot is already open. **No test shows it.** It has not been reproduced.

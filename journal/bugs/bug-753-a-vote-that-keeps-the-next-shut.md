@@ -1,6 +1,6 @@
 # Bug 753: an open vote keeps the next round shut
 
-2027-01-09. Replaced by [waiting-for-members](../waiting-for-members.md), which mends it. What is called open below was so then.
+2027-01-09. Replaced by [waiting-for-members](../waiting-for-members.md), which mends it. What is called open below was so then. Fixed in part.
 
 It is mended within the waiting round's allowance, and open beyond it.
 
@@ -27,3 +27,5 @@ It is mended within the waiting round's allowance, and open beyond it.
 A tester had two rounds wait together, and the second opened for seconds. So a round is not extended while another approved one is due before its allowance ends. A wait that grows past the allowance later can still leave a short window, as any wait could before.
 
 **Not built.** If a waiting server merely called itself unwell, the round would open for a period or two. If `approve` refused such a round, a chair could keep every vote of the organiser's out.
+
+**Still open on 2027-01-10.** A vote that opens a little late still closes as planned. Expected to fail: `bug_753_*`.

@@ -1,6 +1,6 @@
 # Bug 756: copies of a retired secret may stay on threads' stacks
 
-2027-01-09. In force. It was not reproduced, and nothing is changed.
+2027-01-09. In force. It was not reproduced, and nothing is changed. Open.
 
 **How it showed.** A review found by reading that nothing wipes a stack, and that a node no longer restarts when it retires a round.
 
@@ -11,3 +11,5 @@
 
 **A second attempt** searched release builds, after a result and also after an abort, where no later work could overwrite a stack. Each of four servers held exactly one copy during the vote, and none two seconds after it. With nothing to wipe, a change could not be shown to help.
 `tests/cases/timed/bug_756_…` repeats that search, so that another compiler's copies would be noticed.
+
+**Still open on 2027-01-10.** Copies of a retired secret may stay on a thread's stack. No fix is possible within one process. **No test shows it.** The timed case that searches a server's memory finds no copy.

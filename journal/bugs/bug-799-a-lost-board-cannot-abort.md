@@ -1,6 +1,6 @@
 # Bug 799: a round whose board is lost cannot be aborted
 
-2027-01-09. In force.
+2027-01-09. In force. Open.
 
 The letters now [serve a new register](../changing-bodies-in-the-office.md). The rest is a limit. It is what [bug 48](bug-48-a-round-that-cannot-end.md) left: after five lost journals of eleven, ballots with receipts get neither a result nor an abort.
 
@@ -13,3 +13,5 @@ The five that have forgotten and three liars are a quorum. They may have given r
 | Hand the roll on without the board | The hidden blocks may hold a revocation, which would be undone. Version 5 does this all the same, since the issuers now vouch for the list. |
 
 So no ending that is final can be safe. What is true can be said, and is: `give-up` tells every page and command in public that no result is to be expected, and a result overrides it.
+
+**Still open on 2027-01-10.** Five of eleven disks lost at once stop a vote for good, with neither a result nor an abort. No fix is possible. Expected to fail: `bug_799_*`.

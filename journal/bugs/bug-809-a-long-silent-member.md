@@ -1,6 +1,6 @@
 # Bug 809: a full server evicted a member who was silent for 10 s, and gave its word
 
-2027-01-09. In force.
+2027-01-09. In force. Fixed in part.
 
 **Found** by a reader of the journal, as the rest of [bug 290](bug-290-slow-members-evicted-unnoticed.md). On real nodes, 25 idle callers a second turned small tables over in 12 s.
 A member whose requests took 14 s cast 2 s before the close, and was not counted, with half an hour of extension unused.
@@ -17,3 +17,5 @@ A finished handshake with no request therefore kept the 10 s. That lost a ballot
 **Cost.** 140 idle connections a second at each server now extend a vote, where it took 820. So does a phone that vanishes in mid-handshake, if a full table evicts it in the first half of the period.
 
 **What is left.** nginx closes a connection that is silent for 30 s, which is as long as a page waits, and the node behind it does not know. [The longer closing period](../a-longer-closing-period.md) gives such a member several more tries.
+
+**Still open on 2027-01-10.** A proxy can drop members without its node noticing, and the node then does not wait for them. **No test shows it.** None has been written yet.

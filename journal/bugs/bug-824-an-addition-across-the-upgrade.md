@@ -1,6 +1,6 @@
 # Bug 824: the second issuer cannot complete 0.4.0's addition of a revoked member
 
-2027-01-09. In force. The bug is open.
+2027-01-09. In force. Open.
 
 **Found** by a tester of the upgrade. 0.4.0 named no origin, the new desk names one, and the board [demands that they agree](bug-609-an-addition-completed-a-move.md).
 

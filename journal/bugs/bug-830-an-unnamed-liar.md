@@ -1,6 +1,6 @@
 # Bug 830: a liar with false tallies can go unnamed
 
-2027-01-09. In force. The bug is open.
+2027-01-09. In force. Open.
 
 [A test once showed it](../stand-ins-from-the-far-side.md), and a hold of 1.5 s was added on a guess. We played 30 simulated rounds in each of four conditions. All liars were named in calm, with slow machines, and with a fifth of the gossip lost. With messages of up to 250 ms, eight rounds left a liar unnamed: six after an accusation, and two with none. Every result was right.
 

@@ -1,6 +1,6 @@
 # Bug 855: a liar can have proposals refused after a change of bodies
 
-2027-01-09. In force. The bug is open.
+2027-01-09. In force. Open.
 
 **How it shows.** A tester of the third fixes suspected it, and `bug_855_*` shows it. A server offers a one-time key that it had in the old federation. The nodes that stayed know that key, and refuse the proposal.
 

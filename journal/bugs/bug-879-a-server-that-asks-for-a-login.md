@@ -1,6 +1,6 @@
 # Bug 879: a mail server that asked for a login sent good addresses to the post
 
-2027-01-09. In force.
+2027-01-09. In force. Fixed in part.
 
 A tester of the repairs had a server answer `530 SMTP authentication is required.` for addresses outside the sender's domain. Ten members got letters, and `mail` exited with 0. **0.4.0 got this right,** and our rewrite of who is blamed for a refusal had dropped its rule.
 
@@ -14,3 +14,5 @@ The same tester saw that the words which [842](bug-842-a-sender-who-is-shut-in.m
 **What is left.** A closed relay that gives neither a code nor the word "relay" can still send one or two domains of such a list to the post. Those members get letters.
 
 **The test** is `tests/cases/mail/bug_879_*`. All three of its refusals fail without the fix. Three more cases have the lone address, the second domain and the forgotten login.
+
+**Still open on 2027-01-10.** A mail server that relays only to its own domains can send good addresses to the post. Expected to fail: `bug_879_*`.

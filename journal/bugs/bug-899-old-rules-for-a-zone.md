@@ -1,6 +1,6 @@
 # Bug 899: old rules for a zone moved the close
 
-2027-01-10. In force. Fixed.
+2027-01-10. In force. Fixed in part.
 
 With tzdata 2025b, 20:00 in Casablanca or Vancouver was an hour off, and nothing said so. Debian 13 also lacks old names such as `Asia/Calcutta`, which are the only ones that Chromium offers.
 
@@ -13,3 +13,5 @@ Rules that are built in mend both today, and grow old with the program, while a 
 **Still possible:** a command on a machine where both are out of date. The review shows each time in UTC too.
 
 Tests: `rules_that_disagree_move_no_time_in_silence`, `rules_of_2026_and_old_names_are_known_whatever_the_machine_has`.
+
+**Still open on 2027-01-10.** If both the machine's rules for a time zone and parmix's own are out of date, the close is an hour off. **No test shows it.** No program can know of rules that it lacks.

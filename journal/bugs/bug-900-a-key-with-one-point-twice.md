@@ -1,6 +1,6 @@
 # Bug 900: the library took a key with one point twice
 
-2027-01-10. In force. Fixed, as far as a test of bytes can.
+2027-01-10. In force. The fault below was mended, as far as a test of bytes can. Fixed in part.
 
 **The problem.** A program with one ElGamal key called `PublicKey::from_bytes(Y ‖ Y)` for a wide ballot. A row is re-encrypted with one factor for all its columns, so the difference of the two columns did not change, and gave the whole permutation. The proof verified. Nodes make their own keys, so no vote was affected.
 The project did the same in six places, for timing: `preflight`, the capacity check, the lab twice, and two unit tests.
@@ -25,3 +25,5 @@ The deals' sums are not tested. One honest dealer makes them independent, and wi
 **A wrong guess.** The test's first "independent" pair had the secrets `0x0101…` and `0x0202…`. The check refused it, rightly.
 
 **Tests.** `a_key_whose_points_are_related_is_refused`, and the mutation `related-key-is-taken`. `the_group_and_its_encodings` read `G`, `2G` and `3G` as keys to show that they are points. It now lets `RelatedKey` pass there, and the vector file is unchanged. Two unit tests of the shuffle use `stand_in`.
+
+**Still open on 2027-01-10.** The library accepts a key whose points are related by a large factor. Expected to fail: `known_issue_900`.

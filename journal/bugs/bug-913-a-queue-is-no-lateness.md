@@ -1,6 +1,6 @@
 # Bug 913: a queue is no lateness
 
-2027-01-10. In force. Fixed. It follows [many-small-batches](../many-small-batches.md), and keeps the bound of [bug 38](bug-38-a-timeout-for-each-small-batch.md). [no-bundles](../no-bundles.md) has the costs that are left.
+2027-01-10. In force. Fixed in part. It follows [many-small-batches](../many-small-batches.md), and keeps the bound of [bug 38](bug-38-a-timeout-for-each-small-batch.md). [no-bundles](../no-bundles.md) has the costs that are left.
 
 ## How it showed
 
@@ -84,3 +84,5 @@ Real processes on four cores of a very busy host with IFMA, with folders in memo
 
 - A server that is demoted by mistake still repeats its seats until it wins a duty. Fewer mistakes were simpler than agreeing on demotions.
 - A node's status lists every batch, and its health reads through the record. With 1,000 constituencies and the lab asking, that was 5% of the CPU.
+
+**Still open on 2027-01-10.** A server that is wrongly thought slow and its stand-in both shuffle, which wastes work. **No test shows it.** None has been written yet.
