@@ -30,6 +30,7 @@ test("a projector of 1280 by 720 shows the counts of ten candidates", async (t) 
     options: votes.map((n) => `Candidate ${n}`),
     votes,
     chose: 45,
+    majorities: [],
   };
   await page.evaluate(
     `document.querySelector("main").append(drawn.verdict({}), drawn.declared(${JSON.stringify(question)}))`,
