@@ -150,10 +150,12 @@ function auditLink(): Child {
 }
 
 /** Servers must agree on all that is shown, or a liar could put its own outcome beside the true counts. */
-function shown({ tally, declarations = [], changes, by_track = [] }: Published) {
+function shown({ form }: Manifest, summary: Published) {
+  const { tally, declarations = [], changes, by_track = [] } = summary;
   const local = by_track.filter(({ track }) => track === "local");
   const tallies = local.map((it) => [it.constituencies[0], "tally" in it && it.tally] as const);
-  return { tally, declarations, onPaper: changes?.on_paper ?? 0, tallies };
+  const returns = weighedOf(form, summary)?.returns;
+  return { tally, declarations, onPaper: changes?.on_paper ?? 0, tallies, returns };
 }
 
 interface Messages {
@@ -215,7 +217,11 @@ async function agreedCounts(
   // These come uncompressed, and grow with the constituencies, so a slow phone needs time for them.
   const { timeoutMs } = servers.timing;
   const [{ agreed: summary }, winners] = await Promise.all([
-    servers.survey("/v1/summary", (said: Published) => JSON.stringify(shown(said)), timeoutMs),
+    servers.survey(
+      "/v1/summary",
+      (said: Published) => JSON.stringify(shown(manifest, said)),
+      timeoutMs,
+    ),
     questions.some(isTransferable) &&
       servers.survey<Count[]>("/v1/winners", JSON.stringify, timeoutMs),
   ]);
@@ -223,12 +229,17 @@ async function agreedCounts(
   // A ranked count can take minutes, or fail, and the other outcomes do not depend on it.
   const elected = winners ? winners.agreed : [];
   const draw = () => resultCards(manifest, summary, elected ?? [], member);
-  return { gist: JSON.stringify([shown(summary), elected]), isComplete: !!elected, draw, summary };
+  return {
+    gist: JSON.stringify([shown(manifest, summary), elected]),
+    isComplete: !!elected,
+    draw,
+    summary,
+  };
 }
 
 function isOwnAborted(manifest: Manifest, summary: Published, member?: number): boolean {
   const own = member === undefined ? undefined : constituencyOf(manifest, member);
-  return shown(summary).tallies.some(([region, tally]) => region === own && !tally);
+  return shown(manifest, summary).tallies.some(([region, tally]) => region === own && !tally);
 }
 
 export function resultCards(
@@ -237,8 +248,8 @@ export function resultCards(
   elected: Count[],
   member?: number,
 ): Child {
-  const { tally, declarations, onPaper, tallies } = shown(summary);
-  const decided = { declarations, elected, weighed: weighedOf(manifest.form, summary) };
+  const { tally, declarations, onPaper, tallies, returns } = shown(manifest, summary);
+  const decided = { declarations, elected, weighed: returns && { form: manifest.form, returns } };
   const own = member === undefined ? undefined : constituencyOf(manifest, member);
   return [
     isOwnAborted(manifest, summary, member) && note("warn", t("result.ownAborted")),
