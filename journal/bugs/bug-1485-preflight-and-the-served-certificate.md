@@ -6,10 +6,12 @@
 
 **Cause.** It read the files.
 
-**Fix.** It makes a handshake at the node's URL. If that certificate differs from the stored one, it judges the served one, and says to reload.
+**Fix.** It makes a handshake at the node's URL. It judges whichever of the served and the stored certificate ends first, and says to reload if the stored one is later.
+
+My first version judged only the served one. A second tester put an expired file beside a good served certificate, and was told to load it.
 
 **Cost.** One more request.
 
-**Test.** The tester's case, in `tests/cases/operators`.
+**Test.** Both testers' cases, in `tests/cases/operators`.
 
 **Left.** Behind a proxy, `preflight` still says nothing of the certificate's dates until it has lapsed.

@@ -380,14 +380,15 @@ async fn tls(folder: &Folder, settings: &Settings) -> Result<Finding> {
         Some(tls) => {
             let stored = Certificate::load(folder.path(), tls)?.validity();
             match served_certificate(&url).await.filter(|&served| Some(served) != stored) {
-                Some(served) => {
+                Some(served) if stored.is_some_and(|it| it.until_ms > served.until_ms) => {
                     let (grade, words) = certificate(Some(served), unix_ms());
-                    (
-                        grade,
-                        format!(
-                            "{words}. That is the one in use, and the node has another on its disk; reload it"
-                        ),
-                    )
+                    let advice = "That is the one in use, and the node has a later one on its disk; reload it";
+                    (grade, format!("{words}. {advice}"))
+                }
+                Some(_) => {
+                    let (grade, words) = certificate(stored, unix_ms());
+                    let fact = "That is the one on the disk, which the node would take at its next start; it now serves another";
+                    (grade, format!("{words}. {fact}"))
                 }
                 None => certificate(stored, unix_ms()),
             }
