@@ -14,7 +14,9 @@
 | 64 | 15 | 38 | 267 | 0 |
 | 128 | 225 | 666 | 360 | 350 |
 
-**Fix.** `propose` refuses more than 64, and its own default stays within that. The default was at most 36 with nine servers, and no guide mentions the setting. The protocol still allows 512, since records must verify. [The other limits](../played-limits.md) were set in the same way.
+**Fix.** `propose` refuses a `batches` of more than 64. The default was at most 36 with nine servers, and no guide mentions the setting. The protocol still allows 512, since records must verify. [The other limits](../played-limits.md) were set in the same way.
+
+My first version checked the limits wherever a plan becomes a manifest, and capped the default too. A second tester showed that a vote which was approved before the upgrade then got no letters, since `invite` compares the plan with the standing proposal. Only a new proposal is checked now, and the default is as it was. That repair was played with the programs of 0.6.0, which CI does not have, so it has no test there.
 
 **Cost.** An organiser cannot ask for 65 to 512 batches.
 

@@ -5,20 +5,25 @@ use parmix_protocol::manifest::{MAX_MANIFEST_BYTES, Manifest};
 use crate::form::counts;
 
 /// The blobs between the phases are its square. With twice as many, a mix took fifteen times as long.
-pub const MAX_NAMED_BATCHES: u16 = 64;
+const MAX_NAMED_BATCHES: u16 = 64;
 /// In one series.
-pub const MAX_VOTES: u32 = 500;
+const MAX_VOTES: u32 = 500;
 const MAX_SERVERS: usize = 36;
 /// The pages read a summary of up to 4 MiB.
 const MAX_COUNTS: u64 = 250_000;
 
-/// The first limit of `docs/limits.md` that a manifest is past, in words for its organiser.
-pub fn excess(manifest: &Manifest) -> Option<String> {
+/// The first limit of `docs/limits.md` that so many `votes` like this one are past, in words for their organiser.
+pub fn excess(manifest: &Manifest, votes: u32) -> Option<String> {
     let (batches, servers) = (manifest.batches, manifest.servers.len());
     let (counts, bytes) = (counts(manifest), manifest.to_bytes().len());
-    if batches > MAX_NAMED_BATCHES {
+    // Batches that the organiser has named have no `batch_rows`. Others follow the servers and the turnout.
+    if batches > MAX_NAMED_BATCHES && manifest.batch_rows == 0 {
         Some(format!(
             "batches is {batches}, and the limit is {MAX_NAMED_BATCHES}; leave it out, and parmix chooses"
+        ))
+    } else if votes > MAX_VOTES {
+        Some(format!(
+            "most_votes is {votes}, and the limit is {MAX_VOTES}; propose another series for the rest"
         ))
     } else if servers > MAX_SERVERS {
         Some(format!(
@@ -67,7 +72,7 @@ mod tests {
     fn each_limit_is_taken_and_one_more_is_refused_by_name() {
         type Grow = fn(&mut Manifest, usize);
         let limits: [(&str, Grow); 4] = [
-            ("limit is 64", |it, more| it.batches = 64 + more as u16),
+            ("limit is 64", |it, more| (it.batches, it.batch_rows) = (64 + more as u16, 0)),
             ("limit is 36", |it, more| it.servers = vec![it.servers[0].clone(); 36 + more]),
             ("limit is 250000", |it, more| in_regions(it, 246 + more)),
             ("limit is 16 MiB", |it, more| {
@@ -80,7 +85,7 @@ mod tests {
             let checked = |more| {
                 let mut manifest = usual.clone();
                 grow(&mut manifest, more);
-                excess(&manifest)
+                excess(&manifest, 1)
             };
             assert_eq!(checked(0), None);
             assert!(checked(1).unwrap().contains(limit), "{limit}");

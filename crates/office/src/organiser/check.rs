@@ -79,6 +79,7 @@ impl Checked {
             self.unless_fault(About::Questions, plan.check_new_questions(&trial.roll))?;
             let draft =
                 self.unless_fault(About::Plan, Draft::trial(&plan, &trial.ingredients()))?;
+            self.unless_fault(About::Plan, super::draft::refuse_excess(&draft.document));
             self.unless_fault(
                 About::Pages,
                 pages::read_translations(&plan, &propose::basis(&draft)),

@@ -2,7 +2,8 @@
 
 use std::{path::Path, sync::Arc};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use parmix_budget::limits;
 use parmix_crypto::{
     RoundId,
     sign::{SigningKey, VerifyingKey},
@@ -192,6 +193,7 @@ impl Unsent {
         }
         let follows = followed.map(|earlier| RoundId(earlier.id));
         let document = placed(plan, manifest, &register, follows, chair_folder::own_key)?;
+        refuse_excess(&document)?;
         let earlier = followed.or(last).map(|it| &it.on);
         let on = OnRegister::new(&document, earlier, at_ms, &office.key()?);
         let terms = checked_terms(office, keys, &document, on)?;
@@ -354,6 +356,15 @@ fn placed(
         Ok(document)
     };
     checked().with_context(plan::cannot_use)
+}
+
+/// Only a new proposal is held to the limits. One that stands may be from before them.
+pub(super) fn refuse_excess(document: &Document) -> Result<()> {
+    let votes = if let Document::Series(series) = document { series.file().most_rounds } else { 1 };
+    match document.manifest().and_then(|manifest| limits::excess(manifest, votes)) {
+        Some(excess) => Err(anyhow!(excess).context(plan::cannot_use())),
+        None => Ok(()),
+    }
 }
 
 fn checked_terms(

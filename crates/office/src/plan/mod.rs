@@ -19,9 +19,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use parmix_budget::limits;
 use parmix_crypto::Digest;
 use parmix_pages::Hosts;
 use parmix_protocol::{
@@ -304,7 +303,7 @@ impl Plan {
         // An organiser who names the batches gets so many, whatever their size.
         let unless_named = |rows| if self.batches.is_some() { 0 } else { rows };
         let usual_batches = default_batches(&form, slots, servers.len().try_into()?);
-        let manifest = Manifest {
+        Ok(Manifest {
             version: VERSION,
             register: None,
             line: None,
@@ -320,7 +319,7 @@ impl Plan {
             languages: self.languages.clone(),
             nonce: keys.nonce(federation),
             tolerate: federation.tolerate,
-            batches: self.batches.unwrap_or(usual_batches.min(limits::MAX_NAMED_BATCHES)),
+            batches: self.batches.unwrap_or(usual_batches),
             batch_rows: unless_named(default_batch_rows(&form, slots, servers.len().try_into()?)),
             one_batch_rows: unless_named(default_one_batch_rows(&form)),
             servers,
@@ -334,11 +333,7 @@ impl Plan {
             min_inputs,
             min_cell: self.min_cell.unwrap_or(DEFAULT_MIN_CELL),
             strict_secrecy: self.strict_secrecy,
-        };
-        match limits::excess(&manifest) {
-            Some(excess) => Err(anyhow!(excess).context(cannot_use())),
-            None => Ok(manifest),
-        }
+        })
     }
 
     /// The manifest limits each issuer's marks, so that neither can use up the other's. `paper_ballots` is their sum.

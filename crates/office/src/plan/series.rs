@@ -1,7 +1,6 @@
 //! The table `[series]`, which makes a plan one of many votes that a chair calls, and the chair's own file.
 
 use anyhow::{Context, Result, ensure};
-use parmix_budget::limits::MAX_VOTES;
 use parmix_crypto::sign::VerifyingKey;
 use parmix_protocol::{
     ballot::{Form, Kind},
@@ -70,11 +69,6 @@ impl Rules {
             !template.form.has_questions(),
             "the chair asks a series' questions; give none here"
         );
-        let most_rounds = self.most_votes.unwrap_or(100);
-        ensure!(
-            most_rounds <= MAX_VOTES,
-            "most_votes is {most_rounds}, and the limit is {MAX_VOTES}; propose another series for the rest"
-        );
         let length =
             |given: &Option<String>, usual_ms| given.as_deref().map_or(Ok(usual_ms), duration);
         let (mut hours, mut from_ms) = (Vec::new(), template.times.open_ms);
@@ -96,7 +90,7 @@ impl Rules {
             notice_ms: length(&self.notice, 5000)?,
             announce_ms: 0,
             width: 0,
-            most_rounds,
+            most_rounds: self.most_votes.unwrap_or(100),
             sorts: self.sorts(&template.form)?,
             template,
         };
