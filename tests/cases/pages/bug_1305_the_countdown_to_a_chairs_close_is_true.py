@@ -13,7 +13,7 @@ from rig.member import PHONE, Phone
 SLOW_MS = 12_000 if CONTROL else 9_000
 
 with Venue(9, 2, 3) as venue:
-    links = open_meeting(venue, 6)
+    links = open_meeting(venue, 6, 'closing_period = "5s"')
     laptop = venue.browser.new_context(**PHONE)
     laptop.add_init_script(f"{{ const now = Date.now; Date.now = () => now() - {SLOW_MS}; }}")
     member = Phone(laptop, links[0])

@@ -1,4 +1,4 @@
-"""Eleven nodes have one register with an approved series. Nobody votes. The reading waits until the nodes have settled."""
+"""Eleven nodes have five registers, each with an approved series. Nobody votes. The reading waits until the nodes have settled."""
 
 import time
 from pathlib import Path
@@ -6,7 +6,7 @@ from pathlib import Path
 from rig import promise
 from rig.life import Life
 
-SETTLING_S, WATCHED_S = 70, 30
+REGISTERS, SETTLING_S, WATCHED_S = 5, 70, 30
 
 
 def cores(process):
@@ -21,6 +21,7 @@ def cores(process):
 
 
 with Life(servers=9, witnesses=2, tolerate=3) as cluster:
-    cluster.open_meeting("first")
+    for number in range(REGISTERS):
+        cluster.open_meeting(f"meeting-{number}")
     share = cores(cluster.running["n0"].pid)
     promise(share < 0.02, f"a node at rest takes {share:.2%} of a core")

@@ -84,6 +84,8 @@ test("the pages and the terminal speak of messages, and never of ballots or vote
   for (const text of said) assert.doesNotMatch(text, OF_VOTES);
   assert.match(said.at(-1)!, /Messages 2/);
 
+  const asked: string[] = [];
+  page.on("request", (request) => asked.push(request.url()));
   await press(page, "Check now");
   await page.getByText("The messages cannot be read here yet").waitFor();
   assert.equal(await page.getByText("Your message is published.").count(), 0);
@@ -95,13 +97,12 @@ test("the pages and the terminal speak of messages, and never of ballots or vote
   await inspect(onlooker, "message-public");
 
   cluster.parmix("comments 1 --show");
-  const asked: string[] = [];
-  page.on("request", (request) => asked.push(request.url()));
   // The page's own asking may have got the list already, and taken the button away.
   await page.evaluate(`document.querySelector(".news .actions button")?.click()`);
   await page.getByRole("listitem").getByText(MESSAGE).waitFor();
   await page.getByText("Your message is published.").waitFor();
   await page.getByRole("listitem").getByText("Hello", { exact: true }).waitFor();
+  assert.match(asked.join(), /\/v1\/comments/);
   assert.doesNotMatch(asked.join(), /[?&]q=/);
   await inspect(page, "message-published");
 });

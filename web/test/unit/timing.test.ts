@@ -152,6 +152,9 @@ test("T servers cannot say that voting is open against the device's clock", asyn
   const visit = new Visit(t, -PERIOD_MS - 5_000);
   visit.reply = (server) => unused(server < 3 ? {} : { voting: "closed" });
   assert.equal((await visit.lookUp()).found, "closed");
+  visit.servers.first = 0;
+  visit.servers.clock.forget();
+  assert.equal((await visit.timedLookUp(10_000)).outcome?.is, "closed");
 });
 
 test("no number of servers takes back a certified opening", async (t) => {

@@ -1,4 +1,6 @@
 //! A sender of many ballots, whose link or whose servers cannot keep up.
+//!
+//! Copies are counted on a clock that moves only while nothing can run, so a busy machine sets off no repeat.
 
 use std::sync::Arc;
 
@@ -73,13 +75,13 @@ async fn copies_of_a_burst(deaf: usize) -> f64 {
     arrived.load(SeqCst) as f64 / (ballots * input(0).len()) as f64
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_burst_on_a_thin_link_takes_under_two_copies_of_a_ballot() {
     let copies = copies_of_a_burst(0).await;
     assert!(copies < 2.0, "{copies}");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn servers_that_never_read_keep_no_ballot_from_the_others() {
     let copies = copies_of_a_burst(2).await;
     assert!(copies < 3.0, "{copies}");
