@@ -6,7 +6,7 @@
 
 **Cause.** The check for an open round of the earlier version ran at every start, on whatever blocks were stored.
 
-**Fix.** It runs only until the folder has been used by this version, after which there is no way back. The package's `preinst` goes by the same file.
+**Fix.** It passes over a register on which the node has lost its journal, once this version has run on the folder. The package's `preinst` goes by the same files. The first fix asked only the latter, which was [bug 1564](bug-1564-a-trial-start-ended-the-check.md).
 
 **Cost.** None.
 

@@ -145,7 +145,7 @@ impl RegisterFolder {
         self.has_lost_journal()
     }
 
-    pub(super) fn has_lost_journal(&self) -> Result<bool, FolderError> {
+    pub(crate) fn has_lost_journal(&self) -> Result<bool, FolderError> {
         self.try_has(LOST_JOURNAL)
     }
 

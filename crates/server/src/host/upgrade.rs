@@ -17,10 +17,6 @@ use crate::{
 
 /// Fails if this node has seen such a round open, and has not seen it finish. It only reads.
 pub(super) fn refuse_unfinished_round(folder: &Folder) -> Result<(), Error> {
-    // There is no way back after the first start. Later on, such blocks only show that the node is catching up.
-    if folder.has_run_this_version()? {
-        return Ok(());
-    }
     let mut suspects = folder.rounds()?;
     suspects.retain(|round| round.has_begun() && !round.is_retired());
     for suspect in suspects {
@@ -29,6 +25,11 @@ pub(super) fn refuse_unfinished_round(folder: &Folder) -> Result<(), Error> {
         let Some(register) = round.manifest().register.map(|id| folder.register(id)) else {
             continue;
         };
+        // A node that was restored since the upgrade may only lack the round's end. That this version has run here is not
+        // enough, since release 0.5.0 can run on the folder afterwards.
+        if register.has_lost_journal()? && folder.has_run_this_version()? {
+            continue;
+        }
         if round.manifest().is_outdated() && unfinished_rounds(&register)?.contains(&round.id()) {
             return Err(Error::UnfinishedOldRound(round.id()));
         }
