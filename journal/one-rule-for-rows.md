@@ -36,7 +36,7 @@ We set out to keep no earlier value, and kept two kinds. Neither ever decides fo
 - **What an amendment has overruled.** Once the list has caught up with the desk, a three-way merge takes its next change, even back to the address that the member called to replace. The simpler rule, that no list may ever change an amended field, makes every later move a conflict.
 - **The rows that `add` was given,** since it asks no question, and officers run old late lists again.
 
-The search for second votes compares these and the frozen row too. It no longer knows a value that one import brought and another replaced.
+The search for second votes compares these too, with the frozen row and each row that an import has replaced. Doing without those gave a second vote (bug 1536).
 
 A row with another name and another change used to be passed over, and its code went to the row on file. That was a guess as well, so it is now a conflict.
 

@@ -8,4 +8,6 @@
 
 **Fix.** They count so only while neither has passed on, and the addition changes no cell.
 
-**Tests.** The case `bug_1521_*`.
+**A second tester** got the same by amending the leaver's row first. Any change of a name now counts as the id's passing.
+
+**Tests.** The cases `bug_1521_*`.

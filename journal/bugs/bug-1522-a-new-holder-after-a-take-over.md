@@ -8,4 +8,6 @@
 
 **Fix.** It is counted, and compared when it is filed.
 
-**Tests.** The case `bug_1522_*`.
+**A second tester** found that the fix stopped every addition, if the id added again was that of a father whose son had his name and address. Such a row is now compared only if it is not plainly the person on file.
+
+**Tests.** The cases `bug_1522_*`.

@@ -8,4 +8,6 @@
 
 **Fix.** Every successful answer drops an unsigned request for its member, and waits for a signed one.
 
-**Tests.** The case `bug_1525_*`.
+**A second tester** found that the fix let an old late list cancel an unfinished reissue, in silence, so that a stolen code voted. A repeat of an addition or a move now drops nothing: it is refused until `resume` has run.
+
+**Tests.** The cases `bug_1525_*`.

@@ -8,4 +8,6 @@
 
 **Fix.** It looks at the row's name, unless that is the one which an amendment has replaced.
 
-**Tests.** The case `bug_1529_*`.
+**A second tester** got past that exception twice: by a merge that kept the last holder's mended name, and by amending a stranger's name back. It now needs a word in common with the name on file, and a merge that changes the name drops the mended ones.
+
+**Tests.** The cases `bug_1529_*`.

@@ -8,4 +8,6 @@
 
 **Fix.** A request is refused if its id has passed on, and the name on file is not the one that it was asked for.
 
-**Tests.** The case `bug_1533_*`.
+**A second tester** got past that when the newcomer's row came by an import, and with a request that had been sent. Any change of the name now refuses a request that is not yet filed, which also hits one that waits while a name is mended.
+
+**Tests.** The cases `bug_1533_*`.

@@ -8,4 +8,6 @@
 
 **Fix.** A shared mailbox or address, or a spreadsheet's error for a name, makes them one.
 
-**Tests.** The case `bug_1535_*`.
+**A second tester** found that the fix took a town for an address, and refused two people from Oslo. It now needs a column with a street.
+
+**Tests.** The cases `bug_1535_*`.

@@ -202,10 +202,11 @@ pub fn confirm(folder: &Folder, by: &str, ticket: Digest) -> Result<Outcome> {
     let (plan, _, store) = open(folder)?;
     let ((_turn, ticket), name) = (take(folder, &store, ticket)?, ticket.to_string());
     ensure!(!names::same(by, &ticket.by), Refusal::SamePerson);
-    if !ticket.is_sent && ticket.is_of_last_holder(&store)? {
+    let is_filed = ticket.is_sent && matches!(ticket.change, Change::Address { .. });
+    if !is_filed && ticket.is_of_last_holder(&store)? {
         log::append(folder, &[ticket.entry(folder, Some(by), Step::Refused)?])?;
         store.write(|tables| tables.end_ticket(&name))?;
-        let why = "this id has been given to someone else since this was asked for".into();
+        let why = "this id has another name than when this was asked for, so it may be someone else's now".into();
         return Ok(Outcome::Refused { why });
     }
     let (visit, authors) = (visit(ticket.change.id()), ticket.authors(Some(by)));

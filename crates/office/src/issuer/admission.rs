@@ -77,8 +77,8 @@ pub(super) fn settle_unfinished(counter: &Counter, items: &mut [Item]) -> Result
                 (None, Ask::Reissue) => earlier.kind == Kind::Reissue,
                 (None, _) => true,
                 (Some(Ok(Done::Revoked { .. })), _) => earlier.is_unsigned || earlier.kind != Kind::Add,
-                (Some(Ok(_)), Ask::Reissue) => false,
-                (Some(Ok(_)), _) => earlier.is_unsigned,
+                // A repeat may come from an old list, and is no word against what has been asked since.
+                (Some(Ok(_)), _) => false,
                 (Some(Err(_)), _) => {
                     let (kind, id) = (earlier.kind.name(), printable(&earlier.id));
                     counter.plan.folder.say(format!(

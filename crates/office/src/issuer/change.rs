@@ -342,9 +342,9 @@ async fn write_requests(
         }
         Ok(())
     })?;
-    let replaced = items.iter().filter_map(|item| item.replaces.as_ref());
     // A reissue in place of another is what anybody would expect.
-    for earlier in replaced.filter(|earlier| earlier.kind != store::Kind::Reissue) {
+    let replacing = items.iter().filter(|item| item.request.ask != Ask::Reissue);
+    for earlier in replacing.filter_map(|item| item.replaces.as_ref()) {
         counter.plan.folder.say(earlier.dropped("this request takes its place"));
     }
     let Err(error) = counter.require_in_charge().await else { return Ok(()) };

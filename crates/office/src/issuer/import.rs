@@ -171,7 +171,13 @@ impl Import {
                 "nothing was imported, since the addition of {typed:?} is unfinished, and brings a row of its own. Run \
                  `parmix issuer resume` first"
             );
-            let is_late = !map.has(id) || before.record.is_unconfirmed();
+            // Whoever has only been added again was compared when they first got their vote.
+            let is_late = match before.record.doubt {
+                Some(Doubt::AddedElsewhere(_)) => {
+                    !lookalikes::are_one_person(&fitted.columns, &before.record, &after.record)
+                }
+                _ => !map.has(id),
+            };
             if has_vote && is_new && is_late && !after.record.is_unconfirmed() {
                 late.push((before, after, given));
             } else if has_vote {

@@ -334,10 +334,12 @@ fn may_be_two_people(list: &List, one: usize, other: usize, is_one_number: bool)
     let cells = headings.iter().zip(own.cells().zip(theirs.cells()));
     let filled = cells.filter(|(_, (own, theirs))| !is_blank(own) && !is_blank(theirs));
     let agrees = |(_, (own, theirs)): (&String, (&str, &str))| is_respelt(own, theirs);
-    let mut postal =
-        filled.clone().filter(|(heading, _)| is_usual_part(heading, headings)).peekable();
+    let mut postal = filled.clone().filter(|(heading, _)| is_usual_part(heading, headings));
+    // A town is no address.
+    let is_street =
+        |heading: &str| ["addr", "street"].iter().any(|it| names::skeleton(heading).contains(it));
     let has_one_address = filled.filter(|(_, (own, _))| own.contains('@')).any(agrees)
-        || (postal.peek().is_some() && postal.all(agrees));
+        || (postal.clone().any(|(heading, _)| is_street(heading)) && postal.all(agrees));
     let is_unknown = is_error(&name) || is_error(&other_name);
     let differ = !(has_one_address
         || is_unknown

@@ -78,7 +78,10 @@ pub struct Record {
     /// The rows that `add` has been given, oldest first. Each counts once, however often its list is run.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     added: Vec<Given>,
-    /// Whether the id has passed to another person than the one whom it was first given to.
+    /// The rows that imports have replaced, but for the frozen one. Only the search for second votes reads them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    earlier: Vec<Given>,
+    /// Whether the name has ever changed, so that the id may have passed to another person.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub has_passed: bool,
     /// The last edit of each column that has had one.
@@ -220,6 +223,12 @@ impl Record {
         record
     }
 
+    /// Release 0.6.0 did not note which of a record's `former` cells `add` was given, so any of them counts as given.
+    pub fn count_as_added(&mut self, former: Given, width: usize) {
+        let now = (0..width).map(|column| (column, self.cell(column).to_owned()));
+        self.added = vec![former.into_iter().chain(now).collect()];
+    }
+
     pub fn cell(&self, column: usize) -> &str {
         self.cells.get(column).map_or("", String::as_str)
     }
@@ -327,6 +336,7 @@ impl Record {
 
     /// A person at the desk says that these cells are right. That settles any conflict in them.
     pub fn amend(&mut self, columns: &Columns, given: &Given, edit: Edit) {
+        let name = self.name(columns);
         for cells in columns.by_field(given) {
             let field = columns.field_of(&cells).into_iter();
             let before = Vec::from_iter(field.map(|column| (column, self.cell(column).to_owned())));
@@ -335,6 +345,13 @@ impl Record {
             }
             self.take(columns, &cells, edit);
         }
+        self.note_renaming(columns, &name);
+    }
+
+    fn note_renaming(&mut self, columns: &Columns, before: &str) {
+        let now = self.name(columns);
+        self.has_passed |=
+            !before.is_empty() && before != now && words_of(before) != words_of(&now);
     }
 
     /// Files some cells of one field, and ends any conflict in them.
@@ -366,13 +383,24 @@ impl Record {
     /// The other rows under which a list may know this member.
     pub fn other_rows(&self) -> Vec<Self> {
         let listed = Vec::from_iter(self.listed.clone().into_iter().filter(|_| !self.has_passed));
-        let first = Vec::from_iter(self.overruled.concat().into_iter().rev());
+        let first = self.overruled.concat();
         let others = [&listed, &first].into_iter().chain(&self.overruled).chain(&self.added);
         let mut rows = Vec::new();
-        for cells in others {
-            let mut row = Self { cells: self.cells.clone(), ..Self::default() };
-            cells.iter().for_each(|(column, cell)| row.put(*column, cell));
-            rows.extend((row.cells != self.cells).then_some(row));
+        for cells in others.chain(&self.earlier) {
+            // Where there are several cells for one column, each gets a row.
+            let mut left = Vec::from_iter(cells);
+            while !left.is_empty() {
+                let (mut row, mut filled) =
+                    (Self { cells: self.cells.clone(), ..Self::default() }, BTreeSet::new());
+                left.retain(|(column, cell)| {
+                    let is_first = filled.insert(*column);
+                    if is_first {
+                        row.put(*column, cell);
+                    }
+                    !is_first
+                });
+                rows.extend((row.cells != self.cells).then_some(row));
+            }
         }
         rows
     }

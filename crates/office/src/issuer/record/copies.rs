@@ -34,6 +34,7 @@ impl Record {
             rivals: placed(self.rivals),
             overruled: self.overruled.into_iter().map(placed).collect(),
             added: self.added.into_iter().map(placed).collect(),
+            earlier: self.earlier.into_iter().map(placed).collect(),
             edits: edits.collect(),
             ..self
         };
@@ -66,6 +67,7 @@ impl Record {
                 None => cell != to.listed(column) && !(is_blank(cell) && is_unknown(column)),
             }
         };
+        let name = self.name(columns);
         let theirs = Vec::from_iter(compared.iter().map(|&at| (at, other.cell(at).to_owned())));
         let home = theirs.iter().filter(|(column, _)| Some(*column) == columns.home).cloned();
         for cells in columns.by_field(&theirs).into_iter().chain(home.map(|cell| vec![cell])) {
@@ -101,7 +103,12 @@ impl Record {
                 }
             }
         }
-        for old in &other.overruled {
+        // A name that was mended is only that of whoever had the id then.
+        let is_of_name = |old: &Given| old.iter().any(|(column, _)| columns.names.contains(column));
+        let (is_renamed, is_theirs) =
+            (self.name(columns) != name, self.name(columns) == other.name(columns));
+        self.overruled.retain(|old| !(is_renamed && is_of_name(old)));
+        for old in other.overruled.iter().filter(|old| is_theirs || !is_of_name(old)) {
             if !self.overruled.contains(old) && !self.has(columns, old) {
                 self.overruled.push(old.clone());
             }
@@ -109,6 +116,9 @@ impl Record {
         let added = Vec::from_iter(other.added.iter().filter(|row| !self.added.contains(row)));
         self.has_passed |= other.has_passed;
         self.added.extend(added.into_iter().cloned());
+        let earlier =
+            Vec::from_iter(other.earlier.iter().filter(|row| !self.earlier.contains(row)));
+        self.earlier.extend(earlier.into_iter().cloned());
         self.merge_doubt(other, knowledge);
     }
 

@@ -16,14 +16,38 @@ pub enum Mend {
 impl Record {
     /// Takes what the members' list has changed since its last import. Importing the earlier list again undoes that.
     pub fn follow_list(&mut self, columns: &Columns, given: &Given, edit: Edit) {
+        self.import(columns, |record| record.merge_listed(columns, given, edit));
+    }
+
+    /// Takes a row that an officer has picked out. It settles each conflict that is open, and may open one elsewhere.
+    pub fn take_row(&mut self, columns: &Columns, given: &Given, edit: Edit) {
+        self.import(columns, |record| record.merge_picked(columns, given, edit));
+    }
+
+    /// Does a `merge`, and notes the row that it replaces.
+    fn import(&mut self, columns: &Columns, merge: impl FnOnce(&mut Self)) {
+        let (before, name) = (self.cells.clone(), self.name(columns));
+        let is_remembered = !self.edits.is_empty() && !self.is_unconfirmed();
+        merge(self);
+        if is_remembered && before.iter().zip(&self.cells).any(|(old, new)| old != new) {
+            let row = Vec::from_iter(before.into_iter().enumerate());
+            self.earlier.extend((!self.earlier.contains(&row)).then_some(row));
+        }
+        self.note_renaming(columns, &name);
+    }
+
+    fn merge_listed(&mut self, columns: &Columns, given: &Given, edit: Edit) {
         let is_news = |(column, cell): &(usize, String)| {
             columns.is_free(*column) && !columns.are_equal(*column, cell, self.listed(*column))
         };
         let news = Vec::from_iter(given.iter().filter(|cell| is_news(cell)).cloned());
-        // The list may have had another name for long, unless that is the one which the desk has mended.
+        // The list may have had another name for long, unless the desk has mended a part of that very name.
         let mut names =
             Vec::from_iter(given.iter().filter(|(at, _)| columns.names.contains(at)).cloned());
-        names.retain(|name| !self.undoes_amendment(columns, &vec![name.clone()]));
+        let words = words_of(&self.name(columns));
+        if names.iter().any(|(_, cell)| !words_of(cell).is_disjoint(&words)) {
+            names.retain(|name| !self.undoes_amendment(columns, &vec![name.clone()]));
+        }
         let is_stranger = self.may_be_another_person(columns, &[names, news.clone()].concat());
         if self.is_unconfirmed() {
             // A row that the list had before another copy added the id may be the last holder's.
@@ -61,8 +85,7 @@ impl Record {
         }
     }
 
-    /// Takes a row that an officer has picked out. It settles each conflict that is open, and may open one elsewhere.
-    pub fn take_row(&mut self, columns: &Columns, given: &Given, edit: Edit) {
+    fn merge_picked(&mut self, columns: &Columns, given: &Given, edit: Edit) {
         if self.is_unconfirmed() {
             return self.file(columns, given, edit);
         }
@@ -193,7 +216,8 @@ impl Record {
             let lacking = (0..self.cells.len()).filter(|&at| cell_in(given, at).is_none());
             let emptied = Vec::from_iter(lacking.map(|column| (column, String::new())));
             columns.by_field(&emptied).iter().for_each(|cells| self.take(columns, cells, edit));
-            (self.overruled, self.added, self.has_passed) = (Vec::new(), Vec::new(), true);
+            (self.overruled, self.added, self.earlier) = Default::default();
+            self.has_passed = true;
         }
         columns.by_field(given).iter().for_each(|cells| self.take(columns, cells, edit));
         self.doubt = None;

@@ -137,6 +137,11 @@ fn convert_records(tables: &Tables<'_>, last_import: &HashMap<Vec<u8>, Given>) -
         let changed = changed.chain(Vec::from_iter(rivals.iter().map(|(column, _)| *column)));
         let mut record =
             Record::of_earlier_release(old.cells, &listed, (changed, edit), (overruled, rivals));
+        if frozen.is_none() || !old.former.is_empty() {
+            // The cells of an id's last holder are not this member's.
+            let own = if has_passed { Vec::new() } else { old.former.clone() };
+            record.count_as_added(own, shape.head.headings.len());
+        }
         (record.doubt, record.has_passed) = (doubt, has_passed);
         record
     };

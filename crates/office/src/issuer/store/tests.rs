@@ -11,7 +11,7 @@ use crate::{
     issuer::{
         list::{self, List},
         members::tests::with_roll,
-        record::{Doubt, Record},
+        record::{Doubt, Mend, Record},
     },
     log::{self, Act, Authors, Entry, Step, Subject},
     plan::MEMBERS_FILE,
@@ -285,7 +285,14 @@ fn convert_a_store_of_0_6_0(has_last_list: bool) {
         &vec![(1, "Member 5".into()), (2, "leaver@".into())],
         Edit(1),
     );
-    late.mend(store.columns(), &vec![(2, "m2@members.test".into())], Edit(1));
+    let old_row = late.mend(store.columns(), &vec![(2, "m2@members.test".into())], Edit(1));
+    assert!(
+        matches!(old_row, Mend::Repeated(_))
+            && late.cell(2) == "list@"
+            && late.objection().is_none()
+    );
+    assert!(late.other_rows().iter().any(|row| row.cell(2) == "m2@members.test"));
+    late.mend(store.columns(), &vec![(2, "mended@".into())], Edit(1));
     assert!(passed.has_passed && passed.objection().is_some() && late.objection().is_some());
     let left = store.read(|tables| tables.pending()).unwrap();
     let left = Vec::from_iter(left.iter().map(|it| (&*it.id, it.kind.name(), it.is_unsigned)));
