@@ -169,6 +169,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [fewer-products](fewer-products.md): shares that no quorum divides, one sum for each layer, scalars in lanes; and why the CPU is not halved
 - [steps-not-taken-in-the-mix](steps-not-taken-in-the-mix.md): doubled points, masks made ahead and limbs of 52 bits, as patches
 - [relayed-proof](relayed-proof.md): one proof for a whole phase, measured as a prototype, and why it is off
+- [what-the-first-mends-cost](what-the-first-mends-cost.md): a sixth more CPU in the mix, five connections a member, and a result five minutes later
 
 ## Members and auditors
 
@@ -319,6 +320,7 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [loose-ends-of-0-6-0](loose-ends-of-0-6-0.md): what was seen once and never explained, and what was never measured
 - [reading-0-6-0](reading-0-6-0.md): a newcomer tries the map, and reads the last changes and the changed tests; it missed bug 1251
 - [a-short-manual](a-short-manual.md): what left the pages on trust, the map and the changelog, and where it stands now
+- [testing-the-first-mends](testing-the-first-mends.md): ten testers found 77 bugs, and a third came of our own mends
 
 ## Bugs
 
@@ -1072,3 +1074,9 @@ here is what was measured then; [docs/benchmarks.md](../docs/benchmarks.md) has 
 - [1580](bugs/bug-1580-ballots-waited-for-the-review-of-presence.md), fixed in part: every ballot waited for the review of presence
 - [1581](bugs/bug-1581-a-stranger-slowed-every-sign-in.md), fixed in part: a stranger could slow everybody's sign-in to the console
 - [1582](bugs/bug-1582-propose-holds-every-nodes-changes.md), open: `propose` may hold every node's list of changes at once
+- [1465](bugs/bug-1465-a-browser-that-is-quit.md), open: pages that are closed with their browser hold the seal
+- [1509](bugs/bug-1509-an-open-page-misses-an-extension.md), open: an open page misses an extension
+- [1536](bugs/bug-1536-an-address-between-two-imports.md), fixed: an address that came by one import and left by the next gave a second vote
+- [1545](bugs/bug-1545-one-liar-forged-the-votes-by-weight.md), fixed: one lying server could forge the votes by weight on a member's page
+- [1564](bugs/bug-1564-a-trial-start-ended-the-check.md), fixed: one trial start ended the check for an open round of 0.5.0
+- [1565](bugs/bug-1565-a-removed-successor-passes-for-stillborn.md), open: a successor that ran and was removed passes for one that never ran

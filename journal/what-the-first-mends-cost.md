@@ -10,6 +10,6 @@ We played 0.6.0 and the mended code in turn, three times each, both built withou
 | [The page presumes nothing](bugs/bug-1304-the-page-presumed.md) | 5.1 connections a member, where it was 1.1. The nodes' CPU in the window is 1.20 to 1.30 times as much, and p99 about 25 ms more | 10,000 browsers in 15 s, which is below capacity. We did not measure the capacity itself. An earlier tester had two fifths for a page that asks |
 | [The longer closing period](a-longer-closing-period.md) | The result comes 290 s later in a vote of an hour or more, and up to 10 s later where a chair closes | By its definition. The lab keeps 10 s |
 | [A sender's window](a-senders-window.md) | Nothing that we could see at 10,000 a second: p99 was lower in each pair | Higher rates were not played |
-| [The desk's rows](one-rule-for-rows.md) | `invite` takes the same CPU on 200,000 members, and `import` under twice as much | One run by a tester, on a less optimised build |
+| [The desk's rows](one-rule-for-rows.md) | `invite` takes the same CPU on 200,000 members, and `import` under twice as much. Once every row has changed, the store's check adds about 2.5 s to each change on the largest rolls | One run by a tester, on a less optimised build |
 
 **What we expected.** From the prover's own benchmark, at most 17%. Two of three pairs are a little above that, so something else may have grown too. The work on speed should begin with these two costs.

@@ -1,6 +1,6 @@
 # Bug 813: a register that waits takes over 0.2% of a core
 
-2027-01-10. Replaced: the target is withdrawn, since no user had asked for it. A node at rest is now held to 2% of a core, in `tests/cases/timed/bug_813_…`. That has five registers, and has not been played: the figures below would make 3.2%.
+2027-01-10. In force. Open. The target of 0.2% for a register is withdrawn, since no user had asked for it. A node at rest is now held to 2% of a core, which it misses with five registers: one run of a release build on a crowded host took 4.2%.
 
 **Found** by a reader of the tests: the one for this target was ignored. It had measured 0.25 to 0.28%, and once 0.025%, since its first reading came while the nodes were still starting.
 

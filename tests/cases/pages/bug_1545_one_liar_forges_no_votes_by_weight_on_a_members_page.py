@@ -54,7 +54,7 @@ with Hall() as hall:
         phone = hall.phone("about:blank")
         phone.page.add_init_script(SLOW_LINKS.replace("LIAR", hall.urls["n0"]))
         phone.open(link)
-        seen.append(until("the counts", lambda: re.search("Venue.*One choice each.*", phone.text()), 30)[0])
+        seen.append(until("the counts", lambda phone=phone: re.search("Venue.*One choice each.*", phone.text()), 30)[0])
         phone.context.close()
         if is_forged := re.search(r"by weight: \| Town \| 9 ", seen[-1]):
             break
