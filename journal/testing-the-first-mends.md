@@ -61,3 +61,8 @@ We first ran it beside five developers and three testers, at a load of up to 600
 - The disk stood still for minutes, and two tests with lost disks failed. One lost 156 timely ballots. It sets no allowance, so that is bug 27. Both passed in the next run.
 
 It also found five real faults. The cases that run the second verifier could not install it, having no network. Three tests broke on a mend, one of them because the word came too late after a backlog. A fixture lacked a new field.
+
+The second run had the host nearly to itself, and took 33 minutes. All 651 cases and 343 clusters passed. Two files of browser tests, which the first run had not reached, still asked for what we had changed on purpose:
+
+- `correction.test.ts` waited for the page to say that an aborted vote "is over". It now waits for "called off".
+- `generator.test.ts` held a page on a large roll to one connection. That target is withdrawn, so it has the small roll's numbers. Its two tests that a single handshake brings a receipt are now the expected failure of bug 1436.

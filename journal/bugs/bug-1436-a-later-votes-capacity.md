@@ -12,4 +12,4 @@ A page asks T + 1 servers which round is open before it shows a ballot. `preflig
 
 **Left to try.** Let one server prove T + 1 answers.
 
-**No test shows it.** Only benchmarks show it.
+Expected to fail: `known_issue_1436`.
