@@ -66,3 +66,5 @@ The second run had the host nearly to itself, and took 33 minutes. All 651 cases
 
 - `correction.test.ts` waited for the page to say that an aborted vote "is over". It now waits for "called off".
 - `generator.test.ts` held a page on a large roll to one connection. That target is withdrawn, so it has the small roll's numbers. Its two tests that a single handshake brings a receipt are now the expected failure of bug 1436.
+
+A further reader agreed with the first two changes. The tests of a single handshake were not wrong, though: they ask for what we have lost, and have yet to win back. No passing test says how few handshakes now suffice.

@@ -48,7 +48,7 @@ test("answers to an aborted vote are never cast in its correction", async (t) =>
   holdAgain();
 
   await press(page, "Cast my ballot");
-  await page.getByText("The earlier vote was called off").waitFor();
+  await page.getByText(/The earlier vote was called off\..* you must vote again/).waitFor();
   for (const option of ["Aye", "Nay"]) assert.ok(!(await page.getByLabel(option).isChecked()));
   await choose(page);
   await cast(page);

@@ -85,8 +85,7 @@ async function openInChromium(t: TestContext, taps: Tap[], script?: string) {
 async function chromiumVotes(t: TestContext, taps: Tap[], script?: string): Promise<void> {
   const page = await openInChromium(t, taps, script);
   const lookedUp = page.waitForEvent("requestfinished", (it) => isLastBeforeCast(it.url()));
-  await review(page, BALLOT);
-  await lookedUp;
+  await Promise.all([lookedUp, review(page, BALLOT)]);
   await cast(page);
 }
 
@@ -265,6 +264,10 @@ for (const [who, votes] of Object.entries({ Chromium: chromiumVotes, "the lab": 
     cluster = large;
     const taps = await newTaps(t, (server) => (server === 2 ? "resets but one" : "resets"));
     const hasReceipt = await Promise.race([votes(t, taps).then(() => true), sleep(30_000, false)]);
+    assert.ok(
+      taps[2]!.connections.some(({ requests }) => requests.length > 0),
+      "the member never won the handshake",
+    );
     knownIssue(1436, "one handshake is enough for a receipt", hasReceipt);
   });
 }
