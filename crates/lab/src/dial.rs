@@ -4,6 +4,7 @@ use std::{
     io,
     net::{Ipv4Addr, SocketAddr},
     sync::Arc,
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
@@ -11,7 +12,10 @@ use hyper::Uri;
 use nix::sys::socket::{setsockopt, sockopt::IpBindAddressNoPort};
 use parmix_protocol::Round;
 use rustix::io::Errno;
-use tokio::net::{TcpSocket, TcpStream};
+use tokio::{
+    net::{TcpSocket, TcpStream},
+    time::timeout,
+};
 use tokio_rustls::rustls::{
     self, ClientConfig, DigitallySignedStruct, SignatureScheme,
     client::{
@@ -27,6 +31,9 @@ use tokio_rustls::rustls::{
 
 /// Browsers' addresses follow this one.
 pub const FIRST_BROWSER: Ipv4Addr = Ipv4Addr::new(127, 16, 0, 1);
+/// Linux would call a silent server for two minutes, and hold a file and a port meanwhile. No page waits longer than
+/// this for a request.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The path under which every node serves a round's requests.
 pub fn round_path(round: &Round) -> Result<String> {
@@ -47,7 +54,7 @@ pub async fn connect(source: Option<Ipv4Addr>, server: SocketAddr) -> io::Result
         // One address would run out of ports if each stayed in TIME_WAIT for a minute.
         None => socket.set_zero_linger()?,
     }
-    socket.connect(server).await
+    timeout(CONNECT_TIMEOUT, socket.connect(server)).await?
 }
 
 /// Whether this machine is to blame for a failed [`connect`]: it is out of files, ports or memory.

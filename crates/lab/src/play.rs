@@ -40,7 +40,7 @@ use crate::{
     summary::{Applied, Breach, Costs, Generator, RoundOutcome},
     waits::{self, Waits},
     watch::{Ending, View, Watch},
-    workload::{Fault, FaultLine, Harm, Moment},
+    workload::{Fault, FaultLine, Harm, Moment, Part},
 };
 
 /// A node that is down for longer than this is not expected back.
@@ -181,7 +181,10 @@ impl Rehearsal {
                 });
             }
             let clients = scope.spawn(|| match &self.players {
-                Some(players) => Ok((Some(self.hear(players)?), (Vec::new(), None))),
+                Some(players) => {
+                    let (reported, generator) = self.hear(players)?;
+                    Ok((Some(reported), (Vec::new(), generator)))
+                }
                 None => Ok((None, self.play_clients(history, &waits)?)),
             });
             let [at_open, at_cutoff] = [open, cutoff].map(|moment| {
@@ -258,13 +261,23 @@ impl Rehearsal {
     /// Blocks until every request has ended.
     fn play_clients(
         &self,
-        history: History<'_>,
+        mut history: History<'_>,
         waits: &Waits,
     ) -> Result<(Vec<Answer>, Option<Generator>)> {
-        let (lines, keep_receipts) = (&self.lines[..], !self.options.no_receipts);
         if !self.workload.round.has_browsers() {
             return Ok((self.clients().play(history)?, None));
         }
+        let browsers = self.browsers(&self.lines, waits)?;
+        let generator =
+            browsers.play(|number, answer, receipt| history.note(number, answer, receipt))?;
+        Ok((history.finish()?, Some(generator)))
+    }
+
+    pub(crate) fn browsers<'a>(
+        &'a self,
+        lines: &'a [Line],
+        waits: &'a Waits,
+    ) -> Result<Browsers<'a>> {
         let (round, cluster) = (&*self.round, self.cluster.as_deref());
         let servers = match cluster {
             Some(cluster) => cluster.public_ports(),
@@ -272,22 +285,20 @@ impl Rehearsal {
                 round.manifest().servers.iter().map(|it| resolve(&it.url)).collect::<Result<_>>()?
             }
         };
-        let settings = &self.workload.round;
-        let (is_crowded, longest_wait_ms) = (self.options.crowded, self.workload.longest_wait_ms());
-        let browsers = Browsers {
+        Ok(Browsers {
             round,
-            settings,
+            settings: &self.workload.round,
             lines,
+            part: Part::WHOLE,
             issuer: self.seed.issuer(),
             servers,
             cluster,
             waits,
-            is_crowded,
-            keep_receipts,
-            longest_wait_ms,
+            is_crowded: self.options.crowded,
+            keep_receipts: !self.options.no_receipts,
+            longest_wait_ms: self.workload.longest_wait_ms(),
             may_overload: self.options.port_core.is_some(),
-        };
-        browsers.play(history).map(|(answers, generator)| (answers, Some(generator)))
+        })
     }
 
     /// The kernel's figures where there are any, since a node's own are lost when it is killed.

@@ -1,7 +1,7 @@
 //! Clients on several machines. Each player sends its part of a workload, and reports every answer to the judge.
 //!
-//! A player encrypts a few seconds ahead, and forgets a request once it has reported it. The judge keeps the reports
-//! on disk.
+//! A player with the library's client encrypts a few seconds ahead, and forgets a request once it has reported it. The
+//! judge keeps the reports on disk.
 
 use std::{
     io::{BufRead, BufReader, BufWriter, ErrorKind, Write},
@@ -17,10 +17,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Rehearsal,
+    browsers::Browsers,
     clients::{Answer, Written, stop_ms},
     join, jsonl,
-    script::{Line, Survey},
+    judge::Crowding,
+    script::{Author, Line, Survey},
     spool::Spool,
+    summary::{Generator, rounded},
+    waits::Waits,
     workload::Part,
 };
 
@@ -38,17 +42,28 @@ struct Greeting {
     part: Part,
 }
 
-/// Each later line: a request that has ended.
+/// Each later line.
+#[derive(Serialize, Deserialize)]
+enum Message {
+    Report(Box<Report>),
+    /// The last line of a player of browsers.
+    Generator(Generator),
+}
+
+/// A request that has ended.
 #[derive(Serialize, Deserialize)]
 struct Report {
     line: Line,
     answer: Answer,
+    /// These two fields of the answer have no place in its JSON.
+    lag_ms: f64,
+    process: Option<u16>,
     receipt: Option<String>,
 }
 
 /// The judge's connections to all the players of a round.
 pub(crate) struct Players {
-    streams: Vec<TcpStream>,
+    streams: Vec<(Part, TcpStream)>,
     requests: usize,
 }
 
@@ -63,22 +78,59 @@ impl Rehearsal {
         jsonl::push(&mut stream, &greeting)?;
         stream.flush()?;
 
-        let (made, lines) = mpsc::sync_channel::<Line>(LOOKAHEAD);
         let (author, mut reported) = (self.author(&key), 0);
-        thread::scope(|scope| {
-            let encrypting = scope.spawn(move || {
-                author.write_part(&self.workload, survey, part, |line| Ok(made.send(line)?))
-            });
-            let lines = lines.into_iter().map(|line| (line.clone(), line));
-            self.clients().send(lines, |line, answer, receipt| {
-                reported += 1;
-                let report = Report { line, answer, receipt };
-                jsonl::push(&mut stream, &report).context("cannot report to the judge")
+        let mut report = |line, answer: Answer, receipt| {
+            reported += 1;
+            let Answer { lag_ms, process, .. } = answer;
+            let report = Message::Report(Report { line, answer, lag_ms, process, receipt }.into());
+            jsonl::push(&mut stream, &report).context("cannot report to the judge")
+        };
+        if self.workload.round.has_browsers() {
+            let generator = self.send_by_browsers(&author, survey, part, report)?;
+            jsonl::push(&mut stream, &Message::Generator(generator))?;
+        } else {
+            let (made, lines) = mpsc::sync_channel::<Line>(LOOKAHEAD);
+            thread::scope(|scope| {
+                let encrypting = scope.spawn(move || {
+                    author.write_part(&self.workload, survey, part, |line| Ok(made.send(line)?))
+                });
+                let lines = lines.into_iter().map(|line| (line.clone(), line));
+                self.clients().send(lines, &mut report)?;
+                join(encrypting)
             })?;
-            join(encrypting)
-        })?;
+        }
         stream.flush()?;
         Ok(reported)
+    }
+
+    /// Browsers get all their ballots beforehand, since encrypting would make them late.
+    fn send_by_browsers(
+        &self,
+        author: &Author<'_>,
+        survey: &Survey,
+        part: Part,
+        mut report: impl FnMut(Line, Answer, Option<String>) -> Result<()>,
+    ) -> Result<Generator> {
+        let mut lines = Vec::new();
+        author.write_part(&self.workload, survey, part, |line| {
+            lines.push(line);
+            Ok(())
+        })?;
+        let spare_s =
+            (-self.clock.now_ms() / 1000.0) - survey.lead(&self.workload.round).as_secs_f64();
+        ensure!(
+            spare_s > 0.0,
+            "this part was encrypted {:.0} s too late; prepare the round again, with a later --open-at",
+            -spare_s
+        );
+        eprintln!("Encrypted {} requests, with {spare_s:.0} s to spare.", lines.len());
+
+        let waits = Waits::new(self.clock);
+        // Nothing here tells how much the servers can take.
+        let browsers = Browsers { part, may_overload: true, ..self.browsers(&lines, &waits)? };
+        browsers.play(|number, answer, receipt| {
+            report(lines.get(number).context("no such line")?.clone(), answer, receipt)
+        })
     }
 
     /// Waits at `address` until the players of all `count` parts have called, which must be before the opening.
@@ -111,38 +163,44 @@ impl Rehearsal {
                 "the player at {from} has another round or workload, or a part that is not awaited: {said:?}"
             );
             awaited.retain(|it| *it != said);
-            streams.push(stream);
+            streams.push((said.part, stream));
         }
         Ok(Players { streams, requests: survey.requests })
     }
 
     /// Writes the history as the players report it. It is an error unless each request is reported once.
-    pub(crate) fn hear(&self, players: &Players) -> Result<Spool<(Line, Answer)>> {
+    pub(crate) fn hear(
+        &self,
+        players: &Players,
+    ) -> Result<(Spool<(Line, Answer)>, Option<Generator>)> {
         let mut history = jsonl::Writer::create(&self.out.history())?;
         let mut ids = Vec::new();
-        let spool = thread::scope(|scope| {
+        let (spool, generators) = thread::scope(|scope| {
             let (heard, reports) = mpsc::sync_channel(REPORT_QUEUE);
             let mut readers = Vec::new();
-            for stream in &players.streams {
+            for (part, stream) in &players.streams {
                 let heard = heard.clone();
                 readers.push(scope.spawn(move || {
+                    let mut generator = None;
                     // The end of the greeting's line comes first.
                     for text in BufReader::new(stream).lines().skip(1) {
-                        heard.send(serde_json::from_str::<Report>(&text?)?)?;
+                        match serde_json::from_str(&text?)? {
+                            Message::Report(report) => heard.send(*report)?,
+                            Message::Generator(told) => generator = Some((*part, told)),
+                        }
                     }
-                    Ok(())
+                    Ok(generator)
                 }));
             }
             drop(heard);
-            let write_down = |Report { line, answer, receipt }| {
+            let write_down = |Report { line, answer, lag_ms, process, receipt }| {
                 history.push(&Written::new(&line, answer, receipt))?;
                 ids.push(line.id);
-                let lag_ms = answer.sent_ms - line.at_ms as f64;
-                Ok((line, Answer { lag_ms, ..answer }))
+                Ok((line, Answer { lag_ms, process, ..answer }))
             };
             let spool = Spool::write(self.out.reported(), reports.into_iter().map(write_down))?;
-            readers.into_iter().try_for_each(join).context("a player's reports broke off")?;
-            anyhow::Ok(spool)
+            let generators = readers.into_iter().map(join).collect::<Result<Vec<_>>>();
+            anyhow::Ok((spool, generators.context("a player's reports broke off")?))
         })?;
         history.finish()?;
         let (reported, requests) = (ids.len(), players.requests);
@@ -153,8 +211,36 @@ impl Rehearsal {
             "the players reported {} of {requests} requests, so the round cannot be judged; see why one stopped",
             ids.len()
         );
-        Ok(spool)
+        let generators: Option<Vec<_>> = generators.into_iter().collect();
+        ensure!(
+            generators.is_some() == self.workload.round.has_browsers(),
+            "a player did not say whether its browsers kept up, so the round cannot be judged"
+        );
+        Ok((spool, generators.map(together)))
     }
+}
+
+/// What it took all the players to play their browsers. One player that was too slow makes the run void.
+fn together(generators: Vec<(Part, Generator)>) -> Generator {
+    let (mut processes, mut cpu_s, mut rss_mib) = (0, 0.0, 0.0);
+    let (mut starved_by_process, mut void) = (Vec::new(), None);
+    for (part, generator) in generators {
+        processes += generator.processes;
+        cpu_s += generator.cpu_s;
+        rss_mib += generator.rss_mib;
+        for (own, starved) in generator.starved_by_process.into_iter().enumerate() {
+            let process = part.among_all(own);
+            starved_by_process
+                .resize(starved_by_process.len().max(process + 1), Crowding::default());
+            if let Some(spells) = starved_by_process.get_mut(process) {
+                *spells = starved;
+            }
+        }
+        void = void.or(generator.void.map(|why| format!("in part {}, {why}", part.number)));
+    }
+    let starved = Crowding::joined(&starved_by_process);
+    let (cpu_s, rss_mib) = (rounded(cpu_s), rounded(rss_mib));
+    Generator { processes, cpu_s, rss_mib, starved, starved_by_process, void }
 }
 
 /// Repeats `attempt` while nobody is at the other end, up to the `deadline`.

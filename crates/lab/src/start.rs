@@ -42,7 +42,6 @@ const CLIENT_THREADS: usize = 6;
 /// Connections to each server: about as many requests as a server works on at once. Many more would use
 /// up this machine's ports, which members on their own machines do not share.
 const MOST_CONNECTIONS: usize = 6000;
-const ONLY_LIBRARY: &str = "players cannot be browsers; play this workload with --attach alone";
 
 pub(crate) type Surveyed<'a> = (&'a Workload, Survey);
 
@@ -112,7 +111,6 @@ impl Rehearsal {
         count: u32,
         address: SocketAddr,
     ) -> Result<Self> {
-        ensure!(!workload.round.has_browsers(), ONLY_LIBRARY);
         let (mut rehearsal, survey) = Self::prepared(workload, out, options)?;
         rehearsal.players = Some(rehearsal.meet(&survey, address, count)?);
         Ok(rehearsal)
@@ -126,7 +124,10 @@ impl Rehearsal {
         part: Part,
         judge: &str,
     ) -> Result<usize> {
-        ensure!(!workload.round.has_browsers(), ONLY_LIBRARY);
+        ensure!(
+            workload.round.abandoned_share == 0.0,
+            "players cannot play an abandoned_share, since none knows who never votes"
+        );
         let (rehearsal, survey) = Self::prepared(workload, out, options)?;
         rehearsal.send_part(&survey, part, judge)
     }

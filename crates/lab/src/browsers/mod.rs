@@ -39,14 +39,14 @@ use self::{
     worker::{Job, LINGER, Report, Visit},
 };
 use crate::{
-    clients::{Answer, History},
+    clients::Answer,
     cluster::{ClientCuts, Cluster, Process},
     judge::Crowding,
     programs,
     script::Line,
     summary::{Generator, Spread, mib, rounded},
     waits::{self, Waits},
-    workload,
+    workload::{self, Part},
 };
 
 /// The browsers' addresses end before the flood's.
@@ -60,6 +60,8 @@ const CROWDED_VISITS_PER_S: usize = 10;
 const SILENCE_MS: i64 = 15_000;
 /// So many browsers can wait at ports that are overloaded.
 const MAX_OVERLOADING: usize = 20_000;
+/// One address can hold no more connections to one server.
+const PORTS: usize = 1 << 16;
 /// How often the workers are told of cuts.
 const CUT_POLL: Duration = Duration::from_millis(10);
 /// A run is void if more than one Cast in a hundred is later than this, or any is later than the second.
@@ -71,6 +73,8 @@ pub struct Browsers<'a> {
     pub round: &'a Round,
     pub settings: &'a workload::Round,
     pub lines: &'a [Line],
+    /// Which part of the workload the lines are.
+    pub part: Part,
     /// Who gave the members their credentials.
     pub issuer: Issuer,
     /// Where the servers' public ports are, without the proxies that cuts need: a worker plays those itself.
@@ -98,9 +102,12 @@ impl Worker {
 }
 
 impl Browsers<'_> {
-    /// Blocks until every visit has ended. Returns the answers in the order of the lines, and how well this host
-    /// kept up.
-    pub fn play(&self, mut history: History<'_>) -> Result<(Vec<Answer>, Generator)> {
+    /// Blocks until every visit has ended. `note` gets the number of each line, its answer and its receipt. Returns
+    /// how well this host kept up.
+    pub fn play(
+        &self,
+        mut note: impl FnMut(usize, Answer, Option<String>) -> Result<()>,
+    ) -> Result<Generator> {
         let (reported, reports) = mpsc::channel();
         let count = self.workers_needed();
         let extra = self.abandoned_visits();
@@ -123,11 +130,11 @@ impl Browsers<'_> {
             shortage = shortage.or(report.shortage);
             let process = number % count;
             starved.get_mut(process).context("no such process")?.extend(report.starved);
-            history.note(
+            note(
                 number,
                 Answer {
                     lag_ms: report.lag_ms,
-                    process: Some(process.try_into()?),
+                    process: Some(self.part.among_all(process).try_into()?),
                     ..report.answer
                 },
                 report.receipt,
@@ -142,15 +149,14 @@ impl Browsers<'_> {
             let seen_ms = due_ms + lag_ms + 2.0 * waits::INTERVAL_MS;
             lags_ms.push(lag_ms - crowding.waited_ms(due_ms, seen_ms));
         }
-        let generator = Generator {
+        Ok(Generator {
             processes: count,
             cpu_s: rounded(usage.iter().map(|usage| usage.cpu.as_secs_f64()).sum()),
             rss_mib: mib(usage.iter().map(|usage| usage.peak_rss_bytes).sum()),
             starved: Crowding::new(starved.concat()),
             starved_by_process: starved.into_iter().map(Crowding::new).collect(),
             void: shortage.or_else(|| too_late(Spread::of(lags_ms)?)),
-        };
-        Ok((history.finish()?, generator))
+        })
     }
 
     /// Waits for a report, and meanwhile tells the workers of cuts.
@@ -188,7 +194,9 @@ impl Browsers<'_> {
         let to_each =
             connections_to_a_server(&casts_ms, self.settings.think_ms(), self.longest_wait_ms);
         let overloading = if self.may_overload { casts_ms.len().min(MAX_OVERLOADING) } else { 0 };
-        let connections = (to_each + MAX_OPENING * overloading) * self.round.server_count();
+        let most_to_each = if self.has_own_addresses() { usize::MAX } else { PORTS };
+        let connections =
+            (to_each + MAX_OPENING * overloading).min(most_to_each) * self.round.server_count();
         let for_files = connections.div_ceil(parmix_system::make_room_for_files());
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let visits_per_s = if self.is_crowded { CROWDED_VISITS_PER_S } else { VISITS_PER_S };
@@ -227,16 +235,21 @@ impl Browsers<'_> {
         Ok(worker)
     }
 
+    /// Only loopback has an address to spare for each browser.
+    fn has_own_addresses(&self) -> bool {
+        self.servers.iter().all(|server| server.is_ipv4() && server.ip().is_loopback())
+    }
+
     fn visit(&self, number: usize, line: &Line) -> Visit {
         // The member that the bytes claim to be from, whatever else is wrong with them.
         let claimed = line.bytes.get(1..).and_then(<[u8]>::first_chunk).copied();
-        let has_own_address = self.servers.iter().all(|it| it.is_ipv4() && it.ip().is_loopback());
         Visit {
             number: number as u64,
             at_ms: line.at_ms,
             via: line.via,
             member: claimed.map_or(0, u32::from_le_bytes) % self.round.manifest().members.max(1),
-            source: has_own_address.then(|| {
+            source: self.has_own_addresses().then(|| {
+                let number = self.part.among_all(number);
                 address(number, self.settings.shared_addresses, self.settings.shared_share)
             }),
             bytes: line.bytes.to_vec(),

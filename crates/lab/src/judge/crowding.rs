@@ -22,6 +22,11 @@ impl Crowding {
         Self(joined)
     }
 
+    /// The time that is in a spell of any of these.
+    pub fn joined(all: &[Self]) -> Self {
+        Self::new(all.iter().flat_map(|spells| &spells.0).copied().collect())
+    }
+
     /// How much of the time between these two was in a spell.
     pub fn waited_ms(&self, from_ms: f64, until_ms: f64) -> f64 {
         let first = self.0.partition_point(|&[_, end_ms]| end_ms <= from_ms);

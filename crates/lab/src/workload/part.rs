@@ -24,6 +24,13 @@ impl FromStr for Part {
 }
 
 impl Part {
+    pub(crate) const WHOLE: Self = Self { number: 0, of: 1 };
+
+    /// Gives the `own`th thing of this part a number that no other part uses.
+    pub(crate) fn among_all(self, own: usize) -> usize {
+        own * self.of as usize + self.number as usize
+    }
+
     /// Whether it has this request. A member's ballots stay together, so that one clock orders them.
     pub(crate) fn has(self, id: i64, member: Option<u32>) -> bool {
         member.map_or(id, i64::from).rem_euclid(self.of.into()) == i64::from(self.number)

@@ -7,12 +7,16 @@ use std::{
     path::Path,
     process::{Child, Command, Stdio},
     thread,
+    time::Duration,
 };
 
-use parmix_lab::{Ports, generate::Shape};
+use parmix_lab::{Ports, generate::Shape, summary::Summary};
 use parmix_protocol::Round;
 use parmix_system::unix_ms;
-use rustix::thread::sched_getaffinity;
+use rustix::{
+    process::{Signal, kill_process},
+    thread::sched_getaffinity,
+};
 use serde_json::json;
 use tempfile::TempDir;
 
@@ -59,12 +63,15 @@ fn a_rehearsal_that_is_killed_leaves_no_node_behind_not_even_a_paused_one() {
     eventually("every node ended", || nodes_under(&out).is_empty().then_some(()));
 }
 
+fn of_five_nodes() -> Shape {
+    Shape { servers: 4, tolerate: 1, submissions: 50, batches: Some(2), ..small() }
+}
+
 /// Prepares and starts five nodes, each as its own machine would, and prepares a folder for each of the `clients`.
-fn start_apart(dir: &TempDir, ports: &mut Ports, clients: &[&str]) -> Vec<Running> {
-    let shape = Shape { servers: 4, tolerate: 1, submissions: 50, batches: Some(2), ..small() };
+fn start_apart(dir: &TempDir, shape: &Shape, ports: &mut Ports, clients: &[&str]) -> Vec<Running> {
     shape.write(&dir.path().join("workload")).unwrap();
     let first_port = ports.reserve_run(15).unwrap().port();
-    let open_at = unix_ms() / 1000 + 20;
+    let open_at = unix_ms() / 1000 + if shape.browsers { 25 } else { 20 };
     let prepare = |out: &str, only: &str| {
         let line = format!(
             "rehearse workload --out {out} --prepare --hosts 127.0.0.1 --seed test \
@@ -87,7 +94,7 @@ fn start_apart(dir: &TempDir, ports: &mut Ports, clients: &[&str]) -> Vec<Runnin
 fn machines_that_each_prepare_their_own_node_make_one_round_that_clients_attach_to() {
     let (dir, _permit) = (folder(), cluster_permit());
     let mut ports = Ports::default();
-    let nodes = start_apart(&dir, &mut ports, &["out", "onlooker"]);
+    let nodes = start_apart(&dir, &of_five_nodes(), &mut ports, &["out", "onlooker"]);
 
     // To a second rehearsal that sends nothing, the first one's ballots are stuffed.
     fs::copy(dir.path().join("workload/round.json"), dir.path().join("round.json")).unwrap();
@@ -113,7 +120,7 @@ fn machines_that_each_prepare_their_own_node_make_one_round_that_clients_attach_
 fn players_send_each_request_once_and_a_judge_that_misses_reports_gives_no_verdict() {
     let (dir, _permit) = (folder(), cluster_permit());
     let mut ports = Ports::default();
-    let nodes = start_apart(&dir, &mut ports, &["out", "player", "forsaken"]);
+    let nodes = start_apart(&dir, &of_five_nodes(), &mut ports, &["out", "player", "forsaken"]);
     let [judge, other_judge] = [(); 2].map(|()| ports.reserve().unwrap().to_string());
     let attach = |flags: String| {
         let mut lab = lab();
@@ -143,6 +150,50 @@ fn players_send_each_request_once_and_a_judge_that_misses_reports_gives_no_verdi
     assert!(ids.into_iter().eq(0..requests));
     let counts = played.summary.requests;
     assert_eq!((played.summary.inputs, counts.receipt + counts.refused), (50, history.len()));
+}
+
+#[test]
+fn players_can_be_browsers_and_the_judge_hears_whether_each_kept_up() {
+    let (dir, _permit) = (folder(), cluster_permit());
+    let mut ports = Ports::default();
+    let shape = Shape { browsers: true, think_s: 2.0, last_ms: 1000, ..of_five_nodes() };
+    let nodes = start_apart(&dir, &shape, &mut ports, &["out", "player-0", "player-1"]);
+    let judge = ports.reserve().unwrap().to_string();
+    let start = |part| {
+        let line = format!("rehearse workload --attach --out player-{part} --part {part}/2");
+        let mut lab = lab();
+        lab.current_dir(&dir).args(line.split(' ')).args(["--judge", &judge]);
+        Running(lab.stdout(Stdio::null()).spawn().unwrap())
+    };
+    let mut players = [0, 1].map(start);
+    let mut judging = lab();
+    judging.current_dir(&dir).args(["rehearse", "workload", "--attach", "--out", "out"]);
+    let judging = judging.args(["--players", "2", "--listen", &judge]).stdout(Stdio::null());
+    let mut judging = Running(judging.spawn().unwrap());
+
+    // The second player's browsers stand still for the first two seconds of the window.
+    let read = |name| fs::read_to_string(dir.path().join(name)).unwrap();
+    let open_ms =
+        Round::parse(read("out/manifest.json").as_bytes()).unwrap().manifest().times.open_ms;
+    let browsers = eventually("the browsers began", || {
+        Some(children(players[1].0.id(), "browsers")).filter(|found| !found.is_empty())
+    });
+    for (after_ms, signal) in [(0, Signal::STOP), (2000, Signal::CONT)] {
+        thread::sleep(Duration::from_millis((open_ms + after_ms).saturating_sub(unix_ms())));
+        browsers.iter().for_each(|&process| kill_process(process, signal).unwrap());
+    }
+
+    assert_eq!(judging.0.wait().unwrap().code(), Some(5), "the run is void");
+    drop(nodes);
+    assert!(players.iter_mut().all(|player| player.0.wait().unwrap().success()));
+    let summary: Summary = serde_json::from_str(&read("out/summary.json")).unwrap();
+    let (counts, generator) = (summary.requests, summary.generator.unwrap());
+    assert!(summary.broken.is_empty(), "{:?}", summary.broken);
+    assert_eq!(counts.receipt + counts.refused, read("workload/clients.jsonl").lines().count());
+    assert!(summary.inputs > 0 && summary.connections_per_member >= Some(1.0));
+    assert_eq!(generator.processes, 2);
+    assert!(generator.starved_by_process[1].waited_ms(0.0, 3000.0) > 0.0);
+    assert!(summary.send_lag_ms.unwrap().max > 50.0);
 }
 
 #[test]
