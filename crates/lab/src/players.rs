@@ -61,6 +61,8 @@ struct Report {
     receipt: Option<String>,
 }
 
+type Reported = Spool<(Line, Answer)>;
+
 /// The judge's connections to all the players of a round.
 pub(crate) struct Players {
     streams: Vec<(Part, TcpStream)>,
@@ -169,10 +171,7 @@ impl Rehearsal {
     }
 
     /// Writes the history as the players report it. It is an error unless each request is reported once.
-    pub(crate) fn hear(
-        &self,
-        players: &Players,
-    ) -> Result<(Spool<(Line, Answer)>, Option<Generator>)> {
+    pub(crate) fn hear(&self, players: &Players) -> Result<(Reported, Option<Generator>)> {
         let mut history = jsonl::Writer::create(&self.out.history())?;
         let mut ids = Vec::new();
         let (spool, generators) = thread::scope(|scope| {
