@@ -184,6 +184,11 @@ impl Accounts {
         self.standing_of(origin, self.read(origin, now))
     }
 
+    /// Whether `origin` has cost more than members do.
+    pub fn is_debtor(&self, origin: Origin, now: Instant) -> bool {
+        self.standing(origin, now).is_debtor()
+    }
+
     /// Notes that a connection from `origin` was dropped unread, and says who that may have kept out.
     pub(super) fn note_dropped(&self, origin: Origin, now: Instant) -> Dropped {
         let account = self.read(origin, now);

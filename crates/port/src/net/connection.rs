@@ -52,7 +52,7 @@ const BUFFER_BYTES: usize = 16 << 10;
 const LEAST_FREE_WAIT: Duration = Duration::from_millis(250);
 /// So many of a debtor's requests may keep its connection. A page makes no more before its presence or its ballot
 /// clears the debt, and at the opening a whole hall looks up before any of it has cast.
-const DEBTORS_SEQUELS: usize = 2;
+const DEBTORS_SEQUELS: usize = 3;
 
 /// Says from a request's head where it goes. It may rewrite the path.
 pub type Routes = Arc<dyn Fn(&mut Parts, Rights) -> Route + Send + Sync>;
