@@ -119,6 +119,22 @@ pub struct Opening {
     /// The constituencies in which a candidate has withdrawn, with null for the common questions. A look-up says who.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub withdrawn_in: Vec<Option<u16>>,
+    /// If the request had a nonce, and did not name this round: what the reader would ask for next.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub enclosed: Option<Enclosed>,
+    /// If the request had a nonce: proof that T + 1 servers have since found this round open, with this close.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub assured: Option<crate::Assured>,
+}
+
+/// What a page needs of a round for which it was not built.
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct Enclosed {
+    /// The text of `manifest.json`, unless it is long. Check it against the round's id.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub manifest: Option<String>,
+    /// The receipt of the round's key, in hexadecimal.
+    pub key: String,
 }
 
 impl Opening {

@@ -97,6 +97,8 @@ impl World {
             receipt,
             close: None,
             withdrawn_in: Vec::new(),
+            enclosed: None,
+            assured: None,
         }
     }
 

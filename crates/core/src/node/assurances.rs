@@ -37,7 +37,7 @@ impl Core {
         if !is_open || !self.assurances.lock().caught_up {
             return None;
         }
-        let withdrawn = assurance::hash_of(board.withdrawn());
+        let withdrawn = assurance::hash_for(&board);
         let body = Assurance { at_ms: now.clock.unix_ms(), withdrawn, challenge };
         Some(Signed::new(round.id(), me, &self.key, body))
     }

@@ -62,7 +62,7 @@ fn liars_cannot_spoil_what_an_honest_server_hands_out() {
     for server in [1, 2] {
         assert_eq!(completes(&net, server, &answer(&net, server, ROOT).unwrap()), None);
     }
-    let true_one = Assurance { at_ms: net.now_ms, withdrawn: hash_of([]), challenge: ROOT };
+    let true_one = Assurance { at_ms: net.now_ms, withdrawn: hash_of([], None), challenge: ROOT };
     let lies = [
         Assurance { at_ms: net.now_ms + HANDED_OUT_MS + 1, ..true_one },
         Assurance { at_ms: 0, ..true_one },

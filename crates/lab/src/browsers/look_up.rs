@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use hyper::StatusCode;
 use parmix_api::{NoBallot, Voting};
 use parmix_client::schedule::{Heard, LOOK_UP_HEDGE_MS};
@@ -23,8 +23,6 @@ pub enum Occasion {
     Arrival,
     /// The review is shown, and the ballot will need a connection.
     Review,
-    /// The ballot waits for the proof of the opening.
-    Cast,
     /// It needs the word of T+1 servers.
     Certainty,
 }
@@ -37,10 +35,9 @@ struct Word {
     is_on_time: bool,
 }
 
-/// Runs one look-up, and leaves what it learns in the page. Returns the standing, if T+1 servers agreed on one.
-pub async fn look_up(page: &Page<'_>, occasion: Occasion) -> Option<Voting> {
-    let query =
-        if matches!(occasion, Occasion::Arrival | Occasion::Certainty) { "" } else { "?keep" };
+/// Runs one look-up, and leaves what it learns in the page.
+pub async fn look_up(page: &Page<'_>, occasion: Occasion) {
+    let query = if occasion == Occasion::Certainty { "" } else { "?keep" };
     let path = format!("/v1/members/{}{query}", page.member);
     let ask = async |server| {
         page.note_asked(server);
@@ -55,16 +52,13 @@ pub async fn look_up(page: &Page<'_>, occasion: Occasion) -> Option<Voting> {
         let Some(word) = word else { return Heard::Outcome(()) };
         let is_enough = match occasion {
             Occasion::Arrival | Occasion::Review => is_plain(page, &word),
-            Occasion::Cast => word.voting == Voting::Open,
             Occasion::Certainty => false,
         };
         cutoffs_ms.insert(server, word.cutoff_ms);
         if is_enough { Heard::Outcome(()) } else { Heard::Refusal(word.voting) }
     };
-    let hurries = occasion == Occasion::Cast;
-    let until_close_ms = || hurries.then(|| page.until_close_ms());
     let mut schedule = page.schedule(LOOK_UP_HEDGE_MS);
-    let (server, ending) = schedule.run(until_close_ms, || 0, ask, judge).await;
+    let (server, _) = schedule.run(|| None, || 0, ask, judge).await;
     page.first.set(server);
 
     let mut cutoffs_ms = Vec::from_iter(cutoffs_ms.into_values());
@@ -72,7 +66,6 @@ pub async fn look_up(page: &Page<'_>, occasion: Occasion) -> Option<Voting> {
     if let Some(&shown_ms) = cutoffs_ms.iter().rev().nth(page.site.round.threshold() - 1) {
         page.follow_cutoff(shown_ms);
     }
-    ending.err()
 }
 
 /// Checks the reply to a request that was made at `began`. There is no word if it is the member's receipt.
@@ -82,17 +75,12 @@ fn check(page: &Page<'_>, reply: &Reply, began: Instant) -> Result<Option<Word>>
         let receipt = page.site.check_receipt(&reply.body)?;
         let member = Submission::parse(round, receipt.entry.into()).map(|it| it.member().0);
         ensure!(member == Ok(page.member), "the receipt is another member's");
-        page.has_proof.send_replace(true);
         return Ok(None);
     }
-    let NoBallot { voting, now_ms, extension, opened, .. } = serde_json::from_slice(&reply.body)?;
+    let NoBallot { voting, now_ms, extension, .. } = serde_json::from_slice(&reply.body)?;
     let (now, said) = (Instant::now(), page.site.instant(now_ms));
     page.told_ahead.update(|ahead| ahead.max(said - now));
-    if voting == Voting::Open {
-        let Some(opened) = opened else { bail!("it has no proof of the opening") };
-        page.site.check_opened(&opened)?;
-        page.has_proof.send_replace(true);
-    }
+    ensure!(voting != Voting::NotOpen, "it is behind, since the page has the proof of the opening");
     let known_ms = page.cutoff_ms.get();
     let news = extension.filter(|it| it.cutoff_ms > known_ms && it.check(round).is_ok());
     let error = if now + LAST_MINUTE >= page.cutoff() { CLOSING_CLOCK_ERROR } else { CLOCK_ERROR };
@@ -105,9 +93,7 @@ fn check(page: &Page<'_>, reply: &Reply, began: Instant) -> Result<Option<Word>>
 
 /// Whether an answer says only what the page expected, so that one server's word is enough.
 fn is_plain(page: &Page<'_>, word: &Word) -> bool {
-    let is_open = Instant::now() >= page.site.after_open(0);
-    let voting = if is_open { Voting::Open } else { Voting::NotOpen };
     Instant::now() < page.cutoff()
         && word.is_on_time
-        && (word.voting, word.cutoff_ms) == (voting, page.cutoff_ms.get())
+        && (word.voting, word.cutoff_ms) == (Voting::Open, page.cutoff_ms.get())
 }

@@ -1,76 +1,184 @@
-//! A page's first requests: it asks T+1 servers which round has opened. In a series it holds them open until that is its own.
+//! A page's first requests: which round has opened, and what it lacks of that round.
 //!
-//! This plays their cost and their delay. The lab knows the round, and takes the proof from a look-up.
+//! One server can prove that the round is open. Otherwise the page asks T+1, and holds its requests there until the
+//! round is its own.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
+use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream::FuturesUnordered};
 use hyper::StatusCode;
-use parmix_api::register::Opening;
+use parmix_api::{Assured, register::Opening};
+use parmix_client::schedule::{Heard, LOOK_UP_HEDGE_MS};
 use parmix_crypto::ServerId;
-use tokio::time::timeout;
-
-use super::{
-    page::{Page, Screen},
-    presence::present_from,
+use parmix_protocol::{
+    assurance::{self, Nonce},
+    chain::root_of_path,
 };
+use tokio::time::{Instant, sleep, timeout};
+
+use super::page::{Page, Screen};
 
 const SILENCE: Duration = Duration::from_secs(1);
+/// A page rests for a millisecond for each member of the roll, within these bounds, and for up to as long again.
+const SHORTEST_REST: Duration = Duration::from_secs(60);
+const LONGEST_REST: Duration = Duration::from_secs(600);
 
-/// Returns once T+1 servers have answered. The first of those in the member's order is asked next.
-pub async fn ask_for_opening(page: &Page<'_>) {
-    let Some(register) = page.site.round.manifest().register else { return };
-    let (order, threshold) = (page.plan(page.first.get(), 0).order, page.site.round.threshold());
-    let keeps_each = present_from(&page.site.round) == Some(Screen::Ballot);
-    let ask = |(place, server): (usize, ServerId), pause: Option<Duration>| async move {
+/// What one server's answer shows.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Said {
+    /// T+1 servers have found the page's round open.
+    Proof,
+    /// That round has opened.
+    Opened,
+    /// It has not.
+    Earlier { stage: u32, news: u8 },
+}
+
+/// Returns once the page knows that its round has opened, with the server to ask next.
+pub async fn ask_for_opening(page: &Page<'_>) -> ServerId {
+    let mut schedule = page.schedule::<()>(LOOK_UP_HEDGE_MS).sparing();
+    let judge = |_, said: Result<Said>| said.map_or(Heard::Failure, Heard::Outcome);
+    let (first, said) = schedule.run(|| None, || 0, |it| ask(page, it, None), judge).await;
+    if said.is_ok_and(|said| is_enough(page, said)) {
+        return first;
+    }
+
+    let (order, threshold) = (page.plan(first, 0).order, page.site.round.threshold());
+    let post = |(place, server): (usize, ServerId), said, pause: Option<Duration>| async move {
         if let Some(pause) = pause {
-            tokio::time::sleep(pause).await;
+            sleep(pause).await;
         }
-        let path = format!("/registers/{:.16}/v1/opening", register.0);
-        (
-            (place, server),
-            pause,
-            follow(page, server, &path, keeps_each || place == 0).await.is_some(),
-        )
+        ((place, server), pause, follow(page, server, said).await)
     };
-    let mut unasked = order.into_iter().enumerate().map(|server| ask(server, None));
-    let mut asked = FuturesUnordered::from_iter(unasked.by_ref().take(threshold));
+    let mut unasked = order.into_iter().enumerate();
+    let mut asked = FuturesUnordered::from_iter(unasked.next().map(|it| post(it, said.ok(), None)));
+    let mut unasked = unasked.map(|server| post(server, None, None));
+    asked.extend(unasked.by_ref().take(threshold - 1));
     let (mut heard, mut free) = (Vec::new(), 0);
     while heard.len() < threshold {
         match timeout(SILENCE, asked.next()).await {
-            Ok(Some((server, _, true))) => {
+            Ok(Some(((_, server), _, Ok(said)))) if is_enough(page, said) => return server,
+            Ok(Some((server, _, Ok(_)))) => {
                 heard.push(server);
                 free += 1;
             }
-            Ok(Some((server, pause, false))) => {
+            Ok(Some((server, pause, Err(_)))) => {
                 let pause = pause.map_or(SILENCE, |last| (2 * last).min(10 * SILENCE));
                 asked.extend(unasked.next());
-                asked.push(ask(server, Some(pause)));
+                asked.push(post(server, None, Some(pause)));
             }
             Ok(None) | Err(_) => asked.extend(unasked.by_ref().take(std::mem::take(&mut free))),
         }
     }
-    if let Some(&(_, first)) = heard.iter().min() {
-        page.first.set(first);
+    heard.iter().min().map_or(first, |&(_, server)| server)
+}
+
+/// Where a chair can close, the page goes on to follow the register at T+1 servers, whatever one has proved.
+fn is_enough(page: &Page<'_>, said: Said) -> bool {
+    let manifest = page.site.round.manifest();
+    said == Said::Proof && manifest.series.is_none() && manifest.chair.is_none()
+}
+
+/// A page that stays open asks again now and then, in case its round has been aborted.
+pub async fn look_after_each_rest(page: &Page<'_>) -> ! {
+    let share = Duration::from_millis(page.site.round.manifest().members.into());
+    let rest = share.clamp(SHORTEST_REST, LONGEST_REST).mul_f64(rand::random_range(1.0..2.0));
+    _ = page.shown.subscribe().wait_for(|&screen| screen >= Screen::Ballot).await;
+    loop {
+        sleep(rest).await;
+        ask_for_opening(page).await;
     }
 }
 
-/// Asks one server, and in a series waits there for the round to open. `None` if the server fails.
-async fn follow(page: &Page<'_>, server: ServerId, path: &str, keep: bool) -> Option<()> {
-    let (round, mut query) = (&page.site.round, if keep { "?keep" } else { "" }.to_owned());
+/// Asks one server, unless it has `said` something already, and waits there for the round to open.
+async fn follow(page: &Page<'_>, server: ServerId, mut said: Option<Said>) -> Result<Said> {
     loop {
-        let reply = page.fetch(server, &format!("{path}{query}"), None).await.ok()?;
-        let (stage, news) = match reply.status {
-            StatusCode::OK | StatusCode::NOT_FOUND if round.manifest().series.is_none() => {
-                return Some(());
-            }
-            StatusCode::NOT_FOUND => (0, Opening::ENDED),
-            StatusCode::OK => match serde_json::from_slice::<Opening>(&reply.body).ok()? {
-                opening if opening.round == round.id() => return Some(()),
-                earlier => (earlier.stage, earlier.news),
-            },
-            _ => return None,
-        };
-        query = format!("?after={stage}&news={news}&keep");
+        said = Some(match said {
+            None => ask(page, server, None).await?,
+            Some(Said::Earlier { stage, news }) => ask(page, server, Some((stage, news))).await?,
+            Some(said) => return Ok(said),
+        });
     }
+}
+
+/// One request. With the stage and the news that the page has `seen`, the server holds it until there is more.
+async fn ask(page: &Page<'_>, server: ServerId, seen: Option<(u32, u8)>) -> Result<Said> {
+    let (round, nonce, began) = (&page.site.round, rand::random::<Nonce>(), Instant::now());
+    let query = match seen {
+        Some((stage, news)) => format!("after={stage}&news={news}&keep"),
+        None if page.has_key.get() => {
+            format!("keep&nonce={}&has={}", hex::encode(nonce), round.id())
+        }
+        None => format!("keep&nonce={}", hex::encode(nonce)),
+    };
+    let reply =
+        page.fetch(server, &under_register(page, &format!("opening?{query}"))?, None).await?;
+    if reply.status == StatusCode::NOT_FOUND {
+        return Ok(Said::Earlier { stage: 0, news: Opening::ENDED });
+    }
+    ensure!(reply.status == StatusCode::OK, "it gives no answer");
+    let opening: Opening = serde_json::from_slice(&reply.body)?;
+    if opening.round != round.id() {
+        return Ok(Said::Earlier { stage: opening.stage, news: opening.news });
+    }
+    page.site.check_opened(&opening.receipt.context("it has no proof of the opening")?)?;
+    if let Some(enclosed) = opening.enclosed {
+        page.has_manifest.update(|has| has || enclosed.manifest.is_some());
+        page.has_key.set(true);
+    }
+    let is_proved = opening.assured.is_some_and(|it| is_assured(page, &it, nonce, began));
+    Ok(if is_proved { Said::Proof } else { Said::Opened })
+}
+
+/// The lab's page follows no chair's close, so an assurance that names one proves nothing to it.
+fn is_assured(page: &Page<'_>, assured: &Assured, nonce: Nonce, began: Instant) -> bool {
+    let Assured { withdrawn, by, index, count, path } = assured;
+    let Some(root) = root_of_path(&nonce, *index, *count, path) else { return false };
+    let (site, withdrawn, now) = (page.site, assurance::hash_of(withdrawn, None), Instant::now());
+    let accepted = Duration::from_millis(assurance::ACCEPTED_MS);
+    let mut servers = BTreeSet::new();
+    for signed in by {
+        let at = site.instant(signed.body.at_ms);
+        let is_fresh = signed.body.challenge == root && (at - now).max(now - at) <= accepted;
+        if is_fresh && signed.body.withdrawn == withdrawn && site.is_authentic(signed) {
+            servers.insert(signed.server);
+            // Its server may have held the proof back, so the clock was read as early as the request began.
+            page.told_ahead.update(|ahead| ahead.max(at - began));
+        }
+    }
+    servers.len() >= site.round.threshold()
+}
+
+fn under_register(page: &Page<'_>, path: &str) -> Result<String> {
+    let register = page.site.round.manifest().register.context("the round has no register")?;
+    Ok(format!("/registers/{:.16}/v1/{path}", register.0))
+}
+
+/// Gets the manifest, unless the page was built with it or the opening enclosed it.
+pub async fn fetch_manifest(page: &Page<'_>) {
+    if !page.has_manifest.get()
+        && let Ok(path) = under_register(page, &format!("files/{}", page.site.round.id()))
+    {
+        fetch(page, &path).await;
+        page.has_manifest.set(true);
+    }
+}
+
+/// The same for the key.
+pub async fn fetch_key(page: &Page<'_>) {
+    if !page.has_key.get() {
+        fetch(page, "/v1/key").await;
+        page.has_key.set(true);
+    }
+}
+
+/// This plays the cost and the delay. The lab has the round already.
+async fn fetch(page: &Page<'_>, path: &str) {
+    let ask = async |server| page.fetch(server, path, None).await.map(|reply| reply.status);
+    let judge = |_, status: Result<StatusCode>| match status {
+        Ok(StatusCode::OK) => Heard::Outcome(()),
+        _ => Heard::Failure,
+    };
+    _ = page.schedule::<()>(LOOK_UP_HEDGE_MS).run(|| None, || 0, ask, judge).await;
 }

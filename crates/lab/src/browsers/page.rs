@@ -1,5 +1,5 @@
 //! A member's visit, and what the page knows during it. `docs/spec-clients.md` gives every rule here and in
-//! `look_up` and `ballot`.
+//! `opening`, `look_up` and `ballot`.
 
 use std::{
     cell::{Cell, RefCell},
@@ -14,7 +14,7 @@ use parmix_client::{
     schedule::{Plan, Schedule},
 };
 use parmix_crypto::{Digest, MemberId, ServerId};
-use parmix_protocol::{Receipt, Round, chain::Inclusion};
+use parmix_protocol::{Assurance, Receipt, Round, Signed, chain::Inclusion};
 use tokio::{
     sync::watch,
     time::{Instant, sleep_until, timeout},
@@ -37,6 +37,8 @@ pub enum Screen {
 pub struct Site {
     pub round: Round,
     pub clock: Clock,
+    /// Whether the page was built for this round, and so holds its manifest and key.
+    pub is_built_in: bool,
     /// The blocks whose certificates have been verified, each as the hash of its header with that certificate, in
     /// the form in which it came.
     pub certified: RefCell<HashSet<Digest>>,
@@ -57,8 +59,9 @@ pub struct Page<'a> {
     pub answer_took: Cell<Duration>,
     /// The most that a time which a server told was ahead of the device's.
     pub told_ahead: Cell<Duration>,
-    /// Whether it holds a checked proof of the opening.
-    pub has_proof: watch::Sender<bool>,
+    /// Whether it has the round's manifest, and its key.
+    pub has_manifest: Cell<bool>,
+    pub has_key: Cell<bool>,
     /// Whether its member has pressed Cast.
     pub has_cast: Cell<bool>,
     pub shown: watch::Sender<Screen>,
@@ -88,6 +91,13 @@ impl Site {
         Ok(())
     }
 
+    /// Checks an assurance's signature, but each only once.
+    pub fn is_authentic(&self, signed: &Signed<Assurance>) -> bool {
+        let name = Digest::of(&borsh::to_vec(signed).unwrap_or_default());
+        let is_known = self.certified.borrow().contains(&name);
+        is_known || (signed.check(&self.round).is_ok() && self.certified.borrow_mut().insert(name))
+    }
+
     /// The instant `ms` after open.
     pub fn after_open(&self, ms: i64) -> Instant {
         self.clock.at(ms).into()
@@ -112,7 +122,8 @@ impl<'a> Page<'a> {
             base_cutoff_ms: Cell::new(site.round.manifest().times.cutoff_ms),
             answer_took: Cell::default(),
             told_ahead: Cell::default(),
-            has_proof: watch::Sender::new(false),
+            has_manifest: Cell::new(site.is_built_in),
+            has_key: Cell::new(site.is_built_in),
             has_cast: Cell::new(false),
             shown: watch::Sender::new(Screen::Loading),
         }

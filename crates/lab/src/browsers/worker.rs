@@ -15,7 +15,6 @@ use std::{
 use anyhow::{Context, Result};
 use base64::{Engine, engine::general_purpose::STANDARD};
 use bytes::Bytes;
-use parmix_api::Voting;
 use parmix_client::Credential;
 use parmix_crypto::ServerId;
 use parmix_protocol::Round;
@@ -29,7 +28,7 @@ use super::{
     ballot::{self, Verdict},
     look_up::{Occasion, look_up},
     network::{Internet, Network},
-    opening::ask_for_opening,
+    opening::{ask_for_opening, fetch_key, fetch_manifest, look_after_each_rest},
     page::{Page, Screen, Site},
     presence::{attend, present_from},
     route::Conditions,
@@ -42,8 +41,6 @@ use crate::{
 
 /// How long a member looks at the review before pressing Cast.
 const REVIEW_MS: i64 = 5000;
-/// The least time before a member who was told "not open" presses Cast again.
-const CAST_AGAIN: Duration = Duration::from_millis(100);
 /// How long a member leaves the page open once it has an outcome, and with it any connections.
 pub const LINGER: Duration = Duration::from_secs(10);
 
@@ -61,6 +58,9 @@ pub struct Job {
     pub round_trip_ms: f64,
     pub loss_percent: f64,
     pub think_ms: i64,
+    /// Whether the page was built for an earlier vote.
+    #[serde(default)]
+    pub later_vote: bool,
     /// The latest that the round may close by itself, from open.
     pub last_cutoff_ms: i64,
     pub keep_receipts: bool,
@@ -131,7 +131,9 @@ pub fn run() -> Result<()> {
     thread::spawn(move || follow_cuts(&conditions));
     thread::spawn(move || print(&finished));
 
-    let site = Site { round, clock, certified: Default::default() };
+    // A series' page has only its template.
+    let is_built_in = !job.later_vote && round.manifest().series.is_none();
+    let site = Site { round, clock, is_built_in, certified: Default::default() };
     let (spells, starved) = mpsc::channel();
     let worker = Rc::new(Worker { site, internet, job, reports, starved });
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -205,14 +207,15 @@ impl Worker {
             let vote = async {
                 self.prepare(&page, at_ms, &mut answer.sent_ms).await;
                 page.has_cast.set(true);
-                self.cast(&page, &bytes, &mut answer.sent_ms).await
+                ballot::send(&page, &bytes).await
             };
             tokio::select! {
                 biased;
                 verdict = vote => Some(verdict),
                 _ = self.be_present(&page, credential) => None,
                 () = sleep_until(gives_up) => None,
-                _ = page.watch_for_extension(async || _ = look_up(&page, Occasion::Certainty).await) => None,
+                _ = page.watch_for_extension(async || look_up(&page, Occasion::Certainty).await) => None,
+                _ = look_after_each_rest(&page) => None,
             }
         };
         let ((), verdict) = tokio::join!(note_lag, visit);
@@ -237,24 +240,27 @@ impl Worker {
     }
 
     /// From opening the link until the ballot can leave. It notes in `sent_ms` when the member pressed Cast.
+    ///
+    /// A page that finds a receipt, or hears that voting has closed, would stop. This one goes on, since the workload
+    /// says that the bytes are sent.
     async fn prepare(&self, page: &Page<'_>, at_ms: i64, sent_ms: &mut f64) {
         let site = &self.site;
         let [review_at, cast_at] =
             [at_ms - REVIEW_MS.min(self.job.think_ms / 2), at_ms].map(|ms| site.after_open(ms));
-        ask_for_opening(page).await;
+        page.first.set(ask_for_opening(page).await);
+        fetch_manifest(page).await;
         // The member waits for no look-up, and each gives way to the next.
-        for (occasion, screen, until) in [
-            (Occasion::Arrival, Screen::Ballot, review_at),
-            (Occasion::Review, Screen::Review, cast_at),
-        ] {
+        let look_up_until = async |occasion, screen, until| {
             if Instant::now() < until {
                 _ = timeout_at(until, look_up(page, occasion)).await;
             }
-            if Instant::now() < until && *page.has_proof.borrow() {
+            if Instant::now() < until {
                 page.shown.send_replace(screen);
             }
             sleep_until(until).await;
-        }
+        };
+        tokio::join!(fetch_key(page), look_up_until(Occasion::Arrival, Screen::Ballot, review_at));
+        look_up_until(Occasion::Review, Screen::Review, cast_at).await;
         *sent_ms = site.clock.now_ms();
     }
 
@@ -265,19 +271,5 @@ impl Worker {
             attend(page, &credential).await
         }
         std::future::pending().await
-    }
-
-    /// From Cast to the verdict. A page that finds a receipt, or hears that voting has closed, would not get here.
-    /// This one does, since the workload says that the bytes are sent.
-    async fn cast(&self, page: &Page<'_>, bytes: &Bytes, sent_ms: &mut f64) -> Verdict {
-        let site = &self.site;
-        while !*page.has_proof.borrow()
-            && look_up(page, Occasion::Cast).await == Some(Voting::NotOpen)
-        {
-            // The page signs nothing before the opening. Its member presses Cast again then.
-            sleep_until(site.after_open(0).max(Instant::now() + CAST_AGAIN)).await;
-            *sent_ms = site.clock.now_ms();
-        }
-        ballot::send(page, bytes).await
     }
 }

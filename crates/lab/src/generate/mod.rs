@@ -128,6 +128,9 @@ pub struct Shape {
     /// The share of the browsers at the review that vanish there. They are extra
     #[arg(long, default_value_t = 0.0)]
     pub abandoned_share: f64,
+    /// The browsers' page was built for an earlier vote, and so lacks this one's manifest and key
+    #[arg(long)]
+    pub later_vote: bool,
     /// How long before it casts its ballot a browser opens the link
     #[arg(long, default_value_t = workload::default_think_s(), default_value_if("meeting", "true", "10"))]
     pub think_s: f64,
@@ -250,6 +253,7 @@ impl Shape {
             front_workers: self.front_workers,
             shared_share: self.shared_share,
             abandoned_share: self.abandoned_share,
+            later_vote: self.later_vote,
             repeat: self.repeat,
             think_s: self.think_s,
             node_round_trip_ms: self.node_round_trip_ms,

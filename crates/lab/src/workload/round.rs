@@ -98,6 +98,9 @@ pub struct Round {
     /// Of the browsers that reach the review, those that vanish there without a word. They send no request of the workload.
     #[serde(default)]
     pub abandoned_share: f64,
+    /// Whether the browsers' page was built for an earlier vote, and so lacks this one's manifest and key.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub later_vote: bool,
     /// With browsers, each server has nginx in front of it, with this many workers. With 0 it has none.
     #[serde(default)]
     pub front_workers: u8,

@@ -8,17 +8,19 @@ use axum::{
     http::StatusCode,
     response::{IntoResponse, Response},
 };
-use parmix_api::{Assured, HalfState, NoBallot, Voting};
+use parmix_api::{HalfState, NoBallot, Voting};
 use parmix_crypto::MemberId;
-use parmix_protocol::{
-    assurance::{Nonce, hash_of},
-    outcome::Candidate,
-};
+use parmix_protocol::{assurance::Nonce, outcome::Candidate};
 use tokio::time::timeout;
 
-use super::{Api, BUSY, Origin, Shared, Unavailable, openapi::Binary, opening::receipt_in_hex};
+use super::{
+    Api, BUSY, Origin, Shared, Unavailable,
+    openapi::Binary,
+    opening::{assure, receipt_in_hex},
+};
+use crate::Node;
 
-/// How long a look-up with a nonce may wait for an opening that is due, and then for the assurances.
+/// How long a look-up with a nonce may wait for an opening that is due.
 const PATIENCE_MS: u64 = 2000;
 
 /// The receipt of a member's ballot. It shows nothing that the public board does not.
@@ -41,7 +43,10 @@ pub(super) async fn member(
 ) -> Result<Response, Unavailable> {
     let node = api.ready()?;
     let assured = match query.as_deref().and_then(nonce_in) {
-        Some(nonce) => assure(&api, nonce).await,
+        Some(nonce) => {
+            await_due_opening(node).await;
+            assure(node, nonce).await
+        }
         None => None,
     };
     // Take the snapshot before looking for the ballot. An answer of "closed" then means that the ballot was still
@@ -73,21 +78,13 @@ fn nonce_in(query: &str) -> Option<Nonce> {
     hex::FromHex::from_hex(query.split('&').find_map(|it| it.strip_prefix("nonce="))?).ok()
 }
 
-async fn assure(api: &Api, nonce: Nonce) -> Option<Assured> {
-    let (node, patience) = (&api.node, Duration::from_millis(PATIENCE_MS));
-    // The opening is final a block after its time. The first rush would take "not open" to every other server.
+/// The opening is final a block after its time. The first rush would take "not open" to every other server.
+async fn await_due_opening(node: &Node) {
     if node.clock.now_ms().abs_diff(node.round().manifest().times.open_ms) < PATIENCE_MS {
         let mut blocks = node.ledger.subscribe();
-        let _ = timeout(patience, blocks.wait_for(|now| now.progress.opening().is_some())).await;
+        let opened = blocks.wait_for(|now| now.progress.opening().is_some());
+        let _ = timeout(Duration::from_millis(PATIENCE_MS), opened).await;
     }
-    let (answered, index) = timeout(patience, node.driver.challenges.join(nonce)).await.ok()??;
-    let withdrawn = Vec::from_iter(node.ledger.snapshot().progress.withdrawn().iter().copied());
-    // A candidate may have withdrawn meanwhile.
-    if answered.by.first()?.body.withdrawn != hash_of(&withdrawn) {
-        return None;
-    }
-    let (by, count, path) = (answered.by.clone(), answered.count, answered.tree.path(index));
-    Some(Assured { withdrawn, by, index, count, path })
 }
 
 /// The receipt of the round's opening, so that one server can prove it to a member's page.

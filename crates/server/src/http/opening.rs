@@ -1,10 +1,11 @@
 //! The news that every open ballot page waits for: a round has opened, the chair has closed it, or it has its result.
 //!
-//! Each piece of news is made once. A page that waits costs a connection and a timer, and no thread.
+//! Each piece of news is made once. A page that waits costs a connection and a timer, and no thread. A page that has
+//! just loaded sends a nonce, and gets T + 1 servers' word from this one.
 
 use std::{
     collections::BTreeSet,
-    sync::Arc,
+    sync::{Arc, Weak},
     time::{Duration, Instant},
 };
 
@@ -14,17 +15,29 @@ use axum::{
     http::{StatusCode, header},
     response::{IntoResponse, Response},
 };
-use parmix_api::{Problem, register::Opening};
+use bytes::Bytes;
+use parmix_api::{
+    Assured, Problem,
+    register::{Enclosed, Opening},
+};
 use parmix_crypto::RoundId;
-use parmix_protocol::{Entry, Place, Receipt, federation::round_name, register::Fact};
+use parmix_protocol::{
+    Entry, Place, Receipt,
+    assurance::{Nonce, hash_for},
+    federation::round_name,
+    register::Fact,
+};
 use serde::Deserialize;
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
 
 use super::{
     BUSY, Origin, Site, Unavailable,
     openapi::JSON,
     problem,
-    register::{News, RegisterApi, Shared},
+    register::{RegisterApi, Shared},
 };
 use crate::{
     Error, Node,
@@ -35,10 +48,45 @@ use crate::{
 const LONGEST_WAIT: Duration = Duration::from_secs(20);
 /// A request waits this long for the receipt of an opening that the board has.
 const RECEIPT_WAIT: Duration = Duration::from_secs(2);
+/// And this long for T other servers' assurances. By then the page has asked another server.
+const ASSURANCE_WAIT: Duration = Duration::from_secs(1);
+/// A longer manifest is a download, which shares the readers' part of the link.
+const MAX_ENCLOSED_BYTES: usize = 16 << 10;
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const NO_STORE: [(header::HeaderName, &str); 1] = [(header::CACHE_CONTROL, "no-store")];
 /// A header, since a meeting can end before its first vote, when the answer is a 404.
 const MEETING_OVER: [(&str, &str); 1] = [("parmix-meeting", "over")];
+
+/// The latest news, once a round has opened.
+#[derive(Default)]
+pub(super) struct Openings(watch::Sender<Option<News>>);
+
+/// One piece of news, with the JSON of each form in which it is asked for.
+struct News {
+    /// The opening's stage, and how far its round has come.
+    reached: (u32, u8),
+    round: RoundId,
+    /// That round's node, while it is in memory.
+    node: Weak<Node>,
+    without_receipt: Bytes,
+    with_receipt: Bytes,
+    with_enclosed: Bytes,
+}
+
+impl Openings {
+    fn publish(&self, opening: &Opening, node: Weak<Node>) {
+        let json = |opening: &Opening| serde_json::to_vec(opening).unwrap_or_default().into();
+        let plain = Opening { enclosed: None, ..opening.clone() };
+        self.0.send_replace(Some(News {
+            reached: (opening.stage, opening.news),
+            round: opening.round,
+            node,
+            with_enclosed: json(opening),
+            with_receipt: json(&plain),
+            without_receipt: json(&Opening { receipt: None, ..plain }),
+        }));
+    }
+}
 
 /// Makes the news of each round that opens, until the next one does.
 pub(super) async fn follow(api: Arc<RegisterApi>, site: Arc<Site>) -> Result<(), Error> {
@@ -74,8 +122,18 @@ async fn report(api: &RegisterApi, site: &Site, stage: u32, round: RoundId) -> O
     let name = state.listed().iter().find(|listed| listed.id == round.0)?.name()?;
     if site.folder.round(round).is_let_go() {
         let receipt = Some(receipt_from_the_board(&api.node, round).await?);
-        let (news, close, withdrawn_in) = (Opening::ENDED, None, Vec::new());
-        api.openings.publish(&Opening { stage, round, name, news, receipt, close, withdrawn_in });
+        let opening = Opening {
+            stage,
+            round,
+            name,
+            news: Opening::ENDED,
+            receipt,
+            close: None,
+            withdrawn_in: Vec::new(),
+            enclosed: None,
+            assured: None,
+        };
+        api.openings.publish(&opening, Weak::new());
         return Some(());
     }
     let node = site.await_round(&name).await?.node.clone();
@@ -89,6 +147,8 @@ async fn report(api: &RegisterApi, site: &Site, stage: u32, round: RoundId) -> O
         receipt: Some(receipt_in_hex(&node, place).await?),
         close: None,
         withdrawn_in: Vec::new(),
+        enclosed: enclosed(&node).await,
+        assured: None,
     };
     loop {
         let withdrawn = node.ledger.snapshot().progress.withdrawn().clone();
@@ -101,7 +161,7 @@ async fn report(api: &RegisterApi, site: &Site, stage: u32, round: RoundId) -> O
         if node.results.latest().is_some() {
             opening.news = Opening::ENDED;
         }
-        api.openings.publish(&opening);
+        api.openings.publish(&opening, Arc::downgrade(&node));
         if opening.news == Opening::ENDED {
             return Some(());
         }
@@ -117,6 +177,38 @@ async fn report(api: &RegisterApi, site: &Site, stage: u32, round: RoundId) -> O
             () = node.results.first() => {}
         }
     }
+}
+
+async fn enclosed(node: &Node) -> Option<Enclosed> {
+    let key = receipt_in_hex(node, node.ledger.snapshot().progress.key_place()?).await?;
+    let manifest = String::from_utf8(node.round().manifest().to_bytes()).ok();
+    Some(Enclosed { manifest: manifest.filter(|text| text.len() <= MAX_ENCLOSED_BYTES), key })
+}
+
+/// T + 1 servers' word that `node`'s round is open, given after they were sent `nonce` (spec: Assurances).
+pub(super) async fn assure(node: &Node, nonce: Nonce) -> Option<Assured> {
+    let joined = node.driver.challenges.join(nonce);
+    let (answered, index) = timeout(ASSURANCE_WAIT, joined).await.ok()??;
+    let progress = node.ledger.snapshot().progress;
+    // A candidate may have withdrawn meanwhile.
+    if answered.by.first()?.body.withdrawn != hash_for(&progress) {
+        return None;
+    }
+    let withdrawn = Vec::from_iter(progress.withdrawn().iter().copied());
+    let (by, count, path) = (answered.by.clone(), answered.count, answered.tree.path(index));
+    Some(Assured { withdrawn, by, index, count, path })
+}
+
+/// Adds its last field to the JSON of an [`Opening`], so that the rest need not be written again for each page.
+fn with_assured(opening: &[u8], assured: &Assured) -> Option<Bytes> {
+    /// Room for T + 1 assurances and a path, with the usual number of servers.
+    const USUAL_BYTES: usize = 2 << 10;
+    let mut json = Vec::with_capacity(opening.len() + USUAL_BYTES);
+    json.extend(opening.strip_suffix(b"}")?);
+    json.extend(br#","assured":"#);
+    serde_json::to_writer(&mut json, assured).ok()?;
+    json.push(b'}');
+    Some(json.into())
 }
 
 /// The receipt of the opening of a round that this node has removed. The register notes an opening in the same block.
@@ -151,6 +243,11 @@ pub(super) struct Known {
     news: Option<u8>,
     /// How long to wait, if less than 20 seconds. A page has its requests end in turn, and so notices silence sooner.
     wait_ms: Option<u64>,
+    /// 16 random bytes in hexadecimal, for T + 1 servers to sign. The node then waits for no news.
+    nonce: Option<String>,
+    /// With a nonce: the round whose manifest and key the reader has. Those of any other are enclosed.
+    #[param(value_type = Option<String>)]
+    has: Option<RoundId>,
 }
 
 /// The latest opening. If the reader knows all that it says, the answer waits up to 20 seconds for news.
@@ -172,7 +269,8 @@ pub(super) async fn opening(
     // No answer may hide an opening that this node knows of.
     let is_current = news.wait_for(|it| reached(it).map(|(stage, _)| stage) >= stage_on_board);
     timeout(RECEIPT_WAIT, is_current).await.map(drop).or(Err(BUSY))?;
-    let seen = known.after.map(|stage| (stage, known.news.unwrap_or(Opening::ENDED)));
+    let after = known.after.filter(|_| known.nonce.is_none());
+    let seen = after.map(|stage| (stage, known.news.unwrap_or(Opening::ENDED)));
     if seen.is_some() && reached(&news.borrow()) <= seen {
         let _place = api.port.watching.try_acquire().or(Err(BUSY))?;
         let wait = known.wait_ms.map_or(LONGEST_WAIT, Duration::from_millis).min(LONGEST_WAIT);
@@ -183,15 +281,28 @@ pub(super) async fn opening(
             api.port.accounts.credit_news(origin, Instant::now());
         }
     }
-    let meeting = api.node.has_adjourned().then_some(MEETING_OVER);
-    let answer = match &*news.borrow() {
-        Some(news) if Some(news.reached.0) > known.after => {
-            (JSON, NO_STORE, news.with_receipt.clone()).into_response()
-        }
-        Some(news) => (JSON, NO_STORE, news.without_receipt.clone()).into_response(),
-        None => {
-            (NO_STORE, problem(StatusCode::NOT_FOUND, "no round has opened yet")).into_response()
-        }
+    let nonce = known.nonce.and_then(|text| hex::FromHex::from_hex(text).ok());
+    let node = news.borrow().as_ref().and_then(|news| news.node.upgrade());
+    let assured = match nonce.zip(node) {
+        Some((nonce, node)) => assure(&node, nonce).await.map(|it| (node.round().id(), it)),
+        None => None,
     };
-    Ok((meeting, answer).into_response())
+    let meeting = api.node.has_adjourned().then_some(MEETING_OVER);
+    let news = news.borrow();
+    let Some(news) = &*news else {
+        let answer = problem(StatusCode::NOT_FOUND, "no round has opened yet");
+        return Ok((meeting, NO_STORE, answer).into_response());
+    };
+    // These answers do not share the readers' part of the link, so a flood must not get the long one.
+    let is_flood = || api.port.accounts.is_debtor(origin, Instant::now());
+    let opening = if nonce.is_some() && known.has != Some(news.round) && !is_flood() {
+        &news.with_enclosed
+    } else if Some(news.reached.0) > after {
+        &news.with_receipt
+    } else {
+        &news.without_receipt
+    };
+    let assured = assured.filter(|&(round, _)| round == news.round);
+    let answer = assured.and_then(|(_, assured)| with_assured(opening, &assured));
+    Ok((meeting, JSON, NO_STORE, answer.unwrap_or_else(|| opening.clone())).into_response())
 }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use parmix_api::{
     Problem,
-    register::{DeskSerial, Item, Opening, RegisterStatus},
+    register::{DeskSerial, Item, RegisterStatus},
 };
 use parmix_budget::memory::Budget;
 use parmix_core::ledger::{Admission, Decision, Retry};
@@ -21,7 +21,7 @@ use parmix_protocol::{
     Refusal, Round, Signed,
     register::{Listed, RegisterFile, Series, SignedAct},
 };
-use tokio::{sync::watch, time::timeout};
+use tokio::time::timeout;
 
 use super::{
     BUSY, CATCHING_UP, Origin, PortLimits, Quota, Unavailable,
@@ -29,6 +29,7 @@ use super::{
     certified::Certifier,
     intake::{LONGEST_WAIT, UNDECIDED},
     openapi::Binary,
+    opening::Openings,
     problem,
     range::Wanted,
 };
@@ -71,28 +72,6 @@ struct Titled {
 }
 
 pub(super) type Shared = State<Arc<RegisterApi>>;
-
-/// The latest news, once a round has opened.
-#[derive(Default)]
-pub(super) struct Openings(pub watch::Sender<Option<News>>);
-
-pub(super) struct News {
-    /// The opening's stage, and how far its round has come.
-    pub reached: (u32, u8),
-    pub with_receipt: Bytes,
-    pub without_receipt: Bytes,
-}
-
-impl Openings {
-    pub(super) fn publish(&self, opening: &Opening) {
-        let json = |opening: &Opening| serde_json::to_vec(opening).unwrap_or_default().into();
-        self.0.send_replace(Some(News {
-            reached: (opening.stage, opening.news),
-            with_receipt: json(opening),
-            without_receipt: json(&Opening { receipt: None, ..opening.clone() }),
-        }));
-    }
-}
 
 impl RegisterApi {
     pub(super) fn new(

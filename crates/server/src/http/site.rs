@@ -378,8 +378,8 @@ impl Site {
                 rights.is_monitor || (rights.is_local && !site.has_unnamed_proxy);
             let (last, no_body) = (Lane::Intake { has_sequel: false }, RequestBody::Whole(0));
             let is_in_credit = head.extensions.remove::<InCredit>().is_some();
-            let has_sequel =
-                head.uri.query().is_some_and(|query| query.split('&').any(|it| it == "keep"));
+            let mut parameters = head.uri.query().unwrap_or_default().split('&');
+            let has_sequel = parameters.clone().any(|it| it == "keep");
             let chosen = match (scope, &head.method, head.uri.path()) {
                 (_, _, "/metrics") if !may_read_metrics => {
                     Route { router: no_metrics.clone(), lane: Lane::Reading, body: no_body }
@@ -398,7 +398,12 @@ impl Site {
                     route(Lane::Intake { has_sequel: true }, RequestBody::Whole(longest))
                 }
                 (Scope::Register, &Method::GET | &Method::HEAD, "/v1/opening") => {
-                    route(Lane::Watching { has_sequel }, no_body)
+                    // A page's first request waits for no news, and its ballot needs the same connection.
+                    if parameters.any(|it| it.starts_with("nonce=")) {
+                        route(Lane::Intake { has_sequel }, no_body)
+                    } else {
+                        route(Lane::Watching { has_sequel }, no_body)
+                    }
                 }
                 // After each piece of news a whole room asks for these, far faster than one address may read.
                 (Scope::Register, &Method::GET, path)
