@@ -1,15 +1,11 @@
-# Bug 1507: a holder's other receipts stay
+# Bug 1507: a holder's other receipts stayed
 
-2027-01-10. In force. Open.
+2027-01-10. In force. Fixed.
 
-**Who found it.** A tester of the changed ballot page. Release 0.6.0 does the same.
+**Found** by a tester of the changed ballot page. Release 0.6.0 does the same. "Remove my link and receipt" left a holder's other receipts in the browser. They hold no code and no answer.
 
-**How it shows.** "Remove my link and receipt" leaves a holder's other receipts in the browser.
+**Cause.** The page removed only what was stored for the slot on the screen. On a proxy's screen, that was the giver's, from every round.
 
-They hold no code and no answer.
+**Fix.** All that a member casts is [kept under their own number](bug-1506-a-holders-ballot-on-a-shared-device.md), and the button removes all under it, in every round.
 
-**Cause.** The page removes only what is stored for the slot on the screen.
-
-**Left to try.** Remove what is stored for each of the holder's slots.
-
-Expected to fail: `bug_1507_*`.
+**Cost.** None. **Test.** The tester's case, in `tests/cases/pages`.

@@ -25,6 +25,8 @@ import { startAfresh } from "./whose.ts";
 
 export class Casting {
   readonly #stored;
+  /** The member whose code was entered. By proxy, the credential names another's slot. */
+  readonly #caster: number;
   private readonly servers: Servers;
   /** Set once a ballot is on its way, or none can be. No look-up then changes the screen. */
   isOutOfHand = false;
@@ -44,8 +46,9 @@ export class Casting {
     /** Called when the visit has no more to do. */
     private readonly ended: () => void,
   ) {
-    this.#stored = memberStorage(credential);
     this.servers = knowledge.servers;
+    this.#caster = credential.isProxy ? this.#holder! : credential.member;
+    this.#stored = memberStorage(credential.round, this.#caster, credential.member);
   }
 
   /** Call this with the visit's last screen. */
@@ -92,7 +95,7 @@ export class Casting {
     return this.#sending !== undefined;
   }
 
-  #storedReceipt = () => storedReceipt(this.servers.round, this.credential.member);
+  #storedReceipt = () => storedReceipt(this.servers.round, this.#caster, this.credential.member);
 
   /** What this browser knows to have become of the member's ballot. */
   get fate(): "cast" | "unconfirmed" | "uncast" {
@@ -147,7 +150,7 @@ export class Casting {
   async #send(submission: Uint8Array): Promise<void> {
     this.isOutOfHand = true;
     forgetDraft();
-    noteRound(this.line, this.credential);
+    noteRound(this.line, this.credential.round, this.#caster);
     const stored = this.#stored.submission.write(submission);
     const trouble = new TroubleNotice(this.servers);
     show(() => ({
@@ -203,7 +206,7 @@ export class Casting {
     forgetDraft();
     this.#hasReceipt = true;
     showReceipt(this.servers, receipt, from, () => {
-      forgetRounds(this.line, this.credential.member);
+      forgetRounds(this.line, this.#caster);
       startAfresh();
     });
   }

@@ -27,8 +27,7 @@ export function farewell(
 ): Farewell {
   // A round that took ballots can be corrected only once it is aborted.
   const { follows } = next.manifest;
-  if (follows && memberStorage({ round: fromHex(follows), member }).submission.read())
-    return calledOff;
+  if (follows && memberStorage(fromHex(follows), member).submission.read()) return calledOff;
   if (!last) {
     const usual = afterReload(lastRoundSentIn(line, member, next), next, member, register);
     return follows ? unlessRerun(usual, follows, register) : usual;
@@ -48,8 +47,8 @@ const hasSent = (fates: Fates) => fates.some(([, fate]) => fate !== "uncast");
 /** What became of each of the member's slots: as a visit has `seen` it, or else by what this browser keeps. */
 function fatesIn(round: Round, member: number, seen?: (slot: number) => Visit["fate"] | undefined) {
   const kept = (slot: number) => {
-    if (storedReceipt(round, slot)) return "cast";
-    const { submission } = memberStorage({ round: round.id, member: slot });
+    if (storedReceipt(round, member, slot)) return "cast";
+    const { submission } = memberStorage(round.id, member, slot);
     return submission.read() ? "unconfirmed" : "uncast";
   };
   const slots = slotsOf(round.manifest, member);

@@ -46,7 +46,8 @@ void obtainCredential({ line: register.line, manifest }).then(async (credential)
       slotsOf(round.manifest, member),
     ];
     const bySlot = (visits = new Map<number, Visit>());
-    const isDone = (slot: number) => bySlot.get(slot)?.isDone || !!storedReceipt(round, slot);
+    const isDone = (slot: number) =>
+      bySlot.get(slot)?.isDone || !!storedReceipt(round, member, slot);
     const enter = (slot: number) => {
       showOwner(member, () => proxyPicker(member, slots, slot, isDone, (next) => void move(next)));
       visit = new Visit(

@@ -35,15 +35,19 @@ class Stored {
   }
 }
 
-export function memberStorage({ round, member }: Pick<Half, "round" | "member">) {
-  const stored = (what: string) => new Stored(`parmix/${toHex(round)}/${member}/${what}`);
-  return { submission: stored("submission"), receipt: stored("receipt") };
+/** How the names of all that is kept of a member's ballots in one round begin, those by proxy included. */
+const prefixOf = (round: Uint8Array, member: number) => `parmix/${toHex(round)}/${member}/`;
+
+/** What is kept of the ballot that `member` casts in `slot`. A holder and a giver who share a browser share none of it. */
+export function memberStorage(round: Uint8Array, member: number, slot = member) {
+  const prefix = prefixOf(round, member) + (slot === member ? "" : `for/${slot}/`);
+  return { submission: new Stored(`${prefix}submission`), receipt: new Stored(`${prefix}receipt`) };
 }
 
-export function storedReceipt(round: Round, member: number): Receipt | undefined {
-  const bytes = memberStorage({ round: round.id, member }).receipt.read();
+export function storedReceipt(round: Round, member: number, slot = member): Receipt | undefined {
+  const bytes = memberStorage(round.id, member, slot).receipt.read();
   const receipt = bytes && attempt(() => checkReceipt(round, bytes));
-  return receipt?.member === member ? receipt : undefined;
+  return receipt?.member === slot ? receipt : undefined;
 }
 
 /** The rounds of one line of registers in which this browser has sent a member's ballot. */
@@ -58,16 +62,16 @@ export const lastRoundSentIn = (line: Uint8Array, member: number, besides: Round
     .rounds.filter((other) => !equalBytes(other, besides.id))
     .pop();
 
-export function noteRound(line: Uint8Array, { round, member }: Half): void {
+export function noteRound(line: Uint8Array, round: Uint8Array, member: number): void {
   const { list, rounds } = roundsSentIn(line, member);
   list.write(concat(...rounds.filter((other) => !equalBytes(other, round)), round));
 }
 
-/** Erases the member's ballots and receipts of every round. */
+/** Erases the member's ballots and receipts of every round, those by proxy too. */
 export function forgetRounds(line: Uint8Array, member: number): void {
   const { list, rounds } = roundsSentIn(line, member);
-  for (const round of rounds) {
-    for (const value of Object.values(memberStorage({ round, member }))) value.clear();
+  for (const name of attempt(() => Object.keys(localStorage)) ?? []) {
+    if (rounds.some((round) => name.startsWith(prefixOf(round, member)))) new Stored(name).clear();
   }
   list.clear();
 }
