@@ -9,6 +9,10 @@ use serde::Deserialize;
 use super::naming::option_called;
 use crate::names::{skeleton, tidy};
 
+/// Words by which a title points at the voter or the motion, as [skeletons](skeleton).
+const FILLERS: &str =
+    "i we am are vote the this of to with from motion resolution je la cette den antrag stimme ich";
+
 /// The setting `roles`.
 #[derive(Deserialize)]
 #[serde(
@@ -86,6 +90,15 @@ impl Role {
         let word = is_plain.then(|| skeleton(words))?;
         Self::ALL.into_iter().find(|role| role.titles().split(' ').any(|it| it == word))
     }
+
+    /// The role that a title states but for its number and for words that only point at the motion. That is too loose to
+    /// give an option a role, and enough to refuse another.
+    fn implied_by(title: &str) -> Option<Self> {
+        let words = title.trim_start_matches(|it: char| !it.is_alphabetic()).split_whitespace();
+        let is_filler = |word: &str| FILLERS.split(' ').any(|it| it == skeleton(word));
+        let kept = Vec::from_iter(words.filter(|word| !is_filler(word))).join(" ");
+        Self::stated_by(title).or_else(|| Self::stated_by(kept.trim_end_matches(',')))
+    }
 }
 
 /// A motion's options in the manifest's order. Without `roles` they must be in that order already, and each whole
@@ -117,7 +130,7 @@ fn refuse_contradictions(options: &[Choice], titles: &BTreeMap<Role, String>) ->
         let option = option_called(options, title).ok().and_then(|at| options.get(usize::from(at)));
         for (_, title) in option.iter().flat_map(|option| option.title.wordings()) {
             ensure!(
-                Role::stated_by(title).is_none_or(|stated| stated == role),
+                Role::implied_by(title).is_none_or(|stated| stated == role),
                 "{title:?} would count as {}, which is not what it says. Mend roles, or give the option a title that \
                  says what it does",
                 role.in_words()
@@ -305,6 +318,17 @@ mod tests {
         };
         assert!(is_sure(["Merge", "No"]) && is_sure(["Reject the offer", "Accept the offer"]));
         assert!(!is_sure(["Against", "For"]) && !is_sure(["Merge", "Yes"]));
+        for [against, carrying] in [
+            ["Against the motion", "For the motion"],
+            ["I vote against this resolution.", "I am in favour of the resolution"],
+            ["1. No", "2) Yes"],
+            ["No to the motion", "Yes, to the motion"],
+            ["Contre la résolution", "Je vote pour"],
+        ] {
+            assert!(is_sure([carrying, against]), "{carrying}");
+            assert!(!is_sure([against, "Stay"]) && !is_sure(["Merge", carrying]), "{against}");
+        }
+        assert!(is_sure(["No. 1", "No. 2"]) && is_sure(["Against staying", "For staying"]));
     }
 
     #[test]
