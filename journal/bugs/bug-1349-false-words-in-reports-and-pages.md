@@ -21,8 +21,9 @@
 
 **Tests.** The cases `bug_1349_…`, and `bug_1346_the_pages_give_all_that_a_weighted_outcome_rests_on`.
 
+**A dead heat.** Meek's rounding can part two candidates who are exactly tied by hand. The result showed both with 10 votes, and one as having the fewest. The winner is the specified one, and must stay so, since a record names its rule. So wherever ties are told, a count now says when a seat went by under a hundredth of a vote, and by how much. That covers an exclusion and the last seat by the quota, in both methods. Exact fractions would tell a true tie from a true hair, but Meek's method never reaches its limit. The tests are the case `bug_1349_a_dead_heat_…` and `a_dead_heat_that_the_rounding_parts_…`.
+
 **Left.**
 
-- Meek's rounding can part two candidates who are exactly tied by hand, and only `--count-sheet` shows that. `bug_1349_a_dead_heat_is_not_told_as_a_plain_loss` is expected to fail.
 - The console has no form for reserved seats, loses unsaved fields at "Save the file", and does not list who has withdrawn.
 - Most of the small faults of wording in the console's projector and Votes, and in the search of the comments.

@@ -19,7 +19,7 @@ use parmix_protocol::{
 };
 use serde::Serialize;
 
-pub use crate::stages::{Fate, Stage, Standing, Step, WonByLot, WonEarlier};
+pub use crate::stages::{Fate, Stage, Standing, Step, WonByLot, WonEarlier, WonNarrowly};
 use crate::{
     field::Field,
     stages::{ONE, Sheet},
@@ -43,6 +43,9 @@ pub struct Count {
     pub won_by_lot: Vec<WonByLot>,
     /// The ties that the Scottish rules broke for a winner by an earlier stage.
     pub won_earlier: Vec<WonEarlier>,
+    /// The seats that went by less than a hundredth of a vote.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub won_narrowly: Vec<WonNarrowly>,
     /// Each election and exclusion, in the order of the count.
     pub steps: Vec<Step>,
     /// The figures behind every stage.
@@ -101,7 +104,8 @@ pub fn count(
     let (won_by_lot, won_earlier) =
         (WonByLot::all(&stages, &winners), WonEarlier::all(&stages, &winners));
     let steps = Vec::from_iter(count.stages().map(Stage::step));
-    Ok(Count { winners, tied, won_by_lot, won_earlier, steps, ..count })
+    let won_narrowly = WonNarrowly::all(&count.standings, &winners);
+    Ok(Count { winners, tied, won_by_lot, won_earlier, won_narrowly, steps, ..count })
 }
 
 /// Whether the rankings have only the question's options, and their votes can be added up.
@@ -140,6 +144,7 @@ impl Count {
             };
             told.push(format!("At one stage of the count, {tie} was broken by lot."));
         }
+        told.extend(self.won_narrowly.iter().map(|lead| lead.in_words(question)));
         (!told.is_empty()).then(|| told.join(" "))
     }
 

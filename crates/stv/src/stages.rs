@@ -157,6 +157,54 @@ impl WonEarlier {
     }
 }
 
+/// A seat that went by less than a hundredth of a vote. The steps cannot show so little, and it may be only rounding.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, utoipa::ToSchema)]
+pub struct WonNarrowly {
+    /// The option that has the seat.
+    pub winner: u16,
+    /// The one that has none.
+    pub loser: u16,
+    /// By how many billionths of a vote it was behind.
+    pub billionths: u64,
+}
+
+impl WonNarrowly {
+    /// Each such lead over an option that was excluded then, or that was still in when the last seat went by the quota.
+    pub(crate) fn all(standings: &[Standing], winners: &[u16]) -> Vec<Self> {
+        let (mut found, mut decided) = (Vec::new(), BTreeSet::new());
+        for (number, Standing { votes, stages, .. }) in (1..).zip(standings) {
+            let hopefuls = Vec::from_iter((0..).zip(votes).filter(|(it, _)| !decided.contains(it)));
+            let is_last = number == standings.len()
+                && stages.iter().any(|stage| matches!(stage, Stage::Elected { .. }));
+            for &(loser, behind) in hopefuls.iter().filter(|(it, _)| !winners.contains(it)) {
+                let lost_by_votes = match stages.iter().find(|it| it.step().option == loser) {
+                    Some(stage) => matches!(stage, Stage::Excluded { .. }) && !stage.used_the_lot(),
+                    None => is_last,
+                };
+                let ahead = hopefuls.iter().filter(|(it, _)| lost_by_votes && winners.contains(it));
+                for &(winner, ahead) in ahead {
+                    let billionths = ahead.saturating_sub(*behind);
+                    if (1..ONE / 100).contains(&billionths) {
+                        found.push(Self { winner, loser, billionths });
+                    }
+                }
+            }
+            decided.extend(stages.iter().map(|stage| stage.step().option));
+        }
+        found
+    }
+
+    /// "Bo was only 0.000000002 of a vote ahead of Cy, so the rule's rounding may have broken a tie."
+    pub fn in_words(&self, question: &Question) -> String {
+        format!(
+            "{} was only {} of a vote ahead of {}, so the rule's rounding may have broken a tie.",
+            title(question, self.winner.into()),
+            exact(self.billionths).trim_end_matches('0'),
+            title(question, self.loser.into())
+        )
+    }
+}
+
 /// The figures at one point of the count, and what was decided from them.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Standing {

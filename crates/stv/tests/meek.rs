@@ -208,6 +208,20 @@ fn a_question_without_seats_is_not_counted() {
 }
 
 #[test]
+fn a_dead_heat_that_the_rounding_parts_is_told_and_a_lead_of_one_ballot_is_not() {
+    let ties = |own: u64| {
+        let piles: [(u64, &[u16]); 5] =
+            [(13, &[0, 2]), (own, &[1]), (4, &[2, 0]), (3, &[2]), (4, &[3, 1])];
+        let election = Election::new(4, 2, &piles);
+        election.count(0).ties_in_words(&election.form.questions[0])
+    };
+    let told = ties(6).unwrap();
+    assert!(told.starts_with("Candidate 1 was only 0.0000"), "{told}");
+    assert!(told.contains("of a vote ahead of Candidate 2, so the rule's rounding"), "{told}");
+    assert_eq!(ties(7), None);
+}
+
+#[test]
 fn the_count_is_told_in_plain_words() {
     let election = Election::new(4, 2, &[(50, &[0, 1]), (10, &[1]), (21, &[2]), (9, &[3, 1])]);
     let (count, question) = (election.count(0), &election.form.questions[0]);

@@ -42,6 +42,7 @@ export type OutcomeKey = `result.${
   | "otherTie"
   | "wonByLot"
   | "wonEarlier"
+  | "wonNarrowly"
   | `step.${Count["steps"][number]["fate"]}`}`;
 
 type Translate = (key: OutcomeKey, values?: Record<string, string | number>) => string;
@@ -154,6 +155,13 @@ function findingOf(
       const earlier = count.won_earlier.map(({ tied, ahead }) =>
         t("result.wonEarlier", { tied: namesOf(question, tied), ahead: namesOf(question, ahead) }),
       );
+      const narrow = (count.won_narrowly ?? []).map(({ winner, loser, billionths }) =>
+        t("result.wonNarrowly", {
+          winner: namesOf(question, [winner]),
+          loser: namesOf(question, [loser]),
+          votes: number(billionths / 1e9, 9),
+        }),
+      );
       const stages = count.steps.map(({ option, votes, fate }): [string, number] => [
         t(`result.step.${fate}`, {
           name: namesOf(question, [option]),
@@ -164,7 +172,7 @@ function findingOf(
       const lot = t(earlier.length > 0 ? "result.otherTie" : "result.tied");
       const tie = count.tied && lots.length === 0 ? lot : "";
       return {
-        headline: [winners(count.winners), [...earlier, ...lots].map((said) => [h("br"), said])],
+        headline: [winners(count.winners), [...earlier, ...lots, ...narrow].map((said) => [h("br"), said])],
         reason: [t(`result.${question.rule?.method ?? "transferable"}`), tie].join(" "),
         stages,
       };
