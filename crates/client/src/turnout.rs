@@ -2,6 +2,7 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parmix_api::turnout::{MAX_STRETCH_BYTES, Stretch, Witnesses, stretches};
+use parmix_crypto::MemberId;
 
 use crate::{
     Client, Error, NodeError,
@@ -24,6 +25,15 @@ impl Client {
             stretch
         });
         told.try_collect().await
+    }
+
+    /// The members who are marked as voting on paper, once the round can take no more.
+    pub async fn marked_for_paper(&self) -> Result<Option<Vec<MemberId>>, Error> {
+        let (all, mut marked) = (self.turnout(|_| ()).await?, Vec::new());
+        for (slots, stretch) in stretches(self.round()).zip(&all) {
+            marked.extend(stretch.marks.keys().map(|slot| MemberId(slots.start + slot)));
+        }
+        Ok(all.iter().all(|stretch| stretch.is_closed).then_some(marked))
     }
 
     async fn stretch(&self, number: u32, slots: usize) -> Result<Stretch, Error> {

@@ -401,7 +401,24 @@ pub struct AbortRequest {
     pub reason: String,
 }
 
+impl Progress {
+    /// The electors who are marked as voting on paper, in one constituency or in all.
+    pub fn on_paper_among(&self, constituency: Option<ConstituencyId>) -> u32 {
+        let all = self.round().constituencies();
+        let slots = match constituency {
+            Some(id) => [all.slots(id), all.late_slots(id)],
+            None => [0..u32::MAX, 0..0],
+        };
+        self.credentials().electorate_in(&slots).on_paper
+    }
+}
+
 impl RoundResult {
+    /// Whether anybody is marked as voting on paper, in its electorate or not.
+    pub fn has_marks(&self) -> bool {
+        self.changes.as_ref().is_some_and(|changes| changes.on_paper > 0)
+    }
+
     /// The result of a round that has ended, or `None` if it has not.
     ///
     /// `read` is asked for each batch's tally. It is asked for plaintexts only where a tally cannot be

@@ -155,7 +155,8 @@ function shown({ form }: Manifest, summary: Published) {
   const local = by_track.filter(({ track }) => track === "local");
   const tallies = local.map((it) => [it.constituencies[0], "tally" in it && it.tally] as const);
   const returns = weighedOf(form, summary)?.returns;
-  return { tally, declarations, onPaper: changes?.on_paper ?? 0, tallies, returns };
+  const onPaper = summary.on_paper ?? changes?.on_paper ?? 0;
+  return { tally, declarations, onPaper, tallies, returns };
 }
 
 interface Messages {

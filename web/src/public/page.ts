@@ -124,7 +124,7 @@ export function page(manifest: Manifest, { round, node }: Status): Page {
         counted.update({
           ...decided,
           tally,
-          onPaper: result.changes?.on_paper ?? 0,
+          onPaper: result.on_paper ?? result.changes?.on_paper ?? 0,
           byProxy: result.by_proxy ?? 0,
         });
         regional.update({ ...decided, constituencies, by_track });

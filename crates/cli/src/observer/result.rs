@@ -84,8 +84,16 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         if matches!(result.outcome, Outcome::Aborted { .. }) {
             shortfalls = client.overview().await.map(|it| it.shortfalls).unwrap_or_default();
         }
-        return show(&args, client.round(), &result, &shortfalls, || {
-            Ok(declare::items(client.round(), &result))
+        let round = client.round();
+        // The result counts all marks together. If the servers do not say whose they are, any question may await paper.
+        let may_differ = round.electors().is_some() || round.manifest().form.has_local_questions();
+        let marked = match result.has_marks() && may_differ {
+            true => client.marked_for_paper().await.ok().flatten(),
+            false => None,
+        };
+        return show(&args, round, &result, &shortfalls, || match &marked {
+            Some(marked) => Ok(declare::items_among(round, &result, marked)),
+            None => Ok(declare::items(round, &result)),
         });
     };
     let record = Record::open(dir)?;
@@ -118,8 +126,7 @@ fn show<'a>(
         args.output.print(result, words)?;
         return Ok(Exit::Aborted.into());
     };
-    let has_paper = result.changes.as_ref().is_some_and(|changes| changes.on_paper > 0);
-    let mut lacks_paper = has_paper;
+    let mut lacks_paper = result.has_marks();
     let file = if let Some(question) = args.blt {
         let local = args.constituency.as_deref().map(|it| declare::constituency_called(round, it));
         let place = (local.transpose()?, question.get() - 1);

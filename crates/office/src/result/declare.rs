@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
+use parmix_crypto::MemberId;
 use parmix_protocol::{
     Progress, Round, Track,
     anonymity::Figures,
@@ -135,7 +136,7 @@ pub fn items_with<'a>(
     let round = progress.round();
     let mut items = items(round, result);
     for item in items.iter_mut().filter(|item| item.on_paper.is_none()) {
-        item.on_paper = Some(on_paper_among(progress, item.constituency).into());
+        item.on_paper = Some(progress.on_paper_among(item.constituency).into());
     }
     for (place, totals) in (1..).zip(added) {
         attach(round, &mut items, totals)
@@ -149,14 +150,21 @@ pub fn items_with<'a>(
     Ok(items)
 }
 
-/// The electors who are marked as voting on paper, in one constituency or in all.
-pub(super) fn on_paper_among(progress: &Progress, constituency: Option<ConstituencyId>) -> u32 {
-    let all = progress.round().constituencies();
-    let slots = match constituency {
-        Some(id) => [all.slots(id), all.late_slots(id)],
-        None => [0..u32::MAX, 0..0],
-    };
-    progress.credentials().electorate_in(&slots).on_paper
+/// The same as [`items`] for a reader who has no record, and has asked the servers who is `marked` for paper.
+pub fn items_among<'a>(
+    round: &'a Round,
+    result: &RoundResult,
+    marked: &[MemberId],
+) -> Vec<Item<'a>> {
+    let mut items = items(round, result);
+    for item in &mut items {
+        let is_asked = |&&member: &&MemberId| {
+            !round.leaves_out(member)
+                && item.constituency.is_none_or(|id| round.constituencies().of(member) == Some(id))
+        };
+        item.on_paper = Some(marked.iter().filter(is_asked).count() as u64);
+    }
+    items
 }
 
 fn attach(round: &Round, items: &mut [Item<'_>], totals: &Added) -> Result<()> {

@@ -62,7 +62,7 @@ pub fn html(verified: &Verified, added: &[Added], log: &Log) -> Result<String> {
         "accounts": log.is_given.then(|| Accounts::of(verified, log)).transpose()?,
         "ending": ending(round, result, &progress.shortfalls()),
         "caveat": declare::caveat(round, &items),
-        "left_out_on_paper": result.changes.as_ref().map_or(0, |it| it.on_paper) - declare::on_paper_among(progress, None),
+        "left_out_on_paper": result.changes.as_ref().map_or(0, |it| it.on_paper) - progress.on_paper_among(None),
         "has_added": !added.is_empty(),
         "awaits_paper": items.iter().any(Item::awaits_paper),
         "exposes_paper": items.iter().any(Item::exposes_paper),

@@ -141,10 +141,13 @@ pub(super) struct Summary {
     /// What the issuers changed on the roll, if anything.
     #[serde(skip_serializing_if = "Option::is_none")]
     changes: Option<Changes>,
+    /// The electors who vote on paper, if any is marked. `changes` also counts those whom a correction has left out.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    on_paper: Option<u32>,
 }
 
 impl Summary {
-    fn of(result: &RoundResult) -> Self {
+    fn of(result: &RoundResult, progress: &Progress) -> Self {
         let mut outcome = result.outcome.without_rankings();
         // With hundreds of constituencies, their tables of anonymity would be nearly all of it.
         if let Outcome::Published { by_track, .. } = &mut outcome {
@@ -162,6 +165,7 @@ impl Summary {
             constituencies: result.constituencies.clone(),
             declarations: result.declarations.clone(),
             changes: result.changes.clone(),
+            on_paper: result.has_marks().then(|| progress.on_paper_among(None)),
         }
     }
 }
@@ -171,7 +175,8 @@ impl Summary {
 #[utoipa::path(get, path = "/v1/summary", tag = "result", responses((status = OK, body = Summary), Unavailable))]
 pub(super) async fn summary(State(api): Shared, reader: Reader) -> Result<Response, NoAnswer> {
     let result = api.node.results.latest().ok_or(NO_RESULT)?;
-    let make = || File::json(Lifetime::Revocable, &Summary::of(&result.result));
+    let progress = api.node.ledger.snapshot().progress;
+    let make = || File::json(Lifetime::Revocable, &Summary::of(&result.result, &progress));
     Ok(api.results.summary.get(result.digest, make).send(&reader))
 }
 
